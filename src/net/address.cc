@@ -6,14 +6,14 @@
 #include <asio/ip/address.hpp>
 #include <limits>
 
+#include "base/host_name.h"
 #include "paceline/errors.h"
 
 namespace paceline {
 
 Address ParseAddress(std::string_view text) {
   const size_t colon = text.rfind(':');
-  std::string_view host = text.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const std::string_view host = HostOf(text);
   uint32_t port = 0;
   if (colon == std::string_view::npos || host.empty() ||
       !absl::SimpleAtoi(std::string(text.substr(colon + 1)), &port) ||

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/host_name.h"
 #include "job/cgroup.h"
 
 namespace paceline {
@@ -43,9 +44,9 @@ uint64_t DiskSpace(const fs::path& folder) {
 }  // namespace
 
 size_t ServersOnHost(const Job& job, const ServerSpec& spec) {
-  const std::string host = spec.address.substr(0, spec.address.rfind(':') + 1);
-  return std::ranges::count_if(
-      job.servers, [&](const ServerSpec& server) { return server.address.starts_with(host); });
+  return std::ranges::count_if(job.servers, [&](const ServerSpec& server) {
+    return OnOneHost(server.address, spec.address);
+  });
 }
 
 pb::Room MeasureRoom(const Job& job, const ServerSpec& spec) {

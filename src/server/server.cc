@@ -4,7 +4,7 @@
 #include <future>
 
 #include "base/cores.h"
-#include "net/address.h"
+#include "base/host_name.h"
 #include "net/process.h"
 #include "server/room.h"
 #include "server/spare.h"
@@ -17,8 +17,8 @@ namespace {
 size_t Threads(uint32_t configured, const Job& job, const ServerSpec& spec) {
   constexpr size_t kMostByDefault = 4;
   if (configured > 0) return configured;
-  const auto is_here = [host = ParseAddress(spec.address).host](const pb::Node& node) {
-    return ParseAddress(node.address()).host == host;
+  const auto is_here = [&](const pb::Node& node) {
+    return OnOneHost(node.address(), spec.address);
   };
   const size_t shards_here = std::ranges::count_if(job.ShardNodes(), [&](const auto& replicas) {
     return std::ranges::any_of(replicas, is_here);

@@ -12,6 +12,9 @@
 
 namespace paceline {
 
+// A replica this far behind is as good as up to date.
+constexpr Version kCloseVersions = 2;
+
 // Whether a newcomer to the shard may take its seat with the next round.
 bool IsClosing(const pb::Seating& seating, uint32_t shard);
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/host_name.h"
+
 namespace paceline {
 namespace {
 
@@ -30,15 +32,11 @@ bool IsFreeFor(const Assignments& plan, const ReplicaRoster::Spare& spare, uint3
          });
 }
 
-std::string_view HostOf(const pb::Node& node) {
-  return std::string_view(node.address()).substr(0, node.address().rfind(':'));
-}
-
 }  // namespace
 
 SeatPlanner::SeatPlanner(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper,
-                         std::vector<pb::Event>& notes)
-    : host_(host), roster_(roster), keeper_(keeper), notes_(notes) {}
+                         Notebook& notebook)
+    : host_(host), roster_(roster), keeper_(keeper), notebook_(notebook) {}
 
 std::string SeatPlanner::OnRequest(const pb::MoveRequest& request) {
   Assignments plan = keeper_.assignments();
@@ -115,7 +113,7 @@ std::pair<size_t, size_t> SeatPlanner::Crowding(Position at, const pb::Node& nod
   for (uint32_t index = 0; index < roster_.voters(); ++index) {
     if (index == at.index) continue;
     const pb::Node& other = roster_.seat({at.shard, index}).node;
-    crowding.first += HostOf(other) == HostOf(node) ? 1 : 0;
+    crowding.first += OnOneHost(other.address(), node.address()) ? 1 : 0;
     crowding.second += !node.zone().empty() && other.zone() == node.zone() ? 1 : 0;
   }
   return crowding;
@@ -173,12 +171,6 @@ void SeatPlanner::Promote(uint32_t shard, const pb::Seating& logged) {
   if (pb::Assignment* entry = FindByNode(plan, leaver)) entry->set_stage(pb::Assignment::RESERVE);
   Note(fmt::format("shard {}: {} has replaced {}", shard, newcomer->node().name(), leaver));
   keeper_.Assign(std::move(plan));
-}
-
-void SeatPlanner::Note(std::string text) {
-  host_.Log(text);
-  notes_.emplace_back().set_kind("move");
-  notes_.back().set_text(std::move(text));
 }
 
 }  // namespace paceline

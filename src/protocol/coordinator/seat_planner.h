@@ -3,8 +3,8 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <vector>
 
+#include "protocol/coordinator/notebook.h"
 #include "protocol/coordinator/record_keeper.h"
 #include "protocol/coordinator/replica_roster.h"
 
@@ -15,8 +15,7 @@ namespace paceline {
 // Every stage is in the commit record, so another coordinator carries on where this one stops.
 class SeatPlanner {
  public:
-  SeatPlanner(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper,
-              std::vector<pb::Event>& notes);
+  SeatPlanner(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper, Notebook& notebook);
 
   // Starts all of the moves or none. Returns why not; empty if they are under way or done.
   std::string OnRequest(const pb::MoveRequest& request);
@@ -35,12 +34,12 @@ class SeatPlanner {
                          const Assignments& plan) const;
   std::pair<size_t, size_t> Crowding(Position at, const pb::Node& node) const;
   void Adopt(Assignments plan, std::string_view why);
-  void Note(std::string text);
+  void Note(std::string text) { notebook_.Note("move", std::move(text)); }
 
   Host& host_;
   const ReplicaRoster& roster_;
   RecordKeeper& keeper_;
-  std::vector<pb::Event>& notes_;
+  Notebook& notebook_;
   std::map<Peer, Time> away_since_;
 };
 

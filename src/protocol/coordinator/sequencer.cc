@@ -32,22 +32,22 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       generation_(keeper.generation()),
       tip_(inheritance.ledger),
       acknowledged_(inheritance.ledger),
-      director_(host, roster, keeper, inheritance),
-      planner_(host, roster, keeper, director_.notes()),
+      notebook_(host),
+      capacity_(roster, notebook_),
+      director_(host, roster, keeper, capacity_, notebook_, inheritance),
+      planner_(host, roster, keeper, notebook_),
       clients_(host, tip_),
       watch_(host, tip_, clients_),
       unavailable_at_(host.Now()) {
-  pb::Event& note = director_.notes().emplace_back();
-  note.set_kind("coordinator");
-  note.set_text(fmt::format("{} is active, in generation {}", config.name, generation_));
-  host_.Log(note.text());
+  notebook_.Note("coordinator",
+                 fmt::format("{} is active, in generation {}", config.name, generation_));
   Advance();
 }
 
 void Sequencer::OnClientBeat(Sender from, pb::ClientBeat beat) {
   Client* client = clients_.OnBeat(from, std::move(beat));
   if (client == nullptr) return;
-  const bool behind = client->beat.placement_epoch() < director_.placement_epoch() ||
+  const bool behind = client->beat.placement_epoch() < director_.placement().epoch() ||
                       (has_acknowledged_ && client->beat.seen_version() == 0);
   if (!OutcomesFor(*client).empty() || behind ||
       host_.Now() - client->viewed > ForFleet(kLongestWithoutView, tip_.live().size())) {
@@ -65,8 +65,7 @@ void Sequencer::OnReplicaBeat(ReplicaRoster::Position at) {
 void Sequencer::OnRecordChanged() {
   if (swapping_ && keeper_.record().round() == sealed_.value().round()) {
     tip_.Apply(*sealed_);
-    auto& notes = director_.notes();
-    notes.erase(notes.begin(), notes.begin() + sealed_->notes_size());
+    notebook_.OnCommit(*sealed_);
     director_.AnnounceCommit(sealed_->version(), sealed_->round());
     for (const pb::Departure& departure : sealed_->departures()) {
       if (!departure.death().empty()) host_.Log("a worker is dead: " + departure.death());
@@ -93,8 +92,8 @@ void Sequencer::Tick() {
   if (now >= next_review_) {
     next_review_ = now + ForFleet(kReviewInterval, tip_.live().size());
     ReviewWorkers();
-    director_.ReviewRoom();
-    clients_.set_free_bytes(director_.free_bytes());
+    capacity_.Review();
+    clients_.set_free_bytes(capacity_.free_bytes());
     if (has_committed_) planner_.Review(FromSeconds(tip_.state().settings().replace_timeout()));
   }
   Advance();
@@ -115,7 +114,7 @@ void Sequencer::ReviewShards() {
 }
 
 void Sequencer::ReviewWorkers() {
-  watch_.set_placement_epoch(director_.placement_epoch());
+  watch_.set_placement_epoch(director_.placement().epoch());
   watch_.Review(ServersAtFault(), roster_.last_heard());
   for (const uint32_t shard : watch_.silent_shards()) director_.OnComplaints(shard);
   clients_.DropSilent();
@@ -126,13 +125,13 @@ void Sequencer::Advance() {
   clients_.RequireReceiptsFrom(director_.receipts_epoch());
   Acknowledge();
   // Once the swap is asked for, the round's fate is etcd's to tell.
-  if (sealed_ && !swapping_ && director_.Abandoned()) sealed_.reset();
-  if (sealed_ && !swapping_ && director_.Prepared()) {
+  if (sealed_ && !swapping_ && !director_.round().open()) sealed_.reset();
+  if (sealed_ && !swapping_ && director_.round().Prepared()) {
     swapping_ = true;
     const pb::Seating& logged =
         sealed_->has_seating() ? sealed_->seating() : tip_.state().seating();
     for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-      if (director_.PreparedWithNewcomer(shard)) planner_.Promote(shard, logged);
+      if (director_.round().PreparedWithNewcomer(shard)) planner_.Promote(shard, logged);
     }
     keeper_.Commit(sealed_->version(), sealed_->round());
   }
@@ -148,7 +147,7 @@ void Sequencer::Advance() {
   const Duration shortest_round = kRoundTimePerShard * roster_.shards();
   if (shortest_round > kShortestPacedRound && host_.Now() - sealed_at_ < shortest_round) return;
   // An inherited round is committed only by committing a round of this generation on top of it.
-  if (!has_committed_ || !director_.notes().empty() || director_.NewcomerReady() ||
+  if (!has_committed_ || !notebook_.pending().empty() || director_.NewcomerReady() ||
       RoundIsDue(tip_, clients_, ready_since_ ? host_.Now() - *ready_since_ : 0s,
                  FromSeconds(watch_.pace_seconds()))) {
     Seal();
@@ -161,7 +160,7 @@ void Sequencer::Seal() {
   manifest.set_parent(tip_.round());
   manifest.set_version(tip_.version() + 1);
   manifest.set_unix_millis(host_.UnixMillis());
-  for (const pb::Event& note : director_.notes()) *manifest.add_notes() = note;
+  for (const pb::Event& note : notebook_.pending()) *manifest.add_notes() = note;
   if (keeper_.record().seating().stamp() != tip_.state().seating().stamp()) {
     *manifest.mutable_seating() = keeper_.record().seating();
   }

@@ -67,6 +67,8 @@ class Sequencer {
   std::deque<pb::Manifest> unacknowledged_;
   RoundId last_round_with_steps_ = 0;
 
+  Notebook notebook_;
+  CapacityWatch capacity_;
   ShardDirector director_;
   SeatPlanner planner_;
   ClientRoster clients_;

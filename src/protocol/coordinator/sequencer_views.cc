@@ -57,8 +57,8 @@ void Sequencer::SendView(Client& client) {
   client.viewed_horizon = view.ledger().horizon();
   client.viewed_median = view.ledger().median();
   for (pb::Outcome& outcome : OutcomesFor(client)) *view.add_outcomes() = std::move(outcome);
-  if (client.beat.placement_epoch() < director_.placement_epoch()) {
-    message.payload = {director_.PlacementAfter(client.beat.placement_epoch())};
+  if (client.beat.placement_epoch() < director_.placement().epoch()) {
+    message.payload = {director_.placement().After(client.beat.placement_epoch())};
   }
   host_.Send(client.peer, std::move(message));
 }
@@ -118,7 +118,7 @@ void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status)
   DescribeLedger(state, status);
   for (pb::Status::Replica& replica : *status.mutable_replicas()) {
     const auto at = roster_.Find(PeerOfNode(replica.node().name())).value();
-    replica.set_primary(director_.PrimaryOf(at.shard) == at.index);
+    replica.set_primary(director_.primaries().of(at.shard) == at.index);
   }
   for (int i = 0; i < state.workers_size(); ++i) {
     const pb::WorkerRecord& record = state.workers(i);

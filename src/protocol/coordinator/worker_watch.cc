@@ -6,6 +6,7 @@
 #include <limits>
 #include <set>
 
+#include "base/median.h"
 #include "protocol/wire/fleet_size.h"
 
 namespace paceline {
@@ -73,9 +74,7 @@ void WorkerWatch::MeasurePace(const std::vector<Worker>& workers) {
   }
   pace_seconds_ = 0;
   if (workers.size() < 2 || 2 * steps.size() < workers.size()) return;
-  const auto median = steps.begin() + (std::ssize(steps) - 1) / 2;
-  std::ranges::nth_element(steps, median);
-  pace_seconds_ = *median;
+  pace_seconds_ = LowerMedian(std::move(steps));
 }
 
 void WorkerWatch::GatherComplaints(const std::vector<Worker>& workers) {

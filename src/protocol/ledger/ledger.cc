@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "base/median.h"
 #include "protocol/ledger/pass_queue.h"
 #include "protocol/ledger/settings.h"
 #include "protocol/ledger/weighing.h"
@@ -133,13 +134,11 @@ void Ledger::MeasureClocks() {
   std::vector<Clock> clocks;
   clocks.reserve(live_.size());
   for (const Member member : live_) clocks.push_back(record(member).next_clock());
-  const auto median = clocks.begin() + std::ssize(clocks) / 2 - (clocks.size() % 2 == 0 ? 1 : 0);
-  std::ranges::nth_element(clocks, median);
-  const Clock minimum = *std::min_element(clocks.begin(), median + 1);
+  const auto [minimum, highest] = std::ranges::minmax(clocks);
   PACELINE_CHECK(minimum >= state_.minimum());
   state_.set_minimum(minimum);
-  state_.set_median(*median);
-  state_.set_highest_next_clock(*std::max_element(median, clocks.end()));
+  state_.set_highest_next_clock(highest);
+  state_.set_median(LowerMedian(std::move(clocks)));
 }
 
 void Ledger::AdvanceHorizon(bool start) {

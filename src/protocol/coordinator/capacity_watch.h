@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/coordinator/notebook.h"
+#include "protocol/coordinator/replica_roster.h"
+
+namespace paceline {
+
+// Works out each shard's limit on its tables, and warns of those that are near it.
+class CapacityWatch {
+ public:
+  CapacityWatch(const ReplicaRoster& roster, Notebook& notebook);
+
+  void Review();
+  const pb::Room& room(uint32_t shard) const { return shards_[shard].room; }
+  // What the fullest shard can still take.
+  uint64_t free_bytes() const { return free_bytes_; }
+
+ private:
+  struct Shard {
+    pb::Room room;
+    bool nearly_full = false;
+  };
+
+  const ReplicaRoster& roster_;
+  Notebook& notebook_;
+  std::vector<Shard> shards_;
+  uint64_t free_bytes_ = UINT64_MAX;
+};
+
+}  // namespace paceline
