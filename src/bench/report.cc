@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/wall_clock.h"
 #include "check/verdict_json.h"
 
 namespace paceline::bench {
@@ -74,8 +75,7 @@ Json DescribeFaults(const Figures& figures, const Findings& findings, const Calm
 
 // In Unix time, to be matched with faults that were injected by other means.
 Json DescribeStalls(const Figures& figures, Span timed) {
-  const double to_unix =
-      ToSeconds(std::chrono::system_clock::now().time_since_epoch()) - history::Now();
+  const double to_unix = SteadyToUnixSeconds();
   Json stalls = Json::array();
   for (const Span gap : figures.Gaps(timed)) {
     if (gap.seconds() < kStallSeconds) continue;

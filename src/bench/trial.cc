@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "base/wall_clock.h"
 #include "bench/workload.h"
 #include "check/recorder.h"
 #include "cluster/limits.h"
@@ -34,11 +35,6 @@ fs::path MakeFolder(const TrialOptions& options, const TempFolder& scratch) {
 const char* GroupOf(NodeKind kind) {
   if (kind == NodeKind::kServer) return "replicas";
   return kind == NodeKind::kEtcd ? "etcd" : "coordinators";
-}
-
-double SteadyTimeOf(double unix_time) {
-  return unix_time - ToSeconds(std::chrono::system_clock::now().time_since_epoch()) +
-         history::Now();
 }
 
 }  // namespace
@@ -72,7 +68,7 @@ Trial::Trial(Scenario scenario, const TrialOptions& options) {
   fleet_->WaitUntilJoined(kJoinTimeout);
   findings_.epoch = history::Now() + kStartDelaySeconds;
   if (options.start_at)
-    findings_.epoch = std::max(findings_.epoch, SteadyTimeOf(*options.start_at));
+    findings_.epoch = std::max(findings_.epoch, *options.start_at - SteadyToUnixSeconds());
   fleet_->Go(findings_.epoch);
 }
 

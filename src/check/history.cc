@@ -13,6 +13,7 @@
 #include <set>
 
 #include "base/time.h"
+#include "base/wall_clock.h"
 #include "paceline/errors.h"
 
 namespace paceline::history {
@@ -32,7 +33,7 @@ void AppendDelimited(const protobuf::MessageLite& message, std::string& out) {
 Header HeaderOnThisMachine(const Run& run, const std::string& name, uint64_t session) {
   Header header;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> *header.mutable_machine();
-  header.set_unix_offset(ToSeconds(std::chrono::system_clock::now().time_since_epoch()) - Now());
+  header.set_unix_offset(SteadyToUnixSeconds());
   header.set_name(name);
   header.set_session(session);
   header.set_part(run.part);

@@ -8,6 +8,7 @@
 #include <list>
 #include <stop_token>
 
+#include "base/wall_clock.h"
 #include "client/operator.h"
 #include "job/job.h"
 #include "protocol/ledger/ledger.h"
@@ -150,7 +151,7 @@ pb::CheckpointIndex PinAndCopy(Operator& job, const JobAccess& access,
   }
   pb::CheckpointIndex index;
   index.set_job_id(LoadJob(access.path).credentials.job_id);
-  index.set_unix_millis(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  index.set_unix_millis(UnixMillisNow());
   *index.mutable_ledger() = copies.at(0).Ledger();
   index.mutable_ledger()->clear_outcomes();
   if (index.ledger().restoring() != 0) throw InvalidArgument(kHalfRestored);

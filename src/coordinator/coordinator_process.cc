@@ -3,6 +3,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/wall_clock.h"
 #include "coordinator/etcd_record.h"
 #include "dashboard/dashboard.h"
 #include "monitor/monitor.h"
@@ -67,9 +68,7 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
     record_.Swap(std::move(expected), std::move(desired), Locked(std::move(done)));
   }
 
-  int64_t UnixMillis() const override {
-    return std::chrono::system_clock::now().time_since_epoch() / 1ms;
-  }
+  int64_t UnixMillis() const override { return UnixMillisNow(); }
 
   Health Probe(Metrics& metrics) {
     std::unique_lock lock(mutex_);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/wall_clock.h"
 #include "ops/status_json.h"
 
 namespace paceline {
@@ -33,7 +34,7 @@ size_t SamplesInARate(const pb::Status& status) {
 
 json SampleOf(const Report& earlier, const Report& later) {
   json sample = RatesJson(RatesBetween(earlier, later));
-  sample["unix_millis"] = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  sample["unix_millis"] = UnixMillisNow();
   if (const auto bound = later.Bound()) sample["bound"] = *bound;
   return sample;
 }
