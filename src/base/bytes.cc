@@ -3,63 +3,14 @@
 #include <pthread.h>
 
 #include <algorithm>
-#include <array>
-#include <atomic>
-#include <bit>
-#include <mutex>
-#include <new>
 #include <utility>
 
+#include "base/block_pool.h"
 #include "base/check.h"
 #include "base/hash.h"
 
 namespace paceline {
 namespace {
-
-constexpr size_t kPage = 4096;
-constexpr size_t kMaxIdleBytes = size_t{512} << 20;
-
-// Free lists in eight size classes to each doubling, so rounding up wastes an eighth at most.
-class Pool {
- public:
-  std::shared_ptr<std::byte> Take(size_t size) {
-    const size_t doubling = std::bit_width(size - 1) - 1;
-    const size_t grain = size_t{1} << (doubling - 3);
-    const size_t capacity = (size + grain - 1) / grain * grain;
-    FreeList& list = lists_.at(doubling * 8 + capacity / grain - 9);
-    return {Pop(list, capacity), [this, &list, capacity](auto* p) { Push(list, p, capacity); }};
-  }
-
- private:
-  struct FreeList {
-    std::mutex mutex;
-    std::vector<std::byte*> blocks;
-  };
-
-  static std::align_val_t Alignment(size_t capacity) {
-    return std::align_val_t{capacity >= kPage ? kPage : 64};
-  }
-
-  std::byte* Pop(FreeList& list, size_t capacity) {
-    if (const std::scoped_lock lock(list.mutex); !list.blocks.empty()) {
-      std::byte* block = list.blocks.back();
-      list.blocks.pop_back();
-      idle_bytes_ -= capacity;
-      return block;
-    }
-    return static_cast<std::byte*>(operator new(capacity, Alignment(capacity)));
-  }
-
-  void Push(FreeList& list, std::byte* block, size_t capacity) {
-    if (idle_bytes_ + capacity > kMaxIdleBytes) return operator delete(block, Alignment(capacity));
-    const std::scoped_lock lock(list.mutex);
-    list.blocks.push_back(block);
-    idle_bytes_ += capacity;
-  }
-
-  std::array<FreeList, size_t{64} * 8> lists_;
-  std::atomic<size_t> idle_bytes_ = 0;
-};
 
 thread_local BufferSource* scoped_source = nullptr;
 
@@ -73,9 +24,9 @@ Buffer::Buffer(size_t size) : size_(size) {
   if (memory_) return;
   // Never destroyed: buffers may outlive main(). A forked child starts afresh, because another of
   // its parent's threads may have held a lock.
-  static Pool* pool = [] {
-    pthread_atfork(nullptr, nullptr, [] { pool = new Pool; });
-    return new Pool;
+  static BlockPool* pool = [] {
+    pthread_atfork(nullptr, nullptr, [] { pool = new BlockPool; });
+    return new BlockPool;
   }();
   memory_ = pool->Take(std::max<size_t>(size, 64));
 }

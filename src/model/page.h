@@ -11,12 +11,14 @@ namespace paceline {
 // Small, since a write while an image is alive copies a whole page.
 constexpr size_t kRowPageBytes = size_t{64} << 10;
 
-// Uninitialised memory that its holder writes only while nobody shares it. Pages of kRowPageBytes,
-// which make up nearly all of a large table, lie side by side, with no allocator's gaps.
+// Uninitialised memory that its holder writes only while nobody shares it.
 class Page {
  public:
   Page() = default;
-  explicit Page(size_t size);
+  explicit Page(size_t size) : size_(size) {
+    const auto buffer = std::make_shared<Buffer>(size);
+    memory_ = {buffer, buffer->data()};
+  }
 
   std::byte* data() const { return memory_.get(); }
   size_t size() const { return size_; }

@@ -1,0 +1,75 @@
+#include "base/block_pool.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+#include <new>
+#include <utility>
+
+namespace paceline {
+namespace {
+
+constexpr size_t kPage = 4096;
+constexpr size_t kHugePage = size_t{2} << 20;
+constexpr size_t kSlabBytes = size_t{64} << 20;
+constexpr size_t kMinSlabBlock = 8 * kPage;  // From here on, every class is of whole pages.
+constexpr size_t kMaxIdleBytes = size_t{512} << 20;
+
+std::align_val_t Alignment(size_t capacity) {
+  return std::align_val_t{capacity >= kPage ? kPage : 64};
+}
+
+std::byte* TakeLast(std::vector<std::byte*>& blocks) {
+  std::byte* block = blocks.back();
+  blocks.pop_back();
+  return block;
+}
+
+}  // namespace
+
+std::shared_ptr<std::byte> BlockPool::Take(size_t size) {
+  const size_t doubling = std::bit_width(size - 1) - 1;
+  const size_t grain = size_t{1} << (doubling - 3);
+  const size_t capacity = (size + grain - 1) / grain * grain;
+  SizeClass& blocks = classes_.at(doubling * 8 + capacity / grain - 9);
+  return {Pop(blocks, capacity), [this, &blocks, capacity](auto* p) { Push(blocks, p, capacity); }};
+}
+
+std::byte* BlockPool::Pop(SizeClass& blocks, size_t capacity) {
+  {
+    const std::scoped_lock lock(blocks.mutex);
+    if (!blocks.idle.empty()) {
+      idle_bytes_ -= capacity;
+      return TakeLast(blocks.idle);
+    }
+    if (!blocks.unbacked.empty()) return TakeLast(blocks.unbacked);
+  }
+  if (capacity >= kMinSlabBlock) return CutFromSlab(capacity);
+  return static_cast<std::byte*>(operator new(capacity, Alignment(capacity)));
+}
+
+void BlockPool::Push(SizeClass& blocks, std::byte* block, size_t capacity) {
+  const bool keep = idle_bytes_ + capacity <= kMaxIdleBytes;
+  if (keep) {
+    idle_bytes_ += capacity;
+  } else if (capacity >= kMinSlabBlock) {
+    madvise(block, capacity, MADV_DONTNEED);
+  } else {
+    return operator delete(block, Alignment(capacity));
+  }
+  const std::scoped_lock lock(blocks.mutex);
+  (keep ? blocks.idle : blocks.unbacked).push_back(block);
+}
+
+std::byte* BlockPool::CutFromSlab(size_t capacity) {
+  const std::scoped_lock lock(slab_mutex_);
+  if (capacity > slab_.size()) {
+    const size_t size = std::max(capacity, kSlabBytes);
+    slab_ = {static_cast<std::byte*>(operator new (size, std::align_val_t{kHugePage})), size};
+    madvise(slab_.data(), size, MADV_HUGEPAGE);
+  }
+  return std::exchange(slab_, slab_.subspan(capacity)).data();
+}
+
+}  // namespace paceline
