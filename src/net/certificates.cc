@@ -7,30 +7,30 @@
 #include <openssl/x509v3.h>
 #include <unistd.h>
 
+#include <absl/cleanup/cleanup.h>
 #include <asio/ip/address.hpp>
-
-#include "net/openssl.h"
 
 namespace paceline {
 namespace {
 
 namespace fs = std::filesystem;
-using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
 using Certificate = Owned<X509, X509_free>;
 using File = Owned<BIO, BIO_free>;
 using Extensions = std::vector<std::pair<int, std::string>>;
 
 constexpr int kValidDays = 3650;
+// A certificate fails with its authority, so renewal needs an authority that outlasts it.
+constexpr int kAuthorityValidDays = 10 * kValidDays;
 constexpr const char* kAuthority = "ca";
 
 struct Holder {
-  Key key;
+  PrivateKey key;
   Certificate certificate;
 };
 
 // Signed by `issuer`, or by itself if there is none.
 Holder NewHolder(const std::string& name, const Extensions& extensions, const Holder* issuer) {
-  Holder holder{Key(EVP_EC_gen("P-256")), Certificate(X509_new())};
+  Holder holder{PrivateKey(EVP_EC_gen("P-256")), Certificate(X509_new())};
   RequireOpenSsl(holder.key && holder.certificate, "make a key");
   if (issuer == nullptr) issuer = &holder;
   X509* certificate = holder.certificate.get();
@@ -38,7 +38,8 @@ Holder NewHolder(const std::string& name, const Extensions& extensions, const Ho
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), RandomId());
   // Valid since yesterday, for machines whose clocks are behind.
   X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);
-  X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate),
+                   issuer == &holder ? kAuthorityValidDays : kValidDays, 0, nullptr);
   X509_set_pubkey(certificate, holder.key.get());
   // Not the common name: etcd's gateway turns away clients that have one, once etcd has users.
   X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_organizationName,
@@ -62,7 +63,9 @@ void WritePem(const fs::path& path, mode_t mode, const std::function<int(BIO*)>&
   fs::remove(path);
   const int fd = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
   const File file(fd < 0 ? nullptr : BIO_new_fd(fd, BIO_CLOSE));
-  if (!file || write(file.get()) != 1 || fsync(fd) != 0) {
+  const int folder = open(absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
+  const absl::Cleanup close_folder = [&] { close(folder); };
+  if (!file || write(file.get()) != 1 || fsync(fd) != 0 || fsync(folder) != 0) {
     throw Error(
         fmt::format("cannot write {}: {}", path.string(), std::generic_category().message(errno)));
   }
@@ -78,8 +81,17 @@ void Save(const Holder& holder, const TlsFiles& files) {
 
 template <typename Object>
 Object ReadPem(const fs::path& path, auto read) {
+  const auto refuse_passphrase = [](char*, int, int, void* encrypted) {
+    *static_cast<bool*>(encrypted) = true;
+    return -1;
+  };
+  bool encrypted = false;
   const File file(BIO_new_file(path.c_str(), "r"));
-  Object object(file ? read(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  Object object(file ? read(file.get(), nullptr, refuse_passphrase, &encrypted) : nullptr);
+  if (encrypted) {
+    ERR_clear_error();
+    throw Error(path.string() + " is encrypted: `openssl pkey` writes it without a passphrase");
+  }
   RequireOpenSsl(object != nullptr, "read " + path.string());
   return object;
 }
@@ -90,7 +102,7 @@ TlsFiles Issue(const fs::path& from, const fs::path& to, const std::string& name
     throw InvalidArgument(fmt::format("a certificate cannot be named '{}'", name));
   }
   const TlsFiles own = TlsFilesIn(from, kAuthority);
-  const Holder authority{ReadPem<Key>(own.key, PEM_read_bio_PrivateKey),
+  const Holder authority{ReadPrivateKey(own.key),
                          ReadPem<Certificate>(own.certificate, PEM_read_bio_X509)};
   extensions.insert(extensions.end(), {{NID_basic_constraints, "critical,CA:FALSE"},
                                        {NID_key_usage, "critical,digitalSignature"},
@@ -129,6 +141,10 @@ TlsFiles Authority::IssueServer(const std::string& name,
   });
   return Issue(folder_, folder_, name,
                {{NID_ext_key_usage, "serverAuth,clientAuth"}, {NID_subject_alt_name, names}});
+}
+
+PrivateKey ReadPrivateKey(const fs::path& path) {
+  return ReadPem<PrivateKey>(path, PEM_read_bio_PrivateKey);
 }
 
 bool HoldsAuthority(const fs::path& folder) {

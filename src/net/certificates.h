@@ -1,10 +1,13 @@
 #pragma once
 
+#include <openssl/evp.h>
+
 #include <filesystem>
 #include <string>
 #include <vector>
 
 #include "net/credentials.h"
+#include "net/openssl.h"
 
 namespace paceline {
 
@@ -26,6 +29,10 @@ class Authority {
  private:
   std::filesystem::path folder_;
 };
+
+using PrivateKey = Owned<EVP_PKEY, EVP_PKEY_free>;
+// Refuses an encrypted key, for which OpenSSL would prompt on the terminal.
+PrivateKey ReadPrivateKey(const std::filesystem::path& path);
 
 // Whether the folder has an authority that can sign.
 bool HoldsAuthority(const std::filesystem::path& folder);

@@ -1,11 +1,13 @@
 #include "net/tls.h"
 
+#include <fmt/core.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
 
+#include "net/certificates.h"
 #include "net/handshake.h"
 
 namespace paceline {
@@ -60,14 +62,29 @@ iovec NextRecord(std::span<const iovec> pieces, std::span<std::byte> spare) {
 
 }  // namespace
 
-TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method())) {
-  RequireOpenSsl(context_ != nullptr, "set up TLS");
-  RequireOpenSsl(SSL_CTX_load_verify_file(get(), files.ca.c_str()) == 1,
+void UseTlsFiles(SSL_CTX* context, const TlsFiles& files) {
+  ERR_clear_error();
+  RequireOpenSsl(context != nullptr, "set up TLS");
+  RequireOpenSsl(SSL_CTX_load_verify_file(context, files.ca.c_str()) == 1,
                  "read the TLS authority " + files.ca.string());
-  RequireOpenSsl(SSL_CTX_use_certificate_chain_file(get(), files.certificate.c_str()) == 1,
+  RequireOpenSsl(SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) == 1,
                  "read the TLS certificate " + files.certificate.string());
-  RequireOpenSsl(SSL_CTX_use_PrivateKey_file(get(), files.key.c_str(), SSL_FILETYPE_PEM) == 1,
+  const X509* certificate = SSL_CTX_get0_certificate(context);
+  if (X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0) {
+    throw Error(fmt::format("the TLS certificate {} has expired", files.certificate.string()));
+  }
+  // OpenSSL's own check misses a key of another kind, which it keeps for a second certificate.
+  const PrivateKey key = ReadPrivateKey(files.key);
+  if (X509_check_private_key(certificate, key.get()) != 1) {
+    throw Error(fmt::format("{} is not the key of {}: {}", files.key.string(),
+                            files.certificate.string(), TakeOpenSslError()));
+  }
+  RequireOpenSsl(SSL_CTX_use_PrivateKey(context, key.get()) == 1,
                  "use the TLS key " + files.key.string());
+}
+
+TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method())) {
+  UseTlsFiles(get(), files);
   SSL_CTX_set_min_proto_version(get(), TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
   SSL_CTX_set_verify(get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
@@ -105,21 +122,28 @@ std::string TlsSession::Fingerprint() {
 
 size_t TlsSession::Read(std::span<iovec> into) {
   const std::scoped_lock lock(mutex_);
+  if (read_failure_) std::rethrow_exception(read_failure_);
+  ERR_clear_error();
   size_t total = 0;
-  do {
-    const auto size = static_cast<int>(std::min(into.front().iov_len, kRecordBytes));
-    const int result = SSL_read(ssl_.get(), into.front().iov_base, size);
-    // Bytes that came before a failure count. The next read fails again.
-    if (result <= 0 && total > 0) break;
-    if (Transferred(result) == 0) break;
-    total += result;
-    Skip(into, result);
-  } while (!into.empty() && total < kTurnBytes && SSL_has_pending(ssl_.get()) == 1);
+  try {
+    do {
+      const auto size = static_cast<int>(std::min(into.front().iov_len, kRecordBytes));
+      const size_t count = Transferred(SSL_read(ssl_.get(), into.front().iov_base, size));
+      if (count == 0) break;
+      total += count;
+      Skip(into, count);
+    } while (!into.empty() && total < kTurnBytes && SSL_has_pending(ssl_.get()) == 1);
+  } catch (const Error&) {
+    // Bytes that came before a failure count, and the next read reports it.
+    read_failure_ = std::current_exception();
+    if (total == 0) throw;
+  }
   return total;
 }
 
 size_t TlsSession::Write(std::span<iovec> from) {
   const std::scoped_lock lock(mutex_);
+  ERR_clear_error();
   std::array<std::byte, kRecordBytes> spare;
   size_t total = 0;
   while (!from.empty() && total < kTurnBytes) {
@@ -135,9 +159,10 @@ size_t TlsSession::Write(std::span<iovec> from) {
 
 bool TlsSession::HasBuffered() {
   const std::scoped_lock lock(mutex_);
-  return SSL_has_pending(ssl_.get()) == 1;
+  return read_failure_ || SSL_has_pending(ssl_.get()) == 1;
 }
 
+// The thread's error queue, which any user of OpenSSL fills, must have been empty before the call.
 size_t TlsSession::Transferred(int result) {
   if (result > 0) return result;
   const int error = SSL_get_error(ssl_.get(), result);

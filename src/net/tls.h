@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include <exception>
 #include <mutex>
 #include <span>
 #include <string>
@@ -11,6 +12,9 @@
 #include "net/socket.h"
 
 namespace paceline {
+
+// Loads the authority, the certificate with its chain, and the key. An error names the file.
+void UseTlsFiles(SSL_CTX* context, const TlsFiles& files);
 
 // TLS 1.3 in which both ends show a certificate of the job's authority. Host names are not checked:
 // the handshake inside proves which node answered.
@@ -37,7 +41,7 @@ class TlsSession {
   // As Socket's. A write that was cut short must be followed by the bytes that it left out.
   size_t Read(std::span<iovec> into);
   size_t Write(std::span<iovec> from);
-  // Whether a read may return bytes though the socket has none.
+  // Whether a read may return bytes, or fail, though the socket has none.
   bool HasBuffered();
 
  private:
@@ -45,6 +49,7 @@ class TlsSession {
 
   std::mutex mutex_;
   Owned<SSL, SSL_free> ssl_;
+  std::exception_ptr read_failure_;
 };
 
 }  // namespace paceline

@@ -1,0 +1,111 @@
+#include "net/tls.h"
+
+#include <gmock/gmock.h>
+
+#include <array>
+
+#include "support/cluster_test.h"
+#include "support/reissue.h"
+
+namespace paceline {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class TlsTest : public testing::Test {
+ protected:
+  void ReplaceKey(EVP_PKEY* made, const EVP_CIPHER* cipher) const {
+    const Owned<EVP_PKEY, EVP_PKEY_free> key(made);
+    const Owned<BIO, BIO_free> file(BIO_new_file(files_.key.c_str(), "w"));
+    std::string passphrase = "passphrase";
+    PEM_write_bio_PrivateKey(file.get(), key.get(), cipher, nullptr, 0, nullptr, passphrase.data());
+  }
+
+  void ExpectRefusal(const std::string& cause) const {
+    EXPECT_THAT([&] { const TlsContext context(files_); }, ThrowsMessage<Error>(HasSubstr(cause)));
+  }
+
+  TempFolder folder_;
+  TlsFiles files_ = Authority(folder_.path()).IssueServer("node", {"localhost"});
+};
+
+TEST_F(TlsTest, NamesAKeyOfAnotherKindThanItsCertificates) {
+  ReplaceKey(EVP_RSA_gen(2048), nullptr);
+  ExpectRefusal("node.key is not the key of");
+}
+
+TEST_F(TlsTest, NamesAnEncryptedKeyAndAsksForNoPassphrase) {
+  ReplaceKey(EVP_EC_gen("P-256"), EVP_aes_128_cbc());
+  ExpectRefusal("node.key is encrypted");
+}
+
+TEST_F(TlsTest, NamesItsOwnExpiredCertificate) {
+  Reissue(files_.certificate, folder_.path(),
+          [](X509* certificate) { X509_gmtime_adj(X509_getm_notAfter(certificate), -60); });
+  ExpectRefusal("node.pem has expired");
+}
+
+TEST_F(TlsTest, AnAuthorityOutlastsACertificateThatIsRenewedOnItsLastDay) {
+  const auto days_left = [](const std::filesystem::path& path) {
+    int days = 0;
+    ASN1_TIME_diff(&days, nullptr, nullptr, X509_get0_notAfter(ReadCertificate(path).get()));
+    return days;
+  };
+  EXPECT_GT(days_left(files_.ca), 2 * days_left(files_.certificate));
+}
+
+class TlsSessionTest : public TlsTest {
+ protected:
+  TlsSessionTest() {
+    const auto negotiate = [&] {
+      const bool dialled = dialler_.Negotiate();
+      return listener_.Negotiate() && dialled;
+    };
+    EXPECT_TRUE(Eventually(negotiate));
+  }
+
+  static std::array<Socket, 2> NewPair() {
+    const Socket listener = Socket::Listen({asio::ip::address_v4::loopback(), 0});
+    std::array<Socket, 2> ends = {Socket::Connect(listener.local_endpoint())};
+    Endpoint from;
+    EXPECT_TRUE(Eventually([&] { return (ends[1] = listener.Accept(from)).is_open(); }));
+    return ends;
+  }
+
+  size_t Move(size_t (TlsSession::*transfer)(std::span<iovec>), TlsSession& session, size_t size) {
+    iovec piece{bytes_.data(), size};
+    return (session.*transfer)({&piece, 1});
+  }
+
+  TlsContext context_{files_};
+  std::array<Socket, 2> sockets_ = NewPair();
+  TlsSession dialler_{context_, sockets_[0], true};
+  TlsSession listener_{context_, sockets_[1], false};
+  std::array<char, 4096> bytes_{};
+};
+
+TEST_F(TlsSessionTest, AnErrorThatOtherCodeLeftOnTheThreadBreaksNothing) {
+  ERR_raise(ERR_LIB_USER, 1);
+  EXPECT_EQ(Move(&TlsSession::Read, listener_, 1), 0);
+  while (Move(&TlsSession::Write, dialler_, bytes_.size()) > 0) {
+  }
+  ERR_raise(ERR_LIB_USER, 1);
+  EXPECT_NO_THROW(Move(&TlsSession::Write, dialler_, bytes_.size()));
+}
+
+TEST_F(TlsSessionTest, ADamagedRecordIsReportedAfterTheBytesBeforeIt) {
+  ASSERT_EQ(Move(&TlsSession::Write, dialler_, 10), 10);
+  std::array<char, 37> damaged = {SSL3_RT_APPLICATION_DATA, 3, 3, 0, 32};
+  iovec piece{damaged.data(), damaged.size()};
+  sockets_[0].Write({&piece, 1});
+
+  EXPECT_EQ(Move(&TlsSession::Read, listener_, 100), 10);
+  EXPECT_EQ(ERR_peek_error(), 0) << "the thread's next connection would take this for its own";
+  EXPECT_TRUE(listener_.HasBuffered());
+  EXPECT_THAT([&] { Move(&TlsSession::Read, listener_, 100); },
+              ThrowsMessage<Error>(HasSubstr("bad record mac")));
+}
+
+}  // namespace
+}  // namespace paceline
