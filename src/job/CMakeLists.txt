@@ -1,1 +1,1 @@
-paceline_library(job paceline_net PkgConfig::tomlplusplus)
+paceline_library(job paceline_net paceline_storage PkgConfig::tomlplusplus)

@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "paceline/errors.h"
+#include "storage/file.h"
 
 namespace paceline {
 
@@ -18,7 +19,9 @@ void ThrowErrno(const std::string& what) {
 }
 
 void MakePrivateFolder(const std::filesystem::path& folder) {
-  if (create_directories(folder)) permissions(folder, std::filesystem::perms::owner_all);
+  if (is_directory(folder)) return;
+  OpenFolder(folder);
+  permissions(folder, std::filesystem::perms::owner_all);
 }
 
 std::string ReadFile(const std::filesystem::path& file) {
@@ -44,10 +47,7 @@ void WritePrivateFile(const std::filesystem::path& file, std::string_view conten
     contents.remove_prefix(written);
   }
   if (fsync(descriptor) != 0 || rename(draft.c_str(), file.c_str()) != 0) ThrowErrno(failure);
-
-  const int folder = open(absolute(file).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
-  const absl::Cleanup close_folder = [&] { close(folder); };
-  if (folder < 0 || fsync(folder) != 0) ThrowErrno(failure);
+  File::SyncFolder(absolute(file).parent_path());
 }
 
 }  // namespace paceline

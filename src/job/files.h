@@ -9,7 +9,7 @@ namespace paceline {
 // Throws Error with the cause that errno names: "<what>: Permission denied".
 [[noreturn]] void ThrowErrno(const std::string& what);
 
-// If it does not exist yet.
+// If it does not exist yet, and durably.
 void MakePrivateFolder(const std::filesystem::path& folder);
 
 std::string ReadFile(const std::filesystem::path& file);
