@@ -34,11 +34,14 @@ void AppendSection(const Job& job, std::string_view heading, const TlsFiles& fil
                   heading, relative(files.ca), relative(files.certificate), relative(files.key)));
 }
 
+bool CanRenew(const TlsFiles& files, const fs::path& folder, const std::string& name) {
+  return files.certificate == TlsFilesIn(folder, name).certificate && HoldsAuthority(folder);
+}
+
 void CertifyNodes(const Job& job) {
   const fs::path folder = job.file.parent_path() / "tls";
   const TlsFiles files = TlsFilesIn(folder, "node");
-  if (job.credentials.tls &&
-      (job.credentials.tls->certificate != files.certificate || !HoldsAuthority(folder))) {
+  if (job.credentials.tls && !CanRenew(*job.credentials.tls, folder, "node")) {
     throw InvalidArgument(
         fmt::format("the job already has certificates, and their authority's key is not in {}: "
                     "renew them where "
@@ -60,16 +63,19 @@ void CertifyNodes(const Job& job) {
       folder.string());
 }
 
-// For an etcd that the operator is about to set up. One that `up` runs has its certificates.
+// Unless `up` runs this etcd, or its certificates were made elsewhere.
 void CertifyEtcd(const Job& job) {
+  if (!job.etcd_members.empty()) return;
   std::vector<std::string> addresses;
   for (const std::string& endpoint : job.etcd.endpoints) {
     if (endpoint.starts_with(kHttps)) addresses.push_back(endpoint.substr(kHttps.size()));
   }
-  if (job.etcd.tls || addresses.empty()) return;
-  const Authority authority(job.file.parent_path() / "etcd-tls");
+  const fs::path folder = job.file.parent_path() / "etcd-tls";
+  if (addresses.empty() || (job.etcd.tls && !CanRenew(*job.etcd.tls, folder, "client"))) return;
+  const Authority authority(folder);
   const TlsFiles member = authority.IssueServer("etcd", HostsOf(addresses));
-  AppendSection(job, "etcd.tls", authority.IssueClient("client"));
+  const TlsFiles client = authority.IssueClient("client");
+  if (!job.etcd.tls) AppendSection(job, "etcd.tls", client);
   fmt::print("\nStart each etcd member with:\n");
   for (const char* side : {"", "peer-"}) {
     fmt::print(

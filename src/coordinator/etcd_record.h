@@ -3,6 +3,7 @@
 #include <asio/thread_pool.hpp>
 #include <atomic>
 #include <functional>
+#include <set>
 #include <string>
 
 #include "etcd/client.h"
@@ -32,6 +33,7 @@ class EtcdRecord {
   EtcdClient etcd_;
   const std::string key_;
   std::atomic<bool> reachable_ = true;
+  std::set<std::string> logged_failures_;  // Since the last answer.
   asio::thread_pool thread_{1};
 };
 

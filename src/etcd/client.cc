@@ -4,8 +4,10 @@
 #include <fmt/core.h>
 #include <httplib.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "net/address.h"
 #include "net/tls.h"
 
 namespace paceline {
@@ -26,19 +28,40 @@ uint64_t NumberIn(const json& object, const char* field) {
   return std::stoull(object.value(field, "0"));
 }
 
-std::unique_ptr<httplib::Client> NewHttpClient(const std::string& endpoint,
-                                               const EtcdOptions& options) {
-  if (!endpoint.starts_with(options.tls ? "https://" : "http://")) {
+bool IsAlarm(const std::string& error) { return error.find("alarm:") != std::string::npos; }
+
+// The library's own constructors read neither every IPv6 address nor a certificate's chain.
+std::unique_ptr<httplib::ClientImpl> NewHttpClient(const std::string& endpoint,
+                                                   const EtcdOptions& options) {
+  const std::string_view scheme = options.tls ? "https://" : "http://";
+  if (!endpoint.starts_with(scheme)) {
     throw InvalidArgument(fmt::format(
         "etcd's endpoint '{}' must start with https:// if it has TLS files, and otherwise http://",
         endpoint));
   }
-  const TlsFiles files = options.tls.value_or(TlsFiles{});
-  auto client = std::make_unique<httplib::Client>(endpoint, files.certificate, files.key);
-  if (options.tls) client->set_ca_cert_path(files.ca);
+  const Address address = ParseAddress(endpoint.substr(scheme.size()));
+  std::unique_ptr<httplib::ClientImpl> client;
+  if (options.tls) {
+    auto secure = std::make_unique<httplib::SSLClient>(address.host, address.port);
+    UseTlsFiles(secure->ssl_context(), *options.tls);
+    secure->set_ca_cert_path(options.tls->ca);  // Or it would trust the system's authorities too.
+    client = std::move(secure);
+  } else {
+    client = std::make_unique<httplib::ClientImpl>(address.host, address.port);
+  }
   client->set_keep_alive(true);
   client->set_tcp_nodelay(true);
   return client;
+}
+
+std::string WhyUnanswered(const httplib::ClientImpl& client, httplib::Error error) {
+  if (error != httplib::Error::SSLServerVerification) {
+    return fmt::format("no answer ({})", httplib::to_string(error));
+  }
+  const auto verdict = dynamic_cast<const httplib::SSLClient&>(client).get_openssl_verify_result();
+  return fmt::format(
+      "its certificate is not valid here: {}",
+      verdict == X509_V_OK ? "it does not name this host" : X509_verify_cert_error_string(verdict));
 }
 
 }  // namespace
@@ -47,8 +70,6 @@ class EtcdClient::Gateway {
  public:
   explicit Gateway(EtcdOptions options) : options_(std::move(options)) {
     if (options_.endpoints.empty()) throw InvalidArgument("the job names no etcd endpoints");
-    // Names a missing or mismatched file, which the HTTP library would not.
-    if (options_.tls) const TlsContext check(*options_.tls);
     for (const std::string& endpoint : options_.endpoints) {
       members_.push_back(NewHttpClient(endpoint, options_));
     }
@@ -69,7 +90,7 @@ class EtcdClient::Gateway {
   }
 
   json CallMember(size_t index, const std::string& method, const json& request) {
-    httplib::Client& member = *members_.at(index);
+    httplib::ClientImpl& member = *members_.at(index);
     const Duration timeout = Timeout();
     // A handshake needs no quorum, so a paused member is passed over sooner than a slow one.
     member.set_connection_timeout(timeout / 2);
@@ -79,9 +100,13 @@ class EtcdClient::Gateway {
     const auto fail = [&](const std::string& reason) {
       return Unavailable(fmt::format("etcd at {}: {}", options_.endpoints[index], reason));
     };
-    if (!result) throw fail(fmt::format("no answer ({})", httplib::to_string(result.error())));
+    if (!result) throw fail(WhyUnanswered(member, result.error()));
+    if (result->status == 404) throw fail("it has no JSON gateway: set enable-grpc-gateway");
     json reply = json::parse(result->body, nullptr, /*allow_exceptions=*/false);
-    if (!reply.is_object()) throw fail(fmt::format("HTTP {}, and no JSON", result->status));
+    if (!reply.is_object()) {
+      throw fail(fmt::format("HTTP {}: {:.200}", result->status,
+                             result->body.substr(0, result->body.find('\n'))));
+    }
     if (result->status != 200 || !reply.contains("header")) {
       throw fail(reply.value("message", fmt::format("HTTP {}", result->status)));
     }
@@ -94,7 +119,7 @@ class EtcdClient::Gateway {
   }
 
   EtcdOptions options_;
-  std::vector<std::unique_ptr<httplib::Client>> members_;
+  std::vector<std::unique_ptr<httplib::ClientImpl>> members_;
   size_t current_ = 0;
   Duration stretched_{};
 };
@@ -149,9 +174,12 @@ EtcdHealth EtcdClient::Health(size_t index) {
   try {
     const json status = gateway_->CallMember(index, "maintenance/status", json::object());
     const uint64_t leader = NumberIn(status, "leader");
+    const auto errors = status.value("errors", std::vector<std::string>());
     return {.reachable = true,
             .has_leader = leader != 0,
-            .is_leader = leader == NumberIn(status.at("header"), "member_id")};
+            .is_leader = leader == NumberIn(status.at("header"), "member_id"),
+            .alarmed = std::ranges::any_of(errors, IsAlarm),
+            .cluster = NumberIn(status.at("header"), "cluster_id")};
   } catch (const Unavailable&) {
     return {};
   }

@@ -28,6 +28,8 @@ struct EtcdHealth {
   bool reachable = false;
   bool has_leader = false;
   bool is_leader = false;
+  bool alarmed = false;  // Its quota is full, or it is corrupt. It takes no writes until disarmed.
+  uint64_t cluster = 0;
 };
 
 // Talks to etcd's JSON gateway, for one thread at a time. Each call blocks for one request to one
@@ -39,7 +41,8 @@ class EtcdClient {
   EtcdClient(const EtcdClient&) = delete;
   EtcdClient& operator=(const EtcdClient&) = delete;
 
-  // Both are linearizable, return what the key then holds, and take an absent key as empty.
+  // Both return what the key then holds, and take an absent key as empty. Only the swap is sure to
+  // be linearizable: some releases of etcd may give a stale read after a member was paused.
   // After a throw, the swap may have happened or may yet happen.
   std::string Read(const std::string& key);
   std::string Swap(const std::string& key, const std::string& expected, const std::string& desired);

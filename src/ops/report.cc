@@ -6,6 +6,7 @@
 #include <array>
 #include <future>
 #include <map>
+#include <span>
 #include <tuple>
 
 #include "protocol/ledger/schedule.h"
@@ -17,19 +18,35 @@ namespace {
 constexpr Duration kPatience = 800ms;
 constexpr double kLaggardFactor = 1.5;
 
-NodeReport AskEtcd(const Job& job, size_t index) {
-  const std::string& url = job.etcd.endpoints[index];
-  NodeReport node{{.name = fmt::format("etcd{}", index), .address = url.substr(url.rfind('/') + 1)},
-                  NodeKind::kEtcd};
-  if (index < job.etcd_members.size()) static_cast<NodeSpec&>(node) = job.etcd_members[index];
+std::optional<EtcdHealth> AskEtcd(const Job& job, size_t index) {
   try {
-    const EtcdHealth health = EtcdClient({{url}, job.etcd.tls, kPatience}).Health(0);
-    node.leader = health.is_leader;
-    if (health.reachable) node.state = health.has_leader ? NodeState::kOk : NodeState::kNoMajority;
+    return EtcdClient({{job.etcd.endpoints[index]}, job.etcd.tls, kPatience}).Health(0);
   } catch (const Error&) {
-    node.state = NodeState::kUnknown;  // An operator need not hold etcd's certificate.
+    return std::nullopt;  // An operator need not hold etcd's certificate.
   }
-  return node;
+}
+
+NodeState StateOf(const std::optional<EtcdHealth>& health, uint64_t cluster) {
+  if (!health) return NodeState::kUnknown;
+  if (!health->reachable) return NodeState::kUnreachable;
+  if (health->cluster != cluster) return NodeState::kOtherCluster;
+  if (!health->has_leader) return NodeState::kNoMajority;
+  return health->alarmed ? NodeState::kAlarm : NodeState::kOk;
+}
+
+void AddEtcd(const Job& job, std::span<std::future<std::optional<EtcdHealth>>> answers,
+             Report& report) {
+  uint64_t cluster = 0;  // That of the first member to answer.
+  for (size_t i = 0; i < answers.size(); ++i) {
+    const std::optional<EtcdHealth> health = answers[i].get();
+    if (health && cluster == 0) cluster = health->cluster;
+    const std::string& url = job.etcd.endpoints[i];
+    NodeSpec spec{.name = fmt::format("etcd{}", i), .address = url.substr(url.rfind('/') + 1)};
+    if (i < job.etcd_members.size()) spec = static_cast<const NodeSpec&>(job.etcd_members[i]);
+    NodeReport& node = report.nodes.emplace_back(NodeReport{spec, NodeKind::kEtcd});
+    node.leader = health && health->is_leader;
+    node.state = StateOf(health, cluster);
+  }
 }
 
 auto Authority(const pb::Status& status) {
@@ -49,8 +66,9 @@ std::optional<double> Ratio(double part, double whole) {
 }  // namespace
 
 std::string_view NameOf(NodeState state) {
-  constexpr std::array kNames = {"ok",     "catching_up", "no_majority", "unreachable",
-                                 "paused", "down",        "unknown"};
+  constexpr std::array kNames = {"ok",     "catching_up",   "no_majority",
+                                 "alarm",  "other_cluster", "unreachable",
+                                 "paused", "down",          "unknown"};
   return kNames.at(static_cast<size_t>(state));
 }
 
@@ -137,7 +155,7 @@ Reporter::Reporter(const std::string& job) : job_(LoadJob(job)), connection_(job
 }
 
 Report Reporter::Take() {
-  std::vector<std::future<NodeReport>> etcd(job_.etcd.endpoints.size());
+  std::vector<std::future<std::optional<EtcdHealth>>> etcd(job_.etcd.endpoints.size());
   for (size_t i = 0; i < etcd.size(); ++i) {
     etcd[i] = std::async(std::launch::async, AskEtcd, std::cref(job_), i);
   }
@@ -145,7 +163,7 @@ Report Reporter::Take() {
   AskCoordinators(report);
   if (!report.status.active() || report.status.schedule().empty()) AskServers(report);
   AddServers(report);
-  for (auto& member : etcd) report.nodes.push_back(member.get());
+  AddEtcd(job_, etcd, report);
   for (NodeReport& node : report.nodes) AddProcess(node);
   return report;
 }

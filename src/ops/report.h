@@ -14,6 +14,8 @@ enum class NodeState : uint8_t {
   kOk,
   kCatchingUp,
   kNoMajority,
+  kAlarm,
+  kOtherCluster,
   kUnreachable,
   kPaused,
   kDown,

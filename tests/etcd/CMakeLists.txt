@@ -1,1 +1,1 @@
-paceline_test(etcd paceline_etcd paceline_test_support)
+paceline_test(etcd paceline_etcd paceline_test_support paceline_coordinator)

@@ -104,6 +104,14 @@ TEST_F(EtcdTest, IsClosedToAnotherAuthoritysCertificate) {
   EXPECT_THROW(stranger.Read("key"), Unavailable);
 }
 
+TEST_F(EtcdTest, SaysWhyAMembersCertificateIsNotValid) {
+  TlsFiles suspicious = options_.tls.value();
+  suspicious.ca = Authority(folder_.path() / "foreign").IssueClient("client").ca;
+  EtcdClient etcd({options_.endpoints, suspicious, options_.timeout});
+  EXPECT_THAT([&] { etcd.Read("key"); },
+              ThrowsMessage<Unavailable>(HasSubstr("certificate is not valid here")));
+}
+
 TEST_F(EtcdTest, ListsItsMembersOfWhichOneLeads) {
   EtcdClient etcd(options_);
   std::vector<std::string> names;
