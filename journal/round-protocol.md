@@ -51,11 +51,11 @@ have done.
 id must decide whether to drop it for an adopted round with a lower one. With a tree it holds both, and
 the only rule left is about voting: never for an id below the highest seen.
 
-**One version for each reply, and copy-on-write pages.** The alternative was a version for each stripe,
+**One version for each reply, and copy-on-write.** The alternative was a version for each stripe,
 so that reads overlap the optimizer. A reply would then hold part of a round, the row cache could not
 tell which of the reader's steps it holds, and a checkpoint would need a second mechanism to get one
 version. We take a short exclusive lock to apply, and freeze snapshots, checkpoints and a peer's rebuild
-the same way, by sharing pages.
+the same way, by sharing memory and [copying what changes](rebuilding.md).
 
 **Seats are fixed.** A shard has three seats. Replacing a replica gives its seat to a process with an
 empty disk, which is a fault that the protocol must survive anyway. There is no joint consensus.

@@ -12,7 +12,7 @@ width 16 within 1.3 times its 64 bytes. That leaves 19 bytes for the key and the
 
 ## Layout
 
-Rows and their keys lie in copy-on-write pages of 64 KB, in the order they came. The index holds only
+Rows and their keys lie in pages of 64 KB, in the order they came. The index holds only
 a slot and one byte of hash, 12 to a cache line. Keeping keys in the index would save a cache miss,
 but by arithmetic it needs a load of over 0.7 at all times, and a snapshot would have to freeze the
 index too. That one was not built. Freezing a 4 GB shard copies its page list in 4 to 5 ms.

@@ -8,7 +8,6 @@
 
 namespace paceline {
 
-// Small, since a write while an image is alive copies a whole page.
 constexpr size_t kRowPageBytes = size_t{64} << 10;
 
 // Uninitialised memory that its holder writes only while nobody shares it.

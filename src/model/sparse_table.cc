@@ -49,18 +49,14 @@ class RowRules {
   int32_t last_ticks_ = -1;
 };
 
-Payload PieceOf(SectionHeader header, std::span<const RowPage> pages, SparseTable::Expiry expiry) {
+Payload PieceOf(SectionHeader header, std::span<const FrozenRows::Entry> entries,
+                SparseTable::Expiry expiry) {
   std::vector<uint64_t> keys;
   std::vector<const float*> rows;
-  for (const RowPage& page : pages) {
-    const float* row = page.rows.As<float>().data();
-    for (const uint64_t key : page.keys.As<uint64_t>()) {
-      if (!expiry.Covers(row)) {
-        keys.push_back(key);
-        rows.push_back(row);
-      }
-      row += header.width;
-    }
+  for (const auto [key, row] : entries) {
+    if (expiry.Covers(row)) continue;
+    keys.push_back(key);
+    rows.push_back(row);
   }
   header.rows = keys.size();
   Drafts drafts;
@@ -206,16 +202,13 @@ size_t SparseTable::GrowthFrom(std::span<const uint64_t> keys) const {
 }
 
 void SparseTable::Freeze(std::vector<PieceMaker>& pieces) const {
-  std::vector<RowPage> pages = rows_.Share();
+  const std::shared_ptr<const FrozenRows> frozen = rows_.Freeze();
   const SectionHeader header = {.table = id(), .shape = layout_.dim, .width = layout_.width};
-  for (auto next = pages.begin(); next != pages.end();) {
-    std::vector<RowPage> group;
-    for (size_t bytes = 0; next != pages.end() && bytes + kRowPageBytes < kPartBytes; ++next) {
-      bytes += next->keys.size() + next->rows.size();
-      group.push_back(std::move(*next));
-    }
-    pieces.emplace_back([header, group = std::move(group), expired = expiry()] {
-      return PieceOf(header, group, expired);
+  for (size_t batch = 0; batch < frozen->batches(); ++batch) {
+    pieces.emplace_back([header, frozen, batch, expired = expiry()] {
+      Payload piece;
+      frozen->Visit(batch, [&](auto entries) { piece = PieceOf(header, entries, expired); });
+      return piece;
     });
   }
 }

@@ -1,5 +1,6 @@
 #include "model/image.h"
 
+#include "model/row_map.h"
 #include "model/sharded_model.h"
 #include "model/slice_builder.h"
 
@@ -91,6 +92,58 @@ TEST_F(Image, IsRefusedByAnotherShardOrFormat) {
   std::string newer(head.front().text());
   newer[3] = 2;
   EXPECT_THAT([&] { Shard({0, 2}, RunInTurn).Load({Bytes::CopyOf(newer)}); }, Refuses("format 2"));
+}
+
+// The rows 0, 1, 2... each filled with its own key.
+RowMap NumberedRows(size_t count, uint32_t width) {
+  RowMap rows(width);
+  const Keys keys = KeysBelow(count);
+  std::vector<Slot> slots(count, kNoSlot);
+  rows.AddMissing(keys, slots.data());
+  for (Slot slot = 0; slot < count; ++slot) {
+    std::fill_n(rows.Row(slot), width, static_cast<float>(slot));
+  }
+  return rows;
+}
+
+void ExpectNumbered(const FrozenRows& frozen, size_t count) {
+  uint64_t next = 0;
+  for (size_t batch = 0; batch < frozen.batches(); ++batch) {
+    frozen.Visit(batch, [&](std::span<const FrozenRows::Entry> entries) {
+      for (const auto [key, row] : entries) {
+        ASSERT_EQ(key, next);
+        ASSERT_EQ(row[0], static_cast<float>(next++));
+      }
+    });
+  }
+  EXPECT_EQ(next, count);
+}
+
+TEST(FrozenRows, CopyLittleMoreThanTheRowsThatChange) {
+  RowMap rows = NumberedRows(100'000, 128);
+  const auto frozen = rows.Freeze();
+  std::vector<Slot> scattered;
+  for (Slot slot = 0; slot < rows.size(); slot += 100) scattered.push_back(slot);
+  for (int round = 0; round < 2; ++round) {
+    rows.Unshare(scattered, RunOnThreads);
+    for (const Slot slot : scattered) rows.Row(slot)[0] = -1;
+  }
+  EXPECT_LT(frozen->copied_bytes(), rows.bytes() / 50);
+  ExpectNumbered(*frozen, 100'000);
+}
+
+TEST(FrozenRows, OutliveRowsThatAreErasedAndSlotsThatAreUsedAgain) {
+  for (const size_t count : {3, 1000}) {
+    RowMap rows = NumberedRows(count, 128);
+    const auto frozen = rows.Freeze();
+    while (rows.size() > count / 2) rows.Erase(0);
+    for (uint64_t key = count; key < 3 * count; ++key) {
+      Slot slot = kNoSlot;
+      rows.AddMissing({&key, 1}, &slot);
+      rows.Row(slot & ~kFresh)[0] = -1;
+    }
+    ExpectNumbered(*frozen, count);
+  }
 }
 
 // Replicas on unlike CPUs, and stored rows beside untouched ones, rely on these very bits.
