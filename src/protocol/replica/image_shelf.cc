@@ -24,11 +24,20 @@ void ImageShelf::Keep() {
     }
   });
   if (entries_.size() <= kMaxImages) return;
-  entries_.erase(std::ranges::min_element(entries_, {}, [](auto& e) { return e.second.used; }));
+  Drop(std::ranges::min_element(entries_, {}, [](auto& e) { return e.second.used; })->first);
+}
+
+// Freeing a large image takes long enough for this replica to be taken for dead.
+void ImageShelf::Drop(Version version) {
+  auto dropped = entries_.extract(version);
+  if (dropped.empty()) return;
+  host_.Run(
+      Lane::kSnapshot, [image = std::move(dropped.mapped().image)]() mutable { image = {}; },
+      nullptr);
 }
 
 void ImageShelf::OnRequest(Peer from, const pb::ImageRequest& request) {
-  if (request.release()) return void(entries_.erase(request.version()));
+  if (request.release()) return Drop(request.version());
   if (request.version() > ledger_.version()) return;  // It will ask again.
   if (request.version() == 0 && ledger_.version() > 0) Keep();
   const auto found = entries_.find(request.version() == 0 ? ledger_.version() : request.version());
@@ -56,7 +65,9 @@ void ImageShelf::SendPiece(Peer to, Version version, const ShardImage& image, ui
 
 void ImageShelf::Tick() {
   const Time expired = host_.Now() - kIdleLifetime;
-  std::erase_if(entries_, [&](const auto& entry) { return entry.second.used < expired; });
+  const auto idle =
+      std::ranges::find_if(entries_, [&](auto& e) { return e.second.used < expired; });
+  if (idle != entries_.end()) Drop(idle->first);
 }
 
 }  // namespace paceline

@@ -17,8 +17,6 @@ class ImageShelf {
   void OnRequest(Peer from, const pb::ImageRequest& request);
   void Tick();
 
-  bool empty() const { return entries_.empty(); }
-
  private:
   struct Entry {
     ShardImage image;  // Has no pieces until the apply lane has frozen it.
@@ -26,6 +24,7 @@ class ImageShelf {
     std::vector<std::pair<Peer, uint64_t>> waiting;
   };
 
+  void Drop(Version version);
   void SendPiece(Peer to, Version version, const ShardImage& image, uint64_t piece);
 
   ReplicaHost& host_;

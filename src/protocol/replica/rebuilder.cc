@@ -3,9 +3,14 @@
 #include <fmt/core.h>
 
 namespace paceline {
+namespace {
+
+constexpr Duration kReminderInterval = 1s;
+
+}  // namespace
 
 Rebuilder::Rebuilder(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
-                     Archive& archive, std::function<void(const ImageLoader*)> ended)
+                     Archive& archive, Ended ended)
     : config_(config), host_(host), ledger_(ledger), archive_(archive), ended_(std::move(ended)) {}
 
 void Rebuilder::Start(Peer source) {
@@ -22,8 +27,20 @@ void Rebuilder::OnPiece(Peer from, Message message) {
 }
 
 void Rebuilder::Tick() {
-  if (attempt_) attempt_->download.Tick();
+  if (!attempt_) return;
+  attempt_->download.Tick();
+  RemindSource(*attempt_);
   Continue();
+}
+
+// The source keeps the rounds that follow the image for as long as it hears from us.
+void Rebuilder::RemindSource(Attempt& attempt) {
+  if (attempt.download.version() == 0 || host_.Now() - attempt.reminded < kReminderInterval) return;
+  attempt.reminded = host_.Now();
+  Message message;
+  message.envelope.mutable_fetch()->set_have_version(attempt.download.version());
+  message.envelope.mutable_fetch()->set_later(true);
+  host_.Send(attempt.download.source(), std::move(message));
 }
 
 void Rebuilder::Continue() {
@@ -34,16 +51,16 @@ void Rebuilder::Continue() {
   if (download.failed() || (image.second != 0 && image.second < ledger_.version())) {
     ImageDownload::Release(host_, image.first, image.second);
     attempt_.reset();
-    return ended_(nullptr);
+    return ended_(nullptr, image.first);
   }
   if (download.done()) {
+    ImageDownload::Release(host_, image.first, image.second);
     attempt_->loading = true;
     // Rounds logged on top of the image count as votes, so the image must be on disk first.
     return archive_.Install(loader, [this, loader, image] {
       host_.Log(fmt::format("rebuilt, at version {}", image.second));
-      borrowed_ = image;
       attempt_.reset();
-      ended_(loader.get());
+      ended_(loader.get(), image.first);
     });
   }
   std::optional<Payload> piece = download.Next();
@@ -55,16 +72,6 @@ void Rebuilder::Continue() {
         attempt_.value().loading = false;
         Continue();
       });
-}
-
-std::optional<Peer> Rebuilder::lender() const {
-  return borrowed_ ? std::optional(borrowed_->first) : std::nullopt;
-}
-
-void Rebuilder::ReleaseLender() {
-  if (const auto image = std::exchange(borrowed_, std::nullopt)) {
-    ImageDownload::Release(host_, image->first, image->second);
-  }
 }
 
 }  // namespace paceline

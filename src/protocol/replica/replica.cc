@@ -1,5 +1,7 @@
 #include "protocol/replica/replica.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "model/bf16.h"
@@ -24,7 +26,8 @@ Replica::Replica(ReplicaConfig config, ReplicaHost& host, Disk& disk)
             [this] { return CaughtUp(); }),
       shelf_(host, served_, ledger_),
       archive_(config_, host, disk, ledger_, promise_, served_),
-      peers_(config_, host, ledger_, tree_),
+      supplier_(config_, host, tree_, peers_),
+      fetcher_(host, ledger_, peers_),
       rebuilder_(config_, host, ledger_, archive_, std::bind_front(&Replica::OnRebuildEnded, this)),
       heartbeat_(host, [this] { return Report(); }) {
   LoadFromDisk(disk);
@@ -79,7 +82,7 @@ void Replica::OnMessage(Sender from, Message message) {
     return desk_.OnRequest(from, std::move(message));
   }
   if (message.envelope.has_image_request() && from.role != Role::kWorker) {
-    return shelf_.OnRequest(from.peer, message.envelope.image_request());
+    return OnImageRequest(from, message.envelope.image_request());
   }
   if (message.envelope.has_status_request()) return OnStatusRequest(from.peer);
   if (from.role != Role::kNode) throw InvalidArgument("only a node may send this kind of message");
@@ -107,7 +110,7 @@ void Replica::OnNodeMessage(Peer from, Message message) {
     case pb::Envelope::kRounds:
       return OnRounds(from, message);
     case pb::Envelope::kFetch:
-      if (!distrusts_tables_) peers_.OnFetch(from, envelope.fetch());
+      if (!distrusts_tables_) supplier_.OnFetch(from, envelope.fetch());
       return;
     case pb::Envelope::kImagePiece:
       return rebuilder_.OnPiece(from, std::move(message));
@@ -120,8 +123,16 @@ void Replica::Tick() {
   heartbeat_.Tick();
   CatchUp();
   shelf_.Tick();
+  supplier_.Trim(served_.summary().bytes);
   intake_.DropSettled();
   desk_.Tick();
+}
+
+void Replica::OnImageRequest(Sender from, const pb::ImageRequest& request) {
+  const bool starts_rebuild =
+      from.role == Role::kNode && request.version() == 0 && !request.release();
+  if (starts_rebuild) supplier_.OnStraggler(from.peer, ledger_.version());
+  shelf_.OnRequest(from.peer, request);
 }
 
 void Replica::OnSeal(const Message& message) {
@@ -133,7 +144,7 @@ void Replica::OnSeal(const Message& message) {
   sealing_ = id;
   const bool complete = intake_.Seal(std::move(manifest), bytes, [this](const RoundPtr& round) {
     if (IsStale(round->id())) return;
-    peers_.Broadcast(round);
+    supplier_.Broadcast(round);
     highest_seen_ = round->id();
     Hold(tree_.Add(round));
   });
@@ -147,7 +158,12 @@ void Replica::OnRounds(Peer from, const Message& message) {
   // A spare can be listed in a second shard, if etcd has forgotten its first.
   if (rounds.shard() != config_.shard.index) return;
   if (Overloaded()) return;
-  if (rounds.too_old() && Lacking()) return rebuilder_.Start(from);
+  if (rounds.too_old()) {
+    if (!Lacking() || !fetcher_.OnRefusal(from)) return;
+    far_behind_ = true;
+    return rebuilder_.Start(from);
+  }
+  if (rounds.fetched()) fetcher_.OnAnswer(from, rounds.has_more());
   std::vector<RoundPtr> held;
   for (RoundPtr& round : DecodeRounds(rounds.rounds(), message.payload)) {
     // Holding an old round is harmless. Voting for it is not, and Report never does.
@@ -158,6 +174,7 @@ void Replica::OnRounds(Peer from, const Message& message) {
   const Version before = ledger_.version();
   Hold(held);
   Commit(rounds.committed_round());
+  if (rounds.fetched() && !rounds.has_more() && !rebuilder_.running()) OnNothingMissing();
   const bool progressed = !held.empty() || ledger_.version() > before;
   if (rounds.fetched() && progressed && !Overloaded()) Fetch();
 }
@@ -167,7 +184,7 @@ void Replica::Hold(const std::vector<RoundPtr>& rounds) {
   // Not always the last: an abandoned round may follow one that had waited for its parent.
   const RoundSummary summary = Summarize(**std::ranges::max_element(rounds, {}, &Round::id));
   if (summary.id > received_.id) received_ = summary;
-  peers_.OnProgress(received_.bytes);
+  fetcher_.OnProgress(received_.bytes);
   if (!IsStale(summary.id)) tree_.DropRivalsOf(summary.id);
   archive_.Append(rounds, [this, summary] {
     if (summary.id <= logged_.id) return;
@@ -189,11 +206,7 @@ void Replica::Commit(RoundId id) {
     served_.Apply(round, std::move(effect), ledger_);
     if (checkpoint) shelf_.Keep();
   }
-  // A peer that is downloading an image will need every round since.
-  const size_t bytes = served_.summary().bytes;
-  tree_.TrimRecent(shelf_.empty()
-                       ? std::clamp(bytes, config_.min_recent_bytes, config_.max_recent_bytes)
-                       : std::max(config_.max_recent_bytes, 2 * bytes));
+  supplier_.Trim(served_.summary().bytes);
   intake_.DropSettled();
   desk_.RetryParked();
 }
@@ -216,20 +229,26 @@ bool Replica::Overloaded() const {
 void Replica::CatchUp() {
   if (rebuilder_.running()) return rebuilder_.Tick();
   if (distrusts_tables_) {
-    if (const auto source = peers_.NextSource()) rebuilder_.Start(*source);
+    if (const auto source = fetcher_.NextSource()) rebuilder_.Start(*source);
   } else if (!Lacking()) {
-    peers_.OnProgress(received_.bytes);
-    rebuilder_.ReleaseLender();
-  } else if (peers_.FetchIsDue(/*in_a_hurry=*/!CaughtUp()) && !Overloaded()) {
+    fetcher_.OnProgress(received_.bytes);
+    fetcher_.ForgetLender();
+    OnNothingMissing();
+  } else if (fetcher_.FetchIsDue(/*in_a_hurry=*/!CaughtUp()) && !Overloaded()) {
     Fetch();
   }
 }
 
 void Replica::Fetch() {
-  if (Lacking() && !rebuilder_.running()) peers_.Fetch(highest_seen_, rebuilder_.lender());
+  if (Lacking() && !rebuilder_.running()) fetcher_.Fetch(highest_seen_);
 }
 
-void Replica::OnRebuildEnded(const ImageLoader* image) {
+void Replica::OnNothingMissing() {
+  if (!std::exchange(far_behind_, false)) return;
+  host_.Log(fmt::format("caught up after rebuilding, at version {}", ledger_.version()));
+}
+
+void Replica::OnRebuildEnded(const ImageLoader* image, Peer source) {
   if (image == nullptr) return Commit(committed_);
   Adopt(*image);
   if (distrusts_tables_) {
@@ -237,7 +256,8 @@ void Replica::OnRebuildEnded(const ImageLoader* image) {
     const auto nothing = [] {};
     host_.Run(Lane::kApply, nothing, [this] { distrusts_tables_ = false; });
   }
-  peers_.OnProgress(received_.bytes);
+  fetcher_.OnProgress(received_.bytes);
+  fetcher_.OnAnswer(source, /*has_more=*/true);
   Fetch();
 }
 

@@ -9,9 +9,10 @@
 #include "protocol/replica/heartbeat.h"
 #include "protocol/replica/image_shelf.h"
 #include "protocol/replica/intake.h"
-#include "protocol/replica/peer_exchange.h"
 #include "protocol/replica/rebuilder.h"
 #include "protocol/replica/replica_host.h"
+#include "protocol/replica/round_fetcher.h"
+#include "protocol/replica/round_supplier.h"
 #include "protocol/replica/round_tree.h"
 #include "protocol/replica/served_shard.h"
 
@@ -50,6 +51,7 @@ class Replica {
   // replica.cc: the life of a round.
   void LoadFromDisk(Disk& disk);
   void OnNodeMessage(Peer from, Message message);
+  void OnImageRequest(Sender from, const pb::ImageRequest& request);
   void OnSeal(const Message& message);
   void OnRounds(Peer from, const Message& message);
   void Hold(const std::vector<RoundPtr>& rounds);
@@ -57,7 +59,8 @@ class Replica {
   void OnApplied();
   void CatchUp();
   void Fetch();
-  void OnRebuildEnded(const ImageLoader* image);
+  void OnNothingMissing();
+  void OnRebuildEnded(const ImageLoader* image, Peer source);
   void Adopt(const ImageLoader& image);
   bool Lacking() const;
   bool Overloaded() const;
@@ -68,6 +71,7 @@ class Replica {
   void OnPromiseRequest(Peer from, const pb::Promise& asked);
   void OnLedgerRequest(Peer from, RoundId round);
   void OnStatusRequest(Peer from);
+  void MeetPeers();
   void Obey(uint64_t generation);
   bool IsStale(RoundId id) const;
   bool IsPrimary() const;
@@ -79,9 +83,12 @@ class Replica {
 
   pb::Promise promise_;
   pb::Directive directive_;
+  std::vector<Peer> peers_;  // The shard's other replicas, the primary first.
   pb::Room room_;
   std::optional<Version> floor_;   // What was committed when the coordinator confirmed this boot.
   bool distrusts_tables_ = false;  // They differ from the majority's.
+  bool far_behind_ =
+      false;  // It needs an image, or the rounds that were committed since its image.
 
   RoundId highest_seen_ = 0;
   RoundId committed_ = 0;
@@ -97,7 +104,8 @@ class Replica {
   FrontDesk desk_;
   ImageShelf shelf_;
   Archive archive_;
-  PeerExchange peers_;
+  RoundSupplier supplier_;
+  RoundFetcher fetcher_;
   Rebuilder rebuilder_;
   Heartbeat heartbeat_;
 };

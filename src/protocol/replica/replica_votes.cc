@@ -16,7 +16,7 @@ void Replica::OnDirective(Peer from, const pb::Directive& directive) {
     heartbeat_.Follow(from);
     directive_ = directive;
     highest_seen_ = std::max(highest_seen_, directive.sealed_round());
-    peers_.Follow(directive);
+    MeetPeers();
     if (!IsPrimary()) intake_.ForgetSum();
     if (directive.boot() == config_.boot) {
       if (directive.confirmed() && !floor_) floor_ = directive.committed_version();
@@ -25,6 +25,18 @@ void Replica::OnDirective(Peer from, const pb::Directive& directive) {
     if (directive.answer()) heartbeat_.Beat();
   }
   Commit(directive.committed_round());  // True, whoever says it.
+}
+
+void Replica::MeetPeers() {
+  peers_.clear();
+  const int count = directive_.replicas_size();
+  for (int i = 0; i < count; ++i) {
+    const pb::Node& node =
+        directive_.replicas(static_cast<int>((directive_.primary() + i) % count));
+    if (node.name() == config_.node.name()) continue;
+    host_.Introduce(node);
+    peers_.push_back(PeerOfNode(node.name()));
+  }
 }
 
 // A directive comes only from a coordinator that has its promises, so this needs no sync.
@@ -99,9 +111,9 @@ bool Replica::IsPrimary() const {
 }
 
 // Its disk may be old or empty, and have forgotten rounds and promises. The floor makes up for
-// both.
+// both. One that is far behind would make a primary that holds up every round.
 bool Replica::CaughtUp() const {
-  return floor_ && served_.summary().version >= *floor_ && !distrusts_tables_;
+  return floor_ && served_.summary().version >= *floor_ && !distrusts_tables_ && !far_behind_;
 }
 
 pb::ReplicaBeat Replica::Report() const {

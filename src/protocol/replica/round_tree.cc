@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace paceline {
 namespace {
 
@@ -79,11 +81,10 @@ void RoundTree::DropUnrooted() {
   }
 }
 
-std::optional<std::vector<RoundPtr>> RoundTree::RecentAfter(Version version,
-                                                            size_t max_bytes) const {
+std::vector<RoundPtr> RoundTree::RecentAfter(Version version, size_t max_bytes) const {
   std::vector<RoundPtr> rounds;
   if (version >= root_version_) return rounds;
-  if (root_version_ - version > recent_.size()) return std::nullopt;
+  PACELINE_CHECK(HasAllAfter(version));
   size_t bytes = 0;
   for (size_t i = recent_.size() - (root_version_ - version);
        i < recent_.size() && bytes < max_bytes; ++i) {
@@ -93,8 +94,11 @@ std::optional<std::vector<RoundPtr>> RoundTree::RecentAfter(Version version,
   return rounds;
 }
 
-void RoundTree::TrimRecent(size_t max_bytes) {
-  for (; recent_bytes_ > max_bytes; recent_.pop_front()) recent_bytes_ -= CostOf(*recent_.front());
+void RoundTree::TrimRecent(size_t max_bytes, Version needed_after) {
+  while (recent_bytes_ > max_bytes && recent_.front()->version() <= needed_after) {
+    recent_bytes_ -= CostOf(*recent_.front());
+    recent_.pop_front();
+  }
 }
 
 }  // namespace paceline

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "protocol/replica/round.h"
@@ -30,9 +29,13 @@ class RoundTree {
   // Moves the root to a round that came in an image. Returns the rounds that became held.
   std::vector<RoundPtr> Restart(RoundId id, Version version);
 
-  // Applied rounds after `version`, about `max_bytes` of them at most. None if they are gone.
-  std::optional<std::vector<RoundPtr>> RecentAfter(Version version, size_t max_bytes) const;
-  void TrimRecent(size_t max_bytes);
+  // Whether the applied rounds after `version` are still here.
+  bool HasAllAfter(Version version) const { return version + recent_.size() >= root_version_; }
+  // The first of them, about `max_bytes` at most.
+  std::vector<RoundPtr> RecentAfter(Version version, size_t max_bytes) const;
+  size_t recent_bytes() const { return recent_bytes_; }
+  // Drops the oldest until `max_bytes` are left, but none after `needed_after`.
+  void TrimRecent(size_t max_bytes, Version needed_after = UINT64_MAX);
 
  private:
   std::vector<RoundPtr> AdoptOrphans();

@@ -95,7 +95,8 @@ void ReplicaProcess::Run(Lane lane, std::function<void()> work, std::function<vo
 }
 
 void ReplicaProcess::ScheduleWork(Lane lane) {
-  After(random().Skewed(LaneOf(lane).slowness), [this, lane] { Work(lane); });
+  const Duration delay = std::exchange(LaneOf(lane).delay, {});
+  After(delay + random().Skewed(LaneOf(lane).slowness), [this, lane] { Work(lane); });
 }
 
 // Work takes effect at one instant and its `done` at a later one, so a crash can fall between them.

@@ -51,6 +51,7 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
   // The longest that one piece of work on a lane takes.
   void set_slowness(Lane lane, Duration slowness) { LaneOf(lane).slowness = slowness; }
   void ResetSlowness();
+  void DelayNextWork(Lane lane, Duration delay) { LaneOf(lane).delay = delay; }
 
   void Run(Lane lane, std::function<void()> work, std::function<void()> done) override;
 
@@ -61,6 +62,7 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
   };
   struct LaneState {
     Duration slowness{};
+    Duration delay{};
     std::deque<Job> waiting;
     std::deque<std::function<void()>> finished;
   };

@@ -1,0 +1,128 @@
+// A replica that has fallen far behind takes one image at most, and holds nobody up meanwhile.
+#include "sim/story.h"
+
+namespace paceline::sim {
+namespace {
+
+class Rebuild : public Story {
+ protected:
+  using Verdict = Network::Verdict;
+
+  // Replicas keep no round unless a peer is known to need it.
+  Rebuild() {
+    plan_.shards = 1;
+    plan_.limits.min_recent_bytes = 1;
+    plan_.limits.min_log_bytes = size_t{1} << 30;
+  }
+
+  // Counts the images that `replica` has downloaded, and loses the messages that `lose` picks.
+  void Watch(const ReplicaProcess& replica,
+             std::function<bool(const Process& to, const pb::Envelope&)> lose) {
+    job_->network().set_filter([this, &replica, lose = std::move(lose)](
+                                   const Process& from, const Process& to, const Message& message) {
+      if (&from != &replica) return Verdict::kPass;
+      if (message.envelope.image_request().release()) {
+        ++images_;
+        source_ = &to;
+      }
+      return lose(to, message.envelope) ? Verdict::kDrop : Verdict::kPass;
+    });
+  }
+
+  static void Wipe(ReplicaProcess& replica) {
+    replica.Kill();
+    replica.disk().contents() = {};
+    replica.Start();
+  }
+
+  void AwaitCatchingUp(const ReplicaProcess& replica, Duration limit = 10s) {
+    Await(
+        "the replica to catch up",
+        [&] { return replica.Report().applied_version() + 1 >= version(); }, limit);
+  }
+
+  int images_ = 0;
+  const Process* source_ = nullptr;
+};
+
+TEST_F(Rebuild, TakesOneImageThoughItsSourceIsSlowToSendTheLaterRounds) {
+  Start(3);
+  RunFor(3s);
+  ReplicaProcess& wiped = job_->Backup(0, 1);
+  bool source_is_busy = true;
+  Watch(wiped, [&](const Process& to, const pb::Envelope& envelope) {
+    return source_is_busy && &to == source_ && envelope.has_fetch();
+  });
+  wiped.set_slowness(Lane::kSnapshot, 3s);
+  Wipe(wiped);
+  Await(
+      "the image", [&] { return wiped.Report().applied_version() > 0; }, 30s);
+  RunFor(2s);
+  EXPECT_FALSE(wiped.Report().caught_up());
+  source_is_busy = false;
+  AwaitCatchingUp(wiped);
+  Await("its word", [&] { return wiped.Report().caught_up(); });
+  EXPECT_EQ(images_, 1);
+  Observe();
+}
+
+TEST_F(Rebuild, TakesOneImageThoughSavingItTakesMinutes) {
+  Start(3);
+  RunFor(3s);
+  ReplicaProcess& wiped = job_->Backup(0, 1);
+  Watch(wiped, [&](const Process&, const pb::Envelope& envelope) {
+    if (envelope.image_request().release()) wiped.DelayNextWork(Lane::kSnapshot, 90s);
+    return false;
+  });
+  Wipe(wiped);
+  Await("the download", [&] { return images_ == 1; });
+  RunFor(89s);
+  ASSERT_EQ(wiped.Report().applied_version(), 0);
+  AwaitCatchingUp(wiped);
+  EXPECT_EQ(images_, 1);
+  Observe();
+}
+
+TEST_F(Rebuild, TakesNoImageWhileOnePeerHasTheRounds) {
+  plan_.limits.min_recent_bytes = size_t{1} << 20;
+  Start(3);
+  ReplicaProcess& late = job_->Backup(0, 1);
+  late.Kill();
+  RunFor(1s);
+  // As a peer would that has just been rebuilt itself.
+  Message refusal;
+  refusal.envelope.mutable_rounds()->set_fetched(true);
+  refusal.envelope.mutable_rounds()->set_too_old(true);
+  job_->network().Cut(late, job_->Primary(0));
+  job_->network().Cut(late, job_->Backup(0, 2));
+  late.Start();
+  RunFor(400ms);
+  job_->network().MendAll();
+  late.Receive(job_->Backup(0, 2).sender(), refusal);
+  AwaitCatchingUp(late);
+  EXPECT_EQ(world_.counted("image piece sent"), 0);
+}
+
+TEST_F(Rebuild, AReplicaThatNeedsAnImageIsNotMadePrimary) {
+  Start(3);
+  ReplicaProcess& primary = job_->Primary(0);
+  ReplicaProcess& behind = job_->Backup(0, 1);
+  ReplicaProcess& other = job_->Backup(0, 2);
+  job_->network().Cut(primary, behind);
+  job_->network().Cut(other, behind);
+  RunFor(3s);
+  Lose(pb::Envelope::kImagePiece);
+  job_->network().MendAll();
+  Await("the download", [&] { return world_.counted("image piece sent") > 0; });
+  // A stall of the machine that the other two share.
+  primary.Pause();
+  other.Pause();
+  RunFor(700ms);
+  primary.Resume();
+  other.Resume();
+  AwaitProgress(1s);
+  EXPECT_NE(&job_->Primary(0), &behind);
+}
+
+}  // namespace
+}  // namespace paceline::sim
