@@ -16,7 +16,11 @@ Bags = Tensor | tuple[Tensor, Tensor] | tuple[Tensor, Tensor | None, Tensor]
 
 
 class Collection(nn.Module):
-    """Named tables with no parameters in this process. paceline.torch.Optimizer connects them."""
+    """Named tables whose rows are on the servers. paceline.torch.Optimizer connects them.
+
+    The empty parameter `weight` stands for the rows, so that they can be frozen, cast, and put in a
+    parameter group like any other weights.
+    """
 
     def __init__(
         self,
@@ -28,6 +32,7 @@ class Collection(nn.Module):
     ) -> None:
         super().__init__()
         self.dims = dict(dims)
+        self.weight = nn.Parameter(torch.empty(0))
         self.init = Normal() if init is None else init
         self.optimizer = optimizer
         self.expire_after = expire_after
@@ -58,7 +63,7 @@ class EmbeddingCollection(Collection):
     """Like an nn.Embedding for each name in `dims`, but with a row for every 64-bit id.
 
     Rows start from `init`, by default N(0, 1) as in PyTorch. They are trained by `optimizer`, by
-    default the one that trains the model's first parameter group.
+    default as the parameter group that holds the collection.
     """
 
     def forward(self, ids: Mapping[str, Tensor]) -> dict[str, Tensor]:

@@ -3,7 +3,8 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from typing import Any
+from functools import partial
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -14,7 +15,15 @@ import paceline
 from paceline._table import Queries
 from paceline._worker import Reduce
 from paceline.torch._embeddings import Collection
-from paceline.torch._translate import translate
+from paceline.torch._translate import require_unstepped, translate
+
+
+class _Rows(NamedTuple):
+    """Rows that are trained in the current step."""
+
+    table: str
+    ids: Tensor
+    values: Tensor
 
 
 class Optimizer(torch.optim.Optimizer):
@@ -35,6 +44,7 @@ class Optimizer(torch.optim.Optimizer):
         reduction: Reduce = "mean",
         age_aware: bool = True,
     ) -> None:
+        require_unstepped(optimizer)
         super().__init__(optimizer.param_groups, optimizer.defaults)
         self.worker = worker
         self.clock = 0  # Of the latest step.
@@ -44,12 +54,10 @@ class Optimizer(torch.optim.Optimizer):
         self._rules = self._translate_groups()
         self._observer: paceline.Observer | None = None
         self._step: paceline.Step | None = None
-        self._rows: list[tuple[str, Tensor, Tensor]] = []  # Table, ids and rows read in this step.
+        self._rows: list[_Rows] = []
         self._examples, self._loss = 0, 0.0
-        self._dense = self._declare_parameters(model)
-        for module in model.modules():
-            if isinstance(module, Collection):
-                self._declare_collection(module)
+        self._dense = self._declare(model)
+        self._loaded = self._edit_counts()
 
     def steps(
         self,
@@ -74,7 +82,7 @@ class Optimizer(torch.optim.Optimizer):
                 self._begin(step, timeout)
                 yield batch
         finally:
-            self._step = None
+            self._end_step()
         self.refresh(timeout)
 
     def backward(self, loss: Tensor, examples: int) -> None:
@@ -102,13 +110,10 @@ class Optimizer(torch.optim.Optimizer):
             lr_scale=self._lr_scale(),
             loss=mean_loss if math.isfinite(mean_loss) else None,
         )
-        self._step = None
-        self._rows.clear()
+        self._end_step()
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         super().zero_grad(set_to_none)
-        for _, _, rows in self._rows:
-            rows.grad = None
         self._examples, self._loss = 0, 0.0
 
     def refresh(self, timeout: float | None = None) -> None:
@@ -119,37 +124,65 @@ class Optimizer(torch.optim.Optimizer):
         groups = zip(self.param_groups, self._rates, strict=True)
         return [translate(self._kind, group, lr, self._age_aware) for group, lr in groups]
 
-    def _declare_parameters(self, model: nn.Module) -> dict[str, Tensor]:
+    def _declare(self, model: nn.Module) -> dict[str, Tensor]:
+        """Declares every table, and gives the dense ones' parameters."""
         names = {parameter: name for name, parameter in model.named_parameters()}
-        dense = {}
-        for group, rule in zip(self.param_groups, self._rules, strict=True):
-            for parameter in group["params"]:
-                if parameter not in names:
-                    raise paceline.InvalidArgument(
-                        "the optimizer has a parameter that the model lacks"
-                    )
-                name, size, start = names[parameter], parameter.numel(), _to_numpy(parameter)
-                self.worker.dense(name, size, optimizer=rule, values=start, reduce=self._reduction)
-                dense[name] = parameter
+        groups = {
+            parameter: index
+            for index, group in enumerate(self.param_groups)
+            for parameter in group["params"]
+        }
+        if any(parameter not in names for parameter in groups):
+            raise paceline.InvalidArgument("the optimizer has a parameter that the model lacks")
+        dense = {names[parameter]: parameter for parameter in groups if parameter.numel()}
+        for name, parameter in dense.items():
+            if parameter.is_complex():
+                raise paceline.InvalidArgument(f"{name} is complex, but tables hold real numbers")
+            rule, size, start = (
+                self._rules[groups[parameter]],
+                parameter.numel(),
+                _to_numpy(parameter),
+            )
+            self.worker.dense(name, size, optimizer=rule, values=start, reduce=self._reduction)
+        for module in model.modules():
+            if isinstance(module, Collection):
+                self._declare_collection(module, groups.get(module.weight))
         return dense
 
-    def _declare_collection(self, collection: Collection) -> None:
+    def _declare_collection(self, collection: Collection, group: int | None) -> None:
         for name, dim in collection.dims.items():
             self.worker.sparse(
                 name,
                 dim,
-                optimizer=collection.optimizer or self._rules[0],
+                optimizer=collection.optimizer or self._rules[group or 0],
                 init=collection.init,
                 reduce=self._reduction,
                 expire_after=collection.expire_after,
             )
-        collection.fetch = self._fetch
+        if group is None and collection.optimizer:
+            group = 0
+        collection.fetch = partial(self._fetch, collection.weight, group)
 
     def _begin(self, step: paceline.Step, timeout: float | None) -> None:
+        self._end_step()
+        for name, edits in self._edit_counts().items():
+            if edits != self._loaded[name]:
+                raise paceline.InvalidArgument(
+                    f"{name} was changed in this process, which the servers do not see: set "
+                    "weights before making the optimizer, or discard the change with refresh()"
+                )
         self._step, self.clock = step, step.clock
-        self._rows.clear()
         self.zero_grad()
-        self._load(self._read(dict.fromkeys(self._dense), timeout))
+        self.refresh(timeout)
+
+    def _end_step(self) -> None:
+        lent = {rows.values for rows in self._rows}
+        for group in self.param_groups if lent else ():
+            group["params"] = [each for each in group["params"] if each not in lent]
+        self._step, self._rows = None, []
+
+    def _edit_counts(self) -> dict[str, int]:
+        return {name: parameter._version for name, parameter in self._dense.items()}
 
     def _read(self, queries: Queries, timeout: float | None = None) -> paceline.Read:
         if self._step is not None:
@@ -161,12 +194,21 @@ class Optimizer(torch.optim.Optimizer):
         with torch.no_grad():
             for name, parameter in self._dense.items():
                 parameter.copy_(torch.from_numpy(read[name]).view_as(parameter))
+        self._loaded = self._edit_counts()
 
-    def _fetch(self, ids: dict[str, Tensor]) -> dict[str, Tensor]:
+    def _fetch(
+        self, weight: Tensor, group: int | None, ids: dict[str, Tensor]
+    ) -> dict[str, Tensor]:
+        """Trained rows join their group for the step, where a GradScaler or a clip finds them."""
         read = self._read(self._queries(ids))
-        rows = {name: torch.from_numpy(read[name]).to(keys.device) for name, keys in ids.items()}
-        if self._step is not None and torch.is_grad_enabled():
-            self._rows += [(name, ids[name], rows[name].requires_grad_()) for name in ids]
+        rows = {
+            name: torch.from_numpy(read[name]).to(keys.device, weight.dtype)
+            for name, keys in ids.items()
+        }
+        training = self._step is not None and torch.is_grad_enabled()
+        if training and weight.requires_grad and group is not None:
+            self._rows += [_Rows(name, ids[name], rows[name].requires_grad_()) for name in ids]
+            self.param_groups[group]["params"] += rows.values()
         return rows
 
     @staticmethod
@@ -189,12 +231,24 @@ class Optimizer(torch.optim.Optimizer):
         return updates
 
     def _lr_scale(self) -> float:
+        require_unstepped(self)
+        if len(self.param_groups) != len(self._rules):
+            raise paceline.InvalidArgument(
+                "a parameter group was added: give the optimizer all groups at first, and freeze "
+                "those that start later"
+            )
         if self._translate_groups() != self._rules:
             raise paceline.InvalidArgument(
                 "of an optimizer's options, only lr may change in training"
             )
-        groups = zip(self.param_groups, self._rates, strict=True)
-        scales = [float(group["lr"]) / lr for group, lr in groups if lr]
+        rates = list(
+            zip((float(group["lr"]) for group in self.param_groups), self._rates, strict=True)
+        )
+        if any(now and not first for now, first in rates):
+            raise paceline.InvalidArgument(
+                "an lr that started at 0 cannot be scaled up: make the optimizer with its full lr"
+            )
+        scales = [now / first for now, first in rates if first]
         if not all(math.isclose(scale, scales[0]) for scale in scales):
             raise paceline.InvalidArgument(
                 "a schedule must scale every group's lr by the same factor"

@@ -12,6 +12,14 @@ from paceline._options import SGD, Adagrad, Adam, Optimizer
 _UNSUPPORTED = ("momentum", "nesterov", "lr_decay", "amsgrad", "maximize", "decoupled_weight_decay")
 
 
+def require_unstepped(optimizer: torch.optim.Optimizer) -> None:
+    if any(state.get("step") for state in optimizer.state.values()):
+        raise InvalidArgument(
+            "the optimizer has taken steps, and the servers cannot take over its state: use a new "
+            "one. A job keeps its own state, also in its checkpoints"
+        )
+
+
 def translate(kind: type, group: Mapping[str, Any], lr: float, age_aware: bool) -> Optimizer:
     """Raises ValueError rather than train with another formula than the one asked for."""
     if kind not in (torch.optim.SGD, torch.optim.Adagrad, torch.optim.Adam):
