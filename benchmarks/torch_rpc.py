@@ -7,12 +7,14 @@ and sorted before the timing starts. RPC has no authentication, so give it a net
 """
 
 import argparse
+import itertools
 import json
 import os
 import statistics
 import threading
 import time
 import tomllib
+from collections import deque
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -22,7 +24,6 @@ import torch.multiprocessing as mp
 from torch.distributed import rpc
 
 SCENARIOS = Path(__file__).parents[1] / "src/bench/scenarios"
-WARMUP_SECONDS = 3
 SCRAMBLE = 2654435761  # A prime, so multiplying by it permutes the rows.
 
 
@@ -78,17 +79,25 @@ def make_batch(tables, servers, random):
     return batch
 
 
-def work(batches, begin, end):
-    """Gives the durations of the steps that ended in the timed span, and the sum of all pushes."""
-    durations, pushed, step = [], 0, 0
-    while (start := time.monotonic()) < end:
-        batch = batches[step % len(batches)]
+def work(batches, ahead, begin, end):
+    """Gives the durations of the steps acknowledged in the timed span, and the sum pushed."""
+    durations, pushed, unacknowledged = [], 0, deque()
+
+    def settle(keep):
+        while len(unacknowledged) > keep:
+            started, pushes = unacknowledged.popleft()
+            torch.futures.wait_all(pushes)
+            if begin <= (now := time.monotonic()) < end:
+                durations.append(now - started)
+
+    for batch in itertools.cycle(batches):
+        if (start := time.monotonic()) >= end:
+            break
         torch.futures.wait_all([rpc.rpc_async(to, pull, args[:2]) for to, args in batch])
-        torch.futures.wait_all([rpc.rpc_async(to, push, args) for to, args in batch])
-        if begin <= (now := time.monotonic()) < end:
-            durations.append(now - start)
+        unacknowledged.append((start, [rpc.rpc_async(to, push, args) for to, args in batch]))
         pushed += sum(args[2].numel() for _, args in batch)
-        step += 1
+        settle(ahead)
+    settle(0)
     return durations, pushed
 
 
@@ -111,11 +120,12 @@ def run_node(rank, options, scenario, tables, barrier, results):
     )
     rpc.init_rpc(f"n{rank}", rank=rank, world_size=barrier.parties, rpc_backend_options=over_tcp)
     barrier.wait()
-    begin = time.monotonic() + WARMUP_SECONDS
+    begin = time.monotonic() + options.warmup
     cpu = []
-    for delay in (WARMUP_SECONDS, WARMUP_SECONDS + options.seconds):
+    for delay in (options.warmup, options.warmup + options.seconds):
         (timer := threading.Timer(delay, lambda: cpu.append(time.process_time()))).start()
-    durations, pushed = ([], 0) if is_server else work(batches, begin, begin + options.seconds)
+    end = begin + options.seconds
+    durations, pushed = ([], 0) if is_server else work(batches, options.ahead, begin, end)
     timer.join()
     barrier.wait()
     results.put((durations, pushed - total(), cpu[1] - cpu[0]))
@@ -127,6 +137,8 @@ def main():
     parser.add_argument("load", choices=["dense", "sparse", "small"])
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--warmup", type=float, default=3)
+    parser.add_argument("--ahead", type=int, default=0, help="steps that may be unacknowledged")
     parser.add_argument("--channel", choices=["basic", "mpt_uv"], default="basic")
     options = parser.parse_args()
     scenario = tomllib.loads((SCENARIOS / f"{options.load}.toml").read_text())
