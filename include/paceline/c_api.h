@@ -30,6 +30,7 @@ typedef struct paceline_table paceline_table;
 typedef struct paceline_step paceline_step;
 typedef struct paceline_read paceline_read;
 typedef struct paceline_ticket paceline_ticket;
+typedef struct paceline_loan paceline_loan;
 
 typedef enum {
   PACELINE_ADD,
@@ -89,7 +90,8 @@ typedef struct {
   const char* cursor;  // Null for none.
   size_t cursor_size;
   double lr_scale;
-  const double* loss;  // Null for none.
+  const double* loss;         // Null for none.
+  const paceline_loan* loan;  // Null to copy the values.
 } paceline_push_options;
 
 typedef struct {
@@ -147,6 +149,12 @@ paceline_result paceline_step_take(paceline_step* step, uint64_t items,
                                    const paceline_range** ranges, size_t* count);
 paceline_result paceline_step_push(paceline_step* step, const paceline_rows* updates, size_t count,
                                    const paceline_push_options* options, paceline_ticket** ticket);
+
+// A push that names a loan may send dense tables' values without a copy. They must then stay alive
+// and unchanged until the loan is no longer in use, some time after the step is saved or dropped.
+// Freeing the loan does not end that. Any thread may ask, and a loan may serve many pushes.
+paceline_result paceline_loan_create(paceline_loan** loan);
+paceline_result paceline_loan_in_use(const paceline_loan* loan, bool* in_use);
 
 paceline_result paceline_read_describe(const paceline_read* read, paceline_read_info* info);
 // The values belong to this read alone, so the caller may change them. They last as long as it

@@ -84,6 +84,7 @@ class PushOptions(ctypes.Structure):
         ("cursor_size", c_size_t),
         ("lr_scale", c_double),
         ("loss", ctypes.POINTER(c_double)),
+        ("loan", c_void_p),
     )
 
 
@@ -117,6 +118,8 @@ _PARAMETERS = {
     "step_out_of_time": (_P, _P),
     "step_take": (_P, c_uint64, _P, _P),
     "step_push": (_P, _P, c_size_t, _P, _P),
+    "loan_create": (_P,),
+    "loan_in_use": (_P, _P),
     "read_describe": (_P, _P),
     "read_values": (_P, _P, _P, _P),
     "ticket_state": (_P, c_bool, _P),

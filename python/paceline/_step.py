@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from paceline import _convert, _native
+from paceline import _convert, _loans, _native
 from paceline._errors import InvalidArgument
 from paceline._read import Read, mode_and_bound
 from paceline._table import Queries, Request, Updates
@@ -87,6 +87,7 @@ class Step:
         cursor: bytes | None = None,
         lr_scale: float = 1.0,
         loss: float | None = None,
+        copy: bool = True,
     ) -> Ticket:
         """Ends the step with {sparse_table: (keys, rows), dense_table: values}.
 
@@ -96,6 +97,9 @@ class Step:
 
         `cursor` is saved with the step, `lr_scale` multiplies the learning rates, and the examples'
         mean `loss` is shown to the operator.
+
+        With copy=False, dense tables' arrays are given away: they become read-only, and their
+        memory must not be changed through any other array or tensor either.
         """
         request = Request.of_updates(self._worker._catalog, {} if updates is None else updates)
         options = _native.PushOptions(
@@ -108,9 +112,13 @@ class Step:
             options.cursor, options.cursor_size = bytes(cursor), memoryview(cursor).nbytes
         if loss is not None:
             options.loss = ctypes.pointer(ctypes.c_double(_convert.real("loss", loss)))
-        handle = _native.Handle(
-            "step_push", self._handle.pointer, *request.arguments, ctypes.byref(options)
-        )
+        arguments = self._handle.pointer, *request.arguments, ctypes.byref(options)
+        _loans.collect()
+        if copy:
+            handle = _native.Handle("step_push", *arguments)
+        else:
+            with _loans.lend(request.dense_values()) as options.loan:
+                handle = _native.Handle("step_push", *arguments)
         self.ticket = Ticket(self._worker, handle)
         return self.ticket
 

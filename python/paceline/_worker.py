@@ -12,7 +12,7 @@ from typing import Any, Literal, TypeVar, overload
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from paceline import _convert, _native
+from paceline import _convert, _loans, _native
 from paceline._errors import InvalidArgument
 from paceline._loops import BatchSteps, Pass, PassSteps, Steps
 from paceline._options import Initializer, Optimizer
@@ -196,6 +196,7 @@ class Worker:
         Raises StepDropped for a drop that was neither seen on its ticket nor handed out again.
         """
         _native.call("worker_close", self._handle.pointer, _convert.seconds(timeout))
+        _loans.collect()
 
     def __enter__(self) -> "Worker":
         return self
@@ -212,6 +213,7 @@ class Worker:
     def _leave(self, timeout: float | None = None) -> None:
         if not self._handle.inherited:
             _native.call("worker_leave", self._handle.pointer, _convert.seconds(timeout))
+            _loans.collect()
 
     def _next(
         self, shared: _native.Pass | None, *, catch_up: bool, trim: bool, timeout: float | None

@@ -1,5 +1,7 @@
 #include "paceline/c_api.h"
 
+#include <atomic>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -43,6 +45,10 @@ struct paceline_read : HandleTo<pl::Read> {
 };
 struct paceline_ticket : HandleTo<pl::Ticket> {
   using HandleTo::HandleTo;
+};
+// Polled, since a callback into an interpreter could stall Paceline's threads, or outlive it.
+struct paceline_loan : Handle {
+  std::shared_ptr<std::atomic<size_t>> borrowers = std::make_shared<std::atomic<size_t>>();
 };
 // NOLINTEND(readability-identifier-naming)
 
@@ -142,10 +148,18 @@ std::vector<pl::Query> Queries(const paceline_rows* rows, size_t count) {
   return queries;
 }
 
-std::vector<pl::Update> Updates(const paceline_rows* rows, size_t count) {
+std::shared_ptr<const void> Borrow(const paceline_loan* loan) {
+  if (loan == nullptr) return nullptr;
+  ++*loan->borrowers;
+  return {loan->borrowers.get(), [borrowers = loan->borrowers](const void*) { --*borrowers; }};
+}
+
+std::vector<pl::Update> Updates(const paceline_rows* rows, size_t count,
+                                const std::shared_ptr<const void>& owner) {
   std::vector<pl::Update> updates;
   for (const paceline_rows& in : std::span(rows, count)) {
-    updates.push_back({in.table->object, {in.keys, in.key_count}, {in.values, in.value_count}});
+    updates.push_back(
+        {in.table->object, {in.keys, in.key_count}, {in.values, in.value_count}, owner});
   }
   return updates;
 }
@@ -283,8 +297,18 @@ paceline_result paceline_step_take(paceline_step* step, uint64_t items,
 paceline_result paceline_step_push(paceline_step* step, const paceline_rows* updates, size_t count,
                                    const paceline_push_options* options, paceline_ticket** ticket) {
   return Guard([&] {
-    *ticket = new paceline_ticket(step->object.push(Updates(updates, count), Convert(*options)));
+    *ticket = new paceline_ticket(
+        step->object.push(Updates(updates, count, Borrow(options->loan)), Convert(*options)));
   });
+}
+
+paceline_result paceline_loan_create(paceline_loan** loan) {
+  return Guard([&] { *loan = new paceline_loan; });
+}
+
+paceline_result paceline_loan_in_use(const paceline_loan* loan, bool* in_use) {
+  *in_use = *loan->borrowers != 0;
+  return PACELINE_OK;
 }
 
 paceline_result paceline_read_describe(const paceline_read* read, paceline_read_info* info) {

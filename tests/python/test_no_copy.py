@@ -1,0 +1,83 @@
+import gc
+import weakref
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+SIZE = 4_000_001  # More than the sockets hold, so a push returns before it is sent.
+
+
+def ramp():
+    return np.arange(SIZE, dtype=np.float32)
+
+
+def test_by_default_the_caller_may_change_a_pushed_array(up):
+    cluster = up()
+    with cluster.connect("w") as worker:
+        gradient = ramp()
+        worker.begin().push({worker.dense("t", SIZE): gradient})
+        gradient[:] = np.nan
+    assert_array_equal(cluster.observe("t"), ramp())
+
+
+def test_only_dense_arrays_of_an_accepted_push_are_given_away(up):
+    cluster = up()
+    with cluster.connect("w") as worker:
+        gradient, rows = np.float32([1, np.nan]), np.float32([[3, 4]])
+        updates = {worker.dense("t", 2): gradient, worker.sparse("rows", 2): ([7], rows)}
+        step = worker.begin()
+        with pytest.raises(ValueError, match="not finite"):
+            step.push(updates, copy=False)
+        gradient[1] = 2
+        step.push(updates, copy=False)
+        rows[:] = 0
+        with pytest.raises(ValueError, match="read-only"):
+            gradient[:] = 0
+    assert_array_equal(cluster.observe("t"), [1, 2])
+    assert_array_equal(cluster.observe("rows", [7]), [[3, 4]])
+
+
+def test_an_array_lives_until_its_step_is_saved_through_a_failover(up):
+    cluster = up(mode="lockstep", shards=1, min_workers=2)
+    with cluster.connect("w") as worker, cluster.connect("slow") as slow:
+        table, gradient = worker.dense("t", SIZE), ramp()
+        watched = weakref.ref(gradient)
+        worker.begin().push({table: gradient}, copy=False)
+        del gradient
+        cluster.connect("passer-by").close()  # Closing frees what has been returned.
+        gc.collect()
+        assert watched() is not None
+        cluster.kill_primary()
+        slow.begin().push()
+    assert watched() is None
+    assert_array_equal(cluster.observe("t"), ramp())
+
+
+@pytest.mark.parametrize("host_group", ["", "h"])
+def test_arrays_do_not_pile_up(up, host_group):
+    cluster = up()
+    watched = []
+    with cluster.connect("w", host_group=host_group) as worker:
+        table = worker.dense("t", 100_000)
+        for _ in range(30):
+            gradient = np.ones(table.size, np.float32)
+            watched.append(weakref.ref(gradient))
+            worker.begin().push({table: gradient}, copy=False).wait()
+        assert not any(array() is not None for array in watched[:20])
+    assert (cluster.observe("t") == 30).all()
+
+
+@pytest.mark.parametrize("ending", ["", "del worker; gc.collect()"])
+def test_a_script_may_end_while_its_array_is_in_use(up, ending):
+    cluster = up()
+    script = f"""
+import gc, numpy, paceline
+worker = paceline.connect(name="w")
+table = worker.dense("t", {SIZE})
+worker.begin().push({{table: numpy.arange({SIZE}, dtype="float32")}}, copy=False)
+{ending}
+"""
+    with cluster.python("-c", script) as process:
+        assert process.wait() == 0
+    assert_array_equal(cluster.observe("t"), ramp())
