@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 from paceline._errors import InvalidArgument
 
 JobPath = str | os.PathLike[str]
+_FLOAT32 = np.dtype(np.float32)
 
 
 def job_path(job: JobPath | None) -> str:
@@ -75,10 +76,12 @@ def keys(table: str, given: ArrayLike | None) -> NDArray[np.uint64]:
 
 def values(table: str, given: ArrayLike) -> NDArray[np.float32]:
     """Copies nothing if given contiguous float32."""
-    array = np.asarray(given)
+    array = np.asarray(given, order="C")
+    if array.dtype == _FLOAT32:
+        return array
     if array.dtype.kind not in "fiub":
         raise InvalidArgument(
             f"the values of table '{table}' must be real numbers, not {array.dtype}"
         )
     with np.errstate(over="ignore"):  # The library refuses the infinities that result.
-        return np.asarray(array, np.float32, order="C")
+        return array.astype(_FLOAT32)

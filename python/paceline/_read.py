@@ -8,9 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from paceline import _native
-from paceline._table import Arrays, Catalog, Request, Table
+from paceline._table import Request, Table
 
 Mode = Literal["lockstep", "bounded", "async"]
+_TYPE_CODE = np.dtype(np.float32).str
 
 
 def mode_and_bound(bound: int) -> tuple[Mode, int | None]:
@@ -19,21 +20,20 @@ def mode_and_bound(bound: int) -> tuple[Mode, int | None]:
     return "bounded" if bound else "lockstep", bound
 
 
-def _values(
-    read: _native.Handle, catalog: Catalog, table: Table, query: Arrays
-) -> NDArray[np.float32]:
-    shape = (table.size,) if query.keys is None else (*query.keys.shape, table.dim)
+def _arrays(read: _native.Handle, request: Request) -> dict[str, NDArray[np.float32]]:
+    # A model may have hundreds of tables, so all that can be is done before the loop.
     address, count = ctypes.c_void_p(), ctypes.c_size_t()
-    _native.call(
-        "read_values",
-        read.pointer,
-        catalog.handles[table].pointer,
-        ctypes.byref(address),
-        ctypes.byref(count),
-    )
-    if count.value == 0:
-        return np.empty(shape, np.float32)
-    return np.asarray(_Memory(read, address.value, shape))
+    pointer, answers = read.pointer, (ctypes.byref(address), ctypes.byref(count))
+    arrays = {}
+    for table, query in request.parts:
+        shape = (table.size,) if query.keys is None else (*query.keys.shape, table.dim)
+        _native.call("read_values", pointer, request.catalog.addresses[table.name], *answers)
+        arrays[table.name] = (
+            np.asarray(_Memory(read, address.value, shape))
+            if count.value
+            else np.empty(shape, np.float32)
+        )
+    return arrays
 
 
 class _Memory:
@@ -43,7 +43,7 @@ class _Memory:
         self._owner = owner
         self.__array_interface__ = {
             "version": 3,
-            "typestr": np.dtype(np.float32).str,
+            "typestr": _TYPE_CODE,
             "shape": shape,
             "data": (address, False),
         }
@@ -66,10 +66,7 @@ class Read(Mapping[Table | str, NDArray[np.float32]]):
         self.mode, self.bound = mode_and_bound(info.bound)
         self.version: int = info.version
         self.min_clock: int = info.min_clock
-        self._arrays = {
-            table.name: _values(handle, request.catalog, table, query)
-            for table, query in request.parts
-        }
+        self._arrays = _arrays(handle, request)
         for table, query in request.parts:
             if shares_dense and query.keys is None:  # The neighbours read the same memory.
                 self._arrays[table.name] = self._arrays[table.name].copy()

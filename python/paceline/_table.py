@@ -31,19 +31,25 @@ class Catalog:
     def __init__(self, look_up: str, connection: _native.Handle) -> None:
         self._look_up, self._connection = look_up, connection
         self._tables: dict[str, Table] = {}
-        self.handles: dict[Table, _native.Handle] = {}
+        self._handles: list[_native.Handle] = []
+        self.addresses: dict[str, int | None] = {}  # Of the handles, by table name.
 
     def add(self, name: str, handle: _native.Handle) -> Table:
         dim, size = ctypes.c_uint32(), ctypes.c_uint64()
         _native.call("table_shape", handle.pointer, ctypes.byref(dim), ctypes.byref(size))
         table = Table(name, dim.value, size.value)
-        self.handles.setdefault(table, handle)
+        if name not in self._tables:
+            self._handles.append(handle)
+            self.addresses[name] = handle.pointer.value
         return self._tables.setdefault(name, table)
 
     def find(self, table: Table | str, timeout: float | None = None) -> Table:
         name = table.name if isinstance(table, Table) else table
+        known = self._tables.get(name) if isinstance(name, str) else None
+        if known is not None and (known is table or name is table):
+            return known
         encoded = _convert.text("a table, if not a Table,", name)
-        known = self._tables.get(name) or self.add(
+        known = known or self.add(
             name,
             _native.Handle(
                 self._look_up, self._connection.pointer, encoded, _convert.seconds(timeout)
@@ -54,7 +60,7 @@ class Catalog:
         return known
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Arrays:
     """One table's part of a call. It keeps alive what its C form points to."""
 
@@ -84,8 +90,8 @@ class Arrays:
             )
         return cls(keys, values)
 
-    def to_c(self, table: _native.Handle | None = None) -> _native.Rows:
-        rows = _native.Rows(None if table is None else table.pointer)
+    def to_c(self, table: int | None = None) -> _native.Rows:
+        rows = _native.Rows(table)
         if self.keys is not None:
             rows.keys, rows.key_count = self.keys.ctypes.data, self.keys.size
         if self.values is not None:
@@ -99,7 +105,7 @@ class Request:
     def __init__(self, catalog: Catalog, parts: Iterable[tuple[Table, Arrays]]) -> None:
         self.catalog = catalog
         self.parts = list(parts)
-        rows = [arrays.to_c(catalog.handles[table]) for table, arrays in self.parts]
+        rows = [arrays.to_c(catalog.addresses[table.name]) for table, arrays in self.parts]
         self.arguments = ((_native.Rows * len(rows))(*rows), len(rows))
 
     def dense_values(self) -> list[NDArray[np.float32]]:
