@@ -42,6 +42,9 @@ const std::vector<Load>& Loads() {
       {"CUSTOMER_ADAM", 1, 200, pb::Optimizer::ADAM, {64}, 146'000, 2400},
       {"CUSTOMER_ROW_WISE", 1, 200, pb::Optimizer::ROW_WISE_ADAGRAD, {64}, 146'000, 2400},
       {"CUSTOMER_X10", 1, 200, kAdagrad, {64}, 1'460'000, 24'000},
+      // Unlike the step from CUSTOMER to CUSTOMER_X10, both of these outgrow the cache.
+      {"UNCACHED", 1, 32, kAdagrad, {64}, 1'460'000, 24'000},
+      {"UNCACHED_X10", 1, 32, kAdagrad, {64}, 14'600'000, 240'000},
       {"SHARD_4GB", 1, 200, kAdagrad, {64}, 7'600'000, 2400},
       {"TABLES_240", 4, 32, kAdagrad, Widths(240), 10'000, 200},
       {"WIDTH_1", 4, 32, kAdagrad, {1}, 1'000'000, 20'000},
