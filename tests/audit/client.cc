@@ -18,12 +18,12 @@ using Seconds = std::chrono::duration<double>;
 using Status = paceline::Ticket::Status;
 
 constexpr size_t kWidth = 16, kSpread = 64, kDim = kSpread * kWidth, kRows = 24, kDenseRows = 48;
-constexpr size_t kCells = 24, kPassItems = 600;
+constexpr size_t kCells = 24, kPassItems = 600, kLanes = 8, kExpireAfter = 50;
 constexpr Seconds kTimeout{1};
 
 std::atomic<bool> stopping = false;
 
-double Now() { return Seconds(std::chrono::steady_clock::now().time_since_epoch()).count(); }
+double Now() { return Seconds(std::chrono::system_clock::now().time_since_epoch()).count(); }
 
 Json OrNull(std::optional<int64_t> bound) { return bound ? Json(*bound) : Json(); }
 
@@ -67,11 +67,16 @@ class Client {
     Record("joined", {{"cursor", worker.cursor().value_or("")}});
     Patiently("declare", [&] {
       added_ = worker.sparse("added", kDim, {.bf16 = bf16_}, kTimeout);
-      descended_ = worker.sparse("descended", kDim,
-                                 {.optimizer = paceline::SGD{1}, .age_aware = false, .bf16 = bf16_},
-                                 kTimeout);
+      const paceline::TableOptions descent{
+          .optimizer = paceline::SGD{1}, .age_aware = false, .bf16 = bf16_};
+      descended_ = worker.sparse("descended", kDim, descent, kTimeout);
       dense_ = worker.dense("dense", kDenseRows * kDim, {.bf16 = bf16_}, kTimeout);
       steps_ = worker.sparse("steps", 1, {.bf16 = bf16_}, kTimeout);
+      rated_ = worker.sparse("rated", 1, descent, kTimeout);
+      fleeting_ =
+          worker.sparse("fleeting", 1, {.expire_after = kExpireAfter, .bf16 = bf16_}, kTimeout);
+      adapted_ = worker.sparse("adapted", kLanes, {.optimizer = paceline::Adam{}, .bf16 = bf16_},
+                               kTimeout);
     });
     for (int number = 0; !stopping;) {
       const paceline::Pass pass{"pass" + std::to_string(number), kPassItems, 6};
@@ -188,13 +193,19 @@ class Client {
     const int token = std::uniform_int_distribution(-largest, largest)(random_);
     const std::string cursor = std::to_string(id);
     const auto dense = std::make_shared<std::vector<float>>(Marks(kDenseRows, 1, id, token));
+    const std::vector<uint64_t> cells = Keys(id * kCells, kCells);
+    std::vector<float> gradients(kRows * kLanes);
+    for (size_t at = lane_; at < gradients.size(); at += kLanes) gradients[at] = token;
     Record(
         "push",
         {{"step", id}, {"token", token}, {"cursor", cursor}, {"stream", stream}, {"items", items}});
     pending_.emplace(id, step.push({{added_, rows_, Marks(kRows, 1, id, token)},
                                     {descended_, rows_, Marks(kRows, -1, id, token)},
                                     {dense_, {}, *dense, Chance(0.5) ? dense : nullptr},
-                                    {steps_, Keys(id * kCells, kCells), std::vector(kCells, 1.F)}},
+                                    {steps_, cells, std::vector(kCells, 1.F)},
+                                    {rated_, cells, std::vector(kCells, -1.F)},
+                                    {fleeting_, cells, std::vector(kCells, 1.F)},
+                                    {adapted_, rows_, gradients}},
                                    {.examples = items.size(), .cursor = cursor}));
   }
 
@@ -205,7 +216,7 @@ class Client {
   std::string host_group_;
   bool bf16_;
   std::map<uint64_t, paceline::Ticket> pending_;
-  paceline::Table added_, descended_, dense_, steps_;
+  paceline::Table added_, descended_, dense_, steps_, rated_, fleeting_, adapted_;
   const std::vector<uint64_t> rows_ = Keys(0, kRows);
   const std::vector<paceline::Query> queries_ = {{added_, rows_}, {descended_, rows_}, {dense_}};
 };

@@ -30,7 +30,7 @@ class Client:
 
     def patiently(self, call, *args, **options):
         while True:
-            began = time.monotonic()
+            began = time.time()
             try:
                 return call(*args, **options, timeout=marks.TIMEOUT)
             except paceline.Unavailable as error:
@@ -44,7 +44,7 @@ class Client:
                 del self.pending[step]
 
     def read(self, reader, queries, **options):
-        began = time.monotonic()
+        began = time.time()
         read = self.patiently(reader.read, queries, **options)
         rows = [marks.distinct_rows(read[table]) for table in queries]
         self.record(
@@ -75,6 +75,9 @@ class Client:
         self.descended = declare(worker.sparse, "descended", dim, **descent)
         self.dense = declare(worker.dense, "dense", marks.DENSE_ROWS * dim)
         self.steps = declare(worker.sparse, "steps", 1)
+        self.rated = declare(worker.sparse, "rated", 1, **descent)
+        self.fleeting = declare(worker.sparse, "fleeting", 1, expire_after=marks.EXPIRE_AFTER)
+        self.adapted = declare(worker.sparse, "adapted", marks.LANES, optimizer=paceline.Adam())
         self.queries = {self.added: marks.ROWS, self.descended: marks.ROWS, self.dense: None}
         for step, stream, items in getattr(self, f"loop_{self.style}")():
             self.take_step(step, stream, items)
@@ -127,11 +130,16 @@ class Client:
         place = step_id % marks.SPREAD * marks.WIDTH + 2 * self.lane
         row[place : place + 2] = 1, token
         rows = np.tile(row, (len(marks.ROWS), 1))
+        cells = marks.cells([step_id])[0]
+        gradient = token * np.eye(marks.LANES)[self.lane]
         updates = {
             self.added: (marks.ROWS, rows),
             self.descended: (marks.ROWS, -rows),
             self.dense: np.tile(row, marks.DENSE_ROWS),
-            self.steps: (marks.cells([step_id])[0], np.ones(marks.CELLS)),
+            self.steps: (cells, np.ones(marks.CELLS)),
+            self.rated: (cells, -np.ones(marks.CELLS)),
+            self.fleeting: (cells, np.ones(marks.CELLS)),
+            self.adapted: (marks.ROWS, np.tile(gradient, (len(marks.ROWS), 1))),
         }
         if self.random.random() < 0.02:
             try:

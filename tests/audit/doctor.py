@@ -110,9 +110,59 @@ def keep_another_bound(history):
     history.events["begin"][-1]["bound"] = 2
 
 
-@trips(judge.modes_change_at_their_boundary)
+@trips(judge.boundaries_lie_ahead)
 def announce_a_past_boundary(history):
-    next(change for change in history.events["mode"] if "boundary" in change)["boundary"] = 0
+    history.commands("mode")[-1]["boundary"] = 0
+
+
+@trips(judge.rates_change_at_their_boundary)
+def change_the_rate_on_some_shards(history):
+    history.events["final"][0]["rated"][5][1] = [1, 2]
+
+
+@trips(judge.rates_change_at_their_boundary)
+def ignore_the_rate(history):
+    for begin in history.events["begin"]:
+        begin["bound"] = 0
+    for fate in history.events["final"][0]["rated"]:
+        fate[1] = [1]
+
+
+@trips(judge.optimizers_keep_their_state)
+def reset_one_shards_optimizer(history):
+    history.events["final"][0]["adapted"].append([0] * marks.LANES)
+
+
+@trips(judge.rows_expire_on_time)
+def expire_too_early(history):
+    history.events["final"][0]["fleeting"] = []
+
+
+@trips(judge.rows_expire_on_time)
+def expire_too_late(history):
+    history.events["final"][0]["fleeting"] = history.events["final"][0]["fates"]
+
+
+@trips(judge.status_tells_the_truth)
+def overstate_the_minimum(history):
+    shift(history.events["status"][0], min_clock=1000)
+
+
+@trips(judge.status_tells_the_truth)
+def count_an_example_twice(history):
+    shift(history.events["final"][0], examples=1)
+
+
+@trips(judge.the_first_step_waits_for_min_workers)
+def begin_without_the_last_worker(history):
+    for start in history.events["start"][marks.LANES - 1 :]:
+        shift(start, at=1000)
+
+
+@trips(judge.the_job_resumes_by_itself)
+def stay_stopped(history):
+    end = history.all[-1]["at"]
+    history.all.append({"event": "watched", "by": 0, "began": end, "at": end + judge.RESUME + 1})
 
 
 @trips(judge.reads_report_their_mode)
@@ -132,7 +182,7 @@ def overrun_a_timeout(history):
 
 @trips(judge.waits_end_and_name_the_shard)
 def name_another_shard(history):
-    next(stall for stall in history.events["stall"] if stall["shard"] is not None)["shard"] = 9
+    next(stall for stall in history.events["stall"] if stall["shards"])["shards"] = [9]
 
 
 @trips(judge.rolling_restarts_drop_nothing)

@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import marks
-from rig import Broken, wait_until
+from rig import CLIENTS, PYTHON, Broken, wait_until
 
 # A connection gets through only once its port is known, so that none slips past the cut.
 RULES = """flush ruleset
@@ -93,11 +93,11 @@ class Episodes:
         chosen = self.random.sample(groups, self.random.choice([1, 1, 2, 3, 5]))
         return [self.victims(role, **wanted)[0] for role, wanted in chosen]
 
-    def stall(self, shard=None):
+    def stall(self, *shards):
         """Marks a time in which nothing may be acknowledged."""
-        began = time.monotonic()
+        began = time.time()
         time.sleep(5)
-        self.record("stall", began=began, shard=shard)
+        self.record("stall", began=began, shards=shards)
 
     def old_copy(self, node):
         copy = self.job.folder / "old-copy"
@@ -157,10 +157,10 @@ class Episodes:
             wipe(forgetful, copy)
             if self.random.random() < 0.5:
                 kill(*self.job.nodes(role="coordinator"))
-            began = time.monotonic()
+            began = time.time()
             with suppress(Broken):
                 self.job.run("up", "--timeout", 4)
-            self.record("stall", began=began, shard=None)
+            self.record("stall", began=began, shards=[])
 
     def no_majority(self):
         nodes = self.replicas(2)
@@ -198,7 +198,7 @@ class Episodes:
         self.job.run("down")
 
     def rolling_restart(self):
-        began = time.monotonic()
+        began = time.time()
         self.job.run("restart", "--rolling")
         self.record("gentle", began=began)
 
@@ -229,18 +229,19 @@ class Episodes:
 
     def worker_pause(self, lane):
         """The others must go on without it."""
-        began = time.monotonic()
+        began = time.time()
         with paused({"pid": self.fleet.processes[lane].pid}):
             time.sleep(self.random.uniform(0, 2))
-            self.fleet.await_progress([other for other in range(marks.LANES) if other != lane])
-        self.record("held", began=began, life=self.fleet.life[lane], until=time.monotonic())
+            self.fleet.await_progress([other for other in self.fleet.workers() if other != lane])
+        self.record("held", began=began, life=self.fleet.life[lane], until=time.time())
 
     def worker_hang(self, lane):
-        lane %= 4  # The Python workers.
-        began = time.monotonic()
+        if CLIENTS[lane][0] != PYTHON:
+            lane = next(other for other in self.fleet.workers() if CLIENTS[other][0] == PYTHON)
+        began = time.time()
         self.fleet.processes[lane].send_signal(signal.SIGUSR1)
         time.sleep(4)
-        self.record("held", began=began, life=self.fleet.life[lane], until=time.monotonic())
+        self.record("held", began=began, life=self.fleet.life[lane], until=time.time())
 
 
 WORKER_FAULTS = [name for name in vars(Episodes) if name.startswith("worker_")]

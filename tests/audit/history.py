@@ -10,13 +10,14 @@ from math import inf
 import marks
 
 
+def lines(path):
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+
+
 def load(out):
     """Every event, oldest first. The driver is life 0."""
-    events = [
-        {"by": int(path.stem), **json.loads(line)}
-        for path in (out / "records").glob("*.jsonl")
-        for line in path.read_text().split("\n")[:-1]
-    ]
+    paths = (out / "records").glob("*.jsonl")
+    events = [{"by": int(path.stem), **event} for path in paths for event in lines(path)]
     return sorted(events, key=lambda event: event["at"])
 
 
@@ -84,6 +85,8 @@ class History:
             elif kind in ("saved", "dropped"):
                 step = self.steps[event["step"]]
                 step.ticket, step.settled_at = kind, min(step.settled_at, event["at"])
+        # By how many seconds the times of two machines may disagree.
+        self.skew = max((event["seconds"] for event in self.events["skew"]), default=0)
         self.applied = self.steps_in(self.events["final"][0]) if self.events["final"] else []
         self.lanes = [
             Lane([step for step in self.applied if step.lane == lane])
@@ -94,9 +97,24 @@ class History:
         held = {step for step, _ in state["fates"]}
         return [step for step in self.steps.values() if step.id in held]
 
-    def last_pass_restored(self):
-        streams = [step.push["stream"] for step in self.steps_in(self.events["restored"][0])]
-        return [stream for stream in streams if stream.startswith("pass")][-1]
+    def known_saved(self, step):
+        """A killed worker's step was saved no later than its successor's."""
+        lane = self.lanes[step.lane]
+        place = lane.pushed_by(step.pushed_at)
+        return lane.acks[place] if place < len(lane.acks) else inf
+
+    def in_flight_with(self, step):
+        """The saved steps that may have shared its round."""
+        began, ended = step.pushed_at - self.skew, self.known_saved(step) + self.skew
+        return [
+            other
+            for lane in self.lanes
+            for other in lane.steps[lane.acknowledged_by(began) : lane.pushed_by(ended)]
+        ]
+
+    def commands(self, kind):
+        """Each is recorded before it is given, and again with its answer if one came."""
+        return list({event["began"]: event for event in self.events[kind]}.values())
 
 
 def rows_of(read):

@@ -4,8 +4,9 @@ To judge a run again: python tests/audit/judge.py FOLDER
 """
 
 import sys
+from bisect import bisect_left
 from collections import Counter, defaultdict
-from itertools import islice, pairwise
+from itertools import accumulate, islice, pairwise
 from math import inf
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from history import History, load, rows_of
 WINDOW = 4
 LATE = 5  # Seconds by which a busy machine may overrun a timeout.
 NOTICE = 2  # Seconds that the job may take to notice a lost majority.
+RESUME = 10  # Seconds in which a worker that nothing hinders must save a step.
 RULES = []
 
 
@@ -93,7 +95,8 @@ def reads_hold_only_saved_steps(history):
         for table, row in rows_of(read):
             for number, lane in enumerate(history.lanes):
                 count, tokens = row[2 * number : 2 * number + 2]
-                if not 0 <= count <= lane.pushed_by(read["at"]) or lane.sums[int(count)] != tokens:
+                pushed = lane.pushed_by(read["at"] + history.skew)
+                if not 0 <= count <= pushed or lane.sums[int(count)] != tokens:
                     yield f"{name(read)}: '{table}' holds {count}, {tokens} for w{number}"
 
 
@@ -129,7 +132,7 @@ def reads_hold_own_steps(history):
 def observers_hold_all_acknowledged(history):
     for read in history.events["read"] + history.events["checkpoint"]:
         if not read.get("begun"):
-            yield from lacks(history, read, acknowledged(history, read["began"]))
+            yield from lacks(history, read, acknowledged(history, read["began"] - history.skew))
 
 
 def versions_seen(history):
@@ -166,7 +169,7 @@ def the_gate_holds(history):
     for begin in history.events["begin"]:
         if begin["bound"] is not None:
             for number, count in below(history, begin["clock"] - begin["bound"]).items():
-                if history.lanes[number].pushed_by(begin["at"]) < count:
+                if history.lanes[number].pushed_by(begin["at"] + history.skew) < count:
                     late = history.lanes[number].steps[count - 1]
                     yield f"{name(begin)}, clock {begin['clock']}, came before {late}"
 
@@ -185,27 +188,128 @@ def the_window_holds(history):
             yield f"{name(event)} makes {len(mine)} steps pending"
 
 
+def in_force(commands, first, clock, time):
+    """A command that timed out may or may not have taken effect before the next."""
+    allowed = {first}
+    for change in commands:
+        if "boundary" not in change:
+            if change["began"] < time:
+                allowed.add(change["to"])
+        elif change["boundary"] <= clock:
+            allowed = {change["to"]}
+    return allowed
+
+
+def first_begins(history):
+    return {begin["clock"]: begin for begin in reversed(history.events["begin"])}
+
+
 @rule
 def modes_change_at_their_boundary(history):
-    """P4. A command that timed out may or may not have taken effect before the next."""
-    commands = history.events["mode"]
-    seen = {}
+    """P4."""
+    commands, firsts = history.commands("mode"), first_begins(history)
     for begin in history.events["begin"]:
-        clock, allowed = begin["clock"], {3}
-        if clock not in seen:
-            for change in commands:
-                if change.get("boundary", -1) > clock:
-                    continue
-                if "boundary" in change:
-                    allowed = {change["bound"]}
-                    if begin["at"] < change["began"]:
-                        yield f"{name(change)} chose a boundary that {name(begin)} had reached"
-                elif change["began"] < begin["at"]:
-                    allowed.add(change["bound"])
-        else:
-            allowed = {seen[clock]}
-        if seen.setdefault(clock, begin["bound"]) not in allowed or begin["bound"] not in allowed:
+        clock = begin["clock"]
+        allowed = {firsts[clock]["bound"]}
+        if begin is firsts[clock]:
+            allowed = in_force(commands, 3, clock, begin["at"] + history.skew)
+        if begin["bound"] not in allowed:
             yield f"{name(begin)} has bound {begin['bound']} at clock {clock}, not {allowed}"
+
+
+@rule
+def boundaries_lie_ahead(history):
+    """P4, for modes and for learning rates."""
+    begins = history.events["begin"]
+    times = [begin["at"] for begin in begins]
+    highest = [-1, *accumulate((begin["clock"] for begin in begins), max)]
+    for change in history.commands("mode") + history.commands("rate"):
+        begun = highest[bisect_left(times, change["began"] - history.skew)]
+        if change.get("boundary", inf) <= begun:
+            yield f"{name(change)} chose {change['boundary']}, but clock {begun} had begun"
+
+
+@rule
+def rates_change_at_their_boundary(history):
+    """A step meets one rate on every shard: its clock's, or a blend with those of its round."""
+    commands = history.commands("rate")
+    due = {
+        step.id: in_force(commands, 1, step.clock, step.pushed_at + history.skew)
+        for step in history.applied
+    }
+    rates = dict(history.events["final"][0]["rated"])
+    for step in history.applied:
+        fellows = [step] if step.bound == 0 else history.in_flight_with(step)
+        allowed = set().union(*(due[fellow.id] for fellow in fellows))
+        met = rates.get(step.id, [])
+        if len(met) != 1 or not min(allowed) <= met[0] <= max(allowed):
+            yield f"{step} met the rates {met}, not {allowed}"
+
+
+@rule
+def optimizers_keep_their_state(history):
+    """Through failovers, rebuilds and restores, to the bit."""
+    for state in states(history):
+        if len(state["adapted"]) != 1:
+            yield f"{name(state)}: rows with equal gradients differ: {state['adapted']}"
+    for restored in history.events["restored"]:
+        if restored["adapted"] != history.events["checkpoint"][-1]["adapted"]:
+            yield "the restored job has other weights than its checkpoint"
+
+
+@rule
+def rows_expire_on_time(history):
+    """On every shard at once. A step's round held only steps pushed before it was acknowledged."""
+    for state in states(history):
+        held, kept = history.steps_in(state), dict(state["fleeting"])
+        pushes = [step.pushed_at for step in held]
+        highest = [-1, *accumulate((step.clock for step in held), max)]
+        oldest = highest[-1] - marks.EXPIRE_AFTER
+        for step in held:
+            allowed = [[1]] if step.clock >= oldest else [[1], None]
+            if highest[bisect_left(pushes, history.known_saved(step) + history.skew)] < oldest:
+                allowed = [None]
+            if kept.get(step.id) not in allowed:
+                yield f"{name(state)}, at clock {highest[-1]}: {step} left {kept.get(step.id)}"
+
+
+@rule
+def status_tells_the_truth(history):
+    """Its minimum has been committed, and at the end it counts each saved example once."""
+    for status in history.events["status"]:
+        for number, count in below(history, status["min_clock"]).items():
+            if history.lanes[number].pushed_by(status["at"] + history.skew) < count:
+                yield f"{name(status)} has a minimum of {status['min_clock']} too early"
+    examples = sum(len(step.push["items"]) for step in history.applied)
+    if (counted := history.events["final"][0]["examples"]) != examples:
+        yield f"status counts {counted} examples, but {examples} were saved"
+
+
+@rule
+def the_first_step_waits_for_min_workers(history):
+    first = history.events["begin"][0]
+    started = {e["lane"] for e in history.events["start"] if e["at"] < first["at"] + history.skew}
+    if len(started) < history.events["final"][0]["min_workers"]:
+        yield f"{name(first)} came when only {len(started)} clients had started"
+
+
+@rule
+def the_job_resumes_by_itself(history):
+    """P5. A minority stops nobody, and a worker goes on once a majority is back in its reach."""
+    for number, lane in enumerate(history.lanes):
+        hindered = history.events["stall"] + [
+            event
+            for event in history.events["held"] + history.events["cut_off"]
+            if history.lane_of[event["life"]] == number
+        ]
+        spans = [(event["began"], event.get("until", event["at"])) for event in hindered]
+        spans += [(step.settled_at,) * 2 for step in lane.steps if step.ticket == "saved"]
+        for watch in history.events["watched"]:
+            free = watch["began"]
+            for began, ended in sorted([*spans, (watch["at"],) * 2]):
+                if min(began, watch["at"]) - free > RESUME:
+                    yield f"w{number} saved nothing for {began - free:.1f} s from {free:.3f}"
+                free = max(free, ended)
 
 
 @rule
@@ -238,9 +342,9 @@ def waits_end_and_name_the_shard(history):
             yield f"{name(wait)} came after {took:.3f} s"
         for stall in history.events["stall"]:
             within = stall["began"] + NOTICE < wait["began"] and wait["at"] < stall["at"]
-            shard = stall["shard"]
-            if within and shard is not None and f"shard {shard}" not in wait["text"]:
-                yield f"{name(wait)} does not name shard {shard}: {wait['text']}"
+            names = [f"shard {shard}" for shard in stall["shards"]]
+            if within and names and not any(shard in wait["text"] for shard in names):
+                yield f"{name(wait)} does not name {' or '.join(names)}: {wait['text']}"
 
 
 @rule
@@ -274,7 +378,9 @@ def items_are_trained_once(history):
             yield f"{stream}: items {sorted(wrong)[:10]} were not trained exactly once"
     last_push = {step.push["stream"]: step for step in history.applied if step.push["items"]}
     for event in history.events["pass_done"]:
-        if (step := last_push.get(event["stream"])) is None or step.pushed_at > event["at"]:
+        if (step := last_push.get(event["stream"])) is None or step.pushed_at > event[
+            "at"
+        ] + history.skew:
             yield f"{name(event)} came before {step}"
 
 
@@ -316,16 +422,17 @@ def restores_go_on(history):
                 yield f"{event['stream']} did not train each item once across the restore"
 
 
-def report(out, title):
+def report(history, title):
     """Prints the verdict, and says whether every promise held."""
-    history = History(load(out))
     breaches = {"driver": [event["text"] for event in history.events["broken"]]}
     if history.events["final"]:
         breaches |= {check.__name__: list(check(history)) for check in RULES}
     else:
         breaches["driver"].append("the run did not reach its end")
-    kinds = ("episode", "saved", "dropped", "read", "timeout", "mode", "checkpoint", "pass_done")
-    counts = ", ".join(f"{len(history.events[kind])} {kind}" for kind in kinds)
+    kinds = ("episode", "stall", "saved", "dropped", "read", "timeout", "checkpoint", "pass_done")
+    counts = {kind: len(history.events[kind]) for kind in kinds}
+    counts |= {kind: len(history.commands(kind)) for kind in ("mode", "rate")}
+    counts = ", ".join(f"{count} {kind}" for kind, count in counts.items() if count)
     print(f"{title}: {counts}: {sum(map(len, breaches.values()))} violations")
     for check, found in breaches.items():
         for sentence in found[:3]:
@@ -334,4 +441,4 @@ def report(out, title):
 
 
 if __name__ == "__main__":
-    sys.exit(not report(Path(sys.argv[1]), sys.argv[1]))
+    sys.exit(not report(History(load(Path(sys.argv[1]))), sys.argv[1]))

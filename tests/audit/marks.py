@@ -4,12 +4,15 @@ A worker's name owns a lane: two columns of every row of the three COUNTERS tabl
 steps adds 1 and a random token there, so a row gives, for every lane, how many steps its shard
 has applied and which. Each step also adds 1 to cells of its own in the table "steps", which settle
 its fate. A row is the sum of SPREAD parts, which keeps each float small enough for bf16 to carry
-exactly. client.cc repeats these numbers.
+exactly. The same cells in "rated" show the learning rate that a step met, and in "fleeting" when
+they expire. Every row of "adapted" gets the same gradients, so under Adam they must stay equal.
+client.cc repeats these numbers.
 """
 
 import json
 import os
 import time
+from pathlib import Path
 
 import numpy as np
 
@@ -22,6 +25,7 @@ CELLS = 24
 COUNTERS = ("added", "descended", "dense")
 QUERIES = {"added": ROWS, "descended": ROWS, "dense": None}
 PASS_ITEMS = 600
+EXPIRE_AFTER = 50
 TIMEOUT = 1.0
 
 
@@ -40,11 +44,12 @@ def fates(steps, values):
 
 
 class Recorder:
-    """Appends one JSON line an event, unbuffered, so that a SIGKILL loses nothing."""
+    """Appends one JSON line an event, in Unix time, unbuffered so that a SIGKILL loses nothing."""
 
     def __init__(self, path):
+        Path(path).parent.mkdir(parents=True, exist_ok=True)
         self.file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
 
     def __call__(self, event, **fields):
-        line = json.dumps({"event": event, "at": time.monotonic(), **fields})
+        line = json.dumps({"event": event, "at": time.time(), **fields})
         os.write(self.file, line.encode() + b"\n")

@@ -1,6 +1,5 @@
 """The job and the client processes of one run, seen only through the command line."""
 
-import itertools
 import json
 import ssl
 import subprocess
@@ -77,16 +76,21 @@ class Job:
 
 
 class Fleet:
-    """Each process has a number, its life, and records into records/LIFE.jsonl."""
+    """Each process has a number, its life, and records into records/LIFE.jsonl.
+
+    A lane's lives rise, and no two lanes share one, so machines need not agree on them.
+    """
 
     def __init__(self, out, job, config, record):
         self.out, self.job, self.config, self.record = out, job, config, record
-        self.lives = itertools.count(1)
         self.processes = {}
         self.life = {}
 
     def start(self, lane):
-        life = self.life[lane] = next(self.lives)
+        self.life[lane] = lane + 1
+        while self.path(lane).exists():
+            self.life[lane] += len(CLIENTS)
+        life = self.life[lane]
         program, style = CLIENTS[lane]
         self.record("start", life=life, lane=lane, style=style)
         self.path(lane).touch()
@@ -109,8 +113,12 @@ class Fleet:
         for lane in lanes:
             self.await_exit(self.processes[lane], f"client {lane} to leave")
 
-    def await_progress(self, lanes=range(marks.LANES)):
+    def workers(self):
+        return [lane for lane in self.processes if lane < marks.LANES]
+
+    def await_progress(self, lanes=None):
         """Waits until each of these workers has saved a step that it pushed after this call."""
+        lanes = self.workers() if lanes is None else lanes
         offsets = {lane: self.path(lane).stat().st_size for lane in lanes}
 
         def has_saved(lane):

@@ -1,0 +1,156 @@
+"""Joins the records of several machines into one history, and judges it.
+
+Each FOLDER is one machine's: its witness.jsonl, and RUN/records if it had clients or steered.
+"""
+
+import argparse
+import sys
+from collections import defaultdict
+from itertools import pairwise
+from pathlib import Path
+
+import judge
+import numpy as np
+from history import History, lines, load
+
+SILENCE = 1.5  # Seconds without an echo, after which two machines count as apart.
+MARGIN = 0.5  # Seconds at each end of a silence, in which they may not have been.
+
+
+class Witnesses:
+    """What they all saw, on the clock of the first."""
+
+    def __init__(self, folders):
+        records = [lines(folder / "witness.jsonl") for folder in folders]
+        self.names = [ticks[0]["name"] for ticks in records]
+        echoes = defaultdict(list)
+        for name, ticks in zip(self.names, records, strict=True):
+            for tick in ticks:
+                for peer, times in tick["echoes"].items():
+                    echoes[name, peer].append(times)
+        self.offsets, errors = {self.names[0]: ([0], [0])}, [0]
+        for name in self.names[1:]:
+            if not echoes[name, self.names[0]]:
+                sys.exit(f"The witness on {name} never heard from {self.names[0]}")
+            sent, there, back = self.quickest(echoes[name, self.names[0]]).T
+            self.offsets[name] = sent, there - (sent + back) / 2
+            errors.append(max(back - sent) / 2)
+        self.ticks = {
+            name: self.common(name, [tick["at"] for tick in ticks])
+            for name, ticks in zip(self.names, records, strict=True)
+        }
+        self.contacts, self.skew = {}, 2 * max(errors)
+        for (name, peer), times in echoes.items():
+            sent, there, back = np.transpose(times)
+            sent, back = self.common(name, sent), self.common(name, back)
+            self.contacts[name, peer] = sent[back - sent < MARGIN]
+            if peer in self.names:
+                # An echo that seems to overtake its question shows what the offsets missed.
+                there = self.common(peer, there)
+                known = (self.ticks[peer][0] < sent) & (back < self.ticks[peer][-1])
+                missed = np.maximum(sent - there, there - back)[known].max(initial=0)
+                self.skew = max(self.skew, 2 * max(errors) + missed)
+
+    @staticmethod
+    def quickest(echoes):
+        """The quickest echo of every two seconds, unless it is among the slowest tenth of those."""
+        by_delay = sorted(echoes, key=lambda times: times[0] - times[2])
+        best = np.array(sorted({times[0] // 2: times for times in by_delay}.values()))
+        delays = best[:, 2] - best[:, 0]
+        return best[delays <= np.quantile(delays, 0.9)]
+
+    def common(self, name, times):
+        return times + np.interp(times, *self.offsets[name])
+
+    def met(self, ones, others):
+        """The times at which one of these machines heard from one of those, in any order."""
+        pairs = [pair for a in ones for b in others for pair in ((a, b), (b, a))]
+        return np.concatenate([self.contacts.get(pair, []) for pair in pairs])
+
+
+def silences(times):
+    times = np.sort(times)
+    return [(times[at], times[at + 1]) for at in np.flatnonzero(np.diff(times) > SILENCE)]
+
+
+def hosts(status, role, shard=None):
+    return {
+        node["address"].rpartition(":")[0]
+        for node in status["nodes"]
+        if (node["role"], node["shard"]) == (role, shard)
+    }
+
+
+def outages(witnesses, statuses, role, shard=None):
+    """When no two of a group's machines were in touch. Its seats may move between two statuses."""
+    periods = defaultdict(list)
+    for before, after in pairwise(statuses):
+        group = hosts(before, role, shard) | hosts(after, role, shard)
+        periods[frozenset(group)].append((before["at"], after["at"]))
+    times = []
+    for group, spans in periods.items():
+        met = witnesses.met(group, group)
+        times += [met[(began <= met) & (met < ended)] for began, ended in spans]
+    return silences(np.concatenate(times))
+
+
+def stalls(witnesses, statuses):
+    """Waits must name a shard only if nothing else can be said to hold the job up."""
+    shards = {node["shard"] for node in statuses[0]["nodes"]} - {None}
+    groups = {shard: outages(witnesses, statuses, "replica", shard) for shard in shards}
+    groups["etcd"] = outages(witnesses, statuses, "etcd")
+    for began, ended in sorted(span for spans in groups.values() for span in spans):
+        down = [key for key in groups if any(a < ended and began < b for a, b in groups[key])]
+        down = [] if "etcd" in down else down
+        yield {"event": "stall", "began": began + MARGIN, "at": ended - MARGIN, "shards": down}
+
+
+def hindrances(witnesses, statuses, name, life):
+    """When a client's machine stood still, and when it was apart from another that ran."""
+    for began, ended in silences(witnesses.ticks[name]):
+        yield {"event": "held", "life": life, "began": began, "until": ended, "at": ended}
+    coordinators = hosts(statuses[0], "coordinator")
+    for peer in {node["address"].rpartition(":")[0] for node in statuses[0]["nodes"]}:
+        busy = witnesses.met([peer], coordinators)
+        for began, ended in silences(witnesses.met([name], [peer])):
+            if np.any((began + MARGIN < busy) & (busy < ended - MARGIN)):
+                yield {"event": "cut_off", "life": life, "began": began, "at": ended}
+
+
+def gather(witnesses, folders, run):
+    events, homes = [], {}
+    for name, folder in zip(witnesses.names, folders, strict=True):
+        for event in load(folder / run):
+            for key in event.keys() & {"at", "began", "until"}:
+                event[key] = float(witnesses.common(name, event[key]))
+            if event["event"] == "start":
+                homes[event["life"]] = name
+            events.append(event)
+    events.sort(key=lambda event: event["at"])
+    statuses = [event for event in events if event["event"] == "status"]
+    if not statuses:
+        sys.exit(f"No folder holds {run}/records from `spread.py steer`")
+    derived = [
+        {"event": "skew", "at": events[0]["at"], "seconds": witnesses.skew},
+        {"event": "watched", "began": statuses[0]["at"], "at": statuses[-1]["at"]},
+        *stalls(witnesses, statuses),
+    ]
+    for life, name in homes.items():
+        derived += hindrances(witnesses, statuses, name, life)
+    events += [{"by": 0, **event} for event in derived]
+    return sorted(events, key=lambda event: event["at"])
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run", help="the name of the folder that spread.py was given")
+    parser.add_argument("folders", type=Path, nargs="+", metavar="FOLDER")
+    options = parser.parse_args()
+    witnesses = Witnesses(options.folders)
+    history = History(gather(witnesses, options.folders, options.run))
+    title = f"{options.run}, clocks within {witnesses.skew * 1000:.1f} ms"
+    sys.exit(not judge.report(history, title))
+
+
+if __name__ == "__main__":
+    main()

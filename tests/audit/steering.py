@@ -1,0 +1,173 @@
+"""What an operator does during a run and after it, with a record of each answer."""
+
+import json
+import random
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+import marks
+import numpy as np
+from rig import PATIENCE, Broken, Job, command
+from safetensors.numpy import load_file
+
+import paceline
+
+MODES = {"lockstep": 0, "1": 1, "3": 3, "10": 10, "async": None}
+RATES = {"1": 1, "2": 2, "4": 4}
+
+
+def exported_fates(tensors, table):
+    cells = tensors[f"{table}.keys"]
+    steps, places = np.unique(cells // marks.CELLS, return_inverse=True)
+    values = np.zeros((len(steps), marks.CELLS))
+    np.add.at(values, (places, cells % marks.CELLS), tensors[f"{table}.values"][:, 0])
+    return marks.fates(steps.tolist(), values)
+
+
+def counters(read):
+    return {table: marks.distinct_rows(read[table]) for table in marks.COUNTERS}
+
+
+class Steering:
+    def __init__(self, job, out, record, seed, checkpoint_every):
+        self.job, self.out, self.record, self.seed = job, out, record, seed
+        self.checkpoint_every = checkpoint_every
+        self.last_checkpoint = out / "checkpoint"
+        self.ending = threading.Event()
+
+    @contextmanager
+    def chores(self):
+        """Runs them beside the caller's block, and ends with a checkpoint under load."""
+        with ThreadPoolExecutor(4) as pool:
+            chores = [
+                pool.submit(self.keep_changing, "mode", MODES, ["mode"]),
+                pool.submit(self.keep_changing, "rate", RATES, ["lr", "--table", "rated"]),
+                pool.submit(self.take_checkpoints),
+                pool.submit(self.watch_status),
+            ]
+            try:
+                yield
+            finally:
+                self.ending.set()
+            for chore in chores:
+                chore.result()
+        self.checkpoint()
+
+    def keep_changing(self, kind, choices, words):
+        draw = random.Random(f"{self.seed} {kind}")
+        while not self.ending.wait(draw.uniform(0.1, 2)):
+            choice = draw.choice(list(choices))
+            while not self.ending.is_set():
+                change = {"began": time.time(), "to": choices[choice]}
+                self.record(kind, **change)
+                with suppress(Broken):
+                    answer = self.job.run(*words, choice, "--timeout", 3, "--json")
+                    self.record(kind, **change, **answer)
+                    break
+
+    def watch_status(self):
+        while not self.ending.wait(1):
+            with suppress(Broken):
+                status = self.job.status()
+                if status["can_commit"]:
+                    nodes = [
+                        {key: node[key] for key in ("address", "role", "shard", "state", "leader")}
+                        for node in status["nodes"]
+                    ]
+                    self.record("status", min_clock=status["min_clock"], nodes=nodes)
+
+    def take_checkpoints(self):
+        while True:
+            try:
+                self.checkpoint()
+            except Broken:
+                pass  # A fault may stop it.
+            except json.JSONDecodeError as error:
+                self.record("broken", text=f"checkpoint --json printed {error.doc!r}")
+            if self.ending.wait(self.checkpoint_every):
+                return
+
+    def checkpoint(self):
+        began = time.time()
+        path = self.out / f"checkpoint-{began}"
+        version = self.job.run("checkpoint", path, "--timeout", 20, "--json")["version"]
+        try:
+            tensors = self.export("--from", path)
+        except Broken as error:
+            self.record("broken", text=str(error))
+            return
+        self.record(
+            "checkpoint",
+            began=began,
+            version=version,
+            rows=counters({name.removesuffix(".values"): tensors[name] for name in tensors}),
+            fates=exported_fates(tensors, "steps"),
+            fleeting=exported_fates(tensors, "fleeting"),
+            adapted=np.unique(tensors["adapted.values"], axis=0).tolist(),
+        )
+        shutil.rmtree(self.last_checkpoint, ignore_errors=True)
+        path.rename(self.last_checkpoint)
+
+    def export(self, *source):
+        path = self.out / "export"
+        command("export", path, *source)
+        tensors = load_file(path)
+        path.unlink()
+        return tensors
+
+    def read_all(self, event, job):
+        """An export says which steps left a trace, and an observer then reads them."""
+        steps = [step for step, _ in exported_fates(self.export("--job", job.folder), "steps")]
+        queries = dict.fromkeys(("steps", "rated", "fleeting"), marks.cells(steps))
+        queries |= {**marks.QUERIES, "adapted": marks.ROWS}
+        read = paceline.observe(job.folder).read(queries, timeout=PATIENCE)
+        status = job.status()
+        self.record(
+            event,
+            rows=counters(read),
+            fates=marks.fates(steps, read["steps"]),
+            rated=marks.fates(steps, read["rated"]),
+            fleeting=marks.fates(steps, read["fleeting"]),
+            adapted=np.unique(read["adapted"], axis=0).tolist(),
+            examples=status["examples"],
+            min_workers=status["settings"]["min_workers"],
+        )
+
+    def read_final(self):
+        self.read_all("final", self.job)
+
+    def observe(self):
+        """The job may refuse this read, but must not answer it from older data."""
+        with suppress(paceline.Unavailable):
+            began = time.time()
+            read = paceline.observe(self.job.folder).read(marks.QUERIES, timeout=1)
+            self.record("read", began=began, version=read.version, min_clock=0, rows=counters(read))
+
+    def restore(self):
+        """Goes on from the last checkpoint that was taken under load, on fewer shards."""
+        job = Job(self.out / "restored")
+        job.run("up", "--shards", 2, "--replicas", 1)
+        try:
+            job.run("restore", self.last_checkpoint)
+            self.read_all("restored", job)
+            for lane in range(marks.LANES):
+                with paceline.connect(job.folder, f"w{lane}", timeout=PATIENCE) as worker:
+                    self.record("resumed", lane=lane, cursor=(worker.cursor or b"").decode())
+            self.finish_pass(job)
+        finally:
+            job.run("down")
+
+    def finish_pass(self, job):
+        streams = [entry["name"] for entry in job.status()["passes"]]
+        stream = max(streams, key=lambda name: int(name.removeprefix("pass")))
+        with paceline.connect(job.folder, "finisher", timeout=PATIENCE) as worker:
+            clocks, items = [], []
+            epoch = paceline.Pass(stream, marks.PASS_ITEMS, batch=100)
+            for step, batch in worker.steps(epoch, timeout=PATIENCE):
+                clocks.append(step.clock)
+                items += batch.tolist()
+                step.push().wait(timeout=PATIENCE)
+        self.record("finished", stream=stream, clocks=clocks, items=items)
