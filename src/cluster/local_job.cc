@@ -10,7 +10,6 @@
 #include <map>
 #include <set>
 
-#include "base/cores.h"
 #include "cluster/limits.h"
 #include "job/files.h"
 #include "job/naming.h"
@@ -84,13 +83,6 @@ void AddNodes(const Layout& layout, Job& job) {
   for (uint32_t i = 0; i < layout.spares; ++i) job.servers.push_back({node(SpareName(i), true)});
 }
 
-// The servers share this machine, so none may size itself as if it had the machine alone.
-Resources ShareOfMachine(uint32_t shards) {
-  const uint32_t cores = UsableCores() / shards;
-  return {.network_threads = std::clamp(cores / 4, 1U, 4U),
-          .compute_threads = std::clamp(cores / 2, 1U, 8U)};
-}
-
 // Mutual TLS closes etcd to the machine's other users.
 void SecureEtcd(Job& job) {
   std::set<std::string> hosts = {"127.0.0.1"};  // Where members' connections come from.
@@ -135,7 +127,6 @@ Job MakeLocalJob(const fs::path& folder, const ClusterShape& shape) {
           .secret_file = folder / "secret",
           .credentials = {.job_id = NewJobId(RandomId()), .secret = NewSecret()}};
   AddNodes(shape.ApplyTo(job), job);
-  job.resources = ShareOfMachine(job.ShardCount());
   if (shape.edit) shape.edit(job);
   CheckJob(job);
   SecureEtcd(job);

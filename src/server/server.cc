@@ -15,7 +15,7 @@ namespace {
 // Unless the job says otherwise, the cores are divided among the shards that have a replica on this
 // host: it is their primaries that do most of the work.
 size_t Threads(uint32_t configured, const Job& job, const ServerSpec& spec) {
-  constexpr size_t kMostByDefault = 4;
+  constexpr size_t kMostByDefault = 8;
   if (configured > 0) return configured;
   const auto is_here = [&](const pb::Node& node) {
     return OnOneHost(node.address(), spec.address);
