@@ -36,7 +36,9 @@ void Primaries::Apply(const Change& change, Stamp term) {
   Shard& shard = shards_[change.shard];
   const std::vector<ReplicaRoster::Seat>& seats = roster_.seats(change.shard);
   if (shard.primary && shard.primary != change.primary) {
-    shard.candidates[shard.primary_peer].demoted_at = host_.Now();
+    // One that has restarted since it was named has a clean record.
+    Candidate& deposed = shard.candidates[shard.primary_peer];
+    if (deposed.boot == shard.primary_boot) deposed.demoted_at = host_.Now();
     notebook_.Note(change.kind,
                    fmt::format("shard {}: {} {}; {} is primary", change.shard,
                                seats[*shard.primary].node.name(), change.why,
@@ -44,6 +46,7 @@ void Primaries::Apply(const Change& change, Stamp term) {
   }
   shard.primary = change.primary;
   shard.primary_peer = change.primary ? seats[*change.primary].peer : 0;
+  shard.primary_boot = change.primary ? seats[*change.primary].beat.boot() : 0;
   shard.term = term;
   shard.named_at = host_.Now();
 }

@@ -58,6 +58,7 @@ class Primaries {
     uint32_t preferred = 0;
     std::optional<uint32_t> primary;
     Peer primary_peer = 0;
+    uint64_t primary_boot = 0;
     Stamp term = 0;
     Time named_at;
     int strikes = 0;

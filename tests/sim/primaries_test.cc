@@ -1,0 +1,85 @@
+// How primaries go back to their own seats after failovers.
+#include <vector>
+
+#include "sim/story.h"
+
+namespace paceline::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Handovers : public Story {
+ protected:
+  Handovers() { plan_.shards = 3; }
+
+  bool IsHome(uint32_t shard) { return &job_->Primary(shard) == &job_->replica(shard, shard); }
+
+  void RestartPrimary(uint32_t shard) {
+    ReplicaProcess& primary = job_->Primary(shard);
+    primary.Kill();
+    Await("a stand-in", [&] { return !IsHome(shard); });
+    primary.Start();
+  }
+
+  // The version that records each handover so far.
+  std::vector<Version> Recorded() {
+    std::vector<Version> versions;
+    for (const pb::Event& event : ledger().events()) {
+      if (event.kind() == "handover") versions.push_back(event.version());
+    }
+    return versions;
+  }
+};
+
+TEST_F(Handovers, ThatAreNearlyDueGoTogetherAndALateOneWaits) {
+  Start(3);
+  RestartPrimary(0);
+  RunFor(5s);
+  RestartPrimary(1);
+  RunFor(5s);
+  RestartPrimary(2);
+  RunFor(4s);
+  EXPECT_THAT(Recorded(), IsEmpty());
+
+  Await(
+      "the first handover", [&] { return !Recorded().empty(); }, 2s);
+  const Version together = Recorded().front();
+  EXPECT_THAT(Recorded(), ElementsAre(together, together));
+  EXPECT_TRUE(IsHome(0) && IsHome(1) && !IsHome(2));
+  RunFor(9s);
+  EXPECT_FALSE(IsHome(2));
+  Await(
+      "the last handover", [&] { return IsHome(2); }, 2s);
+
+  AwaitProgress();
+  EXPECT_EQ(world_.counted("step dropped"), 0);
+  Observe();
+}
+
+TEST_F(Handovers, ReachAPrimaryThatRestartedBeforeItWasMissed) {
+  Start(3);
+  job_->replica(0, 0).CutPower();
+  job_->replica(0, 0).Start();
+  Await("a stand-in", [&] { return !IsHome(0); });
+  Await(
+      "the handover", [&] { return IsHome(0); }, 17s);
+  AwaitProgress();
+}
+
+TEST_F(Handovers, PassOverAPrimaryThatFellSilentUntilItRestarts) {
+  Start(3);
+  ReplicaProcess& home = job_->replica(0, 0);
+  home.Pause();
+  Await("a stand-in", [&] { return !IsHome(0); });
+  home.Resume();
+  RunFor(30s);
+  EXPECT_FALSE(IsHome(0));
+  home.Kill();
+  home.Start();
+  Await(
+      "the handover", [&] { return IsHome(0); }, 17s);
+}
+
+}  // namespace
+}  // namespace paceline::sim
