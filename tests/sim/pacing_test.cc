@@ -1,5 +1,6 @@
 // How many rounds a fleet needs, and what its laggards cost it, in simulated time.
 #include <algorithm>
+#include <tuple>
 
 #include "sim/story.h"
 
@@ -67,14 +68,24 @@ TEST_F(Pacing, DoesNotDelayATicketThatIsWaitedFor) {
   }
 }
 
-class PassWithLaggards : public Pacing, public testing::WithParamInterface<int64_t> {};
+// A bound, and whether the loop pushes at once when it is offered no items.
+class PassWithLaggards : public Pacing,
+                         public testing::WithParamInterface<std::tuple<int64_t, bool>> {};
+
+// Four laggards at half speed make a pass 5% longer at best, and twice as long with fixed shares.
+// Steps vary by a fifth, so a tight bound also waits for the slowest, and trims some healthy ones.
+double LongestPass(int64_t bound) {
+  if (bound == kLockstep) return 1.5;
+  return bound == 1 ? 1.25 : 1.15;
+}
 
 // The simulated worker also fails the run if a step is offered more than one batch.
 TEST_P(PassWithLaggards, EndsTogether) {
   constexpr int kStepsEach = 30;
-  plan_.bound = GetParam();
+  const auto [bound, skips_idle_steps] = GetParam();
+  plan_.bound = bound;
   plan_.habits.trims = true;
-  plan_.habits.skips_idle_steps = true;
+  plan_.habits.skips_idle_steps = skips_idle_steps;
   plan_.pass_items = uint64_t{2} * kWorkers * kStepsEach;
   Start(kWorkers);
   for (int i = 0; i < 4; ++i) worker(i).habits().step_time = 2 * kStep;
@@ -82,15 +93,20 @@ TEST_P(PassWithLaggards, EndsTogether) {
     return std::ranges::count(job_->workers(), 1, &Worker::passes_done);
   };
 
-  // With a fixed share each, the laggards would need twice the steps.
   Await(
-      "the end of the pass", [&] { return finished() > 0; }, kStepsEach * kStep * 3 / 2);
+      "the end of the pass", [&] { return finished() > 0; },
+      FromSeconds(LongestPass(bound) * ToSeconds(kStepsEach * kStep)));
+  // A loop that computes on no items first ends that step, which async does not trim.
+  const Duration longest_step = (bound == kAsync ? 2 * kStep : kStep) * 6 / 5;
   Await(
-      "everyone to see it", [&] { return finished() == kWorkers; }, kStep / 2);
+      "everyone to see it", [&] { return finished() == kWorkers; },
+      kStep / 8 + (skips_idle_steps ? 0s : longest_step));
   EXPECT_EQ(deaths(), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Under, PassWithLaggards, testing::Values(kLockstep, 1, 3, kAsync));
+INSTANTIATE_TEST_SUITE_P(Under, PassWithLaggards,
+                         testing::Combine(testing::Values(kLockstep, 1, 3, kAsync),
+                                          testing::Bool()));
 
 }  // namespace
 }  // namespace paceline::sim
