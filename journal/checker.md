@@ -45,8 +45,10 @@ ran each once.
 | The log is never synced | one power cut | The job stayed stopped, saying that no replica held version 103 |
 | A restarted replica counts as caught up at once | chaos, 40 s | **Not noticed** |
 
-The last is a limit of testing on real processes. A read carries the reader's version, so a stale replica
-still waits, and a wrong vote needs a rarer overlap than 40 s of chaos dealt. That is the simulator's job.
+The last breaks no promise that a client's record can show. A read carries the reader's version, so a stale replica
+still waits, and it cannot log a round without that round's parents. What goes wrong is what the operator is told: a
+shard whose only good copy is away looks healthy. So it has a fault test of its own,
+`ThatReturnBehindDoNotCountUntilTheyHaveCaughtUp`, which fails with that line changed.
 
 ## Faults without root
 

@@ -91,6 +91,38 @@ TEST_F(Nodes, WithoutAMajorityEveryWaitEndsAndNamesTheShard) {
   AwaitSteps();
 }
 
+// If they counted, a shard would seem well while its last good copy is away.
+TEST_F(Nodes, ThatReturnBehindDoNotCountUntilTheyHaveCaughtUp) {
+  Start({"mode=async"});
+  const std::string holder = injector().Resolve({FaultKind::kKill, Victim::kPrimary, 1});
+  const std::string stale = injector().Resolve({FaultKind::kKill, Victim::kBackup, 1, 0});
+  const std::string empty = injector().Resolve({FaultKind::kKill, Victim::kBackup, 1, 1});
+  Injected& outage = injector().Inject({FaultKind::kKill, Victim::kBackup}, stale);
+  AwaitSteps(10);
+  Worker worker = connect(cluster().path(), "by-hand", kPatience);
+  const Table table = worker.dense("by-hand", 2);
+  Injected& last_copy = injector().Inject({FaultKind::kKill, Victim::kPrimary}, holder);
+  injector().Repair(injector().Inject({FaultKind::kWipe, Victim::kBackup}, empty));
+  injector().Repair(outage);
+  ASSERT_TRUE(Eventually(
+      [&] { return StatusOfReplica(stale).reachable() && StatusOfReplica(empty).reachable(); }));
+
+  const std::vector<float> ones = {1, 1};
+  const Ticket ticket = worker.begin(kPatience).push({{table, {}, ones}});
+  EXPECT_THAT([&] { ticket.wait(2s); },
+              ThrowsMessage<Unavailable>(HasSubstr("shard 1 has no majority")));
+  for (const std::string& name : {stale, empty}) {
+    EXPECT_FALSE(StatusOfReplica(name).caught_up()) << name;
+  }
+
+  injector().Repair(last_copy);
+  worker.close(kPatience);
+  EXPECT_EQ(ticket.state(), Ticket::Status::kSaved);
+  cluster().WaitUntilHealthy(kPatience);
+  injector().Inject({FaultKind::kKill, Victim::kPrimary}, holder);
+  AwaitSteps(10);
+}
+
 TEST_F(Nodes, KeepWhatWasAcknowledgedThroughAPowerCut) {
   Start({"step_seconds=0"});
   for (int round = 0; round < 2; ++round) {
