@@ -104,8 +104,8 @@ class LocalCluster {
   LocalCluster(Job job, LaunchOptions options);
   std::filesystem::path RunFile(std::string_view name, std::string_view extension) const;
   void Spawn(const LocalNode& node, Launch launch);
-  // False if it was running.
   void StartCompanion(std::string_view name, std::vector<std::string> arguments);
+  // False if it was running.
   bool StartUnlessRunning(const LocalNode& node);
   void StopAll(NodeKind kind, int signal);
   void WaitUntilUp(const std::vector<const LocalNode*>& started, Duration timeout) const;

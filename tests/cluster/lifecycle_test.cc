@@ -68,6 +68,21 @@ TEST_F(Up, RefusesBadOptionsBeforeMakingAJob) {
   EXPECT_FALSE(fs::exists(fs::path(job()) / kJobFileName));
 }
 
+TEST_F(Up, NamesATooNarrowRangeOfPorts) {
+  const auto with_few_ports = [&](const std::string& command) {
+    return RunToEnd({"unshare", "--map-root-user", "--net", "sh", "-c",
+                     "echo 40000 40099 >/proc/sys/net/ipv4/ip_local_port_range && " + command,
+                     PacelineProgram(), job()});
+  };
+  if (with_few_ports("true").exit_code != 0) {
+    GTEST_SKIP() << "this machine allows no network namespace with settings of its own";
+  }
+  const Finished limited = with_few_ports(R"(exec "$0" up --shards 64 --job "$1")");
+  EXPECT_NE(limited.exit_code, 0);
+  EXPECT_THAT(limited.output, HasSubstr("net.ipv4.ip_local_port_range allows 100"));
+  EXPECT_FALSE(fs::exists(fs::path(job()) / kJobFileName));
+}
+
 using Cluster = CliTest;
 
 TEST_F(Cluster, IsClosedToOtherUsers) {

@@ -61,6 +61,46 @@ TEST_F(Fleet, SavesEachOfThousandsOfPushesOnceThroughAFailover) {
   Observe();
 }
 
+class FleetOfSize : public Fleet, public testing::WithParamInterface<int> {
+ protected:
+  FleetOfSize() { plan_.habits = {.step_time = 1s, .read_percent = 0, .sparse_percent = 100}; }
+};
+
+TEST_P(FleetOfSize, BeatsNoMoreOftenThanAThousandWorkers) {
+  Start(GetParam());
+  Quiesce();
+  RunFor(2s);
+  int beats = 0;
+  job_->network().set_filter([&](const Process&, const Process&, const Message& message) {
+    beats += message.envelope.has_client_beat() ? 1 : 0;
+    return Network::Verdict::kPass;
+  });
+  RunFor(2s);
+  Deliver();
+  // A thousand beat at their first tick after 90 ms.
+  EXPECT_LE(beats, 1000 * 2s / 90ms);
+  EXPECT_GE(beats, 1000 * 2s / 150ms);
+  EXPECT_EQ(deaths(), 0);
+}
+
+TEST_P(FleetOfSize, WaitsForASilentWorkerInProportion) {
+  const Duration patience = GetParam() * 500us;
+  plan_.bound = kLockstep;
+  Start(GetParam());
+  worker(17).HangFrom(0);
+  RunFor(3s);
+  worker(17).Pause();
+  // Its last beat was up to a quarter of that ago.
+  RunFor(patience * 3 / 4);
+  EXPECT_EQ(deaths(), 0);
+  Await(
+      "its death", [&] { return deaths() == 1; }, patience / 2);
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Workers, FleetOfSize, testing::Values(1000, 3000));
+
 enum class Victim : uint8_t { kNobody, kCoordinator, kPrimary };
 
 class SpreadFleet : public Fleet,

@@ -55,6 +55,7 @@ void ServerOracle::OnSeal(const Process& to, const Message& message) {
   const uint64_t boot = message.envelope.seal().boot();
   Require(round->second.summed_by.try_emplace(shard, boot).first->second == boot,
           "two primaries of shard {} may each make a sum for round {}", shard, round->first);
+  if (manifest.has_seating()) sealed_seatings_.insert(manifest.seating().SerializeAsString());
   if (is_new && manifest.version() <= highest_sealed_) world_.Count("round abandoned");
   highest_sealed_ = std::max(highest_sealed_, manifest.version());
 }
@@ -114,7 +115,6 @@ void ServerOracle::OnRecord(const pb::CommitRecord& record) {
     world_.Count("coordinator changed");
   generation_ = record.generation();
   // Only an etcd that forgets lowers a floor. Reads are still held to all that was acknowledged.
-  rolled_back_ = rolled_back_ || record.version() < recorded_;
   recorded_ = record.version();
   for (auto& [peer, replica] : replicas_) replica.floor = std::min(replica.floor, recorded_);
 
@@ -130,7 +130,14 @@ void ServerOracle::OnRecord(const pb::CommitRecord& record) {
   if (!chain.empty()) RequireDurable(*chain.front());
   FollowSeats(record, /*commits=*/!chain.empty());
   if (chain.size() > 1) world_.Count("round committed by a successor");
-  for (const Round* next : std::views::reverse(chain)) history_.Commit(next->manifest);
+  for (const Round* next : std::views::reverse(chain)) {
+    const pb::Manifest& manifest = next->manifest;
+    Require(!manifest.has_seating() ||
+                manifest.seating().stamp() > history_.ledger().state().seating().stamp(),
+            "version {} brings back an earlier seating", manifest.version());
+    history_.Commit(manifest);
+  }
+  if (!chain.empty()) RequireSeatsOfLedger();
 }
 
 void ServerOracle::RequireDurable(const Round& round) const {
@@ -144,19 +151,41 @@ void ServerOracle::RequireDurable(const Round& round) const {
   }
 }
 
+Seating ServerOracle::HoldersIn(const pb::Seating& seating) const {
+  Seating holders = MovedSeats(seating);
+  holders.insert(first_seating_.begin(), first_seating_.end());
+  return holders;
+}
+
 // The seats' new holders must have a majority for the recorded round, as the old ones had.
 void ServerOracle::FollowSeats(const pb::CommitRecord& record, bool commits) {
-  Seating seating = MovedSeats(record);
-  seating.insert(first_seating_.begin(), first_seating_.end());
-  if (seating == seating_) return;
-  past_seatings_.insert(std::exchange(seating_, seating));
-  if (!commits) {
-    // etcd has forgotten a move, or a coordinator has put it back.
-    return Require(rolled_back_ && past_seatings_.contains(seating),
-                   "a seat moved without a round");
+  const bool held_before = !records_.emplace(record.holder_boot(), record.write()).second;
+  const Stamp stamp_before = std::exchange(seating_stamp_, record.seating().stamp());
+  const Seating seating = HoldersIn(record.seating());
+  if (std::exchange(seating_, seating) == seating) return;
+  if (commits) {
+    world_.Count("seat moved");
+    return RequireDurable(rounds_.at(record.round()));
   }
-  world_.Count("seat moved");
-  RequireDurable(rounds_.at(record.round()));
+  // etcd has gone back to an earlier value, or a coordinator has put back what a round recorded.
+  const bool put_back = seating_stamp_ > stamp_before &&
+                        sealed_seatings_.contains(record.seating().SerializeAsString());
+  Require(held_before || put_back, "a seat moved without a round");
+}
+
+// Whatever etcd has forgotten, no round commits on other holders than those that it names itself.
+void ServerOracle::RequireSeatsOfLedger() const {
+  const pb::Seating& logged = history_.ledger().state().seating();
+  for (const auto& [seat, holder] : HoldersIn(logged)) {
+    const std::string& recorded = seating_.at(seat);
+    const auto closes_move = [&, seat = seat](const pb::Assignment& entry) {
+      return entry.stage() == pb::Assignment::INCOMING && entry.closing() &&
+             entry.shard() == seat.first && entry.index() == seat.second &&
+             entry.node().name() == recorded;
+    };
+    Require(recorded == holder || std::ranges::any_of(logged.assignments(), closes_move),
+            "version {} commits with {} in the seat of {}", history_.latest(), recorded, holder);
+  }
 }
 
 }  // namespace paceline::sim

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <vector>
+#include <string>
 
 #include "sim/oracle/history.h"
 #include "sim/world/etcd.h"
@@ -47,15 +47,19 @@ class ServerOracle {
   void OnReadReply(const Process& from, const pb::ReadReply& reply);
   void OnBeat(const Process& from, const pb::ReplicaBeat& beat);
   void OnDirective(const pb::Directive& directive);
+  Seating HoldersIn(const pb::Seating& seating) const;
   void FollowSeats(const pb::CommitRecord& record, bool commits);
+  void RequireSeatsOfLedger() const;
   void RequireDurable(const Round& round) const;
 
   World& world_;
   History& history_;
   const Seating first_seating_;
   Seating seating_;
-  std::set<Seating> past_seatings_;
-  bool rolled_back_ = false;
+  Stamp seating_stamp_ = 0;
+  std::set<std::string> sealed_seatings_;
+  // All that etcd has held, by the writer's boot and count. It starts empty.
+  std::set<std::pair<uint64_t, uint64_t>> records_{{0, 0}};
   std::map<Peer, Replica> replicas_;
   std::map<RoundId, Round> rounds_;
   std::map<std::pair<uint32_t, Version>, uint64_t> digests_;

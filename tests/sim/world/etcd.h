@@ -16,7 +16,7 @@ namespace paceline::sim {
 using Seating = std::map<std::pair<uint32_t, size_t>, std::string>;
 
 pb::CommitRecord ParseRecord(const std::string& value);
-Seating MovedSeats(const pb::CommitRecord& record);
+Seating MovedSeats(const pb::Seating& seating);
 
 // The commit record's key: one linearizable value, behind requests that may time out.
 class Etcd {
@@ -41,8 +41,7 @@ class Etcd {
   void set_timeout_percent(uint64_t percent) { timeout_percent_ = percent; }
   void CutOff(const Process& caller) { cut_off_.insert(caller.peer()); }
   void Reconnect(const Process& caller) { cut_off_.erase(caller.peer()); }
-  // As if restored from a backup. It may end up empty, but never forgets that a seat has moved:
-  // that is like a wiped disk and a rollback at once.
+  // As if restored from a backup. It may end up empty.
   void RollBack(size_t writes);
 
   // For scripts: decides each request's fate. A held request times out, and runs at ReleaseHeld.
