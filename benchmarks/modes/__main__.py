@@ -8,7 +8,6 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import report
 from runner import Result, Setting, run
 from suites import SUITES
 
@@ -18,6 +17,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--suite", choices=SUITES, default="headline")
     parser.add_argument("--seeds", type=int, default=5)
+    parser.add_argument("--only-seed", type=int, help="to share a suite among machines; no table")
     parser.add_argument("--parallel", type=int, default=1, help="give each run 4 cores")
     parser.add_argument("--program", type=Path, default=Path("build/paceline"))
     args = parser.parse_args()
@@ -31,14 +31,18 @@ def main() -> None:
         result: Result = json.loads(path.read_text())
         return result
 
+    seeds = range(args.seeds) if args.only_seed is None else [args.only_seed]
     with ThreadPoolExecutor(args.parallel) as pool:
         started = {
-            setting.name: pool.map(result_of, [setting] * args.seeds, range(args.seeds))
+            setting.name: pool.map(result_of, [setting] * len(seeds), seeds)
             for setting in SUITES[args.suite]
         }
         results = {name: list(runs) for name, runs in started.items()}
-    print(report.table(results))
-    report.draw(results, args.folder / f"{args.suite}.svg")
+    if args.only_seed is None:
+        import report  # Only the machine that draws needs matplotlib.
+
+        print(report.table(results))
+        report.draw(results, args.folder / f"{args.suite}.svg")
 
 
 if __name__ == "__main__":

@@ -98,12 +98,15 @@ void Check(benchmark::State& state, Scene& scene) {
   });
 }
 
+// Times whole rounds, because a round's first steps meet more new keys than its last.
 void Sum(benchmark::State& state, Scene& scene) {
-  Cycle(state, scene, VolumeOf(scene.slices[0]), [&](size_t step) {
-    scene.summer.Add({&scene.slices[step], 1});
-    if (step + 1 == scene.load.steps) scene.summer.Finish();
-  });
-  scene.summer.Finish();
+  const auto round = [&](size_t) {
+    for (const Payload& slice : scene.slices) scene.summer.Add({&slice, 1});
+    scene.summer.Finish();
+  };
+  round(0);  // Untimed, it takes fresh memory from the system.
+  const Volume step = VolumeOf(scene.slices[0]);
+  Cycle(state, scene, {step.floats * scene.load.steps, step.rows * scene.load.steps}, round);
 }
 
 void Apply(benchmark::State& state, Scene& scene) {
