@@ -41,8 +41,8 @@ bool TryToBegin(Worker::State& worker, Session& session, const Pass& pass, Step:
     } else {
       membership.JoinPass(pass.name, pass.items, pass.batch, pass.chunk);
     }
-    if (!membership.pass_error().empty()) throw InvalidArgument(membership.pass_error());
-    if (membership.PassDone()) return true;
+    if (!membership.pass().error().empty()) throw InvalidArgument(membership.pass().error());
+    if (membership.pass().Done()) return true;
     const std::optional<OpenStep> begun = membership.TryBegin();
     if (!begun) return false;
     worker.latest = begun;
@@ -52,7 +52,7 @@ bool TryToBegin(Worker::State& worker, Session& session, const Pass& pass, Step:
   step.step = *worker.latest;
   step.turn = ++worker.turn;
   step.in_pass = !pass.name.empty();
-  for (const pb::Range& range : membership.Offer()) *step.offer.Add() = range;
+  for (const pb::Range& range : membership.pass().offer()) *step.offer.Add() = range;
   return true;
 }
 

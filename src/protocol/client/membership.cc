@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "protocol/ledger/schedule.h"
 #include "protocol/wire/fleet_size.h"
+#include "protocol/wire/laggard.h"
 #include "protocol/wire/shard_set.h"
 
 namespace paceline {
@@ -17,8 +18,8 @@ Membership::Membership(std::string name, Host& host, const JobView& job, Neighbo
       host_(host),
       job_(job),
       neighbour_(neighbour),
-      commands_(commands),
-      beat_(std::move(beat)) {}
+      beat_(std::move(beat)),
+      pass_(job, commands, member_) {}
 
 void Membership::OnView() {
   if (state_ != State::kJoining && state_ != State::kLive && state_ != State::kDead) return;
@@ -77,7 +78,8 @@ std::optional<OpenStep> Membership::TryBegin() {
     return std::nullopt;
   }
   const int64_t bound = BoundAt(view.schedule(), next_clock_).value();
-  if (unsaved_.size() >= view.window() || !PrepareOffer(bound)) {
+  if (unsaved_.size() >= view.window() ||
+      !pass_.PrepareOffer(bound, UnsavedInPass(), host_.Now() - pushed_at_)) {
     Wait(pb::WorkerBeat::COMMIT);
     return std::nullopt;
   }
@@ -98,9 +100,7 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   const auto fate = std::make_shared<StepFate>(StepFate{.step = *open_});
   open_.reset();
   pushed_at_ = host_.Now();
-  const bool in_pass = !pass_.join.name().empty();
-  const double done =
-      in_pass ? static_cast<double>(contents.items_used) / static_cast<double>(pass_.batch) : 1;
+  const double done = pass_.PartOfBatch(contents.items_used);
   totals_.set_busy_seconds(totals_.busy_seconds() + ToSeconds(timer_.End(pushed_at_, done)));
   totals_.set_steps(totals_.steps() + 1);
   if (contents.loss) {
@@ -124,8 +124,8 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   if (contents.cursor) step.set_cursor(*std::move(contents.cursor));
   if (contents.read_progress) step.set_read_progress(*contents.read_progress);
   if (contents.lr_scale != 1) step.set_lr_scale(contents.lr_scale);
-  if (InPass()) *step.mutable_pass() = UsePass(contents.items_used, step.bound());
-  if (!in_pass && !job_.ledger.worker().share().empty()) step.mutable_pass()->set_release(true);
+  pass_.FillStep(step, contents.items_used, unsaved_.size(),
+                 IsLaggard(timer_.whole_step_seconds(), job_.pace_seconds));
   unsaved_.push_back({std::move(step), fate});
   neighbour_.Add(unsaved_.back().key(), std::move(contents.slices));
   if (!Staging()) beat_();
@@ -165,6 +165,24 @@ void Membership::Leave() {
   const bool never_asked = state_ == State::kJoining && job_.ledger.version() == 0;
   if (state_ == State::kDead || never_asked) state_ = State::kLeft;
   beat_();
+}
+
+void Membership::JoinPass(std::string name, uint64_t items, uint64_t batch, uint64_t chunk) {
+  if (pass_.Choose(std::move(name), items, batch, chunk)) PursuePass();
+}
+
+// Joining gives back the share of the last pass, so steps that used it must be saved first.
+void Membership::PursuePass() {
+  if (pass_.Pursue(/*may_ask=*/state_ == State::kLive && unsaved_.empty())) beat_();
+}
+
+PassShare::Unsaved Membership::UnsavedInPass() const {
+  PassShare::Unsaved total{.steps = unsaved_.size()};
+  for (const Unsaved& unsaved : unsaved_) {
+    total.items_used += unsaved.step.pass().used();
+    total.releases = total.releases || unsaved.step.pass().release();
+  }
+  return total;
 }
 
 void Membership::CountRead(Clock clock, Clock minimum) {

@@ -9,6 +9,7 @@
 
 #include "protocol/client/command_queue.h"
 #include "protocol/client/neighbours/neighbour.h"
+#include "protocol/client/pass_share.h"
 #include "protocol/client/step_timer.h"
 #include "protocol/host.h"
 
@@ -28,7 +29,7 @@ struct StepContents {
   double lr_scale = 1;
   std::optional<double> loss;
   bool catch_up = false;
-  uint64_t items_used = 0;  // From the front of Offer().
+  uint64_t items_used = 0;  // From the front of the offer.
 };
 
 // What became of a push. The state machine updates it in place.
@@ -47,6 +48,8 @@ class Membership {
   // `beat` sends the session's heartbeat at once.
   Membership(std::string name, Host& host, const JobView& job, Neighbour& neighbour,
              CommandQueue& commands, std::function<void()> beat);
+  Membership(const Membership&) = delete;
+  Membership& operator=(const Membership&) = delete;
 
   State state() const { return state_; }
   MemberId member() const { return member_; }
@@ -73,14 +76,9 @@ class Membership {
   // Makes the following steps draw on a pass, also after a rejoin. TryBegin waits until the ledger
   // has the worker in it. Calling it again with the same name does nothing.
   void JoinPass(std::string name, uint64_t items, uint64_t batch, uint64_t chunk);
-  // Makes the following steps draw on no pass. The first of them gives back any items still held.
-  void LeavePass() { pass_ = {.command = pass_.command}; }
-  // Why the ledger refused the pass, if it did.
-  const std::string& pass_error() const { return pass_.error; }
-  // Whether every item of the pass is saved. Ask before TryBegin.
-  bool PassDone() const;
-  // Up to a batch of items for the open step.
-  std::vector<pb::Range> Offer() const { return pass_.offer; }
+  void LeavePass() { pass_.Leave(); }
+  // Ask whether it is done before TryBegin.
+  const PassShare& pass() const { return pass_; }
 
   // A read at `clock` was served with this minimum.
   void CountRead(Clock clock, Clock minimum);
@@ -95,30 +93,18 @@ class Membership {
     std::shared_ptr<StepFate> fate;
     Stager::Key key() const { return {step.member(), step.clock()}; }
   };
-  struct Pass {
-    pb::Command::JoinPass join;  // Its name is empty outside a pass.
-    uint64_t batch = 0;
-    uint64_t command = 0;  // Set while the ledger is being asked.
-    std::string error;
-    std::vector<pb::Range> offer;
-  };
 
   void Settle(Clock saved_below, std::optional<StepFate::State> the_rest);
   void Wait(pb::WorkerBeat::Wait wait);
   bool Staging() const;
   Clock NextClockAfter(Clock clock, bool catch_up) const;
-
-  // In membership_pass.cc.
-  bool InPass() const;
   void PursuePass();
-  bool PrepareOffer(int64_t bound);
-  pb::PassUse UsePass(uint64_t used, int64_t bound) const;
+  PassShare::Unsaved UnsavedInPass() const;
 
   std::string name_;
   Host& host_;
   const JobView& job_;
   Neighbour& neighbour_;
-  CommandQueue& commands_;
   std::function<void()> beat_;
 
   State state_ = State::kJoining;
@@ -130,7 +116,7 @@ class Membership {
   Clock highest_begun_ = -1;
   std::optional<OpenStep> open_;
   std::deque<Unsaved> unsaved_;
-  Pass pass_;
+  PassShare pass_;
 
   pb::WorkerBeat::Wait wait_ = pb::WorkerBeat::NOTHING;
   Time waiting_since_;

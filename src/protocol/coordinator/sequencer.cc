@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "protocol/coordinator/sealing.h"
+#include "protocol/ledger/describe.h"
 #include "protocol/ledger/settings.h"
 #include "protocol/wire/fleet_size.h"
 
@@ -14,7 +15,6 @@ constexpr Duration kInstalmentTimePerShard = 400us;
 constexpr Duration kRoundTimePerShard = 400us;
 constexpr Duration kShortestPacedRound = 10ms;  // Below this, the tick is too coarse to pace by.
 constexpr Duration kReviewInterval = 40ms;
-constexpr Duration kLongestWithoutView = 150ms;
 constexpr Duration kSlowRound = 500ms;
 constexpr Duration kStrandedAfter = 5s;
 // Committed rounds that the replicas have yet to apply. More would only queue up in their memory.
@@ -29,37 +29,31 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       host_(host),
       roster_(roster),
       keeper_(keeper),
-      generation_(keeper.generation()),
       tip_(inheritance.ledger),
-      acknowledged_(inheritance.ledger),
       notebook_(host),
       capacity_(roster, notebook_),
       director_(host, roster, keeper, capacity_, notebook_, inheritance),
       planner_(host, roster, keeper, notebook_),
       clients_(host, tip_),
       watch_(host, tip_, clients_),
+      announcer_(host, keeper, director_, tip_, clients_, watch_),
       unavailable_at_(host.Now()) {
   notebook_.Note("coordinator",
-                 fmt::format("{} is active, in generation {}", config.name, generation_));
+                 fmt::format("{} is active, in generation {}", config.name, keeper.generation()));
   Advance();
 }
 
 void Sequencer::OnClientBeat(Sender from, pb::ClientBeat beat) {
   Client* client = clients_.OnBeat(from, std::move(beat));
   if (client == nullptr) return;
-  const bool behind = client->beat.placement_epoch() < director_.placement().epoch() ||
-                      (has_acknowledged_ && client->beat.seen_version() == 0);
-  if (!OutcomesFor(*client).empty() || behind ||
-      host_.Now() - client->viewed > ForFleet(kLongestWithoutView, tip_.live().size())) {
-    SendView(*client);
-  }
+  announcer_.OnBeat(*client);
   Advance();
 }
 
 void Sequencer::OnReplicaBeat(ReplicaRoster::Position at) {
   director_.OnBeat(at);
   Advance();
-  if (at.shard == 0) AnswerBarriers();
+  if (at.shard == 0) announcer_.AnswerBarriers();
 }
 
 void Sequencer::OnRecordChanged() {
@@ -77,7 +71,7 @@ void Sequencer::OnRecordChanged() {
     clients_.Recount();
   }
   Advance();
-  AnswerBarriers();
+  announcer_.AnswerBarriers();
 }
 
 void Sequencer::OnDisconnect(Peer peer) {
@@ -109,7 +103,7 @@ void Sequencer::ReviewShards() {
   if (!director_.Available()) unavailable_at_ = host_.Now();
   // A new primary is urgent. Other changes of placement can wait for each client's next beat.
   if (std::exchange(announced_epoch_, director_.receipts_epoch()) != director_.receipts_epoch()) {
-    SendViewsToAll();
+    announcer_.SendViewsToAll();
   }
 }
 
@@ -118,7 +112,7 @@ void Sequencer::ReviewWorkers() {
   watch_.Review(ServersAtFault(), roster_.last_heard());
   for (const uint32_t shard : watch_.silent_shards()) director_.OnComplaints(shard);
   clients_.DropSilent();
-  waiting_for_ = WaitingFor();
+  announcer_.set_waiting_for(WaitingFor());
 }
 
 void Sequencer::Advance() {
@@ -186,13 +180,10 @@ void Sequencer::SendInstalment() {
   if (!instalment.members().empty()) director_.SendToPrimaries(message);
 }
 
-// The one place from which a client can learn that anything is saved.
 void Sequencer::Acknowledge() {
   while (!unacknowledged_.empty() &&
          unacknowledged_.front().version() <= director_.AppliedEverywhere()) {
-    acknowledged_.Apply(unacknowledged_.front());
-    has_acknowledged_ = true;
-    SendViewsAfter(unacknowledged_.front());
+    announcer_.Acknowledge(unacknowledged_.front());
     unacknowledged_.pop_front();
   }
 }
@@ -219,6 +210,30 @@ std::string Sequencer::WaitingFor() const {
                        state.settings().min_workers());
   }
   return watch_.waiting_for();
+}
+
+void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status) const {
+  const pb::LedgerState& state = announcer_.acknowledged().state();
+  status.set_pace_seconds(watch_.pace_seconds());
+  status.set_waiting_for(WaitingFor());
+  status.set_can_commit(announcer_.has_acknowledged() && !ServersAtFault());
+  if (request.events()) *status.mutable_events() = state.events();
+  if (request.brief()) return;
+  DescribeLedger(state, status);
+  for (pb::Status::Replica& replica : *status.mutable_replicas()) {
+    const auto at = roster_.Find(PeerOfNode(replica.node().name())).value();
+    replica.set_primary(director_.primaries().of(at.shard) == at.index);
+  }
+  for (int i = 0; i < state.workers_size(); ++i) {
+    const pb::WorkerRecord& record = state.workers(i);
+    pb::Status::Worker& worker = *status.mutable_workers(i);
+    const Client* client = clients_.Find(record.session());
+    if (client == nullptr || client->beat.sequence() == 0) continue;
+    worker.set_begun(client->beat.worker().begun());
+    worker.set_waited_for(client->waited_on_since && record.state() == pb::WorkerRecord::LIVE);
+    worker.set_step_seconds(client->beat.worker().step_seconds());
+    *worker.mutable_totals() = client->beat.worker().totals();
+  }
 }
 
 }  // namespace paceline

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "protocol/coordinator/announcer.h"
 #include "protocol/coordinator/client_roster.h"
 #include "protocol/coordinator/seat_planner.h"
 #include "protocol/coordinator/shard_director.h"
@@ -44,24 +45,13 @@ class Sequencer {
   bool ServersAtFault() const;
   std::string WaitingFor() const;
 
-  // In sequencer_views.cc.
-  std::vector<pb::Outcome> OutcomesFor(Client& client);
-  void SendView(Client& client);
-  void SendViewsAfter(const pb::Manifest& manifest);
-  bool HeardLately(const Client& client) const;
-  void SendViewsToAll();
-  void AnswerBarriers();
-
   const CoordinatorConfig& config_;
   CoordinatorHost& host_;
   const ReplicaRoster& roster_;
   RecordKeeper& keeper_;
-  const uint64_t generation_;
 
-  Ledger tip_;           // What the next round builds on.
-  Ledger acknowledged_;  // What clients may see, once this generation has acknowledged a round.
+  Ledger tip_;  // What the next round builds on.
   bool has_committed_ = false;
-  bool has_acknowledged_ = false;
   std::optional<pb::Manifest> sealed_;
   bool swapping_ = false;
   std::deque<pb::Manifest> unacknowledged_;
@@ -73,7 +63,7 @@ class Sequencer {
   SeatPlanner planner_;
   ClientRoster clients_;
   WorkerWatch watch_;
-  std::vector<Peer> at_barriers_;
+  Announcer announcer_;
 
   std::optional<Time> ready_since_;
   Time sealed_at_;
@@ -81,8 +71,6 @@ class Sequencer {
   Time next_instalment_;
   Time next_review_;
   Stamp announced_epoch_ = 0;
-  std::string announced_news_;
-  std::string waiting_for_;
 };
 
 }  // namespace paceline

@@ -108,20 +108,21 @@ void Worker::DeclareTables() {
 
 bool Worker::TryBegin() {
   if (const uint64_t items = job_.plan.pass_items; items > 0) {
-    if (membership().PassDone()) {
+    if (membership().pass().Done()) {
       job_.oracle.OnPassDone(PassName(), items);
       world().Count("pass finished");
       ++passes_done_;
     }
     membership().JoinPass(PassName(), items, kBatchItems, kChunkItems);
-    Require(membership().pass_error().empty(), "a pass was refused: {}", membership().pass_error());
+    Require(membership().pass().error().empty(), "a pass was refused: {}",
+            membership().pass().error());
   }
   const std::optional<OpenStep> step = membership().TryBegin();
   if (!step) return false;
   step_ = *step;
   world().Trace(name(), "begins clock {} under bound {}", step_.clock, step_.bound);
   job_.oracle.OnBegin(step_, session_->view());
-  if (habits_.skips_idle_steps && membership().Offer().empty()) {
+  if (habits_.skips_idle_steps && membership().pass().offer().empty()) {
     phase_ = Phase::kComputed;
   } else {
     Read();
@@ -243,7 +244,7 @@ Rows Worker::RandomUpdates() {
 
 void Worker::TakeItems(PushedStep& pushed) {
   pushed.pass = PassName();
-  for (const pb::Range& range : membership().Offer()) {
+  for (const pb::Range& range : membership().pass().offer()) {
     for (uint64_t item = range.begin(); item < range.end(); ++item) pushed.items.push_back(item);
   }
   Require(pushed.items.size() <= kBatchItems, "{} was offered more than a batch", name());

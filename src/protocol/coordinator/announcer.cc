@@ -1,14 +1,38 @@
-// The part of the sequencer that tells clients and operators where the job stands.
+#include "protocol/coordinator/announcer.h"
+
 #include <algorithm>
 
-#include "protocol/coordinator/sequencer.h"
 #include "protocol/coordinator/views.h"
-#include "protocol/ledger/describe.h"
 #include "protocol/wire/fleet_size.h"
 
 namespace paceline {
+namespace {
 
-std::vector<pb::Outcome> Sequencer::OutcomesFor(Client& client) {
+constexpr Duration kLongestWithoutView = 150ms;
+
+}  // namespace
+
+Announcer::Announcer(Host& host, RecordKeeper& keeper, ShardDirector& director, const Ledger& tip,
+                     ClientRoster& clients, const WorkerWatch& watch)
+    : host_(host),
+      keeper_(keeper),
+      director_(director),
+      tip_(tip),
+      clients_(clients),
+      watch_(watch),
+      generation_(keeper.generation()),
+      acknowledged_(tip) {}
+
+void Announcer::OnBeat(Client& client) {
+  const bool behind = client.beat.placement_epoch() < director_.placement().epoch() ||
+                      (has_acknowledged_ && client.beat.seen_version() == 0);
+  if (!OutcomesFor(client).empty() || behind ||
+      host_.Now() - client.viewed > ForFleet(kLongestWithoutView, tip_.live().size())) {
+    SendView(client);
+  }
+}
+
+std::vector<pb::Outcome> Announcer::OutcomesFor(Client& client) {
   std::vector<pb::Outcome> outcomes;
   if (!has_acknowledged_) return outcomes;
   const auto answer = [&](const pb::Command& command, const std::string& error) {
@@ -40,7 +64,7 @@ std::vector<pb::Outcome> Sequencer::OutcomesFor(Client& client) {
   return outcomes;
 }
 
-void Sequencer::SendView(Client& client) {
+void Announcer::SendView(Client& client) {
   if (client.beat.sequence() == 0) return;
   client.viewed = host_.Now();
   Message message;
@@ -65,18 +89,20 @@ void Sequencer::SendView(Client& client) {
 
 // A client that we have not heard lately gets its view at its next beat. If we are the one that is
 // deaf, views would only keep it from looking for our successor.
-bool Sequencer::HeardLately(const Client& client) const {
+bool Announcer::HeardLately(const Client& client) const {
   constexpr Duration kLately = 300ms;
   return host_.Now() - client.heard < ForFleet(kLately, tip_.live().size());
 }
 
-void Sequencer::SendViewsToAll() {
+void Announcer::SendViewsToAll() {
   for (auto& [peer, client] : clients_.all()) {
     if (HeardLately(client)) SendView(client);
   }
 }
 
-void Sequencer::SendViewsAfter(const pb::Manifest& manifest) {
+void Announcer::Acknowledge(const pb::Manifest& manifest) {
+  acknowledged_.Apply(manifest);
+  has_acknowledged_ = true;
   std::string news = NewsForAll(acknowledged_);
   if (std::exchange(announced_news_, news) != news) return SendViewsToAll();
   std::vector<MemberId> members;
@@ -96,7 +122,7 @@ void Sequencer::SendViewsAfter(const pb::Manifest& manifest) {
   }
 }
 
-void Sequencer::AnswerBarriers() {
+void Announcer::AnswerBarriers() {
   for (const Peer peer : std::exchange(at_barriers_, {})) {
     const auto found = clients_.all().find(peer);
     if (found == clients_.all().end() || found->second.barriers.empty()) continue;
@@ -105,30 +131,6 @@ void Sequencer::AnswerBarriers() {
     } else {
       SendView(found->second);
     }
-  }
-}
-
-void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status) const {
-  const pb::LedgerState& state = acknowledged_.state();
-  status.set_pace_seconds(watch_.pace_seconds());
-  status.set_waiting_for(WaitingFor());
-  status.set_can_commit(has_acknowledged_ && !ServersAtFault());
-  if (request.events()) *status.mutable_events() = state.events();
-  if (request.brief()) return;
-  DescribeLedger(state, status);
-  for (pb::Status::Replica& replica : *status.mutable_replicas()) {
-    const auto at = roster_.Find(PeerOfNode(replica.node().name())).value();
-    replica.set_primary(director_.primaries().of(at.shard) == at.index);
-  }
-  for (int i = 0; i < state.workers_size(); ++i) {
-    const pb::WorkerRecord& record = state.workers(i);
-    pb::Status::Worker& worker = *status.mutable_workers(i);
-    const Client* client = clients_.Find(record.session());
-    if (client == nullptr || client->beat.sequence() == 0) continue;
-    worker.set_begun(client->beat.worker().begun());
-    worker.set_waited_for(client->waited_on_since && record.state() == pb::WorkerRecord::LIVE);
-    worker.set_step_seconds(client->beat.worker().step_seconds());
-    *worker.mutable_totals() = client->beat.worker().totals();
   }
 }
 

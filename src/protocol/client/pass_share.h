@@ -1,0 +1,60 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/client/command_queue.h"
+
+namespace paceline {
+
+// The pass that a worker draws on: joining it, and cutting its share of the items into batches.
+class PassShare {
+ public:
+  // What the worker's unsaved steps do to the share that the ledger shows.
+  struct Unsaved {
+    size_t steps = 0;
+    uint64_t items_used = 0;
+    bool releases = false;
+  };
+
+  // `member` is the worker's latest incarnation.
+  PassShare(const JobView& job, CommandQueue& commands, const MemberId& member)
+      : job_(job), commands_(commands), member_(member) {}
+
+  // False if it is the pass already.
+  bool Choose(std::string name, uint64_t items, uint64_t batch, uint64_t chunk);
+  // Makes the following steps draw on no pass. The first of them gives back any items still held.
+  void Leave();
+  // Takes the ledger's answer, and asks it if this incarnation has not yet. True if it asked.
+  bool Pursue(bool may_ask);
+
+  // Why the ledger refused the pass, if it did.
+  const std::string& error() const { return error_; }
+  // Whether every item of the pass is saved.
+  bool Done() const;
+
+  // False if the worker should wait for a commit, which may bring it more items.
+  bool PrepareOffer(int64_t bound, const Unsaved& unsaved, Duration since_push);
+  // Up to a batch of items for the open step.
+  const std::vector<pb::Range>& offer() const { return offer_; }
+  // How much of a whole batch that is; 1 outside a pass.
+  double PartOfBatch(uint64_t items_used) const;
+  // Writes into the step what it used, wants and gives back.
+  void FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_steps, bool lagging) const;
+
+ private:
+  bool Chosen() const { return !join_.name().empty(); }
+  bool Joined() const;
+
+  const JobView& job_;
+  CommandQueue& commands_;
+  const MemberId& member_;
+
+  pb::Command::JoinPass join_;
+  uint64_t batch_ = 0;
+  uint64_t command_ = 0;  // Set while the ledger is being asked.
+  std::string error_;
+  std::vector<pb::Range> offer_;
+};
+
+}  // namespace paceline

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/coordinator/client_roster.h"
+#include "protocol/coordinator/shard_director.h"
+#include "protocol/coordinator/worker_watch.h"
+
+namespace paceline {
+
+// Sends clients their views. It is the one place from which they can learn that anything is saved.
+class Announcer {
+ public:
+  // `tip` is the ledger that the next round builds on.
+  Announcer(Host& host, RecordKeeper& keeper, ShardDirector& director, const Ledger& tip,
+            ClientRoster& clients, const WorkerWatch& watch);
+
+  // A majority of every shard has applied the round.
+  void Acknowledge(const pb::Manifest& manifest);
+  // Answers if there is news, or if the client has had no view for a while.
+  void OnBeat(Client& client);
+  void SendViewsToAll();
+  void AnswerBarriers();
+  void set_waiting_for(std::string text) { waiting_for_ = std::move(text); }
+
+  // What clients may see, once this generation has acknowledged a round.
+  const Ledger& acknowledged() const { return acknowledged_; }
+  bool has_acknowledged() const { return has_acknowledged_; }
+
+ private:
+  std::vector<pb::Outcome> OutcomesFor(Client& client);
+  void SendView(Client& client);
+  bool HeardLately(const Client& client) const;
+
+  Host& host_;
+  RecordKeeper& keeper_;
+  ShardDirector& director_;
+  const Ledger& tip_;
+  ClientRoster& clients_;
+  const WorkerWatch& watch_;
+  const uint64_t generation_;
+
+  Ledger acknowledged_;
+  bool has_acknowledged_ = false;
+  std::vector<Peer> at_barriers_;
+  std::string announced_news_;
+  std::string waiting_for_;
+};
+
+}  // namespace paceline
