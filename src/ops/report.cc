@@ -10,13 +10,13 @@
 #include <tuple>
 
 #include "protocol/ledger/schedule.h"
+#include "protocol/wire/laggard.h"
 #include "protocol/wire/room.h"
 
 namespace paceline {
 namespace {
 
 constexpr Duration kPatience = 800ms;
-constexpr double kLaggardFactor = 1.5;
 
 std::optional<EtcdHealth> AskEtcd(const Job& job, size_t index) {
   try {
@@ -99,7 +99,7 @@ Clock Report::MaxClock() const {
 std::vector<const pb::Status::Worker*> Report::Laggards() const {
   auto laggards = LiveWorkers();
   std::erase_if(laggards, [&](const auto* worker) {
-    return worker->step_seconds() <= kLaggardFactor * status.pace_seconds();
+    return !IsLaggard(worker->step_seconds(), status.pace_seconds());
   });
   std::ranges::sort(laggards, std::greater(), &pb::Status::Worker::step_seconds);
   return laggards;

@@ -69,7 +69,6 @@ std::string WorkerCounts(const pb::Status& status) {
 
 std::string Laggards(const Report& report) {
   const double pace = report.status.pace_seconds();
-  if (pace <= 0) return "";
   Names names;
   for (const auto* worker : report.Laggards()) {
     names.push_back(fmt::format("{:.30} ({:.1f}x)", worker->name(), worker->step_seconds() / pace));

@@ -131,6 +131,13 @@ TEST(StatusScreen, FitsOneScreenAt800Workers) {
   EXPECT_THAT(screen, testing::Not(HasSubstr("\x1b")));
 }
 
+TEST(Laggards, AreNoneWithoutAFleetToFallBehind) {
+  Report report = FleetOf800();
+  EXPECT_EQ(report.Laggards().size(), 40);
+  report.status.set_pace_seconds(0);
+  EXPECT_THAT(report.Laggards(), testing::IsEmpty());
+}
+
 TEST(SwitchWait, IsShortIfLaggardsCatchUp) {
   const SwitchWait wait = EstimateSwitchWait(FleetOf800().status, 30);
   EXPECT_NEAR(wait.likely_seconds, 2 * 0.3 + 1, 1e-6);
