@@ -60,13 +60,22 @@ size_t Reader::FirstSeat(uint32_t shard) const {
   return job_.placement.shards(static_cast<int>(shard)).primary();
 }
 
+// A hedge helps against one slow replica. If answers still come in, or many are missing, the cause
+// is likely one that they share, and a fleet's hedges, each with a dial, would feed it.
+Time Reader::HedgeTime(const Read& read, uint32_t shard) const {
+  const Ask& ask = read.asks[shard];
+  const Duration first = std::max(kQuickestHedge, 3 * usual_);
+  // The wait also doubles after each turn round the replicas.
+  const size_t turns = std::min<size_t>((ask.tries - 1) / job_.replicas[shard].size(), 8);
+  const Duration wait = first * static_cast<int64_t>(read.unanswered << turns);
+  return std::max(ask.sent, read.last_answer) + std::min(wait, std::max(first, kSlowestRetry));
+}
+
 void Reader::Send(Read& read, uint32_t shard) {
   if (job_.replicas.empty()) return;
   Ask& ask = read.asks[shard];
-  // The wait doubles after each turn round the replicas, so that hedges cannot feed an overload.
-  const Duration first = std::max(kQuickestHedge, 3 * usual_);
-  const size_t turns = std::min<size_t>(ask.tries++ / job_.replicas[shard].size(), 8);
-  ask.hedge_at = host_.Now() + std::min(first * (1 << turns), std::max(first, kSlowestRetry));
+  ++ask.tries;
+  ask.sent = host_.Now();
   Message message{.payload = ask.query};
   *message.envelope.mutable_read_request() = read.request;
   host_.Send(job_.replicas[shard][ask.seat], std::move(message));
@@ -110,9 +119,10 @@ bool Reader::OnReply(Peer from, Message message) {
   ask.query.clear();
   read.result.replies[shard] = std::move(reply);
   read.result.answers[shard] = std::move(message.payload);
+  read.last_answer = host_.Now();
   if (--read.unanswered > 0) return false;
   // One outage must not switch hedging off for long.
-  usual_ = std::clamp(host_.Now() - read.started, usual_ * 3 / 4, 2 * usual_ + kQuickestHedge);
+  usual_ = std::clamp(read.last_answer - read.started, usual_ * 3 / 4, 2 * usual_ + kQuickestHedge);
   return true;
 }
 
@@ -151,7 +161,8 @@ void Reader::Tick() {
   for (auto& [id, read] : reads_) {
     for (uint32_t shard = 0; read.unanswered > 0 && shard < job_.shards; ++shard) {
       const Ask& ask = read.asks[shard];
-      if (!ask.query.empty() && now >= ask.hedge_at) SendElsewhere(read, shard);
+      if (ask.query.empty() || ask.tries == 0) continue;
+      if (now >= HedgeTime(read, shard)) SendElsewhere(read, shard);
     }
   }
 }

@@ -44,19 +44,21 @@ class Reader {
     Payload query;  // Empty once answered.
     size_t seat = 0;
     size_t tries = 0;
-    Time hedge_at;
+    Time sent;
   };
   struct Read {
     pb::ReadRequest request;
     std::vector<Ask> asks;
     size_t unanswered = 0;
     Time started;
+    Time last_answer;
     Places places;
     ReadResult result;
   };
 
   bool Serving(uint32_t shard, size_t seat) const;
   size_t FirstSeat(uint32_t shard) const;
+  Time HedgeTime(const Read& read, uint32_t shard) const;
   void Send(Read& read, uint32_t shard);
   void SendElsewhere(Read& read, uint32_t shard);
   void OnUnavailable(Peer peer, Read& read, uint32_t shard);

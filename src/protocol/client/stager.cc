@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kFirstProbe = 200ms;
 constexpr Duration kSlowestProbe = 800ms;
+constexpr size_t kLongestStretch = 8;
 constexpr Duration kSilence = 500ms;
 constexpr Duration kSlowestByte = 50ns;
 
@@ -48,7 +49,7 @@ void Stager::Send(Key key, Item& item, uint32_t shard, bool with_slice) {
   const Time now = host_.Now();
   part.patience =
       with_slice ? kFirstProbe : std::clamp(2 * part.patience, kFirstProbe, kSlowestProbe);
-  part.next_probe = now + part.patience;
+  part.sent = now;
   if (!primary.owes_since) primary.owes_since = now;
   const size_t bytes = SizeOf(message.payload);
   primary.owed_bytes += bytes;
@@ -108,16 +109,18 @@ void Stager::OnPlacement() {
 void Stager::OnDisconnect(Peer peer) {
   const auto primary = std::ranges::find(primaries_, peer, &Primary::peer);
   if (primary == primaries_.end()) return;
-  for (auto& [key, item] : items_) item.parts[primary - primaries_.begin()].next_probe = {};
+  for (auto& [key, item] : items_) item.parts[primary - primaries_.begin()].patience = 0s;
 }
 
 void Stager::Tick() {
   const Time now = host_.Now();
   for (auto& [key, item] : items_) {
     if (item.unstaged == 0 || !item.refusal.empty()) continue;
+    // Many missing receipts point to an overload, which probes would feed, and not to a loss.
+    const auto stretch = static_cast<int64_t>(std::min(item.unstaged, kLongestStretch));
     for (uint32_t shard = 0; shard < job_.shards; ++shard) {
       const Part& part = item.parts[shard];
-      if (part.staged || now < part.next_probe) continue;
+      if (part.staged || now < part.sent + part.patience * stretch) continue;
       if (host_.Backlog(primaries_[shard].peer) == 0) Send(key, item, shard, false);
     }
   }

@@ -41,8 +41,8 @@ class Stager {
     Payload slice;  // Empty if the shard is untouched.
     bool staged = true;
     uint64_t slice_attempt = 0;  // The last that carried the bytes.
-    Time next_probe;
-    Duration patience{};
+    Time sent;
+    Duration patience{};  // Until the next probe.
   };
   struct Item {
     std::vector<Part> parts;
