@@ -3,6 +3,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/cores.h"
 #include "base/wall_clock.h"
 #include "coordinator/etcd_record.h"
 #include "dashboard/dashboard.h"
@@ -19,8 +20,10 @@ constexpr size_t kSpareFiles = 128;
 // A coordinator's messages are small, and each supersedes the one before.
 constexpr size_t kMaxBacklogBytes = size_t{16} << 20;
 constexpr Duration kTimeToSend = 5ms;
+// In lockstep every worker waits for its view, and one thread takes 35 ms to send 800.
+constexpr uint32_t kMostClientThreads = 4;
 
-// One thread talks to the nodes and one to the clients, so a round never queues behind heartbeats.
+// The nodes have a thread of their own, so a round never queues behind heartbeats.
 NetworkOptions NetworkOptionsFor(const Job& job, const NodeSpec& node) {
   std::vector<pb::Node> nodes = job.CoordinatorNodes();
   for (const ServerSpec& server : job.servers) nodes.push_back(server.ToProto());
@@ -28,7 +31,7 @@ NetworkOptions NetworkOptionsFor(const Job& job, const NodeSpec& node) {
           .role = Role::kNode,
           .self = PeerOfNode(node.name),
           .listen = node.ListenAddress(),
-          .data_threads = 1,
+          .data_threads = std::min(UsableCores(), kMostClientThreads),
           .control_nodes = std::move(nodes),
           .hand_over_writes = true,
           .tick = Coordinator::kTick,

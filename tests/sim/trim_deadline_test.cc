@@ -37,7 +37,7 @@ class TrimDeadline : public testing::TestWithParam<bool> {
 
   void TakeStep(Worker& worker) {
     Time now;
-    worker.timer.Begin(now);
+    worker.timer.Begin(now, lockstep_);
     worker.timer.OnRead(now += worker.read);
     const Duration micro_batch = random_.Between(worker.micro_batch * (100 - noise_percent_) / 100,
                                                  worker.micro_batch * (100 + noise_percent_) / 100);
@@ -53,6 +53,7 @@ class TrimDeadline : public testing::TestWithParam<bool> {
   }
 
   std::vector<Worker> fleet_{21};
+  bool lockstep_ = false;
   int noise_percent_ = 0;
   float pace_ = 0;
   Random random_{1};
@@ -96,6 +97,29 @@ TEST_P(TrimDeadline, DoesNotTakeALongReadForSlowCompute) {
     RunClocks(1);
     EXPECT_TRUE(NobodyTrims()) << clock;
   }
+}
+
+TEST_P(TrimDeadline, LeavesLessRoomInLockstep) {
+  fleet_[0].micro_batch = 11ms;
+  RunClocks(2);
+  EXPECT_TRUE(NobodyTrims());
+  lockstep_ = true;
+  RunClocks(1);
+  EXPECT_EQ(fleet_[0].done, kMicroBatches - 1);
+  EXPECT_EQ(fleet_[1].done, kMicroBatches);
+}
+
+TEST_P(TrimDeadline, HoldsAndFollowsTheFleetInLockstepToo) {
+  lockstep_ = true;
+  noise_percent_ = 30;
+  for (int clock = 0; clock < 1000; ++clock) {
+    RunClocks(1);
+    ASSERT_GT(pace_, 0.08) << clock;
+  }
+  noise_percent_ = 0;
+  for (Worker& worker : fleet_) worker.micro_batch = 30ms;
+  RunClocks(10);
+  EXPECT_TRUE(NobodyTrims());
 }
 
 INSTANTIATE_TEST_SUITE_P(InAPassOrNot, TrimDeadline, testing::Bool());

@@ -86,8 +86,9 @@ std::optional<OpenStep> Membership::TryBegin() {
   StopWaiting();
   open_ = {.member = member_, .clock = next_clock_, .bound = bound};
   highest_begun_ = std::max(highest_begun_, next_clock_);
-  timer_.Begin(host_.Now());
-  if (!Staging() && !IsLargeFleet(view.live_workers())) beat_();
+  timer_.Begin(host_.Now(), bound == kLockstep);
+  // In lockstep everyone begins at once, and no round can depend on the news.
+  if (!Staging() && bound != kLockstep && !IsLargeFleet(view.live_workers())) beat_();
   return open_;
 }
 

@@ -8,11 +8,14 @@ namespace {
 
 // Room for a worker at the fleet's pace to finish despite noise.
 constexpr double kSlack = 1.1;
+// In lockstep the whole fleet waits out whatever room the last worker uses.
+constexpr double kSlackInLockstep = 1.04;
 constexpr Duration kJitter = 2ms;
 
 }  // namespace
 
-void StepTimer::Begin(Time now) {
+void StepTimer::Begin(Time now, bool lockstep) {
+  slack_ = lockstep ? kSlackInLockstep : kSlack;
   begun_ = now;
   micro_batch_begun_.reset();
   trimmed_ = false;
@@ -26,7 +29,7 @@ void StepTimer::OnRead(Time now) {
 bool StepTimer::OutOfTime(Time now, float pace_seconds) {
   if (trimmed_ || pace_seconds <= 0) return trimmed_;
   micro_batch_ = now - std::exchange(micro_batch_begun_, now).value_or(begun_);
-  trimmed_ = now + micro_batch_ > begun_ + FromSeconds(pace_seconds * kSlack) + kJitter;
+  trimmed_ = now + micro_batch_ > begun_ + FromSeconds(pace_seconds * slack_) + kJitter;
   return trimmed_;
 }
 

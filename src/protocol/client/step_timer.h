@@ -9,7 +9,7 @@ namespace paceline {
 // Times a worker's steps, and tells it when to trim one to the fleet's pace.
 class StepTimer {
  public:
-  void Begin(Time now);
+  void Begin(Time now, bool lockstep);
   void OnRead(Time now);
   bool OutOfTime(Time now, float pace_seconds);
   // `done` is the part of the step's work that was done, as far as we know. Returns its length.
@@ -21,6 +21,7 @@ class StepTimer {
 
  private:
   Time begun_;
+  double slack_ = 1;
   std::optional<Time> micro_batch_begun_;
   Duration micro_batch_{};
   bool trimmed_ = false;
