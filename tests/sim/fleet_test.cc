@@ -1,5 +1,6 @@
 // The failures that appear only in a large fleet.
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "sim/story.h"
@@ -29,6 +30,73 @@ TEST_F(Fleet, GoesOnWithoutAPausedWorkerWhichRejoinsByItself) {
   EXPECT_EQ(deaths(), 1);
   EXPECT_GT(worker(17).begun(), paused_at + 4);
   Observe();
+}
+
+TEST_F(Fleet, BlamesNobodyForAStallThatMostWorkersShare) {
+  plan_.bound = kLockstep;
+  Start(100);
+  for (int i = 10; i < 100; ++i) worker(i).Pause();
+  RunFor(1s);
+  for (int i = 10; i < 100; ++i) {
+    worker(i).Resume();
+    RunFor(10ms);
+  }
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 0);
+
+  RunFor(8s);
+  worker(17).Pause();
+  Await(
+      "a lone silence to count as before", [&] { return deaths() == 1; }, 800ms);
+}
+
+TEST_F(Fleet, GoesOnIfMostWorkersStaySilent) {
+  Start(100);
+  for (int i = 10; i < 100; ++i) worker(i).Pause();
+  Await(
+      "their deaths", [&] { return deaths() == 90; }, 6s);
+  const Clock begun = worker(0).begun();
+  Await("the rest to go on", [&] { return worker(0).begun() > begun + 5; });
+}
+
+TEST_F(Fleet, MakesNoAllowanceForWorkersThatHangUpTogether) {
+  plan_.bound = kLockstep;
+  Start(100);
+  for (int i = 10; i < 100; ++i) worker(i).Kill();
+  Await(
+      "their deaths", [&] { return deaths() == 90; }, 1500ms);
+}
+
+TEST_F(Fleet, SendsNothingTwiceThroughAStallOfAllPrimaries) {
+  plan_.shards = 16;
+  plan_.habits.read_percent = 100;
+  Start(50);
+  RunFor(5s);
+  int repeats = 0;
+  std::set<const Process*> primaries;
+  for (uint32_t shard = 0; shard < plan_.shards; ++shard) primaries.insert(&job_->Primary(shard));
+  job_->network().set_filter([&](const Process&, const Process& to, const Message& message) {
+    const bool reads = message.envelope.has_read_request();
+    if (!reads && !message.envelope.has_stage()) return Network::Verdict::kPass;
+    repeats += (reads ? !primaries.contains(&to) : message.payload.empty()) ? 1 : 0;
+    return Network::Verdict::kHold;
+  });
+  RunFor(400ms);
+  Deliver();
+  job_->network().ReleaseHeld();
+  AwaitProgress();
+  EXPECT_EQ(repeats, 0);
+}
+
+TEST_F(Fleet, ReadsElsewhereIfOneReplicaIsSlow) {
+  plan_.shards = 16;
+  plan_.habits.read_percent = 100;
+  Start(50);
+  RunFor(5s);
+  Lose(pb::Envelope::kReadRequest, nullptr, &job_->Primary(3));
+  const Clock begun = worker(0).begun();
+  Await(
+      "three steps", [&] { return worker(0).begun() > begun + 3; }, 2500ms);
 }
 
 TEST_F(Fleet, GoesOnWithoutAWorkerThatHeartbeatsButHangs) {

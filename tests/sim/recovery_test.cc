@@ -170,20 +170,26 @@ TEST_F(Failover, ADeposedCoordinatorAnswersNoObserver) {
   Observe();
 }
 
-TEST_F(Failover, ACoordinatorThatGoesDeafBlamesNoWorker) {
+// The parameter says whether its connection to the awaited worker breaks as well.
+class GoingDeaf : public Story, public testing::WithParamInterface<bool> {};
+
+TEST_P(GoingDeaf, ACoordinatorBlamesNoWorker) {
   plan_.bound = kLockstep;
   plan_.settings.set_silent_timeout(0.2);
   Start(2);
   worker(1).HangFrom(0);
   RunFor(2s);
-  const Process& deaf = job_->ActiveCoordinator();
+  Process& deaf = job_->ActiveCoordinator();
   job_->network().set_filter([&](const Process&, const Process& to, const Message&) {
     return &to == &deaf ? Network::Verdict::kDrop : Network::Verdict::kPass;
   });
+  if (GetParam()) job_->network().Disconnect(deaf, worker(1).peer());
   LetWorkersGoOn();
   AwaitProgress();
   EXPECT_EQ(deaths(), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(ConnectedOrNot, GoingDeaf, testing::Bool());
 
 enum class Direction : uint8_t { kOut, kIn, kBoth };
 

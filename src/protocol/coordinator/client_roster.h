@@ -33,7 +33,8 @@ struct Client {
   Time held_since;
   std::optional<Time> waited_on_since;
   Clock waited_on_at = 0;
-  std::string death;  // Why the next round should declare it dead.
+  Duration longest_silence{};  // Of late: it fades.
+  std::string death;           // Why the next round should declare it dead.
   MemberId judged_as = 0;
 
   // Its part of the roster's tally.

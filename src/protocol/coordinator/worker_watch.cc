@@ -14,6 +14,11 @@ namespace {
 
 // Workers need a moment to find a new coordinator.
 constexpr Duration kTakeoverGrace = 1s;
+constexpr Duration kUsualSilence = 150ms;  // Between two heartbeats.
+constexpr Duration kLongestDelay = 1500ms;
+// In an overload the unluckiest worker is about twice as late as the median one.
+constexpr int kAllowancePerDelay = 3;
+constexpr int kTimeToFade = 4;  // In multiples of the silence.
 constexpr double kStuckSteps = 20;
 constexpr size_t kWorkersNamed = 3;
 
@@ -28,6 +33,7 @@ WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients
 void WorkerWatch::Review(bool servers_at_fault, Time listened_until) {
   const std::vector<Worker> workers = Gather();
   MeasurePace(workers);
+  MeasureSharedDelay(workers, listened_until);
   GatherComplaints(workers);
   const std::vector<bool> waited_on = FindWaitedOn(workers);
   std::vector<std::string> named;
@@ -75,6 +81,23 @@ void WorkerWatch::MeasurePace(const std::vector<Worker>& workers) {
   pace_seconds_ = 0;
   if (workers.size() < 2 || 2 * steps.size() < workers.size()) return;
   pace_seconds_ = LowerMedian(std::move(steps));
+}
+
+// A silence that most workers share is no one's fault: their machines, the network or this process
+// are overloaded. The allowance has a limit, since most workers may also have died together.
+void WorkerWatch::MeasureSharedDelay(const std::vector<Worker>& workers, Time listened_until) {
+  const Duration faded = (host_.Now() - std::exchange(reviewed_, host_.Now())) / kTimeToFade;
+  const Duration usual = ForFleet(kUsualSilence, workers.size());
+  std::vector<Duration> silences;
+  for (const Worker& worker : workers) {
+    Client& client = *worker.client;
+    const Duration longest =
+        std::max(client.longest_silence - faded, listened_until - client.heard);
+    client.longest_silence = std::min(longest, usual + kLongestDelay);
+    if (!client.hung_up) silences.push_back(client.longest_silence);
+  }
+  const Duration shared = silences.empty() ? usual : std::max(LowerMedian(silences), usual);
+  allowance_ = kAllowancePerDelay * (shared - usual);
 }
 
 void WorkerWatch::GatherComplaints(const std::vector<Worker>& workers) {
@@ -125,7 +148,8 @@ std::string WorkerWatch::Verdict(const Worker& worker, Time listened_until) cons
   const double silence = ToSeconds(listened_until - std::max(client.heard, forgiven_));
   const double timeout =
       client.waited_on_since ? settings.silent_timeout() : settings.idle_timeout();
-  if (silence > timeout * ToSeconds(ForFleet(1s, ledger_.live().size()))) {
+  const double excused = client.hung_up ? 0 : ToSeconds(allowance_);
+  if (silence > timeout * ToSeconds(ForFleet(1s, ledger_.live().size())) + excused) {
     return fmt::format("silent for {:.1f} s", silence);
   }
   if (!client.waited_on_since) return "";

@@ -36,6 +36,7 @@ class WorkerWatch {
 
   std::vector<Worker> Gather();
   void MeasurePace(const std::vector<Worker>& workers);
+  void MeasureSharedDelay(const std::vector<Worker>& workers, Time listened_until);
   void GatherComplaints(const std::vector<Worker>& workers);
   std::vector<bool> FindWaitedOn(const std::vector<Worker>& workers) const;
   std::string Verdict(const Worker& worker, Time listened_until) const;
@@ -44,6 +45,8 @@ class WorkerWatch {
   const Ledger& ledger_;
   ClientRoster& clients_;
   Time forgiven_;
+  Time reviewed_;
+  Duration allowance_{};  // Silence that a delay of the whole fleet excuses.
   Stamp placement_epoch_ = 0;
   float pace_seconds_ = 0;
   std::string waiting_for_;
