@@ -1,5 +1,7 @@
 #include "protocol/replica/heartbeat.h"
 
+#include "protocol/wire/fleet_size.h"
+
 namespace paceline {
 namespace {
 
@@ -47,7 +49,7 @@ void Heartbeat::Beat() {
 bool Heartbeat::Hears(Peer coordinator) const {
   const auto greeted = greeted_.find(coordinator);
   const Duration silence = coordinator == active_ ? kActiveSilence : kStandbySilence;
-  return greeted != greeted_.end() && host_.Now() - greeted->second < silence;
+  return greeted != greeted_.end() && host_.Now() - greeted->second < ForShards(silence, shards_);
 }
 
 }  // namespace paceline

@@ -13,8 +13,8 @@ namespace paceline {
 // would look like health.
 class Heartbeat {
  public:
-  Heartbeat(Host& host, std::function<pb::ReplicaBeat()> report)
-      : host_(host), report_(std::move(report)) {}
+  Heartbeat(Host& host, uint32_t shards, std::function<pb::ReplicaBeat()> report)
+      : host_(host), shards_(shards), report_(std::move(report)) {}
 
   void Start(const std::vector<pb::Node>& coordinators);
   void Follow(Peer coordinator) { active_ = coordinator; }
@@ -26,6 +26,7 @@ class Heartbeat {
   bool Hears(Peer coordinator) const;
 
   Host& host_;
+  uint32_t shards_;
   std::function<pb::ReplicaBeat()> report_;
   Peer active_ = 0;
   std::map<Peer, Time> greeted_;

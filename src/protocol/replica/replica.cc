@@ -29,7 +29,7 @@ Replica::Replica(ReplicaConfig config, ReplicaHost& host, Disk& disk)
       supplier_(config_, host, tree_, peers_),
       fetcher_(host, ledger_, peers_),
       rebuilder_(config_, host, ledger_, archive_, std::bind_front(&Replica::OnRebuildEnded, this)),
-      heartbeat_(host, [this] { return Report(); }) {
+      heartbeat_(host, config_.shard.count, [this] { return Report(); }) {
   LoadFromDisk(disk);
   heartbeat_.Start(config_.coordinators);
 }
