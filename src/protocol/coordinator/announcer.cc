@@ -95,8 +95,8 @@ bool Announcer::HeardLately(const Client& client) const {
 }
 
 void Announcer::SendViewsToAll() {
-  for (auto& [peer, client] : clients_.all()) {
-    if (HeardLately(client)) SendView(client);
+  for (const auto& client : clients_.all()) {
+    if (HeardLately(*client)) SendView(*client);
   }
 }
 
@@ -111,7 +111,8 @@ void Announcer::Acknowledge(const pb::Manifest& manifest) {
     members.push_back(departure.member());
   for (const pb::Join& join : manifest.joins()) members.push_back(join.replaces());
   std::ranges::sort(members);
-  for (auto& [peer, client] : clients_.all()) {
+  for (const auto& entry : clients_.all()) {
+    Client& client = *entry;
     const pb::WorkerBeat& worker = client.beat.worker();
     const bool joining = worker.has_join_replacing() && !manifest.joins().empty();
     const bool asking = !client.beat.commands().empty() && !manifest.commands().empty();
@@ -124,12 +125,12 @@ void Announcer::Acknowledge(const pb::Manifest& manifest) {
 
 void Announcer::AnswerBarriers() {
   for (const Peer peer : std::exchange(at_barriers_, {})) {
-    const auto found = clients_.all().find(peer);
-    if (found == clients_.all().end() || found->second.barriers.empty()) continue;
-    if (OutcomesFor(found->second).empty()) {
+    Client* client = clients_.Find(peer);
+    if (client == nullptr || client->barriers.empty()) continue;
+    if (OutcomesFor(*client).empty()) {
       at_barriers_.push_back(peer);
     } else {
-      SendView(found->second);
+      SendView(*client);
     }
   }
 }

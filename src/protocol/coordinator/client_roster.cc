@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "model/row_layout.h"
 #include "protocol/ledger/settings.h"
@@ -26,9 +27,8 @@ Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat) {
   // It has seen a later generation's rounds, so this ledger cannot judge it.
   if (beat.seen_version() > ledger_.version()) return nullptr;
   Check(from.peer, beat);
-  Client& client = clients_[from.peer];
+  Client& client = FindOrAdd(from.peer);
   if (beat.sequence() <= client.beat.sequence()) return nullptr;
-  client.peer = from.peer;
   client.role = from.role;
   client.beat = std::move(beat);
   client.heard = host_.Now();
@@ -65,43 +65,58 @@ void ClientRoster::Check(Peer from, const pb::ClientBeat& beat) const {
 }
 
 void ClientRoster::OnDisconnect(Peer peer) {
-  const auto found = clients_.find(peer);
-  if (found == clients_.end()) return;
-  found->second.hung_up = true;
-  if (WorkerOf(found->second) != nullptr) return;
-  if (found->second.beat.sequence() == 0 || found->second.beat.worker().has_join_replacing())
-    return;
-  Retally(found->second, {});
-  clients_.erase(found);
+  Client* client = Find(peer);
+  if (client == nullptr) return;
+  client->hung_up = true;
+  if (WorkerOf(*client) != nullptr) return;
+  if (client->beat.sequence() == 0 || client->beat.worker().has_join_replacing()) return;
+  Erase(*client);
 }
 
 void ClientRoster::DropSilent() {
   const Time expired = host_.Now() - kForgetAfter;
-  for (auto next = clients_.begin(); next != clients_.end();) {
-    Client& client = (next++)->second;
+  // Backwards, since Erase moves the last into the gap.
+  for (size_t position = clients_.size(); position-- > 0;) {
+    Client& client = *clients_[position];
     if (client.heard > expired) continue;
     const pb::WorkerRecord* record = ledger_.FindWorker(client.beat.worker().name());
     if (record && record->session() == client.peer && record->state() == pb::WorkerRecord::LIVE) {
       continue;
     }
-    Retally(client, {});
-    clients_.erase(std::prev(next));
+    Erase(client);
   }
 }
 
 const Client* ClientRoster::Find(Peer peer) const {
-  const auto found = clients_.find(peer);
-  return found == clients_.end() ? nullptr : &found->second;
+  const auto found = positions_.find(peer);
+  return found == positions_.end() ? nullptr : clients_[found->second].get();
+}
+
+Client* ClientRoster::Find(Peer peer) {
+  return const_cast<Client*>(std::as_const(*this).Find(peer));
+}
+
+Client& ClientRoster::FindOrAdd(Peer peer) {
+  const auto [found, is_new] = positions_.try_emplace(peer, clients_.size());
+  if (is_new) clients_.push_back(std::make_unique<Client>(Client{.peer = peer}));
+  return *clients_[found->second];
+}
+
+void ClientRoster::Erase(Client& client) {
+  Retally(client, {});
+  const Peer peer = client.peer;
+  const size_t position = positions_.at(peer);
+  positions_.at(clients_.back()->peer) = position;
+  positions_.erase(peer);
+  std::swap(clients_[position], clients_.back());
+  clients_.pop_back();
 }
 
 Client& ClientRoster::Of(const pb::WorkerRecord& worker) {
-  const auto [found, is_new] = clients_.try_emplace(worker.session());
-  Client& client = found->second;
-  if (is_new) {
-    client.peer = worker.session();
-    client.heard = host_.Now();
-    client.beat.mutable_worker()->set_name(worker.name());
-  }
+  if (Client* known = Find(worker.session())) return *known;
+  Client& client = FindOrAdd(worker.session());
+  client.heard = host_.Now();
+  client.beat.mutable_worker()->set_name(worker.name());
   return client;
 }
 
@@ -183,36 +198,38 @@ bool ClientRoster::NeedsRound(const Client& client, const pb::Command& command) 
 
 void ClientRoster::RequireReceiptsFrom(Stamp epoch) {
   if (std::exchange(receipts_epoch_, epoch) == epoch) return;
-  for (auto& [peer, client] : clients_) client.named_below = 0;
+  for (const auto& client : clients_) client->named_below = 0;
   Recount();
 }
 
 void ClientRoster::Recount() {
-  for (auto& [peer, client] : clients_) Recount(client);
+  for (const auto& client : clients_) Recount(*client);
 }
 
 void ClientRoster::Recount(Client& client) {
   // A verdict is on one incarnation, and must not outlive it.
   if (!client.death.empty() && ledger_.FindLive(client.judged_as) == nullptr) client.death.clear();
   for (const auto& [peer, held_from] : groups_.Update(client.peer, OfferedSteps(client))) {
-    Client& linked = clients_.at(peer);
+    Client& linked = *clients_[positions_.at(peer)];
     if (std::exchange(linked.held_from, held_from) == held_from) continue;
     linked.held_since = host_.Now();
-    Retally(linked, TallyOf(linked));
+    TakeStock(linked);
   }
-  Retally(client, TallyOf(client));
+  TakeStock(client);
 }
 
-Client::Tally ClientRoster::TallyOf(const Client& client) const {
+void ClientRoster::TakeStock(Client& client) {
   const pb::WorkerBeat& worker = client.beat.worker();
-  const auto steps = static_cast<int>(ReadySteps(client).size());
+  const Steps ready = ReadySteps(client);
+  client.ready_below = ready.empty() ? 0 : ready.back()->next_clock();
+  const auto steps = static_cast<int>(ready.size());
   const pb::WorkerRecord* record = WorkerOf(client);
   const pb::LedgerState& state = ledger_.state();
   const auto needs_round = [&](const pb::Command& command) { return NeedsRound(client, command); };
   const bool other_business = !client.death.empty() || (worker.leaving() && record) ||
                               JoinOf(client) ||
                               std::ranges::any_of(client.beat.commands(), needs_round);
-  return {
+  const Client::Tally tally = {
       .ready_workers = steps > 0 ? 1 : 0,
       .ready_steps = steps,
       .holding_minimum = record && steps == 0 && record->next_clock() == state.minimum() ? 1 : 0,
@@ -220,6 +237,7 @@ Client::Tally ClientRoster::TallyOf(const Client& client) const {
       .at_gate = WaitsAtGate(client) ? 1 : 0,
       .awaiting_commit = steps > 0 && worker.wait() == pb::WorkerBeat::COMMIT ? 1 : 0,
       .other_business = other_business ? 1 : 0};
+  Retally(client, tally);
 }
 
 void ClientRoster::Retally(Client& client, Client::Tally tally) {

@@ -1,9 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "protocol/coordinator/group_book.h"
 #include "protocol/host.h"
@@ -29,6 +33,7 @@ struct Client {
   std::map<uint64_t, Barrier> barriers;  // By command.
 
   Clock named_below = 0;           // Its ready steps below this clock were sent in instalments.
+  Clock ready_below = 0;           // Saves a scan from looking at its steps.
   std::optional<Clock> held_from;  // Its first offered step that waits for its group.
   Time held_since;
   std::optional<Time> waited_on_since;
@@ -70,7 +75,8 @@ class ClientRoster {
   // Call when the ledger, or a client's death, has changed.
   void Recount();
 
-  std::map<Peer, Client>& all() { return clients_; }
+  std::span<const std::unique_ptr<Client>> all() { return clients_; }
+  Client* Find(Peer peer);
   const Client* Find(Peer peer) const;
   // Every live member has one, even if it has not yet spoken to this coordinator.
   Client& Of(const pb::WorkerRecord& worker);
@@ -92,15 +98,19 @@ class ClientRoster {
   bool NeedsRound(const Client& client, const pb::Command& command) const;
 
  private:
+  Client& FindOrAdd(Peer peer);
+  void Erase(Client& client);
   void Check(Peer from, const pb::ClientBeat& beat) const;
   std::optional<std::string> SizeError(const pb::TableSpec& spec) const;
   void Recount(Client& client);
-  Client::Tally TallyOf(const Client& client) const;
+  void TakeStock(Client& client);
   void Retally(Client& client, Client::Tally tally);
 
   Host& host_;
   const Ledger& ledger_;
-  std::map<Peer, Client> clients_;
+  // Each round scans them all, which a tree makes several times slower.
+  std::vector<std::unique_ptr<Client>> clients_;
+  absl::flat_hash_map<Peer, size_t> positions_;
   GroupBook groups_;
   Client::Tally tally_;
   Stamp receipts_epoch_ = 0;

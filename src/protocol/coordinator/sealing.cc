@@ -85,6 +85,7 @@ pb::Manifest DraftManifest(const Ledger& ledger, ClientRoster& clients) {
   const bool takes_steps = !ledger.InLockstep() || LockstepClockIsComplete(ledger, clients);
   for (const Ledger::Member member : ledger.live()) {
     Client& client = clients.Of(ledger.record(member));
+    if (client.tally.ready_steps == 0 && client.tally.other_business == 0) continue;
     for (const pb::Step* step : takes_steps ? clients.ReadySteps(client) : ClientRoster::Steps()) {
       *manifest.add_steps() = *step;
       client.named_below = step->next_clock();
@@ -97,16 +98,18 @@ pb::Manifest DraftManifest(const Ledger& ledger, ClientRoster& clients) {
   if (clients.tally().other_business == 0) return manifest;
   std::set<std::string> joining;
   std::set<std::string> declaring;
-  for (const auto& [peer, client] : clients.all()) {
-    if (client.tally.other_business > 0) AddRequests(clients, client, joining, declaring, manifest);
+  for (const auto& client : clients.all()) {
+    if (client->tally.other_business > 0)
+      AddRequests(clients, *client, joining, declaring, manifest);
   }
   return manifest;
 }
 
 pb::Instalment DraftInstalment(ClientRoster& clients) {
   pb::Instalment instalment;
-  for (auto& [peer, client] : clients.all()) {
-    if (client.tally.ready_steps == 0) continue;
+  for (const auto& entry : clients.all()) {
+    Client& client = *entry;
+    if (client.ready_below <= client.named_below) continue;
     for (const pb::Step* step : clients.ReadySteps(client)) {
       if (step->clock() < client.named_below) continue;
       instalment.add_members(KeyOf(*step).first);
