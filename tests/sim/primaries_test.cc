@@ -1,4 +1,4 @@
-// How primaries go back to their own seats after failovers.
+// How primaries are replaced on complaints, and go back to their own seats afterwards.
 #include <vector>
 
 #include "sim/story.h"
@@ -79,6 +79,45 @@ TEST_F(Handovers, PassOverAPrimaryThatFellSilentUntilItRestarts) {
   home.Start();
   Await(
       "the handover", [&] { return IsHome(0); }, 17s);
+}
+
+class Complaints : public Story {
+ protected:
+  // Half of the workers get no receipts from shard 0, while the others go on.
+  ReplicaProcess& StartAndNeglectSomeWorkers() {
+    plan_.bound = kAsync;
+    Start(4);
+    ReplicaProcess& primary = job_->Primary(0);
+    job_->network().set_filter([&](const Process& from, const Process& to, const Message& message) {
+      const bool neglected = &to == &worker(0) || &to == &worker(1);
+      return &from == &primary && neglected && message.envelope.has_receipt()
+                 ? Network::Verdict::kHold
+                 : Network::Verdict::kPass;
+    });
+    return primary;
+  }
+};
+
+TEST_F(Complaints, DoNotUnseatAPrimaryThatIsOnlyOverloaded) {
+  const ReplicaProcess& primary = StartAndNeglectSomeWorkers();
+  RunFor(5s);
+  Deliver();
+  job_->network().ReleaseHeld();
+  AwaitProgress();
+  EXPECT_EQ(&job_->Primary(0), &primary);
+}
+
+TEST_F(Complaints, UnseatABusyPrimaryIfTheyLast) {
+  const ReplicaProcess& primary = StartAndNeglectSomeWorkers();
+  AwaitProgress(12s);
+  EXPECT_NE(&job_->Primary(0), &primary);
+  EXPECT_EQ(deaths(), 0);
+}
+
+TEST_F(Complaints, SoonUnseatAPrimaryThatTakesNoSlices) {
+  Start(4);
+  Lose(pb::Envelope::kStage, nullptr, &job_->Primary(0));
+  AwaitProgress(1500ms);
 }
 
 }  // namespace

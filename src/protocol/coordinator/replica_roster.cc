@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/wire/fleet_size.h"
+
 namespace paceline {
 namespace {
 
@@ -110,6 +112,8 @@ std::optional<ReplicaRoster::Position> ReplicaRoster::OnBeat(Peer from, pb::Repl
   if (beat.boot() == seat.beat.boot() && beat.sequence() <= seat.beat.sequence()) {
     return std::nullopt;
   }
+  if (beat.totals().pushed_bytes() != seat.beat.totals().pushed_bytes())
+    seat.took_slice = host_.Now();
   seat.beat = std::move(beat);
   seat.heard = last_heard_ = host_.Now();
   return at;
@@ -124,7 +128,8 @@ void ReplicaRoster::OnDisconnect(Peer peer) {
 }
 
 void ReplicaRoster::Tick(bool active) {
-  if (host_.Now() - greeted_ < (active ? kGreetingInterval : kStandbyGreetingInterval)) return;
+  const Duration interval = active ? kGreetingInterval : kStandbyGreetingInterval;
+  if (host_.Now() - greeted_ < ForShards(interval, shards())) return;
   greeted_ = host_.Now();
   for (const std::vector<Seat>& shard : seats_) {
     for (const Seat& seat : shard) host_.Send(seat.peer, {});
