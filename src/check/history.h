@@ -21,9 +21,14 @@ struct Run {
   uint32_t replicas = 3;
   uint32_t part = 0;
   uint32_t parts = 1;
-  uint32_t unmarked_shards = 0;  // The last so many get no marks, so steps need not touch them.
+  uint32_t unmarked_shards =
+      0;  // So many get none of a part's marks, so steps need not touch them.
 
   uint32_t marked_shards() const { return shards - unmarked_shards; }
+  // Parts mark different shards, or one server would be the limit of the whole run.
+  uint32_t FirstMarkedShard(uint32_t of_part) const {
+    return parts == 1 ? 0 : of_part * unmarked_shards / (parts - 1);
+  }
 };
 
 // Writes one new file of a history. What was flushed survives the process's SIGKILL.

@@ -35,6 +35,10 @@ Mark ClockRow(uint32_t part, int64_t clock) {
   return row;
 }
 
+uint32_t FirstShardOf(const Mark& row, const Run& run) {
+  return run.FirstMarkedShard(row.session() != 0 ? run.part : row.part());
+}
+
 // For each row, one key on every marked shard, in the order of the shards.
 std::vector<uint64_t> KeysOf(std::span<const Mark> rows, const Table& table, const Run& run) {
   const uint32_t shards = run.marked_shards();
@@ -42,8 +46,9 @@ std::vector<uint64_t> KeysOf(std::span<const Mark> rows, const Table& table, con
   auto row_keys = keys.begin();
   for (const Mark& row : rows) {
     uint64_t key = Mix(Mix(Mix(row.session() + 1) + row.part()) + row.clock());
+    const uint32_t first = FirstShardOf(row, run);
     for (uint32_t missing = shards; missing > 0; ++key) {
-      const uint32_t shard = ShardOfKey(table.id, key, run.shards);
+      const uint32_t shard = ShardOfKey(table.id, key, run.shards) - first;
       if (shard >= shards || row_keys[shard] != 0 || key == 0) continue;
       row_keys[shard] = key;
       --missing;
@@ -54,12 +59,14 @@ std::vector<uint64_t> KeysOf(std::span<const Mark> rows, const Table& table, con
 }
 
 // Shards nearly always agree, so neighbours with the same value share one entry.
-void AppendMarks(std::span<const Mark> rows, uint32_t shards, std::span<const float> values,
+void AppendMarks(std::span<const Mark> rows, const Run& run, std::span<const float> values,
                  google::protobuf::RepeatedPtrField<Mark>& marks) {
   auto value = values.begin();
   for (const Mark& row : rows) {
     Mark* mark = nullptr;
-    for (uint32_t shard = 0; shard < shards; ++shard, value += kMarkWidth) {
+    const uint32_t first = FirstShardOf(row, run);
+    for (uint32_t shard = first; shard < first + run.marked_shards();
+         ++shard, value += kMarkWidth) {
       if (mark == nullptr || mark->steps() != value[0] || mark->tokens() != value[1]) {
         mark = marks.Add();
         *mark = row;
@@ -133,7 +140,7 @@ paceline::Read Recorder::Read(Step& step, std::vector<Query> queries, const Read
   entry.set_clock(read.clock());
   entry.set_bound(read.bound().value_or(-1));
   entry.set_min_clock(read.min_clock());
-  AppendMarks(rows, run_.marked_shards(), read[marks_], *entry.mutable_marks());
+  AppendMarks(rows, run_, read[marks_], *entry.mutable_marks());
   if (inspect) entry.set_wrong_value(inspect(read));
   writer_.Append(record);
   min_clock_ = read.min_clock();
@@ -194,7 +201,7 @@ void RecordAudit(Observer& observer, const Run& run, Timeout timeout) {
     rest = rest.subspan(rows.size());
     const std::vector<uint64_t> keys = KeysOf(rows, marks, run);
     const paceline::Read read = observer.read({{marks, keys}}, timeout);
-    AppendMarks(rows, run.marked_shards(), read[marks], *record.mutable_audit()->mutable_marks());
+    AppendMarks(rows, run, read[marks], *record.mutable_audit()->mutable_marks());
   }
   Writer writer(run, "audit");
   writer.Append(record);
