@@ -150,7 +150,7 @@ paceline_result paceline_step_take(paceline_step* step, uint64_t items,
 paceline_result paceline_step_push(paceline_step* step, const paceline_rows* updates, size_t count,
                                    const paceline_push_options* options, paceline_ticket** ticket);
 
-// A push that names a loan may send dense tables' values without a copy. They must then stay alive
+// A push that names a loan may send its values without a copy. They must then stay alive
 // and unchanged until the loan is no longer in use, some time after the step is saved or dropped.
 // Freeing the loan does not end that. Any thread may ask, and a loan may serve many pushes.
 paceline_result paceline_loan_create(paceline_loan** loan);

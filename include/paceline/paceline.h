@@ -39,8 +39,8 @@ struct Update {
   const Table& table;
   std::span<const uint64_t> keys;
   std::span<const float> values;
-  // Optional: what keeps `values` alive. A dense table is then sent without a copy, so its values
-  // must not change until Paceline lets go of this, some time after the step is saved or dropped.
+  // Optional: what keeps `values` alive. They may then be sent without a copy, so they must not
+  // change until Paceline lets go of this, some time after the step is saved or dropped.
   std::shared_ptr<const void> owner = {};
 };
 
@@ -155,6 +155,11 @@ class PACELINE_API Worker {
   Step next(const StepOptions& options = {});
   // None once every item of the pass is saved. Near the end a step may offer no items.
   std::optional<Step> next(const Pass& pass, const StepOptions& options = {});
+
+  // The places of `keys`, in the order that is quickest to read and push: their rows are not moved.
+  std::vector<uint32_t> order(const Table& table, std::span<const uint64_t> keys) const;
+  // Uninitialised floats, which can be pushed without a copy even in a host group.
+  std::shared_ptr<float> allocate(size_t floats) const;
 
   // Starts fetching rows for the next step, whose reads use them if its bound allows.
   void prefetch(const std::vector<Query>& queries);

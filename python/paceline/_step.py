@@ -98,7 +98,7 @@ class Step:
         `cursor` is saved with the step, `lr_scale` multiplies the learning rates, and the examples'
         mean `loss` is shown to the operator.
 
-        With copy=False, dense tables' arrays are given away: they become read-only, and their
+        With copy=False, the arrays of values are given away: they become read-only, and their
         memory must not be changed through any other array or tensor either.
         """
         request = Request.of_updates(self._worker._catalog, {} if updates is None else updates)
@@ -117,7 +117,7 @@ class Step:
         if copy:
             handle = _native.Handle("step_push", *arguments)
         else:
-            with _loans.lend(request.dense_values()) as options.loan:
+            with _loans.lend(request.values()) as options.loan:
                 handle = _native.Handle("step_push", *arguments)
         self.ticket = Ticket(self._worker, handle)
         return self.ticket

@@ -108,8 +108,8 @@ class Request:
         rows = [arrays.to_c(catalog.addresses[table.name]) for table, arrays in self.parts]
         self.arguments = ((_native.Rows * len(rows))(*rows), len(rows))
 
-    def dense_values(self) -> list[NDArray[np.float32]]:
-        return [part.values for table, part in self.parts if table.size and part.values is not None]
+    def values(self) -> list[NDArray[np.float32]]:
+        return [part.values for _, part in self.parts if part.values is not None]
 
     @classmethod
     def of_queries(cls, catalog: Catalog, queries: Queries, timeout: float | None) -> "Request":

@@ -62,6 +62,7 @@ class BufferSource {
   virtual ~BufferSource() = default;
   // Aligned as a Buffer is. Null if it has no room, and then the pool steps in.
   virtual std::shared_ptr<std::byte> Take(size_t size) = 0;
+  virtual bool Holds(const void* address) const = 0;
 };
 
 // While it lives, this thread's Buffers come from `source`, if that is not null.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <thread>
 
@@ -22,8 +23,6 @@ struct Shared {
   const Plan& plan;
   SlowSpells spells;
   Switchboard switchboard;
-  // One for each table; empty if it is sparse.
-  std::vector<std::shared_ptr<const std::vector<float>>> dense_gradients;
 };
 
 class LoadWorker {
@@ -34,7 +33,7 @@ class LoadWorker {
         index_(shared.plan.first_worker() + local_index),
         times_acknowledgements_(shared.plan.TimesAcknowledgements(local_index)),
         line_(shared.switchboard.lines()[local_index]),
-        rows_(MakeRows()),
+        batches_(MakeKeys()),
         worker_(connect(shared.plan.job, NameOfWorker(index_), {}, Options())),
         recorder_(worker_, shared.plan.run, NameOfWorker(index_)) {
     for (const TableLoad& load : scenario_.tables) {
@@ -43,6 +42,7 @@ class LoadWorker {
       tables_.push_back(load.dim == 0 ? worker_.dense(name, load.size, options)
                                       : worker_.sparse(name, load.dim, options));
     }
+    for (Batch& batch : batches_) Prepare(batch);
   }
 
   void Run() {
@@ -62,7 +62,8 @@ class LoadWorker {
  private:
   struct Rows {
     std::vector<uint64_t> keys;
-    std::vector<float> gradient;
+    std::span<const float> gradient;
+    std::shared_ptr<const float> owner;
   };
   using Batch = std::vector<Rows>;  // One for each table.
 
@@ -71,20 +72,39 @@ class LoadWorker {
     return {.host_group = fmt::format("host{}", index_ / scenario_.workers_per_host)};
   }
 
-  std::vector<Batch> MakeRows() const {
+  std::vector<Batch> MakeKeys() const {
     std::vector<Batch> batches(scenario_.key_sets, Batch(scenario_.tables.size()));
     for (uint32_t set = 0; set < batches.size(); ++set) {
       for (size_t table = 0; table < scenario_.tables.size(); ++table) {
         if (scenario_.tables[table].dim == 0) continue;
-        Rows& rows = batches[set][table];
-        rows.keys = KeySet(scenario_, table, index_, set);
-        rows.gradient = GradientOf(scenario_.tables[table], rows.keys);
+        batches[set][table].keys = KeySet(scenario_, table, index_, set);
       }
     }
     return batches;
   }
 
-  const Batch& BatchOf(uint64_t count) const { return rows_[count % rows_.size()]; }
+  void Prepare(Batch& batch) {
+    for (size_t table = 0; table < batch.size(); ++table) {
+      Rows& rows = batch[table];
+      if (tables_[table].dim == 0 && &batch != batches_.data()) {
+        rows = batches_.front()[table];
+        continue;
+      }
+      if (scenario_.ordered_keys) {
+        std::vector<uint64_t> keys;
+        for (const uint32_t i : worker_.order(tables_[table], rows.keys))
+          keys.push_back(rows.keys[i]);
+        rows.keys = std::move(keys);
+      }
+      const std::vector<float> gradient = GradientOf(scenario_.tables[table], rows.keys);
+      const std::shared_ptr<float> memory = worker_.allocate(gradient.size());
+      std::ranges::copy(gradient, memory.get());
+      rows.gradient = {memory.get(), gradient.size()};
+      rows.owner = memory;
+    }
+  }
+
+  const Batch& BatchOf(uint64_t count) const { return batches_[count % batches_.size()]; }
 
   std::vector<Query> QueriesOf(uint64_t count) const {
     std::vector<Query> queries;
@@ -98,9 +118,8 @@ class LoadWorker {
     std::vector<Update> updates;
     for (size_t i = 0; i < tables_.size(); ++i) {
       const Rows& rows = BatchOf(count)[i];
-      const auto& dense = shared_.dense_gradients[i];
-      updates.push_back({tables_[i], rows.keys, tables_[i].dim == 0 ? *dense : rows.gradient});
-      if (tables_[i].dim == 0 && scenario_.lend) updates.back().owner = dense;
+      updates.push_back(
+          {tables_[i], rows.keys, rows.gradient, scenario_.lend ? rows.owner : nullptr});
     }
     return updates;
   }
@@ -157,7 +176,7 @@ class LoadWorker {
   uint32_t index_;
   bool times_acknowledgements_;
   Switchboard::Line& line_;
-  std::vector<Batch> rows_;
+  std::vector<Batch> batches_;
   Worker worker_;
   history::Recorder recorder_;
   std::vector<Table> tables_;
@@ -169,10 +188,8 @@ class LoadWorker {
 
 void RunLoadWorkers(const Plan& plan, uint32_t first) {
   const Scenario& scenario = plan.scenario;
-  Shared shared = {plan, {scenario.slow, scenario.workers}, {plan.switchboard(), plan.workers()}};
-  for (const TableLoad& table : scenario.tables) {
-    shared.dense_gradients.push_back(std::make_shared<std::vector<float>>(GradientOf(table, {})));
-  }
+  const Shared shared = {
+      plan, {scenario.slow, scenario.workers}, {plan.switchboard(), plan.workers()}};
   std::vector<std::jthread> threads;
   for (uint32_t i = first; i < std::min(first + scenario.workers_per_process, plan.workers());
        ++i) {

@@ -176,6 +176,7 @@ void ReadWorkers(TomlSection& top, Scenario& scenario) {
   Read(top, "bf16", scenario.bf16);
   Read(top, "prefetch", scenario.prefetch);
   Read(top, "lend", scenario.lend);
+  Read(top, "ordered_keys", scenario.ordered_keys);
 }
 
 void Assign(toml::table& table, const std::string& key, const std::string& word) {

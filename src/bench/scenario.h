@@ -61,6 +61,7 @@ struct Scenario {
   bool prefetch = false;
   bool bf16 = false;
   bool lend = false;
+  bool ordered_keys = false;
 
   SlowSpellOptions slow = {.share = 0};
   std::vector<TableLoad> tables;

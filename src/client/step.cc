@@ -107,7 +107,8 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
   for (const Update& update : updates) {
     rows.push_back({&SpecOf(worker.driver, update.table), update.keys, update.values});
     // Neighbours can sum only what lies in shared memory.
-    if (worker.driver.shared_memory() == nullptr) rows.back().owner = update.owner;
+    const BufferSource* shared = worker.driver.shared_memory();
+    if (shared == nullptr || shared->Holds(update.values.data())) rows.back().owner = update.owner;
   }
   StepContents contents{.slices = Split(rows, worker.driver),
                         .examples = options.examples,

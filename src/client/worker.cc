@@ -3,6 +3,8 @@
 
 #include "client/tables.h"
 #include "client/worker_state.h"
+#include "model/routing.h"
+#include "model/size_limits.h"
 #include "protocol/ledger/settings.h"
 
 namespace paceline {
@@ -194,6 +196,23 @@ std::optional<Step> Worker::next(const Pass& pass, const StepOptions& options) {
   CheckName("a pass", pass.name);
   if (pass.batch == 0) throw InvalidArgument("a pass needs a batch of 1 item or more");
   return Begin(state_, pass, options);
+}
+
+std::vector<uint32_t> Worker::order(const Table& table, std::span<const uint64_t> keys) const {
+  const pb::TableSpec& spec = SpecOf(state_->driver, table);
+  size_t bytes = 0;
+  CountStepBytes(spec, keys.size(), "step", bytes);
+  return OrderByShard(TableIdOf(spec.name()), keys, state_->driver.config().shards);
+}
+
+std::shared_ptr<float> Worker::allocate(size_t floats) const {
+  if (floats > kMaxStepBytes / sizeof(float)) {
+    throw InvalidArgument(
+        fmt::format("{} floats are over a step's limit of {} GiB", floats, kMaxStepBytes >> 30));
+  }
+  const BufferScope scope(state_->driver.shared_memory());
+  const auto buffer = std::make_shared<Buffer>(floats * sizeof(float));
+  return {buffer, buffer->As<float>().data()};
 }
 
 void Worker::prefetch(const std::vector<Query>& queries) {

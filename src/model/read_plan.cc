@@ -33,9 +33,19 @@ std::span<const Section> TakeSections(const Route& route, size_t shard,
   return std::exchange(rest, rest.subspan(count)).first(count);
 }
 
+// The sections into which a shard will cut its answer.
+Drafts AnswerFrom(const Route& route, size_t shard) {
+  const SectionKind kind = route.dim() == 0 ? SectionKind::kDense : SectionKind::kSparse;
+  Drafts queries;
+  AppendDrafts({.kind = kind, .shape = route.dim(), .rows = route.RowsFor(shard)}, queries);
+  Drafts answer;
+  for (const Draft& query : queries) AppendDrafts(AnswerTo(query), answer);
+  return answer;
+}
+
 using Unread = std::span<std::span<const Section>>;
 
-Bytes AssembleDense(const Route& route, Unread unread, const Buffer& reserved) {
+Bytes AssembleInOrder(const Route& route, Unread unread, const Buffer& reserved) {
   std::vector<std::span<const float>> pages;
   bool in_place = reserved.size() > 0;
   size_t at = 0;
@@ -44,7 +54,7 @@ Bytes AssembleDense(const Route& route, Unread unread, const Buffer& reserved) {
       in_place = in_place && (page.values.size_bytes() < kMinSharedBytes ||
                               page.values.data() == &reserved.As<float>()[at]);
       pages.push_back(page.values);
-      at += page.rows;
+      at += page.values.size();
     }
   }
   const Buffer result = in_place ? reserved : Buffer(route.floats() * sizeof(float));
@@ -56,7 +66,7 @@ Bytes AssembleDense(const Route& route, Unread unread, const Buffer& reserved) {
   return result.Share();
 }
 
-Bytes AssembleSparse(const Route& route, Unread unread) {
+Bytes Gather(const Route& route, Unread unread) {
   const Buffer result(route.floats() * sizeof(float));
   float* out = result.As<float>().data();
   absl::InlinedVector<RowCursor<Section, const float>, 16> cursors;
@@ -97,16 +107,17 @@ ReadPlan::ReadPlan(std::span<const TableKeys> tables, uint32_t shards) : queries
 Places ReadPlan::ReservePlaces() {
   Places places;
   for (auto& [index, route, reserved] : tables_) {
-    if (route.dim() != 0 || route.RowsFor(0) * sizeof(float) < kMinSharedBytes) continue;
-    reserved = Buffer(route.floats() * sizeof(float));
+    const size_t bytes = route.floats() * sizeof(float);
+    if (!route.in_order() || bytes < kMinSharedBytes * queries_.size()) continue;
+    reserved = Buffer(bytes);
     places.resize(queries_.size());
     size_t begin = 0;
     for (size_t shard = 0; shard < places.size(); ++shard) {
-      const size_t end = begin + route.RowsFor(shard) * sizeof(float);
-      for (; begin + kMinSharedBytes <= end; begin += kPartBytes) {
-        places[shard].push_back(reserved.Slice(begin, std::min(kPartBytes, end - begin)));
+      for (const Draft& page : AnswerFrom(route, shard)) {
+        if (page.bytes() >= kMinSharedBytes)
+          places[shard].push_back(reserved.Slice(begin, page.bytes()));
+        begin += page.bytes();
       }
-      begin = end;
     }
   }
   return places;
@@ -123,7 +134,7 @@ std::vector<Bytes> ReadPlan::Assemble(std::span<const Payload> answers) const {
   std::vector<Bytes> tables(tables_.size());
   for (const auto& [index, route, reserved] : tables_) {
     tables[index] =
-        route.dim() == 0 ? AssembleDense(route, unread, reserved) : AssembleSparse(route, unread);
+        route.in_order() ? AssembleInOrder(route, unread, reserved) : Gather(route, unread);
   }
   for (size_t shard = 0; shard < unread.size(); ++shard) {
     if (!unread[shard].empty()) RefuseAnswer(shard);

@@ -15,7 +15,7 @@ struct TableKeys {
   std::span<const uint64_t> keys;
 };
 
-// For each shard, where the dense pages of its answer are wanted, in their order.
+// For each shard, where the large pages of its answer are wanted, in their order.
 using Places = std::vector<std::vector<Buffer>>;
 
 // Splits a read into one query a shard, and puts the answers back in the caller's order.
@@ -25,8 +25,9 @@ class ReadPlan {
 
   // For Shard::Read. Empty where a shard is not needed.
   const std::vector<Payload>& queries() const { return queries_; }
-  // Sets aside the dense tables' results. Assemble need not copy one whose pages have all arrived
-  // in these places. It leaves any other alone, since a slower replica may still be filling it.
+  // Sets aside the results of the tables that are in order. Assemble need not copy one whose pages
+  // have all arrived in these places. It leaves any other alone, since a slower replica may still
+  // be filling it.
   Places ReservePlaces();
   // Takes each shard's answer and gives each table's floats. Throws Error if one is malformed.
   std::vector<Bytes> Assemble(std::span<const Payload> answers) const;
@@ -39,7 +40,8 @@ class ReadPlan {
   };
 
   std::vector<Payload> queries_;
-  std::vector<Table> tables_;  // Dense ones first, so that no other part can take a page's place.
+  // Dense ones first. Places go by size alone, so a scattered table's page can take a later one's.
+  std::vector<Table> tables_;
 };
 
 }  // namespace paceline

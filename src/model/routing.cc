@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "model/key_numbering.h"
 #include "model/sharding.h"
@@ -49,6 +51,7 @@ Route::Route(const pb::TableSpec& spec, std::span<const uint64_t> keys, RouteFor
     shards[i] = ShardOfKey(table, keys[i], count);
     ++shares_[shards[i]].rows;
   }
+  in_order_ = numbers().empty() && std::ranges::is_sorted(shards);
   const bool with_values = purpose != RouteFor::kRead;
   for (uint32_t shard = 0; shard < count; ++shard) {
     ShardShare& share = shares_[shard];
@@ -76,6 +79,16 @@ void Route::FillKeys(std::span<const uint64_t> keys, std::span<Drafts> drafts) c
   if (!distinct_keys_.empty()) keys = distinct_keys_.As<uint64_t>();
   const std::span<const uint32_t> shard_of = shards_.As<uint32_t>();
   for (size_t i = 0; i < keys.size(); ++i) *cursors[shard_of[i]].Next(1) = keys[i];
+}
+
+std::vector<uint32_t> OrderByShard(TableId table, std::span<const uint64_t> keys, uint32_t shards) {
+  std::vector<uint32_t> starts(shards);
+  for (const uint64_t key : keys) ++starts[ShardOfKey(table, key, shards)];
+  std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
+  std::vector<uint32_t> order(keys.size());
+  for (uint32_t i = 0; i < keys.size(); ++i)
+    order[starts[ShardOfKey(table, keys[i], shards)]++] = i;
+  return order;
 }
 
 void CountStepBytes(const pb::TableSpec& spec, size_t keys, std::string_view action,

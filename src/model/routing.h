@@ -21,6 +21,9 @@ class Route {
   TableId table() const { return table_; }
   uint32_t dim() const { return dim_; }
   size_t floats() const { return floats_; }
+  // Whether the caller's values run through the shards in turn, as a dense table's always do. Each
+  // section's values are then one piece of the caller's, and need not be moved.
+  bool in_order() const { return in_order_; }
   // For each of the caller's keys, its KeyNumbering among those sent. Empty if all are sent.
   std::span<const uint32_t> numbers() const { return numbers_.As<uint32_t>(); }
   // The rows, or dense floats, that go to a shard.
@@ -52,11 +55,15 @@ class Route {
   TableId table_;
   uint32_t dim_;
   size_t floats_;
+  bool in_order_;
   Buffer shards_;
   Buffer numbers_;
   Bytes distinct_keys_;
   std::vector<ShardShare> shares_;
 };
+
+// The places of `keys`, in an order that takes the shards in turn.
+std::vector<uint32_t> OrderByShard(TableId table, std::span<const uint64_t> keys, uint32_t shards);
 
 // Steps through the rows of consecutive sections or drafts, in their keys or their values.
 template <typename SectionType, typename Element>

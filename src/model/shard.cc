@@ -128,6 +128,11 @@ Payload Shard::Read(const Payload& query) const {
       fills.push_back({&table, keys.first(drafts[draft].rows), draft});
       keys = keys.subspan(drafts[draft].rows);
       filled_bytes += drafts[draft].bytes();
+      if (drafts[draft].bytes() < kMinSharedBytes) continue;
+      // As a part of its own, it can arrive where the reader wants it.
+      const Buffer values(drafts[draft].bytes());
+      drafts[draft].values = values.As<float>();
+      drafts[draft].ready_values = values.Share();
     }
   }
   Payload answer = LayOutSlice(drafts);

@@ -42,22 +42,30 @@ void CheckLength(const TableRows& rows) {
   throw InvalidArgument(fmt::format("table '{}': {} is not finite", rows.spec->name(), where));
 }
 
-void BorrowDense(const Route& route, const TableRows& rows, std::span<Drafts> drafts) {
+// Visits each section of a route that is in order, with the caller's values for it.
+template <typename Visit>
+void ForEachPiece(const Route& route, std::span<const float> values, std::span<Drafts> drafts,
+                  const Visit& visit) {
   for (size_t shard = 0; shard < drafts.size(); ++shard) {
-    for (Draft& run : route.SectionsIn(drafts, shard)) {
-      run.ready_values = {rows.owner, &rows.values[run.first], run.rows * sizeof(float)};
+    for (Draft& draft : route.SectionsIn(drafts, shard)) {
+      visit(draft, values.first(draft.value_count()));
+      values = values.subspan(draft.value_count());
     }
   }
 }
 
-bool CopyDense(const Route& route, std::span<const float> values, std::span<Drafts> drafts) {
+void Borrow(const Route& route, const TableRows& rows, std::span<Drafts> drafts) {
+  ForEachPiece(route, rows.values, drafts, [&](Draft& draft, std::span<const float> piece) {
+    draft.ready_values = {rows.owner, piece.data(), piece.size_bytes()};
+  });
+}
+
+bool CopyInOrder(const Route& route, std::span<const float> values, std::span<Drafts> drafts) {
   bool finite = true;
-  for (size_t shard = 0; shard < drafts.size(); ++shard) {
-    for (const Draft& run : route.SectionsIn(drafts, shard)) {
-      const std::span<const float> from = values.subspan(run.first, run.rows);
-      finite &= run.ready_values.empty() ? CopyChecked(from, run.values.data()) : AllFinite(from);
-    }
-  }
+  ForEachPiece(route, values, drafts, [&](const Draft& draft, std::span<const float> piece) {
+    finite &=
+        draft.ready_values.empty() ? CopyChecked(piece, draft.values.data()) : AllFinite(piece);
+  });
   return finite;
 }
 
@@ -78,7 +86,7 @@ bool SumRepeats(const Route& route, std::span<const float> values, std::span<flo
   return finite;
 }
 
-bool CopySparse(const Route& route, std::span<const float> values, std::span<Drafts> drafts) {
+bool Scatter(const Route& route, std::span<const float> values, std::span<Drafts> drafts) {
   absl::InlinedVector<RowCursor<Draft, float>, 16> cursors;
   for (size_t shard = 0; shard < drafts.size(); ++shard) {
     cursors.emplace_back(route.SectionsIn(drafts, shard).data(), &Draft::values);
@@ -119,13 +127,13 @@ std::vector<Payload> Split(std::span<const TableRows> tables, uint32_t shards, R
   routes.reserve(tables.size());
   for (const TableRows& rows : tables) {
     const Route& route = routes.emplace_back(*rows.spec, rows.keys, purpose, drafts);
-    if (rows.owner && route.dim() == 0) BorrowDense(route, rows, drafts);
+    if (rows.owner && route.in_order()) Borrow(route, rows, drafts);
   }
   std::vector<Payload> slices(shards);
   for (size_t shard = 0; shard < shards; ++shard) slices[shard] = LayOutSlice(drafts[shard]);
   for (size_t i = 0; i < tables.size(); ++i) {
     routes[i].FillKeys(tables[i].keys, drafts);
-    const auto copy = routes[i].dim() == 0 ? CopyDense : CopySparse;
+    const auto copy = routes[i].in_order() ? CopyInOrder : Scatter;
     if (!copy(routes[i], tables[i].values, drafts)) RefuseNonFinite(tables[i]);
   }
   return slices;

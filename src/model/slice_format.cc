@@ -152,6 +152,13 @@ Sections DecodeSlice(const Payload& slice) {
   return sections;
 }
 
+SectionHeader AnswerTo(SectionHeader query) {
+  const bool dense = query.kind == SectionKind::kDense;
+  query.kind = dense ? SectionKind::kDense : SectionKind::kAnswer;
+  query.width = dense ? 1 : query.shape;
+  return query;
+}
+
 void AppendDrafts(const SectionHeader& whole, Drafts& drafts) {
   if (whole.rows == 0) return;
   const size_t row_bytes = std::max<size_t>(whole.bytes() / whole.rows, 1);

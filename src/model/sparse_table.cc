@@ -164,12 +164,7 @@ void SparseTable::AdvanceClock(int64_t clock) {
 }
 
 void SparseTable::PlanAnswer(const Section& query, Drafts& answer) const {
-  AppendDrafts({.table = id(),
-                .kind = SectionKind::kAnswer,
-                .shape = layout_.dim,
-                .rows = query.rows,
-                .width = layout_.dim},
-               answer);
+  AppendDrafts(AnswerTo(query.header()), answer);
 }
 
 void SparseTable::FillAnswer(std::span<const uint64_t> keys, float* values) const {

@@ -1,4 +1,5 @@
 #include <future>
+#include <numeric>
 
 #include "client/client_test.h"
 
@@ -47,6 +48,31 @@ TEST_F(HostGroupTest, LockstepIsExactAndSendsFewerBytes) {
   for (int i = 0; i < kWorkers; ++i) workers.push_back(std::async(std::launch::async, train, i));
   for (std::future<void>& worker : workers) worker.get();
   EXPECT_LT(PushedBytes(), kWorkers * kSteps * kFloats * sizeof(float));
+}
+
+TEST_F(HostGroupTest, AllocatedRowsInOrderAreLentAndSummed) {
+  constexpr size_t kDim = 5;
+  Start(kLockstep, 2);
+  std::array workers = {Join("steward", "host"), Join("neighbour", "host")};
+  Keys unordered(20'000);
+  std::iota(unordered.begin(), unordered.end(), 0);
+  Keys keys;
+  Floats expected;
+  for (const uint32_t i : workers[0].order(workers[0].sparse("rows", kDim), unordered)) {
+    keys.push_back(unordered[i]);
+    expected.insert(expected.end(), kDim, 2 * static_cast<float>(i));
+  }
+  for (Worker& worker : workers) {
+    const Table table = worker.table("rows");
+    const std::shared_ptr<float> memory = worker.allocate(expected.size());
+    std::ranges::transform(expected, memory.get(), [](float sum) { return sum / 2; });
+    worker.begin(kPatient).push({{table, keys, {memory.get(), expected.size()}, memory}});
+    if (&worker == workers.data()) {
+      EXPECT_GT(memory.use_count(), 1);
+    }
+  }
+  const Table table = workers[1].table("rows");
+  EXPECT_EQ(Copy(workers[1].begin(kPatient).read({{table, keys}})[table]), expected);
 }
 
 TEST_F(HostGroupTest, AReadOutlivesItsWorkerAndTheSteward) {

@@ -1,5 +1,7 @@
 #include <cmath>
+#include <set>
 
+#include "model/routing.h"
 #include "model/sharded_model.h"
 
 namespace paceline {
@@ -7,11 +9,24 @@ namespace {
 
 constexpr uint32_t kShards = 2;
 
-class PlacesTest : public testing::Test {
+Keys InOrder(const pb::TableSpec& spec, uint64_t count) {
+  Keys keys(count);
+  std::iota(keys.begin(), keys.end(), 0);
+  const std::vector<uint32_t> order = OrderByShard(TableIdOf(spec.name()), keys, kShards);
+  EXPECT_TRUE(std::ranges::equal(std::set(order.begin(), order.end()), keys));
+  return {order.begin(), order.end()};
+}
+
+struct Shape {
+  pb::TableSpec spec;
+  uint64_t keys = 0;
+};
+
+class PlacesTest : public testing::TestWithParam<Shape> {
  protected:
   PlacesTest() {
     std::iota(values_.begin(), values_.end(), 0.0F);
-    model_.Push({{&spec_, {}, values_}});
+    model_.Push({{&spec_, keys_, values_}});
     model_.Commit();
     for (uint32_t i = 0; i < kShards; ++i) {
       answers_.push_back(model_.shard(i).Read(plan_.queries()[i]));
@@ -28,16 +43,16 @@ class PlacesTest : public testing::Test {
     }
   }
 
-  // Each stripe is odd, and ends in a page too small for a part of its own.
-  const pb::TableSpec spec_ = DenseSpec("dense", kShards*(kPartFloats + 7));
-  Floats values_ = Floats(spec_.size());
+  const pb::TableSpec spec_ = GetParam().spec;
+  const Keys keys_ = InOrder(spec_, GetParam().keys);
+  Floats values_ = Floats(spec_.size() + keys_.size() * spec_.dim());
   ShardedModel model_{kShards, {spec_}};
-  ReadPlan plan_{std::array{TableKeys{&spec_}}, kShards};
+  ReadPlan plan_{std::array{TableKeys{&spec_, keys_}}, kShards};
   const Places places_ = plan_.ReservePlaces();
   std::vector<Payload> answers_;
 };
 
-TEST_F(PlacesTest, PagesThatArrivedInPlaceAreTheResult) {
+TEST_P(PlacesTest, PagesThatArrivedInPlaceAreTheResult) {
   Land(0);
   Land(1);
   const Bytes result = plan_.Assemble(answers_).front();
@@ -45,11 +60,31 @@ TEST_F(PlacesTest, PagesThatArrivedInPlaceAreTheResult) {
   EXPECT_TRUE(std::ranges::equal(result.As<float>(), values_));
 }
 
-TEST_F(PlacesTest, AReplicaThatWasOvertakenCannotChangeTheResult) {
+TEST_P(PlacesTest, AReplicaThatWasOvertakenCannotChangeTheResult) {
   Land(0);
   const Bytes result = plan_.Assemble(answers_).front();
   std::ranges::fill(places_[1][0].As<float>(), -1);
   EXPECT_TRUE(std::ranges::equal(result.As<float>(), values_));
+}
+
+// Each dense stripe is odd, and ends in a page too small for a part of its own. The last sparse
+// table has more keys than one section of a query holds.
+INSTANTIATE_TEST_SUITE_P(Tables, PlacesTest,
+                         testing::Values(Shape{DenseSpec("dense", kShards*(kPartFloats + 7))},
+                                         Shape{SparseSpec("wide", 129), 5000},
+                                         Shape{SparseSpec("long", 3), 300'000}),
+                         [](const auto& info) { return info.param.spec.name(); });
+
+TEST(LentValues, OfKeysInOrderAreNotCopiedAndOthersAre) {
+  const pb::TableSpec spec = SparseSpec("sparse", 3);
+  Keys keys = InOrder(spec, 10'001);
+  const auto values = std::make_shared<Floats>(keys.size() * spec.dim(), 1);
+  const std::array rows = {TableRows{&spec, keys, *values, values}};
+  const auto holders = values.use_count();
+  EXPECT_EQ(DecodeSlice(SplitIntoSlices(rows, kShards)[0]).front().values.data(), values->data());
+  std::swap(keys.front(), keys.back());
+  const std::vector<Payload> slices = SplitIntoSlices(rows, kShards);
+  EXPECT_EQ(values.use_count(), holders);
 }
 
 TEST(LentValues, AreCheckedAndHeldButNotCopied) {

@@ -21,7 +21,7 @@ def test_by_default_the_caller_may_change_a_pushed_array(up):
     assert_array_equal(cluster.observe("t"), ramp())
 
 
-def test_only_dense_arrays_of_an_accepted_push_are_given_away(up):
+def test_only_arrays_of_an_accepted_push_are_given_away(up):
     cluster = up()
     with cluster.connect("w") as worker:
         gradient, rows = np.float32([1, np.nan]), np.float32([[3, 4]])
@@ -31,9 +31,9 @@ def test_only_dense_arrays_of_an_accepted_push_are_given_away(up):
             step.push(updates, copy=False)
         gradient[1] = 2
         step.push(updates, copy=False)
-        rows[:] = 0
-        with pytest.raises(ValueError, match="read-only"):
-            gradient[:] = 0
+        for array in gradient, rows:
+            with pytest.raises(ValueError, match="read-only"):
+                array[:] = 0
     assert_array_equal(cluster.observe("t"), [1, 2])
     assert_array_equal(cluster.observe("rows", [7]), [[3, 4]])
 

@@ -52,9 +52,8 @@ std::shared_ptr<std::byte> Arena::Take(size_t size) {
           }};
 }
 
-std::optional<size_t> Arena::OffsetOf(const Bytes& bytes) const {
-  const size_t offset =
-      std::bit_cast<uintptr_t>(bytes.data()) - std::bit_cast<uintptr_t>(memory_.get());
+std::optional<size_t> Arena::OffsetOf(const void* address) const {
+  const size_t offset = std::bit_cast<uintptr_t>(address) - std::bit_cast<uintptr_t>(memory_.get());
   return offset < kArenaBytes ? std::optional(offset) : std::nullopt;
 }
 

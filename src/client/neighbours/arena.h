@@ -20,8 +20,9 @@ class Arena final : public BufferSource, public std::enable_shared_from_this<Are
   static Bytes MapForReading(const Descriptor& file);
 
   std::shared_ptr<std::byte> Take(size_t size) override;
-  // None if the bytes lie elsewhere.
-  std::optional<size_t> OffsetOf(const Bytes& bytes) const;
+  bool Holds(const void* address) const override { return OffsetOf(address).has_value(); }
+  // None if it lies elsewhere.
+  std::optional<size_t> OffsetOf(const void* address) const;
   const Descriptor& file() const { return file_; }
 
  private:

@@ -37,7 +37,7 @@ void Channel::Send(Message message) {
   pb::LocalPacket packet;
   packet.set_envelope(message.envelope.SerializeAsString());
   for (const Bytes& bytes : message.payload) {
-    const std::optional<size_t> offset = arena_->OffsetOf(bytes);
+    const std::optional<size_t> offset = arena_->OffsetOf(bytes.data());
     if (!offset) return;
     pb::LocalPacket::Part& part = *packet.add_parts();
     part.set_offset(*offset);
