@@ -109,6 +109,16 @@ TEST_P(TrimDeadline, LeavesLessRoomInLockstep) {
   EXPECT_EQ(fleet_[1].done, kMicroBatches);
 }
 
+TEST(TrimInLockstep, GivesUpNoLongMicroBatchToSaveALittleTime) {
+  const auto trims_after = [](Duration half_of_step) {
+    StepTimer timer;
+    timer.Begin(Time(), /*lockstep=*/true);
+    return timer.OutOfTime(Time() + half_of_step, /*pace_seconds=*/1);
+  };
+  EXPECT_FALSE(trims_after(540ms));
+  EXPECT_TRUE(trims_after(560ms));
+}
+
 TEST_P(TrimDeadline, HoldsAndFollowsTheFleetInLockstepToo) {
   lockstep_ = true;
   noise_percent_ = 30;

@@ -7,15 +7,17 @@ namespace paceline {
 namespace {
 
 // Room for a worker at the fleet's pace to finish despite noise.
-constexpr double kSlack = 1.1;
-// In lockstep the whole fleet waits out whatever room the last worker uses.
-constexpr double kSlackInLockstep = 1.04;
+constexpr double kSlack = 0.1;
+// In lockstep the whole fleet waits out whatever room the last worker uses. But a trim gives up a
+// whole micro-batch, so where those are long it does not pay to save a small part of one.
+constexpr double kLeastSlackInLockstep = 0.04;
+constexpr int kMicroBatchesPerSlack = 5;
 constexpr Duration kJitter = 2ms;
 
 }  // namespace
 
 void StepTimer::Begin(Time now, bool lockstep) {
-  slack_ = lockstep ? kSlackInLockstep : kSlack;
+  lockstep_ = lockstep;
   begun_ = now;
   micro_batch_begun_.reset();
   trimmed_ = false;
@@ -29,7 +31,10 @@ void StepTimer::OnRead(Time now) {
 bool StepTimer::OutOfTime(Time now, float pace_seconds) {
   if (trimmed_ || pace_seconds <= 0) return trimmed_;
   micro_batch_ = now - std::exchange(micro_batch_begun_, now).value_or(begun_);
-  trimmed_ = now + micro_batch_ > begun_ + FromSeconds(pace_seconds * slack_) + kJitter;
+  const Duration most = FromSeconds(pace_seconds * kSlack);
+  const Duration least = lockstep_ ? FromSeconds(pace_seconds * kLeastSlackInLockstep) : most;
+  const Duration slack = std::clamp(micro_batch_ / kMicroBatchesPerSlack, least, most);
+  trimmed_ = now + micro_batch_ > begun_ + FromSeconds(pace_seconds) + slack + kJitter;
   return trimmed_;
 }
 

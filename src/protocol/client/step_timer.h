@@ -21,7 +21,7 @@ class StepTimer {
 
  private:
   Time begun_;
-  double slack_ = 1;
+  bool lockstep_ = false;
   std::optional<Time> micro_batch_begun_;
   Duration micro_batch_{};
   bool trimmed_ = false;
