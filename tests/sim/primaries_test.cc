@@ -83,41 +83,31 @@ TEST_F(Handovers, PassOverAPrimaryThatFellSilentUntilItRestarts) {
 
 class Complaints : public Story {
  protected:
-  // Half of the workers get no receipts from shard 0, while the others go on.
-  ReplicaProcess& StartAndNeglectSomeWorkers() {
-    plan_.bound = kAsync;
-    Start(4);
-    ReplicaProcess& primary = job_->Primary(0);
-    job_->network().set_filter([&](const Process& from, const Process& to, const Message& message) {
-      const bool neglected = &to == &worker(0) || &to == &worker(1);
-      return &from == &primary && neglected && message.envelope.has_receipt()
-                 ? Network::Verdict::kHold
-                 : Network::Verdict::kPass;
-    });
-    return primary;
+  void DelayReceipts(uint32_t shard, Duration delay) {
+    job_->network().set_filter(
+        [primary = &job_->Primary(shard)](const Process& from, const Process&, const Message& m) {
+          return &from == primary && m.envelope.has_receipt() ? Network::Verdict::kHold
+                                                              : Network::Verdict::kPass;
+        });
+    RunFor(delay);
+    Deliver();
+    job_->network().ReleaseHeld();
+    RunFor(200ms);
   }
 };
 
-TEST_F(Complaints, DoNotUnseatAPrimaryThatIsOnlyOverloaded) {
-  const ReplicaProcess& primary = StartAndNeglectSomeWorkers();
-  RunFor(5s);
-  Deliver();
-  job_->network().ReleaseHeld();
-  AwaitProgress();
-  EXPECT_EQ(&job_->Primary(0), &primary);
-}
-
-TEST_F(Complaints, UnseatABusyPrimaryIfTheyLast) {
-  const ReplicaProcess& primary = StartAndNeglectSomeWorkers();
-  AwaitProgress(12s);
-  EXPECT_NE(&job_->Primary(0), &primary);
-  EXPECT_EQ(deaths(), 0);
-}
-
-TEST_F(Complaints, SoonUnseatAPrimaryThatTakesNoSlices) {
+TEST_F(Complaints, SpareASlowPrimaryWhileOthersAreSlowToo) {
   Start(4);
-  Lose(pb::Envelope::kStage, nullptr, &job_->Primary(0));
-  AwaitProgress(1500ms);
+  RunFor(2s);
+  const ReplicaProcess& primary = job_->Primary(0);
+  DelayReceipts(1, 480ms);
+  DelayReceipts(0, 1s);
+  EXPECT_EQ(&job_->Primary(0), &primary);
+
+  RunFor(6s);
+  DelayReceipts(0, 1s);
+  EXPECT_NE(&job_->Primary(0), &primary);
+  AwaitProgress();
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ constexpr Duration kFirstProbe = 200ms;
 constexpr Duration kSlowestProbe = 800ms;
 constexpr size_t kLongestStretch = 8;
 constexpr Duration kSilence = 500ms;
+constexpr Duration kSlownessLifetime = 5s;
 constexpr Duration kSlowestByte = 50ns;
 
 }  // namespace
@@ -63,7 +64,9 @@ bool Stager::OnReceipt(Peer from, const pb::Receipt& receipt) {
   const auto primary = std::ranges::find(primaries_, from, &Primary::peer);
   if (primary == primaries_.end() || receipt.attempt() < primary->first_attempt) return false;
   if (primary->owes_since) {
-    primary->usual = std::max(host_.Now() - *primary->owes_since, primary->usual / 2);
+    const Duration took = host_.Now() - *primary->owes_since;
+    primary->usual = std::max(took, primary->usual / 2);
+    if (took >= Slowness()) slowest_answer_ = {took, host_.Now()};
   }
   primary->owes_since.reset();
   primary->owed_bytes = 0;
@@ -126,6 +129,11 @@ void Stager::Tick() {
   }
 }
 
+// An overload delays now one primary and now another. Replacing them would only add to it.
+Duration Stager::Slowness() const {
+  return host_.Now() - slowest_answer_.at < kSlownessLifetime ? slowest_answer_.took : 0s;
+}
+
 std::vector<uint32_t> Stager::SilentShards() const {
   std::vector<uint32_t> silent;
   const Time now = host_.Now();
@@ -133,7 +141,7 @@ std::vector<uint32_t> Stager::SilentShards() const {
     for (uint32_t shard = 0; item.unstaged > 0 && shard < job_.shards; ++shard) {
       const Primary& primary = primaries_[shard];
       if (item.parts[shard].staged || !primary.owes_since) continue;
-      const Duration limit = std::max(kSilence, 3 * primary.usual) +
+      const Duration limit = std::max(kSilence, 3 * std::max(primary.usual, Slowness())) +
                              kSlowestByte * static_cast<int64_t>(primary.owed_bytes);
       if (now - *primary.owes_since > limit) silent.push_back(shard);
     }

@@ -60,11 +60,17 @@ class Stager {
     Duration usual = 1s;  // A slowly falling maximum of its answer times.
   };
 
+  // The longest that any primary has taken to answer, lately.
+  Duration Slowness() const;
   void Send(Key key, Item& item, uint32_t shard, bool with_slice);
 
   Host& host_;
   const JobView& job_;
   std::vector<Primary> primaries_;
+  struct {
+    Duration took{};
+    Time at;
+  } slowest_answer_;
   std::map<Key, Item> items_;
   uint64_t attempts_ = 0;
 };

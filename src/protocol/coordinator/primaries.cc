@@ -14,9 +14,6 @@ constexpr Duration kWaitForPreferredInNewJob = 2s;
 constexpr Duration kHoldDown = 500ms;
 constexpr Duration kStrikeLifetime = 20s;
 constexpr Duration kHomeHoldDown = 15s;
-constexpr Duration kIdleIntake = 400ms;
-constexpr Duration kComplaintLifetime = 1s;
-constexpr Duration kComplaintsOfBusyPrimary = 10s;
 constexpr int kMaxStrikes = 5;
 
 }  // namespace
@@ -87,18 +84,9 @@ std::optional<Primaries::Change> Primaries::OnSeatsChanged(uint32_t index) {
   return Change{index, BestCandidate(index, std::nullopt)};
 }
 
-// A primary that still takes slices is more likely overloaded than cut off. Replacing it would have
-// every slice sent again, and so overload the next.
-std::optional<Primaries::Change> Primaries::OnComplaints(uint32_t index) {
-  Shard& shard = shards_[index];
-  const Time now = host_.Now();
-  if (now - std::exchange(shard.last_complaint, now) > kComplaintLifetime)
-    shard.first_complaint = now;
-  if (!shard.primary || now - shard.named_at <= kHoldDown * Patience(index)) return std::nullopt;
-  const bool busy = now - roster_.seat({index, *shard.primary}).took_slice < kIdleIntake;
-  const Duration complained = now - std::max(shard.first_complaint, shard.named_at);
-  if (busy && complained < kComplaintsOfBusyPrimary) return std::nullopt;
-  return Suspect(index, "does not answer the workers");
+std::optional<Primaries::Change> Primaries::OnComplaints(uint32_t shard) {
+  if (host_.Now() - shards_[shard].named_at <= kHoldDown * Patience(shard)) return std::nullopt;
+  return Suspect(shard, "does not answer the workers");
 }
 
 std::optional<Primaries::Change> Primaries::Suspect(uint32_t index, std::string_view why) {

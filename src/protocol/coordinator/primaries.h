@@ -61,8 +61,6 @@ class Primaries {
     uint64_t primary_boot = 0;
     Stamp term = 0;
     Time named_at;
-    Time first_complaint;  // Of an unbroken series.
-    Time last_complaint;
     int strikes = 0;
     std::optional<Time> home_fit_since;
   };

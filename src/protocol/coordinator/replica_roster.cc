@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "protocol/wire/fleet_size.h"
-
 namespace paceline {
 namespace {
 
@@ -112,8 +110,6 @@ std::optional<ReplicaRoster::Position> ReplicaRoster::OnBeat(Peer from, pb::Repl
   if (beat.boot() == seat.beat.boot() && beat.sequence() <= seat.beat.sequence()) {
     return std::nullopt;
   }
-  if (beat.totals().pushed_bytes() != seat.beat.totals().pushed_bytes())
-    seat.took_slice = host_.Now();
   seat.beat = std::move(beat);
   seat.heard = last_heard_ = host_.Now();
   return at;
@@ -128,8 +124,7 @@ void ReplicaRoster::OnDisconnect(Peer peer) {
 }
 
 void ReplicaRoster::Tick(bool active) {
-  const Duration interval = active ? kGreetingInterval : kStandbyGreetingInterval;
-  if (host_.Now() - greeted_ < ForShards(interval, shards())) return;
+  if (host_.Now() - greeted_ < (active ? kGreetingInterval : kStandbyGreetingInterval)) return;
   greeted_ = host_.Now();
   for (const std::vector<Seat>& shard : seats_) {
     for (const Seat& seat : shard) host_.Send(seat.peer, {});

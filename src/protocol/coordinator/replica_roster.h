@@ -30,7 +30,6 @@ class ReplicaRoster {
     Peer peer = 0;
     pb::ReplicaBeat beat;       // The latest.
     std::optional<Time> heard;  // None once its connection broke.
-    Time took_slice;            // When a beat last showed more bytes pushed.
   };
   // A server without a seat.
   struct Spare : Seat {
