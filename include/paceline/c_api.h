@@ -31,6 +31,7 @@ typedef struct paceline_step paceline_step;
 typedef struct paceline_read paceline_read;
 typedef struct paceline_ticket paceline_ticket;
 typedef struct paceline_loan paceline_loan;
+typedef struct paceline_memory paceline_memory;
 
 typedef enum {
   PACELINE_ADD,
@@ -123,6 +124,12 @@ paceline_result paceline_worker_table(paceline_worker* worker, const char* name,
 paceline_result paceline_worker_next(paceline_worker* worker, const paceline_pass* pass,
                                      bool catch_up, bool trim, double timeout,
                                      paceline_step** step);
+// Fills `places`, which has room for one number for each of the query's keys.
+paceline_result paceline_worker_order(const paceline_worker* worker, const paceline_rows* query,
+                                      uint32_t* places);
+// `*values` lasts until `*memory` is freed, which must wait for any loan of them to end.
+paceline_result paceline_worker_allocate(const paceline_worker* worker, size_t floats,
+                                         float** values, paceline_memory** memory);
 paceline_result paceline_worker_prefetch(paceline_worker* worker, const paceline_rows* queries,
                                          size_t count);
 // `*cursor` is null if there is none, and lasts until the next such call for this worker.

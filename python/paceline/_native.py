@@ -105,6 +105,8 @@ _PARAMETERS = {
     "worker_dense": (_P, c_char_p, c_uint64, _P, c_double, _P),
     "worker_table": (_P, c_char_p, c_double, _P),
     "worker_next": (_P, _P, c_bool, c_bool, c_double, _P),
+    "worker_order": (_P, _P, _P),
+    "worker_allocate": (_P, c_size_t, _P, _P),
     "worker_prefetch": (_P, _P, c_size_t),
     "worker_cursor": (_P, _P, _P),
     "worker_close": (_P, c_double),

@@ -8,10 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from paceline import _native
+from paceline._memory import floats_at
 from paceline._table import Request, Table
 
 Mode = Literal["lockstep", "bounded", "async"]
-_TYPE_CODE = np.dtype(np.float32).str
 
 
 def mode_and_bound(bound: int) -> tuple[Mode, int | None]:
@@ -28,25 +28,8 @@ def _arrays(read: _native.Handle, request: Request) -> dict[str, NDArray[np.floa
     for table, query in request.parts:
         shape = (table.size,) if query.keys is None else (*query.keys.shape, table.dim)
         _native.call("read_values", pointer, request.catalog.addresses[table.name], *answers)
-        arrays[table.name] = (
-            np.asarray(_Memory(read, address.value, shape))
-            if count.value
-            else np.empty(shape, np.float32)
-        )
+        arrays[table.name] = floats_at(read, address.value, shape)
     return arrays
-
-
-class _Memory:
-    """The base of an array, which keeps the library's memory for as long as any view of it."""
-
-    def __init__(self, owner: _native.Handle, address: int | None, shape: tuple[int, ...]) -> None:
-        self._owner = owner
-        self.__array_interface__ = {
-            "version": 3,
-            "typestr": _TYPE_CODE,
-            "shape": shape,
-            "data": (address, False),
-        }
 
 
 class Read(Mapping[Table | str, NDArray[np.float32]]):

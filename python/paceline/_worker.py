@@ -3,6 +3,7 @@
 import atexit
 import ctypes
 import itertools
+import math
 import os
 import socket
 import weakref
@@ -15,6 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 from paceline import _convert, _loans, _native
 from paceline._errors import InvalidArgument
 from paceline._loops import BatchSteps, Pass, PassSteps, Steps
+from paceline._memory import floats_at
 from paceline._options import Initializer, Optimizer
 from paceline._step import Step
 from paceline._table import Arrays, Catalog, Queries, Request, Table
@@ -175,6 +177,28 @@ class Worker:
             return PassSteps(Steps(begin), batches.batch, micro_batches)
         fetch = None if prefetch is None else lambda batch: self.prefetch(prefetch(batch))
         return BatchSteps(Steps(begin), batches, micro_batches, fetch, timeout)
+
+    def order(self, table: Table | str, keys: ArrayLike) -> NDArray[np.uint32]:
+        """Places in the flattened `keys`, in the order that is quickest to read and push.
+
+        The rows of distinct keys in that order are read, and can be pushed, without a copy.
+        """
+        name = self._catalog.find(table).name
+        keys = _convert.keys(name, keys)
+        places = np.empty(keys.size, np.uint32)
+        rows = Arrays(keys).to_c(self._catalog.addresses[name])
+        _native.call("worker_order", self._handle.pointer, ctypes.byref(rows), places.ctypes.data)
+        return places
+
+    def allocate(self, shape: int | tuple[int, ...]) -> NDArray[np.float32]:
+        """An uninitialised array, which can be pushed without a copy even in a host group."""
+        sides = shape if isinstance(shape, tuple) else (shape,)
+        sides = tuple(_convert.count("a side of an array", side) for side in sides)
+        floats, address = _convert.count("an array's size", math.prod(sides)), ctypes.c_void_p()
+        memory = _native.Handle(
+            "worker_allocate", self._handle.pointer, floats, ctypes.byref(address)
+        )
+        return floats_at(memory, address.value, sides)
 
     def prefetch(self, queries: Queries) -> None:
         """Starts fetching rows for the next step, whose reads use them if its bound allows."""

@@ -1,5 +1,6 @@
 #include "paceline/c_api.h"
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <string>
@@ -44,6 +45,9 @@ struct paceline_read : HandleTo<pl::Read> {
   using HandleTo::HandleTo;
 };
 struct paceline_ticket : HandleTo<pl::Ticket> {
+  using HandleTo::HandleTo;
+};
+struct paceline_memory : HandleTo<std::shared_ptr<float>> {
   using HandleTo::HandleTo;
 };
 // Polled, since a callback into an interpreter could stall Paceline's threads, or outlive it.
@@ -219,6 +223,22 @@ paceline_result paceline_worker_next(paceline_worker* worker, const paceline_pas
             ? worker->object.next(options)
             : worker->object.next({pass->name, pass->items, pass->batch, pass->chunk}, options);
     *step = next ? new paceline_step(*next) : nullptr;
+  });
+}
+
+paceline_result paceline_worker_order(const paceline_worker* worker, const paceline_rows* query,
+                                      uint32_t* places) {
+  return Guard([&] {
+    std::ranges::copy(worker->object.order(query->table->object, {query->keys, query->key_count}),
+                      places);
+  });
+}
+
+paceline_result paceline_worker_allocate(const paceline_worker* worker, size_t floats,
+                                         float** values, paceline_memory** memory) {
+  return Guard([&] {
+    *memory = new paceline_memory(worker->object.allocate(floats));
+    *values = (*memory)->object.get();
   });
 }
 

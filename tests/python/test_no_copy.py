@@ -81,3 +81,50 @@ worker.begin().push({{table: numpy.arange({SIZE}, dtype="float32")}}, copy=False
     with cluster.python("-c", script) as process:
         assert process.wait() == 0
     assert_array_equal(cluster.observe("t"), ramp())
+
+
+@pytest.mark.parametrize("host_group", ["", "h"])
+def test_allocated_rows_in_order_are_lent_and_read_back(up, host_group):
+    cluster = up(mode="lockstep", shards=3, min_workers=2)
+    with (
+        cluster.connect("w", host_group=host_group) as worker,
+        cluster.connect("slow", host_group=host_group) as slow,
+    ):
+        table, keys = worker.sparse("t", 5), np.arange(100_000)
+        keys = keys[worker.order(table, keys)]
+        assert_array_equal(np.sort(keys), np.arange(100_000))
+        expected = np.repeat(keys[:, None], 5, axis=1)
+        rows = worker.allocate(expected.shape)
+        rows[:] = expected
+        watched = weakref.ref(rows)
+        ticket = worker.begin().push({table: (keys, rows)}, copy=False)
+        del rows
+        cluster.connect("passer-by").close()
+        assert watched() is not None  # A copied array would have been freed.
+        slow.begin().push()
+        ticket.wait()
+        step = worker.begin()
+        for cached in (False, True, True, False):
+            read = step.read({table: keys}, cached=cached)[table]
+            assert_array_equal(read, expected)
+            read[:] = -1
+
+
+def test_allocated_memory_outlives_its_worker(up):
+    with up().connect("w", host_group="h") as worker:
+        tail = worker.allocate(SIZE)[-3:]
+    del worker
+    gc.collect()
+    tail[:] = 7
+    assert_array_equal(tail, [7, 7, 7])
+
+
+def test_order_and_allocate_take_nothing_and_refuse_nonsense(up):
+    with up().connect("w") as worker:
+        assert worker.order(worker.sparse("rows", 2), []).shape == (0,)
+        assert worker.allocate((0, 2)).shape == (0, 2)
+        with pytest.raises(ValueError, match="dense"):
+            worker.order(worker.dense("t", 2), [1])
+        for shape in (-1, (-2, -2), 2**40, (2**40, 2**40)):
+            with pytest.raises(ValueError, match=r"integer|limit"):
+                worker.allocate(shape)
