@@ -40,6 +40,7 @@ std::byte* BlockPool::Pop(SizeClass& blocks, size_t capacity) {
   {
     const std::scoped_lock lock(blocks.mutex);
     if (!blocks.idle.empty()) {
+      blocks.idle_bytes -= capacity;
       idle_bytes_ -= capacity;
       return TakeLast(blocks.idle);
     }
@@ -50,16 +51,28 @@ std::byte* BlockPool::Pop(SizeClass& blocks, size_t capacity) {
 }
 
 void BlockPool::Push(SizeClass& blocks, std::byte* block, size_t capacity) {
-  const bool keep = idle_bytes_ + capacity <= kMaxIdleBytes;
-  if (keep) {
+  {
+    const std::scoped_lock lock(blocks.mutex);
+    blocks.idle.push_back(block);
+    blocks.idle_bytes += capacity;
     idle_bytes_ += capacity;
-  } else if (capacity >= kMinSlabBlock) {
-    madvise(block, capacity, MADV_DONTNEED);
-  } else {
-    return operator delete(block, Alignment(capacity));
   }
+  while (idle_bytes_ > kMaxIdleBytes) ReleaseOne();
+}
+
+// From the class with most to spare, or one burst's leftovers would crowd out every other size.
+void BlockPool::ReleaseOne() {
+  SizeClass& blocks = *std::ranges::max_element(
+      classes_, {}, [](const SizeClass& candidate) { return candidate.idle_bytes.load(); });
   const std::scoped_lock lock(blocks.mutex);
-  (keep ? blocks.idle : blocks.unbacked).push_back(block);
+  if (blocks.idle.empty()) return;
+  const size_t capacity = blocks.idle_bytes / blocks.idle.size();
+  std::byte* block = TakeLast(blocks.idle);
+  blocks.idle_bytes -= capacity;
+  idle_bytes_ -= capacity;
+  if (capacity < kMinSlabBlock) return operator delete(block, Alignment(capacity));
+  madvise(block, capacity, MADV_DONTNEED);
+  blocks.unbacked.push_back(block);
 }
 
 std::byte* BlockPool::CutFromSlab(size_t capacity) {

@@ -21,12 +21,14 @@ class BlockPool {
  private:
   struct SizeClass {
     std::mutex mutex;
+    std::atomic<size_t> idle_bytes = 0;
     std::vector<std::byte*> idle;
     std::vector<std::byte*> unbacked;  // Address space alone.
   };
 
   std::byte* Pop(SizeClass& blocks, size_t capacity);
   void Push(SizeClass& blocks, std::byte* block, size_t capacity);
+  void ReleaseOne();
   std::byte* CutFromSlab(size_t capacity);
 
   std::array<SizeClass, size_t{64} * 8> classes_;

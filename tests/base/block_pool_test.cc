@@ -1,0 +1,31 @@
+#include "base/block_pool.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace paceline {
+namespace {
+
+// A block that was released reads as zeros when it is next taken.
+bool Kept(BlockPool& pool, size_t size) {
+  *pool.Take(size) = std::byte{1};
+  return *pool.Take(size) == std::byte{1};
+}
+
+TEST(BlockPool, ABurstOfOneSizeDoesNotCrowdOutAnother) {
+  static BlockPool& pool = *new BlockPool;
+  std::vector<std::shared_ptr<std::byte>> burst(700);
+  for (auto& block : burst) block = pool.Take(size_t{1} << 20);
+  burst.clear();
+  EXPECT_TRUE(Kept(pool, size_t{64} << 10));
+}
+
+TEST(BlockPool, ReleasesMoreThanItMayKeep) {
+  static BlockPool& pool = *new BlockPool;
+  EXPECT_TRUE(Kept(pool, size_t{500} << 20));
+  EXPECT_FALSE(Kept(pool, size_t{600} << 20));
+}
+
+}  // namespace
+}  // namespace paceline
