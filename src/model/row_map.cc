@@ -21,13 +21,9 @@ uint64_t HashOfKey(uint64_t key) { return Mix(key); }
 
 }  // namespace
 
-RowMap::RowMap(uint32_t width) : pages_(width) { stripes_.emplace_back().Reset(0); }
+RowMap::RowMap(uint32_t width) : pages_(width) { stripes_.emplace_back().Reset(0, index_store_); }
 
-size_t RowMap::bytes() const {
-  size_t bytes = pages_.bytes();
-  for (const SlotIndex& stripe : stripes_) bytes += stripe.bytes();
-  return bytes;
-}
+size_t RowMap::bytes() const { return pages_.bytes() + index_store_.bytes(); }
 
 Slot RowMap::FindOne(uint64_t key, uint64_t hash) const {
   return stripes_[StripeOf(hash)].Find(hash, [&](Slot slot) { return Key(slot) == key; });
@@ -81,7 +77,7 @@ void RowMap::MakeRoomInIndex(uint64_t hash) {
   SlotIndex& stripe = stripes_[StripeOf(hash)];
   if (!stripe.full()) return;
   const std::vector<Slot> slots = stripe.Slots();
-  stripe.Reset(slots.size() + slots.size() / 2);
+  stripe.Reset(slots.size() + slots.size() / 2, index_store_);
   for (size_t i = 0; i < slots.size(); ++i) {
     if (i + kPrefetchRows < slots.size()) __builtin_prefetch(&Key(slots[i + kPrefetchRows]));
     stripe.Insert(HashOfKey(Key(slots[i])), slots[i]);
@@ -90,9 +86,11 @@ void RowMap::MakeRoomInIndex(uint64_t hash) {
 
 void RowMap::Stripe() {
   stripes_ = std::vector<SlotIndex>(kStripes);
+  index_store_ = {};
   // Stripes of one size would all fill up in the same round, so their sizes span a whole growth.
   const size_t even = size() / kStripes;
-  for (size_t i = 0; i < kStripes; ++i) stripes_[i].Reset(even + even * i / (2 * kStripes));
+  for (size_t i = 0; i < kStripes; ++i)
+    stripes_[i].Reset(even + even * i / (2 * kStripes), index_store_);
   for (Slot slot = 0; slot < size(); ++slot) {
     const uint64_t hash = HashOfKey(Key(slot));
     if (stripes_[StripeOf(hash)].full()) MakeRoomInIndex(hash);

@@ -46,6 +46,7 @@ class RowMap {
   void Stripe();
 
   RowPages pages_;
+  GrowingStore index_store_;
   std::vector<SlotIndex> stripes_;
   mutable std::vector<std::weak_ptr<FrozenRows>> frozen_;
 };

@@ -4,8 +4,10 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
-#include <memory>
+#include <new>
 #include <vector>
+
+#include "model/growing_store.h"
 
 #ifdef __SSE2__
 #include <emmintrin.h>
@@ -21,21 +23,17 @@ constexpr Slot kNoSlot = ~Slot{0};
 class SlotIndex {
  public:
   // Empties it, with room for more than `capacity` slots. It needs this before any other call.
-  void Reset(size_t capacity) {
+  // It takes memory from `store`, which must outlive it.
+  void Reset(size_t capacity, GrowingStore& store) {
     buckets_ = capacity / kFillPerBucket + 1;
     size_ = 0;
     chunks_.resize((buckets_ + kChunkBuckets - 1) / kChunkBuckets);
-    for (std::unique_ptr<Chunk>& chunk : chunks_) {
-      if (chunk) {
-        *chunk = {};
-      } else {
-        chunk = std::make_unique<Chunk>();
-      }
+    for (Chunk*& chunk : chunks_) {
+      chunk = new (chunk != nullptr ? chunk : store.Take(sizeof(Chunk))) Chunk();
     }
   }
 
   bool full() const { return size_ == buckets_ * kFillPerBucket; }
-  size_t bytes() const { return chunks_.size() * sizeof(Chunk); }
 
   void Prefetch(uint64_t hash) const { __builtin_prefetch(&At(Home(hash))); }
 
@@ -128,7 +126,7 @@ class SlotIndex {
   size_t Home(uint64_t hash) const { return (hash >> 32) * buckets_ >> 32; }
   size_t Next(size_t at) const { return at + 1 == buckets_ ? 0 : at + 1; }
 
-  std::vector<std::unique_ptr<Chunk>> chunks_;
+  std::vector<Chunk*> chunks_;
   size_t buckets_ = 0;
   size_t size_ = 0;
 };
