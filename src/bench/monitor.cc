@@ -81,6 +81,7 @@ void Monitor::SampleProcesses() {
   Sample& sample = samples_.emplace_back(Sample{history::Now()});
   for (const auto& [process, usage] : last_seen_) {
     Usage& total = sample.groups[process.first];
+    sample.cpu_seconds[process.second] = usage.cpu_seconds;
     total.cpu_seconds += usage.cpu_seconds;
     total.disk_bytes += usage.disk_bytes;
     total.peak_memory_bytes = std::max(total.peak_memory_bytes, usage.peak_memory_bytes);
@@ -98,9 +99,16 @@ std::map<std::string, Monitor::GroupUsage> Monitor::UsageBetween(double from, do
   std::map<std::string, GroupUsage> groups;
   for (const auto& [group, after] : last->groups) {
     const Usage before = first->groups.contains(group) ? first->groups.at(group) : Usage();
-    groups[group] = {(after.cpu_seconds - before.cpu_seconds) / seconds,
+    groups[group] = {(after.cpu_seconds - before.cpu_seconds) / seconds, 0,
                      static_cast<double>(after.disk_bytes - before.disk_bytes) / seconds,
                      samples_.back().groups.at(group).peak_memory_bytes};
+  }
+  for (const auto& [process, usage] : last_seen_) {
+    const auto& [group, pid] = process;
+    if (!last->cpu_seconds.contains(pid)) continue;
+    const double before = first->cpu_seconds.contains(pid) ? first->cpu_seconds.at(pid) : 0;
+    double& busiest = groups[group].busiest_cores;
+    busiest = std::max(busiest, (last->cpu_seconds.at(pid) - before) / seconds);
   }
   return groups;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -32,6 +33,7 @@ class Monitor {
 
   struct GroupUsage {
     double cores = 0;
+    double busiest_cores = 0;  // Of one process.
     double disk_bytes_per_second = 0;
     uint64_t peak_memory_bytes = 0;  // Of its largest process, at any time.
   };
@@ -48,6 +50,7 @@ class Monitor {
   struct Sample {
     double at;
     std::map<std::string, Usage> groups;  // Sums, but for the peak, with ended processes too.
+    absl::flat_hash_map<pid_t, double> cpu_seconds;
   };
 
   void Watch(const std::string& job, const std::stop_token& stop);

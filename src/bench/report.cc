@@ -88,6 +88,7 @@ Json DescribeUsage(const Findings& findings, double bytes_per_second) {
   Json groups = Json::object();
   for (const auto& [group, usage] : findings.usage) {
     groups[group] = {{"cores", usage.cores},
+                     {"busiest_cores", usage.busiest_cores},
                      {"cpu_seconds_per_gb", usage.cores / (bytes_per_second / 1e9)},
                      {"peak_memory_bytes", usage.peak_memory_bytes},
                      {"disk_bytes", usage.disk_bytes_per_second * findings.timed.seconds()}};
