@@ -11,6 +11,7 @@ namespace paceline {
 namespace {
 
 constexpr Duration kInstalmentInterval = 15ms;
+constexpr Duration kUrgentInstalmentInterval = 1ms;
 constexpr Duration kInstalmentTimePerShard = 400us;
 constexpr Duration kRoundTimePerShard = 400us;
 constexpr Duration kShortestPacedRound = 10ms;  // Below this, the tick is too coarse to pace by.
@@ -48,6 +49,7 @@ void Sequencer::OnClientBeat(Sender from, pb::ClientBeat beat) {
   if (client == nullptr) return;
   announcer_.OnBeat(*client);
   Advance();
+  SendInstalmentIfDue();
 }
 
 void Sequencer::OnReplicaBeat(ReplicaRoster::Position at) {
@@ -91,11 +93,7 @@ void Sequencer::Tick() {
     if (has_committed_) planner_.Review(FromSeconds(tip_.state().settings().replace_timeout()));
   }
   Advance();
-  if (now >= next_instalment_ && clients_.tally().ready_steps > 0) {
-    next_instalment_ =
-        now + std::max(kInstalmentInterval, kInstalmentTimePerShard * roster_.shards());
-    SendInstalment();
-  }
+  SendInstalmentIfDue();
 }
 
 void Sequencer::ReviewShards() {
@@ -173,7 +171,14 @@ void Sequencer::Seal() {
   director_.Prepare(manifest);
 }
 
-void Sequencer::SendInstalment() {
+// While many wait for a commit, whatever is summed ahead shortens their wait.
+void Sequencer::SendInstalmentIfDue() {
+  const Client::Tally& tally = clients_.tally();
+  const bool urgent = 4 * (tally.at_gate + tally.awaiting_commit) >= std::ssize(tip_.live());
+  const Duration interval = std::max(urgent ? kUrgentInstalmentInterval : kInstalmentInterval,
+                                     kInstalmentTimePerShard * roster_.shards());
+  if (tally.ready_steps == 0 || host_.Now() - instalment_at_ < interval) return;
+  instalment_at_ = host_.Now();
   Message message;
   pb::Instalment& instalment = *message.envelope.mutable_instalment() = DraftInstalment(clients_);
   instalment.set_after_round(last_round_with_steps_);

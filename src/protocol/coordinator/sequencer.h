@@ -38,7 +38,7 @@ class Sequencer {
  private:
   void Advance();
   void Seal();
-  void SendInstalment();
+  void SendInstalmentIfDue();
   void Acknowledge();
   void ReviewShards();
   void ReviewWorkers();
@@ -68,7 +68,7 @@ class Sequencer {
   std::optional<Time> ready_since_;
   Time sealed_at_;
   Time unavailable_at_;
-  Time next_instalment_;
+  Time instalment_at_;
   Time next_review_;
   Stamp announced_epoch_ = 0;
 };
