@@ -132,7 +132,7 @@ def main():
         run.record("broken", text=str(error))
         run.salvage()
     passed = judge.report(History(load(options.out)), f"{options.config}, seed {options.seed}")
-    sys.exit(not passed or (options.doctor and not doctor.report(options.out)))
+    sys.exit(not passed or (options.doctor and not doctor.report(load(options.out))))
 
 
 if __name__ == "__main__":

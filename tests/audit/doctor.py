@@ -4,7 +4,7 @@ import copy
 
 import judge
 import marks
-from history import History, load
+from history import History
 
 FORGERIES = []
 
@@ -216,9 +216,8 @@ def repeat_an_item_after_a_restore(history):
     history.events["finished"][0]["items"].append(marks.PASS_ITEMS - 1)
 
 
-def report(out):
-    """Needs a run with a `no_majority` episode. Says whether every forgery was caught."""
-    events = load(out)
+def report(events):
+    """Needs a run in which one shard lost its majority. Says whether every forgery was caught."""
     missed = []
     for forge, rule in FORGERIES:
         history = History(copy.deepcopy(events))

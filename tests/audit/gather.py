@@ -6,9 +6,10 @@ Each FOLDER is one machine's: its witness.jsonl, and RUN/records if it had clien
 import argparse
 import sys
 from collections import defaultdict
-from itertools import pairwise
+from itertools import combinations, pairwise
 from pathlib import Path
 
+import doctor
 import judge
 import numpy as np
 from history import History, lines, load
@@ -81,16 +82,26 @@ def hosts(status, role, shard=None):
     }
 
 
+def quorums(witnesses, group, coordinators):
+    """When two of the group were in touch, and one of those two with a coordinator's machine."""
+    for pair in combinations(group, 2):
+        met = witnesses.met(pair, pair)
+        if coordinators.isdisjoint(pair):
+            heard = np.sort(witnesses.met(pair, coordinators))
+            met = met[np.searchsorted(heard, met - MARGIN) < np.searchsorted(heard, met + MARGIN)]
+        yield met
+
+
 def outages(witnesses, statuses, role, shard=None):
-    """When no two of a group's machines were in touch. Its seats may move between two statuses."""
+    """When a group of three had no quorum. Its seats may move between two statuses."""
     periods = defaultdict(list)
     for before, after in pairwise(statuses):
         group = hosts(before, role, shard) | hosts(after, role, shard)
         periods[frozenset(group)].append((before["at"], after["at"]))
     times = []
     for group, spans in periods.items():
-        met = witnesses.met(group, group)
-        times += [met[(began <= met) & (met < ended)] for began, ended in spans]
+        for met in quorums(witnesses, group, hosts(statuses[0], "coordinator")):
+            times += [met[(began <= met) & (met < ended)] for began, ended in spans]
     return silences(np.concatenate(times))
 
 
@@ -145,11 +156,12 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run", help="the name of the folder that spread.py was given")
     parser.add_argument("folders", type=Path, nargs="+", metavar="FOLDER")
+    parser.add_argument("--doctor", action="store_true", help="then show that the judge can fail")
     options = parser.parse_args()
     witnesses = Witnesses(options.folders)
     history = History(gather(witnesses, options.folders, options.run))
     title = f"{options.run}, clocks within {witnesses.skew * 1000:.1f} ms"
-    sys.exit(not judge.report(history, title))
+    sys.exit(not judge.report(history, title) or (options.doctor and not doctor.report(history.all)))
 
 
 if __name__ == "__main__":
