@@ -260,17 +260,19 @@ def optimizers_keep_their_state(history):
 @rule
 def rows_expire_on_time(history):
     """On every shard at once. A step's round held only steps pushed before it was acknowledged."""
+    # Clocks that are skipped count as committed, perhaps along with the step before them.
+    reach = {a.id: b.clock - 1 for lane in history.lanes for a, b in pairwise(lane.steps)}
     for state in states(history):
         held, kept = history.steps_in(state), dict(state["fleeting"])
         pushes = [step.pushed_at for step in held]
-        highest = [-1, *accumulate((step.clock for step in held), max)]
-        oldest = highest[-1] - marks.EXPIRE_AFTER
+        reached = [-1, *accumulate((reach.get(step.id, step.clock) for step in held), max)]
+        highest = max((step.clock for step in held), default=-1)
         for step in held:
-            allowed = [[1]] if step.clock >= oldest else [[1], None]
-            if highest[bisect_left(pushes, history.known_saved(step) + history.skew)] < oldest:
-                allowed = [None]
+            stamp = reached[bisect_left(pushes, history.known_saved(step) + history.skew)]
+            allowed = [[1]] if highest - stamp <= marks.EXPIRE_AFTER else []
+            allowed += [None] if reached[-1] - step.clock > marks.EXPIRE_AFTER else []
             if kept.get(step.id) not in allowed:
-                yield f"{name(state)}, at clock {highest[-1]}: {step} left {kept.get(step.id)}"
+                yield f"{name(state)}, at clock {highest}: {step} left {kept.get(step.id)}"
 
 
 @rule
@@ -304,6 +306,9 @@ def the_job_resumes_by_itself(history):
         ]
         spans = [(event["began"], event.get("until", event["at"])) for event in hindered]
         spans += [(step.settled_at,) * 2 for step in lane.steps if step.ticket == "saved"]
+        # A restarted worker first goes through the passes that are done.
+        passed = [e for e in history.events["pass_done"] if history.lane_of[e["by"]] == number]
+        spans += [(event["at"],) * 2 for event in passed]
         for watch in history.events["watched"]:
             free = watch["began"]
             for began, ended in sorted([*spans, (watch["at"],) * 2]):
@@ -338,7 +343,8 @@ def waits_end_and_name_the_shard(history):
             for hold in history.events["held"]
             if hold["life"] == wait["by"]
         )
-        if not marks.TIMEOUT <= (took := wait["at"] - wait["began"]) <= marks.TIMEOUT + LATE + held:
+        took = wait["at"] - wait["began"]
+        if not marks.TIMEOUT - history.skew <= took <= marks.TIMEOUT + LATE + held:
             yield f"{name(wait)} came after {took:.3f} s"
         for stall in history.events["stall"]:
             within = stall["began"] + NOTICE < wait["began"] and wait["at"] < stall["at"]
