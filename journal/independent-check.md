@@ -15,6 +15,10 @@ picture of one version there, and 24 rows miss one of three shards about twice i
 step also adds 1 to 24 cells of its own. The last read of those gives each step's fate, and then
 every row ever read must be the sum of a prefix of each name's saved steps.
 
+Three more tables show what the sums cannot. Under SGD, a step's own cells hold the learning rate that it
+met. In a table with expiry, they show when it is forgotten. Under Adam every row gets the same gradients,
+so the rows stay equal to the bit only if every shard keeps its optimizer's state.
+
 Plain counters would pass 256, which bf16 cannot read back exactly. So a row is spread over 64 parts
 that the client adds up, and with bf16 the tokens run from -5 to 5 instead of -1,000 to 1,000. There
 a swap of one step for another passes one time in 11; the counts and the cells are as exact as ever.
@@ -32,11 +36,17 @@ Rules are functions in `judge.py`, and episodes are methods in `faults.py`.
 | A lockstep round is one whole clock | `lockstep_commits_whole_clocks` |
 | P3: nobody begins more than s ahead; a dead worker's step is whole or absent | `the_gate_holds`, and the rules of P1 |
 | At most `window` steps are pending | `the_window_holds` |
-| P4: one boundary, which nobody had begun; reads report their mode | `modes_change_at_their_boundary`, `reads_report_their_mode`, with a switch every second or so |
+| P4: one boundary, which nobody had begun; reads report their mode | `modes_change_at_their_boundary`, `boundaries_lie_ahead`, `reads_report_their_mode`, with a switch every second or so |
+| `lr` takes effect at such a boundary, on every shard | `rates_change_at_their_boundary`, as often |
+| Optimizer state survives with the weights; replicas compute the same bits | `optimizers_keep_their_state` |
+| Rows expire after `expire_after` clocks, on all shards at once, also in checkpoints | `rows_expire_on_time` |
+| `status` reports a committed minimum, and counts each example once | `status_tells_the_truth` |
+| The first step waits for `min_workers` | `the_first_step_waits_for_min_workers` |
 | P5: nothing is acknowledged without a shard's or etcd's majority | `stalls_acknowledge_nothing` |
 | P5: waits end at their timeout, name the shard, and can be repeated | `waits_end_and_name_the_shard`. It allows 5 s of overrun, and 2 s to notice the loss |
-| P5: the job resumes by itself; a minority or a paused worker stops nobody | After each episode, and during `kill` and `worker_pause`, every worker must save a new step within 90 s |
-| P6, as far as killing every process; `down` loses nothing in memory | `kill_everything` and `down`, under the rules of P1 |
+| P5: the job resumes by itself; a minority or a paused worker stops nobody | After each episode, and during `kill` and `worker_pause`, every worker must save a new step within 90 s. On several machines, `the_job_resumes_by_itself` allows 10 s |
+| P6; an orderly stop loses nothing in memory | `kill_everything` and `down`, and real power cuts on several machines, under the rules of P1 |
+| A spare takes the seat of a replica that stays away | A machine is destroyed, and the job must go on through later faults |
 | P7: an old, empty or damaged disk neither votes nor answers | `old_disk`, `empty_disk`, `damaged_disk`; `forgetful_majority` leaves only a lagging and a forgetful replica running |
 | A job in memory never goes on from older data | It ends with every process killed, `up`, and an observer's read |
 | Observers and checkpoints hold all that was acknowledged before | `observers_hold_all_acknowledged` |
@@ -50,7 +60,7 @@ Rules are functions in `judge.py`, and episodes are methods in `faults.py`.
 | A second `connect` replaces the first, which is told | `worker_replace` |
 | `up` restarts nodes and rebuilds etcd; moves; workers' credentials suffice | Every episode ends with `up` and all nodes `ok`; `empty_etcd`; `move`; clients have only those |
 
-`--doctor` forges a clean record in 25 ways, at least one for each rule, and requires that rule to
+`--doctor` forges a clean record in 34 ways, at least one for each rule, and requires that rule to
 fail. The forged stale reads are short by exactly one step, in one row of one table.
 
 Tried once by hand, and true: an unseen drop is logged and raised at `close`; in async a cached row
@@ -83,13 +93,49 @@ to differ. It now asks each member for its revision after every episode.
 Two things that the manual leaves open. P5 says that every wait names the shard, but the job needs a
 moment to notice the loss. And in a pass, a step that the loop goes past without pushing uses up its items.
 
+## Several machines
+
+The judge compares times, and must know when a majority was gone.
+
+| option | why, or why not |
+|---|---|
+| Trust the machines' clocks, with a stated skew | Ours agree within tens of milliseconds, and a step takes about 30. A gate that opened a step early would pass |
+| Compare times within each machine only | Half of the pairs of workers, and every operator's command, would go unjudged |
+| Have the injector list its faults | Its times are those of its requests, which took up to 6 s, and it must know who holds each seat |
+| **A witness on each machine**, which asks the others the time | Chosen. The quickest echoes align the clocks to 2.2 ms, and their absence shows each outage |
+
+A record whose clocks were then moved by two hours, with a drift of 100 parts in a million, got the same
+verdict. The judge also caught all 34 forgeries of it. At first a shard counted as having a majority whenever
+two replicas were in touch, which missed two that were cut off together.
+
+Two runs used nine virtual machines in three zones: six for servers, two for clients and one for the operator.
+The five configurations ran side by side for eight to nine minutes.
+Modes and rates changed about every second, and a worker was harmed every few seconds.
+
+| | in each run |
+|---|---|
+| Every configuration | Power cuts of a machine and a zone; a zone killed, paused, and cut off in each direction; all zones apart; two shards' majorities cut off; all servers paused, and stopped in order; old and empty disks; a machine destroyed and replaced by an empty one |
+| All but `memory`, which had to stay stopped | Three power cuts of all nine machines, one with slow disks; one of the servers while they recovered; one after which only a lagging zone and one other came back; power cuts of two shards' majorities, and of a zone while another lost packets |
+
+They judged 415,000 saved steps and 538,000 reads. No promise was broken. Three rules raised alarms that
+were the judge's mistakes, and were corrected on the same records:
+
+| alarm | cause |
+|---|---|
+| A timeout of 1 s came a hair early | Aligning the clocks had shortened it. The rule now allows the skew |
+| Rows expired one clock early, in one checkpoint | A worker had skipped the next clock, which counts as committed |
+| Workers saved nothing for 10 to 11 s | A restarted worker went through dozens of finished passes, at about 30 ms each and more on slow disks. It holds the clock meanwhile, as `start_timeout` allows |
+
+The rule on rates first required one of the rates that were set. A round with steps from both sides of a
+boundary uses their mean, which the manual now says.
+
 ## Not checked
 
-- **A real power cut.** Killed processes leave the page cache behind, so a missing sync cannot show.
-- **Several machines.** The judge compares times, and needs one monotonic clock.
 - **Which workers were live.** A client cannot see that, so P2 and P3 are judged by the steps that
   were saved. A worker wrongly declared dead shows only in a rolling restart. For the same reason
   `begin()`'s clocks are only required to rise.
-- One-way partitions, full disks, capacity limits, memory bounds, expiry, `lr`, `min_workers`, the
-  formulas of optimizers other than SGD, Ctrl-C, refusals of bad credentials, metrics, and all speeds.
+- **A disk that lies.** The power cuts discarded unsynced writes of virtual disks, and tore no block.
+- On several machines: a lost etcd disk, and a server that ends by itself, which the next restart hides.
+- Full disks, capacity limits, memory bounds, starting values, `lr_scale`, `copy=False`, PyTorch, the formulas
+  of optimizers other than SGD, Ctrl-C, refusals of bad credentials, metrics, and all speeds.
 - The job is small: eight workers, two observers, three shards.

@@ -161,7 +161,9 @@ def main():
     witnesses = Witnesses(options.folders)
     history = History(gather(witnesses, options.folders, options.run))
     title = f"{options.run}, clocks within {witnesses.skew * 1000:.1f} ms"
-    sys.exit(not judge.report(history, title) or (options.doctor and not doctor.report(history.all)))
+    sys.exit(
+        not judge.report(history, title) or (options.doctor and not doctor.report(history.all))
+    )
 
 
 if __name__ == "__main__":

@@ -298,6 +298,11 @@ def the_first_step_waits_for_min_workers(history):
 @rule
 def the_job_resumes_by_itself(history):
     """P5. A minority stops nobody, and a worker goes on once a majority is back in its reach."""
+    # A restarted worker first goes through the finished passes, and holds the clock meanwhile.
+    begun = {begin["by"]: begin["at"] for begin in reversed(history.events["begin"])}
+    catching_up = [
+        e["at"] for e in history.events["pass_done"] if e["at"] < begun.get(e["by"], inf)
+    ]
     for number, lane in enumerate(history.lanes):
         hindered = history.events["stall"] + [
             event
@@ -306,9 +311,7 @@ def the_job_resumes_by_itself(history):
         ]
         spans = [(event["began"], event.get("until", event["at"])) for event in hindered]
         spans += [(step.settled_at,) * 2 for step in lane.steps if step.ticket == "saved"]
-        # A restarted worker first goes through the passes that are done.
-        passed = [e for e in history.events["pass_done"] if history.lane_of[e["by"]] == number]
-        spans += [(event["at"],) * 2 for event in passed]
+        spans += [(at, at) for at in catching_up]
         for watch in history.events["watched"]:
             free = watch["began"]
             for began, ended in sorted([*spans, (watch["at"],) * 2]):
