@@ -6,7 +6,9 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 
+#include "base/hash.h"
 #include "cluster/process.h"
 #include "paceline/errors.h"
 #include "train/files/file_log.h"
@@ -111,6 +113,47 @@ TEST_F(DataFileTest, TablesAsPeopleSaveThemGiveTheCleanResult) {
   EXPECT_EQ(Parse("label;n\n1;1.234,5\n0;12 345\n"), Parse("label,n\n1,1234.5\n0,12345\n"));
 }
 
+TEST_F(DataFileTest, NumbersAsSpreadsheetsShowThemGiveTheCleanResult) {
+  const std::map<std::string, std::vector<std::string>> spellings = {
+      {"-5", {"(5)", "5-", "( 5.00 )", "\u22125", "-$5", "$-5", "($5.00)", "$ (5)", "5,00- €"}},
+      {"1234567",
+       {"1,234,567", "12,34,567", "1'234'567", "1\u202F234\u202F567", "£1,234,567.00",
+        "1.234.567,00\xA0\x80", "1,234567E+06"}},
+      {"0.125", {"12.5%", "12,5 %", "0,125", "+0,125"}},
+      {"0", {"$ -", "(0)", "0,00"}}};
+  for (const auto& [plain, saved] : spellings) {
+    for (const std::string& cell : saved) {
+      EXPECT_EQ(Parse("label\tn\n1\t" + cell), Parse("label\tn\n1\t" + plain)) << cell;
+    }
+  }
+  for (const std::string category : {"-", "$", "()", "--5", "(5)-", "5-5", "1,2,3", "1.2.3", "e"}) {
+    EXPECT_EQ(Parse("label\tn\n1\t" + category).at(0).second,
+              (std::vector<Feature>{{HashOf(category, HashOf("n"))}}))
+        << category;
+  }
+}
+
+TEST_F(DataFileTest, OtherCellsTellADecimalMarkFromAMarkOfThousands) {
+  const auto small = Parse("label,a,b\n1,1.234,7\n0,7,2.5\n");
+  const auto large = Parse("label,a,b\n1,1234,7\n0,7,2.5\n");
+  EXPECT_EQ(Parse("label\ta\tb\n1\t1,234\t7\n0\t7\t2,5\n"), small);
+  EXPECT_EQ(Parse("label\ta\tb\n1\t1,234\t7\n0\t7\t2.5\n"), large);
+  EXPECT_EQ(Parse("label;a;b\n1;1.234;7\n0;7;2.5\n"), small);
+  EXPECT_EQ(Parse("label;a;b\n1;1.234;7\n0;7;2,5\n"), large);
+}
+
+TEST_F(DataFileTest, AnUnreadableNumberAmongNumbersIsNamedOnce) {
+  const auto parser = RecogniseHeader("label,n,day", "", "");
+  std::vector<std::string> doubts;
+  for (const std::string_view line : {"1,<5,2020-01-01", "1,NA,2020-01-02", "0,7,", "0,8*,"}) {
+    ParsedRow row;
+    parser->Parse(line, row);
+    doubts.push_back(row.doubt);
+  }
+  EXPECT_THAT(doubts,
+              testing::ElementsAre("", "", HasSubstr("\"n\" holds numbers, but \"<5\""), ""));
+}
+
 TEST_F(DataFileTest, HeaderlessFilesAsPeopleSaveThemGiveTheCleanResult) {
   EXPECT_EQ(Parse("# made today\r\n1\t3:1.0\t4:2\r\n\r\n0,5:1"), Parse("1 3:1 4:2\n-1 5:1\n"));
   std::string criteo = CriteoLine(1) + "\n" + CriteoLine(0);
@@ -137,6 +180,7 @@ TEST_F(DataFileTest, ABadLineIsNamedWithItsCause) {
   EXPECT_THAT(ErrorOf("label,a\n1,x\n0,y,z\n"), HasSubstr("data:3: expected 2 columns"));
   EXPECT_THAT(ErrorOf("label,a\n,x\n"), HasSubstr("data:2: the label is \"\""));
   EXPECT_THAT(ErrorOf("label,a\n1,\"x\n0,y\n"), HasSubstr("data:2: a quote is never closed"));
+  EXPECT_THAT(ErrorOf("label\ta\n1\t\"x\n0\ty\n0\t\"z\n"), HasSubstr("data:2: a quote is never"));
 }
 
 TEST_F(DataFileTest, AnUnusableFileIsRefusedWithItsCause) {

@@ -4,7 +4,6 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <charconv>
 #include <cmath>
 
@@ -29,10 +28,6 @@ std::string_view Trimmed(std::string_view text) {
   return text;
 }
 
-size_t LeadingDigits(std::string_view text) {
-  return std::min(text.find_first_not_of("0123456789"), text.size());
-}
-
 }  // namespace
 
 bool SplitCells(std::string_view line, char separator, std::vector<std::string_view>& cells) {
@@ -45,7 +40,12 @@ bool SplitCells(std::string_view line, char separator, std::vector<std::string_v
     if (at == kNone) return false;
     while (at < line.size() && line[at] != separator) ++at;
     std::string_view cell = Trimmed(line.substr(begin, at - begin));
-    if (opens_quote && cell.ends_with('"')) cell = Trimmed(cell.substr(1, cell.size() - 2));
+    if (opens_quote && cell.ends_with('"')) {
+      cell = Trimmed(cell.substr(1, cell.size() - 2));
+    } else if (opens_quote && cell.find('\n') != kNone) {
+      // Two stray quotes must not swallow the rows between them.
+      throw InvalidArgument("a quote is never closed");
+    }
     cells.push_back(cell);
   }
   return true;
@@ -53,26 +53,18 @@ bool SplitCells(std::string_view line, char separator, std::vector<std::string_v
 
 std::optional<double> ParseNumber(std::string_view text) {
   if (text.starts_with('+')) text.remove_prefix(1);
-  double number = 0;
   const char* const end = text.data() + text.size();
+  // Most cells are a small whole number or a name, and reading a double costs several times as
+  // much.
+  int32_t whole = 0;
+  const auto [rest, failure] = std::from_chars(text.data(), end, whole);
+  if (rest == end && failure == std::errc()) return whole;
+  if (rest != end && absl::ascii_isalpha(*rest) && *rest != 'e' && *rest != 'E')
+    return std::nullopt;
+  double number = 0;
   const auto [stop, error] = std::from_chars(text.data(), end, number);
   if (error != std::errc() || stop != end || !std::isfinite(number)) return std::nullopt;
   return number;
-}
-
-std::optional<double> ParseSavedNumber(std::string_view text, char decimal_mark) {
-  if (const std::optional<double> number = ParseNumber(text)) return number;
-  if (text.find_first_of(", ") == kNone) return std::nullopt;
-  std::string plain;
-  for (size_t i = 0; i < text.size(); ++i) {
-    const bool may_group = text[i] == ' ' || text[i] == ',' || text[i] == '.';
-    if (text[i] == decimal_mark) {
-      plain.push_back('.');
-    } else if (!may_group || i == 0 || LeadingDigits(text.substr(i + 1)) != 3) {
-      plain.push_back(text[i]);
-    }
-  }
-  return ParseNumber(plain);
 }
 
 std::optional<int> ParseLabel(std::string_view text) {

@@ -14,8 +14,6 @@ bool SplitCells(std::string_view line, char separator, std::vector<std::string_v
 
 // A finite number, and nothing else.
 std::optional<double> ParseNumber(std::string_view text);
-// Also as a spreadsheet shows it: with thousands in groups, and `decimal_mark` for the point.
-std::optional<double> ParseSavedNumber(std::string_view text, char decimal_mark);
 
 // 1 for a click, and 0 or -1 otherwise.
 std::optional<int> ParseLabel(std::string_view text);

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "paceline/errors.h"
@@ -14,6 +16,7 @@ namespace paceline {
 namespace {
 
 constexpr size_t kLinesToRecognise = 30;
+constexpr size_t kLinesToPreview = 200;
 constexpr size_t kLongestQuotedRow = 64 << 10;
 constexpr std::string_view kFiller = " \t,;|\"";
 
@@ -24,15 +27,15 @@ class DataFile {
   void Read(const std::string& label) {
     LineReader reader(path_);
     std::vector<Line> head;
-    while (head.size() < kLinesToRecognise) {
+    while (head.size() < kLinesToPreview) {
       const std::optional<std::string_view> text = NextLine(reader);
       if (!text) break;
       if (head.empty() && text->find_first_not_of(kFiller) == std::string_view::npos) continue;
       head.push_back({std::string(*text), line_number_});
     }
-    for (size_t i = Recognise(head, label); i < head.size(); ++i) {
-      Parse(head[i].text, head[i].number, reader);
-    }
+    const std::span<const Line> rows = std::span(head).subspan(Recognise(head, label));
+    for (const Line& line : rows) parser_->Preview(line.text);
+    for (const Line& line : rows) Parse(line.text, line.number, reader);
     while (const auto text = NextLine(reader)) Parse(*text, line_number_, reader);
     line_number_ = open_row_.number;
     if (!open_row_.text.empty()) throw InvalidArgument("a quote is never closed");
@@ -57,7 +60,7 @@ class DataFile {
 
   // Chooses the parser, and returns the index of the first line that is not a title.
   size_t Recognise(const std::vector<Line>& head, const std::string& label) {
-    for (size_t i = 0; i < head.size(); ++i) {
+    for (size_t i = 0; i < std::min(head.size(), kLinesToRecognise); ++i) {
       line_number_ = head[i].number;
       const std::string_view next = i + 1 < head.size() ? head[i + 1].text : std::string_view();
       if (!IsComment(head[i].text)) parser_ = RecogniseHeader(head[i].text, next, label);
@@ -113,6 +116,7 @@ class DataFile {
       return;
     }
     open_row_.text.clear();
+    if (!row_.doubt.empty()) spdlog::warn("{}: {}", Place(), std::exchange(row_.doubt, {}));
     if (outcome == RowParser::Outcome::kRow) {
       CheckTwoClasses();
       ++rows_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstring>
 #include <system_error>
 
 #include "paceline/errors.h"
@@ -40,15 +41,22 @@ bool LineReader::Refill() {
     return false;
   }
   bytes_read_ = std::max<z_off_t>(gzoffset(file_.get()), 0);
-  if (ended_in_return_ || buffer_.find('\r', kept) != std::string::npos) {
-    size_t size = kept;
-    for (const char byte : std::string_view{buffer_}.substr(kept)) {
-      if (byte != '\n' || !ended_in_return_) buffer_[size++] = byte == '\r' ? '\n' : byte;
-      ended_in_return_ = byte == '\r';
-    }
-    buffer_.resize(size);
-  }
+  UnifyLineEnds(kept);
   return true;
+}
+
+void LineReader::UnifyLineEnds(size_t from) {
+  size_t size = from;
+  while (from < buffer_.size()) {
+    if (ended_in_return_ && buffer_[from] == '\n') ++from;
+    const size_t end = std::min(buffer_.find('\r', from), buffer_.size());
+    std::memmove(&buffer_[size], &buffer_[from], end - from);
+    size += end - from;
+    ended_in_return_ = end < buffer_.size();
+    if (ended_in_return_) buffer_[size++] = '\n';
+    from = end + 1;
+  }
+  buffer_.resize(size);
 }
 
 std::optional<std::string_view> LineReader::Next() {

@@ -27,6 +27,7 @@ class LineReader {
 
  private:
   bool Refill();
+  void UnifyLineEnds(size_t from);
 
   std::unique_ptr<gzFile_s, int (*)(gzFile)> file_;
   std::string buffer_;

@@ -14,6 +14,8 @@ namespace paceline {
 struct ParsedRow {
   int label = 0;  // 1, 0 or -1.
   std::vector<Feature> features;
+  std::string
+      doubt;  // Something that the user should hear of, if this row is the first to show it.
 };
 
 // Turns the lines of one format into rows.
@@ -22,6 +24,8 @@ class RowParser {
   enum class Outcome : uint8_t { kRow, kNoRow, kQuoteStillOpen };
 
   virtual ~RowParser() = default;
+  // Shown the first lines before any is parsed, to learn how the file writes its numbers.
+  virtual void Preview(std::string_view /*line*/) {}
   // Throws InvalidArgument for a bad line, and leaves it to the caller to say where that is.
   virtual Outcome Parse(std::string_view line, ParsedRow& row) = 0;
 };

@@ -18,7 +18,7 @@ Spool::Spool() : folder_(std::filesystem::temp_directory_path()), file_(nullptr,
   if (descriptor < 0) Fail();
   unlink(path.c_str());
   file_.reset(fdopen(descriptor, "w"));
-  if (!file_) Fail();
+  if (!file_ || std::setvbuf(file_.get(), buffer_.data(), _IOFBF, buffer_.size()) != 0) Fail();
 }
 
 void Spool::Fail() const {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 namespace paceline {
 
@@ -23,6 +24,7 @@ class Spool {
   [[noreturn]] void Fail() const;
 
   std::string folder_;
+  std::vector<char> buffer_ = std::vector<char>(256 << 10);
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
   uint64_t size_ = 0;
 };

@@ -11,6 +11,7 @@
 #include "paceline/errors.h"
 #include "train/files/cells.h"
 #include "train/files/row_parser.h"
+#include "train/files/saved_number.h"
 
 namespace paceline {
 namespace {
@@ -29,6 +30,9 @@ struct Column {
   std::string name;  // In lower case.
   Kind kind;
   uint64_t seed = HashOf(name);
+  bool has_numbers = false;
+  std::string odd_cell;  // The first that resembles a number, but is none.
+  bool doubted = false;
 };
 
 std::string Lowered(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
@@ -44,9 +48,15 @@ uint64_t BucketKey(const Column& column, double number) {
 class TableParser final : public RowParser {
  public:
   TableParser(char separator, std::vector<Column> columns)
-      : separator_(separator),
-        decimal_mark_(separator == ';' ? ',' : '.'),
-        columns_(std::move(columns)) {}
+      : separator_(separator), columns_(std::move(columns)) {}
+
+  void Preview(std::string_view line) override {
+    SplitCells(line, separator_, cells_);
+    for (const std::string_view cell : cells_) {
+      shows_points_ = shows_points_ || ShowsDecimalMark(cell, '.');
+      shows_commas_ = shows_commas_ || ShowsDecimalMark(cell, ',');
+    }
+  }
 
   Outcome Parse(std::string_view line, ParsedRow& row) override {
     if (!SplitCells(line, separator_, cells_)) return Outcome::kQuoteStillOpen;
@@ -64,6 +74,11 @@ class TableParser final : public RowParser {
   }
 
  private:
+  // If in doubt: spreadsheets that separate with semicolons write decimal commas.
+  char DecimalMark() const {
+    return (shows_points_ == shows_commas_ ? separator_ == ';' : shows_commas_) ? ',' : '.';
+  }
+
   // The header itself, also where files were joined.
   bool RepeatsHeader() const {
     return std::ranges::equal(cells_, columns_, [](std::string_view cell, const Column& column) {
@@ -71,11 +86,13 @@ class TableParser final : public RowParser {
     });
   }
 
-  void AddCell(const Column& column, std::string_view cell, ParsedRow& row) const {
+  void AddCell(Column& column, std::string_view cell, ParsedRow& row) const {
     if (column.kind == Column::Kind::kIgnored) return;
     const auto number = column.kind == Column::Kind::kCategory
                             ? std::nullopt
-                            : ParseSavedNumber(cell, decimal_mark_);
+                            : ParseSavedNumber(cell, DecimalMark());
+    if (column.kind == Column::Kind::kAny)
+      WatchForOddNumbers(column, cell, number.has_value(), row);
     if (column.kind == Column::Kind::kLabel) {
       row.label = RequireLabel(number == 0.0 ? "0" : number == 1.0 ? "1" : cell);
     } else if (number) {
@@ -86,6 +103,18 @@ class TableParser final : public RowParser {
     } else {
       row.features.push_back({.key = HashOf(cell, column.seed)});
     }
+  }
+
+  // Not an error, since postal codes and the like are written so.
+  static void WatchForOddNumbers(Column& column, std::string_view cell, bool is_number,
+                                 ParsedRow& row) {
+    column.has_numbers = column.has_numbers || is_number;
+    if (!is_number && column.odd_cell.empty() && ResemblesNumber(cell)) column.odd_cell = cell;
+    if (!column.has_numbers || column.odd_cell.empty() || column.doubted || !row.doubt.empty())
+      return;
+    column.doubted = true;
+    row.doubt = fmt::format("column {} holds numbers, but {} is not one, and is read as a category",
+                            Excerpt(column.name), Excerpt(column.odd_cell));
   }
 
   // Zero is the baseline, which keeps one-hot tables sparse. Nothing says whether a whole number
@@ -103,7 +132,8 @@ class TableParser final : public RowParser {
   }
 
   char separator_;
-  char decimal_mark_;  // Spreadsheets that separate with semicolons write decimal commas.
+  bool shows_points_ = false;
+  bool shows_commas_ = false;
   std::vector<Column> columns_;
   std::vector<std::string_view> cells_;
 };

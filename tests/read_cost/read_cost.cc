@@ -1,0 +1,23 @@
+// Times what `paceline train` does with its files before it trains. Usage: read_cost FILE...
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <vector>
+
+#include "base/time.h"
+#include "paceline/errors.h"
+#include "train/files/file_log.h"
+
+int main(int argc, char** argv) try {
+  using namespace paceline;
+  const Time start = Time::clock::now();
+  const FileLog log(std::vector<std::string>(argv + 1, argv + argc), "");
+  const double seconds = ToSeconds(Time::clock::now() - start);
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  fmt::print("{} examples in {:.3f} s, {} MiB of memory at most, digest {:016x}\n",
+             log.held_out().end, seconds, usage.ru_maxrss >> 10, log.digest());
+} catch (const paceline::Error& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
+}
