@@ -16,9 +16,20 @@ rows, and a false refusal costs a worker its steps. They land in the half of mem
 A shard's memory limit is its smallest replica's, so that none is killed. Its disk limit is what a majority has,
 because one full disk is a fault that the shard is meant to survive, and it should not make workers fail.
 
-The half and the fifth come from arithmetic, not from measurement: a snapshot can keep a second copy of every
-page alive, and a disk holds two snapshots and a log of three times the tables. The memory limit is tested on real
-processes; the disk limit shares its code, but has not been run against a disk that really fills.
+The half of memory comes from arithmetic: a snapshot can keep a second copy of every row alive.
+
+The disk limit was first a fifth, for two snapshots and a log of three times the tables. Its first run on small
+file systems showed two mistakes. New rows were refused at the limit, and training the old ones then filled the disk:
+
+| disk | what happened | why |
+|---|---|---|
+| 700 MB for each replica | Two of three exited, with 120 MB of tables | Staggering lets a log reach 4.3 times the tables, and it grows on while the snapshot is written |
+| 1,500 MB for six replicas and etcd | All six exited, and two etcd members | Each replica counted all the free space as its own |
+
+Now free space is divided among the servers that share it, and the log shrinks to fit, down to about the size of
+the tables. So the limit could rise to a quarter. That assumes that a snapshot is written no slower than the log.
+Making a replica skip rounds while its log is full would need no such assumption, but a primary cannot skip, so it
+was not built. `SmallDisk` in `tests/cluster` runs both cases, and a disk that something else fills.
 
 A refusal first ended the worker's connection. But the worker cannot simply forget the step either: an earlier primary
 may have taken it, and a round that holds it may still commit. So the worker leaves, which makes the ledger settle

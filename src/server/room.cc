@@ -1,11 +1,14 @@
 #include "server/room.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "base/host_name.h"
 #include "job/cgroup.h"
+#include "protocol/wire/room.h"
+#include "storage/folder_disk.h"
 
 namespace paceline {
 namespace {
@@ -14,10 +17,8 @@ namespace fs = std::filesystem;
 
 // The other half is for staged slices, and for pages that a snapshot keeps from being overwritten.
 constexpr uint64_t kMemoryPerTableByte = 2;
-// The snapshot, its successor, and a log of up to three times their size.
-constexpr uint64_t kDiskPerTableByte = 5;
-// A small shard's log.
-constexpr uint64_t kDiskReserve = uint64_t{96} << 20;
+// The log is dropped in whole segments.
+constexpr uint64_t kDiskReserve = 2 * FolderDisk::kSegmentBytes;
 
 uint64_t Memory(const Job& job, const ServerSpec& spec) {
   if (job.resources.memory_bytes > 0) return job.resources.memory_bytes;
@@ -29,10 +30,26 @@ uint64_t Memory(const Job& job, const ServerSpec& spec) {
                                   : std::min(machine, group) / neighbours;
 }
 
-// What the folder holds, and what is free besides. Files come and go while they are counted.
-uint64_t DiskSpace(const fs::path& folder) {
+// Where the folder is, or will be once its server has started.
+dev_t DeviceOf(fs::path folder) {
+  struct stat status {};
+  while (stat(folder.c_str(), &status) != 0 && folder.has_relative_path()) {
+    folder = folder.parent_path();
+  }
+  return status.st_dev;
+}
+
+size_t ServersOnDisk(const Job& job, const ServerSpec& spec) {
+  const dev_t device = DeviceOf(spec.data_dir);
+  return std::ranges::count_if(job.servers, [&](const ServerSpec& server) {
+    return OnOneHost(server.address, spec.address) && DeviceOf(server.data_dir) == device;
+  });
+}
+
+// What the folder holds, and its share of what is free. Files come and go while they are counted.
+uint64_t DiskSpace(const fs::path& folder, size_t sharers) {
   std::error_code error;
-  uint64_t bytes = fs::space(folder, error).available;
+  uint64_t bytes = fs::space(folder, error).available / sharers;
   if (error) return 0;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
     const uint64_t size = entry.file_size(error);
@@ -49,11 +66,14 @@ size_t ServersOnHost(const Job& job, const ServerSpec& spec) {
   });
 }
 
-pb::Room MeasureRoom(const Job& job, const ServerSpec& spec) {
+RoomGauge::RoomGauge(const Job& job, const ServerSpec& spec)
+    : job_(job), spec_(spec), servers_on_disk_(ServersOnDisk(job, spec)) {}
+
+pb::Room RoomGauge::Measure() const {
   pb::Room room;
-  room.set_memory(Memory(job, spec) / kMemoryPerTableByte);
-  room.set_disk((std::max(DiskSpace(spec.data_dir), kDiskReserve) - kDiskReserve) /
-                kDiskPerTableByte);
+  room.set_memory(Memory(job_, spec_) / kMemoryPerTableByte);
+  const uint64_t disk = DiskSpace(spec_.data_dir, servers_on_disk_);
+  room.set_disk((disk - std::min(disk / 2, kDiskReserve)) / kDiskPerTableByte);
   return room;
 }
 

@@ -8,7 +8,18 @@ namespace paceline {
 // Counts this one too.
 size_t ServersOnHost(const Job& job, const ServerSpec& spec);
 
-// How large a server's tables may grow, given its memory and what is now free on its disk.
-pb::Room MeasureRoom(const Job& job, const ServerSpec& spec);
+// How large a server's tables may grow, given its share of the host's memory and of its disk.
+class RoomGauge {
+ public:
+  // Both must outlive it.
+  RoomGauge(const Job& job, const ServerSpec& spec);
+
+  pb::Room Measure() const;
+
+ private:
+  const Job& job_;
+  const ServerSpec& spec_;
+  size_t servers_on_disk_;
+};
 
 }  // namespace paceline

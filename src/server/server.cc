@@ -51,12 +51,11 @@ Server::Server(const Job& job, const ServerSpec& spec)
                        .boot = RandomId(),
                        .shard = ShardOf(job, spec),
                        .coordinators = job.CoordinatorNodes(),
-                       .parallel = host_.parallel(),
-                       .servers_on_host = ServersOnHost(job, spec)};
+                       .parallel = host_.parallel()};
   Disk* disk = &folder_;
   if (job.durability == Durability::kMemory) disk = &exit_disk_.emplace(folder_);
   host_.TakeTurn([&] { replica_ = std::make_unique<Replica>(std::move(config), host_, *disk); });
-  SetRoom(MeasureRoom(job, spec));
+  SetRoom(RoomGauge(job, spec).Measure());
   monitor_.emplace(job, spec, host_.network(), [this](Metrics& metrics) {
     pb::ReplicaBeat report;
     host_.TakeTurn([&] { report = replica_->Report(); });
@@ -92,7 +91,8 @@ void RunServer(const Job& job, const std::string& name) {
   if (!spec.shard) return;
   Server server(job, spec);
   spdlog::info("listening on {}, with durability {}", spec.ListenAddress(), NameOf(job.durability));
-  while (!WaitForStopSignal(1s)) server.SetRoom(MeasureRoom(job, spec));
+  const RoomGauge room(job, spec);
+  while (!WaitForStopSignal(1s)) server.SetRoom(room.Measure());
   server.Stop();
 }
 

@@ -1,3 +1,9 @@
+#include <fmt/core.h>
+#include <sched.h>
+#include <sys/mount.h>
+
+#include <algorithm>
+#include <fstream>
 #include <numeric>
 
 #include "cluster/cli_test.h"
@@ -78,6 +84,86 @@ TEST_F(Capacity, ADenseTableThatCannotFitIsRefused) {
               ThrowsMessage<InvalidArgument>(HasSubstr("'tower' needs 381 MB on each shard")));
   worker.dense("tower", 1000);
   PushRows(worker, 0);
+}
+
+// The replicas' folders are on small file systems, which only this process and its children see.
+class SmallDisk : public Capacity {
+ protected:
+  void SetUp() override {
+    const std::string user = fmt::format("0 {} 1", getuid());
+    const std::string group = fmt::format("0 {} 1", getgid());
+    if (unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) {
+      GTEST_SKIP() << "needs a mount namespace, and a process of its own";
+    }
+    std::ofstream("/proc/self/setgroups") << "deny";
+    std::ofstream("/proc/self/uid_map") << user;
+    std::ofstream("/proc/self/gid_map") << group;
+  }
+
+  void TearDown() override {
+    Capacity::TearDown();
+    for (const auto& disk : disks_) umount2(disk.c_str(), MNT_DETACH);
+  }
+
+  void StartOn(size_t disks, int megabytes) {
+    for (size_t i = 0; i < disks; ++i) {
+      create_directory(disks_.emplace_back(scratch() / fmt::format("disk{}", i)));
+      const std::string size = fmt::format("size={}m", megabytes);
+      ASSERT_EQ(mount("none", disks_.back().c_str(), "tmpfs", 0, size.c_str()), 0);
+    }
+    StartCluster({.shards = 1, .edit = [&](Job& job) {
+                    for (size_t i = 0; i < job.servers.size(); ++i) {
+                      job.servers[i].data_dir = disks_[i % disks] / job.servers[i].name;
+                    }
+                  }});
+  }
+
+  // For each replica, a disk or a share of 160 MB.
+  void FillAndTrainOn() {
+    constexpr uint64_t kPasses = 8;
+    Worker worker = connect(job(), "w", 60s);
+    uint64_t saved = 0;
+    const auto fill = [&] {
+      for (; saved < 200; ++saved) PushRows(worker, saved);
+    };
+    ASSERT_THAT(fill, ThrowsMessage<PushRefused>(HasSubstr("of tables that its disk allows")));
+    ASSERT_GT(saved, 30);
+    for (uint64_t i = 0; i < kPasses * saved; ++i) StartPush(worker, i % saved);
+    worker.close(60s);
+    EXPECT_EQ(ValueInBatch(saved - 1), 1 + kPasses);
+    EXPECT_TRUE(Eventually([&] { return AllNodesOk(); }));
+  }
+
+  std::vector<std::filesystem::path> disks_;
+};
+
+TEST_F(SmallDisk, AFullShardsLogAndSnapshotsFitItsDisk) {
+  StartOn(3, 160);
+  FillAndTrainOn();
+}
+
+TEST_F(SmallDisk, ReplicasOnOneDiskShareIt) {
+  StartOn(1, 3 * 160);
+  FillAndTrainOn();
+}
+
+TEST_F(SmallDisk, ADiskThatOthersFillStopsTheJobAndLosesNothing) {
+  StartOn(1, 100);
+  Worker worker = connect(job(), "w", 60s);
+  PushRows(worker, 0);
+  const std::filesystem::path filler = disks_[0] / "filler";
+  std::ofstream(filler) << std::string(size_t{100} << 20, 'x');
+  std::vector<Ticket> tickets = {StartPush(worker, 0), StartPush(worker, 0), StartPush(worker, 0)};
+  const auto stopped = [&](const LocalNode& node) {
+    return !cluster().Pid(node.name) &&
+           LastLogLines(node, 1).find("No space left on device") != std::string::npos;
+  };
+  ASSERT_TRUE(Eventually([&] { return std::ranges::count_if(cluster().nodes(), stopped) >= 2; }));
+
+  remove(filler);
+  cluster().Up();
+  for (Ticket& ticket : tickets) ticket.wait(60s);
+  EXPECT_EQ(ValueInBatch(0), 4);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/wire/room.h"
+
 namespace paceline {
 namespace {
 
@@ -59,9 +61,11 @@ void Archive::SnapshotIfDue(const pb::Room& room) {
   // A snapshot adds to the disk's writes, so it is put off while the log fits and replays quickly.
   constexpr size_t kQuicklyReplayed = size_t{1} << 30;
   const size_t tables = served_.summary().bytes;
-  const size_t share_of_disk = 3 * room.disk() / config_.servers_on_host;
-  const size_t put_off = std::min({12 * tables, share_of_disk, kQuicklyReplayed});
-  const size_t limit = std::max({config_.min_log_bytes, 3 * tables, put_off});
+  size_t limit = std::max(config_.min_log_bytes, 3 * tables);
+  if (room.has_disk()) {
+    const size_t put_off = std::max(limit, std::min(12 * tables, kQuicklyReplayed));
+    limit = std::min(put_off, RoomForLog(tables, room) / 3 * 2);  // The rest is for staggering.
+  }
   // Replicas log the same bytes, so each has its own limit, or all would write at once.
   const size_t staggered = limit + limit / 16 * (HashOf(config_.node.name()) % 8);
   if (!snapshotting_ && logged_bytes_ - logged_at_snapshot_ >= staggered) Snapshot([] {});

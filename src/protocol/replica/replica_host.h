@@ -45,9 +45,9 @@ struct ReplicaConfig {
   ShardIndex shard;
   std::vector<pb::Node> coordinators;
   Parallel parallel = RunInTurn;
-  size_t servers_on_host = 1;  // They may all log to one disk.
 
-  // A snapshot is due once the log passes this, and several times the shard's size.
+  // A snapshot is due once the log passes this, and several times the shard's size, if the disk
+  // allows.
   size_t min_log_bytes = size_t{64} << 20;
   // Applied rounds kept in memory for a lagging peer: the shard's size, within these limits.
   size_t min_recent_bytes = size_t{4} << 20;

@@ -6,6 +6,13 @@
 
 namespace paceline {
 
+uint64_t RoomForLog(uint64_t table_bytes, const pb::Room& room) {
+  // On a disk that is too small already, more snapshots would not help.
+  constexpr uint64_t kLeast = uint64_t{8} << 20;
+  const uint64_t disk = kDiskPerTableByte * std::max(room.disk(), table_bytes);
+  return std::max(disk - (kDiskPerTableByte - 1) * table_bytes, kLeast);
+}
+
 uint64_t LimitOf(const pb::Room& room) {
   return std::min(room.has_memory() ? room.memory() : UINT64_MAX,
                   room.has_disk() ? room.disk() : UINT64_MAX);

@@ -8,6 +8,12 @@
 
 namespace paceline {
 
+// A full shard's disk holds a snapshot, its successor, and as much log as either: once from before
+// the successor was begun, and once from while it is written.
+constexpr uint64_t kDiskPerTableByte = 4;
+
+// How much log a replica's disk can take before a snapshot must begin.
+uint64_t RoomForLog(uint64_t table_bytes, const pb::Room& room);
 uint64_t LimitOf(const pb::Room& room);
 inline bool IsNearlyFull(uint64_t table_bytes, const pb::Room& room) {
   return table_bytes >= LimitOf(room) / 5 * 4;
