@@ -9,10 +9,9 @@
 #include "train/files/file_log.h"
 
 int main(int argc, char** argv) try {
-  using namespace paceline;
-  const Time start = Time::clock::now();
-  const FileLog log(std::vector<std::string>(argv + 1, argv + argc), "");
-  const double seconds = ToSeconds(Time::clock::now() - start);
+  const auto start = paceline::Time::clock::now();
+  const paceline::FileLog log(std::vector<std::string>(argv + 1, argv + argc), "");
+  const double seconds = paceline::ToSeconds(paceline::Time::clock::now() - start);
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   fmt::print("{} examples in {:.3f} s, {} MiB of memory at most, digest {:016x}\n",
