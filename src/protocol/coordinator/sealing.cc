@@ -74,7 +74,9 @@ bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, Duration olde
     return (tally.ready_workers == live || some_skipped) &&
            LockstepClockIsComplete(ledger, clients);
   }
-  return tally.awaiting_commit > 0 || tally.ready_steps >= live ||
+  // A round that leaves the minimum where it is frees nobody, and the next has to wait for it.
+  const bool full = tally.ready_steps >= live && tally.holding_minimum == 0;
+  return tally.awaiting_commit > 0 || full ||
          oldest_ready >= RoundDelay(ledger.state().settings(), pace) ||
          RoundWouldOpenGate(ledger.state(), tally);
 }
