@@ -81,8 +81,19 @@ Streaming stores in the dense split, with 16 processes at once, gave 3.7-4.3 ms 
 was a quick edit and was not kept: it needs code for one CPU family, and the socket then finds nothing
 in the cache, which the trial did not measure.
 
+## Ten times the data
+
+We first reported 44 times as long to sum and 20 to read. The sum's figure was partly the benchmark's fault: on the large
+load it timed half a round, the half with the new keys, and the first page faults with it. Timing whole rounds gives 13.
+The small load's sum also rose, from 25 to 44 ns a row; we did not look for the cause.
+
+The VM has no hardware counters, so callgrind counted instructions: 10.5 times for the sum and 9.9 for the read.
+We then expected the cost of a row to level off once nothing fits the cache, and added `UNCACHED` to show it. It did
+not: it rose about threefold again. In that profile `RowMap::Find` is 59% of a read. We suspect the index's chunks of
+1 KB, which lie in ordinary pages behind a table of pointers. The sum's page faults come from `BlockPool`, which
+returns blocks to the system once 512 MB are idle. Neither is mended. [The figures](../docs/tables.md#ten-times-the-data).
+
 ## Where it stands
 
-The target shard's checks, sums, updates and reads add up to about 0.45 of a core. Two misses remain.
-Ten times the data costs 44 times as much to sum, and 20 times to read, probably because the sum and the table
-no longer fit the cache. And at width 1 an update takes 45-47 ns a row, since it pays for several calls on each row.
+The target shard's checks, sums, updates and reads add up to about half a core. At width 1 an update takes 44 ns a
+row, since it pays for several calls on each row.
