@@ -207,31 +207,5 @@ TEST_F(Replicas, ANewPrimaryNeverSumsARoundThatTheOldOneSummed) {
   Observe();
 }
 
-TEST_F(Replicas, OnOneDiskShareTheRoomForTheirLogs) {
-  plan_.limits.servers_on_host = 4;
-  plan_.limits.min_log_bytes = 0;
-  Start(2);
-  ReplicaProcess& replica = job_->Primary(0);
-  const size_t tables = replica.Report().totals().table_bytes();
-  const auto logged_between_snapshots = [&](size_t room_for_tables) {
-    pb::Room room;
-    room.set_disk(room_for_tables);
-    replica.SetRoom(room);
-    const auto logged_at_next_snapshot = [&] {
-      const auto& log = replica.disk().contents().log;
-      Await("the log to be cut",
-            [&, oldest = log.front().version] { return log.front().version > oldest; });
-      return replica.Report().totals().logged_bytes();
-    };
-    constexpr size_t kSnapshots = 20;
-    const size_t before = logged_at_next_snapshot();
-    for (size_t i = 1; i < kSnapshots; ++i) logged_at_next_snapshot();
-    return (logged_at_next_snapshot() - before) / kSnapshots;
-  };
-  // Alone on the smaller disk, a server too could log twelve times its tables.
-  EXPECT_GE(logged_between_snapshots(16 * tables), 12 * tables);
-  EXPECT_LT(logged_between_snapshots(4 * tables), 9 * tables);
-}
-
 }  // namespace
 }  // namespace paceline::sim

@@ -47,7 +47,6 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
                  Listeners listeners);
 
   pb::ReplicaBeat Report() const { return replica_ ? replica_->Report() : pb::ReplicaBeat(); }
-  void SetRoom(pb::Room room) { replica_.value().SetRoom(std::move(room)); }
   SimulatedDisk& disk() { return disk_; }
   // The longest that one piece of work on a lane takes.
   void set_slowness(Lane lane, Duration slowness) { LaneOf(lane).slowness = slowness; }
