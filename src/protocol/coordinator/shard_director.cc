@@ -212,8 +212,11 @@ void ShardDirector::AnnounceCommit(Version version, RoundId id) {
   committed_version_ = version;
   committed_round_ = id;
   primaries_.OnCommit(version);
-  round_.Close();
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) DirectShard(shard);
+}
+
+void ShardDirector::CloseRound() {
+  round_.Close();
   HandOverBetweenRounds();
 }
 
