@@ -59,13 +59,18 @@ void Sequencer::OnReplicaBeat(ReplicaRoster::Position at) {
 }
 
 void Sequencer::OnRecordChanged() {
-  if (swapping_ && keeper_.record().round() == swapping_->round()) {
-    director_.AnnounceCommit(swapping_->version(), swapping_->round());
-    for (const pb::Departure& departure : swapping_->departures()) {
+  if (swapping_ && keeper_.record().round() == sealed_.value().round()) {
+    tip_.Apply(*sealed_);
+    notebook_.OnCommit(*sealed_);
+    director_.AnnounceCommit(sealed_->version(), sealed_->round());
+    for (const pb::Departure& departure : sealed_->departures()) {
       if (!departure.death().empty()) host_.Log("a worker is dead: " + departure.death());
     }
-    unacknowledged_.push_back(*std::exchange(swapping_, std::nullopt));
+    unacknowledged_.push_back(*std::move(sealed_));
+    sealed_.reset();
+    swapping_ = false;
     has_committed_ = true;
+    clients_.Recount();
   }
   Advance();
   announcer_.AnswerBarriers();
@@ -111,8 +116,17 @@ void Sequencer::ReviewWorkers() {
 void Sequencer::Advance() {
   clients_.RequireReceiptsFrom(director_.receipts_epoch());
   Acknowledge();
-  if (sealed_ && !director_.round().open()) sealed_.reset();
-  if (sealed_ && !swapping_ && director_.round().Prepared()) Swap();
+  // Once the swap is asked for, the round's fate is etcd's to tell.
+  if (sealed_ && !swapping_ && !director_.round().open()) sealed_.reset();
+  if (sealed_ && !swapping_ && director_.round().Prepared()) {
+    swapping_ = true;
+    const pb::Seating& logged =
+        sealed_->has_seating() ? sealed_->seating() : tip_.state().seating();
+    for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+      if (director_.round().PreparedWithNewcomer(shard)) planner_.Promote(shard, logged);
+    }
+    keeper_.Commit(sealed_->version(), sealed_->round());
+  }
 
   const int sealed_steps = sealed_ ? sealed_->steps_size() : 0;
   if (clients_.tally().ready_steps <= sealed_steps) {
@@ -121,7 +135,6 @@ void Sequencer::Advance() {
     ready_since_ = host_.Now();
   }
   if (sealed_ || unacknowledged_.size() >= kMaxUnacknowledged || !director_.Available()) return;
-  if (swapping_ && !may_overlap_) return;
   // Every round costs messages to every replica, however little it holds.
   const Duration shortest_round = kRoundTimePerShard * roster_.shards();
   if (shortest_round > kShortestPacedRound && host_.Now() - sealed_at_ < shortest_round) return;
@@ -131,24 +144,6 @@ void Sequencer::Advance() {
                  FromSeconds(watch_.pace_seconds()))) {
     Seal();
   }
-}
-
-// From here on the round either commits or ends this generation, so the next may build on it.
-void Sequencer::Swap() {
-  swapping_ = std::exchange(sealed_, std::nullopt);
-  tip_.Apply(swapping_.value());
-  notebook_.OnCommit(*swapping_);
-  clients_.Recount();
-  may_overlap_ = has_committed_;
-  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-    // The swap may change who votes.
-    if (roster_.seats(shard).size() > roster_.voters()) may_overlap_ = false;
-    if (director_.round().PreparedWithNewcomer(shard)) {
-      planner_.Promote(shard, tip_.state().seating());
-    }
-  }
-  director_.CloseRound();
-  keeper_.Commit(swapping_->version(), swapping_->round());
 }
 
 void Sequencer::Seal() {
@@ -199,7 +194,7 @@ void Sequencer::Acknowledge() {
 }
 
 bool Sequencer::ServersAtFault() const {
-  const bool in_flight = sealed_ || swapping_ || !unacknowledged_.empty();
+  const bool in_flight = sealed_ || !unacknowledged_.empty();
   return !director_.Available() || keeper_.Silence() > kSlowRound ||
          (in_flight && host_.Now() - sealed_at_ > kSlowRound) || !watch_.silent_shards().empty();
 }

@@ -37,7 +37,6 @@ class Sequencer {
 
  private:
   void Advance();
-  void Swap();
   void Seal();
   void SendInstalmentIfDue();
   void Acknowledge();
@@ -54,8 +53,7 @@ class Sequencer {
   Ledger tip_;  // What the next round builds on.
   bool has_committed_ = false;
   std::optional<pb::Manifest> sealed_;
-  std::optional<pb::Manifest> swapping_;  // The tip's round, until etcd has answered.
-  bool may_overlap_ = false;              // The next round need not wait for that.
+  bool swapping_ = false;
   std::deque<pb::Manifest> unacknowledged_;
   RoundId last_round_with_steps_ = 0;
 

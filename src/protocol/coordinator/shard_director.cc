@@ -212,11 +212,8 @@ void ShardDirector::AnnounceCommit(Version version, RoundId id) {
   committed_version_ = version;
   committed_round_ = id;
   primaries_.OnCommit(version);
-  for (uint32_t shard = 0; shard < shards_.size(); ++shard) DirectShard(shard);
-}
-
-void ShardDirector::CloseRound() {
   round_.Close();
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) DirectShard(shard);
   HandOverBetweenRounds();
 }
 

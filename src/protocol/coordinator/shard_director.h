@@ -39,7 +39,6 @@ class ShardDirector {
   const RoundTracker& round() const { return round_; }
   // Whether a newcomer has caught up, and needs only a round to take its seat.
   bool NewcomerReady() const { return newcomer_ready_; }
-  void CloseRound();
   void AnnounceCommit(Version version, RoundId id);
   // The highest version that a majority of every shard has applied.
   Version AppliedEverywhere() const;
