@@ -1,8 +1,8 @@
 # Making the data path fast
 
-No figure here is from a quiet machine. The VM ran at a load average of 40 to 400, and a second VM was short
-of its host's CPUs in most runs. So we steered by CPU-seconds a GB and by profiles, and trust only large
-differences in steps a second. [The results](../docs/performance.md) miss most targets.
+The first attempts were measured at a load average of 40 to 400, so we steered by CPU-seconds a GB and by profiles.
+That hid the two largest faults, which [a quiet machine](#what-a-quiet-machine-showed) showed in minutes.
+[The results](../docs/performance.md) still miss several targets.
 
 ## Where the time went
 
@@ -37,21 +37,49 @@ a second. Now keys are hashed into four buckets that share nothing (e1ec6a6). Ba
 old build took 0.84 GB/s and had a failover, and the new one 2.52; later it took 2.29. That is one pair on a busy
 machine, so the factor of three is not to be trusted, but the old build never passed 1.5.
 
+## What a quiet machine showed
+
+**One thread carried each server's traffic.** `dense` left half the cores idle, and more threads in the workers changed
+nothing (126, 123 and 125 steps a second with 1, 2 and 4). We blamed the scheduler and TCP's windows before we listed
+each thread's running time: every server had one network thread, at 97%. The rule for thread counts had been written
+twice, and a local cluster's copy gave a quarter of the other's. Deleting it (91986d1) took `dense` with one copy from
+247 to 298 and 360.
+
+**The disk was not the limit that we had taken it for.** See [huge pages](huge-pages.md), and then
+[keeping the pipeline full](overlapping-rounds.md).
+
+## Passes over memory
+
+With all cores busy, a step costs about as much as the passes that it makes over its 40 MB. Sixteen threads at once took:
+
+| for 40 MB | ms, two runs |
+|---|---|
+| Copy and check | 13.0, 11.7 |
+| The same with streaming stores | 9.9, 9.8 |
+| Check alone | 4.8, 5.4 |
+
+Streaming stores need code for one CPU family and save a fifth, so we removed passes instead (79ce1bd). A sparse push
+was scattered to its shards, and its read gathered back: a seventh of all CPU, which the peers avoid by sorting keys
+beforehand. `Worker::order` gives the same choice, and such keys take the dense tables' path, with no code of their
+own. `sparse` with one copy went from 191 and 195 to 247 and 284. `Worker::allocate` does the same for the copy into a
+host group's memory: the workers' cores fell from 9.7 to 5.8 at about the same rate, which the disk sets.
+
+In the profile that remains, TCP is over half of `dense`, and the peers pay it too. We pay about a tenth more for
+checking values at both ends. On `sparse` we sum and then apply, where they only add.
+
 ## Why replication loses on `sparse` and `small`
 
 Summing first pays when steps overlap. With 16 or 64 workers and a window of four steps, a round holds too few:
-1.4 bytes reach the one disk for each byte pushed. Matching the best peer would take 6.7 GB/s of it on `sparse`,
-and it gave 1.2. With 800 workers the figure is 0.3 to 0.4. We did not try a disk for each replica.
+1.2 to 1.4 bytes reach the one disk for each byte pushed. Matching the best peer would take over 12 GB/s of it on
+`sparse`, and it gives 4 at best. With 800 workers the figure is 0.4.
+
+| way out | why it was not built |
+|---|---|
+| Log on a majority only, and let the third replica take snapshots | It saves under a third, and a slow backup would then stall the job |
+| Log half of each delta on each replica, with parity | It would halve the bytes. But a round then needs all three, a restart needs its peers, and every stored format changes |
+| Compress the log | The benchmark's gradients are 1 and -1. Real ones hardly compress, so the gain would be false |
 
 ## Against the baseline
 
 `paceline train` as in [baseline.md](baseline.md), in turn with 2a35016: 9.7, 9.4 and 9.3 s then, and 5.5, 7.4 and
 7.8 s now. The held-out loss went from 0.486-0.497 to 0.483-0.484, which is the optimizer's doing.
-
-## Left open
-
-- The customer's shard for ten minutes, and the peers, on a quiet machine.
-- A rebuilt replica of 4 GB once found the rounds after its image gone, and fetched a second image.
-- One rebuild stalled the job for 21 s. Its logs were not kept, and two more runs did not repeat it.
-- With one replica, a read's request waits behind the last push on the same connection. Three replicas, whose
-  backups serve reads, sometimes matched one copy on `dense` for all their extra work.

@@ -42,6 +42,10 @@ logged, the job makes about ten rounds a second, and each round sums, ships, log
 times, however few bytes came in. The second version halved the median read, from 21 to 11 ms, and gained a tenth
 at most. What is left is in the round, and in each worker's copy of its step into shared memory.
 
+Both were later cut, by [huge pages](huge-pages.md) and [`Worker::allocate`](data-path.md#passes-over-memory). A round
+now takes 45 to 50 ms, of which 40 are the three logs' 120 MB going to one disk. Without the disk the same job did 931
+steps a second.
+
 ## Sparse rows
 
 Eight steps of 125,000 Zipf(1.05) rows out of 9 million name 660,000 distinct rows, so summing them saves 34%, and

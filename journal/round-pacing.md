@@ -13,7 +13,8 @@ always at the gate, so the rule came close to back-to-back rounds, most of which
 - **50 ms or any waiter:** the first rule, as in commit `8dbade3`.
 - **n a clock:** a ready step waits for the fleet's median step over n. The gate forces a round only if the ready steps
   would move a horizon that somebody has reached, which happens at most once a clock. It does so before that worker
-  blocks. A wait for a ticket or for the window still seals at once, as does a fleet's worth of steps.
+  blocks. A wait for a ticket or for the window still seals at once, as does a fleet's worth of steps
+  [that moves the minimum](overlapping-rounds.md).
 
 Goodput in percent from `paceline bench laggards --set workers=400 --set shards=4 --set seconds=15`. Each column is one
 run of each option on one 8-core EPYC virtual machine, which is twice the load a core of the full benchmark. The

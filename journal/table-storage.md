@@ -34,17 +34,18 @@ The first guess was the gaps that aligning each page to 4 KB leaves. That explai
 but not the small one. The rest went when growing a stripe stopped freeing its old array, whose hole
 was too small for any later stripe.
 
-## Huge pages: dropped
+## Huge pages
 
 The arena first asked for huge pages (adf1e15). On a 4 GB shard:
 
 | | Read, ns a row | Rebuild from an image, s |
 |---|---|---|
 | Huge pages | 41-50 | 8.0-16.1 (3.0 once, in an earlier run) |
-| Ordinary pages, chosen | 48-57 | 5.1-5.8 |
+| Ordinary pages, chosen then | 48-57 | 5.1-5.8 |
 
 A profile of a growing table showed 41% of the time in the kernel's clearing of fresh huge pages. That may be
 peculiar to this VM, but a replica that is slow to rebuild costs more than a few nanoseconds a row.
+[The disk later changed our minds](huge-pages.md).
 
 ## Slot handles: not worth a protocol
 
@@ -91,7 +92,8 @@ The VM has no hardware counters, so callgrind counted instructions: 10.5 times f
 We then expected the cost of a row to level off once nothing fits the cache, and added `UNCACHED` to show it. It did
 not: it rose about threefold again. In that profile `RowMap::Find` is 59% of a read. We suspect the index's chunks of
 1 KB, which lie in ordinary pages behind a table of pointers. The sum's page faults come from `BlockPool`, which
-returns blocks to the system once 512 MB are idle. Neither is mended. [The figures](../docs/tables.md#ten-times-the-data).
+returns blocks to the system once 512 MB are idle. The index has since moved to huge pages (83f1ddf), and the pool
+releases more wisely, but a sum of over 512 MB still faults. [The figures](../docs/tables.md#ten-times-the-data).
 
 ## Where it stands
 
