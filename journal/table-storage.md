@@ -90,10 +90,10 @@ The small load's sum also rose, from 25 to 44 ns a row; we did not look for the 
 
 The VM has no hardware counters, so callgrind counted instructions: 10.5 times for the sum and 9.9 for the read.
 We then expected the cost of a row to level off once nothing fits the cache, and added `UNCACHED` to show it. It did
-not: it rose about threefold again. In that profile `RowMap::Find` is 59% of a read. We suspect the index's chunks of
-1 KB, which lie in ordinary pages behind a table of pointers. The sum's page faults come from `BlockPool`, which
-returns blocks to the system once 512 MB are idle. The index has since moved to huge pages (83f1ddf), and the pool
-releases more wisely, but a sum of over 512 MB still faults. [The figures](../docs/tables.md#ten-times-the-data).
+not: it rose about threefold again. In that profile `RowMap::Find` was 59% of a read. Putting the index in huge
+pages (83f1ddf) took that read from 187 to 98 ns a row, and filling 50 million rows from 397 to 334, though its longest round
+went from 22 to 41 ms (one run each). The sum's page faults come from `BlockPool`, which returns blocks to the system once
+512 MB are idle. That is not mended. [The figures](../docs/tables.md#ten-times-the-data).
 
 ## Where it stands
 
