@@ -68,6 +68,23 @@ TEST_F(Pacing, DoesNotDelayATicketThatIsWaitedFor) {
   }
 }
 
+TEST_F(Pacing, ALatecomerSpendsNoRoundOnPassesThatAreFinished) {
+  constexpr int kPasses = 40;
+  plan_.pass_items = 8;
+  Start(2);
+  Await(
+      "many passes", [&] { return worker(0).passes_done() >= kPasses; }, 200s);
+  Quiesce();
+  const Version before = version();
+  const Worker& late = job_->StartWorker("late", plan_.habits);
+  Await(
+      "it to find the present pass", [&] { return late.passes_done() >= kPasses; }, kStep);
+  EXPECT_LT(version() - before, 10);
+  LetWorkersGoOn();
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 0);
+}
+
 // A bound, and whether the loop pushes at once when it is offered no items.
 class PassWithLaggards : public Pacing,
                          public testing::WithParamInterface<std::tuple<int64_t, bool>> {};

@@ -18,12 +18,14 @@ bool PassShare::Choose(std::string name, uint64_t items, uint64_t batch, uint64_
   join_.set_member(0);
   batch_ = batch;
   error_.clear();
+  finished_ = false;
   return true;
 }
 
 void PassShare::Leave() {
   join_.Clear();
   error_.clear();
+  finished_ = false;
   offer_.clear();
 }
 
@@ -33,7 +35,10 @@ bool PassShare::Pursue(bool may_ask) {
     const std::optional<pb::Outcome> outcome = commands_.TakeOutcome(command_);
     if (!outcome) return false;
     command_ = 0;
-    if (asked) error_ = outcome->error();
+    if (asked) {
+      error_ = outcome->error();
+      finished_ = outcome->pass_finished();
+    }
   }
   if (!Chosen() || asked || !may_ask) return false;
   join_.set_member(member_);
@@ -49,7 +54,7 @@ bool PassShare::Joined() const {
          job_.ledger.worker().pass() == join_.name();
 }
 
-bool PassShare::Done() const { return Joined() && job_.ledger.pass_unsaved() == 0; }
+bool PassShare::Done() const { return finished_ || (Joined() && job_.ledger.pass_unsaved() == 0); }
 
 bool PassShare::PrepareOffer(int64_t bound, const Unsaved& unsaved, Duration since_push) {
   offer_.clear();

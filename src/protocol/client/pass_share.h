@@ -54,6 +54,7 @@ class PassShare {
   uint64_t batch_ = 0;
   uint64_t command_ = 0;  // Set while the ledger is being asked.
   std::string error_;
+  bool finished_ = false;  // Before this worker came to it.
   std::vector<pb::Range> offer_;
 };
 

@@ -56,6 +56,10 @@ std::vector<pb::Outcome> Announcer::OutcomesFor(Client& client) {
       }
     } else if (const auto* outcome = acknowledged_.FindOutcome(client.peer, command.sequence())) {
       outcomes.push_back(*outcome);
+    } else if (clients_.JoinsFinishedPass(command) &&
+               acknowledged_.HasFinished(command.join_pass())) {
+      answer(command, "");
+      outcomes.back().set_pass_finished(true);
     } else if (acknowledged_.state().catalog_version() == tip_.state().catalog_version()) {
       if (const auto error = clients_.ErrorWithoutRound(client, command)) answer(command, *error);
     }

@@ -189,9 +189,15 @@ std::optional<std::string> ClientRoster::SizeError(const pb::TableSpec& spec) co
                      spec.name(), bytes >> 20, free_bytes_ >> 20);
 }
 
+bool ClientRoster::JoinsFinishedPass(const pb::Command& command) const {
+  if (!command.has_join_pass() || !ledger_.HasFinished(command.join_pass())) return false;
+  const pb::WorkerRecord* worker = ledger_.FindLive(command.join_pass().member());
+  return worker != nullptr && worker->share().empty();
+}
+
 bool ClientRoster::NeedsRound(const Client& client, const pb::Command& command) const {
   if (command.has_upload() && client.beat.placement_epoch() < receipts_epoch_) return false;
-  return !command.has_barrier() &&
+  return !command.has_barrier() && !JoinsFinishedPass(command) &&
          ledger_.FindOutcome(client.peer, command.sequence()) == nullptr &&
          !ErrorWithoutRound(client, command);
 }

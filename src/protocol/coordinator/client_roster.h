@@ -95,6 +95,9 @@ class ClientRoster {
   // The outcome of a command that needs no round; none if it needs one, or has had one.
   std::optional<std::string> ErrorWithoutRound(const Client& client,
                                                const pb::Command& command) const;
+  // A restarted worker goes through every finished pass, and holds the fleet's clock meanwhile. So
+  // such a join gets no round, unless the worker has items of another pass to give back.
+  bool JoinsFinishedPass(const pb::Command& command) const;
   bool NeedsRound(const Client& client, const pb::Command& command) const;
 
  private:

@@ -188,6 +188,11 @@ bool Ledger::Admits(const pb::Join& join) const {
          (worker->session() != join.session() || worker->state() != pb::WorkerRecord::LIVE);
 }
 
+bool Ledger::HasFinished(const pb::Command::JoinPass& join) const {
+  const pb::PassRecord* pass = FindPass(join.name());
+  return pass != nullptr && pass->items() == join.items() && pass->saved() == pass->items();
+}
+
 const pb::WorkerRecord* Ledger::FindLive(MemberId id) const {
   const auto found = std::ranges::lower_bound(live_, id, {}, &Member::id);
   return found != live_.end() && found->id == id ? &record(*found) : nullptr;

@@ -58,6 +58,8 @@ class Ledger {
   // Why no correct worker could have made this step; empty if one could.
   std::string StepError(const pb::Step& step) const;
   bool Admits(const pb::Join& join) const;
+  // Whether that very pass is known, and all of its items are saved. That never changes again.
+  bool HasFinished(const pb::Command::JoinPass& join) const;
   // Why a table cannot be declared; empty if it is new, or the same as before.
   std::string DeclarationError(const pb::TableSpec& spec) const;
 

@@ -17,9 +17,7 @@ Worker::Worker(const Surroundings& job, const std::string& name, std::string lab
     : Client(job, std::move(label), Role::kWorker, name),
       worker_name_(name),
       habits_(habits),
-      cache_(job.world.random().OneOf<size_t>({4000, RowCache::kDefaultBytes})),
-      // A latecomer that began at the first pass would hold the clock while it went through all.
-      passes_done_(std::max(0, job.history.ledger().state().passes_size() - 3)) {}
+      cache_(job.world.random().OneOf<size_t>({4000, RowCache::kDefaultBytes})) {}
 
 void Worker::Leave() {
   phase_ = Phase::kLeaving;

@@ -80,7 +80,7 @@ class Worker : public Client {
   std::deque<std::shared_ptr<const StepFate>> tickets_;
   uint64_t saved_ = 0;
   uint64_t dropped_ = 0;
-  int passes_done_;
+  int passes_done_ = 0;
 };
 
 }  // namespace paceline::sim
