@@ -117,14 +117,14 @@ Modes and rates changed about every second, and a worker was harmed every few se
 | Every configuration | Power cuts of a machine and a zone; a zone killed, paused, and cut off in each direction; all zones apart; two shards' majorities cut off; all servers paused, and stopped in order; old and empty disks; a machine destroyed and replaced by an empty one |
 | All but `memory`, which had to stay stopped | Three power cuts of all nine machines, one with slow disks; one of the servers while they recovered; one after which only a lagging zone and one other came back; power cuts of two shards' majorities, and of a zone while another lost packets |
 
-They judged 415,000 saved steps and 538,000 reads. No promise was broken. Three rules raised alarms that
-were the judge's mistakes, and were corrected on the same records:
+They judged 415,000 saved steps and 538,000 reads. No promise was broken. Three rules raised alarms. Two
+were the judge's mistakes, and were corrected on the same records. The third found a stall:
 
 | alarm | cause |
 |---|---|
 | A timeout of 1 s came a hair early | Aligning the clocks had shortened it. The rule now allows the skew |
-| Rows expired one clock early, in one checkpoint | A worker had skipped the next clock, which counts as committed |
-| Workers saved nothing for 10 to 11 s | A restarted worker went through dozens of finished passes, at about 30 ms each and more on slow disks. It holds the clock meanwhile, as `start_timeout` allows |
+| Rows expired one clock early, in one checkpoint | A Python worker in a pass left no record of the next clock. Its loop pushes empty steps unseen, so the rule now allows for those, in such workers alone |
+| Workers saved nothing for 10 to 11 s | A restarted worker went through dozens of finished passes, at about 30 ms each and more on slow disks. It held the clock meanwhile. The coordinator now answers for a finished pass without a round, and the rule is unchanged |
 
 The rule on rates first required one of the rates that were set. A round with steps from both sides of a
 boundary uses their mean, which the manual now says.

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import marks
 from history import History, load, rows_of
+from rig import PYTHON, WORKERS
 
 WINDOW = 4
 LATE = 5  # Seconds by which a busy machine may overrun a timeout.
@@ -260,8 +261,13 @@ def optimizers_keep_their_state(history):
 @rule
 def rows_expire_on_time(history):
     """On every shard at once. A step's round held only steps pushed before it was acknowledged."""
-    # Clocks that are skipped count as committed, perhaps along with the step before them.
-    reach = {a.id: b.clock - 1 for lane in history.lanes for a, b in pairwise(lane.steps)}
+    # Python's loop over a pass pushes empty steps of its own, which no record shows.
+    reach = {
+        before.id: after.clock - 1
+        for lane, client in zip(history.lanes, WORKERS, strict=True)
+        if client == (PYTHON, "pass")
+        for before, after in pairwise(lane.steps)
+    }
     for state in states(history):
         held, kept = history.steps_in(state), dict(state["fleeting"])
         pushes = [step.pushed_at for step in held]
@@ -298,11 +304,6 @@ def the_first_step_waits_for_min_workers(history):
 @rule
 def the_job_resumes_by_itself(history):
     """P5. A minority stops nobody, and a worker goes on once a majority is back in its reach."""
-    # A restarted worker first goes through the finished passes, and holds the clock meanwhile.
-    begun = {begin["by"]: begin["at"] for begin in reversed(history.events["begin"])}
-    catching_up = [
-        e["at"] for e in history.events["pass_done"] if e["at"] < begun.get(e["by"], inf)
-    ]
     for number, lane in enumerate(history.lanes):
         hindered = history.events["stall"] + [
             event
@@ -311,7 +312,6 @@ def the_job_resumes_by_itself(history):
         ]
         spans = [(event["began"], event.get("until", event["at"])) for event in hindered]
         spans += [(step.settled_at,) * 2 for step in lane.steps if step.ticket == "saved"]
-        spans += [(at, at) for at in catching_up]
         for watch in history.events["watched"]:
             free = watch["began"]
             for began, ended in sorted([*spans, (watch["at"],) * 2]):
