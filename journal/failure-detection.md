@@ -25,7 +25,7 @@ pause of 0.6 s lost no work at all.
 | The coordinator is paused or cut off | The record stops changing | 400 ms |
 | A primary is cut from the workers | A quarter of them say so | 500 ms |
 | The coordinator is cut from the workers | Most of them keep calling a standby | 350 + 140 + 100 ms |
-| A worker is paused | No heartbeat while others wait | 500 ms |
+| A worker is paused | No heartbeat while others wait | 500 ms, more if most are late |
 
 The first five rows and the last met their targets as first written. Three things did not.
 
@@ -57,6 +57,34 @@ the logs we inferred a round trip through the members: 250 ms on the paused one,
 forwarded to it, and then the paused one again. Requests now get 150 ms, and a handshake half of that, since it
 needs no quorum. Both still stretch while etcd is slow. With 200 workers the gaps were then 0.42 to 0.73 s, with
 no takeover. We left etcd's 300 ms election timeout alone, for fear of elections on busy cores.
+
+## Healthy workers in an overload
+
+With 800 workers on too few cores, hundreds were declared dead, and their rejoining added to the load. We recorded every gap
+between heartbeats. Calm gaps are under 150 ms. At each false death most of the fleet had just had gaps of 300 ms or more,
+and the longest was about twice the median. So the fleet shows when silence means little.
+
+| Option | Why not, or why |
+|---|---|
+| A longer timeout | Every real pause would cost that much more |
+| A timeout from each worker's own history | The first burst comes with no history, and a worker that stalls often would earn the right to hold everyone up |
+| Forgive when the coordinator's tick is late | Already there. Its tick can be on time while the workers, or its own client threads, are not |
+| **Add three times the median worker's lateness** | One measure covers late workers, a late network and a late coordinator, and it is zero when few are silent. Chosen |
+
+A worker's lateness is its longest recent silence, the present one included, beyond 150 ms. It fades over four times its
+length. The allowance stops at 4.5 s, because most workers may really be gone: that case now costs 5 s instead of 0.5.
+A worker whose connection has closed gets none.
+
+`paceline bench laggards --set trim=true --set seconds=8 --set warmup=2` under `taskset`, one run each:
+
+| | Deaths at 562b755 | Deaths at 02f71a5 |
+|---|---|---|
+| Lockstep, 8 cores | 0 | 0 |
+| Lockstep, 4 cores | 917 | 0 |
+| s = 1 with 0.4 s spells, 4 cores | 578 | 0 |
+
+One paused worker among 201 cost the fleet 0.29 to 0.52 s of work in lockstep, against 0.17 to 0.70 s before, and at most
+0.03 s at s = 3 (seven pauses each). Such an overload can still cause a false failover, as it did once in the last row.
 
 ## The worse runs
 

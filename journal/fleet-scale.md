@@ -77,13 +77,25 @@ one machine had hidden.
 Our first throughput runs lasted 15 s, and began with the primaries unevenly spread. They gave 153, 292,
 970 and 1,580 MB/s at 8 to 64 shards, which is better than linear only because the first two were poor.
 
-After rounds were paced by the step, `tallowmere-small` on 32 idle cores gave 0.87, 0.88 and 0.91, against
-0.90 to 0.93 above. Much else had changed by then, and we did not find which change cost that.
+## Packed goodput: a storm of hedges
 
-## Packed goodput fell, and pacing is not why
+`tallowmere-small` gave 90 to 93% at 1027dfc and 87 to 91% at fdbcdb7, with a p99 read of up to 580 ms. We took that for a
+regression, and suspected the longer rounds, Reno and page faults. We found none. In one sitting 1027dfc gave 82% and
+562b755 gave 92%, and in a calmer one 562b755 gave 98%.
 
-`tallowmere-small` gave 90 to 93% at 1027dfc and 87 to 91% at fdbcdb7. We suspected the longer rounds that came in
-between. At 4894285, three runs of 12 s each, in turn, gave 86.6, 87.1 and 88.6% with the default pacing, and 86.6,
-86.5 and 89.0% with `max_round_delay = 0.05`. So it is something else. The p99 of reads is 140 to 580 ms, against 64
-to 118 ms at 1027dfc, and one run declared 13 workers dead, which points to short stalls of the whole machine. We
-have not found them.
+The fault was in how the fleet took a short disturbance. Timelines showed stalls of about a second that outlasted any
+cause. A read that is 30 ms late is sent again to a backup, shard by shard. Small reads go to the primaries, so no worker
+had dialled the backups, and one late moment made the fleet open up to 51,000 connections at once.
+
+A hedge helps against one slow replica, and only adds to a cause that many share. So its wait now counts from the read's
+last answer, and is multiplied by the number of shards that owe one. With one slow shard it is as before. Probes for
+missing receipts stretch in the same way.
+
+To test that, we stopped all 192 replicas for 0.2 s, twice in a run of 9 or 10 s:
+
+| Three runs each, in turn | Goodput | Longest gap | Failovers | Hedges and probes, in the first run |
+|---|---|---|---|---|
+| Before | 81, 88, 74% | 0.9, 0.7, 2.2 s | 2, 0, 21 | 200,000 and 230,000 |
+| After | 89, 90, 89% | 0.5, 0.5, 0.5 s | 0, 0, 0 | 13 and 13,000, with the probes not yet changed |
+
+Connecting to every replica at the start would have spared the dials, but not the doubled reads, and triples the sockets.
