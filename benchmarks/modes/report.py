@@ -30,8 +30,9 @@ def spread(values: list[float], digits: int) -> str:
 
 def table(results: dict[str, list[Result]]) -> str:
     lines = [
-        "| setting | runs | seconds to target | final loss | largest rise | goodput | read age |",
-        "|---|---|---|---|---|---|---|",
+        "| setting | runs | seconds to target | final loss | largest rise | goodput | read age"
+        " | ms a round |",
+        "|---|---|---|---|---|---|---|---|",
     ]
     for name, runs in results.items():
         cells = [
@@ -42,6 +43,7 @@ def table(results: dict[str, list[Result]]) -> str:
             f"{max(largest_rise(run) for run in runs):.4f}",
             f"{mean(run['goodput'] for run in runs):.1%}",
             f"{mean(run['read_age'] for run in runs):.2f}",
+            f"{mean(1000 * run['seconds'] / run['rounds'] for run in runs):.0f}",
         ]
         lines.append(f"| {' | '.join(cells)} |")
     return "\n".join(lines)

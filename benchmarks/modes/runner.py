@@ -34,7 +34,7 @@ class Setting:
 
 
 def run(program: Path, setting: Setting, seed: int) -> Result:
-    """Returns the trainer's report."""
+    """Returns the trainer's report, and how many rounds the job committed."""
     with tempfile.TemporaryDirectory() as folder:
 
         def command(words: str) -> list[str]:
@@ -57,7 +57,7 @@ def run(program: Path, setting: Setting, seed: int) -> Result:
                 if trainer.wait() != 0:
                     raise RuntimeError(f"{setting.name}: {Path(log.name).read_text()}")
                 result: Result = json.loads(Path(report.name).read_text())
-                return result
+                return result | {"rounds": ask("status")["version"]}
         finally:
             subprocess.run(command("down"), stdout=subprocess.DEVNULL, check=True)
 
