@@ -40,5 +40,9 @@ At full weight the id cost 0.006 AUC on Criteo's counts; at half weight it costs
 
 We rewrote three samples in 123 ways (separators, line ends, titles, quoting, number formats).
 Two silent misreads were fixed: a row whose label was `#N/A` passed for a comment, and `1,234` for a
-category. Still read as categories, with no warning: `(5)` and `5-` for negative numbers under a
-header. And `1.234` is always a little over one, even where the point groups thousands.
+category. A second look found more: `(5)`, `5-`, `$5` and `12%` were categories, `0,125` between tabs was 125,
+and two stray quotes swallowed the rows between them.
+
+No cell says whether `1,234` is large or small, so the file's first lines decide for all of it. Deciding by
+column would miss a column of grouped whole numbers. Since no list of spellings is complete, a cell with digits and
+no letters in a column of numbers gets a warning. It is no error, because postal codes look like that.

@@ -9,6 +9,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "net/openssl.h"
 
 namespace paceline {
 namespace {
@@ -20,6 +21,7 @@ std::string PrefixOf(Role role) { return fmt::format("{}:", NameOf(role)); }
 }  // namespace
 
 std::string NewSecret() {
+  const OpenSslUse use;
   std::string bits(kDigestBytes, '\0');
   PACELINE_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(bits.data()), kDigestBytes) == 1);
   return absl::BytesToHexString(bits);
@@ -51,6 +53,7 @@ std::string_view NameOf(Role role) {
 }
 
 std::string Sign(std::string_view key, std::string_view text) {
+  const OpenSslUse use;
   std::string digest(kDigestBytes, '\0');
   PACELINE_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
                       reinterpret_cast<const uint8_t*>(text.data()), text.size(),
@@ -63,6 +66,7 @@ bool SameSecret(std::string_view a, std::string_view b) {
 }
 
 uint64_t RandomId() {
+  const OpenSslUse use;
   uint64_t id = 0;
   PACELINE_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&id), sizeof id) == 1);
   return id;

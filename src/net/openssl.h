@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 
 #include <memory>
+#include <shared_mutex>
 #include <string>
 #include <system_error>
 
@@ -10,9 +11,22 @@
 
 namespace paceline {
 
+// Hold one while calling OpenSSL. It frees itself when the process exits, whatever other threads
+// are doing, so the exit waits for each of these, and a thread that asks for one later stays there.
+class OpenSslUse {
+ public:
+  OpenSslUse();
+
+ private:
+  std::shared_lock<std::shared_mutex> lock_;
+};
+
 template <auto Free>
 struct FreeWith {
-  void operator()(auto* object) const { Free(object); }
+  void operator()(auto* object) const {
+    const OpenSslUse use;
+    Free(object);
+  }
 };
 
 template <typename T, auto Free>

@@ -83,7 +83,9 @@ void UseTlsFiles(SSL_CTX* context, const TlsFiles& files) {
                  "use the TLS key " + files.key.string());
 }
 
-TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method())) {
+TlsContext::TlsContext(const TlsFiles& files) {
+  const OpenSslUse use;
+  context_.reset(SSL_CTX_new(TLS_method()));
   UseTlsFiles(get(), files);
   SSL_CTX_set_min_proto_version(get(), TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
@@ -98,8 +100,9 @@ TlsContext::TlsContext(const TlsFiles& files) : context_(SSL_CTX_new(TLS_method(
   SSL_CTX_set_default_read_buffer_len(get(), kReadAheadBytes);
 }
 
-TlsSession::TlsSession(const TlsContext& context, const Socket& socket, bool dialler)
-    : ssl_(SSL_new(context.get())) {
+TlsSession::TlsSession(const TlsContext& context, const Socket& socket, bool dialler) {
+  const OpenSslUse use;
+  ssl_.reset(SSL_new(context.get()));
   static const BIO_METHOD* const kMethod = NewSocketMethod();
   BIO* bio = ssl_ ? BIO_new(kMethod) : nullptr;
   RequireOpenSsl(bio != nullptr, "start TLS");
@@ -108,9 +111,13 @@ TlsSession::TlsSession(const TlsContext& context, const Socket& socket, bool dia
   dialler ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
 }
 
-bool TlsSession::Negotiate() { return Transferred(SSL_do_handshake(ssl_.get())) > 0; }
+bool TlsSession::Negotiate() {
+  const OpenSslUse use;
+  return Transferred(SSL_do_handshake(ssl_.get())) > 0;
+}
 
 std::string TlsSession::Fingerprint() {
+  const OpenSslUse use;
   constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";
   std::string value(32, '\0');
   RequireOpenSsl(
@@ -121,6 +128,7 @@ std::string TlsSession::Fingerprint() {
 }
 
 size_t TlsSession::Read(std::span<iovec> into) {
+  const OpenSslUse use;
   const std::scoped_lock lock(mutex_);
   if (read_failure_) std::rethrow_exception(read_failure_);
   ERR_clear_error();
@@ -142,6 +150,7 @@ size_t TlsSession::Read(std::span<iovec> into) {
 }
 
 size_t TlsSession::Write(std::span<iovec> from) {
+  const OpenSslUse use;
   const std::scoped_lock lock(mutex_);
   ERR_clear_error();
   std::array<std::byte, kRecordBytes> spare;

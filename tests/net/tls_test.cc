@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <array>
+#include <cstdlib>
+#include <thread>
 
-#include "support/cluster_test.h"
+#include "net/test_process.h"
 #include "support/reissue.h"
 
 namespace paceline {
@@ -53,6 +55,25 @@ TEST_F(TlsTest, AnAuthorityOutlastsACertificateThatIsRenewedOnItsLastDay) {
     return days;
   };
   EXPECT_GT(days_left(files_.ca), 2 * days_left(files_.certificate));
+}
+
+TEST_F(TlsTest, AProcessMayExitWhileItsThreadsShakeHands) {
+  const Credentials job{.job_id = "job", .secret = NewSecret(), .tls = files_};
+  const auto connect_for_ever = [&] {
+    for (TestProcess node(NodeOptions(job));; node.Next()) {
+      TestProcess client(ClientOptions(job));
+      client.Meet(node.network.address());
+      client.network.Send(node.peer, Numbered(1));
+      Eventually([&] { return node.unread() > 0; });
+    }
+  };
+  const auto exit_meanwhile = [&] {
+    for (int i = 0; i < 4; ++i) std::thread(connect_for_ever).detach();
+    std::this_thread::sleep_for(30ms);
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  for (int i = 0; i < 30; ++i) ASSERT_EXIT(exit_meanwhile(), testing::ExitedWithCode(0), "");
 }
 
 class TlsSessionTest : public TlsTest {

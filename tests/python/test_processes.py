@@ -112,3 +112,25 @@ def test_the_job_and_the_name_come_from_the_environment(up, monkeypatch):
 def test_a_missing_job_is_named(tmp_path):
     with pytest.raises(paceline.Error, match="nowhere"):
         paceline.connect(tmp_path / "nowhere", name="w")
+
+
+EXIT_WHILE_READING = """
+import threading, time, paceline
+
+def read_for_ever():
+    while True:
+        paceline.observe().read({})
+
+for _ in range(3):
+    threading.Thread(target=read_for_ever, daemon=True).start()
+time.sleep(0.1)
+"""
+
+
+def test_a_process_may_exit_while_daemon_threads_use_tls(up):
+    cluster = up(shards=1)
+    for command in ("down", "certs", "up"):
+        cluster.run(command)
+    for _ in range(20):
+        with cluster.python("-c", EXIT_WHILE_READING) as process:
+            assert process.wait(60) == 0
