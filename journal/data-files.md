@@ -18,6 +18,10 @@ data set, which is better fed through the client library with a loader of one's 
 The pass is named after a digest of the parsed rows. That is all it took to make a second run safe:
 the ledger already knows which examples of a pass are saved.
 
+Time was linear from the start, and memory flat. The slowest file was CSV with CR LF: 2.5 to 3.4 s for a million rows.
+Trying a whole number before a double, copying whole lines to unify their ends, and a larger buffer for the
+temporary file brought that to 1.8 to 2.0 s, in alternating runs. Parsing on several cores was not built.
+
 ## Getting close to logistic regression on 8,000 rows
 
 The reference has an AUC of 0.7512 on 10,000 Criteo rows, and we wanted to be within 0.01 with the
