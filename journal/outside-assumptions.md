@@ -61,7 +61,8 @@ worker would have begun to exit, so its case stays open.
 | **A shared lock around each use, which the exit takes for good** | No crash in 195 exits |
 
 The first version passed in C++ and still crashed in Python: `OPENSSL_init_crypto(0)` had not made OpenSSL's
-handler, so ours ran after it.
+handler, so ours ran after it. The second still crashed now and then: a thread that ends frees its OpenSSL state, which
+needs the lock too.
 
 ## fsync and O_DIRECT
 

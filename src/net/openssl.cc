@@ -24,8 +24,16 @@ constinit std::shared_mutex in_use;
                  std::atexit(park) == 0);
 }
 
+// OpenSSL would free an ending thread's state by itself, but without the lock.
+struct ThreadState {
+  ~ThreadState() {
+    const std::shared_lock lock(in_use);
+    OPENSSL_thread_stop();
+  }
+};
+
 }  // namespace
 
-OpenSslUse::OpenSslUse() : lock_(in_use) {}
+OpenSslUse::OpenSslUse() : lock_(in_use) { thread_local const ThreadState kState; }
 
 }  // namespace paceline
