@@ -58,8 +58,40 @@ That left 67%. The next two stages, one run each:
   from replicas, and sent 19,000 views, 9,000 greetings, 5,000 directives and 4,000 seals and
   instalments, 16 MB in all. A round took 45 ms to prepare, 5 ms in etcd and 25 ms to apply.
 - **Where it breaks.** 8,000 and 16,000 workers both got about 11,000 steps a second, with the
-  coordinator at one core. We did not profile it there. Greetings to replicas that have just had a
-  directive are the obvious waste.
+  coordinator at one core. We took that for its limit, without a profile.
+
+### The profile
+
+On one machine, at 4,000 workers and 256 shards, 65% of the coordinator's time is in the kernel, at about
+30 us a message. Over loopback the sender also pays for waking the receiver, which was 29% alone.
+
+| suspect | finding | done |
+|---|---|---|
+| The limit of 11,000 steps a second | Probably not the coordinator's, which orders 19,000 on one core. Every mark went to shard 0, so one server answered 24,000 requests a second. Three network threads for it cut the median read from 25 ms to 1 ms | Each part of a run marks its own shard |
+| Scans of all clients | A third of the time at 8,000 workers on 16 shards, where rounds are frequent; under a tenth at 256 shards | An array and a hash table replace the tree, and scans skip clients with nothing new |
+| Greetings | 9,600 messages a second. Skipping those that follow a directive would have saved half at most | They slow down past 64 shards, to 2,300 a second. A coordinator may now also be 0.7 s late with one, not 0.17 s, before replicas fall silent |
+| The ledger applied twice | Not among the profile's first 60 functions | Nothing |
+| The one mutex | System calls are made outside it | Nothing. Spreading the replicas over six threads was no better, in one noisy run |
+| Acknowledging at the commit, before the replicas apply | It would save the apply phase, 25 ms on the fleet and 70 ms here | Not tried: it changes what an acknowledgement rests on |
+
+With two cores for the coordinator, goodput went from 65% (one run) to 84% (one run), though other changes to rounds
+and reads came in between. What is left looks like the rig's: 768 replicas each parse and apply every manifest at the
+same instant, on 30 cores. We asked twice for real machines to confirm that, and none were to be had.
+
+## False failovers in an overload
+
+`tallowmere-model` on one machine replaced 196 primaries in 12 s, nearly all because workers complained of silence. Each
+change has every slice sent again and voids every Ready, so the next complaint follows. The rule that ignores complaints
+about most shards did not help, since they came a few shards at a time.
+
+| rule | failovers, whole scenario | a smaller copy on two cores |
+|---|---|---|
+| A primary is silent after three times its own usual answer | 196 | 14, 22, 26 |
+| Spare one that has taken a slice in the last 0.4 s (b580613) | 83 | 28 |
+| **Silent after three times the slowest answer of any primary in the last 5 s** | 0 in two runs: one until its disk was full, one in memory | 2, 6, 3 |
+
+The second fails because a stalled job sends no slices, so every primary looks idle. The price of the third is that one
+slow answer delays, for 5 s, the complaints about another shard. A dead or paused primary is found by its heartbeat.
 
 ## What real machines found
 

@@ -1,7 +1,7 @@
 # Moving a replica
 
 A shard must be able to swap a replica for a spare, under load, without a window in which one crash loses an
-acknowledged step.
+acknowledged step. How the newcomer gets its copy is in [rebuilding.md](rebuilding.md).
 
 ## When the newcomer gets its vote
 
