@@ -41,12 +41,18 @@ TEST_F(Bench, NamesALimitThatItsFleetWouldPass) {
   EXPECT_THAT(bench.output, HasSubstr("ulimit -n"));
 }
 
-TEST_F(Bench, SharesARunAmongMachines) {
+// By how many of the two shards each part marks.
+class SharedBench : public Bench, public testing::WithParamInterface<int> {};
+
+TEST_P(SharedBench, SharesARunAmongMachines) {
   StartCluster();
   const auto run_part = [&](const std::string& part) {
-    return Paceline({"bench", "latency", "--workers", "5", "--seconds", "2", "--set", "warmup=0",
-                     "--set", "mode=2", "--run", "shared", "--parts", "2", "--part", part, "--out",
-                     scratch() / "all" / part});
+    return Paceline(
+        {"bench",     "latency", "--workers", "5",
+         "--seconds", "2",       "--set",     "warmup=0",
+         "--set",     "mode=2",  "--set",     "marked_shards=" + std::to_string(GetParam()),
+         "--run",     "shared",  "--parts",   "2",
+         "--part",    part,      "--out",     scratch() / "all" / part});
   };
   auto other = std::async(std::launch::async, run_part, "1");
   for (const Finished& part : {run_part("0"), other.get()}) {
@@ -57,6 +63,8 @@ TEST_F(Bench, SharesARunAmongMachines) {
   EXPECT_EQ(json::parse(check.output)["workers"], 5);
   EXPECT_EQ(json::parse(check.output)["unaudited_workers"], 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Marking, SharedBench, testing::Values(2, 1));
 
 // The servers are right here, and the record is incomplete. To the checker that looks the same.
 TEST_F(Bench, NoticesWhatNoRecordedWorkerDid) {
