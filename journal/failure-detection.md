@@ -105,3 +105,10 @@ The cause was that each shard was judged alone, against the time of rounds that 
 the rounds that would have raised that time were the ones abandoned, and each abandonment blamed one more
 primary. Now an abandoned round raises the expected time too, the patience is four times as long while most
 shards are behind, and all of a round's stragglers are replaced at once.
+
+## Patience for an overload also slowed a takeover
+
+Probes for missing receipts were made to wait up to eight times as long when many shards are late. Every test passed.
+But `paceline bench failover` then showed a killed coordinator adding up to 1.8 s, against 0.18 s before. Just after a
+takeover, several primaries answer "later" to a few workers; those waited 2 s to ask again, and held the minimum. An
+answer is not a silence, so it no longer stretches the wait. The worst of ten fell to 0.24 s.

@@ -51,6 +51,7 @@ void Stager::Send(Key key, Item& item, uint32_t shard, bool with_slice) {
   part.patience =
       with_slice ? kFirstProbe : std::clamp(2 * part.patience, kFirstProbe, kSlowestProbe);
   part.sent = now;
+  part.put_off = false;
   if (!primary.owes_since) primary.owes_since = now;
   const size_t bytes = SizeOf(message.payload);
   primary.owed_bytes += bytes;
@@ -89,6 +90,7 @@ bool Stager::OnReceipt(Peer from, const pb::Receipt& receipt) {
       item.refusal = receipt.error();
       return true;
     default:
+      part.put_off = true;
       return false;
   }
 }
@@ -104,6 +106,7 @@ void Stager::OnPlacement() {
       Part& part = item.parts[shard];
       if (part.slice.empty()) continue;
       if (std::exchange(part.staged, false)) ++item.unstaged;
+      part.patience = 0s;
       Send(key, item, shard, moved);
     }
   }
@@ -123,7 +126,7 @@ void Stager::Tick() {
     const auto stretch = static_cast<int64_t>(std::min(item.unstaged, kLongestStretch));
     for (uint32_t shard = 0; shard < job_.shards; ++shard) {
       const Part& part = item.parts[shard];
-      if (part.staged || now < part.sent + part.patience * stretch) continue;
+      if (part.staged || now < part.sent + part.patience * (part.put_off ? 1 : stretch)) continue;
       if (host_.Backlog(primaries_[shard].peer) == 0) Send(key, item, shard, false);
     }
   }

@@ -40,6 +40,7 @@ class Stager {
   struct Part {
     Payload slice;  // Empty if the shard is untouched.
     bool staged = true;
+    bool put_off = false;        // The primary has answered, but cannot take it yet.
     uint64_t slice_attempt = 0;  // The last that carried the bytes.
     Time sent;
     Duration patience{};  // Until the next probe.
