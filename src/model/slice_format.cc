@@ -152,11 +152,12 @@ Sections DecodeSlice(const Payload& slice) {
   return sections;
 }
 
-SectionHeader AnswerTo(SectionHeader query) {
+SectionHeader AnswerTo(const SectionHeader& query) {
   const bool dense = query.kind == SectionKind::kDense;
-  query.kind = dense ? SectionKind::kDense : SectionKind::kAnswer;
-  query.width = dense ? 1 : query.shape;
-  return query;
+  SectionHeader answer = query;
+  answer.kind = dense ? SectionKind::kDense : SectionKind::kAnswer;
+  answer.width = dense ? 1 : query.shape;
+  return answer;
 }
 
 void AppendDrafts(const SectionHeader& whole, Drafts& drafts) {

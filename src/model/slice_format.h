@@ -82,7 +82,7 @@ struct Draft : SectionHeader {
 using Drafts = absl::InlinedVector<Draft, 4>;
 
 // The header of the whole answer to one section of a query.
-SectionHeader AnswerTo(SectionHeader query);
+SectionHeader AnswerTo(const SectionHeader& query);
 
 // Appends `whole`, cut into sections that each fit a part.
 void AppendDrafts(const SectionHeader& whole, Drafts& drafts);

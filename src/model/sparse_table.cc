@@ -164,7 +164,7 @@ void SparseTable::AdvanceClock(int64_t clock) {
 }
 
 void SparseTable::PlanAnswer(const Section& query, Drafts& answer) const {
-  AppendDrafts(AnswerTo(query.header()), answer);
+  AppendDrafts(AnswerTo(query), answer);
 }
 
 void SparseTable::FillAnswer(std::span<const uint64_t> keys, float* values) const {

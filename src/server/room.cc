@@ -15,7 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The other half is for staged slices, and for pages that a snapshot keeps from being overwritten.
+// The other half is for staged slices, and for the old rows that a snapshot keeps.
 constexpr uint64_t kMemoryPerTableByte = 2;
 // The log is dropped in whole segments.
 constexpr uint64_t kDiskReserve = 2 * FolderDisk::kSegmentBytes;
