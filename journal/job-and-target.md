@@ -54,13 +54,36 @@ Mean seconds to the target, and the final loss:
 | 0.1 | 219, 0.4836 | 210, 0.4843 | missed, 0.5194 | 71, 0.4830 |
 
 So plain SSP runs with our age rule, which makes it the stronger rival. These runs shared a machine
-four ways; [the published ones](../docs/modes.md) were made afresh, at commit `09e73a4`. One thing
-that we did not give lockstep on a cluster is a rate that ramps up. In one process that lowered its
-half-way loss from 0.4918 to 0.4916, which is worth about 2% of its time.
+four ways; the published ones were made afresh. One thing that we did not give lockstep on a cluster
+is a rate that ramps up. In one process that lowered its half-way loss from 0.4918 to 0.4916, which
+is worth about 2% of its time.
+
+## The published runs
+
+[The headline](../docs/modes.md) was first measured at `09e73a4`, with rounds of 50 ms. Rounds and
+lockstep's commit changed afterwards, so all five settings ran again at `8f56350`, up to seven at once
+on 32 cores and one disk. No run failed, was repeated or dropped a step. Seconds to the target, and
+the final loss:
+
+| setting | seed 0 | 1 | 2 | 3 | 4 | ms a round | mean at `09e73a4` |
+|---|---|---|---|---|---|---|---|
+| Plain lockstep | 187.5, 0.48275 | 192.2, 0.48290 | 187.1, 0.48286 | 180.1, 0.48272 | 185.3, 0.48285 | 749 | 186, 0.4828 |
+| Plain SSP | 163.1, 0.48262 | 178.5, 0.48313 | 168.6, 0.48275 | 172.6, 0.48280 | 163.4, 0.48271 | 210 | 168, 0.4828 |
+| Lockstep with trim | 66.1, 0.48258 | 65.8, 0.48267 | 66.8, 0.48279 | 66.7, 0.48277 | 70.7, 0.48288 | 266 | 68, 0.4827 |
+| Async | 66.6, 0.48303 | 64.6, 0.48272 | 65.4, 0.48293 | 62.9, 0.48277 | 67.8, 0.48318 | 120 | 67, 0.4831 |
+| The default | 65.7, 0.48303 | 67.0, 0.48309 | 67.4, 0.48310 | 66.9, 0.48311 | 67.2, 0.48315 | 124 | 66, 0.4830 |
+
+The default's slowest run is 2.67 times as fast as plain lockstep's fastest, and 2.42 times as fast as
+plain SSP's. Its loss is above lockstep's on every seed, by 0.04% to 0.08%, so that cost is not noise.
+A shared disk could flatter the ratio, but plain lockstep took 394 s for the pass, and 512 steps of a
+laggard alone take 384 s.
+
+Seed 0 of `--suite rounds` ended at 0.48297, 0.48285, 0.48315 and 0.48299, with rounds of 11, 57, 119
+and 197 ms. The three tours ended at 0.48275, 0.48283 and 0.48257. The other suites were not repeated.
 
 ## What surprised us
 
-- Lockstep with trim is within 4% of the default's time to the target, at lockstep's loss. Its
+- Lockstep with trim is within 1% of the default's time to the target, at lockstep's loss. Its
   commits cost a tenth of its goodput, and fresh gradients win most of that back. It needs a loop
   with micro-batches, and a commit that is short beside a step, so bound 3 stays the default.
 - We looked for a setting in which async ruins the model, and found none on a real cluster: not
