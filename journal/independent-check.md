@@ -129,6 +129,36 @@ were the judge's mistakes, and were corrected on the same records. The third fou
 The rule on rates first required one of the rates that were set. A round with steps from both sides of a
 boundary uses their mean, which the manual now says.
 
+## The repeat at `62484b5`
+
+Someone who had not read the servers' code repeated the audit after these fixes, with the rules unchanged.
+**It had no real power cuts.** Nine machines could not be had, so nine network namespaces on one machine stood in.
+Their processes were killed, paused and cut off, and given old and empty disks. No unsynced write was lost, no
+disk was slowed, and no machine was destroyed. The power cuts above were of earlier commits.
+
+Each run had all five configurations side by side. Those in namespaces took under two minutes each.
+
+| run | saved steps | reads | verdict |
+|---|---|---|---|
+| `tests/audit/run --seed 11 --seconds 90`: 178 episodes | 49,055 | 66,584 | No violation |
+| Namespaces, first list of faults | 65,947 | 82,186 | No violation |
+| Namespaces, second list | 75,708 | 93,375 | **`bf16` failed**, with 14,780 violations. The other four had none |
+| The second list, once more after its kill was corrected | 67,080 | 85,653 | No violation |
+
+The failure came from the script that injected the faults. To kill everything, it listed the processes and then
+killed those. A worker that was started in between survived, and later took its name back from its successor.
+The successor's driver gave up, and left four workers stepping through the final read, which the judge takes
+for the job's last state.
+
+All 1,103 steps that were "saved, but are not" were those workers', acknowledged after the command for the final
+read had begun. With their late steps counted as applied, every read of a worker or observer keeps the rules.
+What still fails then depends on the final read or the last status, except for one cursor: the displaced worker got
+the one from its own join, and was told `Replaced` before it began a step. So that record shows no lost step,
+but it is no pass. The kill now repeats until no process is left; the faults and their timing are the same.
+
+`the_job_resumes_by_itself` held in all three runs in namespaces. The stall that it found has not been tried again
+on slow disks.
+
 ## Not checked
 
 - **Which workers were live.** A client cannot see that, so P2 and P3 are judged by the steps that
