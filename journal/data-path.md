@@ -61,7 +61,7 @@ With all cores busy, a step costs about as much as the passes that it makes over
 Streaming stores need code for one CPU family and save a fifth, so we removed passes instead (79ce1bd). A sparse push
 was scattered to its shards, and its read gathered back: a seventh of all CPU, which the peers avoid by sorting keys
 beforehand. `Worker::order` gives the same choice, and such keys take the dense tables' path, with no code of their
-own. `sparse` with one copy went from 191 and 195 to 247 and 284. `Worker::allocate` does the same for the copy into a
+own. `sparse` with one copy went from 191 and 195 to 247 and 284, though the last sitting gave 209 to 233. `Worker::allocate` does the same for the copy into a
 host group's memory: the workers' cores fell from 9.7 to 5.8 at about the same rate, which the disk sets.
 
 In the profile that remains, TCP is over half of `dense`, and the peers pay it too. We pay about a tenth more for
@@ -81,5 +81,5 @@ Summing first pays when steps overlap. With 16 or 64 workers and a window of fou
 
 ## Against the baseline
 
-`paceline train` as in [baseline.md](baseline.md), in turn with 2a35016: 9.7, 9.4 and 9.3 s then, and 5.5, 7.4 and
-7.8 s now. The held-out loss went from 0.486-0.497 to 0.483-0.484, which is the optimizer's doing.
+`paceline train` as in [baseline.md](baseline.md), in turn with 2a35016 on a machine of its own: 6.5, 10.1 and 7.3 s
+then, and 3.4, 4.1 and 4.2 s now. The held-out loss went from 0.484-0.492 to 0.483-0.484, which is the optimizer's doing.

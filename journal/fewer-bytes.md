@@ -62,7 +62,7 @@ It is a conversion at each end of the wire, so that sums, logs and tables know o
 over the values on each side, which on loopback is more than TCP saves: `dense` went from 82, 123, 123 to 92, 116,
 104, and the workers' CPU from 1.6 to 2.3 s a GB. Converting while splitting and summing would spare those passes,
 at the price of a second version of each kernel; it was not tried. The setting stays, off by default, for slow
-networks. The click model's loss moved by 0.0002 at most, in either direction.
+networks: on a link held to 10 Gbit/s it gave 1.8 times the steps. The click model's loss moved by 0.0002 at most, in either direction.
 
 ## Not resending what the reader has
 
