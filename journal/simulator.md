@@ -94,5 +94,6 @@ a million moves. **16 seeds failed:**
 
 None lost or doubled an acknowledged step. All four bugs are fixed, and seeds 1,000,000 to 1,029,999 pass
 at `e43b3fa`. At `4894285`, with host groups, paced rounds and rollbacks across moves, 1,008,000 new seeds
-all passed. Three of the four showed once or twice in a
+all passed. At `36bb098`, 90,000 new seeds passed; a million on 32 threads of one process was stopped
+unfinished, so it shows nothing. Three of the four showed once or twice in a
 million, so 4,000 seeds guard against breaking the protocol and do not show that it is right.
