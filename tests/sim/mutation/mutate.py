@@ -1,8 +1,11 @@
 #!/usr/bin/env python3
-"""Removes the safeguards in mutants.toml one at a time, and checks that a test notices each.
+"""Removes the safeguards in mutants/ one at a time, and checks that a test notices each.
 
 The checkout is never changed. A mutant is a test program linked with patched copies of a few
 source files, which take the place of their originals in the libraries.
+
+An edit's `old` must match its file, under src/, exactly once; spacing does not count. `target` is
+the test program that must notice, by default sim_test.
 """
 
 import argparse
@@ -107,7 +110,8 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=0, help="use no tests, only this many seeds")
     options = parser.parse_args()
 
-    listed = tomllib.loads((HERE / "mutants.toml").read_text())["mutant"]
+    files = sorted((HERE / "mutants").glob("*.toml"))
+    listed = [fields for file in files for fields in tomllib.loads(file.read_text())["mutant"]]
     mutants = [Mutant(**fields) for fields in listed if options.only in fields["name"]]
     if options.seeds:
         mutants = [mutant for mutant in mutants if mutant.target == Mutant.target]
