@@ -11,8 +11,8 @@
 
 namespace paceline::bench {
 
-Fleet::Fleet(const Plan& plan, const ShimFolder* shim)
-    : plan_(plan), shim_(shim), switchboard_(plan.switchboard(), plan.workers()) {
+Fleet::Fleet(const Plan& plan, const ShimFolder* shim, const Hosts* hosts)
+    : plan_(plan), shim_(shim), hosts_(hosts), switchboard_(plan.switchboard(), plan.workers()) {
   for (const uint32_t first : FirstWorkers()) processes_.push_back(Spawn(first));
 }
 
@@ -33,6 +33,7 @@ Process Fleet::Spawn(uint32_t first) const {
       .arguments = {PacelineProgram(), "bench-workers", plan_.folder, std::to_string(first)},
       .output = LogOf(first)};
   if (shim_ != nullptr) shim_->Preload(launch);
+  if (hosts_ != nullptr) hosts_->LaunchWorker(first, plan_.workers(), launch);
   return Process::Spawn(launch);
 }
 

@@ -13,7 +13,7 @@ namespace paceline::bench {
 class Fleet final : public WorkerProcesses {
  public:
   // Starts the processes. Their workers join, and then wait for Go.
-  Fleet(const Plan& plan, const ShimFolder* shim);
+  Fleet(const Plan& plan, const ShimFolder* shim, const Hosts* hosts);
   ~Fleet() override;
 
   void WaitUntilJoined(Duration timeout);
@@ -41,6 +41,7 @@ class Fleet final : public WorkerProcesses {
 
   const Plan& plan_;
   const ShimFolder* shim_;
+  const Hosts* hosts_;
   Switchboard switchboard_;
   std::vector<Process> processes_;
 };

@@ -49,8 +49,9 @@ Usage UsageOf(pid_t pid) {
           .peak_memory_bytes = Figure(pid, "status", "VmHWM:") * 1024};
 }
 
-Monitor::Monitor(const std::string& job, Census census)
+Monitor::Monitor(const std::string& job, Census census, const Hosts* hosts)
     : census_(std::move(census)),
+      hosts_(hosts),
       thread_([this, job](const std::stop_token& stop) { Watch(job, stop); }) {}
 
 void Monitor::Watch(const std::string& job, const std::stop_token& stop) {
@@ -79,6 +80,7 @@ void Monitor::SampleProcesses() {
     if (usage.peak_memory_bytes > 0) last_seen_[{group, pid}] = usage;
   }
   Sample& sample = samples_.emplace_back(Sample{history::Now()});
+  if (hosts_ != nullptr) sample.traffic = hosts_->Count();
   for (const auto& [process, usage] : last_seen_) {
     Usage& total = sample.groups[process.first];
     sample.cpu_seconds[process.second] = usage.cpu_seconds;
@@ -88,13 +90,32 @@ void Monitor::SampleProcesses() {
   }
 }
 
-std::map<std::string, Monitor::GroupUsage> Monitor::UsageBetween(double from, double to) const {
+std::pair<const Monitor::Sample*, const Monitor::Sample*> Monitor::SamplesAround(double from,
+                                                                                 double to) const {
   auto first = std::ranges::lower_bound(samples_, from, {}, &Sample::at);
   auto last = std::prev(std::ranges::upper_bound(samples_, to, {}, &Sample::at));
   if (first >= last) {
     first = samples_.begin();
     last = std::prev(samples_.end());
   }
+  return {&*first, &*last};
+}
+
+std::map<std::string, Traffic> Monitor::RatesBetween(double from, double to) const {
+  const auto [first, last] = SamplesAround(from, to);
+  const auto rate = [seconds = last->at - first->at](uint64_t bytes) {
+    return static_cast<uint64_t>(static_cast<double>(bytes) / seconds);
+  };
+  std::map<std::string, Traffic> rates;
+  for (const auto& [host, after] : last->traffic) {
+    const Traffic& before = first->traffic.at(host);
+    rates[host] = {rate(after.sent - before.sent), rate(after.received - before.received)};
+  }
+  return rates;
+}
+
+std::map<std::string, Monitor::GroupUsage> Monitor::UsageBetween(double from, double to) const {
+  const auto [first, last] = SamplesAround(from, to);
   const double seconds = last->at - first->at;
   std::map<std::string, GroupUsage> groups;
   for (const auto& [group, after] : last->groups) {

@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "bench/hosts.h"
 #include "protocol/wire/ledger.pb.h"
 
 namespace paceline::bench {
@@ -38,11 +39,13 @@ class Monitor {
     uint64_t peak_memory_bytes = 0;  // Of its largest process, at any time.
   };
 
-  Monitor(const std::string& job, Census census);
+  Monitor(const std::string& job, Census census, const Hosts* hosts);
 
   // Takes a last sample. The accessors may be called only after it.
   void Stop() { thread_ = {}; }
   std::map<std::string, GroupUsage> UsageBetween(double from, double to) const;
+  // Each host's bytes a second. Empty without hosts.
+  std::map<std::string, Traffic> RatesBetween(double from, double to) const;
   // Those since the monitor started, in order.
   const std::vector<pb::Event>& events() const { return events_; }
 
@@ -51,12 +54,15 @@ class Monitor {
     double at;
     std::map<std::string, Usage> groups;  // Sums, but for the peak, with ended processes too.
     absl::flat_hash_map<pid_t, double> cpu_seconds;
+    std::map<std::string, Traffic> traffic;
   };
 
   void Watch(const std::string& job, const std::stop_token& stop);
   void SampleProcesses();
+  std::pair<const Sample*, const Sample*> SamplesAround(double from, double to) const;
 
   Census census_;
+  const Hosts* hosts_;
   std::map<std::pair<std::string, pid_t>, Usage> last_seen_;
   std::vector<Sample> samples_;
   std::vector<pb::Event> events_;

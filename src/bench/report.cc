@@ -96,6 +96,31 @@ Json DescribeUsage(const Findings& findings, double bytes_per_second) {
   return groups;
 }
 
+Json DescribeLinks(const Plan& plan, const Figures& figures, const Findings& findings) {
+  if (findings.rates.empty()) return {};
+  const double capacity = plan.scenario.hosts.value().BytesPerSecond();
+  Json hosts = Json::object();
+  double busiest = 0;
+  for (const auto& [host, rate] : findings.rates) {
+    const double out = static_cast<double>(rate.sent) / capacity;
+    const double in = static_cast<double>(rate.received) / capacity;
+    hosts[host] = {{"out", out}, {"in", in}};
+    busiest = std::max({busiest, out, in});
+  }
+  Traffic workers;
+  for (const auto& [host, traffic] : findings.traffic) {
+    if (!host.starts_with("worker")) continue;
+    workers.sent += traffic.sent;
+    workers.received += traffic.received;
+  }
+  const double saved = figures.WorkIn({0, std::numeric_limits<double>::infinity()}).steps *
+                       static_cast<double>(plan.scenario.StepBytes());
+  return {{"busiest", busiest},
+          {"sent_per_saved_byte", static_cast<double>(workers.sent) / saved},
+          {"received_per_saved_byte", static_cast<double>(workers.received) / saved},
+          {"hosts", hosts}};
+}
+
 Json DescribeEvents(const Findings& findings) {
   Json events = Json::array();
   for (const pb::Event& event : findings.events) {
@@ -136,6 +161,10 @@ uint64_t Findings::deaths() const { return std::ranges::count(events, "death", &
 uint64_t Findings::failovers() const {
   return std::ranges::count(events, "failover", &pb::Event::kind) +
          std::ranges::count(events, "coordinator", &pb::Event::kind);
+}
+
+uint64_t Findings::rebuilds() const {
+  return std::ranges::count(events, "rebuild", &pb::Event::kind);
 }
 
 std::vector<std::string> Findings::Failures() const {
@@ -179,6 +208,8 @@ Json MakeReport(const Plan& plan, const Findings& findings) {
           {"stalls", DescribeStalls(figures, timed)},
           {"deaths", findings.deaths()},
           {"failovers", findings.failovers()},
+          {"rebuilds", findings.rebuilds()},
+          {"links", DescribeLinks(plan, figures, findings)},
           {"usage", DescribeUsage(findings, bytes_per_second)},
           {"faults", DescribeFaults(figures, findings, calm)},
           {"events", DescribeEvents(findings)},
@@ -199,15 +230,22 @@ std::string FormatReport(const Json& report) {
   std::string text = fmt::format(
       "{}: {} workers, {} shards of {}, {:.0f} s{}\n"
       "  goodput          {:.1f}%\n"
-      "  saved            {:.0f} steps/s, {:.1f} MB/s\n"
+      "  saved            {:.1f} steps/s, {:.1f} MB/s\n"
       "  reads            p50 {:.2f} ms, p99 {:.2f} ms, mean age {:.2f} clocks\n"
       "  acknowledgements p50 {:.2f} ms, p99 {:.2f} ms, longest gap {:.3f} s\n"
-      "  deaths {}, failovers {}\n",
+      "  deaths {}, failovers {}, rebuilds {}\n",
       report.at("scenario").get<std::string>(), at("/workers"), at("/shards"), at("/replicas"),
       at("/seconds"), savings, at("/goodput") * 100, at("/steps_per_second"),
       at("/bytes_per_second") / 1e6, at("/read_ms/p50"), at("/read_ms/p99"), at("/read_age/mean"),
       at("/acknowledgement_ms/p50"), at("/acknowledgement_ms/p99"), at("/longest_gap_seconds"),
-      at("/deaths"), at("/failovers"));
+      at("/deaths"), at("/failovers"), at("/rebuilds"));
+  if (!report.at("links").is_null()) {
+    text += fmt::format(
+        "  links            the busiest {:.1f}% full; workers sent {:.2f} and got {:.2f} bytes for "
+        "each saved\n",
+        at("/links/busiest") * 100, at("/links/sent_per_saved_byte"),
+        at("/links/received_per_saved_byte"));
+  }
   for (const auto& [group, usage] : report.at("usage").items()) {
     text += fmt::format(
         "  {:<16} {:.2f} cores, {:.2f} CPU-s/GB, largest {:.0f} MB, {:.0f} MB to disk\n", group,

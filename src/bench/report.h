@@ -26,10 +26,13 @@ struct Findings {
   std::list<Injected> faults;
   std::vector<pb::Event> events;
   std::map<std::string, Monitor::GroupUsage> usage;
+  std::map<std::string, Traffic> rates;    // By host, a second, in the timed span.
+  std::map<std::string, Traffic> traffic;  // By host, until the workers had stopped.
 
   uint64_t violations() const { return verdict.violations + (sums.wrong > 0 ? 1 : 0); }
   uint64_t deaths() const;
   uint64_t failovers() const;
+  uint64_t rebuilds() const;
   // One line for each violation listed and each problem. Empty if the run passed.
   std::vector<std::string> Failures() const;
 };

@@ -100,10 +100,20 @@ std::vector<double> ReadTimes(TomlSection& section, const Scenario& scenario) {
 
 void ReadFault(TomlSection& section, Scenario& scenario) {
   TimedFault fault = {.spec = {.kind = ParseWord(section, "kind", nullptr, ParseFaultKind),
-                               .victim = ParseWord(section, "victim", "primary", ParseVictim)},
+                               .victim = ParseWord(section, "victim", "primary", ParseVictim),
+                               .peer = ParseWord(section, "peer", "primary", ParseVictim)},
                       .seconds = 2};
   if (!CanSuffer(fault.spec.victim, fault.spec.kind)) {
     TomlSection::Fail(section.table(), fmt::format("cannot {}", Describe(fault.spec)));
+  }
+  if (scenario.hosts && IsPartition(fault.spec.kind)) {
+    TomlSection::Fail(section.table(), "a partition cannot be combined with [hosts]");
+  }
+  if (fault.spec.kind == FaultKind::kCutLink &&
+      (fault.spec.peer == fault.spec.victim ||
+       !CanSuffer(fault.spec.peer, FaultKind::kCutWorkers))) {
+    TomlSection::Fail(section.table(),
+                      "'peer' must be a replica or coordinator other than 'victim'");
   }
   Read(section, "shard", fault.spec.shard, 0, scenario.cluster.shards.value_or(1) - 1);
   Read(section, "index", fault.spec.index, 0, scenario.workers - 1);
@@ -131,6 +141,18 @@ SlowSpellOptions ReadSlowSpells(TomlSection& section, uint64_t seed) {
   Read(section, "rack", slow.rack, 1);
   section.RefuseUnknownKeys();
   return slow;
+}
+
+HostsOptions ReadHosts(TomlSection& section) {
+  HostsOptions hosts;
+  Read(section, "servers", hosts.servers, 1, Hosts::kMaxOfAKind);
+  Read(section, "workers", hosts.workers, 1, Hosts::kMaxOfAKind);
+  Read(section, "control", hosts.control, 0, Hosts::kMaxOfAKind);
+  Read(section, "mbit", hosts.mbit, 1, 100'000);
+  Read(section, "queue_ms", hosts.queue_ms, 1, 10'000);
+  hosts.congestion = section.Find<std::string>("congestion").value_or(hosts.congestion);
+  section.RefuseUnknownKeys();
+  return hosts;
 }
 
 ClusterShape ReadCluster(TomlSection& top) {
@@ -161,6 +183,7 @@ void ReadWorkers(TomlSection& top, Scenario& scenario) {
   Read(top, "workers_per_host", scenario.workers_per_host, 0, kMaxWorkers);
   Read(top, "warmup", scenario.warmup, 0, kMaxSeconds);
   Read(top, "seconds", scenario.seconds, 0.1, kMaxSeconds);
+  Read(top, "patience", scenario.patience, 1, kMaxSeconds);
   Read(top, "seed", scenario.seed, 0);
   Read(top, "step_seconds", scenario.step_seconds, 0, kMaxSeconds);
   Read(top, "examples", scenario.examples, 1, 1'000'000'000);
@@ -254,6 +277,7 @@ Scenario ParseScenario(const std::string& name, std::string_view text,
                        .text = (std::ostringstream() << table << '\n').str(),
                        .cluster = ReadCluster(top)};
   ReadWorkers(top, scenario);
+  if (std::optional<TomlSection> hosts = top.Section("hosts")) scenario.hosts = ReadHosts(*hosts);
   if (std::optional<TomlSection> slow = top.Section("slow")) {
     scenario.slow = ReadSlowSpells(*slow, scenario.seed);
   }

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "bench/hosts.h"
 #include "cluster/local_cluster.h"
 #include "faults/fault.h"
 #include "laggards/slow_spells.h"
@@ -40,11 +42,13 @@ struct Scenario {
   std::string text;  // As TOML, with any changes made.
 
   ClusterShape cluster;
+  std::optional<HostsOptions> hosts;
   uint32_t workers = 8;
   uint32_t workers_per_process = 25;
   uint32_t workers_per_host = 0;  // If set, so many make a host group.
   double warmup = 3;
   double seconds = 10;
+  double patience = 120;  // Seconds for the workers to finish, and again for the audit.
   uint64_t seed = 1;
 
   double step_seconds = 0;  // 0 is flat out.

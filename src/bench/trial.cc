@@ -20,7 +20,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kJoinTimeout = 300s;
-constexpr Duration kFinishTimeout = 120s;
 constexpr double kStartDelaySeconds = 0.05;
 
 fs::path MakeFolder(const TrialOptions& options, const TempFolder& scratch) {
@@ -61,10 +60,11 @@ Trial::Trial(Scenario scenario, const TrialOptions& options) {
   if (options.part == 0) ConfigureJob(options.job.empty());
 
   const ShimFolder* shim = shim_ ? &*shim_ : nullptr;
-  fleet_.emplace(plan_, shim);
+  const Hosts* hosts = hosts_ ? &*hosts_ : nullptr;
+  fleet_.emplace(plan_, shim, hosts);
   if (cluster_) injector_.emplace(*cluster_, *fleet_, shim, plan_.run, plan_.scenario.seed);
   if (!plan_.scenario.faults.empty()) injector();
-  monitor_.emplace(plan_.job, MakeCensus());
+  monitor_.emplace(plan_.job, MakeCensus(), hosts);
   fleet_->WaitUntilJoined(kJoinTimeout);
   findings_.epoch = history::Now() + kStartDelaySeconds;
   if (options.start_at)
@@ -84,15 +84,23 @@ std::string Trial::StartJob(const Scenario& scenario, const TrialOptions& option
     }
     return fs::absolute(options.job);
   }
-  const ClusterShape& shape = scenario.cluster;
+  ClusterShape shape = scenario.cluster;
   RequireRoomFor(size_t{shape.shards.value()} * shape.replicas.value(), scenario.workers);
   if (needs_shim) shim_.emplace(scratch_.path() / "shim");
+  if (scenario.hosts) {
+    hosts_.emplace(*scenario.hosts);
+    shape.edit = [this, also = shape.edit](Job& job) {
+      if (also) also(job);
+      hosts_->Place(job);
+    };
+  }
   const auto edit = [this, also = options.edit_launch](const LocalNode& node, Launch& launch) {
     launch.output = plan_.folder / (node.name + ".log");
     if (shim_ && node.kind != NodeKind::kEtcd) shim_->Preload(launch);
+    if (hosts_) hosts_->LaunchNode(node, launch);
     if (also) also(node, launch);
   };
-  cluster_.emplace(LocalCluster::Create(scratch_.path() / "job", scenario.cluster, {.edit = edit}));
+  cluster_.emplace(LocalCluster::Create(scratch_.path() / "job", shape, {.edit = edit}));
   cluster_->Up();
   cluster_->WaitUntilHealthy();
   return cluster_->path();
@@ -104,7 +112,7 @@ void Trial::ConfigureJob(bool own_cluster) {
   if (shape.settings.ByteSizeLong() > 0) {
     pb::Command command;
     *command.mutable_configure() = shape.settings;
-    operator_->Run(command, kFinishTimeout);
+    operator_->Run(command, patience());
   }
   if (shape.bound && !SwitchMode(*shape.bound))
     throw Unavailable("the job did not change its mode");
@@ -165,10 +173,11 @@ Findings Trial::Finish() {
   findings_.timed = {warm < now ? warm : findings_.epoch, now};
   try {
     StopWorkers();
+    if (hosts_) findings_.traffic = hosts_->Count();
     Observer observer = observe(plan_.job);
-    history::RecordAudit(observer, plan_.run, kFinishTimeout);
+    history::RecordAudit(observer, plan_.run, patience());
     Judge();
-    findings_.sums = AuditSums(observer, plan_, findings_.history, kFinishTimeout);
+    findings_.sums = AuditSums(observer, plan_, findings_.history, patience());
   } catch (const Unavailable& error) {
     NoteProblem(fmt::format("the final audit could not be made: {}", error.what()));
     Judge();
@@ -178,6 +187,7 @@ Findings Trial::Finish() {
   NoteCrashedNodes();
   findings_.events = monitor_->events();
   findings_.usage = monitor_->UsageBetween(findings_.timed.begin, findings_.timed.end);
+  findings_.rates = monitor_->RatesBetween(findings_.timed.begin, findings_.timed.end);
   return std::move(findings_);
 }
 
@@ -185,7 +195,7 @@ void Trial::StopWorkers() {
   if (injector_) injector_->RepairAll();
   const Duration slowest_step =
       FromSeconds(plan_.scenario.step_seconds * plan_.scenario.slow.factor);
-  for (std::string& problem : fleet_->Stop(kFinishTimeout + slowest_step)) {
+  for (std::string& problem : fleet_->Stop(patience() + slowest_step)) {
     NoteProblem(std::move(problem));
   }
   EvictStragglers();
@@ -198,13 +208,13 @@ void Trial::EvictStragglers() {
     ours.insert(NameOfWorker(plan_.first_worker() + i));
   pb::Command command;
   command.mutable_barrier();
-  operator_->Run(command, kFinishTimeout);
-  const pb::Status status = operator_->FetchStatus(kFinishTimeout);
+  operator_->Run(command, patience());
+  const pb::Status status = operator_->FetchStatus(patience());
   for (const pb::Status::Worker& worker : status.workers()) {
     if (worker.state() != pb::WorkerRecord::LIVE || !ours.contains(worker.name())) continue;
     command.set_evict(worker.name());
     try {
-      operator_->Run(command, kFinishTimeout);
+      operator_->Run(command, patience());
     } catch (const InvalidArgument&) {
       continue;  // It was declared dead meanwhile.
     }

@@ -56,9 +56,11 @@ class Trial {
   void EvictStragglers();
   void NoteCrashedNodes();
   void Judge();
+  Duration patience() const { return FromSeconds(plan_.scenario.patience); }
 
   TempFolder scratch_;
   std::optional<ShimFolder> shim_;
+  std::optional<Hosts> hosts_;
   std::optional<LocalCluster> cluster_;
   Plan plan_;
   std::optional<Operator> operator_;

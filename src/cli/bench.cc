@@ -50,7 +50,8 @@ int Conclude(bench::Trial& trial, bool json) {
 int RunBench(const TrialArguments& arguments) {
   bench::Scenario scenario = bench::LoadScenario(arguments.scenario, arguments.changes);
   const auto cuts = [](const bench::TimedFault& fault) { return IsPartition(fault.spec.kind); };
-  if (arguments.options.job.empty() && std::ranges::any_of(scenario.faults, cuts)) {
+  if (arguments.options.job.empty() &&
+      (scenario.hosts || std::ranges::any_of(scenario.faults, cuts))) {
     EnterPrivateNetwork();
   }
   if (!arguments.json) {
@@ -67,7 +68,10 @@ int RunChaos(const TrialArguments& arguments, bool partitions) {
   if (scenario.cluster.replicas < 3 || scenario.cluster.durability != Durability::kDisk) {
     throw InvalidArgument("chaos wipes disks and kills everything, so it needs 3 durable replicas");
   }
-  if (partitions) EnterPrivateNetwork();
+  if (scenario.hosts && partitions) {
+    throw InvalidArgument("partitions cannot be combined with [hosts]: pass --no-partitions");
+  }
+  if (partitions || scenario.hosts) EnterPrivateNetwork();
   bench::Trial trial(std::move(scenario), arguments.options);
   chaos::Play(trial, partitions, [&](const std::string& line) {
     fmt::print(arguments.json ? stderr : stdout, "{}\n", line);

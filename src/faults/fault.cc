@@ -13,8 +13,8 @@ namespace {
 
 // In the order of the enumerations.
 constexpr auto kKindNames = std::to_array<std::string_view>(
-    {"kill", "pause", "throttle", "hang", "isolate", "deafen", "mute", "cut-workers", "wipe",
-     "old-disk", "corrupt", "full-disk", "failed-sync", "power-cut"});
+    {"kill", "pause", "throttle", "hang", "isolate", "deafen", "mute", "cut-workers", "cut-link",
+     "wipe", "old-disk", "corrupt", "full-disk", "failed-sync", "power-cut"});
 constexpr auto kVictimNames = std::to_array<std::string_view>(
     {"primary", "backup", "coordinator", "standby", "etcd-leader", "etcd-follower", "worker"});
 
@@ -59,6 +59,8 @@ bool CanSuffer(Victim victim, FaultKind kind) {
       return victim != Victim::kWorker;
     case FaultKind::kCutWorkers:
       return victim != Victim::kWorker && !etcd;
+    case FaultKind::kCutLink:
+      return !etcd;
     case FaultKind::kWipe:
       return replica || etcd;
     case FaultKind::kOldDisk:
@@ -72,7 +74,7 @@ bool CanSuffer(Victim victim, FaultKind kind) {
 
 bool IsPartition(FaultKind kind) {
   return kind == FaultKind::kIsolate || kind == FaultKind::kDeafen || kind == FaultKind::kMute ||
-         kind == FaultKind::kCutWorkers;
+         kind == FaultKind::kCutWorkers || kind == FaultKind::kCutLink;
 }
 
 bool LosesDisk(FaultKind kind) {

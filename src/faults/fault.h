@@ -15,6 +15,7 @@ enum class FaultKind : uint8_t {
   kDeafen,      // What others send it is lost.
   kMute,        // What it sends is lost.
   kCutWorkers,  // Cut off from the workers alone.
+  kCutLink,     // Cut off from one peer alone.
   kWipe,        // Killed, and restarted with an empty disk.
   kOldDisk,     // Restarted with the disk that it had when the fault began.
   kCorrupt,     // Killed, and restarted with garbage in its files.
@@ -38,7 +39,8 @@ struct FaultSpec {
   FaultKind kind = FaultKind::kKill;
   Victim victim = Victim::kPrimary;
   uint32_t shard = 0;
-  uint32_t index = 0;  // Which backup, standby, follower or worker.
+  uint32_t index = 0;              // Which backup, standby, follower or worker.
+  Victim peer = Victim::kPrimary;  // The other end of a cut link.
 };
 
 // By their names in a scenario, such as "cut-workers" and "etcd-leader".

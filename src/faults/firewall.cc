@@ -84,7 +84,8 @@ bool InPrivateNetwork() {
 void EnterPrivateNetwork() {
   if (InPrivateNetwork()) return BringUpLoopback();
   if (!CanMakePrivateNetwork()) {
-    throw Error("partitions need an unprivileged user namespace, which this machine refuses");
+    throw Error(
+        "partitions and hosts need an unprivileged user namespace, which this machine refuses");
   }
   std::vector<std::string> arguments = InNewNamespace(fs::read_symlink("/proc/self/exe"));
   const std::vector<std::string> own = absl::StrSplit(ReadFile("/proc/self/cmdline"), '\0');

@@ -53,8 +53,8 @@ history::Fault::Kind KindInHistory(FaultKind kind) {
   if (kind == FaultKind::kPowerCut) return history::Fault::POWER_CUT;
   if (LosesDisk(kind)) return history::Fault::LOST_DISK;
   // A replica that is deaf, or whose disk fails, cannot log a new round and report it.
-  const bool takes_part =
-      kind == FaultKind::kThrottle || kind == FaultKind::kCutWorkers || kind == FaultKind::kHang;
+  const bool takes_part = kind == FaultKind::kThrottle || kind == FaultKind::kCutWorkers ||
+                          kind == FaultKind::kCutLink || kind == FaultKind::kHang;
   return takes_part ? history::Fault::OTHER : history::Fault::DOWN;
 }
 
@@ -103,6 +103,8 @@ Injected& Injector::Inject(const FaultSpec& spec, const std::string& victim) {
   Injected fault = {.spec = spec, .victim = victim, .struck_at = history::Now()};
   if (spec.kind == FaultKind::kPowerCut) {
     fault.repair = CutPower();
+  } else if (spec.kind == FaultKind::kCutLink) {
+    fault.repair = CutLink(spec, victim);
   } else if (spec.victim == Victim::kWorker) {
     fault.repair = StrikeWorker(spec.kind, spec.index);
   } else {
@@ -237,6 +239,14 @@ Injector::Repairer Injector::FailDisk(const std::string& node, const char* fault
     shim_->SetFault(pid, fault, false);
     cluster_.Start(node);
   };
+}
+
+Injector::Repairer Injector::CutLink(const FaultSpec& spec, const std::string& victim) {
+  const Side near = spec.victim == Victim::kWorker
+                        ? Side{.dialers = {workers_.ProcessOf(spec.index).pid()}}
+                        : SideOfNode(victim);
+  const Side far = SideOfNode(Resolve({.victim = spec.peer, .shard = spec.shard}));
+  return [cut = Cut(near, far, CutDirection::kBoth)] { Heal(cut); };
 }
 
 Injector::Repairer Injector::Partition(FaultKind kind, const Side& victim) {

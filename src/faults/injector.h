@@ -61,6 +61,7 @@ class Injector {
   Repairer Throttle(const std::string& node);
   Repairer KeepOldDisk(const std::string& node);
   Repairer FailDisk(const std::string& node, const char* fault);
+  Repairer CutLink(const FaultSpec& spec, const std::string& victim);
   Repairer Partition(FaultKind kind, const Side& victim);
   pid_t PidOf(const std::string& node) const;
 

@@ -51,6 +51,12 @@ int Sync(int file, int (*real)(int)) {
   return 0;
 }
 
+bool IsLoopback(const sockaddr* address) {
+  if (address->sa_family != AF_INET) return false;
+  const in_addr_t host = ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr);
+  return host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
 void BindOwnAddress(int socket) {
   const int on = 1;
   setsockopt(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
@@ -68,7 +74,7 @@ void BindOwnAddress(int socket) {
 extern "C" {
 
 int connect(int socket, const sockaddr* address, socklen_t size) {
-  if (address->sa_family == AF_INET) BindOwnAddress(socket);
+  if (IsLoopback(address)) BindOwnAddress(socket);
   return REAL(connect)(socket, address, size);
 }
 
