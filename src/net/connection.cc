@@ -57,6 +57,8 @@ bool Connection::ReadOnce() {
   }
   if (count == 0 || state_ != State::kOpen) return false;
   quiet_checks_ = 0;
+  heard_.store(Time::clock::now(), std::memory_order_relaxed);
+  received_bytes_.fetch_add(count, std::memory_order_relaxed);
   owner_.received_bytes.fetch_add(count, std::memory_order_relaxed);
 
   // Answers to messages that came together leave together.
@@ -67,6 +69,7 @@ bool Connection::ReadOnce() {
   Deliver(decoder_.Advance(direct));
   std::span<const std::byte> spilled(scratch.data(), count - direct);
   while (!spilled.empty() && !closed()) Deliver(decoder_.Feed(spilled));
+  receiving_.store(decoder_.InFrame(), std::memory_order_relaxed);
   return true;
 }
 
@@ -102,11 +105,34 @@ void Connection::Check() {
   if (state_ != State::kOpen || quiet_checks_ < kChecksBeforeProbing) return;
   if (!unconfirmed_.exchange(false)) return;
   const Socket::Delivery delivery = stream_.socket.delivery();
-  if (delivery == Socket::Delivery::kUnderWay) unconfirmed_ = true;
-  if (delivery != Socket::Delivery::kLost) return;
+  if (delivery.undelivered_bytes > 0) unconfirmed_ = true;
+  if (!delivery.lost) return;
   stream_.socket.DiscardUnsentOnClose();
   End("its machine does not answer", false);
   Close();
+}
+
+Progress Connection::Outgoing() {
+  const Socket::Delivery delivery = stream_.socket.delivery();
+  Progress progress{.undelivered_bytes = backlog_ + delivery.undelivered_bytes,
+                    .round_trip = delivery.round_trip};
+  const Time now = Time::clock::now();
+  const std::scoped_lock lock(mutex_);
+  const bool moved =
+      std::exchange(delivered_bytes_, delivery.delivered_bytes) != delivery.delivered_bytes;
+  if (progress.undelivered_bytes == 0) {
+    stalled_since_.reset();
+    return progress;
+  }
+  if (moved || !stalled_since_) stalled_since_ = now;
+  progress.stalled = std::max(now - *stalled_since_, Duration::zero());
+  return progress;
+}
+
+void Connection::AddIncoming(Progress& progress) const {
+  progress.heard = std::max(progress.heard.value_or(Time::min()), heard_.load());
+  progress.received_bytes += received_bytes_;
+  progress.receiving = progress.receiving || receiving_;
 }
 
 void Connection::Send(Payload pieces) {

@@ -7,11 +7,12 @@
 #include "net/frame.h"
 #include "net/io_thread.h"
 #include "net/stream.h"
+#include "protocol/progress.h"
 
 namespace paceline {
 
-// An authenticated connection. Any thread may call Send and backlog. The rest is for its own
-// thread.
+// An authenticated connection. Any thread may send, and ask about its progress. The rest is for its
+// own thread.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   static constexpr Duration kCheckPeriod = 250ms;
@@ -39,6 +40,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Check();
   void Close();
 
+  Progress Outgoing();
+  void AddIncoming(Progress& progress) const;
   size_t backlog() const { return backlog_; }
   Sender peer() const { return peer_; }
   bool closed() const { return state_ == State::kClosed; }
@@ -70,7 +73,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::atomic<size_t> backlog_ = 0;
   std::atomic<bool> unconfirmed_ = false;  // The kernel may still hold bytes that it was given.
 
+  std::atomic<Time> heard_ = Time::clock::now();
+  std::atomic<uint64_t> received_bytes_ = 0;
+  std::atomic<bool> receiving_ = false;
+
   std::mutex mutex_;
+  uint64_t delivered_bytes_ = 0;
+  std::optional<Time> stalled_since_;
   Payload queued_;
   bool writing_ = false;
 

@@ -52,6 +52,7 @@ class FrameDecoder {
   std::optional<Frame> Advance(size_t count);
   // Copies from the front of `bytes`, and shortens it, until a frame is whole or none are left.
   std::optional<Frame> Feed(std::span<const std::byte>& bytes);
+  bool InFrame() const { return stage_ != Stage::kHeader || filled_ > 0; }
 
  private:
   enum class Stage : uint8_t { kHeader, kPreamble, kParts };

@@ -231,6 +231,8 @@ void Network::Flush() { impl_->routes().Flush(); }
 
 size_t Network::Backlog(Peer to) const { return impl_->routes().Backlog(to); }
 
+Progress Network::ProgressWith(Peer peer) const { return impl_->routes().ProgressWith(peer); }
+
 std::optional<Failure> Network::LastFailure(Peer node) const {
   return impl_->routes().LastFailure(node);
 }

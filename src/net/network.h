@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "net/credentials.h"
 #include "net/frame.h"
+#include "protocol/progress.h"
 #include "protocol/wire/message.h"
 
 namespace paceline {
@@ -83,6 +84,7 @@ class Network {
   void Flush();
   // Bytes still queued for a peer.
   size_t Backlog(Peer to) const;
+  Progress ProgressWith(Peer peer) const;
   // None once a connection is up, and before any has failed.
   std::optional<Failure> LastFailure(Peer node) const;
 

@@ -54,6 +54,7 @@ void Routes::Hold(Peer to, Payload frame) {
   const auto found = nodes_.find(to);
   if (found == nodes_.end()) return;
   Node& node = found->second;
+  if (!node.wanted_since) node.wanted_since = Time::clock::now();
   if (node.waiting_bytes < max_backlog_bytes_) {
     node.waiting_bytes += SizeOf(frame);
     std::ranges::move(frame, std::back_inserter(node.waiting));
@@ -73,6 +74,7 @@ void Routes::Attach(const std::shared_ptr<Connection>& connection, bool dialled)
   if (dialled) node.dialling = false;
   node.backoff = {};
   node.failure.reset();
+  node.wanted_since.reset();
   if (std::exchange(node.waiting_bytes, 0) > 0) connection->Send(std::exchange(node.waiting, {}));
 }
 
@@ -119,6 +121,23 @@ size_t Routes::Backlog(Peer to) const {
   }
   const auto node = nodes_.find(to);
   return node == nodes_.end() ? 0 : node->second.waiting_bytes;
+}
+
+Progress Routes::ProgressWith(Peer peer) const {
+  std::unique_lock lock(mutex_);
+  const auto found = connections_.find(peer);
+  if (found == connections_.end()) {
+    const auto node = nodes_.find(peer);
+    if (node == nodes_.end() || !node->second.wanted_since) return {};
+    return {.undelivered_bytes = node->second.waiting_bytes,
+            .stalled = Time::clock::now() - *node->second.wanted_since};
+  }
+  const std::vector<std::shared_ptr<Connection>> all = found->second;
+  lock.unlock();
+  Progress progress = all.back()->Outgoing();
+  // When both ends dial at once, each may send on another connection.
+  for (const auto& connection : all) connection->AddIncoming(progress);
+  return progress;
 }
 
 std::optional<Failure> Routes::LastFailure(Peer node) const {

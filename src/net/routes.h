@@ -35,6 +35,7 @@ class Routes {
   void Clear();
 
   size_t Backlog(Peer to) const;
+  Progress ProgressWith(Peer peer) const;
   std::optional<Failure> LastFailure(Peer node) const;
   std::string Describe(Peer peer) const;
 
@@ -47,6 +48,7 @@ class Routes {
     Time next_dial;
     Payload waiting;  // For the dial.
     size_t waiting_bytes = 0;
+    std::optional<Time> wanted_since;  // The first message since it last had a connection.
     std::optional<Failure> failure;
   };
 

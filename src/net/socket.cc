@@ -8,6 +8,8 @@
 
 #include <system_error>
 
+#include "net/tcp_state.h"
+
 namespace paceline {
 namespace {
 
@@ -125,13 +127,12 @@ void Socket::SetDeliveryTimeout(Duration timeout) const {
 
 Socket::Delivery Socket::delivery() const {
   int undelivered = 0;
-  if (ioctl(fd_, SIOCOUTQ, &undelivered) != 0 || undelivered == 0) return Delivery::kDone;
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(fd_, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::max(info.tcpi_retransmits, info.tcpi_probes) >= kMaxIgnoredTries
-             ? Delivery::kLost
-             : Delivery::kUnderWay;
+  ioctl(fd_, SIOCOUTQ, &undelivered);
+  const TcpState state = TcpStateOf(fd_);
+  return {.delivered_bytes = state.acknowledged_bytes,
+          .undelivered_bytes = static_cast<uint64_t>(undelivered),
+          .round_trip = state.round_trip,
+          .lost = undelivered > 0 && state.ignored_tries >= kMaxIgnoredTries};
 }
 
 void Socket::DiscardUnsentOnClose() const {

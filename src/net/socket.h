@@ -48,9 +48,14 @@ class Socket {
 
   // The kernel gives up on bytes that stay undelivered this long. Zero restores its default.
   void SetDeliveryTimeout(Duration timeout) const;
-  // kLost if the peer's machine has ignored several tries, which a slow or paused process on a
-  // reachable machine never causes.
-  enum class Delivery : uint8_t { kDone, kUnderWay, kLost };
+  struct Delivery {
+    uint64_t delivered_bytes = 0;
+    uint64_t undelivered_bytes = 0;
+    Duration round_trip{};
+    // The peer's machine has ignored several tries, which a slow or paused process on a reachable
+    // machine never causes.
+    bool lost = false;
+  };
   Delivery delivery() const;
   void DiscardUnsentOnClose() const;
 

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "base/time.h"
+#include "protocol/progress.h"
 #include "protocol/wire/message.h"
 
 namespace paceline {
@@ -25,6 +26,8 @@ class Host {
   virtual void SendSoon(Peer to, Message message) { Send(to, std::move(message)); }
   // Bytes still queued for a peer.
   virtual size_t Backlog(Peer to) const = 0;
+  // It costs a system call, so ask only about peers that are awaited.
+  virtual Progress ProgressWith(Peer /*peer*/) const { return {}; }
   virtual void Log(std::string_view text) = 0;
 };
 

@@ -12,6 +12,8 @@ namespace paceline {
 struct Message {
   pb::Envelope envelope;
   Payload payload;
+  // For a small message: it overtakes the large ones that are on their way to the same peer.
+  bool urgent = false;
 };
 
 // What a connection proved that it may do. Only nodes have peer ids without the session bit.

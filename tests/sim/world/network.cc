@@ -20,6 +20,11 @@ std::string Describe(const Message& message) {
 
 }  // namespace
 
+Network::Network(World& world)
+    : world_(world),
+      wires_(world, {.is_cut = std::bind_front(&Network::IsCut, this),
+                     .on_carried = std::bind_front(&Network::Carry, this)}) {}
+
 void Network::Attach(Process& process) { processes_[process.peer()] = &process; }
 
 void Network::Send(Process& from, Peer to, Message message) {
@@ -30,16 +35,25 @@ void Network::Send(Process& from, Peer to, Message message) {
     const char* arrow = verdict == Verdict::kPass ? "->" : verdict == Verdict::kDrop ? "-x" : "-|";
     world_.Trace(from.name(), "{} {} {}", arrow, receiver.name(), Describe(message));
   }
+  if (IsCut(from, receiver) || !receiver.running()) {
+    ignored_since_.try_emplace({from.peer(), to}, world_.now());
+  } else if (!ignored_since_.empty()) {
+    ignored_since_.erase({from.peer(), to});
+  }
   if (verdict == Verdict::kHold) {
     held_.push_back({&from, &receiver, std::move(message)});
   } else if (verdict == Verdict::kPass) {
-    if (world_.random().Percent(weather_.repeated_percent)) Carry(from, receiver, message);
-    Carry(from, receiver, std::move(message));
+    if (world_.random().Percent(weather_.repeated_percent)) wires_.Send(from, receiver, message);
+    wires_.Send(from, receiver, std::move(message));
   }
 }
 
+bool Network::IsCut(const Process& from, const Process& to) const {
+  return cuts_.contains({from.peer(), to.peer()});
+}
+
 Network::Verdict Network::Judge(const Process& from, const Process& to, const Message& message) {
-  if (cuts_.contains({from.peer(), to.peer()})) return Verdict::kDrop;
+  if (IsCut(from, to)) return Verdict::kDrop;
   if (world_.random().Percent(weather_.lost_percent)) return Verdict::kDrop;
   return filter_ ? filter_(from, to, message) : Verdict::kPass;
 }
@@ -67,7 +81,28 @@ void Network::Carry(Process& from, Process& to, Message message) {
 
 size_t Network::Backlog(const Process& from, Peer to) const {
   const auto found = bytes_in_flight_.find({from.peer(), to});
-  return found == bytes_in_flight_.end() ? 0 : found->second;
+  const auto receiver = processes_.find(to);
+  if (receiver == processes_.end()) return 0;
+  return wires_.QueueOf(from, *receiver->second).bytes +
+         (found == bytes_in_flight_.end() ? 0 : found->second);
+}
+
+Progress Network::Outgoing(const Process& from, Peer to) const {
+  const auto found = processes_.find(to);
+  if (found == processes_.end()) return {};
+  const Process& receiver = *found->second;
+  const Wires::Queue queue = wires_.QueueOf(from, receiver);
+  Progress progress{.undelivered_bytes = Backlog(from, to),
+                    .stalled = queue.stalled,
+                    .round_trip = weather_.latency + queue.delay};
+  const auto ignored = ignored_since_.find({from.peer(), to});
+  if (ignored != ignored_since_.end() && (IsCut(from, receiver) || !receiver.running())) {
+    progress.stalled = std::max(progress.stalled, world_.now() - ignored->second);
+  }
+  if (progress.stalled > 0s) {
+    progress.undelivered_bytes = std::max<uint64_t>(progress.undelivered_bytes, 1);
+  }
+  return progress;
 }
 
 void Network::Disconnect(Process& process, Peer peer) {
@@ -87,6 +122,27 @@ void Network::Cut(const Process& from, const Process& to) { cuts_.emplace(from.p
 void Network::Mend(const Process& from, const Process& to) {
   const auto found = cuts_.find({from.peer(), to.peer()});
   if (found != cuts_.end()) cuts_.erase(found);
+}
+
+std::vector<std::pair<Process*, Process*>> Network::WaysBetween(const Process& one,
+                                                                const Process& other) const {
+  std::vector<std::pair<Process*, Process*>> ways;
+  for (const auto& [near_peer, near] : processes_) {
+    if (wires_.MachineOf(*near) != wires_.MachineOf(one)) continue;
+    for (const auto& [far_peer, far] : processes_) {
+      if (wires_.MachineOf(*far) != wires_.MachineOf(other)) continue;
+      ways.insert(ways.end(), {{near, far}, {far, near}});
+    }
+  }
+  return ways;
+}
+
+void Network::CutLink(const Process& one, const Process& other) {
+  for (const auto& [from, to] : WaysBetween(one, other)) Cut(*from, *to);
+}
+
+void Network::MendLink(const Process& one, const Process& other) {
+  for (const auto& [from, to] : WaysBetween(one, other)) Mend(*from, *to);
 }
 
 void Network::ReleaseHeld() {

@@ -1,5 +1,6 @@
 #include "sim/world/process.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace paceline::sim {
@@ -38,6 +39,8 @@ void Process::Stop(bool refuses_connections) {
   refuses_connections_ = refuses_connections;
   ++life_;
   known_.clear();
+  incoming_.clear();
+  network_.OnStopped(*this);
   deferred_.clear();
   Halt();
 }
@@ -78,10 +81,34 @@ void Process::Receive(Sender from, Message message) {
     return;
   }
   known_.insert(from.peer);
+  Incoming& incoming = incoming_[from.peer];
+  incoming.heard = epoch_ + world_.now();
+  incoming.whole_bytes += SizeOf(message.payload);
   OnMessage(from, std::move(message));
 }
 
-void Process::LoseConnection(Peer peer) { OnDisconnect(peer); }
+void Process::OnSegment(Peer from, size_t bytes, bool in_part) {
+  if (!running_) return;
+  Incoming& incoming = incoming_[from];
+  incoming.segment_bytes += bytes;
+  incoming.in_part = in_part;
+  if (bytes > 0 && !paused_) incoming.heard = epoch_ + world_.now();
+}
+
+Progress Process::ProgressOf(Peer peer) const {
+  Progress progress = network_.Outgoing(*this, peer);
+  if (const auto found = incoming_.find(peer); found != incoming_.end()) {
+    progress.heard = found->second.heard;
+    progress.received_bytes = std::max(found->second.whole_bytes, found->second.segment_bytes);
+    progress.receiving = found->second.in_part;
+  }
+  return progress;
+}
+
+void Process::LoseConnection(Peer peer) {
+  OnSegment(peer, 0, /*in_part=*/false);
+  OnDisconnect(peer);
+}
 
 void Process::ScheduleTick() {
   After(random().Between(tick_, tick_ * 5 / 4), [this] {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <functional>
@@ -11,7 +12,7 @@
 
 namespace paceline::sim {
 
-// A program on a machine of its own. It can be started, paused and killed many times.
+// A program. It can be started, paused and killed many times.
 class Process {
  public:
   Process(World& world, Network& network, std::string name, Sender sender, Duration tick);
@@ -37,6 +38,8 @@ class Process {
   // Runs `event` in this life of the process, and not while it is paused.
   void After(Duration delay, std::function<void()> event);
   void Receive(Sender from, Message message);
+  // Bytes have come over a link of finite bandwidth, and may have left a message `in_part`.
+  void OnSegment(Peer from, size_t bytes, bool in_part);
   void LoseConnection(Peer peer);
 
  protected:
@@ -54,6 +57,7 @@ class Process {
   template <typename Interface>
   friend class Hosted;
 
+  Progress ProgressOf(Peer peer) const;
   void Stop(bool refuses_connections);
   void ScheduleTick();
 
@@ -69,6 +73,13 @@ class Process {
   uint64_t life_ = 0;
   Time epoch_;  // No two machines' clocks agree.
   absl::flat_hash_set<Peer> known_;
+  struct Incoming {
+    std::optional<Time> heard;
+    uint64_t whole_bytes = 0;
+    uint64_t segment_bytes = 0;
+    bool in_part = false;
+  };
+  absl::flat_hash_map<Peer, Incoming> incoming_;
   std::vector<std::function<void()>> deferred_;
 };
 
@@ -85,6 +96,7 @@ class Hosted : public Process, public Interface {
     network_.Send(*this, to, std::move(message));
   }
   size_t Backlog(Peer to) const override { return network_.Backlog(*this, to); }
+  Progress ProgressWith(Peer peer) const override { return ProgressOf(peer); }
   void Log(std::string_view text) override { world_.Trace(name(), "says: {}", text); }
 };
 
