@@ -1,4 +1,4 @@
-// Opens what each release has written. `record` makes the archives.
+// Opens the files of 0.1.0 without their etcd. tests/python/test_formats.py opens whole folders.
 #include <gmock/gmock.h>
 
 #include "paceline/paceline.h"
