@@ -100,7 +100,10 @@ void Session::OnView(Peer from, Message message) {
   if (ledger.catalog_version() > catalog_version_) {
     catalog_version_ = ledger.catalog_version();
     catalog_.clear();
-    for (const pb::TableSpec& spec : ledger.tables()) catalog_[TableIdOf(spec.name())] = spec;
+    for (const pb::TableSpec& spec : ledger.tables()) {
+      table_numbers_[TableIdOf(spec.name())] = catalog_.size();
+      catalog_[TableIdOf(spec.name())] = spec;
+    }
   }
   const bool is_newer = ledger.version() > job_.ledger.version();
   if (is_newer) {

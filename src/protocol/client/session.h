@@ -57,6 +57,8 @@ class Session {
   const pb::LedgerView& view() const { return job_.ledger; }
   const pb::Placement& placement() const { return job_.placement; }
   const Catalog& catalog() const { return catalog_; }
+  // Of a table in the catalog, for a step's tunings.
+  uint32_t TableNumber(TableId table) const { return table_numbers_.at(table); }
   // One sentence for a timeout's message, naming the shard or the workers at fault.
   std::string WaitingFor() const;
 
@@ -77,6 +79,7 @@ class Session {
   std::vector<Peer> coordinators_;
   JobView job_;
   Catalog catalog_;
+  std::map<TableId, uint32_t> table_numbers_;
   uint64_t catalog_version_ = 0;
   Stager stager_;
   Reader reader_;

@@ -4,6 +4,7 @@
 
 #include "protocol/coordinator/sealing.h"
 #include "protocol/ledger/describe.h"
+#include "protocol/ledger/rules.h"
 #include "protocol/ledger/settings.h"
 #include "protocol/wire/fleet_size.h"
 
@@ -149,6 +150,7 @@ void Sequencer::Advance() {
 void Sequencer::Seal() {
   pb::Manifest& manifest = sealed_.emplace(DraftManifest(tip_, clients_));
   manifest.set_round(director_.NextStamp());
+  manifest.set_rules(kRules);
   manifest.set_parent(tip_.round());
   manifest.set_version(tip_.version() + 1);
   manifest.set_unix_millis(host_.UnixMillis());

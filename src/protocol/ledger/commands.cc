@@ -80,13 +80,25 @@ void Ledger::Run(const pb::Command& command, size_t position, RoundEffect& effec
       if (worker == nullptr || worker->state() != pb::WorkerRecord::LIVE) {
         Refuse(fmt::format("no live worker is named '{}'", command.evict()));
       }
-      return Depart(worker->member(), "evicted by " + command.author());
+      return Depart(worker->member(), pb::WorkerRecord::DEAD, "evicted by " + command.author());
     }
     case pb::Command::kJoinPass:
       return JoinPass(command.join_pass(), command.session());
     case pb::Command::kCheckpoint:
       effect.checkpoint = true;
       return note("checkpoint", "began a checkpoint");
+    case pb::Command::kPin:
+      effect.pin = true;
+      return;
+    case pb::Command::kStop: {
+      pb::Stop& stop = *state_.mutable_stop();
+      stop.set_version(version());
+      stop.set_from_clock(Boundary());
+      stop.set_author(command.author());
+      stop.set_reason(command.stop());
+      return note("stop", fmt::format("stopped the workers' loops from clock {}{}{}", Boundary(),
+                                      command.stop().empty() ? "" : ": ", command.stop()));
+    }
     case pb::Command::kRestore:
       Restore(command.restore(), effect);
       if (command.has_upload()) effect.uploads.push_back(position);
@@ -112,10 +124,11 @@ std::string Ledger::DeclarationError(const pb::TableSpec& spec) const {
 bool Ledger::Declare(const pb::TableSpec& spec) {
   CheckSpec(spec);
   Refuse(DeclarationError(spec));
-  if (!catalog_.emplace(TableIdOf(spec.name()), spec).second) return false;
+  if (catalog_.contains(TableIdOf(spec.name()))) return false;
   pb::TableRecord& table = *state_.add_tables();
   *table.mutable_spec() = spec;
   AddRate(table, 0, spec.optimizer().lr());
+  IndexTable(state_.tables_size() - 1);
   state_.set_catalog_version(version());
   return true;
 }

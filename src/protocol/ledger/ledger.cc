@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "base/check.h"
 #include "base/median.h"
 #include "protocol/ledger/pass_queue.h"
+#include "protocol/ledger/rules.h"
 #include "protocol/ledger/settings.h"
 #include "protocol/ledger/weighing.h"
 
@@ -15,6 +17,26 @@ namespace paceline {
 namespace {
 
 constexpr int kEventsKept = 500;
+
+pb::WorkerRecord::State StateAfter(const pb::Departure& departure) {
+  if (!departure.death().empty()) return pb::WorkerRecord::DEAD;
+  return departure.parks() ? pb::WorkerRecord::PARKED : pb::WorkerRecord::LEFT;
+}
+
+std::string TuningsError(const pb::Step& step, uint32_t tables) {
+  size_t listed = 0;
+  for (const pb::Tuning& tuning : step.tunings()) {
+    if (!std::isfinite(tuning.lr_scale()) || tuning.lr_scale() < 0) {
+      return "a table's scale is not a finite, positive number";
+    }
+    if (!(tuning.momentum() >= 0 && tuning.momentum() <= 1)) return "a momentum is out of range";
+    if (std::ranges::any_of(tuning.tables(), [&](uint32_t number) { return number >= tables; })) {
+      return "it tunes an unknown table";
+    }
+    listed += std::max(tuning.tables_size(), 1);
+  }
+  return listed > tables + 1 ? "it tunes a table twice" : "";
+}
 
 }  // namespace
 
@@ -25,9 +47,8 @@ Ledger::Ledger(pb::LedgerState state) : state_(std::move(state)) {
     if (worker.state() == pb::WorkerRecord::LIVE) live_.push_back({worker.member(), i});
   }
   std::ranges::sort(live_, {}, &Member::id);
-  for (const pb::TableRecord& table : state_.tables()) {
-    catalog_[TableIdOf(table.spec().name())] = table.spec();
-  }
+  for (int number = 0; number < state_.tables_size(); ++number) IndexTable(number);
+  if (state_.rules() == kFirstRules) state_.set_highest_trained_clock(state_.highest_clock());
   IndexOutcomes();
 }
 
@@ -35,12 +56,14 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest) {
   PACELINE_CHECK(manifest.parent() == round() && manifest.version() == version() + 1);
   state_.set_version(manifest.version());
   state_.set_round(manifest.round());
+  state_.set_rules(manifest.rules());
   unix_millis_ = manifest.unix_millis();
   if (manifest.has_genesis()) {
     state_.set_shards(manifest.genesis().shards());
     *state_.mutable_settings() = manifest.genesis().settings();
     state_.set_horizon(-1);
     state_.set_highest_clock(-1);
+    state_.set_highest_trained_clock(-1);
     ScheduleBound(*state_.mutable_schedule(), 0, manifest.genesis().bound(), 0);
   }
   if (manifest.has_seating()) *state_.mutable_seating() = manifest.seating();
@@ -51,11 +74,12 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest) {
   RoundEffect effect;
   if (!manifest.steps().empty()) {
     ApplySteps(manifest);
+    CountTraining(manifest);
     effect.scale = WeighRound(*this, manifest);
     state_.set_progress(state_.progress() + effect.scale->share);
   }
   for (const pb::Departure& departure : manifest.departures()) {
-    Depart(departure.member(), departure.death());
+    Depart(departure.member(), StateAfter(departure), departure.death());
   }
   ApplyJoins(manifest);
   ApplyCommands(manifest, effect);
@@ -86,9 +110,23 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
   }
 }
 
-void Ledger::Depart(MemberId id, std::string_view death) {
+void Ledger::CountTraining(const pb::Manifest& manifest) {
+  if (state_.rules() == kFirstRules) {
+    return state_.set_highest_trained_clock(state_.highest_clock());
+  }
+  const Clock before = state_.highest_trained_clock();
+  std::set<Clock> trained;
+  for (const pb::Step& step : manifest.steps()) {
+    if (step.clock() > before && WeightOf(step, state_.shards()) > 0) trained.insert(step.clock());
+  }
+  if (trained.empty()) return;
+  state_.set_highest_trained_clock(*trained.rbegin());
+  state_.set_idle_clocks(state_.idle_clocks() + (*trained.rbegin() - before) - std::ssize(trained));
+}
+
+void Ledger::Depart(MemberId id, pb::WorkerRecord::State state, std::string_view death) {
   pb::WorkerRecord& worker = Live(id);
-  worker.set_state(death.empty() ? pb::WorkerRecord::LEFT : pb::WorkerRecord::DEAD);
+  worker.set_state(state);
   if (pb::PassRecord* pass = MutablePass(worker.pass())) {
     ReturnShare(*pass, *worker.mutable_share());
   }
@@ -103,7 +141,8 @@ void Ledger::Depart(MemberId id, std::string_view death) {
 void Ledger::ApplyJoins(const pb::Manifest& manifest) {
   if (manifest.joins().empty()) return;
   for (const pb::Join& join : manifest.joins()) {
-    if (FindLive(join.replaces()) != nullptr) Depart(join.replaces(), "its name was taken over");
+    if (FindLive(join.replaces()) == nullptr) continue;
+    Depart(join.replaces(), pb::WorkerRecord::DEAD, "its name was taken over");
   }
   MeasureClocks();
   for (const pb::Join& join : manifest.joins()) {
@@ -117,6 +156,7 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
     state_.set_last_member(state_.last_member() + 1);
     worker.set_member(state_.last_member());
     worker.set_session(join.session());
+    worker.set_default_name(join.default_name());
     worker.set_state(pb::WorkerRecord::LIVE);
     worker.set_has_pushed(false);
     // A name never saves two steps at one clock.
@@ -177,7 +217,7 @@ std::string Ledger::StepError(const pb::Step& step) const {
       step.lr_scale() < 0) {
     return "its scale is not a finite, positive number";
   }
-  return "";
+  return TuningsError(step, state_.tables_size());
 }
 
 bool Ledger::Admits(const pb::Join& join) const {
@@ -207,6 +247,17 @@ pb::WorkerRecord& Ledger::Live(MemberId id) {
 const pb::WorkerRecord* Ledger::FindWorker(std::string_view name) const {
   const auto found = workers_by_name_.find(absl::string_view(name.data(), name.size()));
   return found == workers_by_name_.end() ? nullptr : &state_.workers(found->second);
+}
+
+std::optional<uint32_t> Ledger::TableNumber(TableId table) const {
+  const auto found = table_numbers_.find(table);
+  return found == table_numbers_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Ledger::IndexTable(uint32_t number) {
+  const pb::TableSpec& spec = state_.tables(static_cast<int>(number)).spec();
+  catalog_[TableIdOf(spec.name())] = spec;
+  table_numbers_[TableIdOf(spec.name())] = number;
 }
 
 const pb::PassRecord* Ledger::FindPass(std::string_view name) const {

@@ -25,6 +25,7 @@ struct RoundEffect {
   std::vector<pb::TableSpec> declared;
   std::vector<size_t> uploads;  // The commands whose uploads count.
   bool checkpoint = false;
+  bool pin = false;
 };
 
 // The job's control state at one version: a pure function of the committed manifests.
@@ -48,10 +49,15 @@ class Ledger {
   // Whether the minimum is a lockstep clock. Then it is the only clock that anyone may begin.
   bool InLockstep() const { return BoundAt(state_.schedule(), state_.minimum()) == kLockstep; }
 
+  // Counts only the clocks in which somebody trained. Rows age by it.
+  Clock TrainingClock() const { return state_.highest_trained_clock() - state_.idle_clocks(); }
+
   std::span<const Member> live() const { return live_; }  // In order of id.
   const pb::WorkerRecord& record(Member member) const { return state_.workers(member.worker); }
   const pb::WorkerRecord* FindLive(MemberId id) const;
   const pb::WorkerRecord* FindWorker(std::string_view name) const;
+  // Its place in state().tables(), which never changes.
+  std::optional<uint32_t> TableNumber(TableId table) const;
   const pb::PassRecord* FindPass(std::string_view name) const;
   const pb::Outcome* FindOutcome(Peer session, uint64_t sequence) const;
 
@@ -66,7 +72,9 @@ class Ledger {
  private:
   void ApplySteps(const pb::Manifest& manifest);
   void ApplyJoins(const pb::Manifest& manifest);
-  void Depart(MemberId id, std::string_view death);
+  void CountTraining(const pb::Manifest& manifest);
+  void Depart(MemberId id, pb::WorkerRecord::State state, std::string_view death = "");
+  void IndexTable(uint32_t number);
   void MeasureClocks();
   void AdvanceHorizon(bool start);
   void Note(std::string_view kind, std::string text);
@@ -92,6 +100,7 @@ class Ledger {
   pb::LedgerState state_;
   int64_t unix_millis_ = 0;  // Of the round being applied.
   Catalog catalog_;
+  absl::flat_hash_map<TableId, uint32_t> table_numbers_;
   std::vector<Member> live_;
   absl::flat_hash_map<std::string, int> workers_by_name_;
   absl::flat_hash_map<std::pair<Peer, uint64_t>, int> outcomes_;

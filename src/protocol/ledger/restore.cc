@@ -11,6 +11,7 @@
 #include "paceline/errors.h"
 #include "protocol/ledger/ledger.h"
 #include "protocol/ledger/pass_queue.h"
+#include "protocol/ledger/rules.h"
 
 namespace paceline {
 namespace {
@@ -61,12 +62,15 @@ void Ledger::BeginRestore(const pb::LedgerState& saved, RoundEffect& effect) {
   CheckSaved(saved);
 
   *state_.mutable_tables() = saved.tables();
-  for (const pb::TableRecord& table : saved.tables()) {
-    catalog_[TableIdOf(table.spec().name())] = table.spec();
-    effect.declared.push_back(table.spec());
+  for (int number = 0; number < saved.tables_size(); ++number) {
+    IndexTable(number);
+    effect.declared.push_back(saved.tables(number).spec());
   }
   state_.set_catalog_version(version());
-  effect.scale = RoundScale{.clock = saved.highest_clock()};  // Rows expire by the saved clock.
+  state_.set_highest_trained_clock(saved.rules() == kFirstRules ? saved.highest_clock()
+                                                                : saved.highest_trained_clock());
+  state_.set_idle_clocks(saved.idle_clocks());
+  effect.scale = RoundScale{.clock = TrainingClock()};  // Rows expire by the saved clock.
 
   *state_.mutable_schedule() = saved.schedule();
   state_.set_minimum(std::max({Boundary(), saved.minimum(), saved.highest_clock() + 1}));
