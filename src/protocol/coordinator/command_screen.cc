@@ -5,7 +5,7 @@ namespace {
 
 bool WorkersMaySend(const pb::Command& command) {
   return command.has_barrier() || command.has_declare() || command.has_join_pass() ||
-         command.has_stop() || command.has_pin();
+         command.has_stop();
 }
 
 }  // namespace
@@ -32,7 +32,7 @@ std::optional<std::string> CommandScreen::ErrorWithoutRound(Role role,
   if (command.has_declare() && ledger_.catalog().contains(TableIdOf(command.declare().name()))) {
     return ledger_.DeclarationError(command.declare());
   }
-  const bool repeatable = command.has_declare() || command.has_join_pass() || command.has_pin();
+  const bool repeatable = command.has_declare() || command.has_join_pass() || command.has_stop();
   if (!repeatable && command.seen_version() < ledger_.state().forgotten_version()) {
     return "the command is too old for the job to say whether it ran";
   }

@@ -46,7 +46,7 @@ std::string NewsForAll(const Ledger& ledger) {
   const pb::LedgerState& state = ledger.state();
   const auto passes_done = std::ranges::count_if(
       state.passes(), [](const pb::PassRecord& pass) { return pass.saved() == pass.items(); });
-  return fmt::format("{} {}", state.catalog_version(), passes_done);
+  return fmt::format("{} {} {}", state.catalog_version(), passes_done, state.stops());
 }
 
 }  // namespace paceline

@@ -12,7 +12,6 @@ namespace paceline {
 namespace {
 
 constexpr int kOutcomesKept = 4096;
-constexpr size_t kMaxTables = 4096;
 
 void Refuse(const std::string& error) {
   if (!error.empty()) throw InvalidArgument(error);
@@ -77,28 +76,20 @@ void Ledger::Run(const pb::Command& command, size_t position, RoundEffect& effec
       return note("settings", "set " + command.configure().ShortDebugString());
     case pb::Command::kEvict: {
       const pb::WorkerRecord* worker = FindWorker(command.evict());
-      if (worker == nullptr || worker->state() != pb::WorkerRecord::LIVE) {
+      if (worker == nullptr || HasGone(*worker)) {
         Refuse(fmt::format("no live worker is named '{}'", command.evict()));
       }
-      return Depart(worker->member(), pb::WorkerRecord::DEAD, "evicted by " + command.author());
+      return Expel(worker->member(), "evicted by " + command.author());
     }
     case pb::Command::kJoinPass:
       return JoinPass(command.join_pass(), command.session());
     case pb::Command::kCheckpoint:
       effect.checkpoint = true;
       return note("checkpoint", "began a checkpoint");
-    case pb::Command::kPin:
-      effect.pin = true;
-      return;
-    case pb::Command::kStop: {
-      pb::Stop& stop = *state_.mutable_stop();
-      stop.set_version(version());
-      stop.set_from_clock(Boundary());
-      stop.set_author(command.author());
-      stop.set_reason(command.stop());
-      return note("stop", fmt::format("stopped the workers' loops from clock {}{}{}", Boundary(),
-                                      command.stop().empty() ? "" : ": ", command.stop()));
-    }
+    case pb::Command::kStop:
+      if (command.stop().seen() < state_.stops()) return;
+      state_.set_stops(state_.stops() + 1);
+      return note("stop", "stopped the workers' loops");
     case pb::Command::kRestore:
       Restore(command.restore(), effect);
       if (command.has_upload()) effect.uploads.push_back(position);

@@ -16,6 +16,7 @@ void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
     pb::Status::Worker& worker = *status.add_workers();
     worker.set_name(record.name());
     worker.set_state(record.state());
+    worker.set_parked(record.state() == pb::WorkerRecord::PARKED);
     worker.set_next_clock(record.next_clock());
     worker.set_begun(record.next_clock() - 1);
   }

@@ -18,24 +18,28 @@ namespace {
 
 constexpr int kEventsKept = 500;
 
+const Ledger::Member* FindMember(std::span<const Ledger::Member> members, MemberId id) {
+  const auto found = std::ranges::lower_bound(members, id, {}, &Ledger::Member::id);
+  return found != members.end() && found->id == id ? &*found : nullptr;
+}
+
 pb::WorkerRecord::State StateAfter(const pb::Departure& departure) {
   if (!departure.death().empty()) return pb::WorkerRecord::DEAD;
   return departure.parks() ? pb::WorkerRecord::PARKED : pb::WorkerRecord::LEFT;
 }
 
-std::string TuningsError(const pb::Step& step, uint32_t tables) {
-  size_t listed = 0;
+std::string TuningsError(const pb::Step& step) {
+  constexpr size_t kMaxBitmapBytes = kMaxTables / 8;
+  if (step.tables().size() > kMaxBitmapBytes) return "it names unknown tables";
+  if (step.tunings_size() > kMaxTunings) return "it has too many groups of tables";
   for (const pb::Tuning& tuning : step.tunings()) {
+    if (tuning.tables().size() > kMaxBitmapBytes) return "it names unknown tables";
     if (!std::isfinite(tuning.lr_scale()) || tuning.lr_scale() < 0) {
       return "a table's scale is not a finite, positive number";
     }
-    if (!(tuning.momentum() >= 0 && tuning.momentum() <= 1)) return "a momentum is out of range";
-    if (std::ranges::any_of(tuning.tables(), [&](uint32_t number) { return number >= tables; })) {
-      return "it tunes an unknown table";
-    }
-    listed += std::max(tuning.tables_size(), 1);
+    if (!(tuning.momentum() >= 0 && tuning.momentum() < 1)) return "a momentum is out of range";
   }
-  return listed > tables + 1 ? "it tunes a table twice" : "";
+  return "";
 }
 
 }  // namespace
@@ -45,7 +49,9 @@ Ledger::Ledger(pb::LedgerState state) : state_(std::move(state)) {
     const pb::WorkerRecord& worker = state_.workers(i);
     workers_by_name_[worker.name()] = i;
     if (worker.state() == pb::WorkerRecord::LIVE) live_.push_back({worker.member(), i});
+    if (worker.state() == pb::WorkerRecord::PARKED) parked_.push_back({worker.member(), i});
   }
+  std::ranges::sort(parked_, {}, &Member::id);
   std::ranges::sort(live_, {}, &Member::id);
   for (int number = 0; number < state_.tables_size(); ++number) IndexTable(number);
   if (state_.rules() == kFirstRules) state_.set_highest_trained_clock(state_.highest_clock());
@@ -78,9 +84,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest) {
     effect.scale = WeighRound(*this, manifest);
     state_.set_progress(state_.progress() + effect.scale->share);
   }
-  for (const pb::Departure& departure : manifest.departures()) {
-    Depart(departure.member(), StateAfter(departure), departure.death());
-  }
+  for (const pb::Departure& departure : manifest.departures()) Depart(departure);
   ApplyJoins(manifest);
   ApplyCommands(manifest, effect);
   MeasureClocks();
@@ -94,7 +98,9 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
     PACELINE_CHECK(step.clock() == worker.next_clock());  // This is what makes it exactly once.
     worker.set_next_clock(step.next_clock());
     worker.set_has_pushed(true);
-    worker.set_last_examples(WeightOf(step, state_.shards()));
+    // An idle worker still counts in a clock's weight.
+    const uint64_t weight = WeightOf(step, state_.shards());
+    if (weight > 0 || state_.rules() == kFirstRules) worker.set_last_examples(weight);
     if (step.has_cursor()) worker.set_cursor(step.cursor());
     state_.set_highest_clock(std::max(state_.highest_clock(), step.clock()));
     state_.set_examples(state_.examples() + step.examples());
@@ -124,25 +130,41 @@ void Ledger::CountTraining(const pb::Manifest& manifest) {
   state_.set_idle_clocks(state_.idle_clocks() + (*trained.rbegin() - before) - std::ssize(trained));
 }
 
-void Ledger::Depart(MemberId id, pb::WorkerRecord::State state, std::string_view death) {
-  pb::WorkerRecord& worker = Live(id);
-  worker.set_state(state);
+void Ledger::Depart(const pb::Departure& departure) {
+  const MemberId id = departure.member();
+  std::vector<Member>& present = FindLive(id) != nullptr ? live_ : parked_;
+  const Member* found = FindMember(present, id);
+  PACELINE_CHECK(found != nullptr);
+  const Member member = *found;
+  present.erase(present.begin() + (found - present.data()));
+
+  pb::WorkerRecord& worker = *state_.mutable_workers(member.worker);
+  worker.set_state(StateAfter(departure));
   if (pb::PassRecord* pass = MutablePass(worker.pass())) {
+    MarkSlow(*worker.mutable_share(), departure.slow_items());
     ReturnShare(*pass, *worker.mutable_share());
   }
   worker.clear_pass();
-  live_.erase(std::ranges::lower_bound(live_, id, {}, &Member::id));
-  if (!death.empty()) {
+  if (!HasGone(worker)) {
+    parked_.insert(std::ranges::lower_bound(parked_, id, {}, &Member::id), member);
+  } else if (!departure.death().empty()) {
     Note("death", fmt::format("{} declared dead at clock {}: {}", worker.name(),
-                              worker.next_clock(), death));
+                              worker.next_clock(), departure.death()));
   }
+}
+
+void Ledger::Expel(MemberId id, std::string death) {
+  pb::Departure departure;
+  departure.set_member(id);
+  departure.set_death(std::move(death));
+  Depart(departure);
 }
 
 void Ledger::ApplyJoins(const pb::Manifest& manifest) {
   if (manifest.joins().empty()) return;
   for (const pb::Join& join : manifest.joins()) {
-    if (FindLive(join.replaces()) == nullptr) continue;
-    Depart(join.replaces(), pb::WorkerRecord::DEAD, "its name was taken over");
+    if (FindLive(join.replaces()) != nullptr) Expel(join.replaces(), "its name was taken over");
+    std::erase_if(parked_, [&](Member member) { return member.id == join.replaces(); });
   }
   MeasureClocks();
   for (const pb::Join& join : manifest.joins()) {
@@ -217,7 +239,7 @@ std::string Ledger::StepError(const pb::Step& step) const {
       step.lr_scale() < 0) {
     return "its scale is not a finite, positive number";
   }
-  return TuningsError(step, state_.tables_size());
+  return TuningsError(step);
 }
 
 bool Ledger::Admits(const pb::Join& join) const {
@@ -234,14 +256,19 @@ bool Ledger::HasFinished(const pb::Command::JoinPass& join) const {
 }
 
 const pb::WorkerRecord* Ledger::FindLive(MemberId id) const {
-  const auto found = std::ranges::lower_bound(live_, id, {}, &Member::id);
-  return found != live_.end() && found->id == id ? &record(*found) : nullptr;
+  const Member* member = FindMember(live_, id);
+  return member == nullptr ? nullptr : &record(*member);
+}
+
+const pb::WorkerRecord* Ledger::FindParked(MemberId id) const {
+  const Member* member = FindMember(parked_, id);
+  return member == nullptr ? nullptr : &record(*member);
 }
 
 pb::WorkerRecord& Ledger::Live(MemberId id) {
-  const auto found = std::ranges::lower_bound(live_, id, {}, &Member::id);
-  PACELINE_CHECK(found != live_.end() && found->id == id);
-  return *state_.mutable_workers(found->worker);
+  const Member* member = FindMember(live_, id);
+  PACELINE_CHECK(member != nullptr);
+  return *state_.mutable_workers(member->worker);
 }
 
 const pb::WorkerRecord* Ledger::FindWorker(std::string_view name) const {

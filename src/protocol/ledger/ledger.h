@@ -19,13 +19,16 @@ namespace paceline {
 constexpr const char* kHalfRestored =
     "the job is half restored. If `paceline restore` has stopped, run it again";
 
+inline bool HasGone(const pb::WorkerRecord& worker) {
+  return worker.state() == pb::WorkerRecord::LEFT || worker.state() == pb::WorkerRecord::DEAD;
+}
+
 // What a committed round asks of a shard's tables, in this order.
 struct RoundEffect {
   std::optional<RoundScale> scale;  // Set if the round holds steps, or moves the clock.
   std::vector<pb::TableSpec> declared;
   std::vector<size_t> uploads;  // The commands whose uploads count.
   bool checkpoint = false;
-  bool pin = false;
 };
 
 // The job's control state at one version: a pure function of the committed manifests.
@@ -52,9 +55,11 @@ class Ledger {
   // Counts only the clocks in which somebody trained. Rows age by it.
   Clock TrainingClock() const { return state_.highest_trained_clock() - state_.idle_clocks(); }
 
-  std::span<const Member> live() const { return live_; }  // In order of id.
+  std::span<const Member> live() const { return live_; }      // In order of id.
+  std::span<const Member> parked() const { return parked_; }  // Likewise.
   const pb::WorkerRecord& record(Member member) const { return state_.workers(member.worker); }
   const pb::WorkerRecord* FindLive(MemberId id) const;
+  const pb::WorkerRecord* FindParked(MemberId id) const;
   const pb::WorkerRecord* FindWorker(std::string_view name) const;
   // Its place in state().tables(), which never changes.
   std::optional<uint32_t> TableNumber(TableId table) const;
@@ -73,7 +78,8 @@ class Ledger {
   void ApplySteps(const pb::Manifest& manifest);
   void ApplyJoins(const pb::Manifest& manifest);
   void CountTraining(const pb::Manifest& manifest);
-  void Depart(MemberId id, pb::WorkerRecord::State state, std::string_view death = "");
+  void Depart(const pb::Departure& departure);
+  void Expel(MemberId id, std::string death);
   void IndexTable(uint32_t number);
   void MeasureClocks();
   void AdvanceHorizon(bool start);
@@ -102,6 +108,7 @@ class Ledger {
   Catalog catalog_;
   absl::flat_hash_map<TableId, uint32_t> table_numbers_;
   std::vector<Member> live_;
+  std::vector<Member> parked_;
   absl::flat_hash_map<std::string, int> workers_by_name_;
   absl::flat_hash_map<std::pair<Peer, uint64_t>, int> outcomes_;
 };

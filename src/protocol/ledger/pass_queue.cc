@@ -20,7 +20,8 @@ uint64_t DropItems(Ranges& ranges, uint64_t count) {
 }
 
 void AppendRange(Ranges& ranges, const pb::Range& range) {
-  if (!ranges.empty() && ranges.rbegin()->end() == range.begin()) {
+  if (!ranges.empty() && ranges.rbegin()->end() == range.begin() &&
+      ranges.rbegin()->slow() == range.slow()) {
     ranges.rbegin()->set_end(range.end());
   } else {
     *ranges.Add() = range;
@@ -47,8 +48,20 @@ std::vector<pb::Range> PeekItems(const Ranges& ranges, uint64_t skip, uint64_t c
     if (taken == 0) continue;
     items.emplace_back().set_begin(range.begin() + skipped);
     items.back().set_end(range.begin() + skipped + taken);
+    items.back().set_slow(range.slow());
   }
   return items;
+}
+
+void MarkSlow(Ranges& share, uint64_t count) {
+  if (count == 0) return;
+  Ranges marked;
+  for (pb::Range range : PeekItems(share, 0, count)) {
+    range.set_slow(true);
+    AppendRange(marked, range);
+  }
+  for (const pb::Range& range : PeekItems(share, count, UINT64_MAX)) AppendRange(marked, range);
+  share = std::move(marked);
 }
 
 void SaveItems(pb::PassRecord& pass, Ranges& share, uint64_t count) {

@@ -52,10 +52,10 @@ void Ledger::Restore(const pb::Command::Restore& restore, RoundEffect& effect) {
 }
 
 void Ledger::BeginRestore(const pb::LedgerState& saved, RoundEffect& effect) {
-  const char* obstacle = !catalog_.empty()             ? "tables"
-                         : !live_.empty()              ? "workers"
-                         : state_.highest_clock() >= 0 ? "saved steps"
-                                                       : nullptr;
+  const char* obstacle = !catalog_.empty()                    ? "tables"
+                         : !live_.empty() || !parked_.empty() ? "workers"
+                         : state_.highest_clock() >= 0        ? "saved steps"
+                                                              : nullptr;
   if (obstacle != nullptr) {
     throw InvalidArgument(fmt::format("the job already has {}. Restore into a new job", obstacle));
   }
