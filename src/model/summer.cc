@@ -8,6 +8,8 @@
 namespace paceline {
 
 struct Summer::Sum {
+  std::pair<TableId, uint32_t> place;
+  bool touched = false;
   Sections queued;
   DenseSum dense;
   SparseSum sparse;
@@ -29,6 +31,8 @@ void Summer::Add(std::span<const Payload> slices) {
     for (const Section& section : DecodeSlice(slice)) {
       std::unique_ptr<Sum>& sum = sums_[{section.table, section.first}];
       if (!sum) sum = std::make_unique<Sum>();
+      sum->place = {section.table, section.first};
+      if (!std::exchange(sum->touched, true)) touched_.push_back(sum.get());
       if (sum->queued.empty()) jobs.push_back({sum.get(), section.kind == SectionKind::kDense});
       sum->queued.push_back(section);
     }
@@ -50,7 +54,9 @@ void Summer::Add(std::span<const Payload> slices) {
 
 Payload Summer::Finish() {
   Drafts drafts;
-  for (const auto& [place, sum] : sums_) {
+  std::ranges::sort(touched_, {}, &Sum::place);
+  for (Sum* sum : std::exchange(touched_, {})) {
+    sum->touched = false;
     sum->dense.Finish(drafts);
     sum->sparse.Finish(drafts);
   }

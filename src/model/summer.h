@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/parallel.h"
@@ -29,6 +30,7 @@ class Summer {
   Parallel parallel_;
   // By table and first float. They outlive a round, to size the next one's index.
   std::map<std::pair<TableId, uint32_t>, std::unique_ptr<Sum>> sums_;
+  std::vector<Sum*> touched_;  // In this round.
 };
 
 }  // namespace paceline

@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 
 // The other half is for staged slices, and for the old rows that a snapshot keeps.
 constexpr uint64_t kMemoryPerTableByte = 2;
+constexpr uint64_t kMemoryPerStagedByte = 4;
 // The log is dropped in whole segments.
 constexpr uint64_t kDiskReserve = 2 * FolderDisk::kSegmentBytes;
 
@@ -64,6 +65,10 @@ size_t ServersOnHost(const Job& job, const ServerSpec& spec) {
   return std::ranges::count_if(job.servers, [&](const ServerSpec& server) {
     return OnOneHost(server.address, spec.address);
   });
+}
+
+size_t StagingBytes(const Job& job, const ServerSpec& spec) {
+  return Memory(job, spec) / kMemoryPerStagedByte;
 }
 
 RoomGauge::RoomGauge(const Job& job, const ServerSpec& spec)

@@ -7,6 +7,8 @@ namespace paceline {
 
 // Counts this one too.
 size_t ServersOnHost(const Job& job, const ServerSpec& spec);
+// How much of its memory a server may fill with pushes that are arriving or staged.
+size_t StagingBytes(const Job& job, const ServerSpec& spec);
 
 // How large a server's tables may grow, given its share of the host's memory and of its disk.
 class RoomGauge {

@@ -19,11 +19,12 @@ Reader::Reader(Host& host, const JobView& job)
       answers_large_(job.shards) {}
 
 uint64_t Reader::Start(std::vector<Payload> queries, MemberId member, std::optional<Clock> clock,
-                       Version at_least) {
+                       Version at_least, Version pinned) {
   Read& read = reads_[++last_id_];
   read.request.set_id(last_id_);
   read.request.set_seen_version(at_least);
   read.request.set_member(member);
+  read.request.set_pinned(pinned);
   if (clock) read.request.set_clock(*clock);
   read.started = host_.Now();
   read.asks.resize(job_.shards);
@@ -99,6 +100,19 @@ void Reader::OnUnavailable(Peer peer, Read& read, uint32_t shard) {
   if (ask.tries < job_.replicas[shard].size()) SendElsewhere(read, shard);
 }
 
+// False if no replica is left to ask.
+bool Reader::SeekSnapshot(Read& read, uint32_t shard, size_t lacking_seat) {
+  Ask& ask = read.asks[shard];
+  ask.lost |= 1U << lacking_seat;
+  for (size_t seat = 0; seat < job_.replicas[shard].size(); ++seat) {
+    if ((ask.lost >> seat & 1U) != 0 || !Serving(shard, seat)) continue;
+    ask.seat = seat;
+    Send(read, shard);
+    return true;
+  }
+  return false;
+}
+
 bool Reader::OnReply(Peer from, Message message) {
   pb::ReadReply& reply = *message.envelope.mutable_read_reply();
   const uint32_t shard = reply.shard();
@@ -113,6 +127,7 @@ bool Reader::OnReply(Peer from, Message message) {
   }
   const auto seat = std::ranges::find(job_.replicas[shard], from);
   if (seat == job_.replicas[shard].end()) return false;  // It may answer another shard's query.
+  if (reply.lost() && SeekSnapshot(read, shard, seat - job_.replicas[shard].begin())) return false;
   if (ask.tries > 1) homes_[shard] = seat - job_.replicas[shard].begin();
   answers_large_[shard] = SizeOf(message.payload) > kSmallPayloadBytes;
   if (!reply.error().empty()) read.result.error = reply.error();
@@ -165,6 +180,13 @@ void Reader::Tick() {
       if (now >= HedgeTime(read, shard)) SendElsewhere(read, shard);
     }
   }
+}
+
+bool Reader::Downloading() const {
+  const auto retried = [](const Ask& ask) { return !ask.query.empty() && ask.tries != 1; };
+  return std::ranges::any_of(reads_, [&](const auto& entry) {
+    return entry.second.unanswered > 0 && std::ranges::none_of(entry.second.asks, retried);
+  });
 }
 
 std::optional<uint32_t> Reader::UnansweredShard() const {

@@ -24,7 +24,7 @@ class Reader {
   Reader(Host& host, const JobView& job);
 
   uint64_t Start(std::vector<Payload> queries, MemberId member, std::optional<Clock> clock,
-                 Version at_least);
+                 Version at_least, Version pinned = 0);
   std::optional<ReadResult> Take(uint64_t id);
   void Cancel(uint64_t id) { reads_.erase(id); }
   // Where the answers should arrive. Of a shard's replicas, only the first to answer gets them.
@@ -38,12 +38,15 @@ class Reader {
   void Tick();
 
   std::optional<uint32_t> UnansweredShard() const;
+  // Whether a read is queued at its replicas or arriving from them, and none has gone quiet.
+  bool Downloading() const;
 
  private:
   struct Ask {
     Payload query;  // Empty once answered.
     size_t seat = 0;
     size_t tries = 0;
+    uint32_t lost = 0;  // Bit i is set if replica i lacks the snapshot.
     Time sent;
   };
   struct Read {
@@ -61,6 +64,7 @@ class Reader {
   Time HedgeTime(const Read& read, uint32_t shard) const;
   void Send(Read& read, uint32_t shard);
   void SendElsewhere(Read& read, uint32_t shard);
+  bool SeekSnapshot(Read& read, uint32_t shard, size_t lacking_seat);
   void OnUnavailable(Peer peer, Read& read, uint32_t shard);
 
   Host& host_;

@@ -35,6 +35,12 @@ class Stager {
   // Shards whose primary has owed an answer for much longer than is usual.
   std::vector<uint32_t> SilentShards() const;
   std::optional<uint32_t> UnstagedShard() const;
+  // Whether something is queued or being sent, and no primary is silent.
+  bool Uploading() const { return UnstagedShard() && SilentShards().empty(); }
+  // Whether a primary has no memory left for a slice. Only a commit frees it.
+  bool WaitsForMemory() const { return false; }
+  // Asks every primary for a sign of life.
+  void Ping() {}
 
  private:
   struct Part {

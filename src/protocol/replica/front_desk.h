@@ -14,6 +14,11 @@ class FrontDesk {
   FrontDesk(ShardIndex shard, Host& host, const Ledger& ledger, const pb::Directive& directive,
             Intake& intake, ServedShard& served, std::function<bool()> caught_up);
 
+  FrontDesk(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
+            const pb::Directive& directive, Intake& intake, ServedShard& served,
+            std::function<bool()> caught_up)
+      : FrontDesk(config.shard, host, ledger, directive, intake, served, std::move(caught_up)) {}
+
   // Takes a Stage or a ReadRequest.
   void OnRequest(Sender from, Message message);
   // Call when the ledger or the served tables have moved on.

@@ -58,6 +58,11 @@ const pb::Group* Neighbour::GroupOf(Key key) const {
   return found != offered_.end() && found->second.summed ? &found->second.summed->group() : nullptr;
 }
 
+bool Neighbour::Transferring() const {
+  return std::ranges::any_of(offered_, [](const auto& step) { return !step.second.summed; }) ||
+         std::ranges::any_of(copies_, [](const auto& copy) { return !copy.second.answer; });
+}
+
 // The group may be sealed already. If so, the ledger settles the step, and takes no second copy.
 void Neighbour::StageAlone(const std::function<bool(Key, const Offered&)>& which) {
   for (auto next = offered_.begin(); next != offered_.end();) {

@@ -34,6 +34,8 @@ class Neighbour {
   std::string Refusal(Key key) const;
   // Null unless the step is staged as part of a sum.
   const pb::Group* GroupOf(Key key) const;
+  // Whether a step or a copy is with a steward that is making progress.
+  bool Transferring() const;
 
   // None if there is no steward to ask.
   std::optional<uint64_t> StartCopy(std::span<const TableKeys> tables);
