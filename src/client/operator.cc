@@ -20,8 +20,8 @@ auto Rank(const Driver::Replies::value_type& reply) {
 
 }  // namespace
 
-Operator::Operator(const std::string& job)
-    : driver_(std::make_shared<Driver>(job, Role::kOperator)) {}
+Operator::Operator(const std::string& job, Role role)
+    : driver_(std::make_shared<Driver>(job, role)) {}
 
 pb::Outcome Operator::Run(pb::Command command, Timeout timeout, std::vector<Payload> upload) {
   return driver_->Run("for the command to be committed", std::move(command), DeadlineAfter(timeout),

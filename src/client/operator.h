@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "model/table_spec.h"
+#include "net/credentials.h"
 #include "paceline/paceline.h"
 #include "protocol/wire/message.h"
 
@@ -18,8 +19,8 @@ class Driver;
 // At its timeout a call throws Unavailable, which names what it waits for.
 class Operator {
  public:
-  // `job` is a local cluster's folder or a job file.
-  explicit Operator(const std::string& job);
+  // `job` is a local cluster's folder or a job file. A worker's credentials suffice for statuses.
+  explicit Operator(const std::string& job, Role role = Role::kOperator);
 
   // Runs a command exactly once, and throws InvalidArgument if the ledger refuses it. Set only its
   // action. `upload` is empty, or has one slice a shard. After a timeout it may still be run.
