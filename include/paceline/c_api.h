@@ -83,6 +83,12 @@ typedef struct {
 } paceline_pass;
 
 typedef struct {
+  const char* fingerprint;
+  size_t fingerprint_size;  // 0 for none.
+  const uint64_t* shuffle;  // Null for none.
+} paceline_pass_options;
+
+typedef struct {
   uint64_t begin, end;
 } paceline_range;
 
@@ -124,6 +130,9 @@ paceline_result paceline_worker_table(paceline_worker* worker, const char* name,
 paceline_result paceline_worker_next(paceline_worker* worker, const paceline_pass* pass,
                                      bool catch_up, bool trim, double timeout,
                                      paceline_step** step);
+paceline_result paceline_worker_next_in_pass(paceline_worker* worker, const paceline_pass* pass,
+                                             const paceline_pass_options* options, bool catch_up,
+                                             bool trim, double timeout, paceline_step** step);
 // Fills `places`, which has room for one number for each of the query's keys.
 paceline_result paceline_worker_order(const paceline_worker* worker, const paceline_rows* query,
                                       uint32_t* places);

@@ -53,6 +53,8 @@ class PACELINE_API Read {
  public:
   // One row for each key asked for, in order.
   std::span<const float> operator[](const Table& table) const;
+  // The same rows, for the caller to change. In a host group, operator[] does not show the changes.
+  std::span<float> writable(const Table& table) const;
 
   int64_t clock() const;
   Mode mode() const;
@@ -133,6 +135,9 @@ struct Pass {
   uint64_t items = 0;
   uint64_t batch = 0;  // Items on offer in each step.
   uint64_t chunk = 0;  // Consecutive items that a worker claims at a time; 0 means `batch`.
+  // Identifies the data. The job remembers a finished pass, and refuses its name with other data.
+  std::string fingerprint = {};
+  std::optional<uint64_t> shuffle = {};  // A seed for the order of the items.
 };
 
 class PACELINE_API Worker {

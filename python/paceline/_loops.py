@@ -14,20 +14,6 @@ from paceline._errors import StepDropped
 from paceline._step import Step, Ticket
 
 
-@dataclass(frozen=True)
-class Pass:
-    """One pass over items 0 to `items` - 1, shared out among all workers that give the same name.
-
-    Each item is saved exactly once, though workers lag, die and restart. A batch has at most
-    `batch` items. A worker claims `chunk` consecutive items at a time; 0 means one step's worth.
-    """
-
-    name: str
-    items: int
-    batch: int
-    chunk: int = 0
-
-
 class Steps(Iterator[Step]):
     """Steps until `begin` has no more. One that the loop's body did not push counts as empty."""
 

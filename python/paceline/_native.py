@@ -73,8 +73,12 @@ class Pass(ctypes.Structure):
     _fields_ = (("name", c_char_p), ("items", c_uint64), ("batch", c_uint64), ("chunk", c_uint64))
 
 
-class Range(ctypes.Structure):
-    _fields_ = (("begin", c_uint64), ("end", c_uint64))
+class PassOptions(ctypes.Structure):
+    _fields_ = (
+        ("fingerprint", c_char_p),
+        ("fingerprint_size", c_size_t),
+        ("shuffle", ctypes.POINTER(c_uint64)),
+    )
 
 
 class PushOptions(ctypes.Structure):
@@ -105,6 +109,7 @@ _PARAMETERS = {
     "worker_dense": (_P, c_char_p, c_uint64, _P, c_double, _P),
     "worker_table": (_P, c_char_p, c_double, _P),
     "worker_next": (_P, _P, c_bool, c_bool, c_double, _P),
+    "worker_next_in_pass": (_P, _P, _P, c_bool, c_bool, c_double, _P),
     "worker_order": (_P, _P, _P),
     "worker_allocate": (_P, c_size_t, _P, _P),
     "worker_prefetch": (_P, _P, c_size_t),

@@ -40,9 +40,7 @@ class Read(Mapping[Table | str, NDArray[np.float32]]):
     `clock`.
     """
 
-    def __init__(
-        self, handle: _native.Handle, request: Request, shares_dense: bool = False
-    ) -> None:
+    def __init__(self, handle: _native.Handle, request: Request) -> None:
         info = _native.ReadInfo()
         _native.call("read_describe", handle.pointer, ctypes.byref(info))
         self.clock: int = info.clock
@@ -50,9 +48,6 @@ class Read(Mapping[Table | str, NDArray[np.float32]]):
         self.version: int = info.version
         self.min_clock: int = info.min_clock
         self._arrays = _arrays(handle, request)
-        for table, query in request.parts:
-            if shares_dense and query.keys is None:  # The neighbours read the same memory.
-                self._arrays[table.name] = self._arrays[table.name].copy()
 
     def __getitem__(self, table: Table | str) -> NDArray[np.float32]:
         return self._arrays[table.name if isinstance(table, Table) else table]

@@ -2,7 +2,7 @@
 
 import ctypes
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,20 +10,18 @@ from numpy.typing import NDArray
 from paceline import _convert, _loans, _native
 from paceline._errors import InvalidArgument
 from paceline._read import Read, mode_and_bound
-from paceline._table import Queries, Request, Updates
-
-if TYPE_CHECKING:
-    from paceline._worker import Worker
+from paceline._table import Catalog, Queries, Request, Updates
 
 TicketState = Literal["pending", "saved", "dropped"]
 _STATES: tuple[TicketState, ...] = ("pending", "saved", "dropped")
+_RANGE_BYTES = 2 * ctypes.sizeof(ctypes.c_uint64)
 
 
 class Ticket:
     """The fate of one push. Any thread may use it."""
 
-    def __init__(self, worker: "Worker", handle: _native.Handle) -> None:
-        self._worker, self._handle = worker, handle
+    def __init__(self, connection: _native.Handle, handle: _native.Handle) -> None:
+        self._connection, self._handle = connection, handle  # Freeing the first leaves the job.
 
     @property
     def state(self) -> TicketState:
@@ -49,8 +47,8 @@ class Ticket:
 class Step:
     """A step that has passed the gate. `mode` and `bound` are those of its `clock`."""
 
-    def __init__(self, worker: "Worker", handle: _native.Handle) -> None:
-        self._worker, self._handle = worker, handle
+    def __init__(self, catalog: Catalog, handle: _native.Handle) -> None:
+        self._catalog, self._handle = catalog, handle
         clock, bound = ctypes.c_int64(), ctypes.c_int64()
         _native.call("step_info", handle.pointer, ctypes.byref(clock), ctypes.byref(bound))
         self.clock = clock.value
@@ -63,7 +61,7 @@ class Step:
 
         With `cached`, rows from earlier cached reads are used while the mode's bound allows.
         """
-        request = Request.of_queries(self._worker._catalog, queries, timeout)
+        request = Request.of_queries(self._catalog, queries, timeout)
         seconds = _convert.seconds(timeout)
         handle = _native.Handle(
             "step_read", self._handle.pointer, *request.arguments, bool(cached), seconds
@@ -71,7 +69,7 @@ class Step:
         after, self._after_read = self._after_read, None
         if after is not None:
             after()
-        return Read(handle, request, shares_dense=bool(self._worker.host_group))
+        return Read(handle, request)
 
     def out_of_time(self) -> bool:
         """Ask between micro-batches: true once another would keep the fleet waiting."""
@@ -101,7 +99,7 @@ class Step:
         With copy=False, the arrays of values are given away: they become read-only, and their
         memory must not be changed through any other array or tensor either.
         """
-        request = Request.of_updates(self._worker._catalog, {} if updates is None else updates)
+        request = Request.of_updates(self._catalog, {} if updates is None else updates)
         options = _native.PushOptions(
             examples=0 if examples is None else _convert.count("examples", examples),
             lr_scale=_convert.real("lr_scale", lr_scale),
@@ -119,16 +117,20 @@ class Step:
         else:
             with _loans.lend(request.values()) as options.loan:
                 handle = _native.Handle("step_push", *arguments)
-        self.ticket = Ticket(self._worker, handle)
+        self.ticket = Ticket(self._catalog.connection, handle)
         return self.ticket
 
-    def _take(self, items: int) -> NDArray[np.int64]:
-        ranges, count = ctypes.POINTER(_native.Range)(), ctypes.c_size_t()
+    def _take(self, limit: int) -> NDArray[np.int64]:
+        ranges, count = ctypes.c_void_p(), ctypes.c_size_t()
         _native.call(
-            "step_take", self._handle.pointer, items, ctypes.byref(ranges), ctypes.byref(count)
+            "step_take", self._handle.pointer, limit, ctypes.byref(ranges), ctypes.byref(count)
         )
-        parts = [np.arange(part.begin, part.end, dtype=np.int64) for part in ranges[: count.value]]
-        return np.concatenate([np.empty(0, np.int64), *parts])
+        # A shuffled pass has a range for each item, so there is no loop over them.
+        bounds = np.frombuffer(ctypes.string_at(ranges, count.value * _RANGE_BYTES), np.int64)
+        begins, ends = bounds[::2], bounds[1::2]
+        sizes = ends - begins
+        items: NDArray[np.int64] = np.repeat(ends - sizes.cumsum(), sizes)
+        return items + np.arange(items.size, dtype=np.int64)
 
     def __repr__(self) -> str:
         return f"<Step at clock {self.clock}, {self.mode}>"

@@ -29,7 +29,7 @@ class Catalog:
     """The tables that one connection has declared or looked up."""
 
     def __init__(self, look_up: str, connection: _native.Handle) -> None:
-        self._look_up, self._connection = look_up, connection
+        self._look_up, self.connection = look_up, connection
         self._tables: dict[str, Table] = {}
         self._handles: list[_native.Handle] = []
         self.addresses: dict[str, int | None] = {}  # Of the handles, by table name.
@@ -52,7 +52,7 @@ class Catalog:
         known = known or self.add(
             name,
             _native.Handle(
-                self._look_up, self._connection.pointer, encoded, _convert.seconds(timeout)
+                self._look_up, self.connection.pointer, encoded, _convert.seconds(timeout)
             ),
         )
         if isinstance(table, Table) and table != known:

@@ -15,16 +15,17 @@ from numpy.typing import ArrayLike, NDArray
 
 from paceline import _convert, _loans, _native
 from paceline._errors import InvalidArgument
-from paceline._loops import BatchSteps, Pass, PassSteps, Steps
+from paceline._loops import BatchSteps, PassSteps, Steps
 from paceline._memory import floats_at
 from paceline._options import Initializer, Optimizer
+from paceline._pass import NativePass, Pass, describe_pass
 from paceline._step import Step
 from paceline._table import Arrays, Catalog, Queries, Request, Table
 
 Batch = TypeVar("Batch")
 Reduce = Literal["sum", "mean"]
 
-_workers: "weakref.WeakSet[Worker]" = weakref.WeakSet()
+_connections: "weakref.WeakSet[_native.Handle]" = weakref.WeakSet()
 _unnamed = itertools.count()
 
 
@@ -39,7 +40,7 @@ class Worker:
             "connect", os.fsencode(job), encoded, group, _convert.seconds(timeout)
         )
         self._catalog = Catalog("worker_table", self._handle)
-        _workers.add(self)
+        _connections.add(self._handle)
 
     def sparse(
         self,
@@ -98,7 +99,7 @@ class Worker:
 
         If the last step was not pushed, it ends, and its clock is handed out again.
         """
-        return Step(self, self._next(None, catch_up=False, trim=False, timeout=timeout))
+        return Step(self._catalog, self._next(None, catch_up=False, trim=False, timeout=timeout))
 
     @overload
     def steps(
@@ -165,11 +166,11 @@ class Worker:
             raise InvalidArgument("micro_batches must be 1 or more, and needs batches")
         if prefetch is not None and (batches is None or isinstance(batches, Pass)):
             raise InvalidArgument("prefetch needs an iterable of batches to look ahead in")
-        shared = _describe_pass(batches, micro_batches or 1) if isinstance(batches, Pass) else None
+        shared = describe_pass(batches, micro_batches or 1) if isinstance(batches, Pass) else None
 
         def begin() -> Step | None:
             handle = self._next(shared, catch_up=catch_up, trim=trim, timeout=timeout)
-            return Step(self, handle) if handle else None
+            return Step(self._catalog, handle) if handle else None
 
         if batches is None:
             return Steps(begin)
@@ -227,28 +228,21 @@ class Worker:
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         if kind is not None:
-            self._leave(1 if issubclass(kind, KeyboardInterrupt) else None)
+            _leave(self._handle, 1 if issubclass(kind, KeyboardInterrupt) else None)
         elif not self._handle.inherited:
             self.close()
 
     def __repr__(self) -> str:
         return f"<Worker {self.name!r} of {self.job!r}>"
 
-    def _leave(self, timeout: float | None = None) -> None:
-        if not self._handle.inherited:
-            _native.call("worker_leave", self._handle.pointer, _convert.seconds(timeout))
-            _loans.collect()
-
     def _next(
-        self, shared: _native.Pass | None, *, catch_up: bool, trim: bool, timeout: float | None
+        self, shared: NativePass | None, *, catch_up: bool, trim: bool, timeout: float | None
     ) -> _native.Handle:
+        options = bool(catch_up), bool(trim), _convert.seconds(timeout)
+        if shared is None:
+            return _native.Handle("worker_next", self._handle.pointer, None, *options)
         return _native.Handle(
-            "worker_next",
-            self._handle.pointer,
-            None if shared is None else ctypes.byref(shared),
-            bool(catch_up),
-            bool(trim),
-            _convert.seconds(timeout),
+            "worker_next_in_pass", self._handle.pointer, *map(ctypes.byref, shared), *options
         )
 
     def _declare(
@@ -317,16 +311,13 @@ def _table_options(
     return options
 
 
-def _describe_pass(shared: Pass, micro_batches: int) -> _native.Pass:
-    return _native.Pass(
-        _convert.text("a pass's name", shared.name),
-        _convert.count("items", shared.items, bits=63),
-        _convert.count("batch", shared.batch, bits=32) * micro_batches,
-        _convert.count("chunk", shared.chunk),
-    )
+def _leave(connection: _native.Handle, timeout: float | None = None) -> None:
+    if not connection.inherited:
+        _native.call("worker_leave", connection.pointer, _convert.seconds(timeout))
+        _loans.collect()
 
 
 @atexit.register
 def _leave_all() -> None:
-    for worker in list(_workers):
-        worker._leave()
+    for connection in list(_connections):
+        _leave(connection)

@@ -50,7 +50,7 @@ class Buffer {
   Buffer Slice(size_t offset, size_t size) const;
   // The caller must not write to the bytes that it shares.
   Bytes Share() const { return {memory_, data(), size_}; }
-  bool shared() const { return memory_.use_count() > 1; }
+  const std::shared_ptr<std::byte>& memory() const { return memory_; }
 
  private:
   std::shared_ptr<std::byte> memory_;

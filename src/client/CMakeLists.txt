@@ -1,6 +1,6 @@
 paceline_library(client paceline_job absl::cleanup)
-set_source_files_properties(c_api.cc PROPERTIES COMPILE_DEFINITIONS
-                                                PACELINE_VERSION="${PROJECT_VERSION}")
+set_source_files_properties(c_api/handles.cc PROPERTIES COMPILE_DEFINITIONS
+                                                        PACELINE_VERSION="${PROJECT_VERSION}")
 
 # Users link this one. It exports the public headers' names, and nothing of its dependencies.
 add_library(paceline_shared SHARED $<TARGET_OBJECTS:paceline_client>)

@@ -80,6 +80,7 @@ class Driver final : private NetworkHost<> {
 
   // Where a step's slices must lie for neighbours to see them. Null outside a host group.
   BufferSource* shared_memory() const;
+  HostGroup* host_group() const { return host_group_.get(); }
 
   const SessionConfig& config() const { return config_; }
   // Whether the last wait that blocked was interrupted or timed out.

@@ -7,7 +7,6 @@
 
 #include "base/time.h"
 #include "model/table_spec.h"
-#include "net/credentials.h"
 #include "paceline/paceline.h"
 #include "protocol/wire/message.h"
 

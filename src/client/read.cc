@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "client/neighbours/host_group.h"
 #include "client/tables.h"
 
 namespace paceline {
@@ -24,6 +25,13 @@ std::span<const float> Read::operator[](const Table& table) const {
     throw InvalidArgument(fmt::format("the read did not ask for table '{}'", table.name));
   }
   return found->second.As<float>();
+}
+
+std::span<float> Read::writable(const Table& table) const {
+  const std::span<const float> values = (*this)[table];
+  const auto shared = state_->shared.find(TableIdOf(table.name));
+  if (shared != state_->shared.end()) return shared->second->Private();
+  return {const_cast<float*>(values.data()), values.size()};
 }
 
 int64_t Read::clock() const { return state_->clock; }
@@ -119,7 +127,10 @@ Read::State ReadWithNeighbours(Driver& driver, std::span<const TableKeys> tables
   std::optional<Freshness> freshness = copy->freshness;
   if (copy->tables.size() == dense.size()) {
     for (size_t i = 0; i < dense.size(); ++i) {
-      read.values[TableIdOf(dense[i].spec->name())] = std::move(copy->tables[i]);
+      const TableId table = TableIdOf(dense[i].spec->name());
+      const Bytes& values = read.values[table] = std::move(copy->tables[i]);
+      read.shared[table] =
+          std::make_unique<SharedValues>(values, driver.host_group()->PlaceOf(values.data()));
     }
   } else {
     Read::State rest = read_alone(dense);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/driver.h"
+#include "client/neighbours/shared_values.h"
 #include "model/read_plan.h"
 #include "paceline/paceline.h"
 #include "protocol/client/row_cache.h"
@@ -13,6 +14,7 @@ namespace paceline {
 
 struct Read::State {
   std::map<TableId, Bytes> values;
+  std::map<TableId, std::unique_ptr<SharedValues>> shared;  // Those that neighbours read too.
   Clock clock = 0;
   int64_t bound = 0;
   Freshness freshness;

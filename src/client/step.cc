@@ -1,5 +1,4 @@
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -16,10 +15,15 @@ namespace {
 
 constexpr uint64_t kMaxStepExamples = uint64_t{1} << 40;
 
-std::vector<Range> ItemsOf(const Ranges& offer, uint64_t skip, uint64_t count) {
+std::vector<Range> ItemsOf(const Step::State& step, uint64_t skip, uint64_t count) {
   std::vector<Range> items;
-  for (const pb::Range& range : PeekItems(offer, skip, count))
-    items.push_back({range.begin(), range.end()});
+  for (const pb::Range& range : PeekItems(step.offer, skip, count)) {
+    if (!step.shuffle) items.push_back({range.begin(), range.end()});
+    for (uint64_t position = range.begin(); step.shuffle && position < range.end(); ++position) {
+      const uint64_t item = step.shuffle->ItemAt(position);
+      items.push_back({item, item + 1});
+    }
+  }
   return items;
 }
 
@@ -41,17 +45,14 @@ void CheckOptions(const PushOptions& options) {
   }
 }
 
-std::vector<Payload> Split(std::span<const TableRows> rows, const Driver& driver) {
+std::vector<Payload> Split(std::span<const TableRows> rows, Driver& driver) {
   const BufferScope scope(driver.shared_memory());
   std::vector<Payload> slices = SplitIntoSlices(rows, driver.config().shards);
-  absl::flat_hash_set<TableId> bf16;
-  for (const TableRows& table : rows) {
-    if (table.spec->bf16()) bf16.insert(TableIdOf(table.spec->name()));
-  }
   // In a host group it is the sum that is rounded.
-  if (bf16.empty() || driver.shared_memory() != nullptr) return slices;
+  if (driver.shared_memory() != nullptr) return slices;
+  if (std::ranges::none_of(rows, &pb::TableSpec::bf16, &TableRows::spec)) return slices;
   for (Payload& slice : slices)
-    slice = NarrowSlice(slice, [&](TableId id) { return bf16.contains(id); });
+    slice = NarrowSlice(slice, [&](TableId id) { return driver.FindTable(id)->bf16(); });
   return slices;
 }
 
@@ -85,16 +86,14 @@ bool Step::out_of_time() {
       [&](Membership& membership) { return state_->options.trim && membership.OutOfTime(); });
 }
 
-std::vector<Range> Step::items() const {
-  return ItemsOf(state_->offer, 0, CountItems(state_->offer));
-}
+std::vector<Range> Step::items() const { return ItemsOf(*state_, 0, CountItems(state_->offer)); }
 
 std::vector<Range> Step::take(uint64_t count) {
   state_->With([](Membership&) {});
   const uint64_t skip = state_->taken.value_or(0);
   count = std::min(count, CountItems(state_->offer) - skip);
   state_->taken = skip + count;
-  return ItemsOf(state_->offer, skip, count);
+  return ItemsOf(*state_, skip, count);
 }
 
 Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options) {

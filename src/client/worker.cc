@@ -54,6 +54,7 @@ bool TryToBegin(Worker::State& worker, Session& session, const Pass& pass, Step:
   step.step = *worker.latest;
   step.turn = ++worker.turn;
   step.in_pass = !pass.name.empty();
+  if (pass.shuffle) step.shuffle.emplace(pass.items, *pass.shuffle);
   for (const pb::Range& range : membership.pass().offer()) *step.offer.Add() = range;
   return true;
 }
@@ -210,9 +211,10 @@ std::shared_ptr<float> Worker::allocate(size_t floats) const {
     throw InvalidArgument(
         fmt::format("{} floats are over a step's limit of {} GiB", floats, kMaxStepBytes >> 30));
   }
+  // Once a steward has closed, its memory is no longer kept for the neighbours that still read it.
+  state_->With([](Membership&) {});
   const BufferScope scope(state_->driver.shared_memory());
-  const auto buffer = std::make_shared<Buffer>(floats * sizeof(float));
-  return {buffer, buffer->As<float>().data()};
+  return std::reinterpret_pointer_cast<float>(Buffer(floats * sizeof(float)).memory());
 }
 
 void Worker::prefetch(const std::vector<Query>& queries) {

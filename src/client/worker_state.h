@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/driver.h"
+#include "client/shuffle.h"
 #include "client/step_reader.h"
 #include "paceline/paceline.h"
 #include "protocol/client/membership.h"
@@ -76,7 +77,8 @@ struct Step::State {
   uint64_t turn = 0;
   StepOptions options;
   bool in_pass = false;
-  Ranges offer;
+  Ranges offer;  // Of positions, if the pass is shuffled.
+  std::optional<Shuffle> shuffle;
   std::optional<uint64_t> taken;  // None if take() was never called: then the whole offer counts.
   std::optional<double> read_progress;
 };

@@ -75,6 +75,24 @@ TEST_F(HostGroupTest, AllocatedRowsInOrderAreLentAndSummed) {
   EXPECT_EQ(Copy(workers[1].begin(kPatient).read({{table, keys}})[table]), expected);
 }
 
+TEST_F(HostGroupTest, AReadIsSharedUntilItIsChanged) {
+  Start(kAsync);
+  std::array workers = {Join("steward", "host"), Join("neighbour", "host")};
+  const Floats ones(kFloats, 1);
+  const Table dense = workers[0].dense("dense", kFloats, {.initial_values = ones});
+  workers[1].table("dense");
+  for (Worker& worker : workers) {
+    Step step = worker.begin(kPatient);
+    Read read = step.read({{dense}});
+    // A worker reads alone until it has found its steward.
+    while (read.writable(dense).data() == read[dense].data()) read = step.read({{dense}});
+    EXPECT_EQ(Copy(read.writable(dense)), ones);
+    std::ranges::fill(read.writable(dense), 2);
+    EXPECT_EQ(Copy(read.writable(dense)), Floats(kFloats, 2));
+    for (Worker& other : workers) EXPECT_EQ(Copy(other.begin().read({{dense}})[dense]), ones);
+  }
+}
+
 TEST_F(HostGroupTest, AReadOutlivesItsWorkerAndTheSteward) {
   Start(kAsync);
   std::optional<Worker> steward = Join("steward", "host");

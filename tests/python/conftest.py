@@ -12,6 +12,12 @@ import pytest
 import paceline
 
 
+def start_python(*arguments, job="", **options):
+    environment = {**os.environ, "PACELINE_JOB": str(job), "OMP_NUM_THREADS": "1"}
+    command = [sys.executable, *map(str, arguments)]
+    return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True, **options)
+
+
 class Cluster:
     def __init__(self, job):
         self.job = job
@@ -41,11 +47,7 @@ class Cluster:
 
     def python(self, *arguments, **options):
         """Starts a Python process whose default job is this one."""
-        environment = {**os.environ, "PACELINE_JOB": str(self.job), "OMP_NUM_THREADS": "1"}
-        command = [sys.executable, *map(str, arguments)]
-        return subprocess.Popen(
-            command, env=environment, stdout=subprocess.PIPE, text=True, **options
-        )
+        return start_python(*arguments, job=self.job, **options)
 
 
 @pytest.fixture
@@ -61,6 +63,11 @@ def up(tmp_path):
     yield start
     if cluster.job.exists():
         cluster.run("down")
+
+
+@pytest.fixture
+def python():
+    return start_python
 
 
 @pytest.fixture

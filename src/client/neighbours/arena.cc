@@ -24,16 +24,27 @@ std::shared_ptr<std::byte> Map(const Descriptor& file, int protection) {
   return {static_cast<std::byte*>(memory), [](std::byte* start) { munmap(start, kArenaBytes); }};
 }
 
-}  // namespace
-
-Arena::Arena() : file_(memfd_create("paceline", MFD_CLOEXEC)) {
-  if (!file_ || ftruncate(file_.fd(), kArenaBytes) != 0) Fail();
-  memory_ = Map(file_, PROT_READ | PROT_WRITE);
+ArenaView ViewOf(Descriptor file, const std::shared_ptr<std::byte>& memory) {
+  return {std::make_shared<const Descriptor>(std::move(file)), {memory, memory.get(), kArenaBytes}};
 }
 
-Bytes Arena::MapForReading(const Descriptor& file) {
+}  // namespace
+
+std::optional<ArenaPlace> ArenaView::PlaceOf(const void* address) const {
+  const size_t offset = std::bit_cast<uintptr_t>(address) - std::bit_cast<uintptr_t>(bytes.data());
+  return offset < bytes.size() ? std::optional(ArenaPlace{file, offset}) : std::nullopt;
+}
+
+Arena::Arena() {
+  Descriptor file(memfd_create("paceline", MFD_CLOEXEC));
+  if (!file || ftruncate(file.fd(), kArenaBytes) != 0) Fail();
+  memory_ = Map(file, PROT_READ | PROT_WRITE);
+  view_ = ViewOf(std::move(file), memory_);
+}
+
+ArenaView Arena::MapForReading(Descriptor file) {
   const std::shared_ptr<std::byte> memory = Map(file, PROT_READ);
-  return {memory, memory.get(), kArenaBytes};
+  return ViewOf(std::move(file), memory);
 }
 
 std::shared_ptr<std::byte> Arena::Take(size_t size) {
@@ -50,11 +61,6 @@ std::shared_ptr<std::byte> Arena::Take(size_t size) {
             const std::scoped_lock returning(self->mutex_);
             blocks.push_back(block);
           }};
-}
-
-std::optional<size_t> Arena::OffsetOf(const void* address) const {
-  const size_t offset = std::bit_cast<uintptr_t>(address) - std::bit_cast<uintptr_t>(memory_.get());
-  return offset < kArenaBytes ? std::optional(offset) : std::nullopt;
 }
 
 }  // namespace paceline

@@ -30,17 +30,17 @@ Channel::Channel(Descriptor socket, Peer self, std::shared_ptr<const Arena> aren
     : socket_(std::move(socket)), arena_(std::move(arena)) {
   pb::LocalPacket greeting;
   greeting.set_session(self);
-  Write(greeting, &arena_->file());
+  Write(greeting, arena_->view().file.get());
 }
 
 void Channel::Send(Message message) {
   pb::LocalPacket packet;
   packet.set_envelope(message.envelope.SerializeAsString());
   for (const Bytes& bytes : message.payload) {
-    const std::optional<size_t> offset = arena_->OffsetOf(bytes.data());
-    if (!offset) return;
+    const std::optional<ArenaPlace> place = arena_->view().PlaceOf(bytes.data());
+    if (!place) return;
     pb::LocalPacket::Part& part = *packet.add_parts();
-    part.set_offset(*offset);
+    part.set_offset(place->offset);
     part.set_size(bytes.size());
   }
   const std::scoped_lock lock(mutex_);
@@ -102,7 +102,7 @@ Payload Channel::Borrow(const pb::LocalPacket& packet) {
       this, [self = shared_from_this(), id = packet.loan()](const void*) { self->Return(id); });
   Payload payload;
   for (const pb::LocalPacket::Part& part : packet.parts()) {
-    const Bytes bytes = neighbours_arena_.Slice(part.offset(), part.size());
+    const Bytes bytes = neighbours_arena_.bytes.Slice(part.offset(), part.size());
     payload.emplace_back(loan, bytes.data(), bytes.size());
   }
   return payload;

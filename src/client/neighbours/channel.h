@@ -25,8 +25,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // From one thread. None if no message is waiting. Throws Error once the neighbour has gone.
   std::optional<Message> Receive();
 
-  // 0 until Receive has seen its first packet.
+  // Both are unset until Receive has seen its first packet.
   Peer neighbour() const { return neighbour_; }
+  const ArenaView& neighbours_arena() const { return neighbours_arena_; }
   int fd() const { return socket_.fd(); }
 
  private:
@@ -39,7 +40,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   const std::shared_ptr<const Arena> arena_;
   const pid_t process_ = getpid();
   Peer neighbour_ = 0;
-  Bytes neighbours_arena_;
+  ArenaView neighbours_arena_;
 
   std::mutex mutex_;
   std::map<uint64_t, Payload> lent_;

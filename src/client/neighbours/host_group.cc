@@ -50,7 +50,10 @@ void HostGroup::Stop() {
   arrivals_.reset();
   listener_ = Descriptor();
   links_.clear();
-  channels_.clear();
+  {
+    const std::scoped_lock lock(mutex_);
+    channels_.clear();
+  }
   thread_.reset();
 }
 
@@ -131,6 +134,14 @@ void HostGroup::Send(Peer to, Message message) {
   const std::scoped_lock lock(mutex_);
   const auto channel = channels_.find(to);
   if (channel != channels_.end()) channel->second->Send(std::move(message));
+}
+
+std::optional<ArenaPlace> HostGroup::PlaceOf(const void* address) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [peer, channel] : channels_) {
+    if (auto place = channel->neighbours_arena().PlaceOf(address)) return place;
+  }
+  return arena_->view().PlaceOf(address);
 }
 
 void HostGroup::Run(std::function<void()> work, std::function<void()> done) {

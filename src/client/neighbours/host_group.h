@@ -30,6 +30,9 @@ class HostGroup final : public StewardHost {
   // To a neighbour, or to this worker itself. The payload must come from shared_memory().
   void Send(Peer to, Message message);
 
+  // None if the address is in neither this worker's arena nor a present neighbour's.
+  std::optional<ArenaPlace> PlaceOf(const void* address);
+
   void Run(std::function<void()> work, std::function<void()> done) override;
   void Schedule(Duration delay, std::function<void()> event) override;
   Parallel parallel() override { return std::bind_front(&TaskPool::ForEach, &*pool_); }

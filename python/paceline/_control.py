@@ -1,0 +1,147 @@
+"""Starting and steering a job, through the package's own `paceline` command."""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+from collections.abc import Iterator
+from importlib import resources
+from typing import Any, Literal
+
+from paceline import _convert
+from paceline._convert import JobPath
+from paceline._errors import Error, InvalidArgument
+
+ModeOrBound = Literal["lockstep", "async"] | int
+Report = dict[str, Any]
+
+_PROGRAM = str(resources.files("paceline") / "bin" / "paceline")
+_BAD_USAGE = 2
+
+
+@contextlib.contextmanager
+def local_cluster(
+    shards: int | None = None,
+    *,
+    replicas: int | None = None,
+    spares: int | None = None,
+    mode: ModeOrBound | None = None,
+    durability: Literal["disk", "memory"] | None = None,
+    folder: JobPath | None = None,
+    timeout: float | None = None,
+    **settings: float,
+) -> Iterator[str]:
+    """Runs a cluster on this machine until the block or this process ends, and gives its job.
+
+    The options and defaults are those of `paceline up`: 2 shards of 3 replicas, with a bound of 3.
+    `settings` are those of `paceline set`, such as min_workers=4. The data is deleted at the end,
+    unless it is in a `folder`, from which the job can be started again.
+    """
+    options = _flags(
+        shards=shards,
+        replicas=replicas,
+        spares=spares,
+        mode=mode,
+        durability=durability,
+        folder=None if folder is None else _convert.job_path(folder),
+        timeout=timeout,
+    )
+    options += [f"--set={name}={value}" for name, value in settings.items()]
+    owner = os.getpid()
+    # In a session of its own, so that Ctrl-C leaves it running while the workers leave.
+    holder = subprocess.Popen(
+        [_PROGRAM, "hold", *options],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+        start_new_session=True,
+    )
+    try:
+        assert holder.stdout is not None
+        if started := holder.stdout.readline():
+            yield json.loads(started)["job"]
+    finally:
+        if os.getpid() == owner:
+            # A line, since a forked child may keep the pipe from closing.
+            _, errors = holder.communicate("\n")
+            _check(holder.returncode, errors)
+
+
+def status(job: JobPath | None = None) -> Report:
+    """What `paceline status --json` prints. Here and below, `job` is as for connect."""
+    return _run("status", job)
+
+
+def checkpoint(
+    path: JobPath,
+    job: JobPath | None = None,
+    *,
+    keep: int | None = None,
+    timeout: float | None = None,
+) -> Report:
+    """Saves one version of a running job in a new folder, or with `keep` in a series of so many."""
+    return _run("checkpoint", job, os.fspath(path), keep=keep, timeout=timeout)
+
+
+def restore(path: JobPath, job: JobPath | None = None, *, timeout: float | None = None) -> Report:
+    """Loads a checkpoint, or the newest of a series, into an empty job."""
+    return _run("restore", job, os.fspath(path), timeout=timeout)
+
+
+def export(path: JobPath, job: JobPath | None = None, *, timeout: float | None = None) -> Report:
+    """Writes one version of a running job's weights as safetensors."""
+    return _run("export", job, os.fspath(path), timeout=timeout)
+
+
+def set_mode(
+    mode: ModeOrBound,
+    job: JobPath | None = None,
+    *,
+    wait: bool = False,
+    timeout: float | None = None,
+) -> Report:
+    """Switches the mode at the clock that the result has as "boundary".
+
+    With `wait` it returns once every worker is there, so a worker must not call it so in its loop.
+    """
+    return _run("mode", job, str(mode), wait=wait, timeout=timeout)
+
+
+def set_lr(
+    lr: float,
+    job: JobPath | None = None,
+    *,
+    table: str | None = None,
+    timeout: float | None = None,
+) -> Report:
+    """Changes the learning rate of one table, or of all, from the result's "boundary" on."""
+    return _run("lr", job, repr(_convert.real("lr", lr)), table=table, timeout=timeout)
+
+
+def _run(command: str, job: JobPath | None, *arguments: str, **options: object) -> Report:
+    words = [command, *_flags(job=_convert.job_path(job), json=True, **options)]
+    words += ["--", *arguments] if arguments else []
+    for word in words:
+        _convert.text(f"an argument of {command}", word)
+    done = subprocess.run([_PROGRAM, *words], capture_output=True, text=True, errors="replace")
+    _check(done.returncode, done.stderr)
+    report: Report = json.loads(done.stdout)
+    return report
+
+
+def _flags(**options: object) -> list[str]:
+    return [
+        f"--{name}" if value is True else f"--{name}={value}"
+        for name, value in options.items()
+        if value is not None and value is not False
+    ]
+
+
+def _check(exit_code: int, errors: str) -> None:
+    if exit_code == 0:
+        sys.stderr.write(errors)
+        return
+    message = errors.strip().removeprefix("paceline: ") or f"paceline ended with code {exit_code}"
+    raise InvalidArgument(message) if exit_code == _BAD_USAGE else Error(message)

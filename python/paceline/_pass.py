@@ -1,0 +1,88 @@
+"""A pass over numbered items, and the fingerprint of their data."""
+
+import ctypes
+import hashlib
+import os
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from paceline import _convert, _native
+from paceline._errors import InvalidArgument
+
+NativePass = tuple[_native.Pass, _native.PassOptions]
+
+_BLOCK_BYTES = 1 << 20
+
+
+@dataclass(frozen=True)
+class Pass:
+    """One pass over items 0 to `items` - 1, shared out among all workers that give the same name.
+
+    Each item is saved exactly once, though workers lag, die and restart. A batch has at most
+    `batch` items. A worker claims `chunk` consecutive items at a time; 0 means one step's worth.
+
+    The job remembers a finished pass. `fingerprint` identifies the data, so that using the name
+    again for other data is an error. With a seed as `shuffle`, the items come in that seed's order.
+    """
+
+    name: str
+    items: int
+    batch: int
+    chunk: int = 0
+    fingerprint: str | bytes | None = field(default=None, kw_only=True)
+    shuffle: int | None = field(default=None, kw_only=True)
+
+
+def describe_pass(shared: Pass, micro_batches: int) -> NativePass:
+    options = _native.PassOptions()
+    if (mark := shared.fingerprint) is not None:
+        if not isinstance(mark, str | bytes) or not mark:
+            raise InvalidArgument(
+                f"a fingerprint must be text or bytes, and not empty, not {type(mark).__name__}: "
+                "paceline.fingerprint(data) makes one"
+            )
+        encoded = mark.encode() if isinstance(mark, str) else mark
+        options.fingerprint, options.fingerprint_size = encoded, len(encoded)
+    if isinstance(shared.shuffle, bool):
+        raise InvalidArgument(f"shuffle takes a seed or None, not {shared.shuffle}")
+    if shared.shuffle is not None:
+        options.shuffle = ctypes.pointer(ctypes.c_uint64(_convert.count("shuffle", shared.shuffle)))
+    shape = _native.Pass(
+        _convert.text("a pass's name", shared.name),
+        _convert.count("items", shared.items, bits=63),
+        _convert.count("batch", shared.batch, bits=32) * micro_batches,
+        _convert.count("chunk", shared.chunk),
+    )
+    return shape, options
+
+
+def fingerprint(*data: ArrayLike | os.PathLike[str]) -> str:
+    """A hash for Pass(fingerprint=...) of arrays, and of the contents of files given as Paths."""
+    whole = hashlib.sha256()
+    for part in data:
+        whole.update(_hash_file(Path(part)) if isinstance(part, os.PathLike) else _hash_array(part))
+    return whole.hexdigest()[:32]
+
+
+def _hash_file(path: Path) -> bytes:
+    digest = hashlib.sha256()
+    with path.open("rb") as file:
+        while block := file.read(_BLOCK_BYTES):
+            digest.update(block)
+    return digest.digest()
+
+
+def _hash_array(given: ArrayLike) -> bytes:
+    if isinstance(given, str):
+        raise InvalidArgument(
+            f"write Path({given!r}) to hash that file, or give Pass the text as it is"
+        )
+    array = np.asarray(given)
+    if array.dtype.hasobject:
+        raise InvalidArgument("a fingerprint takes arrays of numbers or text, not of objects")
+    digest = hashlib.sha256(f"{array.dtype.str}{array.shape}".encode())
+    digest.update(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)
+    return digest.digest()

@@ -1,0 +1,39 @@
+#include "client/c_api/handles.h"
+#include "protocol/wire/ids.h"
+
+namespace pl = paceline;
+using pl::c_api::Guard;
+using pl::c_api::Queries;
+using pl::c_api::Seconds;
+
+paceline_result paceline_observe(const char* job, paceline_observer** observer) {
+  return Guard([&] { *observer = new paceline_observer(pl::observe(job)); });
+}
+
+paceline_result paceline_observer_table(paceline_observer* observer, const char* name,
+                                        double timeout, paceline_table** table) {
+  return Guard(
+      [&] { *table = new paceline_table(observer->object.table(name, Seconds(timeout))); });
+}
+
+paceline_result paceline_observer_read(paceline_observer* observer, const paceline_rows* queries,
+                                       size_t count, double timeout, paceline_read** read) {
+  return Guard([&] {
+    *read = new paceline_read(observer->object.read(Queries(queries, count), Seconds(timeout)));
+  });
+}
+
+paceline_result paceline_read_describe(const paceline_read* read, paceline_read_info* info) {
+  const pl::Read& in = read->object;
+  *info = {in.clock(), in.bound().value_or(pl::kAsync), in.min_clock(), in.version()};
+  return PACELINE_OK;
+}
+
+paceline_result paceline_read_values(const paceline_read* read, const paceline_table* table,
+                                     float** values, size_t* count) {
+  return Guard([&] {
+    const std::span<float> rows = read->object.writable(table->object);
+    *values = rows.data();
+    *count = rows.size();
+  });
+}

@@ -1,0 +1,87 @@
+#include "client/c_api/handles.h"
+#include "protocol/wire/ids.h"
+
+namespace pl = paceline;
+using pl::c_api::Guard;
+using pl::c_api::Queries;
+using pl::c_api::Seconds;
+using pl::c_api::Updates;
+
+namespace {
+
+pl::PushOptions Convert(const paceline_push_options& in) {
+  pl::PushOptions options{.examples = in.examples, .lr_scale = in.lr_scale};
+  if (in.cursor != nullptr) options.cursor.emplace(in.cursor, in.cursor_size);
+  if (in.loss != nullptr) options.loss = *in.loss;
+  return options;
+}
+
+std::shared_ptr<const void> Borrow(const paceline_loan* loan) {
+  if (loan == nullptr) return nullptr;
+  ++*loan->borrowers;
+  return {loan->borrowers.get(), [borrowers = loan->borrowers](const void*) { --*borrowers; }};
+}
+
+void Lend(const std::vector<pl::Range>& items, paceline_step& step, const paceline_range** ranges,
+          size_t* count) {
+  step.ranges.clear();
+  for (const pl::Range& range : items) step.ranges.push_back({range.begin, range.end});
+  *ranges = step.ranges.data();
+  *count = step.ranges.size();
+}
+
+}  // namespace
+
+paceline_result paceline_step_info(const paceline_step* step, int64_t* clock, int64_t* bound) {
+  *clock = step->object.clock();
+  *bound = step->object.bound().value_or(pl::kAsync);
+  return PACELINE_OK;
+}
+
+paceline_result paceline_step_read(paceline_step* step, const paceline_rows* queries, size_t count,
+                                   bool cached, double timeout, paceline_read** read) {
+  return Guard([&] {
+    *read =
+        new paceline_read(step->object.read(Queries(queries, count), {cached, Seconds(timeout)}));
+  });
+}
+
+paceline_result paceline_step_out_of_time(paceline_step* step, bool* out_of_time) {
+  return Guard([&] { *out_of_time = step->object.out_of_time(); });
+}
+
+paceline_result paceline_step_items(paceline_step* step, const paceline_range** ranges,
+                                    size_t* count) {
+  return Guard([&] { Lend(step->object.items(), *step, ranges, count); });
+}
+
+paceline_result paceline_step_take(paceline_step* step, uint64_t items,
+                                   const paceline_range** ranges, size_t* count) {
+  return Guard([&] { Lend(step->object.take(items), *step, ranges, count); });
+}
+
+paceline_result paceline_step_push(paceline_step* step, const paceline_rows* updates, size_t count,
+                                   const paceline_push_options* options, paceline_ticket** ticket) {
+  return Guard([&] {
+    *ticket = new paceline_ticket(
+        step->object.push(Updates(updates, count, Borrow(options->loan)), Convert(*options)));
+  });
+}
+
+paceline_result paceline_loan_create(paceline_loan** loan) {
+  return Guard([&] { *loan = new paceline_loan; });
+}
+
+paceline_result paceline_loan_in_use(const paceline_loan* loan, bool* in_use) {
+  *in_use = *loan->borrowers != 0;
+  return PACELINE_OK;
+}
+
+paceline_result paceline_ticket_state(const paceline_ticket* ticket, bool peek, int* status) {
+  return Guard(
+      [&] { *status = static_cast<int>(peek ? ticket->object.peek() : ticket->object.state()); });
+}
+
+paceline_result paceline_ticket_wait(const paceline_ticket* ticket, double timeout) {
+  return Guard([&] { ticket->object.wait(Seconds(timeout)); });
+}

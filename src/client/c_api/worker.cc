@@ -1,0 +1,90 @@
+#include <algorithm>
+
+#include "client/c_api/handles.h"
+
+namespace pl = paceline;
+using pl::c_api::Guard;
+using pl::c_api::Queries;
+using pl::c_api::Seconds;
+
+paceline_result paceline_connect(const char* job, const char* name, const char* host_group,
+                                 double timeout, paceline_worker** worker) {
+  return Guard([&] {
+    *worker = new paceline_worker(pl::connect(job, name, Seconds(timeout), {host_group}));
+  });
+}
+
+paceline_result paceline_worker_table(paceline_worker* worker, const char* name, double timeout,
+                                      paceline_table** table) {
+  return Guard([&] { *table = new paceline_table(worker->object.table(name, Seconds(timeout))); });
+}
+
+paceline_result paceline_worker_next(paceline_worker* worker, const paceline_pass* pass,
+                                     bool catch_up, bool trim, double timeout,
+                                     paceline_step** step) {
+  if (pass == nullptr) {
+    return Guard([&] {
+      *step = new paceline_step(worker->object.next({catch_up, trim, Seconds(timeout)}));
+    });
+  }
+  const paceline_pass_options none{};
+  return paceline_worker_next_in_pass(worker, pass, &none, catch_up, trim, timeout, step);
+}
+
+paceline_result paceline_worker_next_in_pass(paceline_worker* worker, const paceline_pass* pass,
+                                             const paceline_pass_options* options, bool catch_up,
+                                             bool trim, double timeout, paceline_step** step) {
+  return Guard([&] {
+    pl::Pass whole{pass->name, pass->items, pass->batch, pass->chunk};
+    if (options->fingerprint_size > 0) {
+      whole.fingerprint.assign(options->fingerprint, options->fingerprint_size);
+    }
+    if (options->shuffle != nullptr) whole.shuffle = *options->shuffle;
+    const std::optional<pl::Step> next =
+        worker->object.next(whole, {catch_up, trim, Seconds(timeout)});
+    *step = next ? new paceline_step(*next) : nullptr;
+  });
+}
+
+paceline_result paceline_worker_order(const paceline_worker* worker, const paceline_rows* query,
+                                      uint32_t* places) {
+  return Guard([&] {
+    std::ranges::copy(worker->object.order(query->table->object, {query->keys, query->key_count}),
+                      places);
+  });
+}
+
+paceline_result paceline_worker_allocate(const paceline_worker* worker, size_t floats,
+                                         float** values, paceline_memory** memory) {
+  return Guard([&] {
+    *memory = new paceline_memory(worker->object.allocate(floats));
+    *values = (*memory)->object.get();
+  });
+}
+
+paceline_result paceline_worker_prefetch(paceline_worker* worker, const paceline_rows* queries,
+                                         size_t count) {
+  return Guard([&] { worker->object.prefetch(Queries(queries, count)); });
+}
+
+paceline_result paceline_worker_cursor(paceline_worker* worker, const char** cursor, size_t* size) {
+  return Guard([&] {
+    worker->cursor = worker->object.cursor();
+    *cursor = worker->cursor ? worker->cursor->data() : nullptr;
+    *size = worker->cursor ? worker->cursor->size() : 0;
+  });
+}
+
+paceline_result paceline_worker_close(paceline_worker* worker, double timeout) {
+  return Guard([&] { worker->object.close(Seconds(timeout)); });
+}
+
+paceline_result paceline_worker_leave(paceline_worker* worker, double timeout) {
+  return Guard([&] { worker->object.leave(Seconds(timeout)); });
+}
+
+paceline_result paceline_table_shape(const paceline_table* table, uint32_t* dim, uint64_t* size) {
+  *dim = table->object.dim;
+  *size = table->object.size;
+  return PACELINE_OK;
+}
