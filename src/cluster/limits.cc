@@ -35,8 +35,7 @@ void RequireThreads(size_t needed) {
   RequireThreadsUnder(needed, "/proc/sys/kernel/threads-max");
   RequireThreadsUnder(needed, "/proc/sys/kernel/pid_max");
 
-  Require(needed, CgroupLimit("pids.max").value_or(needed), "threads",
-          "the control group's pids.max");
+  Require(needed, CgroupThreadLimit().value_or(needed), "threads", "the control group's pids.max");
 }
 
 void RequirePorts(size_t needed) {

@@ -1,12 +1,17 @@
+// The lowest limits on this process's control groups and those above them, in cgroup v1 and v2.
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <optional>
-#include <string_view>
 
 namespace paceline {
 
-// The lowest value of a limit, such as "pids.max", on this process's control group and those above.
-std::optional<uint64_t> CgroupLimit(std::string_view name);
+// Bytes past which the process is killed or throttled. `root` holds proc and sys.
+std::optional<uint64_t> CgroupMemoryLimit(const std::filesystem::path& root = "/");
+std::optional<uint64_t> CgroupThreadLimit(const std::filesystem::path& root = "/");
+inline std::optional<uint64_t> CgroupLimit(const char* /*memory.max*/) {
+  return CgroupMemoryLimit();
+}
 
 }  // namespace paceline
