@@ -11,13 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kIndexName = "index";
-constexpr const char* kIndexKind = "checkpoint index";
 constexpr const char* kForeign = "belongs to another checkpoint or shard";
-
-fs::path ShardFile(const fs::path& folder, uint32_t shard) {
-  return folder / fmt::format("shard-{:04}", shard);
-}
 
 [[noreturn]] void Refuse(const fs::path& file, std::string_view fault) {
   throw InvalidArgument(fmt::format("the checkpoint cannot be used: {} {}", file.string(), fault));
@@ -26,29 +20,25 @@ fs::path ShardFile(const fs::path& folder, uint32_t shard) {
 // Returns the file's checksum.
 uint64_t ReadWhole(const fs::path& file, const std::function<void(const Payload&)>& visit) {
   if (!fs::exists(file)) Refuse(file, "is missing");
-  PieceReader reader(file);
+  PieceReader reader(file, kCheckpointFormat);
   while (const std::optional<Payload> piece = reader.Next()) visit(*piece);
   const std::optional<uint64_t> checksum = reader.checksum();
   if (!checksum) Refuse(file, "is truncated or damaged");
   return *checksum;
 }
 
-fs::path UnusedFolder(const fs::path& folder) {
-  if (folder.empty()) throw InvalidArgument("no folder was named for the checkpoint");
-  if (fs::exists(folder) && !(fs::is_directory(folder) && fs::is_empty(folder))) {
-    throw InvalidArgument(fmt::format("{} exists already. Name a new folder", folder.string()));
-  }
-  const fs::path whole = fs::weakly_canonical(fs::absolute(folder));
-  return whole.has_filename() ? whole : whole.parent_path();
-}
-
 }  // namespace
+
+fs::path ShardFile(const fs::path& folder, uint32_t shard) {
+  return folder / fmt::format("shard-{:04}", shard);
+}
 
 Checkpoint::Checkpoint(fs::path folder) : folder_(std::move(folder)) {
   const fs::path file = folder_ / kIndexName;
   Payload contents;
   id_ = ReadWhole(file, [&](const Payload& piece) { contents = piece; }) | 1;
-  if (contents.size() != 1 || RecordReader(file).ReadHeader().value().kind != kIndexKind) {
+  if (contents.size() != 1 ||
+      RecordReader(file).ReadHeader(kCheckpointFormat).value().kind != kIndexKind) {
     Refuse(file, "is no checkpoint's index");
   }
   index_ = Parse<pb::CheckpointIndex>(contents[0]);
@@ -90,34 +80,6 @@ void Checkpoint::ForEachSection(const std::function<void(const Section&)>& visit
 
 void Checkpoint::Verify() const {
   ForEachSection([](const Section&) {});
-}
-
-CheckpointWriter::CheckpointWriter(const fs::path& folder)
-    : folder_(UnusedFolder(folder)), partial_(OpenFolder(folder_.string() + ".partial")) {
-  if (!partial_.TryLock()) {
-    throw InvalidArgument(fmt::format("another process is writing {}", folder.string()));
-  }
-  for (const fs::path& leftover : fs::directory_iterator(partial_.path())) fs::remove(leftover);
-}
-
-CheckpointWriter::~CheckpointWriter() {
-  if (std::error_code ignored; !finished_) fs::remove_all(partial_.path(), ignored);
-}
-
-std::unique_ptr<PieceWriter> CheckpointWriter::OpenShard(ShardIndex shard) const {
-  return std::make_unique<PieceWriter>(
-      ShardFile(partial_.path(), shard.index),
-      FileHeader{.kind = "checkpoint shard",
-                 .owner = fmt::format("shard {} of {}", shard.index, shard.count)});
-}
-
-Checkpoint CheckpointWriter::Finish(const pb::CheckpointIndex& index) {
-  PieceWriter writer(partial_.path() / kIndexName, {.kind = kIndexKind});
-  writer.Append({Serialize(index)});
-  writer.Finish();
-  Rename(partial_.path(), folder_);
-  finished_ = true;
-  return Checkpoint(folder_);
 }
 
 }  // namespace paceline

@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <filesystem>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string>
 
 #include "checkpoint/checkpoint.pb.h"
+#include "checkpoint/writer.h"
 #include "model/slice_format.h"
 #include "protocol/wire/ids.h"
 #include "storage/piece_file.h"
@@ -50,21 +50,8 @@ class Checkpoint {
   Catalog catalog_;
 };
 
-// Builds a checkpoint beside `folder`, where it appears whole or not at all.
-class CheckpointWriter {
- public:
-  // Throws InvalidArgument if the folder holds anything, or is being written by another process.
-  explicit CheckpointWriter(const std::filesystem::path& folder);
-  ~CheckpointWriter();
-
-  // Starts the shard's file afresh. Different shards may be written at once.
-  std::unique_ptr<PieceWriter> OpenShard(ShardIndex shard) const;
-  Checkpoint Finish(const pb::CheckpointIndex& index);
-
- private:
-  const std::filesystem::path folder_;
-  const File partial_;  // Holds the lock.
-  bool finished_ = false;
-};
+constexpr const char* kIndexName = "index";
+constexpr const char* kIndexKind = "checkpoint index";
+std::filesystem::path ShardFile(const std::filesystem::path& folder, uint32_t shard);
 
 }  // namespace paceline

@@ -54,18 +54,16 @@ std::vector<float> WithoutState(const Section& section) {
   return weights;
 }
 
-void CheckDestination(const std::filesystem::path& file) {
+PartialFile OpenDestination(const std::filesystem::path& file) {
   if (!file.has_filename() || (exists(file) && !is_regular_file(file))) {
     throw InvalidArgument("'" + file.string() +
                           "' is not a file. Name one, such as model.safetensors");
   }
   OpenFolder(absolute(file).parent_path());
+  return PartialFile(file);
 }
 
-}  // namespace
-
-Exported ExportCheckpoint(const Checkpoint& checkpoint, const std::filesystem::path& file) {
-  CheckDestination(file);
+Exported WriteTensors(const Checkpoint& checkpoint, const File& file) {
   SafetensorsWriter out(file, TensorsOf(checkpoint), MetadataOf(checkpoint));
   RowCounts rows_written;
   uint64_t weights = 0;
@@ -82,19 +80,32 @@ Exported ExportCheckpoint(const Checkpoint& checkpoint, const std::filesystem::p
       weights += uint64_t{section.rows} * spec.dim();
     }
   });
-  out.Finish();
   return {checkpoint.ledger().version(), weights};
 }
 
+}  // namespace
+
+Exported ExportCheckpoint(const Checkpoint& checkpoint, const std::filesystem::path& file) {
+  PartialFile out = OpenDestination(file);
+  const Exported exported = WriteTensors(checkpoint, out.file());
+  out.Publish();
+  return exported;
+}
+
 Exported ExportJob(const JobAccess& access, const std::filesystem::path& file) {
-  CheckDestination(file);
-  const std::filesystem::path scratch = file.string() + ".scratch.partial";
-  std::filesystem::remove_all(scratch);
-  const absl::Cleanup remove_scratch = [&] {
-    std::error_code ignored;
-    std::filesystem::remove_all(scratch, ignored);
-  };
-  return ExportCheckpoint(TakeCheckpoint(access, scratch), file);
+  PartialFile out = OpenDestination(file);  // Its lock guards the scratch folder too.
+  Exported exported;
+  {
+    const std::filesystem::path scratch = file.string() + ".scratch.partial";
+    std::filesystem::remove_all(scratch);
+    const absl::Cleanup remove_scratch = [&] {
+      std::error_code ignored;
+      std::filesystem::remove_all(scratch, ignored);
+    };
+    exported = WriteTensors(TakeCheckpoint(access, scratch), out.file());
+  }
+  out.Publish();
+  return exported;
 }
 
 }  // namespace paceline

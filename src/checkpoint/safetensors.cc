@@ -10,9 +10,9 @@
 
 namespace paceline {
 
-SafetensorsWriter::SafetensorsWriter(const std::filesystem::path& path, std::vector<Tensor> tensors,
+SafetensorsWriter::SafetensorsWriter(const File& file, std::vector<Tensor> tensors,
                                      const std::map<std::string, std::string>& metadata)
-    : file_(path) {
+    : file_(file) {
   // The format allows no gaps, so the wider type goes first to keep every tensor aligned.
   std::ranges::stable_sort(tensors, {}, &Tensor::type);
   nlohmann::json header = {{"__metadata__", metadata}};
@@ -34,8 +34,8 @@ SafetensorsWriter::SafetensorsWriter(const std::filesystem::path& path, std::vec
   std::string text = header.dump();
   while (text.size() % sizeof(int64_t) != 0) text += ' ';
   const uint64_t text_bytes = text.size();
-  file_.file().Write(0, std::as_bytes(std::span(&text_bytes, 1)));
-  file_.file().Write(sizeof text_bytes, std::as_bytes(std::span(text)));
+  file_.Write(0, std::as_bytes(std::span(&text_bytes, 1)));
+  file_.Write(sizeof text_bytes, std::as_bytes(std::span(text)));
   data_start_ = sizeof text_bytes + text_bytes;
 }
 
@@ -43,7 +43,7 @@ void SafetensorsWriter::WriteBytes(const std::string& tensor, uint64_t offset,
                                    std::span<const std::byte> bytes) {
   const Extent& extent = extents_.at(tensor);
   PACELINE_CHECK(extent.begin + offset + bytes.size() <= extent.end);
-  file_.file().Write(data_start_ + extent.begin + offset, bytes);
+  file_.Write(data_start_ + extent.begin + offset, bytes);
 }
 
 }  // namespace paceline

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <map>
 #include <span>
 #include <string>
@@ -22,7 +21,7 @@ class SafetensorsWriter {
   };
 
   // Throws InvalidArgument if two tensors share a name.
-  SafetensorsWriter(const std::filesystem::path& path, std::vector<Tensor> tensors,
+  SafetensorsWriter(const File& file, std::vector<Tensor> tensors,
                     const std::map<std::string, std::string>& metadata);
 
   // `first` counts elements from the tensor's start.
@@ -30,8 +29,6 @@ class SafetensorsWriter {
   void Write(const std::string& tensor, uint64_t first, std::span<const T> values) {
     WriteBytes(tensor, first * sizeof(T), std::as_bytes(values));
   }
-  // Replaces whatever is at the path, whole or not at all.
-  void Finish() { file_.Publish(); }
 
  private:
   struct Extent {
@@ -41,7 +38,7 @@ class SafetensorsWriter {
 
   void WriteBytes(const std::string& tensor, uint64_t offset, std::span<const std::byte> bytes);
 
-  PartialFile file_;
+  const File& file_;
   std::map<std::string, Extent> extents_;
   uint64_t data_start_ = 0;
 };

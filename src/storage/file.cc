@@ -35,6 +35,10 @@ File::File(fs::path path, int flags)
 
 File::~File() { close(descriptor_); }
 
+fs::path File::CurrentPath() const {
+  return fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor_));
+}
+
 uint64_t File::Size() const {
   struct stat status {};
   if (fstat(descriptor_, &status) != 0) Fail("inspect");
@@ -84,6 +88,21 @@ bool File::TryLock() const {
   return false;
 }
 
+void File::Lock() const {
+  if (flock(descriptor_, LOCK_EX) != 0) Fail("lock");
+}
+
+void File::ClaimAsDraftOf(const fs::path& destination) const {
+  // Between our open and our lock, the last writer may have published or removed this very file.
+  struct stat opened {};
+  struct stat named {};
+  if (TryLock() && fstat(descriptor_, &opened) == 0 && stat(path_.c_str(), &named) == 0 &&
+      opened.st_ino == named.st_ino) {
+    return;
+  }
+  throw InvalidArgument(fmt::format("another process is writing {}", destination.string()));
+}
+
 void File::SyncFolder(const fs::path& folder) {
   const File file(folder, O_RDONLY | O_DIRECTORY);
   if (fsync(file.descriptor_) != 0) file.Fail("sync");
@@ -95,7 +114,10 @@ void File::Fail(std::string_view action) const {
 }
 
 PartialFile::PartialFile(fs::path path)
-    : path_(std::move(path)), file_(path_.string() + ".partial", O_WRONLY | O_CREAT | O_TRUNC) {}
+    : path_(std::move(path)), file_(path_.string() + ".partial", O_WRONLY | O_CREAT | O_NOFOLLOW) {
+  file_.ClaimAsDraftOf(path_);
+  file_.Truncate(0);
+}
 
 PartialFile::~PartialFile() {
   if (std::error_code ignored; file_.path() != path_) fs::remove(file_.path(), ignored);

@@ -17,6 +17,8 @@ class File {
   ~File();
 
   const std::filesystem::path& path() const { return path_; }
+  // Where it is now: it, or a folder above it, may have been renamed since it was opened.
+  std::filesystem::path CurrentPath() const;
   uint64_t Size() const;
   void Read(uint64_t offset, std::span<std::byte> out) const;
   void Write(uint64_t offset, std::span<const std::byte> bytes) const;
@@ -29,6 +31,9 @@ class File {
   void BypassCache() const;
   // False if another File holds the lock. It ends with this object or its process.
   bool TryLock() const;
+  void Lock() const;
+  // Locks a draft of `destination`. Throws InvalidArgument if another writer has it.
+  void ClaimAsDraftOf(const std::filesystem::path& destination) const;
 
   static void SyncFolder(const std::filesystem::path& folder);
 
@@ -42,6 +47,7 @@ class File {
 // A file that replaces the one at `path` whole, or is removed.
 class PartialFile {
  public:
+  // Throws InvalidArgument while another writer has one for this path.
   explicit PartialFile(std::filesystem::path path);
   ~PartialFile();
 

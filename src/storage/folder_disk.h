@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "protocol/replica/replica_host.h"
 #include "storage/file.h"
@@ -16,9 +17,14 @@ class FolderDisk final : public Disk {
   static constexpr uint64_t kSegmentBytes = uint64_t{16} << 20;
 
   // Creates the folder if need be. Throws Error, and changes nothing, if another process uses it or
-  // it belongs to another job, shard or storage format.
+  // it belongs to another job or shard, or to a later release. It takes over files of `former_ids`:
+  // the jobs that this one was copied from.
   FolderDisk(const std::filesystem::path& folder, std::string_view job_id, ShardIndex shard,
-             uint64_t segment_bytes = kSegmentBytes);
+             uint64_t segment_bytes = kSegmentBytes,
+             const std::vector<std::string>& former_ids = {});
+
+  // It follows the folder through renames.
+  std::filesystem::path path() const { return folder_.CurrentPath(); }
 
   void Append(Version version, const Payload& record) override { log_.Append(version, record); }
   void DropThrough(Version version) override { log_.DropThrough(version); }
@@ -27,11 +33,10 @@ class FolderDisk final : public Disk {
   bool ReadSnapshot(const std::function<void(Payload)>& visit) override;
 
  private:
-  bool CheckOwner(const std::filesystem::path& file) const;
+  std::filesystem::path SnapshotFile() const { return path() / "snapshot"; }
 
   const std::string owner_;
   const File folder_;  // Holds the lock.
-  const std::filesystem::path snapshot_;
   Log log_;
 };
 

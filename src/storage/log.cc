@@ -31,10 +31,11 @@ std::string LinkTo(RecordPosition end) { return fmt::format("{:016x}", end.check
 Log::Tail::Tail(const fs::path& path, RecordPosition start)
     : file(path, O_WRONLY | O_CREAT), records(file, start), file_bytes(file.Size()) {}
 
-Log::Log(fs::path folder, std::string owner, uint64_t segment_bytes)
-    : folder_(std::move(folder)), owner_(std::move(owner)), segment_bytes_(segment_bytes) {}
+Log::Log(const File& folder, std::string owner, uint64_t segment_bytes)
+    : folder_(folder), owner_(std::move(owner)), segment_bytes_(segment_bytes) {}
 
 void Log::Recover(const std::function<void(Payload)>& visit) {
+  segments_.clear();
   spares_ = NumbersOf(kSpare);
   std::vector<uint64_t> numbers = NumbersOf(kLive);
   for (const uint64_t number : numbers) {
@@ -45,7 +46,7 @@ void Log::Recover(const std::function<void(Payload)>& visit) {
     const fs::path path = PathOf(kLive, numbers.back());
     spdlog::warn("the log is damaged: dropping {}, which lies beyond the cut", path.string());
     fs::remove(path);
-    File::SyncFolder(folder_);
+    File::SyncFolder(folder_.CurrentPath());
   }
   if (!segments_.empty()) {
     tail_ = std::make_unique<Tail>(PathOf(kLive, segments_.back().number), end_);
@@ -53,7 +54,7 @@ void Log::Recover(const std::function<void(Payload)>& visit) {
     tail_->file.Truncate(end_.offset);
     // The last process may have died before its sync, and this one will vouch for what it read.
     tail_->file.SyncData();
-    File::SyncFolder(folder_);
+    File::SyncFolder(folder_.CurrentPath());
   }
   writable_ = true;
 }
@@ -65,6 +66,7 @@ bool Log::ReadSegment(uint64_t number, const std::function<void(Payload)>& visit
   if (!segments_.empty() && header->link != LinkTo(end_)) return false;
 
   Segment& segment = segments_.emplace_back(Segment{.number = number});
+  tail_is_outdated_ = header->version < kStorageFormat.version;
   reader.EndBlock();
   while (std::optional<Record> record = reader.Next()) {
     reader.EndBlock();
@@ -78,9 +80,10 @@ bool Log::ReadSegment(uint64_t number, const std::function<void(Payload)>& visit
 void Log::Append(Version version, const Payload& record) {
   // After a failed sync the kernel may drop the pages and report the next sync as a success.
   if (!std::exchange(writable_, false)) {
-    throw Error(fmt::format("the log in {} is unread, or has failed", folder_.string()));
+    throw Error(fmt::format("the log in {} is unread, or has failed", folder_.path().string()));
   }
-  if (segments_.empty() || end_.offset >= segment_bytes_) {
+  if (std::exchange(tail_is_outdated_, false) || segments_.empty() ||
+      end_.offset >= segment_bytes_) {
     StartSegment(version, record);
   } else {
     WriteToTail(version, record);
@@ -136,7 +139,7 @@ std::vector<fs::path> Log::SegmentFiles() const {
 
 std::vector<uint64_t> Log::NumbersOf(std::string_view kind) const {
   std::vector<uint64_t> numbers;
-  for (const fs::path& path : fs::directory_iterator(folder_)) {
+  for (const fs::path& path : fs::directory_iterator(folder_.CurrentPath())) {
     uint64_t number = 0;
     if (absl::SimpleAtoi(path.stem().string(), &number) && path == PathOf(kind, number)) {
       numbers.push_back(number);
@@ -147,7 +150,7 @@ std::vector<uint64_t> Log::NumbersOf(std::string_view kind) const {
 }
 
 fs::path Log::PathOf(std::string_view kind, uint64_t number) const {
-  return folder_ / fmt::format("{:010}.{}", number, kind);
+  return folder_.CurrentPath() / fmt::format("{:010}.{}", number, kind);
 }
 
 }  // namespace paceline

@@ -17,9 +17,10 @@ namespace paceline {
 class Log {
  public:
   // A segment is closed once it holds `segment_bytes`. A record never spans two.
-  Log(std::filesystem::path folder, std::string owner, uint64_t segment_bytes);
+  Log(const File& folder, std::string owner, uint64_t segment_bytes);
 
-  // These keep the promises of Disk's ReadLog, Append and DropThrough.
+  // These keep the promises of Disk's ReadLog, Append and DropThrough. After a failure, Recover
+  // makes the log writable again.
   void Recover(const std::function<void(Payload)>& visit);
   void Append(Version version, const Payload& record);
   void DropThrough(Version version);
@@ -45,7 +46,7 @@ class Log {
   std::vector<uint64_t> NumbersOf(std::string_view kind) const;
   std::filesystem::path PathOf(std::string_view kind, uint64_t number) const;
 
-  const std::filesystem::path folder_;
+  const File& folder_;
   const std::string owner_;
   const uint64_t segment_bytes_;
 
@@ -53,6 +54,7 @@ class Log {
   std::vector<uint64_t> spares_;
   RecordPosition end_;  // In the last segment.
   std::unique_ptr<Tail> tail_;
+  bool tail_is_outdated_ = false;  // An earlier release began it.
   bool writable_ = false;
 };
 

@@ -24,8 +24,8 @@ uint64_t PieceWriter::Finish() {
   return records_.position().checksum;
 }
 
-PieceReader::PieceReader(const std::filesystem::path& path)
-    : records_(path), header_(records_.ReadHeader()) {}
+PieceReader::PieceReader(const std::filesystem::path& path, Format format)
+    : records_(path), header_(records_.ReadHeader(format)) {}
 
 std::optional<Payload> PieceReader::Next() {
   if (!header_ || checksum_) return std::nullopt;

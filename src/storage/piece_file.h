@@ -24,8 +24,8 @@ class PieceWriter {
 
 class PieceReader {
  public:
-  // Throws Error if the file cannot be opened or is in another format.
-  explicit PieceReader(const std::filesystem::path& path);
+  // Throws Error if the file cannot be opened or is from a later release.
+  explicit PieceReader(const std::filesystem::path& path, Format format = kStorageFormat);
 
   // None if the file is damaged from the start.
   const std::optional<FileHeader>& header() const { return header_; }

@@ -85,7 +85,7 @@ RecordWriter::RecordWriter(const File& file, RecordPosition start)
 }
 
 void RecordWriter::AppendHeader(const FileHeader& header) {
-  Append(kStorageFormat, Payload{Bytes::CopyOf(header.kind), Bytes::CopyOf(header.owner),
+  Append(header.version, Payload{Bytes::CopyOf(header.kind), Bytes::CopyOf(header.owner),
                                  Bytes::CopyOf(header.link)});
 }
 
@@ -143,17 +143,18 @@ void RecordWriter::WriteBuffer() {
 RecordReader::RecordReader(const std::filesystem::path& path)
     : file_(path, O_RDONLY), size_(file_.Size()) {}
 
-std::optional<FileHeader> RecordReader::ReadHeader() {
+std::optional<FileHeader> RecordReader::ReadHeader(Format format) {
   const std::optional<Record> record = Next();
   if (!record) return std::nullopt;
-  if (record->label != kStorageFormat) {
-    throw Error(fmt::format("{} is in storage format {}, but this Paceline reads format {}",
-                            file_.path().string(), record->label, kStorageFormat));
+  if (record->label > format.version) {
+    throw Error(fmt::format("{} is in {} format {}, but this Paceline reads only up to format {}",
+                            file_.path().string(), format.name, record->label, format.version));
   }
   if (record->parts.size() != 3) return std::nullopt;
   return FileHeader{.kind = std::string(record->parts[0].text()),
                     .owner = std::string(record->parts[1].text()),
-                    .link = std::string(record->parts[2].text())};
+                    .link = std::string(record->parts[2].text()),
+                    .version = record->label};
 }
 
 std::optional<Record> RecordReader::Next() {

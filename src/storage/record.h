@@ -15,7 +15,14 @@
 
 namespace paceline {
 
-constexpr uint64_t kStorageFormat = 1;
+// A release writes its own version of a format, and reads that one and all before it.
+struct Format {
+  std::string_view name;
+  uint64_t version = 0;
+};
+constexpr Format kStorageFormat = {"storage", 2};  // Of a replica's folder.
+constexpr Format kCheckpointFormat = {"checkpoint", 2};
+
 constexpr size_t kBlockBytes = 4096;
 
 struct Record {
@@ -34,6 +41,7 @@ struct FileHeader {
   std::string kind;
   std::string owner;
   std::string link;  // In a log segment, names the end of the segment before.
+  uint64_t version = kStorageFormat.version;
 };
 
 // Gathers records into aligned blocks, and writes those past the page cache.
@@ -68,8 +76,8 @@ class RecordReader {
  public:
   explicit RecordReader(const std::filesystem::path& path);
 
-  // None if it is damaged. Throws Error if the file is in another format.
-  std::optional<FileHeader> ReadHeader();
+  // None if it is damaged. Throws Error if the file is from a later release.
+  std::optional<FileHeader> ReadHeader(Format format = kStorageFormat);
   // None at the end of the file or at a bad record, where the position stays.
   std::optional<Record> Next();
   void EndBlock();

@@ -16,9 +16,11 @@ const std::vector<Texts> kRecords = {
     {"promise"}, {"round", std::string(5000, 'd')}, {}, {"a", "", "b"}, {"promise"}, {"last"}};
 
 struct OpenLog {
-  explicit OpenLog(const fs::path& folder) : log(folder, "fuzzer", 3 * kBlockBytes) {
+  explicit OpenLog(const fs::path& path)
+      : folder(OpenFolder(path)), log(folder, "fuzzer", 3 * kBlockBytes) {
     log.Recover([&](const Payload& record) { records.push_back(TextsOf(record)); });
   }
+  File folder;
   Log log;
   std::vector<Texts> records;
 };

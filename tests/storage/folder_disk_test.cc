@@ -9,6 +9,7 @@
 #include <random>
 
 #include "cluster/process.h"
+#include "storage/piece_file.h"
 #include "storage/stored_text.h"
 
 namespace paceline {
@@ -204,9 +205,42 @@ TEST_F(FolderDiskTest, ADamagedIdentityAdmitsOnlyTheOwner) {
 TEST_F(FolderDiskTest, RefusesAnotherFormat) {
   const File file(folder_ / "identity", O_WRONLY);
   RecordWriter writer(file);
-  writer.Append(kStorageFormat + 1, {});
+  writer.Append(kStorageFormat.version + 1, {});
   writer.Flush();
-  EXPECT_THAT([&] { Restart(); }, ThrowsMessage<Error>(HasSubstr("storage format 2")));
+  EXPECT_THAT([&] { Restart(); }, ThrowsMessage<Error>(HasSubstr("reads only up to format")));
+}
+
+TEST_F(FolderDiskTest, MarksAnEarlierReleasesFolderAsItsOwn) {
+  disk_.reset();
+  const fs::path identity = folder_ / "identity";
+  FileHeader header = RecordReader(identity).ReadHeader().value();
+  header.version = 1;
+  PieceWriter(identity, header).Finish();
+  Restart();
+  EXPECT_THAT(
+      [&] {
+        RecordReader(identity).ReadHeader({"storage", 1});
+      },
+      ThrowsMessage<Error>(HasSubstr("reads only up to format 1")));
+}
+
+TEST_F(FolderDiskTest, GoesOnInARenamedFolder) {
+  Append(1, 2);
+  const fs::path renamed = folder_.string() + ".renamed";
+  fs::rename(folder_, renamed);
+  Append(3, 40);
+  disk_->WriteSnapshot(ImageOf(Records(1, 5)));
+  EXPECT_FALSE(fs::exists(folder_));
+  fs::rename(renamed, folder_);
+  EXPECT_EQ(Restart(), Records(1, 40));
+  EXPECT_EQ(SnapshotOf(*disk_), Records(1, 5));
+}
+
+TEST_F(FolderDiskTest, ACopyTakesItOverForGood) {
+  Append(1, 2);
+  disk_.reset();
+  EXPECT_NO_THROW(FolderDisk(folder_, "job-b", {2, 8}, FolderDisk::kSegmentBytes, {"job-a"}));
+  EXPECT_THAT([&] { Restart(); }, ThrowsMessage<Error>(HasSubstr("in job job-b")));
 }
 
 }  // namespace
