@@ -42,6 +42,13 @@ NetworkOptions NetworkOptionsFor(const Job& job, const ServerSpec& spec) {
           .tick = Replica::kTick};
 }
 
+sigset_t ServerSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGINT, SIGTERM, kSaveSignal}) sigaddset(&signals, signal);
+  return signals;
+}
+
 }  // namespace
 
 Server::Server(const Job& job, const ServerSpec& spec)
@@ -55,6 +62,7 @@ Server::Server(const Job& job, const ServerSpec& spec)
   Disk* disk = &folder_;
   if (job.durability == Durability::kMemory) disk = &exit_disk_.emplace(folder_);
   host_.TakeTurn([&] { replica_ = std::make_unique<Replica>(std::move(config), host_, *disk); });
+  if (exit_disk_) save_reporter_.emplace(ShardOf(job, spec).index);
   SetRoom(RoomGauge(job, spec).Measure());
   monitor_.emplace(job, spec, host_.network(), [this](Metrics& metrics) {
     pb::ReplicaBeat report;
@@ -65,13 +73,31 @@ Server::Server(const Job& job, const ServerSpec& spec)
                          .on_tick = [this] { host_.TakeTurn([this] { replica_->Tick(); }); }});
 }
 
+std::string Server::Save() {
+  if (!exit_disk_) return "";
+  save_reporter_->Begin();
+  std::promise<void> saved;
+  exit_disk_->BeginSave();
+  host_.TakeTurn([&] { replica_->SaveEverything([&] { saved.set_value(); }); });
+  saved.get_future().wait();
+  std::string failure = exit_disk_->EndSave();
+  save_reporter_->End(failure);
+  return failure;
+}
+
 void Server::Stop() {
   host_.network().Stop();
-  std::promise<void> saved;
   if (exit_disk_) {
-    exit_disk_->StartWriting();
-    host_.TakeTurn([&] { replica_->SaveEverything([&] { saved.set_value(); }); });
-    saved.get_future().wait();
+    // A round that has just come in may not have reached the disk's lane yet.
+    std::promise<void> drained;
+    host_.TakeTurn([&] {
+      host_.Run(
+          Lane::kLog, [] {}, [&] { drained.set_value(); });
+    });
+    drained.get_future().wait();
+    if (const std::string failure = exit_disk_->IsCurrent() ? "" : Save(); !failure.empty()) {
+      throw Error("this replica stops without having saved what it holds: " + failure);
+    }
   }
   host_.Stop();
 }
@@ -87,12 +113,23 @@ void Server::OnMessage(Sender from, Message message) {
 void RunServer(const Job& job, const std::string& name) {
   ServerSpec spec = job.FindServer(name);
   BecomeNode(name);
+  const sigset_t signals = ServerSignals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   if (!spec.shard) spec.shard = AwaitShard(job, spec);
   if (!spec.shard) return;
   Server server(job, spec);
   spdlog::info("listening on {}, with durability {}", spec.ListenAddress(), NameOf(job.durability));
   const RoomGauge room(job, spec);
-  while (!WaitForStopSignal(1s)) server.SetRoom(room.Measure());
+  constexpr timespec kRoomInterval = {.tv_sec = 1};
+  for (int signal = 0; signal != SIGINT && signal != SIGTERM;
+       signal = sigtimedwait(&signals, nullptr, &kRoomInterval)) {
+    if (signal == kSaveSignal) {
+      const std::string failure = server.Save();
+      spdlog::info("{}", failure.empty() ? "saved" : "not saved: " + failure);
+    }
+    spec.data_dir = server.folder();  // The gauge must follow a rename too.
+    server.SetRoom(room.Measure());
+  }
   server.Stop();
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "job/job.h"
+#include "job/save_report.h"
 #include "monitor/monitor.h"
 #include "protocol/replica/replica.h"
 #include "server/threaded_host.h"
@@ -20,8 +21,11 @@ class Server {
   Server(const Job& job, const ServerSpec& spec);
   ~Server() { host_.Stop(); }
 
-  // Stops serving. Without a log, it then writes what it holds, so that a stop loses nothing.
+  // Without a log, writes what it holds, and goes on serving. Returns why it could not, or nothing.
+  std::string Save();
+  // Stops serving, and saves. Throws Error if it could not.
   void Stop();
+  std::filesystem::path folder() const { return folder_.path(); }
   void SetRoom(const pb::Room& room) {
     host_.TakeTurn([&] { replica_->SetRoom(room); });
   }
@@ -31,6 +35,7 @@ class Server {
 
   FolderDisk folder_;
   std::optional<ExitDisk> exit_disk_;
+  std::optional<SaveReporter> save_reporter_;
   ThreadedHost host_;
   std::unique_ptr<Replica> replica_;
   std::optional<Monitor> monitor_;

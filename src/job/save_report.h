@@ -1,0 +1,44 @@
+// How a server without a log is asked to save, and how it answers. The answer is a file in its
+// memory, which others read through /proc: the disk may be full, which is when it matters.
+#pragma once
+
+#include <sys/types.h>
+
+#include <csignal>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace paceline {
+
+constexpr int kSaveSignal = SIGUSR1;
+
+struct SaveReport {
+  uint32_t shard = 0;
+  uint64_t begun = 0;  // Counts of saves.
+  uint64_t ended = 0;
+  std::string failure;  // Of the last that ended; empty if it succeeded.
+};
+
+// The server's end. From construction on, it must be ready for kSaveSignal.
+class SaveReporter {
+ public:
+  explicit SaveReporter(uint32_t shard);
+  ~SaveReporter();
+  SaveReporter(const SaveReporter&) = delete;
+  SaveReporter& operator=(const SaveReporter&) = delete;
+
+  void Begin();
+  void End(std::string failure);
+
+ private:
+  void Publish() const;
+
+  const int descriptor_;
+  SaveReport report_;
+};
+
+// None if the process has nothing to save: it has a log, is still loading, or is an idle spare.
+std::optional<SaveReport> ReadSaveReport(pid_t server);
+
+}  // namespace paceline
