@@ -13,6 +13,8 @@ namespace {
 
 // A caller writes this much by itself. More would keep it from its other peers.
 constexpr size_t kInlineBytes = size_t{256} << 10;
+constexpr Duration kTurnTime = 4ms;
+constexpr size_t kMaxTurnBytes = size_t{4} << 20;
 constexpr size_t kScratchBytes = size_t{32} << 10;
 constexpr size_t kPiecesPerWrite = 512;
 constexpr size_t kMaxFarewellBytes = 1000;
@@ -135,17 +137,19 @@ void Connection::AddIncoming(Progress& progress) const {
   progress.receiving = progress.receiving || receiving_;
 }
 
-void Connection::Send(Payload pieces) {
+void Connection::Send(Payload pieces, bool urgent) {
   const size_t size = SizeOf(pieces);
   backlog_ += size;
-  {
-    const std::scoped_lock lock(mutex_);
-    if (std::exchange(writing_, true)) {
-      std::ranges::move(pieces, std::back_inserter(queued_));
-      return;
-    }
+  std::unique_lock lock(mutex_);
+  const bool idle = !std::exchange(writing_, true);
+  if (idle && size <= kMinTurnBytes) {
+    batch_ = std::move(pieces);
+  } else {
+    outbox_.Add(std::move(pieces), urgent && size <= kMinTurnBytes);
   }
-  batch_ = std::move(pieces);
+  lock.unlock();
+  if (!idle) return;
+  if (batch_.empty()) Refill();
   if (size <= kInlineBytes && !owner_.hand_over_writes) return Write();
   thread_.Post([self = shared_from_this()] { self->Write(); });
 }
@@ -180,21 +184,34 @@ void Connection::WriteWhenPossible() {
 
 void Connection::Consume(size_t count) {
   unconfirmed_ = true;
-  backlog_ -= count;
   owner_.sent_bytes.fetch_add(count, std::memory_order_relaxed);
   piece_offset_ += count;
   while (next_piece_ < batch_.size() && piece_offset_ >= batch_[next_piece_].size()) {
     piece_offset_ -= std::exchange(batch_[next_piece_++], {}).size();
   }
+  backlog_ -= count;
 }
 
 // Takes what was queued meanwhile, or gives up the right to write if that is nothing.
 bool Connection::Refill() {
   next_piece_ = 0;
+  if (backlog_ > kMinTurnBytes) MeasureTurn();
   const std::scoped_lock lock(mutex_);
-  batch_ = std::exchange(queued_, {});
+  Outbox::Turn turn = outbox_.Take(turn_bytes_);
+  batch_ = std::move(turn.pieces);
+  backlog_ += turn.added_bytes;
   writing_ = !batch_.empty();
   return writing_;
+}
+
+// An urgent frame waits for one turn here, and for one in the kernel.
+void Connection::MeasureTurn() {
+  const Time now = Time::clock::now();
+  if (now - turn_measured_ < kTurnTime) return;
+  turn_measured_ = now;
+  const uint64_t bytes = stream_.socket.bytes_per_second() / (1s / kTurnTime);
+  turn_bytes_ = std::clamp(bytes, kMinTurnBytes, kMaxTurnBytes);
+  stream_.socket.LimitUnsent(turn_bytes_);
 }
 
 }  // namespace paceline

@@ -6,6 +6,7 @@
 
 #include "net/frame.h"
 #include "net/io_thread.h"
+#include "net/outbox.h"
 #include "net/stream.h"
 #include "protocol/progress.h"
 
@@ -35,7 +36,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Reads until the connection ends.
   void Read();
   // `pieces` are whole frames.
-  void Send(Payload pieces);
+  void Send(Payload pieces, bool urgent = false);
+  // Any thread may call it. The connection then ends as if its peer had closed it.
+  void Break() const { stream_.socket.Shutdown(); }
   // Call it every kCheckPeriod. It ends a connection whose packets vanish.
   void Check();
   void Close();
@@ -47,6 +50,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool closed() const { return state_ == State::kClosed; }
 
  private:
+  static constexpr size_t kMinTurnBytes = size_t{32} << 10;
+
   // While leaving, it discards what it reads: closing at once could overtake its farewell.
   enum class State : uint8_t { kOpen, kLeaving, kClosed };
 
@@ -60,6 +65,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void WriteWhenPossible();
   void Consume(size_t count);
   bool Refill();
+  void MeasureTurn();
 
   IoThread& thread_;
   Owner& owner_;
@@ -80,13 +86,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::mutex mutex_;
   uint64_t delivered_bytes_ = 0;
   std::optional<Time> stalled_since_;
-  Payload queued_;
+  Outbox outbox_;
   bool writing_ = false;
 
   // These belong to whoever set `writing_`, who so writes without the lock.
   Payload batch_;
   size_t next_piece_ = 0;
   size_t piece_offset_ = 0;
+  size_t turn_bytes_ = kMinTurnBytes;
+  Time turn_measured_;
 };
 
 }  // namespace paceline

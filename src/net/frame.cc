@@ -60,7 +60,17 @@ Payload EncodeFarewell(std::string_view reason) {
   return {head.Share()};
 }
 
+Bytes EncodeChunkHeader(size_t bytes) {
+  const Buffer head(sizeof(FrameHeader));
+  head.As<FrameHeader>()[0] = {FrameHeader::kChunk, 0, bytes};
+  return head.Share();
+}
+
 std::span<std::byte> FrameDecoder::Space() {
+  if (stage_ == Stage::kChunk) {
+    const std::span<std::byte> space = chunks_->Space();
+    return space.first(std::min(space.size(), header_.envelope_bytes - filled_));
+  }
   if (stage_ == Stage::kHeader) {
     return std::as_writable_bytes(std::span(&header_, 1)).subspan(filled_);
   }
@@ -70,6 +80,7 @@ std::span<std::byte> FrameDecoder::Space() {
 }
 
 std::optional<Frame> FrameDecoder::Advance(size_t count) {
+  if (stage_ == Stage::kChunk) return AdvanceInChunk(count);
   filled_ += count;
   while (Space().empty()) {
     filled_ = 0;
@@ -89,6 +100,17 @@ std::optional<Frame> FrameDecoder::Advance(size_t count) {
   return std::nullopt;
 }
 
+std::optional<Frame> FrameDecoder::AdvanceInChunk(size_t count) {
+  std::optional<Frame> frame = chunks_->Advance(count);
+  filled_ += count;
+  if (filled_ == header_.envelope_bytes) {
+    filled_ = 0;
+    stage_ = Stage::kHeader;
+    if (!chunks_->InFrame()) chunks_.reset();
+  }
+  return frame;
+}
+
 std::optional<Frame> FrameDecoder::Feed(std::span<const std::byte>& bytes) {
   while (!bytes.empty()) {
     const std::span<std::byte> space = Space();
@@ -101,6 +123,12 @@ std::optional<Frame> FrameDecoder::Feed(std::span<const std::byte>& bytes) {
 }
 
 void FrameDecoder::TakeHeader() {
+  if (header_.kind == FrameHeader::kChunk && header_.envelope_bytes > 0 && !reads_chunks_) {
+    if (!chunks_) chunks_ = std::make_unique<FrameDecoder>(max_message_bytes_, places_for_);
+    chunks_->reads_chunks_ = true;
+    stage_ = Stage::kChunk;
+    return;
+  }
   if (header_.kind != FrameHeader::kMessage && header_.kind != FrameHeader::kFarewell) {
     throw InvalidArgument("malformed frame: its header is of no known kind");
   }

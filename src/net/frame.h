@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -16,6 +17,9 @@ namespace paceline {
 struct FrameHeader {
   static constexpr uint32_t kMessage = 0x01464c50;
   static constexpr uint32_t kFarewell = 0x02464c50;  // Its envelope is the reason, as text.
+  // Only `envelope_bytes` follow. Chunks, joined, make a second stream of frames, so that other
+  // frames can pass a large one.
+  static constexpr uint32_t kChunk = 0x03464c50;
 
   uint32_t kind = 0;
   uint32_t parts = 0;
@@ -28,6 +32,7 @@ constexpr size_t kMaxEnvelopeBytes = size_t{64} << 20;
 // The pieces to write, in order. They share the payload's memory.
 Payload EncodeFrame(Message message);
 Payload EncodeFarewell(std::string_view reason);
+Bytes EncodeChunkHeader(size_t bytes);
 
 struct Frame {
   Message message;
@@ -52,11 +57,12 @@ class FrameDecoder {
   std::optional<Frame> Advance(size_t count);
   // Copies from the front of `bytes`, and shortens it, until a frame is whole or none are left.
   std::optional<Frame> Feed(std::span<const std::byte>& bytes);
-  bool InFrame() const { return stage_ != Stage::kHeader || filled_ > 0; }
+  bool InFrame() const { return stage_ != Stage::kHeader || filled_ > 0 || chunks_; }
 
  private:
-  enum class Stage : uint8_t { kHeader, kPreamble, kParts };
+  enum class Stage : uint8_t { kHeader, kPreamble, kParts, kChunk };
 
+  std::optional<Frame> AdvanceInChunk(size_t count);
   void TakeHeader();
   void TakePreamble();
   void TakeParts();
@@ -75,6 +81,8 @@ class FrameDecoder {
   std::vector<Buffer> places_;        // The next one last.
   std::array<std::byte, 8> padding_;  // A place has no room for it.
   std::optional<Frame> frame_;
+  std::unique_ptr<FrameDecoder> chunks_;
+  bool reads_chunks_ = false;
 };
 
 }  // namespace paceline

@@ -220,7 +220,8 @@ void Network::Stop() { impl_->Stop(); }
 void Network::Introduce(const pb::Node& node) { impl_->routes().Introduce(node); }
 
 void Network::Send(Peer to, Message message) {
-  impl_->routes().Send(to, EncodeFrame(std::move(message)));
+  const bool urgent = message.urgent;
+  impl_->routes().Send(to, EncodeFrame(std::move(message)), urgent);
 }
 
 void Network::SendSoon(Peer to, Message message) {
@@ -228,6 +229,8 @@ void Network::SendSoon(Peer to, Message message) {
 }
 
 void Network::Flush() { impl_->routes().Flush(); }
+
+void Network::Disconnect(Peer peer) { impl_->routes().Disconnect(peer); }
 
 size_t Network::Backlog(Peer to) const { return impl_->routes().Backlog(to); }
 

@@ -15,7 +15,8 @@
 namespace paceline {
 
 // The largest message, envelope and payload together, that is accepted from each kind of sender.
-constexpr size_t kMaxClientMessageBytes = size_t{1} << 30;
+// A client's has room for a push of 1 GiB with its headers.
+constexpr size_t kMaxClientMessageBytes = (size_t{1} << 30) + (size_t{128} << 20);
 constexpr size_t kMaxNodeMessageBytes = size_t{64} << 30;
 
 struct NetworkOptions {
@@ -82,6 +83,8 @@ class Network {
   // The same, but the message waits for the next Send to that peer, for Flush, or for 2 ms.
   void SendSoon(Peer to, Message message);
   void Flush();
+  // Ends the connections with a peer. Either end may dial again.
+  void Disconnect(Peer peer);
   // Bytes still queued for a peer.
   size_t Backlog(Peer to) const;
   Progress ProgressWith(Peer peer) const;

@@ -21,6 +21,7 @@ class NetworkHost : public Interface {
   void Introduce(const pb::Node& node) override { network_.Introduce(node); }
   void Send(Peer to, Message message) override { network_.Send(to, std::move(message)); }
   void SendSoon(Peer to, Message message) override { network_.SendSoon(to, std::move(message)); }
+  void Disconnect(Peer peer) override { network_.Disconnect(peer); }
   size_t Backlog(Peer to) const override { return network_.Backlog(to); }
   Progress ProgressWith(Peer peer) const override { return network_.ProgressWith(peer); }
   void Log(std::string_view text) override { spdlog::info("{}", text); }

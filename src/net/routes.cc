@@ -20,18 +20,26 @@ void Routes::Introduce(const pb::Node& node) {
   known.address = std::move(address);
 }
 
-void Routes::Send(Peer to, Payload frame) {
+void Routes::Send(Peer to, Payload frame, bool urgent) {
   std::unique_lock lock(mutex_);
   if (auto deferred = deferred_.extract(to)) {
     std::ranges::move(frame, std::back_inserter(deferred.mapped()));
     frame = std::move(deferred.mapped());
+    urgent = false;  // Those frames must not overtake.
   }
   if (frame.empty()) return;
   const auto found = connections_.find(to);
   if (found == connections_.end()) return Hold(to, std::move(frame));
   const std::shared_ptr<Connection> connection = found->second.back();
   lock.unlock();
-  if (connection->backlog() < max_backlog_bytes_) connection->Send(std::move(frame));
+  if (connection->backlog() < max_backlog_bytes_) connection->Send(std::move(frame), urgent);
+}
+
+void Routes::Disconnect(Peer peer) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = connections_.find(peer);
+  if (found == connections_.end()) return;
+  for (const auto& connection : found->second) connection->Break();
 }
 
 bool Routes::Defer(Peer to, Payload frame) {

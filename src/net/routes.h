@@ -23,10 +23,11 @@ class Routes {
       : max_backlog_bytes_(max_backlog_bytes), dial_(std::move(dial)) {}
 
   void Introduce(const pb::Node& node);
-  void Send(Peer to, Payload frame);
+  void Send(Peer to, Payload frame, bool urgent = false);
   // Keeps the frame for the next Send to that peer, or for Flush. True if a Flush is now due.
   bool Defer(Peer to, Payload frame);
   void Flush();
+  void Disconnect(Peer peer);
 
   void Attach(const std::shared_ptr<Connection>& connection, bool dialled);
   // Each returns whether the peer has lost the way that its messages were taking.

@@ -13,9 +13,10 @@
 namespace paceline {
 namespace {
 
-// The third retransmission leaves 1.4 s after the first loss. Later ones are ever further apart, so
-// a new connection notices a healed partition sooner than this one would.
+// Later retransmissions are ever further apart, so a new connection notices a healed partition
+// sooner than this one would. A full queue can swallow a few tries in much less time.
 constexpr int kMaxIgnoredTries = 3;
+constexpr Duration kLongestUnanswered = 1400ms;
 
 void Require(bool succeeded) {
   if (!succeeded) throw Broken(DescribeSocketError(errno));
@@ -57,6 +58,8 @@ Socket Socket::Open(const Endpoint& endpoint) {
       ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   Require(socket.is_open());
   socket.Set(IPPROTO_TCP, TCP_NODELAY, 1);
+  // A heartbeat that is lost twice is tried again as soon as the first time.
+  socket.Set(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // On a dialled socket too, or its port would be barred to a node that restarts there.
   socket.Set(SOL_SOCKET, SO_REUSEADDR, 1);
   // Ends idle connections with machines that have vanished.
@@ -132,7 +135,14 @@ Socket::Delivery Socket::delivery() const {
   return {.delivered_bytes = state.acknowledged_bytes,
           .undelivered_bytes = static_cast<uint64_t>(undelivered),
           .round_trip = state.round_trip,
-          .lost = undelivered > 0 && state.ignored_tries >= kMaxIgnoredTries};
+          .lost = undelivered > 0 && state.ignored_tries >= kMaxIgnoredTries &&
+                  state.unanswered >= kLongestUnanswered};
+}
+
+uint64_t Socket::bytes_per_second() const { return TcpStateOf(fd_).bytes_per_second; }
+
+void Socket::LimitUnsent(size_t bytes) const {
+  Set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
 }
 
 void Socket::DiscardUnsentOnClose() const {

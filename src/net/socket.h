@@ -57,6 +57,10 @@ class Socket {
     bool lost = false;
   };
   Delivery delivery() const;
+  // How fast the peer has lately been taking bytes.
+  uint64_t bytes_per_second() const;
+  // Writes block while the kernel holds this much that it has not begun to send.
+  void LimitUnsent(size_t bytes) const;
   void DiscardUnsentOnClose() const;
 
   Endpoint local_endpoint() const;

@@ -14,7 +14,9 @@ TcpState TcpStateOf(int fd) {
   getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size);
   return {.acknowledged_bytes = info.tcpi_bytes_acked,
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
-          .ignored_tries = std::max(info.tcpi_retransmits, info.tcpi_probes)};
+          .bytes_per_second = info.tcpi_delivery_rate,
+          .ignored_tries = std::max(info.tcpi_retransmits, info.tcpi_probes),
+          .unanswered = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
 }
 
 }  // namespace paceline

@@ -11,7 +11,9 @@ namespace paceline {
 struct TcpState {
   uint64_t acknowledged_bytes = 0;
   Duration round_trip{};
+  uint64_t bytes_per_second = 0;
   int ignored_tries = 0;
+  Duration unanswered{};  // Since the last acknowledgement.
 };
 
 TcpState TcpStateOf(int fd);

@@ -24,6 +24,8 @@ class Host {
   virtual void Send(Peer to, Message message) = 0;
   // The same, but it may wait a millisecond or two, to share a packet with the next message.
   virtual void SendSoon(Peer to, Message message) { Send(to, std::move(message)); }
+  // Ends the connection, and frees any message that has arrived in part.
+  virtual void Disconnect(Peer /*peer*/) {}
   // Bytes still queued for a peer.
   virtual size_t Backlog(Peer to) const = 0;
   // It costs a system call, so ask only about peers that are awaited.

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "net/outbox.h"
 #include "net/test_process.h"
 
 namespace paceline {
@@ -84,10 +85,30 @@ TEST(FrameTest, PutsPartsInTheirPlacesAndWritesNothingBeyondThem) {
   }
 }
 
+TEST(FrameTest, AnUrgentFramePassesALargeOneAndAnOrdinaryOneDoesNot) {
+  const Payload payload = {Noise(301, 1), Bytes(), Noise(64, 2)};
+  for (size_t turn = 1; turn < 100; ++turn) {
+    Outbox outbox;
+    outbox.Add(EncodeFrame(Numbered(1, payload)), /*urgent=*/false);
+    outbox.Add(EncodeFrame(Numbered(2)), /*urgent=*/false);
+    std::string stream = Flatten(outbox.Take(turn).pieces);
+    outbox.Add(EncodeFrame(Numbered(3)), /*urgent=*/true);
+    for (Payload next; !(next = outbox.Take(turn).pieces).empty();) stream += Flatten(next);
+
+    const std::vector<Frame> frames = Decode(stream, 1 + Mix(turn) % 200);
+    ASSERT_EQ(frames.size(), 3);
+    EXPECT_EQ(NumberOf(frames[0].message), 3);
+    EXPECT_EQ(DigestOf(frames[1].message.payload), DigestOf(payload));
+    EXPECT_EQ(NumberOf(frames[2].message), 2);
+  }
+}
+
 TEST(FrameTest, NamesWhatIsWrongWithABadFrame) {
   constexpr uint32_t kMessage = FrameHeader::kMessage;
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"GET / HTTP/1.1\r\n\r\n", "no known kind"},
+      {Head({FrameHeader::kChunk, 0, 0}), "no known kind"},
+      {Head({FrameHeader::kChunk, 0, 99}) + Head({FrameHeader::kChunk, 0, 8}), "no known kind"},
       {Head({kMessage, kMaxParts + 1, 0}), "parts at most"},
       {Head({kMessage, 0, ~uint64_t{0}}), "envelope at most"},
       {Head({kMessage, 2, 0}, {kLimit, 1}), "bytes at most"},

@@ -125,9 +125,9 @@ TEST_P(NetworkTest, AnOversizedMessageIsRefusedBeforeItArrives) {
   TestProcess node(NodeOptions(job_));
   TestProcess client(ClientOptions(job_));
   client.Meet(node.network.address());
-  client.network.Send(node.peer, Numbered(1, Payload(1025, Noise(1 << 20, 3))));
+  client.network.Send(node.peer, Numbered(1, Payload(1024 + 129, Noise(1 << 20, 3))));
   ASSERT_TRUE(Eventually([&] { return client.disconnects > 0; }));
-  EXPECT_THAT(client.network.LastFailure(node.peer)->reason, HasSubstr("1073741824 bytes at most"));
+  EXPECT_THAT(client.network.LastFailure(node.peer)->reason, HasSubstr("1207959552 bytes at most"));
   EXPECT_EQ(node.unread(), 0);
 }
 

@@ -46,6 +46,9 @@ struct ReplicaConfig {
   std::vector<pb::Node> coordinators;
   Parallel parallel = RunInTurn;
 
+  size_t staging_bytes = size_t{1} << 30;  // Memory for pushes that are arriving or staged.
+  size_t servers_on_host = 1;              // They share its link.
+
   // A snapshot is due once the log passes this, and several times the shard's size, if the disk
   // allows.
   size_t min_log_bytes = size_t{64} << 20;

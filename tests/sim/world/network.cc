@@ -111,6 +111,14 @@ void Network::Disconnect(Process& process, Peer peer) {
                 [&process, peer] { process.LoseConnection(peer); });
 }
 
+void Network::Break(Process& process, Peer peer) {
+  Process& other = *processes_.at(peer);
+  wires_.Drop(process, other);
+  wires_.Drop(other, process);
+  Disconnect(process, peer);
+  Disconnect(other, process.peer());
+}
+
 void Network::DisconnectAllFrom(const Process& process) {
   for (const auto& [peer, other] : processes_) {
     if (other->Knows(process.peer())) Disconnect(*other, process.peer());

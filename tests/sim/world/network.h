@@ -40,6 +40,8 @@ class Network {
   void OnStopped(const Process& process) { wires_.Drop(process); }
   // Tells `process`, a little later, that its connection to `peer` broke.
   void Disconnect(Process& process, Peer peer);
+  // Ends a connection, with what was queued on it.
+  void Break(Process& process, Peer peer);
   void DisconnectAllFrom(const Process& process);
 
   void set_weather(const Weather& weather) { weather_ = weather; }

@@ -58,6 +58,12 @@ void ReplicaProcess::Boot() {
   config_.boot = random().Next();
   on_boot_(config_.shard.index);
   replica_.emplace(config_, *this, disk_);
+  replica_->SetRoom(room_);
+}
+
+void ReplicaProcess::set_room(pb::Room room) {
+  room_ = std::move(room);
+  if (replica_) replica_->SetRoom(room_);
 }
 
 void ReplicaProcess::Halt() {

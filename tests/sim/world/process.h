@@ -95,6 +95,7 @@ class Hosted : public Process, public Interface {
     Require(Knows(to), "{} sent to a peer whose address it never learned", name());
     network_.Send(*this, to, std::move(message));
   }
+  void Disconnect(Peer peer) override { network_.Break(*this, peer); }
   size_t Backlog(Peer to) const override { return network_.Backlog(*this, to); }
   Progress ProgressWith(Peer peer) const override { return ProgressOf(peer); }
   void Log(std::string_view text) override { world_.Trace(name(), "says: {}", text); }

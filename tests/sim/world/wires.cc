@@ -127,9 +127,7 @@ void Wires::TimeOut(Process& from, Process& to) {
   const int doublings = Between(from, to).timeouts++;
   if (doublings > kMostDoublings) {
     world_.Trace(from.name(), "gives up its connection to {}", to.name());
-    Connection& connection = Between(from, to);
-    connection = {.life = connection.life + 1};
-    return to.OnSegment(from.peer(), 0, /*in_part=*/false);
+    return Drop(from, to);
   }
   Later(from, to, kRetransmission * (1 << doublings), [this, &from, &to] { Transmit(from, to); });
 }
@@ -146,6 +144,12 @@ void Wires::Drop(const Process& process) {
     if (ends.first != process.peer() && ends.second != process.peer()) continue;
     connection = {.life = connection.life + 1};
   }
+}
+
+void Wires::Drop(const Process& from, Process& to) {
+  Connection& connection = Between(from, to);
+  connection = {.life = connection.life + 1};
+  to.OnSegment(from.peer(), 0, /*in_part=*/false);
 }
 
 Wires::Queue Wires::QueueOf(const Process& from, const Process& to) const {

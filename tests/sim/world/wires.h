@@ -45,6 +45,7 @@ class Wires {
   void Send(Process& from, Process& to, Message message);
   // Ends the connections of a process that has stopped.
   void Drop(const Process& process);
+  void Drop(const Process& from, Process& to);
   Queue QueueOf(const Process& from, const Process& to) const;
 
  private:
