@@ -50,3 +50,28 @@ and two stray quotes swallowed the rows between them.
 No cell says whether `1,234` is large or small, so the file's first lines decide for all of it. Deciding by
 column would miss a column of grouped whole numbers. Since no list of spellings is complete, a cell with digits and
 no letters in a column of numbers gets a warning. It is no error, because postal codes look like that.
+
+## Lists, second outcomes and numbered labels
+
+Letting the whole file choose the decimal mark had a cost that we missed: `20011,20950`, two ad ids in a TSV, showed a
+"decimal comma", became 20011.2095, and turned `1,234` in every other column into 1.234. `a|b|c` was one category, and
+a log with `click` and `nclick` trained to a perfect, useless AUC. None of the three said a word.
+
+| for lists | verdict |
+|---|---|
+| Only an option | The default would stay wrong |
+| The whole cell and its parts | Not built. Old models would keep their keys, but every combination is a new noisy row, and order would matter |
+| Decide by column, from the first lines | A column of tags may have one tag a row for thousands of lines |
+| **Split each cell that is no number, and count each part as if it stood alone** | Chosen. It needs no look-ahead, and a one-tag cell shares its key with the same tag in a list |
+
+That leaves two numbers and one comma. No cell decides it, but a column can: one fraction in ten starts with a zero and
+no id does. So a column with 20 different second parts and no such zero, or with four digits on both sides, stops the
+run and names the two options. Evidence is gathered to the end of the file, which is free, since nothing trains before that.
+
+For a second outcome we first wanted to refuse any column that determines the label. That also refuses every separable
+toy file, with which people try a tool. What marks an outcome is that it is *blank* without a click. So the rule is: set
+only in clicked rows, with a chance below 1e-9 at the file's click rate. The mirror image is no leak (a flag of robots that
+never click), unless it is the label's exact opposite. We stop rather than drop the column, because only the user knows.
+
+`--label 0` looked for a header cell "0", and found one in the first row of data. A number now means a position. The
+catch is pandas, which writes `0,1,2` as a header; with two columns that is also a fine row of data, so it counts as a header only from three.

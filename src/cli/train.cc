@@ -16,7 +16,7 @@ namespace {
 
 struct Arguments {
   std::vector<std::string> files;
-  std::string label;
+  ColumnOptions columns;
   uint64_t synthetic = 0;
   // Not the process id, which runs on other machines may have too.
   TrainOptions options{.worker_prefix = fmt::format("train-{:08x}", RandomId() >> 32)};
@@ -37,7 +37,17 @@ void DefineData(CLI::App& app, Arguments& arguments) {
   auto* files = app.add_option("FILE", arguments.files,
                                "Criteo TSV, CSV with a header, libsvm, libfm or libffm; plain or "
                                "gzipped. The last fifth of the examples is held out");
-  app.add_option("--label", arguments.label, "The label's column, if not `label` or `click`");
+  ColumnOptions& columns = arguments.columns;
+  app.add_option("--label", columns.label,
+                 "The label's column, if not `label` or `click`: its name, or its number from 0");
+  const auto add_columns = [&](const char* name, std::vector<std::string>& into, const char* help) {
+    app.add_option(name, into, help)->allow_extra_args(false)->delimiter(',')->type_name("COLUMN");
+  };
+  add_columns("--ignore", columns.ignore, "Leave a column out");
+  add_columns("--keep", columns.keep, "Train on a column although it looks like a second outcome");
+  add_columns("--multi", columns.multi, "A column holds lists of categories");
+  add_columns("--number", columns.number, "A column holds one amount in each cell");
+  add_columns("--category", columns.category, "A column holds one category in each cell");
   app.add_option("--synthetic", arguments.synthetic,
                  "Train on this many examples of the built-in click log instead")
       ->check(CLI::Range(uint64_t{1}, kMostExamples))
@@ -117,7 +127,7 @@ void PrintText(const ClickLog& log, const TrainOptions& options, const TrainRepo
 std::unique_ptr<ClickLog> OpenLog(const Arguments& arguments) {
   if (arguments.synthetic > 0) return std::make_unique<SyntheticLog>(arguments.synthetic);
   if (arguments.files.empty()) throw InvalidArgument("name a data file, or give --synthetic");
-  return std::make_unique<FileLog>(arguments.files, arguments.label);
+  return std::make_unique<FileLog>(arguments.files, arguments.columns);
 }
 
 int Run(const Arguments& arguments) {

@@ -10,7 +10,7 @@
 
 int main(int argc, char** argv) try {
   const auto start = paceline::Time::clock::now();
-  const paceline::FileLog log(std::vector<std::string>(argv + 1, argv + argc), "");
+  const paceline::FileLog log(std::vector<std::string>(argv + 1, argv + argc), {});
   const double seconds = paceline::ToSeconds(paceline::Time::clock::now() - start);
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);

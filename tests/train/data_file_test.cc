@@ -41,28 +41,30 @@ class DataFileTest : public testing::Test {
     return path;
   }
 
-  static std::vector<Example> ReadPath(const std::string& path, const std::string& label = "") {
+  static std::vector<Example> ReadPath(const std::string& path, const ColumnOptions& options = {}) {
     std::vector<Example> examples;
-    ReadDataFile(path, label, [&](const ParsedRow& row, uint64_t) {
+    ReadDataFile(path, options, [&](const ParsedRow& row, uint64_t) {
       examples.emplace_back(row.label == 1, row.features);
     });
     return examples;
   }
 
-  std::vector<Example> Parse(std::string_view text, const std::string& label = "") const {
-    return ReadPath(Write(text), label);
+  std::vector<Example> Parse(std::string_view text, const ColumnOptions& options = {}) const {
+    return ReadPath(Write(text), options);
   }
 
-  static std::string ErrorOfPath(const std::string& path, const std::string& label = "") {
+  static std::string ErrorOfPath(const std::string& path, const ColumnOptions& options = {}) {
     try {
-      ReadPath(path, label);
+      ReadPath(path, options);
     } catch (const InvalidArgument& error) {
       return error.what();
     }
     return "no error";
   }
 
-  std::string ErrorOf(std::string_view text) const { return ErrorOfPath(Write(text)); }
+  std::string ErrorOf(std::string_view text, const ColumnOptions& options = {}) const {
+    return ErrorOfPath(Write(text), options);
+  }
 
  private:
   TempFolder folder_;
@@ -108,7 +110,7 @@ TEST_F(DataFileTest, TablesAsPeopleSaveThemGiveTheCleanResult) {
        }) {
     EXPECT_EQ(Parse(saved), clean) << saved;
   }
-  EXPECT_EQ(Parse("site,bought,price\nnews,yes,2.5\nshop,no,\n", "bought"), clean);
+  EXPECT_EQ(Parse("site,bought,price\nnews,yes,2.5\nshop,no,\n", {.label = "bought"}), clean);
   EXPECT_EQ(Parse("label,n\n1,\"1,234,567.5\"\n"), Parse("label,n\n1,1234567.5\n"));
   EXPECT_EQ(Parse("label;n\n1;1.234,5\n0;12 345\n"), Parse("label,n\n1,1234.5\n0,12345\n"));
 }
@@ -126,7 +128,7 @@ TEST_F(DataFileTest, NumbersAsSpreadsheetsShowThemGiveTheCleanResult) {
       EXPECT_EQ(Parse("label\tn\n1\t" + cell), Parse("label\tn\n1\t" + plain)) << cell;
     }
   }
-  for (const std::string category : {"-", "$", "()", "--5", "(5)-", "5-5", "1,2,3", "1.2.3", "e"}) {
+  for (const std::string category : {"-", "$", "()", "--5", "(5)-", "5-5", "1.2.3", "e"}) {
     EXPECT_EQ(Parse("label\tn\n1\t" + category).at(0).second,
               (std::vector<Feature>{{HashOf(category, HashOf("n"))}}))
         << category;
@@ -142,8 +144,92 @@ TEST_F(DataFileTest, OtherCellsTellADecimalMarkFromAMarkOfThousands) {
   EXPECT_EQ(Parse("label;a;b\n1;1.234;7\n0;7;2,5\n"), large);
 }
 
+TEST_F(DataFileTest, EachValueOfAListCountsAsItWouldAlone) {
+  const auto joined = [this](const std::string& one_a_row, const ColumnOptions& options = {}) {
+    std::vector<Feature> all;
+    for (const auto& [clicked, features] : Parse("label\ttags\n" + one_a_row, options)) {
+      all.insert(all.end(), features.begin(), features.end());
+    }
+    return all;
+  };
+  for (const std::string cell :
+       {"a|b|c", "a,b,c", "a; b; c", "a^b^c", "['a', 'b', 'c']", "|a|b|c|"}) {
+    EXPECT_EQ(joined("1\t" + cell), joined("1\ta\n1\tb\n1\tc")) << cell;
+  }
+  const auto ids = joined("1\t20011\n1\t20950\n1\t7\n1\t8\n1\t9");
+  EXPECT_EQ(joined("1\t20011,20950\n1\t7,8,9"), ids);
+  EXPECT_EQ(joined("1\t20011 20950\n1\t[7 8 9]"), ids);
+  EXPECT_EQ(joined("1\tNew York").size(), 1);
+  EXPECT_EQ(joined("1\tNew York", {.multi = {"tags"}}).size(), 2);
+  EXPECT_EQ(joined("1\ta|b", {.category = {"Tags"}}),
+            (std::vector<Feature>{{HashOf("a|b", HashOf("tags"))}}));
+}
+
+TEST_F(DataFileTest, CommasThatMayBeAListOrANumberAreNotGuessedAt) {
+  const std::string pair = "label\tads\n1\t20011,20950\n";
+  EXPECT_THAT(ErrorOf(pair), HasSubstr("\"20011,20950\", so its commas may separate values"));
+  EXPECT_EQ(
+      Parse(pair, {.multi = {"ads"}}).at(0).second,
+      (std::vector<Feature>{{HashOf("20011", HashOf("ads"))}, {HashOf("20950", HashOf("ads"))}}));
+  EXPECT_EQ(Parse(pair, {.number = {"ads"}}),
+            Parse("label\tads\n1\t20011.2095\n", {.number = {"ads"}}));
+  EXPECT_EQ(Parse(pair + "0\t3,05\n"), Parse("label\tads\n1\t20011.2095\n0\t3.05\n"));
+
+  std::string short_ids = "label\tads\n";
+  for (int id = 100; id < 400; ++id) short_ids += fmt::format("{}\t{},{}\n", id % 2, id + 7, id);
+  EXPECT_THAT(ErrorOf(short_ids), HasSubstr("--multi \"ads\""));
+  EXPECT_THAT(ErrorOf(short_ids + "1\t0,5\n1\t4,5,6\n"), HasSubstr("holds \"4,5,6\""));
+}
+
+TEST_F(DataFileTest, AListColumnSaysNothingOfTheDecimalMark) {
+  EXPECT_EQ(Parse("label\tads\tn\n1\t4,5\t1,234\n0\t4,5,6\t7\n"),
+            Parse("label\tads\tn\n1\t4|5\t1234\n0\t4|5|6\t7\n"));
+}
+
+TEST_F(DataFileTest, ASecondOutcomeIsNotTrainedOnUnasked) {
+  const auto table = [](const std::function<std::string(int, bool)>& third) {
+    std::string text = third ? "slot,click,other\n" : "slot,click\n";
+    for (int row = 0; row < 400; ++row) {
+      const bool clicked = row % 4 == 0;
+      text += fmt::format("s{},{:d}{}\n", row % 3, clicked, third ? "," + third(row, clicked) : "");
+    }
+    return text;
+  };
+  for (const std::string& leaky :
+       {table([](int row, bool clicked) { return clicked ? std::to_string(1 + row % 3) : "0"; }),
+        table([](int row, bool clicked) { return clicked && row % 3 == 0 ? "TRUE" : "FALSE"; }),
+        table([](int, bool clicked) { return clicked ? "2020-01-01T10:00" : ""; }),
+        table([](int, bool clicked) { return clicked ? "0" : "1"; })}) {
+    EXPECT_THAT(ErrorOf(leaky), HasSubstr("column \"other\" gives the label away"));
+    EXPECT_EQ(Parse(leaky, {.ignore = {"other"}}), Parse(table({})));
+    EXPECT_NE(Parse(leaky, {.keep = {"2"}}), Parse(table({})));
+  }
+  // A rare flag that happens to fall on clicks, and a flag of robots that never click.
+  EXPECT_EQ(Parse(table([](int row, bool) { return row % 100 == 0 ? "1" : "0"; })).size(), 400);
+  EXPECT_EQ(Parse(table([](int row, bool) { return row % 2 == 1 ? "1" : "0"; })).size(), 400);
+  EXPECT_THAT(ErrorOf(table({}), {.ignore = {"slots"}}), HasSubstr("no column \"slots\""));
+  EXPECT_THAT(ErrorOf(table({}), {.ignore = {"click"}}), HasSubstr("is the label"));
+  EXPECT_THAT(ErrorOf("1 3:1\n", {.ignore = {"3"}}), HasSubstr("no columns to name"));
+}
+
+TEST_F(DataFileTest, ALabelGivenByNumberLosesNoRow) {
+  const auto named = Parse("label,1,2\n0,news,7\n1,shop,0\n");
+  EXPECT_EQ(Parse("0,news,7\n1,shop,0\n", {.label = "0"}), named);
+  EXPECT_EQ(Parse("Day 1\n\n0;news;7\n1;shop;0\n", {.label = "0"}), named);
+  EXPECT_EQ(Parse("0,1,2\n0,news,7\n1,shop,0\n", {.label = "0"}), named);
+  EXPECT_EQ(Parse(",0,1,2\n0,0,news,7\n1,1,shop,0\n", {.label = "0"}), named);
+  EXPECT_EQ(Parse("y,1,2\n0,news,7\n1,shop,0\n", {.label = "0"}), named);
+  EXPECT_EQ(Parse("news,1,7\nshop,0,0\n", {.label = "1"}),
+            Parse("0,click,2\nnews,1,7\nshop,0,0\n"));
+  EXPECT_EQ(Parse("site,2024\nnews,1\n", {.label = "2024"}), Parse("site,click\nnews,1\n"));
+  EXPECT_EQ(Parse(CriteoLine(0) + CriteoLine(1), {.label = "0"}),
+            Parse(CriteoLine(0) + CriteoLine(1)));
+  EXPECT_EQ(Parse("0,1\n1,0\n0,1\n", {.label = "0"}).size(), 3);
+  EXPECT_THAT(ErrorOf("yes,news\nno,shop\n", {.label = "yes"}), HasSubstr("not a value"));
+}
+
 TEST_F(DataFileTest, AnUnreadableNumberAmongNumbersIsNamedOnce) {
-  const auto parser = RecogniseHeader("label,n,day", "", "");
+  const auto parser = RecogniseHeader("label,n,day", "", {});
   std::vector<std::string> doubts;
   for (const std::string_view line : {"1,<5,2020-01-01", "1,NA,2020-01-02", "0,7,", "0,8*,"}) {
     ParsedRow row;
@@ -165,7 +251,7 @@ TEST_F(DataFileTest, HeaderlessFilesAsPeopleSaveThemGiveTheCleanResult) {
 TEST_F(DataFileTest, QuotedCellsMayHoldSeparatorsQuotesAndLineEnds) {
   const auto rows = Parse("label,text,n\n1,\"a, \"\"b\"\"\nc\",1\n0,5\" disk,1\n");
   ASSERT_EQ(rows.size(), 2);
-  EXPECT_EQ(rows[0].second.at(1), rows[1].second.at(1));
+  EXPECT_EQ(rows[0].second.back(), rows[1].second.back());
 }
 
 TEST_F(DataFileTest, ABadLineIsNamedWithItsCause) {
@@ -174,7 +260,8 @@ TEST_F(DataFileTest, ABadLineIsNamedWithItsCause) {
   EXPECT_THAT(ErrorOf("1 0:3:1\n0 4:1\n"), HasSubstr("data:2: expected field:index:value"));
   EXPECT_THAT(ErrorOf("2 3:1\n"), HasSubstr("data:1: the label is \"2\""));
   EXPECT_THAT(ErrorOf("1 3:1\n0 3:1\n-1 3:1\n"), HasSubstr("data:3: the labels include both"));
-  EXPECT_THAT(ErrorOf(CriteoLine(1) + CriteoLine(0, "x")), HasSubstr("data:2: column 2 holds"));
+  EXPECT_THAT(ErrorOf(CriteoLine(1) + CriteoLine(0, "x")),
+              HasSubstr("data:2: column \"i1\" holds"));
   EXPECT_THAT(ErrorOf("1\t2\n" + CriteoLine(0)), HasSubstr("data:1: expected 40 columns"));
   EXPECT_THAT(ErrorOf("#N/A" + CriteoLine(0) + CriteoLine(0)), HasSubstr("data:1: the label is"));
   EXPECT_THAT(ErrorOf("label,a\n1,x\n0,y,z\n"), HasSubstr("data:3: expected 2 columns"));
@@ -190,7 +277,8 @@ TEST_F(DataFileTest, AnUnusableFileIsRefusedWithItsCause) {
   EXPECT_THAT(ErrorOf("label,click\n1,0\n"), HasSubstr("more than one column"));
   EXPECT_THAT(ErrorOf(std::string("\xFF\xFEl\0a\0", 6)), HasSubstr("not UTF-8"));
   EXPECT_THAT(ErrorOf(std::string(2 * LineReader::kLongestLine, 'x')), HasSubstr("longer than"));
-  EXPECT_THAT(ErrorOfPath(Write("y,a\n1,x\n"), "z"), HasSubstr("no header with the column \"z\""));
+  EXPECT_THAT(ErrorOfPath(Write("y,a\n1,x\n"), {.label = "z"}),
+              HasSubstr("no header with the column \"z\""));
   EXPECT_THAT(ErrorOfPath(Write("") + ".absent"), HasSubstr("No such file"));
 }
 
@@ -207,7 +295,7 @@ TEST_F(DataFileTest, GzipIsReadAndItsTruncationNoticed) {
 TEST_F(DataFileTest, AFileLogLoadsAnyRangeOfItsFilesAndHoldsOutTheLastFifth) {
   const std::vector<std::string> paths{Write("1 1:1\n0 2:0.5 3:1 4:0.25\n0\n", "a"),
                                        Write("1 5:1 6:1\n0 7:0.5 8:1\n", "b")};
-  const FileLog log(paths, "");
+  const FileLog log(paths, {});
   EXPECT_EQ(log.training_size(), 4);
   EXPECT_EQ(log.held_out().end, 5);
   Batch batch;
@@ -220,7 +308,7 @@ TEST_F(DataFileTest, AFileLogLoadsAnyRangeOfItsFilesAndHoldsOutTheLastFifth) {
     }
   }
   EXPECT_EQ(loaded, Parse("0 2:0.5 3:1 4:0.25\n0\n1 5:1 6:1\n0 7:0.5 8:1\n"));
-  EXPECT_NE(log.digest(), FileLog(std::vector{paths[1], paths[0]}, "").digest());
+  EXPECT_NE(log.digest(), FileLog(std::vector{paths[1], paths[0]}, {}).digest());
 }
 
 }  // namespace

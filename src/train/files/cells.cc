@@ -72,7 +72,7 @@ std::optional<int> ParseLabel(std::string_view text) {
     if (*number == 1 || *number == 0 || *number == -1) return static_cast<int>(*number);
     return std::nullopt;
   }
-  const std::string word = absl::AsciiStrToLower({text.data(), text.size()});
+  const std::string word = Lowered(text);
   if (word == "true" || word == "yes") return 1;
   if (word == "false" || word == "no") return 0;
   return std::nullopt;
@@ -84,6 +84,8 @@ int RequireLabel(std::string_view text) {
       "the label is {}, but must be 1 or true for a click, and 0, -1 or false otherwise",
       Excerpt(text)));
 }
+
+std::string Lowered(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
 
 std::string Excerpt(std::string_view text) {
   constexpr size_t kLongest = 60;

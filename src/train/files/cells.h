@@ -23,6 +23,8 @@ int RequireLabel(std::string_view text);
 // Not any line that starts with #, since spreadsheets write errors such as #N/A into cells.
 inline bool IsComment(std::string_view line) { return line == "#" || line.starts_with("# "); }
 
+std::string Lowered(std::string_view text);
+
 // A user's text for a message: quoted, escaped and short.
 std::string Excerpt(std::string_view text);
 

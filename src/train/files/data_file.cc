@@ -24,7 +24,7 @@ class DataFile {
  public:
   DataFile(const std::string& path, const RowSink& sink) : path_(path), sink_(sink) {}
 
-  void Read(const std::string& label) {
+  void Read(const ColumnOptions& options) {
     LineReader reader(path_);
     std::vector<Line> head;
     while (head.size() < kLinesToPreview) {
@@ -33,14 +33,17 @@ class DataFile {
       if (head.empty() && text->find_first_not_of(kFiller) == std::string_view::npos) continue;
       head.push_back({std::string(*text), line_number_});
     }
-    const std::span<const Line> rows = std::span(head).subspan(Recognise(head, label));
-    for (const Line& line : rows) parser_->Preview(line.text);
+    const std::span<const Line> rows = std::span(head).subspan(Recognise(head, options));
+    std::vector<std::string_view> texts(rows.size());
+    std::ranges::transform(rows, texts.begin(), &Line::text);
+    parser_->Preview(texts);
     for (const Line& line : rows) Parse(line.text, line.number, reader);
     while (const auto text = NextLine(reader)) Parse(*text, line_number_, reader);
     line_number_ = open_row_.number;
     if (!open_row_.text.empty()) throw InvalidArgument("a quote is never closed");
     line_number_ = 0;
     if (rows_ == 0) throw InvalidArgument("there are no examples in it");
+    parser_->Finish();
   }
 
   std::string Place() const {
@@ -59,15 +62,18 @@ class DataFile {
   }
 
   // Chooses the parser, and returns the index of the first line that is not a title.
-  size_t Recognise(const std::vector<Line>& head, const std::string& label) {
+  size_t Recognise(const std::vector<Line>& head, const ColumnOptions& options) {
     for (size_t i = 0; i < std::min(head.size(), kLinesToRecognise); ++i) {
       line_number_ = head[i].number;
       const std::string_view next = i + 1 < head.size() ? head[i + 1].text : std::string_view();
-      if (!IsComment(head[i].text)) parser_ = RecogniseHeader(head[i].text, next, label);
+      if (!IsComment(head[i].text)) parser_ = RecogniseHeader(head[i].text, next, options);
       if (parser_) return SkipTitles(head, i);
-      if (!label.empty()) continue;
-      parser_ = RecogniseSparse(head[i].text);
-      if (!parser_) parser_ = RecogniseCriteo(head[i].text);
+      if (options.LabelMayComeFirst()) parser_ = RecogniseSparse(head[i].text);
+      if (parser_ && options.DescribesFeatures()) {
+        throw InvalidArgument("this is index:value data, which has no columns to name");
+      }
+      if (!parser_) parser_ = RecogniseCriteo(head[i].text, options);
+      if (!parser_) parser_ = RecogniseBareTable(head[i].text, options);
       if (parser_) {
         // With no header to mark the start, a line that may be a damaged row must be reported.
         const auto first_row = std::ranges::find_if_not(head, IsTitle, &Line::text);
@@ -76,13 +82,14 @@ class DataFile {
     }
     line_number_ = head.empty() ? 0 : head.front().number;
     if (head.empty()) throw InvalidArgument("the file is empty");
-    throw InvalidArgument(
-        fmt::format("{}; the line is {}", WhyUnrecognised(label), Excerpt(head.front().text)));
+    throw InvalidArgument(fmt::format("{}; the line is {}", WhyUnrecognised(options.label),
+                                      Excerpt(head.front().text)));
   }
 
   static std::string WhyUnrecognised(const std::string& label) {
     if (!label.empty()) return fmt::format("found no header with the column {}", Excerpt(label));
-    return "found no header with a column \"label\" or \"click\" (--label names another), and this "
+    return "found no header with a column \"label\" or \"click\" (--label names another, or gives "
+           "its number), and this "
            "is not libsvm, libfm, libffm or Criteo's 40 columns either";
   }
 
@@ -144,10 +151,10 @@ class DataFile {
 
 }  // namespace
 
-void ReadDataFile(const std::string& path, const std::string& label, const RowSink& sink) {
+void ReadDataFile(const std::string& path, const ColumnOptions& options, const RowSink& sink) {
   DataFile file(path, sink);
   try {
-    file.Read(label);
+    file.Read(options);
   } catch (const InvalidArgument& error) {
     throw InvalidArgument(fmt::format("{}: {}", file.Place(), error.what()));
   }

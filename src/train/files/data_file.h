@@ -10,8 +10,8 @@ namespace paceline {
 
 using RowSink = std::function<void(const ParsedRow& row, uint64_t bytes_read)>;
 
-// Streams a file's rows, and tells its format from its first lines. `label` names the label's
-// column, or is empty. Throws InvalidArgument, starting with the path and the line number.
-void ReadDataFile(const std::string& path, const std::string& label, const RowSink& sink);
+// Streams a file's rows, and tells its format from its first lines. Throws InvalidArgument,
+// starting with the path and the line number.
+void ReadDataFile(const std::string& path, const ColumnOptions& options, const RowSink& sink);
 
 }  // namespace paceline

@@ -71,14 +71,14 @@ uint64_t WordAt(const Spool& spool, uint64_t index) {
 
 }  // namespace
 
-FileLog::FileLog(std::span<const std::string> paths, const std::string& label) {
+FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& options) {
   uint64_t all_bytes = 1;
   for (const std::string& path : paths) all_bytes += KnownSize(path);
   ProgressBar bar;
   uint64_t earlier_bytes = 0;
   AppendWord(offsets_, 0);
   for (const std::string& path : paths) {
-    ReadDataFile(path, label, [&](const ParsedRow& row, uint64_t bytes_read) {
+    ReadDataFile(path, options, [&](const ParsedRow& row, uint64_t bytes_read) {
       Append(row);
       if (size_ % kRowsPerProgressUpdate != 0) return;
       bar.Show("reading",

@@ -14,8 +14,8 @@ namespace paceline {
 // workers can jump to any example, even of a gzipped file or a pipe.
 class FileLog final : public ClickLog {
  public:
-  // Shows a progress bar. `label` names the label's column, or is empty.
-  FileLog(std::span<const std::string> paths, const std::string& label);
+  // Shows a progress bar.
+  FileLog(std::span<const std::string> paths, const ColumnOptions& options);
 
   uint64_t training_size() const override { return size_ * 4 / 5; }
   Range held_out() const override { return {training_size(), size_}; }

@@ -3,11 +3,13 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "train/batch.h"
+#include "train/files/column_options.h"
 
 namespace paceline {
 
@@ -25,9 +27,11 @@ class RowParser {
 
   virtual ~RowParser() = default;
   // Shown the first lines before any is parsed, to learn how the file writes its numbers.
-  virtual void Preview(std::string_view /*line*/) {}
+  virtual void Preview(std::span<const std::string_view> /*lines*/) {}
   // Throws InvalidArgument for a bad line, and leaves it to the caller to say where that is.
   virtual Outcome Parse(std::string_view line, ParsedRow& row) = 0;
+  // Throws InvalidArgument if the file as a whole shows that its rows may have been misread.
+  virtual void Finish() const {}
 };
 
 // Each returns a parser if `line` looks like the first line of its format, or else null.
@@ -35,10 +39,11 @@ class RowParser {
 // libsvm, libfm and libffm: `label index:value ...` or `label field:index:value ...`.
 std::unique_ptr<RowParser> RecogniseSparse(std::string_view line);
 // No header; a label, 13 numbers and 26 categories.
-std::unique_ptr<RowParser> RecogniseCriteo(std::string_view line);
-// A header that names the column `label`, or if that is empty, a column "label" or "click".
-// `next_line` tells a header with spaces between its names from a title.
+std::unique_ptr<RowParser> RecogniseCriteo(std::string_view line, const ColumnOptions& options);
+// A header with the label's column. `next_line` tells a header from a title.
 std::unique_ptr<RowParser> RecogniseHeader(std::string_view line, std::string_view next_line,
-                                           std::string_view label);
+                                           const ColumnOptions& options);
+// Any other table with no header, whose label the options give by its number.
+std::unique_ptr<RowParser> RecogniseBareTable(std::string_view line, const ColumnOptions& options);
 
 }  // namespace paceline
