@@ -60,3 +60,15 @@ A rolling restart leaves each shard's primary wherever the last failover put it.
 more thing to remember at night, so a primary goes back to its own seat after that replica has been well for 15 s,
 one shard every half second. A replica that was demoted for being slow or cut off must restart first, or a bad one
 would be tried again for ever.
+
+## Placement that heals
+
+A spare may sit beside another replica of the shard, because two copies in one place beat a missing one. But nothing
+undid that. In an outside audit the shard stayed so, with no warning, after the lost replica had returned, and that one
+host's power cut later stopped the job.
+
+Refusing such a spare would leave two copies in all, on two hosts, where either host's loss stops the job: worse. A
+`rebalance` command has the fault named above. So the planner looks again whenever a shard is whole: if one host or zone
+holds a majority, and a spare that has been up for `replace_timeout` lessens that, the stand-in gives way to it. A move
+must lessen the crowding by host or by zone and worsen neither, so moves cannot cycle. Until then `status` names the
+host. A job that has only one host, as a local cluster does, is not warned.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "base/host_name.h"
@@ -74,7 +75,7 @@ std::string SeatPlanner::Plan(Position at, const pb::MoveRequest& request,
   const auto [same_host, same_zone] = Crowding(at, spare->node);
   const auto [host_now, zone_now] = Crowding(at, holder.node);
   const auto decisive = [&](size_t others, size_t now) {
-    return others > now && 2 * (others + 1) >= roster_.voters();
+    return others > now && IsDecisive(others);
   };
   if (roster_.Serving(holder) && (decisive(same_host, host_now) || decisive(same_zone, zone_now))) {
     return fmt::format("{} in place of {} would put the majority of shard {} in one {}",
@@ -120,6 +121,84 @@ std::pair<size_t, size_t> SeatPlanner::Crowding(Position at, const pb::Node& nod
 }
 
 void SeatPlanner::Review(Duration patience) {
+  Replace(patience);
+  std::map<Peer, Time> spare_since;
+  for (const auto& [name, spare] : roster_.spares()) {
+    if (!roster_.Reachable(spare)) continue;
+    spare_since[spare.peer] = spare_since_.try_emplace(spare.peer, host_.Now()).first->second;
+  }
+  spare_since_ = std::move(spare_since);
+  if (spare_since_.empty()) return;
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) Spread(shard, patience);
+}
+
+// Each move lessens the crowding, so they cannot go round in circles.
+void SeatPlanner::Spread(uint32_t shard, Duration patience) {
+  const auto serving = [this](const ReplicaRoster::Seat& seat) { return roster_.Serving(seat); };
+  if (!std::ranges::all_of(roster_.seats(shard), serving)) return;
+  std::optional<Position> vacated;
+  const Spare* newcomer = nullptr;
+  for (uint32_t index = 0; index < roster_.voters(); ++index) {
+    const Position at{shard, index};
+    const pb::Node& holder = roster_.seat(at).node;
+    const auto [host_now, zone_now] = Crowding(at, holder);
+    if (!IsDecisive(host_now) && !IsDecisive(zone_now)) continue;
+    const Spare* spare = BestSpare(at, {}, keeper_.assignments());
+    if (spare == nullptr || host_.Now() - spare_since_.at(spare->peer) < patience) continue;
+    const auto [host, zone] = Crowding(at, spare->node);
+    if (host > host_now || zone > zone_now || host + zone == host_now + zone_now) continue;
+    // The stand-in leaves, rather than a replica that the job file put there.
+    const bool stands_in = std::ranges::any_of(keeper_.assignments(), [&](const auto& entry) {
+      return entry.node().name() == holder.name();
+    });
+    if (vacated && !stands_in) continue;
+    vacated = at;
+    newcomer = spare;
+  }
+  if (!vacated) return;
+  pb::MoveRequest request;
+  request.set_to(newcomer->node.name());
+  Assignments plan = keeper_.assignments();
+  Plan(*vacated, request, plan);
+  Adopt(std::move(plan), "that spreads the shard better");
+}
+
+std::vector<std::string> SeatPlanner::Warnings() const {
+  constexpr size_t kShardsNamed = 3;
+  std::set<std::string_view> hosts;
+  std::set<std::string_view> zones;
+  const auto count = [&](const pb::Node& node) {
+    hosts.insert(HostOf(node.address()));
+    zones.insert(node.zone());
+  };
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    for (const ReplicaRoster::Seat& seat : roster_.seats(shard)) count(seat.node);
+  }
+  for (const auto& [name, spare] : roster_.spares()) count(spare.node);
+
+  std::vector<std::string> warnings;
+  size_t crowded = 0;
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    for (uint32_t index = 0; index < roster_.voters(); ++index) {
+      const pb::Node& node = roster_.seat({shard, index}).node;
+      const auto [same_host, same_zone] = Crowding({shard, index}, node);
+      const bool by_host = hosts.size() > 1 && IsDecisive(same_host);
+      if (!by_host && !(zones.size() > 1 && IsDecisive(same_zone))) continue;
+      if (++crowded > kShardsNamed) break;
+      warnings.push_back(fmt::format(
+          "losing {0} {1} would stop the job, since shard {2} has no majority without it; start a "
+          "spare in another {0}",
+          by_host ? "host" : "zone", by_host ? HostOf(node.address()) : node.zone(), shard));
+      break;
+    }
+  }
+  if (crowded > kShardsNamed) {
+    warnings.push_back(fmt::format("{} more shards are crowded likewise", crowded - kShardsNamed));
+  }
+  return warnings;
+}
+
+void SeatPlanner::Replace(Duration patience) {
   std::map<Peer, Time> away_since;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
     for (uint32_t index = 0; index < roster_.seats(shard).size(); ++index) {

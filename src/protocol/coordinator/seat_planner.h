@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "protocol/coordinator/notebook.h"
 #include "protocol/coordinator/record_keeper.h"
@@ -19,8 +20,11 @@ class SeatPlanner {
 
   // Starts all of the moves or none. Returns why not; empty if they are under way or done.
   std::string OnRequest(const pb::MoveRequest& request);
-  // Sends spares to the seats of replicas that have been away for this long.
+  // Sends spares to the seats of replicas that have been away for this long, and to those that
+  // crowd a shard into one host or zone.
   void Review(Duration patience);
+  // A sentence for each shard that one host or zone could stop, in a job that has others.
+  std::vector<std::string> Warnings() const;
   // Takes the shard's move one stage on, with the record's next write. `logged` is the seating that
   // the prepared round holds.
   void Promote(uint32_t shard, const pb::Seating& logged);
@@ -33,6 +37,11 @@ class SeatPlanner {
   const Spare* BestSpare(Position at, const pb::MoveRequest& request,
                          const Assignments& plan) const;
   std::pair<size_t, size_t> Crowding(Position at, const pb::Node& node) const;
+  bool IsDecisive(size_t others) const {
+    return 2 * (others + 1) >= roster_.voters() && others > 0;
+  }
+  void Replace(Duration patience);
+  void Spread(uint32_t shard, Duration patience);
   void Adopt(Assignments plan, std::string_view why);
   void Note(std::string text) { notebook_.Note("move", std::move(text)); }
 
@@ -41,6 +50,7 @@ class SeatPlanner {
   RecordKeeper& keeper_;
   Notebook& notebook_;
   std::map<Peer, Time> away_since_;
+  std::map<Peer, Time> spare_since_;  // Reachable ever since.
 };
 
 }  // namespace paceline
