@@ -19,7 +19,9 @@ constexpr Duration kCoordinatorSilence = 350ms;
 
 Session::Session(SessionConfig config, Host& host, StewardHost* steward_host)
     : host_(host),
-      job_{.session = config.session, .shards = config.shards},
+      job_{.session = config.session,
+           .shards = config.shards,
+           .turn_free_bytes = config.turn_free_bytes},
       stager_(host, job_),
       reader_(host, job_),
       commands_(job_, stager_),

@@ -20,6 +20,8 @@ struct SessionConfig {
   std::vector<pb::Node> coordinators;
   uint32_t shards = 1;
   std::string worker_name;  // Empty for an observer or an operator.
+  size_t turn_free_bytes = JobView().turn_free_bytes;
+  bool default_name = false;  // No other process will ever use the name, so the job may forget it.
 };
 
 // A client's side of the protocol. Nothing here waits: the caller asks again after each event.
