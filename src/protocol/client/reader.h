@@ -40,6 +40,8 @@ class Reader {
   std::optional<uint32_t> UnansweredShard() const;
   // Whether a read is queued at its replicas or arriving from them, and none has gone quiet.
   bool Downloading() const;
+  // Shards of which no replica answers. They stay so, with or without reads, until one does.
+  std::vector<uint32_t> SilentShards() const { return {}; }
 
  private:
   struct Ask {

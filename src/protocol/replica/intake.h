@@ -33,6 +33,9 @@ class Intake {
   void DropSettled();
 
   size_t staged_bytes() const { return staged_bytes_; }
+  // Whether pushes wait for a turn because the link is full.
+  bool WaitsForLink() const { return waits_for_link_; }
+  void set_waits_for_link(bool waits) { waits_for_link_ = waits; }
   size_t pushed_bytes() const { return pushed_bytes_; }
 
  private:
@@ -53,6 +56,7 @@ class Intake {
   std::map<Key, Staged> staged_;
   size_t staged_bytes_ = 0;
   size_t pushed_bytes_ = 0;
+  bool waits_for_link_ = false;
 
   Summer summer_;         // Used on the sum lane only.
   std::set<Key> summed_;  // What the summer holds once that lane has caught up.

@@ -19,6 +19,10 @@ struct Habits {
   uint64_t wait_percent = 0;    // Of steps, whose ticket is waited for.
   uint64_t sparse_percent = 0;  // Of cells and tables, which a push leaves out.
   int host_group = 0;           // 0 for none.
+  bool redoes = false;
+  uint64_t stall_percent = 0;
+  uint64_t idle_percent = 0;
+  uint64_t pause_percent = 0;
 };
 
 // The shape of a job. The defaults suit scripted tests.
@@ -35,6 +39,7 @@ struct Plan {
   bool age_aware = false;
   uint64_t pass_items = 0;  // If positive, workers go through one such pass after another.
   int host_groups = 0;
+  size_t turn_free_bytes = size_t{64} << 10;  // With 0, every slice and answer waits for a turn.
   Habits habits;
 };
 
