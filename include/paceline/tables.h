@@ -1,31 +1,62 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
+#include <string>
 #include <variant>
 
 namespace paceline {
 
 // How the servers turn a round's summed pushes into new weights.
 struct Add {};
+// For a dense table of statistics. Push values times the step's examples, and it holds their mean.
+struct Mean {};
 struct SGD {
   double lr = 0.01;
+  double momentum = 0;
+  double dampening = 0;
+  bool nesterov = false;
 };
 struct Adagrad {
   double lr = 0.01;
   double eps = 1e-10;
   double initial_accumulator_value = 0;
+  double lr_decay = 0;
 };
 struct RowWiseAdagrad {
   double lr = 0.01;
   double eps = 1e-10;
   double initial_accumulator_value = 0;
+  double lr_decay = 0;
 };
 struct Adam {
   double lr = 0.001;
   double beta1 = 0.9;
   double beta2 = 0.999;
   double eps = 1e-8;
+  bool amsgrad = false;
+};
+struct AdamW {
+  double lr = 0.001;
+  double beta1 = 0.9;
+  double beta2 = 0.999;
+  double eps = 1e-8;
+  double weight_decay = 0.01;  // Unless the table's options set one.
+  bool amsgrad = false;
+};
+struct SparseAdam {
+  double lr = 0.001;
+  double beta1 = 0.9;
+  double beta2 = 0.999;
+  double eps = 1e-8;
+};
+struct RMSprop {
+  double lr = 0.01;
+  double alpha = 0.99;
+  double eps = 1e-8;
+  double momentum = 0;
+  bool centered = false;
 };
 struct FTRL {
   double lr = 0.05;
@@ -33,7 +64,13 @@ struct FTRL {
   double l1 = 0;
   double l2 = 0;
 };
-using Optimizer = std::variant<Add, SGD, Adagrad, RowWiseAdagrad, Adam, FTRL>;
+// Any of the above by the names of its type and fields, as from a file. A flag is 0 or 1.
+struct NamedOptimizer {
+  std::string name;
+  std::map<std::string, double> options;
+};
+using Optimizer = std::variant<Add, SGD, Adagrad, RowWiseAdagrad, Adam, FTRL, AdamW, SparseAdam,
+                               RMSprop, Mean, NamedOptimizer>;
 
 // The value of a weight that no push has touched: a pure function of seed, table and key.
 struct Constant {
@@ -42,6 +79,7 @@ struct Constant {
 struct Normal {
   double std = 1;
   uint64_t seed = 0;
+  double mean = 0;
 };
 struct Uniform {
   double low = 0;
@@ -57,9 +95,10 @@ struct TableOptions {
   Initializer init;
   Reduce reduce = Reduce::kSum;  // kMean divides a round's sum by a whole clock's examples.
   double weight_decay = 0;
-  double clip = 0;           // If positive, clamps each element of a round's gradient to +-clip.
-  bool age_aware = true;     // Damp the learning rate when gradients come from old reads.
-  int64_t expire_after = 0;  // If positive, forget rows untouched for this many clocks.
+  double clip = 0;        // If positive, clamps each element of a round's gradient to +-clip.
+  bool age_aware = true;  // Damp the learning rate when gradients come from old reads.
+  int64_t expire_after =
+      0;  // If positive, forget a row after this many clocks of training without a push.
   bool bf16 =
       false;  // Lossy: workers' pushes and reads cross the network with 8 bits of precision.
 

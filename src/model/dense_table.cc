@@ -7,12 +7,11 @@
 #include "model/initializer.h"
 #include "model/kernels.h"
 #include "model/row_layout.h"
+#include "model/vectorize.h"
 #include "model/work_sharing.h"
 
 namespace paceline {
 namespace {
-
-constexpr size_t kMaxPlanes = 3;
 
 // Gives `page` memory of its own if it is shared, and returns what must be copied into that.
 Page Detach(Page& page) {
@@ -21,11 +20,26 @@ Page Detach(Page& page) {
 
 }  // namespace
 
+class DenseTable::Pinned final : public PinnedTable {
+ public:
+  explicit Pinned(const DenseTable& table) : table_(table), weights_(table.planes_.front()) {}
+
+  void PlanAnswer(const Section& query, Drafts& answer) const override {
+    table_.AnswerFrom(weights_, query, answer);
+  }
+  size_t bytes() const override { return table_.stripe_.size() * sizeof(float); }
+
+ private:
+  const DenseTable& table_;
+  std::vector<Page> weights_;
+};
+
 DenseTable::DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parallel& parallel)
-    : StoredTable(spec, 0), stripe_(StripeOf(spec.size(), shard)) {
+    : StoredTable(spec), stripe_(StripeOf(spec.size(), shard)) {
   const size_t pages = (stripe_.size() + kPartFloats - 1) / kPartFloats;
   planes_.assign(1 + StatePlanes(spec), std::vector<Page>(pages));
   const Initializer initializer(spec);
+  const float initial_state = ToFloat(StateOf(spec.optimizer()).start);
   ShareWork(parallel, bytes(), pages, [&](size_t page) {
     const uint32_t first = stripe_.begin + page * kPartFloats;
     for (std::vector<Page>& plane : planes_) {
@@ -33,15 +47,15 @@ DenseTable::DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parall
       if (&plane == planes_.data()) {
         initializer.FillRun(first, plane[page].floats());
       } else {
-        std::ranges::fill(plane[page].floats(), InitialState(spec));
+        std::ranges::fill(plane[page].floats(), initial_state);
       }
     }
   });
 }
 
-uint64_t DenseTable::Apply(std::span<const Section> delta, const RoundOptimizer& optimizer,
-                           int64_t /*clock*/, const Parallel& parallel) {
-  const UpdateRule rule = optimizer.Rule(optimizer.share());
+uint64_t DenseTable::Apply(std::span<const Section> delta, const TableUpdate& update,
+                           const Parallel& parallel) {
+  const UpdateRule rule = update.rule(update.share);
   std::atomic<uint64_t> fingerprint = 0;
   ShareWork(parallel, bytes(), delta.size(),
             [&](size_t i) { fingerprint += ApplyToPage(delta[i], rule); });
@@ -55,12 +69,12 @@ uint64_t DenseTable::ApplyToPage(const Section& sum, const UpdateRule& rule) {
   uint64_t fingerprint = id() + sum.first;
   for (size_t done = 0; done < sum.rows; done += kTileFloats) {
     const size_t count = std::min(kTileFloats, sum.rows - done);
-    std::array<float*, kMaxPlanes> tiles = {};
+    Planes tiles = {};
     for (size_t plane = 0; plane < planes_.size(); ++plane) {
       tiles[plane] = &planes_[plane][page].floats()[done];
       if (old[plane].size() > 0) std::copy_n(&old[plane].floats()[done], count, tiles[plane]);
     }
-    Optimize(rule, sum.values.subspan(done, count), {tiles[0], tiles[1], tiles[2]});
+    rule.Apply(sum.values.subspan(done, count), tiles);
     for (size_t plane = 0; plane < planes_.size(); ++plane) {
       fingerprint = Fingerprint({tiles[plane], count}, fingerprint);
     }
@@ -68,7 +82,7 @@ uint64_t DenseTable::ApplyToPage(const Section& sum, const UpdateRule& rule) {
   return fingerprint;
 }
 
-uint64_t DenseTable::Assign(const Section& section) {
+uint64_t DenseTable::Assign(const Section& section, int64_t /*clock*/) {
   size_t at = section.first - stripe_.begin;
   for (std::span<const float> rest = section.values; !rest.empty();) {
     Page& page = planes_[section.plane][at / kPartFloats];
@@ -83,8 +97,8 @@ uint64_t DenseTable::Assign(const Section& section) {
   return Fingerprint(section.values, Mix(id() + section.first) + section.plane);
 }
 
-Draft DenseTable::SharePage(uint32_t plane, uint32_t page) const {
-  const Page& values = planes_[plane][page];
+Draft DenseTable::SharePage(const std::vector<Page>& pages, uint32_t plane, uint32_t page) const {
+  const Page& values = pages[page];
   return {{.table = id(),
            .kind = SectionKind::kDense,
            .shape = static_cast<uint32_t>(spec().size()),
@@ -96,16 +110,23 @@ Draft DenseTable::SharePage(uint32_t plane, uint32_t page) const {
 }
 
 void DenseTable::PlanAnswer(const Section& query, Drafts& answer) const {
+  AnswerFrom(planes_.front(), query, answer);
+}
+
+std::unique_ptr<PinnedTable> DenseTable::Pin() const { return std::make_unique<Pinned>(*this); }
+
+void DenseTable::AnswerFrom(const std::vector<Page>& weights, const Section& query,
+                            Drafts& answer) const {
   const uint32_t begin = query.first - stripe_.begin;
   for (uint32_t at = begin; at < begin + query.rows; at += kPartFloats) {
-    answer.push_back(SharePage(0, at / kPartFloats));
+    answer.push_back(SharePage(weights, 0, at / kPartFloats));
   }
 }
 
-void DenseTable::Freeze(std::vector<PieceMaker>& pieces) const {
-  for (uint32_t plane = 0; plane <= StatePlanes(spec()); ++plane) {
+void DenseTable::Freeze(int64_t /*clock*/, std::vector<PieceMaker>& pieces) const {
+  for (uint32_t plane = 0; plane < planes_.size(); ++plane) {
     for (uint32_t page = 0; page < planes_[plane].size(); ++page) {
-      pieces.emplace_back([frozen = SharePage(plane, page)] {
+      pieces.emplace_back([frozen = SharePage(planes_[plane], plane, page)] {
         Draft draft = frozen;
         return LayOutSlice({&draft, 1});
       });

@@ -13,17 +13,21 @@ class DenseTable final : public StoredTable {
  public:
   DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parallel& parallel);
 
-  uint64_t Apply(std::span<const Section> delta, const RoundOptimizer& optimizer, int64_t clock,
+  uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
                  const Parallel& parallel) override;
-  uint64_t Assign(const Section& section) override;
+  uint64_t Assign(const Section& section, int64_t clock) override;
   void PlanAnswer(const Section& query, Drafts& answer) const override;
-  void Freeze(std::vector<PieceMaker>& pieces) const override;
+  void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
+  std::unique_ptr<PinnedTable> Pin() const override;
   size_t rows() const override { return 0; }
   size_t bytes() const override { return planes_.size() * stripe_.size() * sizeof(float); }
 
  private:
+  class Pinned;
+
   uint64_t ApplyToPage(const Section& sum, const UpdateRule& rule);
-  Draft SharePage(uint32_t plane, uint32_t page) const;
+  Draft SharePage(const std::vector<Page>& pages, uint32_t plane, uint32_t page) const;
+  void AnswerFrom(const std::vector<Page>& weights, const Section& query, Drafts& answer) const;
 
   Stripe stripe_;
   std::vector<std::vector<Page>> planes_;  // The weights' pages, then those of each state.

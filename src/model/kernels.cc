@@ -8,15 +8,19 @@
 namespace paceline {
 namespace {
 
-// Adding one to the exponent carries into the top bit only for infinity and NaN.
-uint32_t NonFiniteMark(float x) { return (std::bit_cast<uint32_t>(x) & 0x7f800000) + 0x00800000; }
+// Magnitudes order like their bits, so one over the limit carries into the top bit.
+uint32_t ExcessMark(float x, float limit) {
+  constexpr uint32_t kMagnitude = 0x7fffffff;
+  return (std::bit_cast<uint32_t>(x) & kMagnitude) + (kMagnitude - std::bit_cast<uint32_t>(limit));
+}
 bool NoneMarked(uint32_t marks) { return marks >> 31 == 0; }
 
-uint32_t CopyAndMark(const float* __restrict from, size_t count, float* __restrict to) {
+uint32_t CopyAndMark(const float* __restrict from, size_t count, float* __restrict to,
+                     float limit) {
   uint32_t marks = 0;
   for (size_t i = 0; i < count; ++i) {
     to[i] = from[i];
-    marks |= NonFiniteMark(from[i]);
+    marks |= ExcessMark(from[i], limit);
   }
   return marks;
 }
@@ -31,14 +35,14 @@ void AddTo(const float* __restrict from, size_t count, bool first, float* __rest
 
 }  // namespace
 
-PACELINE_VECTORIZED bool AllFinite(std::span<const float> values) {
+PACELINE_VECTORIZED bool AllWithin(std::span<const float> values, float limit) {
   uint32_t marks = 0;
-  for (const float value : values) marks |= NonFiniteMark(value);
+  for (const float value : values) marks |= ExcessMark(value, limit);
   return NoneMarked(marks);
 }
 
-PACELINE_VECTORIZED bool CopyChecked(std::span<const float> from, float* to) {
-  return NoneMarked(CopyAndMark(from.data(), from.size(), to));
+PACELINE_VECTORIZED bool CopyChecked(std::span<const float> from, float* to, float limit) {
+  return NoneMarked(CopyAndMark(from.data(), from.size(), to, limit));
 }
 
 PACELINE_VECTORIZED void AddRuns(const float* a, std::span<const float> b, float* sum) {
@@ -53,11 +57,11 @@ PACELINE_VECTORIZED void GatherRows(std::span<const float* const> from, size_t w
 }
 
 PACELINE_VECTORIZED bool ScatterRowsChecked(const float* from, size_t width,
-                                            std::span<float* const> to) {
+                                            std::span<float* const> to, float limit) {
   uint32_t marks = 0;
   for (size_t i = 0; i < to.size(); ++i) {
     if (i + kPrefetchRows < to.size()) PrefetchRow(to[i + kPrefetchRows], width);
-    marks |= CopyAndMark(from + i * width, width, to[i]);
+    marks |= CopyAndMark(from + i * width, width, to[i], limit);
   }
   return NoneMarked(marks);
 }

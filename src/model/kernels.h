@@ -12,16 +12,17 @@ constexpr size_t kTileFloats = 2048;
 // Sparse work goes by batches, for the same reason and to keep its lists on the stack.
 constexpr size_t kBatchRows = 256;
 
-bool AllFinite(std::span<const float> values);
-// Returns whether all were finite.
-bool CopyChecked(std::span<const float> from, float* to);
+// Whether no magnitude is over `limit`, as those of infinity and NaN are.
+bool AllWithin(std::span<const float> values, float limit);
+// Returns the same.
+bool CopyChecked(std::span<const float> from, float* to, float limit);
 // `sum` may be `a`.
 void AddRuns(const float* a, std::span<const float> b, float* sum);
 
 // Between consecutive rows of `width` floats and rows that lie anywhere.
 // A row to be gathered may be in its place already.
 void GatherRows(std::span<const float* const> from, size_t width, float* to);
-bool ScatterRowsChecked(const float* from, size_t width, std::span<float* const> to);
+bool ScatterRowsChecked(const float* from, size_t width, std::span<float* const> to, float limit);
 
 struct RowSum {
   const float* from;

@@ -1,174 +1,199 @@
 #include "model/optimizer.h"
 
-#include <array>
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <cmath>
 
-#include "model/age_damping.h"
-#include "model/portable_math.h"
+#include "model/size_limits.h"
 #include "model/vectorize.h"
+#include "paceline/errors.h"
 
 namespace paceline {
 namespace {
 
-// The root of the least float. A divisor this large is safe when a gradient's square underflows.
-constexpr double kMinDivisor = 1e-19;
+using Field = google::protobuf::FieldDescriptor;
 
-// The rules below take `rule` by value, which tells the compiler that no store can change it.
-float Gradient(const UpdateRule& rule, float sum, float weight) {
-  return Saturate(Clamp(sum * rule.gradient_scale, rule.clip) + rule.weight_decay * weight);
+bool Has(const OptimizerDefinition& definition, std::string_view option) {
+  return std::ranges::count(definition.options, option, &OptimizerOption::name) > 0;
 }
 
-void Add(std::span<const float> sum, float* __restrict w) {
-  for (size_t i = 0; i < sum.size(); ++i) w[i] = Saturate(w[i] + sum[i]);
-}
-
-void Sgd(const UpdateRule rule, std::span<const float> sum, float* __restrict w) {
-  for (size_t i = 0; i < sum.size(); ++i) {
-    w[i] = Saturate(w[i] - rule.lr * Gradient(rule, sum[i], w[i]));
-  }
-}
-
-void Adagrad(const UpdateRule rule, std::span<const float> sum, float* __restrict w,
-             float* __restrict squares) {
-  for (size_t i = 0; i < sum.size(); ++i) {
-    const float g = Gradient(rule, sum[i], w[i]);
-    squares[i] = Saturate(squares[i] + g * g);
-    const float root = std::sqrt(squares[i]);
-    // Once the squares saturate, the gradient can exceed their root.
-    w[i] = Saturate(w[i] - rule.lr * Clamp(g / (root + rule.eps), 1));
-  }
-}
-
-// Float addition is not associative, so the lanes are fixed here and not left to the CPU.
-float MeanSquare(const UpdateRule rule, std::span<const float> sum, const float* w) {
-  constexpr size_t kLanes = 16;
-  std::array<float, kLanes> lanes = {};
-  size_t done = 0;
-  const auto add_lanes = [&](size_t count) {
-    for (size_t lane = 0; lane < count; ++lane) {
-      const float g = Gradient(rule, sum[done + lane], w[done + lane]);
-      lanes[lane] += g * g;
+std::vector<OptimizerDefinition> DefineAll() {
+  std::vector all = {
+      DefineAdd(),  DefineMean(),  DefineSgd(),        DefineAdagrad(), DefineRowWiseAdagrad(),
+      DefineAdam(), DefineAdamW(), DefineSparseAdam(), DefineRmsProp(), DefineFtrl()};
+  for (OptimizerDefinition& definition : all) {
+    for (const std::string_view shared : {"weight_decay", "clip"}) {
+      if (Has(definition, "lr") && !Has(definition, shared)) {
+        definition.options.push_back({shared, 0, OptimizerOption::kRare});
+      }
     }
-  };
-  for (; done + kLanes <= sum.size(); done += kLanes) add_lanes(kLanes);
-  add_lanes(sum.size() - done);
-  for (size_t half = kLanes / 2; half > 0; half /= 2) {
-    for (size_t lane = 0; lane < half; ++lane) lanes[lane] += lanes[lane + half];
   }
-  return lanes[0] / static_cast<float>(sum.size());
+  return all;
 }
 
-void RowWiseAdagrad(const UpdateRule rule, std::span<const float> sum, float* __restrict w,
-                    float& squares) {
-  squares = Saturate(squares + MeanSquare(rule, sum, w));
-  const float inverse = 1 / (std::sqrt(squares) + rule.eps);
-  const auto most = static_cast<float>(sum.size());  // Reached only once the squares saturate.
-  for (size_t i = 0; i < sum.size(); ++i) {
-    w[i] = Saturate(w[i] - rule.lr * Clamp(Gradient(rule, sum[i], w[i]) * inverse, most));
-  }
+const std::vector<OptimizerDefinition>& Definitions() {
+  // Never destroyed, since a client's threads may still push while its process exits.
+  static const auto& definitions = *new std::vector(DefineAll());
+  return definitions;
 }
 
-void Adam(const UpdateRule rule, std::span<const float> sum, float* __restrict w,
-          float* __restrict m, float* __restrict v) {
-  for (size_t i = 0; i < sum.size(); ++i) {
-    // A larger gradient would saturate v but not m, and their ratio would run away.
-    const float g = Clamp(Gradient(rule, sum[i], w[i]), 1e18F);
-    m[i] = Saturate(rule.keep_m * m[i] + rule.gain_m * g);
-    v[i] = Saturate(rule.keep_v * v[i] + rule.gain_v * g * g + rule.gain_vm * m[i] * m[i]);
-    w[i] = Saturate(w[i] - rule.lr * Saturate(m[i] / (std::sqrt(v[i]) + rule.eps)));
-  }
+const OptimizerDefinition* FindDefinition(const pb::Optimizer& optimizer) {
+  const auto found = std::ranges::find(Definitions(), optimizer.kind(), &OptimizerDefinition::kind);
+  return found == Definitions().end() ? nullptr : &*found;
 }
 
-// FTRL-Proximal with z kept multiplied by the rate, so that a new rate does not move the weights.
-void Ftrl(const UpdateRule rule, std::span<const float> sum, float* __restrict w,
-          float* __restrict z, float* __restrict squares) {
-  for (size_t i = 0; i < sum.size(); ++i) {
-    const float g = Gradient(rule, sum[i], w[i]);
-    const float old_root = std::sqrt(squares[i]);
-    squares[i] = Saturate(squares[i] + g * g);
-    const float root = std::sqrt(squares[i]);
-    z[i] = Saturate(z[i] + Saturate(rule.lr * g) - Saturate((root - old_root) * w[i]));
-    w[i] = Saturate((Clamp(z[i], rule.l1) - z[i]) / (root + rule.eps));
-  }
+const Field* FieldOf(std::string_view option) {
+  return pb::Optimizer::descriptor()->FindFieldByName(std::string(option));
 }
 
-double RateOf(double beta) { return beta > 0 ? -PortableLog(beta) : kMaxFloat; }
+double Get(const pb::Optimizer& optimizer, const Field* field) {
+  const auto& fields = *pb::Optimizer::GetReflection();
+  if (field->type() == Field::TYPE_BOOL) return fields.GetBool(optimizer, field) ? 1 : 0;
+  return fields.GetDouble(optimizer, field);
+}
+
+void Set(pb::Optimizer& optimizer, const Field* field, double value) {
+  const auto& fields = *pb::Optimizer::GetReflection();
+  if (field->type() == Field::TYPE_BOOL) return fields.SetBool(&optimizer, field, value != 0);
+  fields.SetDouble(&optimizer, field, value);
+}
+
+template <typename Named>
+std::string NamesOf(const std::vector<Named>& all) {
+  std::vector<std::string_view> names(all.size());
+  std::ranges::transform(all, names.begin(), &Named::name);
+  return names.empty() ? "none" : fmt::to_string(fmt::join(names, ", "));
+}
 
 }  // namespace
 
-RoundOptimizer::RoundOptimizer(const pb::TableSpec& spec, TableId table, const RoundScale& scale,
-                               double clocks)
-    : spec_(spec), share_(scale.share > 0 ? scale.share : 1) {
-  const pb::Optimizer& options = spec.optimizer();
-  const auto current = scale.lr.find(table);
-  lr_ = current == scale.lr.end() ? options.lr() : current->second;
-  if (options.age_aware()) lr_ *= AgeDamping(scale.age, share_, clocks);
-
-  rule_.kind = options.kind();
-  rule_.lr = ToFloat(lr_);
-  rule_.eps = ToFloat(std::max(options.eps(), kMinDivisor));
-  rule_.clip = options.clip() > 0 ? ToFloat(options.clip()) : kMaxFloat;
-  if (spec.reduce_mean() && scale.clock_examples > 0) {
-    rule_.gradient_scale = ToFloat(1 / scale.clock_examples);
+pb::Optimizer MakeOptimizer(std::string_view name, const std::map<std::string, double>& options) {
+  const auto definition = std::ranges::find(Definitions(), name, &OptimizerDefinition::name);
+  if (definition == Definitions().end()) {
+    throw InvalidArgument(
+        fmt::format("no optimizer is named '{}': there are {}", name, NamesOf(Definitions())));
   }
-  if (rule_.kind == pb::Optimizer::ROW_WISE_ADAGRAD && spec.dim() == 0) {
-    rule_.kind = pb::Optimizer::ADAGRAD;
-  } else if (rule_.kind == pb::Optimizer::FTRL) {
-    rule_.eps = ToFloat(std::max(options.beta() + options.l2() * options.lr(), kMinDivisor));
-    rule_.l1 = ToFloat(std::abs(options.l1() * options.lr()));  // An option may be -0.
-  } else if (rule_.kind == pb::Optimizer::ADAM) {
-    rate_m_ = RateOf(options.beta1());
-    rate_v_ = RateOf(options.beta2());
-    correction_m_ = PortableDecay(rate_m_ * std::max(clocks, share_));
-    correction_v_ = PortableDecay(rate_v_ * std::max(clocks, share_));
-    // PyTorch's Adam adds eps after the bias correction, and its SparseAdam before.
-    if (spec.dim() == 0) rule_.eps *= static_cast<float>(std::sqrt(correction_v_));
+  pb::Optimizer optimizer;
+  optimizer.set_kind(definition->kind);
+  for (const OptimizerOption& option : definition->options) {
+    Set(optimizer, FieldOf(option.name), option.fallback);
+  }
+  for (const auto& [option, value] : options) {
+    if (!Has(*definition, option)) {
+      throw InvalidArgument(fmt::format("{} has no option '{}': it has {}", name, option,
+                                        NamesOf(definition->options)));
+    }
+    Set(optimizer, FieldOf(option), value);
+  }
+  return optimizer;
+}
+
+std::string OptimizerFault(const pb::TableSpec& spec) {
+  const pb::Optimizer& optimizer = spec.optimizer();
+  const OptimizerDefinition* definition = FindDefinition(optimizer);
+  if (definition == nullptr) return "the optimizer is unknown";
+  for (const OptimizerOption& option : definition->options) {
+    const double value = Get(optimizer, FieldOf(option.name));
+    if (std::isnan(value) || value < 0 || value > kMaxFloat) {
+      return fmt::format("{} must be finite and not negative, not {}", option.name, value);
+    }
+    if ((option.traits & OptimizerOption::kBelowOne) != 0 && value >= 1) {
+      return fmt::format("{} must be below 1, not {}", option.name, value);
+    }
+  }
+  if (!Learns(optimizer)) {
+    const bool added = optimizer.kind() == pb::Optimizer::ADD;
+    const char* option = optimizer.weight_decay() != 0 ? "weight_decay"
+                         : optimizer.clip() != 0       ? "clip"
+                         : added && spec.reduce_mean() ? "reduce=\"mean\""
+                                                       : nullptr;
+    if (option != nullptr) {
+      return fmt::format("{} needs an optimizer: {} pushes are never scaled", option,
+                         added ? "added" : "averaged");
+    }
+  }
+  return std::string(definition->fault != nullptr ? definition->fault(spec) : "");
+}
+
+std::string_view NameOf(const pb::Optimizer& optimizer) { return FindDefinition(optimizer)->name; }
+
+std::map<std::string, double> OptionsByName(const pb::Optimizer& optimizer) {
+  std::map<std::string, double> options;
+  for (const OptimizerOption& option : FindDefinition(optimizer)->options) {
+    options.emplace(option.name, Get(optimizer, FieldOf(option.name)));
+  }
+  return options;
+}
+
+std::string Describe(const pb::Optimizer& optimizer) {
+  const OptimizerDefinition* definition = FindDefinition(optimizer);
+  if (definition == nullptr) return "Unknown()";
+  std::vector<std::string> shown;
+  for (const OptimizerOption& option : definition->options) {
+    const Field* field = FieldOf(option.name);
+    const double value = Get(optimizer, field);
+    if (value == 0 && (option.traits & OptimizerOption::kRare) != 0) continue;
+    shown.push_back(field->type() == Field::TYPE_BOOL
+                        ? fmt::format("{}={}", option.name, value != 0 ? "True" : "False")
+                        : fmt::format("{}={}", option.name, value));
+  }
+  if (Learns(optimizer) && !optimizer.age_aware()) shown.emplace_back("age_aware=False");
+  return fmt::format("{}({})", definition->name, fmt::join(shown, ", "));
+}
+
+bool Learns(const pb::Optimizer& optimizer) { return Has(*FindDefinition(optimizer), "lr"); }
+
+std::optional<double> MomentumOf(const pb::Optimizer& optimizer) {
+  for (const OptimizerOption& option : FindDefinition(optimizer)->options) {
+    if ((option.traits & OptimizerOption::kMomentum) == 0) continue;
+    const double momentum = Get(optimizer, FieldOf(option.name));
+    // Without a momentum, these have no buffer.
+    if (momentum > 0 || (option.traits & OptimizerOption::kRare) == 0) return momentum;
+  }
+  return std::nullopt;
+}
+
+OptimizerState StateOf(const pb::Optimizer& optimizer) {
+  const OptimizerDefinition& definition = *FindDefinition(optimizer);
+  OptimizerState state =
+      definition.state != nullptr ? definition.state(optimizer) : OptimizerState{};
+  state.by_share |= optimizer.weight_decay() > 0;
+  return state;
+}
+
+RuleForShare PrepareUpdate(const TableRound& round) {
+  return FindDefinition(round.spec.optimizer())->prepare(round);
+}
+
+void CheckTuning(const pb::TableSpec& spec, double lr_scale, std::optional<double> momentum) {
+  const auto refuse = [&](std::string_view why) {
+    throw InvalidArgument(fmt::format("table '{}': {}", spec.name(), why));
+  };
+  if (!std::isfinite(lr_scale) || lr_scale < 0) {
+    refuse(fmt::format("lr_scale must be finite and 0 or more, not {}", lr_scale));
+  }
+  if (!Learns(spec.optimizer())) return;
+  if (const double lr = spec.optimizer().lr() * lr_scale; lr > kMaxRate) {
+    refuse(fmt::format("a learning rate of {} could overflow the weights: the limit is {}", lr,
+                       kMaxRate));
+  }
+  if (!momentum) return;
+  if (std::isnan(*momentum) || *momentum < 0 || *momentum >= 1) {
+    refuse(fmt::format("a momentum must be 0 or more and below 1, not {}", *momentum));
+  }
+  if (*momentum > 0 && !MomentumOf(spec.optimizer())) {
+    refuse(fmt::format("a step can set only a momentum that was declared, and {} has none",
+                       Describe(spec.optimizer())));
   }
 }
 
-UpdateRule RoundOptimizer::Rule(double share) const {
-  UpdateRule rule = rule_;
-  rule.weight_decay = ToFloat(spec_.optimizer().weight_decay() * share);
-  if (rule.kind == pb::Optimizer::ADAM) SetAdam(share, rule);
-  return rule;
-}
-
-// A share s of a clock has s of its gradient's mean and s of its variance. So g / s estimates the
-// whole gradient, and g^2 / s + (1 - s) mean^2 its square. At s = 1 this is plain Adam.
-void RoundOptimizer::SetAdam(double share, UpdateRule& rule) const {
-  const double decay_m = PortableDecay(rate_m_ * share);
-  const double decay_v = PortableDecay(rate_v_ * share);
-  rule.keep_m = ToFloat(1 - decay_m);
-  rule.gain_m = ToFloat(decay_m / share);
-  rule.keep_v = ToFloat(1 - decay_v);
-  rule.gain_v = ToFloat(decay_v / share);
-  rule.gain_vm = ToFloat(decay_v * std::max(1 - share, 0.0) / (correction_m_ * correction_m_));
-  rule.lr = ToFloat(lr_ * share * std::sqrt(correction_v_) / correction_m_);
-}
-
-float InitialState(const pb::TableSpec& spec) {
-  const pb::Optimizer::Kind kind = spec.optimizer().kind();
-  const bool adagrad = kind == pb::Optimizer::ADAGRAD || kind == pb::Optimizer::ROW_WISE_ADAGRAD;
-  return adagrad ? ToFloat(spec.optimizer().initial_accumulator_value()) : 0;
-}
-
-PACELINE_VECTORIZED void Optimize(const UpdateRule& rule, std::span<const float> sum,
-                                  Parameters parameters) {
-  const auto [weights, first_state, second_state] = parameters;
-  switch (rule.kind) {
-    case pb::Optimizer::SGD:
-      return Sgd(rule, sum, weights);
-    case pb::Optimizer::ADAGRAD:
-      return Adagrad(rule, sum, weights, first_state);
-    case pb::Optimizer::ROW_WISE_ADAGRAD:
-      return RowWiseAdagrad(rule, sum, weights, *first_state);
-    case pb::Optimizer::ADAM:
-      return Adam(rule, sum, weights, first_state, second_state);
-    case pb::Optimizer::FTRL:
-      return Ftrl(rule, sum, weights, first_state, second_state);
-    default:
-      return Add(sum, weights);
-  }
+float PushLimit(const pb::Optimizer& optimizer, double lr_scale) {
+  if (!Learns(optimizer)) return kMaxFloat;
+  const double limit = FindDefinition(optimizer)->squares_gradients
+                           ? kMaxSquaredGradient
+                           : kMaxPlainStep / std::max(optimizer.lr() * lr_scale, 1.0);
+  return optimizer.clip() > 0 && optimizer.clip() <= limit ? kMaxFloat : ToFloat(limit);
 }
 
 }  // namespace paceline

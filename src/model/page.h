@@ -14,10 +14,7 @@ constexpr size_t kRowPageBytes = size_t{64} << 10;
 class Page {
  public:
   Page() = default;
-  explicit Page(size_t size) : size_(size) {
-    const auto buffer = std::make_shared<Buffer>(size);
-    memory_ = {buffer, buffer->data()};
-  }
+  explicit Page(size_t size) : memory_(Buffer(size).memory()), size_(size) {}
 
   std::byte* data() const { return memory_.get(); }
   size_t size() const { return size_; }

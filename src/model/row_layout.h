@@ -3,41 +3,27 @@
 #include <bit>
 #include <cstdint>
 
+#include "model/optimizer.h"
 #include "model/table_spec.h"
 
 namespace paceline {
 
 // Arrays of optimizer state that are as long as the weights. In a dense table each float is a row.
-inline uint32_t StatePlanes(const pb::TableSpec& spec) {
-  switch (spec.optimizer().kind()) {
-    case pb::Optimizer::ADAGRAD:
-    case pb::Optimizer::ROW_WISE_ADAGRAD:
-      return 1;
-    case pb::Optimizer::ADAM:
-    case pb::Optimizer::FTRL:
-      return 2;
-    default:
-      return 0;
-  }
-}
-
-// Whether an update depends on how much of a clock it stands for.
-inline bool DependsOnShare(const pb::TableSpec& spec) {
-  return spec.optimizer().kind() == pb::Optimizer::ADAM || spec.optimizer().weight_decay() > 0;
-}
+inline uint32_t StatePlanes(const pb::TableSpec& spec) { return StateOf(spec.optimizer()).planes; }
 
 // A stored sparse row: weights, optimizer state, then the stamps that its table needs.
 struct RowLayout {
-  explicit RowLayout(const pb::TableSpec& spec)
-      : dim(spec.dim()),
-        state(spec.optimizer().kind() == pb::Optimizer::ROW_WISE_ADAGRAD ? 1
-                                                                         : dim * StatePlanes(spec)),
-        width(dim + state) {
-    if (DependsOnShare(spec)) progress_stamp = width++;
+  explicit RowLayout(const pb::TableSpec& spec) : dim(spec.dim()) {
+    const OptimizerState kept = StateOf(spec.optimizer());
+    planes = kept.planes;
+    state = kept.per_row ? 1 : dim * planes;
+    width = dim + state;
+    if (kept.by_share) progress_stamp = width++;
     if (spec.expire_after() > 0) clock_stamp = width++;
   }
 
   uint32_t dim;
+  uint32_t planes;
   uint32_t state;
   uint32_t width;
   // Where the row notes the table's progress and the clock at its last write; 0 if it does not.

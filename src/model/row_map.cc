@@ -67,7 +67,7 @@ Slot RowMap::Add(uint64_t key, uint64_t hash) {
   PACELINE_CHECK(size() + 1 < kFresh);
   if (stripes_[StripeOf(hash)].full()) MakeRoomInIndex(hash);
   const Slot slot = pages_.Append();
-  Key(slot) = key;
+  pages_.Key(slot) = key;
   stripes_[StripeOf(hash)].Insert(hash, slot);
   return slot;
 }

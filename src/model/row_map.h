@@ -30,6 +30,7 @@ class RowMap {
 
   // Valid until a row is added or erased. Writing to it needs Unshare first.
   float* Row(Slot slot) const { return pages_.Row(slot); }
+  const uint64_t& Key(Slot slot) const { return pages_.Key(slot); }
 
   // The rows as they are now, at no copy. Later writes do not show in them.
   std::shared_ptr<const FrozenRows> Freeze() const;
@@ -37,7 +38,6 @@ class RowMap {
   void Unshare(std::span<const Slot> slots, const Parallel& parallel);
 
  private:
-  uint64_t& Key(Slot slot) const { return pages_.Key(slot); }
   size_t StripeOf(uint64_t hash) const { return (hash >> 8) & (stripes_.size() - 1); }
 
   Slot FindOne(uint64_t key, uint64_t hash) const;

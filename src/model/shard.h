@@ -4,16 +4,18 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
+#include <span>
 
 #include "base/bytes.h"
 #include "base/parallel.h"
+#include "model/pinned_shard.h"
 #include "model/round_scale.h"
 #include "model/section_shape.h"
 #include "model/table_spec.h"
 
 namespace paceline {
-
-class StoredTable;
 
 // A shard's weights and optimizer state at one moment, in pieces of a few megabytes at most.
 // It shares pages with the shard until they change, and any thread may read it.
@@ -34,15 +36,25 @@ class Shard {
   // Takes a Summer's delta, in every round that has steps, even if this shard's delta is empty.
   // Runs the optimizers, with bit-identical results on any CPU and with any number of threads.
   void Apply(const Payload& delta, const RoundScale& scale);
-  // Overwrites rows with a slice that passed CheckUploadShapes.
+  // Overwrites rows with a slice that passed CheckUploadShapes. Weights alone leave the state as it
+  // is.
   void Assign(const Payload& slice);
 
   // Answers a ReadPlan's query. Throws InvalidArgument if it is malformed or names no known table.
-  Payload Read(const Payload& query) const;
+  // A `version` must be pinned.
+  Payload Read(const Payload& query, std::optional<uint64_t> version = std::nullopt) const;
   bool IsBf16(TableId table) const;
 
   // About how many bytes of new rows a checked slice would add.
   size_t GrowthFrom(const Payload& slice) const;
+
+  // Keeps the present weights for reads, under a version that is higher than any pinned before.
+  // Once the pins hold more than the tables do, and kSparePinBytes besides, the oldest is lost.
+  static constexpr size_t kSparePinBytes = size_t{256} << 20;
+  void Pin(uint64_t version);
+  void UnpinAllBut(std::span<const uint64_t> versions);
+  bool IsPinned(uint64_t version) const { return pins_.contains(version); }
+  size_t pinned_bytes() const;
 
   ShardImage Freeze() const;
   // Loads an image's pieces, in order, into a new shard. They include the declarations and digest.
@@ -51,18 +63,38 @@ class Shard {
   // Depends on every value ever written, so equal digests show that replicas agree.
   uint64_t digest() const;
   // Sparse rows in memory, among them expired ones that are yet to be swept up.
-  size_t rows() const;
-  size_t bytes() const;
+  size_t rows() const { return rows_; }
+  size_t bytes() const { return bytes_; }
 
  private:
-  StoredTable& TableFor(const SectionHeader& section, SectionUse use) const;
+  struct Entry {
+    std::unique_ptr<StoredTable> table;
+    size_t declared_after = 0;        // How many other tables.
+    double last_push = 0;             // The job's progress then, or 0 if not known.
+    std::optional<int64_t> swept_at;  // Set while a sweep is due.
+    size_t rows = 0;                  // As counted in the shard's totals.
+    size_t bytes = 0;
+  };
+
+  const Entry& EntryFor(const SectionHeader& section, SectionUse use) const;
+  static double ShareOf(const Entry& entry, const RoundScale& scale);
+  static void CountPush(Entry& entry, const RoundScale& scale);
   uint64_t Overwrite(const Payload& slice);
+  void BeforeChange(const Entry& entry, std::span<const uint64_t> keys);
+  void AfterChange(Entry& entry);
+  void Sweep();
+  void LimitPins();
 
   ShardIndex index_;
   Parallel parallel_;
-  std::map<TableId, std::unique_ptr<StoredTable>> tables_;
+  // A round visits only the tables that it trains, or whose sweep is due.
+  std::map<TableId, Entry> tables_;
+  std::set<std::pair<int64_t, TableId>> sweeps_;
+  std::map<uint64_t, PinnedShard> pins_;
   int64_t clock_ = 0;
   uint64_t digest_ = 0;
+  size_t rows_ = 0;
+  size_t bytes_ = 0;
 };
 
 }  // namespace paceline

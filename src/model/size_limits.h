@@ -12,4 +12,10 @@ constexpr uint32_t kMaxDenseSize = kMaxStepBytes / sizeof(float);
 constexpr size_t kMaxNameBytes = 255;  // Of a table, a worker or a pass.
 constexpr int64_t kMaxExpireAfter = int64_t{1} << 28;
 
+// A float ends at 3.4e38. A round may sum ten million values at these limits, and neither that
+// sum's square, nor the step that plain SGD makes of it, overflows.
+constexpr double kMaxSquaredGradient = 1e12;
+constexpr double kMaxPlainStep = 1e31;
+constexpr double kMaxRate = 1e12;
+
 }  // namespace paceline

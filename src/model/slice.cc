@@ -8,10 +8,12 @@
 
 #include "model/kernels.h"
 #include "model/key_numbering.h"
+#include "model/optimizer.h"
 #include "model/routing.h"
 #include "model/section_shape.h"
 #include "model/sharding.h"
 #include "model/size_limits.h"
+#include "model/vectorize.h"
 #include "paceline/errors.h"
 
 namespace paceline {
@@ -30,16 +32,23 @@ void CheckLength(const TableRows& rows) {
   }
 }
 
-[[noreturn]] void RefuseNonFinite(const TableRows& rows) {
-  const auto bad = std::ranges::find_if_not(rows.values, [](float x) { return std::isfinite(x); });
+[[noreturn]] void RefuseValue(const TableRows& rows, float limit) {
+  const auto bad =
+      std::ranges::find_if_not(rows.values, [&](float x) { return std::abs(x) <= limit; });
   const size_t at = bad - rows.values.begin();
-  std::string where = "a value";  // Unless the caller has since changed it, on another thread.
+  std::string what = "a value is out of range";  // If the caller has since changed it.
   if (bad != rows.values.end()) {
-    where = rows.keys.empty()
-                ? fmt::format("the value {} at index {}", *bad, at)
-                : fmt::format("the value {} for key {}", *bad, rows.keys[at / rows.spec->dim()]);
+    what = rows.keys.empty()
+               ? fmt::format("the value {} at index {}", *bad, at)
+               : fmt::format("the value {} for key {}", *bad, rows.keys[at / rows.spec->dim()]);
+    what += !std::isfinite(*bad)
+                ? " is not finite"
+                : fmt::format(
+                      " could overflow the optimizer and ruin the weight for good. Keep gradients "
+                      "within {:g}, or give the optimizer a clip",
+                      limit);
   }
-  throw InvalidArgument(fmt::format("table '{}': {} is not finite", rows.spec->name(), where));
+  throw InvalidArgument(fmt::format("table '{}': {}", rows.spec->name(), what));
 }
 
 // Visits each section of a route that is in order, with the caller's values for it.
@@ -60,40 +69,44 @@ void Borrow(const Route& route, const TableRows& rows, std::span<Drafts> drafts)
   });
 }
 
-bool CopyInOrder(const Route& route, std::span<const float> values, std::span<Drafts> drafts) {
-  bool finite = true;
+bool CopyInOrder(const Route& route, std::span<const float> values, float limit,
+                 std::span<Drafts> drafts) {
+  bool within = true;
   ForEachPiece(route, values, drafts, [&](const Draft& draft, std::span<const float> piece) {
-    finite &=
-        draft.ready_values.empty() ? CopyChecked(piece, draft.values.data()) : AllFinite(piece);
+    within &= draft.ready_values.empty() ? CopyChecked(piece, draft.values.data(), limit)
+                                         : AllWithin(piece, limit);
   });
-  return finite;
+  return within;
 }
 
-bool SumRepeats(const Route& route, std::span<const float> values, std::span<float* const> rows) {
+bool SumRepeats(const Route& route, std::span<const float> values, float limit,
+                std::span<float* const> rows) {
   const std::span<const uint32_t> numbers = route.numbers();
   const size_t dim = route.dim();
   std::array<RowSum, kBatchRows> sums;
-  bool finite = true;
+  bool within = true;
   for (size_t done = 0; done < numbers.size(); done += kBatchRows) {
     const size_t count = std::min(kBatchRows, numbers.size() - done);
     for (size_t i = 0; i < count; ++i) {
       const uint32_t number = numbers[done + i];
       sums[i] = {&values[(done + i) * dim], rows[number & ~kFresh], (number & kFresh) != 0};
     }
-    finite &= AllFinite(values.subspan(done * dim, count * dim));
+    within &= AllWithin(values.subspan(done * dim, count * dim), limit);
     SumRows({sums.data(), count}, dim);
   }
-  return finite;
+  return within;
 }
 
-bool Scatter(const Route& route, std::span<const float> values, std::span<Drafts> drafts) {
+bool Scatter(const Route& route, std::span<const float> values, float limit,
+             std::span<Drafts> drafts) {
   absl::InlinedVector<RowCursor<Draft, float>, 16> cursors;
   for (size_t shard = 0; shard < drafts.size(); ++shard) {
     cursors.emplace_back(route.SectionsIn(drafts, shard).data(), &Draft::values);
   }
   const Buffer rows = route.LocateRows(cursors);
-  return route.numbers().empty() ? ScatterRowsChecked(values.data(), route.dim(), rows.As<float*>())
-                                 : SumRepeats(route, values, rows.As<float*>());
+  return route.numbers().empty()
+             ? ScatterRowsChecked(values.data(), route.dim(), rows.As<float*>(), limit)
+             : SumRepeats(route, values, limit, rows.As<float*>());
 }
 
 bool BelongsTo(const Section& section, ShardIndex shard) {
@@ -121,6 +134,7 @@ std::vector<Payload> Split(std::span<const TableRows> tables, uint32_t shards, R
     CountStepBytes(*rows.spec, rows.keys.size(), purpose == RouteFor::kPush ? "push" : "upload",
                    bytes);
     CheckLength(rows);
+    if (purpose == RouteFor::kPush) CheckTuning(*rows.spec, rows.lr_scale, std::nullopt);
   }
   std::vector<Drafts> drafts(shards);
   std::vector<Route> routes;
@@ -134,7 +148,10 @@ std::vector<Payload> Split(std::span<const TableRows> tables, uint32_t shards, R
   for (size_t i = 0; i < tables.size(); ++i) {
     routes[i].FillKeys(tables[i].keys, drafts);
     const auto copy = routes[i].in_order() ? CopyInOrder : Scatter;
-    if (!copy(routes[i], tables[i].values, drafts)) RefuseNonFinite(tables[i]);
+    const float limit = purpose == RouteFor::kPush
+                            ? PushLimit(tables[i].spec->optimizer(), tables[i].lr_scale)
+                            : kMaxFloat;
+    if (!copy(routes[i], tables[i].values, limit, drafts)) RefuseValue(tables[i], limit);
   }
   return slices;
 }
@@ -161,7 +178,7 @@ void CheckSliceContents(const Payload& slice, ShardIndex shard) {
       throw InvalidArgument(fmt::format("table {:016x}: some rows do not belong to shard {} of {}",
                                         section.table, shard.index, shard.count));
     }
-    if (!AllFinite(section.values)) {
+    if (!AllWithin(section.values, kMaxFloat)) {
       throw InvalidArgument(fmt::format("table {:016x}: a value is not finite", section.table));
     }
   }

@@ -16,10 +16,12 @@ struct TableRows {
   std::span<const uint64_t> keys;
   std::span<const float> values;
   std::shared_ptr<const void> owner;  // If set, slices may point into `values`.
+  double lr_scale = 1;                // The step's, for this table.
 };
 
 // Copies a push into one slice a shard, empty where a shard gets nothing. It may sum repeated keys.
-// Throws InvalidArgument for a wrong length, a value that is not finite, or too many bytes.
+// Throws InvalidArgument for a wrong length, too many bytes, or a value that is not finite or could
+// overflow the table's optimizer.
 std::vector<Payload> SplitIntoSlices(std::span<const TableRows> tables, uint32_t shards);
 // Likewise for supplied values. Of repeated keys, the last one counts.
 std::vector<Payload> SplitUpload(std::span<const TableRows> tables, uint32_t shards);

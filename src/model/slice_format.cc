@@ -9,6 +9,7 @@
 #include <type_traits>
 
 #include "base/check.h"
+#include "model/optimizers/update_rule.h"
 #include "model/size_limits.h"
 #include "paceline/errors.h"
 
@@ -26,7 +27,7 @@ static_assert(sizeof(Preamble) == 8 && sizeof(SectionHeader) == 32);
 static_assert(std::has_unique_object_representations_v<SectionHeader>);
 
 constexpr size_t kAlignment = 8;
-constexpr uint32_t kMaxWidth = 4 * kMaxDim;
+constexpr uint32_t kMaxWidth = (kMaxPlanes + 1) * kMaxDim;
 
 constexpr size_t Padded(size_t size) { return (size + kAlignment - 1) / kAlignment * kAlignment; }
 

@@ -13,16 +13,19 @@ namespace paceline {
 // when its memory is swept up makes no difference to any read, update, image or digest.
 class SparseTable final : public StoredTable {
  public:
-  SparseTable(const pb::TableSpec& spec, int64_t clock);
+  explicit SparseTable(const pb::TableSpec& spec);
 
-  uint64_t Apply(std::span<const Section> delta, const RoundOptimizer& optimizer, int64_t clock,
+  uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
                  const Parallel& parallel) override;
-  uint64_t Assign(const Section& section) override;
-  void AdvanceClock(int64_t clock) override;
+  uint64_t Assign(const Section& section, int64_t clock) override;
+  std::optional<int64_t> SweepInterval() const override;
+  void Sweep(int64_t clock, int64_t passed,
+             const std::function<void(uint64_t key)>& before_erasing) override;
   void PlanAnswer(const Section& query, Drafts& answer) const override;
-  void FillAnswer(std::span<const uint64_t> keys, float* values) const override;
+  void FillAnswer(std::span<const uint64_t> keys, int64_t clock, float* values) const override;
   size_t GrowthFrom(std::span<const uint64_t> keys) const override;
-  void Freeze(std::vector<PieceMaker>& pieces) const override;
+  void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
+  std::unique_ptr<PinnedTable> Pin() const override;
   size_t rows() const override { return rows_.size(); }
   size_t bytes() const override { return rows_.bytes(); }
 
@@ -38,9 +41,11 @@ class SparseTable final : public StoredTable {
   };
 
  private:
-  Expiry expiry() const { return {layout_.clock_stamp, spec().expire_after(), clock()}; }
-  uint64_t UpdateRows(const Section& sum, const Slot* slots, const RoundOptimizer& optimizer,
-                      int64_t clock) const;
+  Expiry ExpiryAt(int64_t clock) const {
+    return {layout_.clock_stamp, spec().expire_after(), clock};
+  }
+  int64_t SweepPeriod() const;
+  uint64_t UpdateRows(const Section& sum, const Slot* slots, const TableUpdate& update) const;
   void ResetState(float* row) const;
 
   RowLayout layout_;

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -17,44 +19,66 @@ using PieceMaker = std::function<Payload()>;
 // A table's progress is the sum of its rounds' shares, counted in these parts of a clock.
 constexpr uint64_t kProgressPerClock = uint64_t{1} << 24;
 
-// One shard's part of one table. The sections that it is given must fit its shape.
-class StoredTable {
+// An answer is planned, laid out, and then filled where the plan had no values ready. Here and
+// below, `clock` is the one by which rows expire.
+class TableReader {
  public:
-  StoredTable(const pb::TableSpec& spec, int64_t clock)
-      : spec_(spec), id_(TableIdOf(spec.name())), clock_(clock) {}
-  StoredTable(const StoredTable&) = delete;
-  StoredTable& operator=(const StoredTable&) = delete;
-  virtual ~StoredTable() = default;
+  TableReader() = default;
+  TableReader(const TableReader&) = delete;
+  TableReader& operator=(const TableReader&) = delete;
+  virtual ~TableReader() = default;
+
+  virtual void PlanAnswer(const Section& query, Drafts& answer) const = 0;
+  virtual void FillAnswer(std::span<const uint64_t> /*keys*/, int64_t /*clock*/,
+                          float* /*values*/) const {}
+  virtual size_t bytes() const = 0;
+};
+
+// A table's weights as they were at one moment. The table must outlive it.
+class PinnedTable : public TableReader {
+ public:
+  // Call before these rows change or go.
+  virtual void Preserve(std::span<const uint64_t> /*keys*/, int64_t /*clock*/) {}
+};
+
+// One table's part in one round.
+struct TableUpdate {
+  RuleForShare rule;
+  double share = 1;
+  int64_t clock_before = 0;
+  int64_t clock_after = 0;
+};
+
+// One shard's part of one table. The sections that it is given must fit its shape.
+class StoredTable : public TableReader {
+ public:
+  explicit StoredTable(const pb::TableSpec& spec) : spec_(spec), id_(TableIdOf(spec.name())) {}
 
   const pb::TableSpec& spec() const { return spec_; }
   TableId id() const { return id_; }
   uint64_t progress() const { return progress_; }
   void set_progress(uint64_t progress) { progress_ = progress; }
 
-  // Both return a fingerprint of what they wrote. `clock` is the one that the round ends at.
-  virtual uint64_t Apply(std::span<const Section> delta, const RoundOptimizer& optimizer,
-                         int64_t clock, const Parallel& parallel) = 0;
-  virtual uint64_t Assign(const Section& section) = 0;
-  // Ends every round, whether or not it had rows for this table.
-  virtual void AdvanceClock(int64_t clock) { clock_ = clock; }
+  // Both return a fingerprint of what they wrote.
+  virtual uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
+                         const Parallel& parallel) = 0;
+  virtual uint64_t Assign(const Section& section, int64_t clock) = 0;
 
-  // An answer is planned, laid out, and then filled where the plan had no values ready.
-  virtual void PlanAnswer(const Section& query, Drafts& answer) const = 0;
-  virtual void FillAnswer(std::span<const uint64_t> /*keys*/, float* /*values*/) const {}
+  // In how many clocks a sweep is worth its cost. None while no row can expire.
+  virtual std::optional<int64_t> SweepInterval() const { return std::nullopt; }
+  // Frees the expired rows among a part of the table that suits the clocks `passed` since the last.
+  virtual void Sweep(int64_t /*clock*/, int64_t /*passed*/,
+                     const std::function<void(uint64_t key)>& /*before_erasing*/) {}
 
   // About how many bytes writing these rows would add.
   virtual size_t GrowthFrom(std::span<const uint64_t> /*keys*/) const { return 0; }
-  virtual void Freeze(std::vector<PieceMaker>& pieces) const = 0;
+  virtual void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const = 0;
+  virtual std::unique_ptr<PinnedTable> Pin() const = 0;
   virtual size_t rows() const = 0;
-  virtual size_t bytes() const = 0;
-
- protected:
-  int64_t clock() const { return clock_; }
 
  private:
   pb::TableSpec spec_;
   TableId id_;
-  int64_t clock_;
   uint64_t progress_ = 0;
 };
 

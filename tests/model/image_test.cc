@@ -9,9 +9,10 @@ namespace {
 
 constexpr size_t kKeyRange = 20'000;
 
+// Those of the first release.
 std::vector<pb::TableSpec> EveryKindOfTable() {
   std::vector<pb::TableSpec> specs;
-  for (int i = pb::Optimizer::Kind_MIN; i <= pb::Optimizer::Kind_MAX; ++i) {
+  for (int i = pb::Optimizer::Kind_MIN; i <= pb::Optimizer::FTRL; ++i) {
     const auto kind = static_cast<pb::Optimizer::Kind>(i);
     const std::string name = pb::Optimizer::Kind_Name(kind);
     specs.push_back(Trained(DenseSpec("dense " + name, i == 4 ? 600'001 : 5), kind));

@@ -126,13 +126,15 @@ void ExpectFiniteAfterExtremes(const pb::TableSpec& spec) {
   constexpr float kMax = std::numeric_limits<float>::max();
   const Floats extremes = {kMax, -kMax, 0, 1e-45F, 1e-30F, 1, 1e20F};
   const Keys keys = spec.dim() == 0 ? Keys{} : Keys{1};
+  pb::TableSpec unguarded = spec;  // A client would refuse these, but old logs may hold them.
+  unguarded.clear_optimizer();
   std::mt19937_64 random(1);
   ShardedModel model(1, {spec});
   for (int round = 0; round < 30; ++round) {
     for (int push = 0; push <= round % 3; ++push) {
       Floats values(spec.dim() + spec.size());
       for (float& value : values) value = extremes[random() % extremes.size()];
-      model.Push({{&spec, keys, values}});
+      model.Push({{&unguarded, keys, values}});
     }
     model.Commit({.share = round % 2 == 0 ? 1e-4 : 1});
     const ShardImage image = model.Freeze().front();
@@ -176,7 +178,7 @@ float AfterOnePush(const pb::TableSpec& spec, const RoundScale& scale) {
 
 TEST(Optimizer, TakesTheRoundsRateAndDampsItForAge) {
   auto spec = DenseSpec("t", 1);
-  const RoundScale scale = {.lr = {{TableIdOf("t"), 0.25}}, .share = 0.5, .age = 8};
+  const RoundScale scale = {.tables = {{TableIdOf("t"), {0.25}}}, .share = 0.5, .age = 8};
   EXPECT_EQ(AfterOnePush(spec, scale), 2);
   spec.mutable_optimizer()->set_kind(pb::Optimizer::SGD);
   EXPECT_EQ(AfterOnePush(spec, scale), -0.5);
@@ -199,7 +201,7 @@ TEST(Optimizer, FtrlDoesNotJumpWhenTheRateChanges) {
   model.Commit();
   const Floats before = model.Read(spec);
   model.Push({{&spec, {}, Floats{0}}});
-  model.Commit({.lr = {{TableIdOf("t"), 0.001}}, .share = 1, .age = 30});
+  model.Commit({.tables = {{TableIdOf("t"), {0.001}}}, .share = 1, .age = 30});
   EXPECT_EQ(model.Read(spec), before);
 }
 

@@ -114,7 +114,11 @@ class ShardedModel {
     }
   }
 
-  void Commit(const RoundScale& scale = {.share = 1}) {
+  // A scale that names no table trains them all.
+  void Commit(RoundScale scale = {.share = 1}) {
+    if (scale.tables.empty()) {
+      for (const auto& [id, spec] : catalog_) scale.tables[id] = {spec.optimizer().lr()};
+    }
     for (uint32_t i = 0; i < count_; ++i) shards_[i].Apply(summers_[i].Finish(), scale);
   }
 

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "absl/container/flat_hash_map.h"
+#include "model/stored_table.h"
+
+namespace paceline {
+
+// A shard's weights at one moment, for reads. It holds only what has been written over since.
+class PinnedShard {
+ public:
+  PinnedShard(int64_t clock, size_t tables) : clock_(clock), tables_(tables) {}
+
+  int64_t clock() const { return clock_; }
+  // How many had been declared.
+  size_t tables() const { return tables_; }
+  size_t bytes() const { return bytes_; }
+
+  // Call before these rows change or go. A dense table has no keys.
+  void Preserve(const StoredTable& table, std::span<const uint64_t> keys);
+  const TableReader& ReaderOf(const StoredTable& table) const;
+
+ private:
+  int64_t clock_;
+  size_t tables_;
+  size_t bytes_ = 0;
+  absl::flat_hash_map<TableId, std::unique_ptr<PinnedTable>> changed_;
+};
+
+}  // namespace paceline
