@@ -131,6 +131,19 @@ void Log::DropThrough(Version version) {
   }
 }
 
+void Log::Scan(Version after, const std::function<bool(Payload)>& visit) const {
+  for (const Segment& segment : segments_) {
+    if (segment.highest <= after) continue;
+    RecordReader reader(PathOf(kLive, segment.number));
+    if (!reader.ReadHeader()) return;
+    reader.EndBlock();
+    while (std::optional<Record> record = reader.Next()) {
+      reader.EndBlock();
+      if (record->label > after && !visit(std::move(record->parts))) return;
+    }
+  }
+}
+
 std::vector<fs::path> Log::SegmentFiles() const {
   std::vector<fs::path> paths;
   for (const uint64_t number : NumbersOf(kLive)) paths.push_back(PathOf(kLive, number));

@@ -24,6 +24,8 @@ class Log {
   void Recover(const std::function<void(Payload)>& visit);
   void Append(Version version, const Payload& record);
   void DropThrough(Version version);
+  // Visits the records above a version, in order, until `visit` returns false.
+  void Scan(Version after, const std::function<bool(Payload)>& visit) const;
 
   // Oldest first.
   std::vector<std::filesystem::path> SegmentFiles() const;

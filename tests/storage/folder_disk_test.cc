@@ -224,6 +224,16 @@ TEST_F(FolderDiskTest, MarksAnEarlierReleasesFolderAsItsOwn) {
       ThrowsMessage<Error>(HasSubstr("reads only up to format 1")));
 }
 
+TEST_F(FolderDiskTest, ScansFromAVersionAcrossSegments) {
+  Append(1, 40);
+  size_t visited = 0;
+  disk_->ScanLog(10, [&](const Payload& record) {
+    EXPECT_THAT(std::string(record.at(0).text()), HasSubstr(std::to_string(11 + visited)));
+    return ++visited < 25;
+  });
+  EXPECT_EQ(visited, 25);
+}
+
 TEST_F(FolderDiskTest, GoesOnInARenamedFolder) {
   Append(1, 2);
   const fs::path renamed = folder_.string() + ".renamed";
