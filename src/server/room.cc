@@ -25,7 +25,7 @@ uint64_t Memory(const Job& job, const ServerSpec& spec) {
   if (job.resources.memory_bytes > 0) return job.resources.memory_bytes;
   const uint64_t machine = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   const uint64_t neighbours = ServersOnHost(job, spec);
-  const uint64_t group = CgroupLimit("memory.max").value_or(machine);
+  const uint64_t group = CgroupMemoryLimit().value_or(machine);
   // A local cluster's servers share one control group, while a service has its own.
   return job.etcd_members.empty() ? std::min(machine / neighbours, group)
                                   : std::min(machine, group) / neighbours;
