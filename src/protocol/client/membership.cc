@@ -21,8 +21,20 @@ Membership::Membership(std::string name, Host& host, const JobView& job, Neighbo
       beat_(std::move(beat)),
       pass_(job, commands, member_) {}
 
-void Membership::OnView() {
-  if (state_ != State::kJoining && state_ != State::kLive && state_ != State::kDead) return;
+void Membership::OnView(const pb::View::Fleet& fleet) {
+  if (state_ == State::kLeft || state_ == State::kReplaced) return;
+  const bool is_new = member_ == 0;
+  FollowRecord();
+  if (is_new && member_ != 0) {
+    // A rank that starts a little late has as much data as the others.
+    own_clock_ = fleet.has_first_clock() ? fleet.first_clock() : next_clock_;
+    cleared_stops_ = stops_at_begin_ = job_.ledger.stops();
+  }
+  if (fleet.size() > 0) fleet_.Note(fleet.size(), fleet.front());
+  if (fleet.park() && MayPark() && !std::exchange(parking_, true)) beat_();
+}
+
+void Membership::FollowRecord() {
   const pb::WorkerRecord& record = job_.ledger.worker();
   if (record.session() != job_.session) {
     if (member_ == 0) {
@@ -39,9 +51,14 @@ void Membership::OnView() {
     member_ = record.member();
     next_clock_ = record.next_clock();
     state_ = State::kLive;
+    parking_ = false;
     refusal_.clear();
   }
-  if (state_ != State::kLive) return;
+  if (state_ != State::kLive && state_ != State::kParked) return;
+  if (record.state() == pb::WorkerRecord::PARKED) {
+    state_ = State::kParked;
+    return;
+  }
   if (record.state() != pb::WorkerRecord::LIVE) {
     state_ = leaving_ ? State::kLeft : State::kDead;
     return Settle(record.next_clock(), Fate::kDropped);
@@ -52,6 +69,28 @@ void Membership::OnView() {
   if (leaving_ && unsaved_.empty() && (had_unsaved || joined)) beat_();
 }
 
+// The coordinator's request may be old, so it takes the worker's consent to park without loss.
+bool Membership::MayPark() const {
+  if (state_ != State::kLive || leaving_ || !unsaved_.empty()) return false;
+  switch (Activity()) {
+    case pb::WorkerBeat::IN_STEP:
+      return false;
+    case pb::WorkerBeat::PAUSED:
+    case pb::WorkerBeat::STOPPED:
+      return true;
+    default:
+      return wait_ == pb::WorkerBeat::NOTHING &&
+             BoundAt(job_.ledger.schedule(), next_clock_) != kLockstep;
+  }
+}
+
+pb::WorkerBeat::Activity Membership::Activity() const {
+  if (open_ && !loop_ended_) return pb::WorkerBeat::IN_STEP;
+  if (job_.ledger.stops() > stops_at_begin_) return pb::WorkerBeat::STOPPED;
+  if (paused_) return pb::WorkerBeat::PAUSED;
+  return out_of_items_ ? pb::WorkerBeat::OUT_OF_ITEMS : pb::WorkerBeat::BETWEEN_STEPS;
+}
+
 // Only the ledger ends a step: a round that its coordinator abandoned may still commit.
 void Membership::Settle(Clock saved_below, std::optional<Fate> the_rest) {
   for (; !unsaved_.empty(); unsaved_.pop_front()) {
@@ -59,37 +98,86 @@ void Membership::Settle(Clock saved_below, std::optional<Fate> the_rest) {
     const bool saved = oldest.step.clock() < saved_below;
     if (!saved && !the_rest) return;
     oldest.fate->state = saved ? Fate::kSaved : *the_rest;
+    if (!saved) CountDrop();
     if (!saved && refusal_.empty()) refusal_ = neighbour_.Refusal(oldest.key());
     oldest.fate->refusal = refusal_;
     neighbour_.Remove(oldest.key());
   }
 }
 
-std::optional<OpenStep> Membership::TryBegin() {
+void Membership::CountDrop() {
+  --own_clock_;
+  steps_to_redo_ = std::min<size_t>(steps_to_redo_ + 1, job_.ledger.window() + 1);
+}
+
+std::optional<OpenStep> Membership::TryBegin(StepKind kind) {
   PACELINE_CHECK(!open_);
-  if (state_ == State::kDead) {
+  const pb::LedgerView& view = job_.ledger;
+  paused_ = loop_ended_ = false;
+  stops_at_begin_ = view.stops();
+  totals_.set_input_seconds(totals_.input_seconds() + ToSeconds(timer_.EndInput(host_.Now())));
+  // Empty steps would move the clock for nothing. Only lockstep needs them.
+  const bool out_of_items =
+      unsaved_.empty() && pass_.OutOfItems() &&
+      (state_ != State::kLive || BoundAt(view.schedule(), next_clock_) != kLockstep);
+  const bool ran_out = !std::exchange(out_of_items_, out_of_items) && out_of_items;
+  if (out_of_items && state_ != State::kDead) {
+    EndWait();
+    if (ran_out) beat_();
+    return std::nullopt;
+  }
+  if ((state_ == State::kDead || state_ == State::kParked) && !leaving_) {
     state_ = State::kJoining;
     beat_();
   }
-  if (state_ != State::kLive || leaving_) return std::nullopt;
-  const pb::LedgerView& view = job_.ledger;
+  if (state_ != State::kLive || leaving_ || parking_) return std::nullopt;
   if (next_clock_ > view.horizon()) {
     Wait(pb::WorkerBeat::GATE);
     return std::nullopt;
   }
   const int64_t bound = BoundAt(view.schedule(), next_clock_).value();
-  if (unsaved_.size() >= view.window() ||
-      !pass_.PrepareOffer(bound, UnsavedInPass(), host_.Now() - pushed_at_)) {
+  if (unsaved_.size() >= view.window() || !pass_.PrepareOffer(UnsavedInPass())) {
     Wait(pb::WorkerBeat::COMMIT);
     return std::nullopt;
   }
-  StopWaiting();
+  EndWait();
+  asked_to_stop_ = false;
   open_ = {.member = member_, .clock = next_clock_, .bound = bound};
+  kind_ = pass_.StepKind().value_or(kind);
+  if (steps_to_redo_ > 0) {
+    --steps_to_redo_;
+    if (kind_ == pb::WorkerBeat::SKIPPABLE) kind_ = pb::WorkerBeat::EVERY_CLOCK;
+  }
   highest_begun_ = std::max(highest_begun_, next_clock_);
   timer_.Begin(host_.Now(), bound == kLockstep);
   // In lockstep everyone begins at once, and no round can depend on the news.
   if (!Staging() && bound != kLockstep && !IsLargeFleet(view.live_workers())) beat_();
   return open_;
+}
+
+void Membership::MarkRetry() { kind_ = pb::WorkerBeat::RETRY; }
+
+void Membership::EndLoop() {
+  loop_ended_ = true;
+  out_of_items_ = false;
+  timer_.SkipInput();
+}
+
+void Membership::Pause() {
+  open_.reset();
+  timer_.SkipInput();
+  paused_at_ = next_clock_;
+  if (!std::exchange(paused_, true)) beat_();
+}
+
+void Membership::Resume() { paused_ = false; }
+
+pb::Command Membership::StopCommand() {
+  pb::Command command;
+  // A stop that came since its last step is taken for the same decision, made by another worker.
+  const bool again = std::exchange(asked_to_stop_, true);
+  command.mutable_stop()->set_seen(again ? job_.ledger.stops() : stops_at_begin_);
+  return command;
 }
 
 bool Membership::OutOfTime() {
@@ -100,16 +188,20 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   PACELINE_CHECK(open_.has_value());
   const auto fate = std::make_shared<StepFate>(StepFate{.step = *open_});
   open_.reset();
-  pushed_at_ = host_.Now();
-  const double done = pass_.PartOfBatch(contents.items_used);
-  totals_.set_busy_seconds(totals_.busy_seconds() + ToSeconds(timer_.End(pushed_at_, done)));
+  const bool counts = state_ == State::kLive && !parking_;
+  const Duration busy = timer_.End(host_.Now(), pass_.PartOfBatch(contents.items_used), counts);
+  totals_.set_busy_seconds(totals_.busy_seconds() + ToSeconds(busy));
+  // The others take over what a worker skips of a pass, so it has nothing to make up for.
+  if (pass_.chosen()) own_clock_ = fate->step.clock;
+  const uint32_t fleet = fleet_.SizeFrom(own_clock_++);
   totals_.set_steps(totals_.steps() + 1);
   if (contents.loss) {
     const uint64_t examples = std::max<uint64_t>(contents.examples, 1);
     totals_.set_loss(totals_.loss() + *contents.loss * static_cast<double>(examples));
     totals_.set_loss_examples(totals_.loss_examples() + examples);
   }
-  if (state_ != State::kLive) {
+  if (!counts) {
+    CountDrop();
     fate->state = Fate::kDropped;
     fate->refusal = refusal_;
     return fate;
@@ -125,6 +217,8 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   if (contents.cursor) step.set_cursor(*std::move(contents.cursor));
   if (contents.read_progress) step.set_read_progress(*contents.read_progress);
   if (contents.lr_scale != 1) step.set_lr_scale(contents.lr_scale);
+  for (pb::Tuning& tuning : contents.tunings) *step.add_tunings() = std::move(tuning);
+  if (step.bound() != kLockstep && fleet > 1) step.set_fleet(fleet);
   pass_.FillStep(step, contents.items_used, unsaved_.size(),
                  IsLaggard(timer_.whole_step_seconds(), job_.pace_seconds));
   unsaved_.push_back({std::move(step), fate});
@@ -151,8 +245,15 @@ void Membership::Wait(pb::WorkerBeat::Wait wait) {
 }
 
 void Membership::StopWaiting() {
+  out_of_items_ = false;
+  EndWait();
+}
+
+void Membership::EndWait() {
   if (std::exchange(wait_, pb::WorkerBeat::NOTHING) == pb::WorkerBeat::NOTHING) return;
-  totals_.set_blocked_seconds(totals_.blocked_seconds() + ToSeconds(host_.Now() - waiting_since_));
+  const Duration blocked = host_.Now() - waiting_since_;
+  totals_.set_blocked_seconds(totals_.blocked_seconds() + ToSeconds(blocked));
+  timer_.OnBlocked(blocked);
 }
 
 // If so, a beat is about to go out anyway.
@@ -168,13 +269,21 @@ void Membership::Leave() {
   beat_();
 }
 
+void Membership::JoinPass(pb::Command::JoinPass pass, uint64_t batch) {
+  if (pass_.Choose(std::move(pass), batch)) PursuePass();
+}
+
 void Membership::JoinPass(std::string name, uint64_t items, uint64_t batch, uint64_t chunk) {
-  if (pass_.Choose(std::move(name), items, batch, chunk)) PursuePass();
+  pb::Command::JoinPass pass;
+  pass.set_name(std::move(name));
+  pass.set_items(items);
+  pass.set_chunk(chunk);
+  JoinPass(std::move(pass), batch);
 }
 
 // Joining gives back the share of the last pass, so steps that used it must be saved first.
 void Membership::PursuePass() {
-  if (pass_.Pursue(/*may_ask=*/state_ == State::kLive && unsaved_.empty())) beat_();
+  if (pass_.Pursue(/*may_ask=*/state_ == State::kLive && !parking_ && unsaved_.empty())) beat_();
 }
 
 PassShare::Unsaved Membership::UnsavedInPass() const {
@@ -197,19 +306,27 @@ void Membership::FillBeat(pb::WorkerBeat& beat) const {
   beat.set_name(name_);
   beat.set_begun(highest_begun_);
   *beat.mutable_totals() = totals_;
+  beat.set_activity(Activity());
+  beat.set_pass(pass_.name());
   if (state_ == State::kJoining && job_.ledger.version() > 0) {
     beat.set_join_replacing(job_.ledger.worker().member());
+    beat.set_leaving(leaving_);
   }
-  if (state_ != State::kLive) return;
+  if (state_ != State::kLive && state_ != State::kParked) return;
   beat.set_member(member_);
+  beat.set_parking(parking_);
   // An earlier primary may have taken a refused step, so only leaving can settle it.
   beat.set_leaving(unsaved_.empty() ? leaving_
                                     : !neighbour_.Refusal(unsaved_.front().key()).empty());
-  beat.set_wait(leaving_ ? pb::WorkerBeat::COMMIT : wait_);
+  beat.set_wait(leaving_ || (paused_ && !unsaved_.empty()) ? pb::WorkerBeat::COMMIT : wait_);
+  beat.set_step_kind(loop_ended_ ? pb::WorkerBeat::SKIPPABLE : kind_);
+  if (paused_at_) beat.set_paused_at(*paused_at_);
+  if (open_) beat.set_offered_items(pass_.OfferedItems());
+  beat.set_cycle_seconds(timer_.cycle_seconds());
   beat.set_wanted_clock(next_clock_);
   beat.set_step_seconds(timer_.whole_step_seconds());
   for (const Unsaved& unsaved : unsaved_) {
-    if (!neighbour_.Staged(unsaved.key())) break;
+    if (!neighbour_.Staged(unsaved.key())) return beat.set_staging(true);
     pb::Step& ready = *beat.add_ready() = unsaved.step;
     if (const pb::Group* group = neighbour_.GroupOf(unsaved.key())) *ready.mutable_group() = *group;
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/client/command_queue.h"
+#include "protocol/client/fleet_history.h"
 #include "protocol/client/neighbours/neighbour.h"
 #include "protocol/client/pass_share.h"
 #include "protocol/client/step_timer.h"
@@ -21,12 +22,15 @@ struct OpenStep {
   int64_t bound = 0;
 };
 
+using StepKind = pb::WorkerBeat::StepKind;
+
 struct StepContents {
   std::vector<Payload> slices;  // One a shard, or none.
   uint64_t examples = 0;
   std::optional<std::string> cursor;
   std::optional<double> read_progress;  // The lowest progress of any reply that the step used.
   double lr_scale = 1;
+  std::vector<pb::Tuning> tunings;
   std::optional<double> loss;
   bool catch_up = false;
   uint64_t items_used = 0;  // From the front of the offer.
@@ -40,10 +44,11 @@ struct StepFate {
   std::string refusal;  // If it was dropped because a shard refused it or an earlier step.
 };
 
-// One worker's place in the job: joining, the gate, its unsaved steps, rejoining and leaving.
+// One worker's place in the job: joining, the gate, its unsaved steps, parking, rejoining and
+// leaving.
 class Membership {
  public:
-  enum class State : uint8_t { kJoining, kLive, kDead, kLeft, kReplaced };
+  enum class State : uint8_t { kJoining, kLive, kParked, kDead, kLeft, kReplaced };
 
   // `beat` sends the session's heartbeat at once.
   Membership(std::string name, Host& host, const JobView& job, Neighbour& neighbour,
@@ -60,12 +65,36 @@ class Membership {
   const std::string& refusal() const { return refusal_; }
 
   // The next step, if the gate is open. If not, the worker counts as waiting until this succeeds or
-  // StopWaiting is called. A dead worker rejoins. No step may be open.
-  std::optional<OpenStep> TryBegin();
+  // StopWaiting is called. A dead or parked worker rejoins. No step may be open. In a pass, every
+  // step is of the kind that is redone.
+  std::optional<OpenStep> TryBegin(StepKind kind = pb::WorkerBeat::EVERY_CLOCK);
+  // The open step's batch was dropped before, so the fleet waits for it however long it takes.
+  void MarkRetry();
   // Whether the open step should end now. Call it between micro-batches.
   bool OutOfTime();
   // Ends the open step. If the worker was declared dead since it began, it is dropped.
   std::shared_ptr<const StepFate> Push(StepContents contents);
+
+  // The user's loop has ended. The worker may be parked even if a step is open, and that step's
+  // push is then dropped.
+  void EndLoop();
+  // The open step is in use after all.
+  void UseStep() { loop_ended_ = false; }
+  // Forgets any open step. The next one may have the same clock.
+  void AbandonStep() { open_.reset(); }
+
+  // Forgets any open step, and holds nobody until Resume or TryBegin. In lockstep, workers that
+  // all pause before one clock still wait for each other there, as they would under DDP.
+  void Pause();
+  // Whether the steps before the pause are settled.
+  bool Paused() const { return paused_ && unsaved_.empty(); }
+  void Resume();
+
+  // The command that ends every connected worker's loop.
+  pb::Command StopCommand();
+  // Whether somebody has run one since this worker connected, or since ClearStop.
+  bool stopped() const { return cleared_stops_ && job_.ledger.stops() > *cleared_stops_; }
+  void ClearStop() { cleared_stops_ = job_.ledger.stops(); }
 
   // Tells the coordinator that the caller is blocked on a ticket, so that it seals at once.
   void WaitForCommit();
@@ -75,6 +104,7 @@ class Membership {
 
   // Makes the following steps draw on a pass, also after a rejoin. TryBegin waits until the ledger
   // has the worker in it. Calling it again with the same name does nothing.
+  void JoinPass(pb::Command::JoinPass pass, uint64_t batch);
   void JoinPass(std::string name, uint64_t items, uint64_t batch, uint64_t chunk);
   void LeavePass() { pass_.Leave(); }
   // Ask whether it is done before TryBegin.
@@ -84,7 +114,7 @@ class Membership {
   void CountRead(Clock clock, Clock minimum);
 
   // For the session.
-  void OnView();
+  void OnView(const pb::View::Fleet& fleet = {});
   void FillBeat(pb::WorkerBeat& beat) const;
 
  private:
@@ -94,8 +124,13 @@ class Membership {
     Stager::Key key() const { return {step.member(), step.clock()}; }
   };
 
+  void FollowRecord();
+  bool MayPark() const;
+  pb::WorkerBeat::Activity Activity() const;
   void Settle(Clock saved_below, std::optional<StepFate::State> the_rest);
+  void CountDrop();
   void Wait(pb::WorkerBeat::Wait wait);
+  void EndWait();
   bool Staging() const;
   Clock NextClockAfter(Clock clock, bool catch_up) const;
   void PursuePass();
@@ -118,9 +153,22 @@ class Membership {
   std::deque<Unsaved> unsaved_;
   PassShare pass_;
 
+  StepKind kind_ = pb::WorkerBeat::SKIPPABLE;  // Of the last step begun.
+  size_t steps_to_redo_ = 0;                   // Dropped lately, so the loop may be redoing them.
+  bool loop_ended_ = false;
+  bool out_of_items_ = false;
+  bool paused_ = false;
+  std::optional<Clock> paused_at_;
+  bool parking_ = false;
+  std::optional<uint64_t> cleared_stops_;
+  uint64_t stops_at_begin_ = 0;
+  bool asked_to_stop_ = false;
+
+  FleetHistory fleet_;
+  Clock own_clock_ = 0;  // Its next clock, had it never skipped one.
+
   pb::WorkerBeat::Wait wait_ = pb::WorkerBeat::NOTHING;
   Time waiting_since_;
-  Time pushed_at_;
   StepTimer timer_;
   pb::WorkerTotals totals_;
 };

@@ -1,31 +1,29 @@
 #include "protocol/client/pass_share.h"
 
+#include <algorithm>
+
 #include "protocol/ledger/pass_queue.h"
 
 namespace paceline {
-namespace {
 
-// A worker with nothing to train pushes empty steps, which claim whatever comes back to the queue.
-constexpr Duration kIdleStep = 40ms;
-
-}  // namespace
-
-bool PassShare::Choose(std::string name, uint64_t items, uint64_t batch, uint64_t chunk) {
-  if (name == join_.name() && items == join_.items() && batch == batch_) return false;
-  join_.set_name(std::move(name));
-  join_.set_items(items);
-  join_.set_chunk(chunk == 0 ? batch : chunk);
+bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch) {
+  if (pass.name() == join_.name() && pass.items() == join_.items() &&
+      pass.fingerprint() == join_.fingerprint() && batch == batch_) {
+    return false;
+  }
+  Leave();
+  join_ = std::move(pass);
+  if (join_.chunk() == 0) join_.set_chunk(batch);
   join_.set_member(0);
   batch_ = batch;
-  error_.clear();
-  finished_ = false;
   return true;
 }
 
 void PassShare::Leave() {
   join_.Clear();
   error_.clear();
-  finished_ = false;
+  admitted_ = finished_ = false;
+  finished_earlier_.reset();
   offer_.clear();
 }
 
@@ -38,9 +36,11 @@ bool PassShare::Pursue(bool may_ask) {
     if (asked) {
       error_ = outcome->error();
       finished_ = outcome->pass_finished();
+      if (finished_ && !admitted_) finished_earlier_ = outcome;
+      admitted_ = error_.empty();
     }
   }
-  if (!Chosen() || asked || !may_ask) return false;
+  if (!chosen() || asked || !may_ask) return false;
   join_.set_member(member_);
   join_.set_want(batch_);
   pb::Command command;
@@ -50,33 +50,50 @@ bool PassShare::Pursue(bool may_ask) {
 }
 
 bool PassShare::Joined() const {
-  return Chosen() && command_ == 0 && error_.empty() && join_.member() == member_ &&
+  return chosen() && command_ == 0 && error_.empty() && join_.member() == member_ &&
          job_.ledger.worker().pass() == join_.name();
 }
 
 bool PassShare::Done() const { return finished_ || (Joined() && job_.ledger.pass_unsaved() == 0); }
 
-bool PassShare::PrepareOffer(int64_t bound, const Unsaved& unsaved, Duration since_push) {
+bool PassShare::OutOfItems() const {
+  const pb::LedgerView& view = job_.ledger;
+  const bool in_pass = Joined() || (admitted_ && view.worker().state() == pb::WorkerRecord::PARKED);
+  return in_pass && view.worker().share().empty() && view.pass_unclaimed() == 0 &&
+         view.pass_unsaved() > 0;
+}
+
+bool PassShare::PrepareOffer(const Unsaved& unsaved) {
   offer_.clear();
-  if (!Chosen()) return true;
+  if (!chosen()) return true;
   if (!Joined() || unsaved.releases) return false;
   const Ranges& share = job_.ledger.worker().share();
   const uint64_t free = CountItems(share) - unsaved.items_used;
   const bool more_to_come = job_.ledger.pass_unclaimed() > 0;
   if (unsaved.steps > 0 && free < (more_to_come ? batch_ : 1)) return false;
-  const bool idle = free == 0 && !more_to_come && bound != kLockstep;
-  if (idle && since_push < kIdleStep) return false;
   offer_ = PeekItems(share, unsaved.items_used, batch_);
   return true;
 }
 
+uint64_t PassShare::OfferedItems() const {
+  uint64_t items = 0;
+  for (const pb::Range& range : offer_) items += range.end() - range.begin();
+  return items;
+}
+
+std::optional<pb::WorkerBeat::StepKind> PassShare::StepKind() const {
+  if (!chosen()) return std::nullopt;
+  return std::ranges::any_of(offer_, &pb::Range::slow) ? pb::WorkerBeat::RETRY
+                                                       : pb::WorkerBeat::REDONE;
+}
+
 double PassShare::PartOfBatch(uint64_t items_used) const {
-  return Chosen() ? static_cast<double>(items_used) / static_cast<double>(batch_) : 1;
+  return chosen() ? static_cast<double>(items_used) / static_cast<double>(batch_) : 1;
 }
 
 void PassShare::FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_steps,
                          bool lagging) const {
-  if (!Chosen() && !job_.ledger.worker().share().empty()) step.mutable_pass()->set_release(true);
+  if (!chosen() && !job_.ledger.worker().share().empty()) step.mutable_pass()->set_release(true);
   if (!Joined()) return;
   pb::PassUse& use = *step.mutable_pass();
   use.set_used(items_used);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,28 +23,36 @@ class PassShare {
       : job_(job), commands_(commands), member_(member) {}
 
   // False if it is the pass already.
-  bool Choose(std::string name, uint64_t items, uint64_t batch, uint64_t chunk);
+  bool Choose(pb::Command::JoinPass pass, uint64_t batch);
   // Makes the following steps draw on no pass. The first of them gives back any items still held.
   void Leave();
   // Takes the ledger's answer, and asks it if this incarnation has not yet. True if it asked.
   bool Pursue(bool may_ask);
 
+  bool chosen() const { return !join_.name().empty(); }
+  const std::string& name() const { return join_.name(); }
   // Why the ledger refused the pass, if it did.
   const std::string& error() const { return error_; }
   // Whether every item of the pass is saved.
   bool Done() const;
+  // The ledger's answer, if the pass was done before this worker came to it.
+  const std::optional<pb::Outcome>& finished_earlier() const { return finished_earlier_; }
+  // Whether all that is left of the pass is in other workers' hands.
+  bool OutOfItems() const;
 
   // False if the worker should wait for a commit, which may bring it more items.
-  bool PrepareOffer(int64_t bound, const Unsaved& unsaved, Duration since_push);
+  bool PrepareOffer(const Unsaved& unsaved);
   // Up to a batch of items for the open step.
   const std::vector<pb::Range>& offer() const { return offer_; }
+  uint64_t OfferedItems() const;
+  // That of a step on the offer; none outside a pass.
+  std::optional<pb::WorkerBeat::StepKind> StepKind() const;
   // How much of a whole batch that is; 1 outside a pass.
   double PartOfBatch(uint64_t items_used) const;
   // Writes into the step what it used, wants and gives back.
   void FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_steps, bool lagging) const;
 
  private:
-  bool Chosen() const { return !join_.name().empty(); }
   bool Joined() const;
 
   const JobView& job_;
@@ -54,7 +63,9 @@ class PassShare {
   uint64_t batch_ = 0;
   uint64_t command_ = 0;  // Set while the ledger is being asked.
   std::string error_;
-  bool finished_ = false;  // Before this worker came to it.
+  bool admitted_ = false;  // In this incarnation or an earlier one.
+  bool finished_ = false;  // When this incarnation asked.
+  std::optional<pb::Outcome> finished_earlier_;
   std::vector<pb::Range> offer_;
 };
 

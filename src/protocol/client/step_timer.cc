@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/timing/workers.h"
+
 namespace paceline {
 namespace {
 
@@ -12,7 +14,6 @@ constexpr double kSlack = 0.1;
 // whole micro-batch, so where those are long it does not pay to save a small part of one.
 constexpr double kLeastSlackInLockstep = 0.04;
 constexpr int kMicroBatchesPerSlack = 5;
-constexpr Duration kJitter = 2ms;
 
 }  // namespace
 
@@ -34,18 +35,31 @@ bool StepTimer::OutOfTime(Time now, float pace_seconds) {
   const Duration most = FromSeconds(pace_seconds * kSlack);
   const Duration least = lockstep_ ? FromSeconds(pace_seconds * kLeastSlackInLockstep) : most;
   const Duration slack = std::clamp(micro_batch_ / kMicroBatchesPerSlack, least, most);
-  trimmed_ = now + micro_batch_ > begun_ + FromSeconds(pace_seconds) + slack + kJitter;
+  trimmed_ = now + micro_batch_ > begun_ + FromSeconds(pace_seconds) + slack + timing::kTrimJitter;
   return trimmed_;
 }
 
-Duration StepTimer::End(Time now, double done) {
+Duration StepTimer::End(Time now, double done, bool counts) {
   const Duration elapsed = now - begun_;
   if (done > 0) {
     whole_step_ = trimmed_
                       ? std::max(elapsed + micro_batch_, FromSeconds(ToSeconds(elapsed) / done))
                       : elapsed;
+    if (counts) cycle_ = input_ + whole_step_;
   }
+  input_ = {};
+  input_since_ = now;
   return elapsed;
+}
+
+Duration StepTimer::EndInput(Time now) {
+  if (!input_since_) return {};
+  input_ = std::max(now - *std::exchange(input_since_, std::nullopt), Duration{});
+  return input_;
+}
+
+void StepTimer::OnBlocked(Duration blocked) {
+  if (input_since_) *input_since_ += blocked;
 }
 
 }  // namespace paceline

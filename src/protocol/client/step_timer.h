@@ -13,11 +13,21 @@ class StepTimer {
   void OnRead(Time now);
   bool OutOfTime(Time now, float pace_seconds);
   // `done` is the part of the step's work that was done, as far as we know. Returns its length.
-  Duration End(Time now, double done);
+  // A step that is dropped does not count: it says nothing of what is usual for the worker.
+  Duration End(Time now, double done, bool counts = true);
+
+  // Input is the time from a push until the next step is asked for, less any spent waiting for the
+  // job. EndInput returns it once.
+  Duration EndInput(Time now);
+  void OnBlocked(Duration blocked);
+  // The time until the next step is not spent loading it.
+  void SkipInput() { input_since_.reset(); }
 
   // What a whole step takes this worker, trimmed or not. The fleet's pace is the median of these,
   // so trimming cannot shrink it.
   float whole_step_seconds() const { return static_cast<float>(ToSeconds(whole_step_)); }
+  // The same with its input.
+  float cycle_seconds() const { return static_cast<float>(ToSeconds(cycle_)); }
 
  private:
   Time begun_;
@@ -26,6 +36,9 @@ class StepTimer {
   Duration micro_batch_{};
   bool trimmed_ = false;
   Duration whole_step_{};
+  std::optional<Time> input_since_;
+  Duration input_{};
+  Duration cycle_{};
 };
 
 }  // namespace paceline

@@ -6,20 +6,10 @@
 #include <cmath>
 #include <utility>
 
-#include "model/row_layout.h"
 #include "protocol/ledger/settings.h"
+#include "protocol/timing/workers.h"
 
 namespace paceline {
-namespace {
-
-constexpr Duration kForgetAfter = 10s;
-constexpr Duration kAbsentAfter = 2s;
-
-bool WorkersMaySend(const pb::Command& command) {
-  return command.has_barrier() || command.has_declare() || command.has_join_pass();
-}
-
-}  // namespace
 
 ClientRoster::ClientRoster(Host& host, const Ledger& ledger) : host_(host), ledger_(ledger) {}
 
@@ -27,6 +17,10 @@ Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat) {
   // It has seen a later generation's rounds, so this ledger cannot judge it.
   if (beat.seen_version() > ledger_.version()) return nullptr;
   Check(from.peer, beat);
+  for (auto* shards : {beat.mutable_silent_shards(), beat.mutable_unread_shards()}) {
+    const auto unknown = [&](uint32_t shard) { return shard >= ledger_.state().shards(); };
+    shards->erase(std::remove_if(shards->begin(), shards->end(), unknown), shards->end());
+  }
   Client& client = FindOrAdd(from.peer);
   if (beat.sequence() <= client.beat.sequence()) return nullptr;
   client.role = from.role;
@@ -43,7 +37,9 @@ void ClientRoster::Check(Peer from, const pb::ClientBeat& beat) const {
   if (beat.has_worker() && (worker.name().empty() || worker.name().size() > kMaxNameBytes)) {
     throw InvalidArgument(fmt::format("a worker needs a name of 1 to {} bytes", kMaxNameBytes));
   }
-  if (!std::isfinite(worker.step_seconds())) throw InvalidArgument("a step's time is not finite");
+  for (const float seconds : {worker.step_seconds(), worker.cycle_seconds()}) {
+    if (!std::isfinite(seconds)) throw InvalidArgument("a step's time is not finite");
+  }
   for (const pb::Command& command : beat.commands()) {
     if (command.session() != from) throw InvalidArgument("a command names another session");
   }
@@ -68,23 +64,49 @@ void ClientRoster::OnDisconnect(Peer peer) {
   Client* client = Find(peer);
   if (client == nullptr) return;
   client->hung_up = true;
-  if (WorkerOf(*client) != nullptr) return;
+  if (IsMember(*client)) return;
   if (client->beat.sequence() == 0 || client->beat.worker().has_join_replacing()) return;
   Erase(*client);
 }
 
 void ClientRoster::DropSilent() {
-  const Time expired = host_.Now() - kForgetAfter;
+  const Time expired = host_.Now() - timing::kClientForgottenAfter;
   // Backwards, since Erase moves the last into the gap.
   for (size_t position = clients_.size(); position-- > 0;) {
     Client& client = *clients_[position];
-    if (client.heard > expired) continue;
-    const pb::WorkerRecord* record = ledger_.FindWorker(client.beat.worker().name());
-    if (record && record->session() == client.peer && record->state() == pb::WorkerRecord::LIVE) {
-      continue;
-    }
-    Erase(client);
+    if (client.heard <= expired && !IsMember(client)) Erase(client);
   }
+}
+
+bool ClientRoster::IsMember(const Client& client) const {
+  const pb::WorkerRecord* record = ledger_.FindWorker(client.beat.worker().name());
+  return record != nullptr && record->session() == client.peer && !HasGone(*record);
+}
+
+bool ClientRoster::IsPresent(const Client& client) const {
+  return !client.hung_up && host_.Now() - client.heard < timing::kClientAbsentAfter;
+}
+
+std::optional<pb::Departure> ClientRoster::DepartureOf(const Client& client,
+                                                       MemberId member) const {
+  const pb::WorkerBeat& worker = client.beat.worker();
+  const bool dies = !client.death.empty() && client.judged_as == member;
+  const bool leaves = worker.member() == member && worker.leaving();
+  const bool parks = worker.member() == member && worker.parking();
+  if (!dies && !leaves && !parks) return std::nullopt;
+  const pb::WorkerRecord* live = ledger_.FindLive(member);
+  const pb::WorkerRecord* record = live != nullptr ? live : ledger_.FindParked(member);
+  if (record == nullptr || record->session() != client.peer) return std::nullopt;
+  pb::Departure departure;
+  departure.set_member(member);
+  if (leaves) return departure;
+  if (dies) {
+    departure.set_death(client.death);
+    departure.set_slow_items(client.slow_items);
+    return departure;
+  }
+  departure.set_parks(true);
+  return live != nullptr ? std::optional(departure) : std::nullopt;
 }
 
 const Client* ClientRoster::Find(Peer peer) const {
@@ -148,58 +170,18 @@ bool ClientRoster::WaitsAtGate(const Client& client) const {
 
 bool ClientRoster::HasYetToSee(Peer peer, Version version) const {
   const Client* client = Find(peer);
-  return client != nullptr && !client->hung_up && host_.Now() - client->heard < kAbsentAfter &&
-         client->beat.seen_version() < version;
+  return client != nullptr && IsPresent(*client) && client->beat.seen_version() < version;
 }
 
 std::optional<pb::Join> ClientRoster::JoinOf(const Client& client) const {
-  const pb::WorkerBeat& worker = client.beat.worker();
-  if (!worker.has_join_replacing()) return std::nullopt;
-  pb::Join join;
-  join.set_name(worker.name());
-  join.set_session(client.peer);
-  join.set_replaces(worker.join_replacing());
-  return ledger_.Admits(join) ? std::optional(join) : std::nullopt;
-}
-
-std::optional<std::string> ClientRoster::ErrorWithoutRound(const Client& client,
-                                                           const pb::Command& command) const {
-  if (command.has_barrier() || ledger_.FindOutcome(client.peer, command.sequence()) != nullptr) {
-    return std::nullopt;
-  }
-  if (client.role == Role::kWorker && !WorkersMaySend(command)) {
-    return "a worker's credentials do not allow this command";
-  }
-  if (command.has_declare() && ledger_.catalog().contains(TableIdOf(command.declare().name()))) {
-    return ledger_.DeclarationError(command.declare());
-  }
-  if (auto error = SizeError(command.declare())) return error;
-  const bool repeatable = command.has_declare() || command.has_join_pass();
-  if (!repeatable && command.seen_version() < ledger_.state().forgotten_version()) {
-    return "the command is too old for the job to say whether it ran";
-  }
-  return std::nullopt;
-}
-
-std::optional<std::string> ClientRoster::SizeError(const pb::TableSpec& spec) const {
-  const uint64_t floats = spec.size() / std::max(ledger_.state().shards(), 1U);
-  const uint64_t bytes = floats * (1 + StatePlanes(spec)) * sizeof(float);
-  if (bytes <= free_bytes_) return std::nullopt;
-  return fmt::format("table '{}' needs {} MB on each shard, but one has room for only {} MB more",
-                     spec.name(), bytes >> 20, free_bytes_ >> 20);
-}
-
-bool ClientRoster::JoinsFinishedPass(const pb::Command& command) const {
-  if (!command.has_join_pass() || !ledger_.HasFinished(command.join_pass())) return false;
-  const pb::WorkerRecord* worker = ledger_.FindLive(command.join_pass().member());
-  return worker != nullptr && worker->share().empty();
+  // One that is closing must join before it can leave.
+  if (client.kept_out && !client.beat.worker().leaving()) return std::nullopt;
+  return screen_.JoinOf(client.peer, client.beat);
 }
 
 bool ClientRoster::NeedsRound(const Client& client, const pb::Command& command) const {
   if (command.has_upload() && client.beat.placement_epoch() < receipts_epoch_) return false;
-  return !command.has_barrier() && !JoinsFinishedPass(command) &&
-         ledger_.FindOutcome(client.peer, command.sequence()) == nullptr &&
-         !ErrorWithoutRound(client, command);
+  return screen_.NeedsRound(client.role, command);
 }
 
 void ClientRoster::RequireReceiptsFrom(Stamp epoch) {
@@ -214,7 +196,7 @@ void ClientRoster::Recount() {
 
 void ClientRoster::Recount(Client& client) {
   // A verdict is on one incarnation, and must not outlive it.
-  if (!client.death.empty() && ledger_.FindLive(client.judged_as) == nullptr) client.death.clear();
+  if (!client.death.empty() && !DepartureOf(client, client.judged_as)) client.death.clear();
   for (const auto& [peer, held_from] : groups_.Update(client.peer, OfferedSteps(client))) {
     Client& linked = *clients_[positions_.at(peer)];
     if (std::exchange(linked.held_from, held_from) == held_from) continue;
@@ -232,16 +214,20 @@ void ClientRoster::TakeStock(Client& client) {
   const pb::WorkerRecord* record = WorkerOf(client);
   const pb::LedgerState& state = ledger_.state();
   const auto needs_round = [&](const pb::Command& command) { return NeedsRound(client, command); };
-  const bool other_business = !client.death.empty() || (worker.leaving() && record) ||
+  const bool other_business = !client.death.empty() || DepartureOf(client, worker.member()) ||
                               JoinOf(client) ||
                               std::ranges::any_of(client.beat.commands(), needs_round);
+  // While its later steps still upload, a commit would not speed it up, and costs the links a
+  // delta.
+  const bool awaits_commit = worker.wait() == pb::WorkerBeat::COMMIT && !worker.staging();
   const Client::Tally tally = {
       .ready_workers = steps > 0 ? 1 : 0,
       .ready_steps = steps,
       .holding_minimum = record && steps == 0 && record->next_clock() == state.minimum() ? 1 : 0,
       .at_horizon = record && worker.wanted_clock() >= state.horizon() ? 1 : 0,
       .at_gate = WaitsAtGate(client) ? 1 : 0,
-      .awaiting_commit = steps > 0 && worker.wait() == pb::WorkerBeat::COMMIT ? 1 : 0,
+      .awaiting_commit = steps > 0 && awaits_commit ? 1 : 0,
+      .awaiting_memory = client.beat.waits_for_memory() ? 1 : 0,
       .other_business = other_business ? 1 : 0};
   Retally(client, tally);
 }
@@ -253,6 +239,7 @@ void ClientRoster::Retally(Client& client, Client::Tally tally) {
   tally_.at_horizon += tally.at_horizon - client.tally.at_horizon;
   tally_.at_gate += tally.at_gate - client.tally.at_gate;
   tally_.awaiting_commit += tally.awaiting_commit - client.tally.awaiting_commit;
+  tally_.awaiting_memory += tally.awaiting_memory - client.tally.awaiting_memory;
   tally_.other_business += tally.other_business - client.tally.other_business;
   client.tally = tally;
 }

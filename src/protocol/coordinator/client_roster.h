@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/command_screen.h"
 #include "protocol/coordinator/group_book.h"
 #include "protocol/host.h"
 #include "protocol/ledger/ledger.h"
@@ -36,11 +37,29 @@ struct Client {
   Clock ready_below = 0;           // Saves a scan from looking at its steps.
   std::optional<Clock> held_from;  // Its first offered step that waits for its group.
   Time held_since;
+
+  // What the worker watch has seen of it.
+  using Task = std::pair<uint64_t, pb::WorkerBeat::Activity>;  // After so many steps.
+  struct Strikes {                                             // Deaths that held up the fleet.
+    MemberId last_as = 0;
+    std::optional<Time> last_at;
+    Duration keep_out{};
+  };
   std::optional<Time> waited_on_since;
   Clock waited_on_at = 0;
+  Task task;
+  Duration time_on_task{};     // Less any in which it waited for the job.
   Duration longest_silence{};  // Of late: it fades.
-  std::string death;           // Why the next round should declare it dead.
+  std::optional<Time> complains_since;
+  std::optional<Time> last_live;
+  Strikes strikes;
+
+  // The watch's verdict.
   MemberId judged_as = 0;
+  std::string death;  // Why the next round should declare it dead.
+  uint64_t slow_items = 0;
+  bool asked_to_park = false;
+  bool kept_out = false;
 
   // Its part of the roster's tally.
   struct Tally {
@@ -50,7 +69,8 @@ struct Client {
     int at_horizon = 0;       // In the last clock that the gate allows, or at the gate.
     int at_gate = 0;
     int awaiting_commit = 0;  // Blocked until its own ready steps are saved.
-    int other_business = 0;   // A join, a leave, a death or a command.
+    int awaiting_memory = 0;
+    int other_business = 0;  // A join, a leave, a death or a command.
 
     bool waits() const { return at_gate + awaiting_commit > 0; }
   } tally;
@@ -70,8 +90,7 @@ class ClientRoster {
 
   // Readys gathered under an older placement are void.
   void RequireReceiptsFrom(Stamp epoch);
-  // A dense table that would take more than this on a shard is refused.
-  void set_free_bytes(uint64_t bytes) { free_bytes_ = bytes; }
+  void set_free_bytes(uint64_t /*bytes*/) {}
   // Call when the ledger, or a client's death, has changed.
   void Recount();
 
@@ -81,9 +100,15 @@ class ClientRoster {
   // Every live member has one, even if it has not yet spoken to this coordinator.
   Client& Of(const pb::WorkerRecord& worker);
   const Client::Tally& tally() const { return tally_; }
+  CommandScreen& screen() { return screen_; }
+  const CommandScreen& screen() const { return screen_; }
 
   // Null unless the client's last beat is from a live member.
   const pb::WorkerRecord* WorkerOf(const Client& client) const;
+  // What should become of that live or parked member in the next round, if anything.
+  std::optional<pb::Departure> DepartureOf(const Client& client, MemberId member) const;
+  // Whether it is connected, and was heard lately.
+  bool IsPresent(const Client& client) const;
   // The steps that the ledger would admit now, in order.
   Steps OfferedSteps(const Client& client) const;
   // Those of them that are not held back for a group.
@@ -92,32 +117,33 @@ class ClientRoster {
   // Whether that session is still there, and has yet to see `version`.
   bool HasYetToSee(Peer peer, Version version) const;
   std::optional<pb::Join> JoinOf(const Client& client) const;
-  // The outcome of a command that needs no round; none if it needs one, or has had one.
   std::optional<std::string> ErrorWithoutRound(const Client& client,
-                                               const pb::Command& command) const;
-  // A restarted worker goes through every finished pass, and holds the fleet's clock meanwhile. So
-  // such a join gets no round, unless the worker has items of another pass to give back.
-  bool JoinsFinishedPass(const pb::Command& command) const;
+                                               const pb::Command& command) const {
+    return screen_.ErrorWithoutRound(client.role, command);
+  }
+  bool JoinsFinishedPass(const pb::Command& command) const {
+    return screen_.JoinsFinishedPass(command);
+  }
   bool NeedsRound(const Client& client, const pb::Command& command) const;
 
  private:
   Client& FindOrAdd(Peer peer);
+  bool IsMember(const Client& client) const;
   void Erase(Client& client);
   void Check(Peer from, const pb::ClientBeat& beat) const;
-  std::optional<std::string> SizeError(const pb::TableSpec& spec) const;
   void Recount(Client& client);
   void TakeStock(Client& client);
   void Retally(Client& client, Client::Tally tally);
 
   Host& host_;
   const Ledger& ledger_;
+  CommandScreen screen_{ledger_};
   // Each round scans them all, which a tree makes several times slower.
   std::vector<std::unique_ptr<Client>> clients_;
   absl::flat_hash_map<Peer, size_t> positions_;
   GroupBook groups_;
   Client::Tally tally_;
   Stamp receipts_epoch_ = 0;
-  uint64_t free_bytes_ = UINT64_MAX;
 };
 
 }  // namespace paceline

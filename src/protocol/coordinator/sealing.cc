@@ -3,19 +3,16 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/timing/workers.h"
+
 namespace paceline {
 namespace {
 
 constexpr int kMaxCommands = 2048;  // Fewer than the ledger remembers.
-constexpr Duration kShortestRoundDelay = 50ms;
 
 bool WantsStart(const Ledger& ledger, const ClientRoster& clients) {
   return !ledger.state().started() && ledger.state().enough_workers() &&
          clients.tally().at_gate > 0;
-}
-
-bool Departs(const ClientRoster& clients, const Client& client) {
-  return !client.death.empty() || (client.beat.worker().leaving() && clients.WorkerOf(client));
 }
 
 // A worker that skipped past the clock counts as having pushed nothing.
@@ -24,7 +21,8 @@ bool LockstepClockIsComplete(const Ledger& ledger, const ClientRoster& clients) 
     const pb::WorkerRecord& worker = ledger.record(member);
     if (worker.next_clock() != ledger.state().minimum()) return true;
     const Client* client = clients.Find(worker.session());
-    return client != nullptr && (client->tally.ready_steps > 0 || Departs(clients, *client));
+    return client != nullptr &&
+           (client->tally.ready_steps > 0 || clients.DepartureOf(*client, member.id));
   });
 }
 
@@ -41,7 +39,15 @@ bool RoundWouldOpenGate(const pb::LedgerState& state, const Client::Tally& tally
 // age, which counts in clocks.
 Duration RoundDelay(const pb::Settings& settings, Duration pace) {
   const Duration paced = pace / std::max(settings.rounds_per_clock(), 1U);
-  return std::min(std::max(paced, kShortestRoundDelay), FromSeconds(settings.max_round_delay()));
+  return std::min(std::max(paced, timing::kShortestRoundDelay),
+                  FromSeconds(settings.max_round_delay()));
+}
+
+void AddDeparture(const ClientRoster& clients, const Client& client, MemberId member,
+                  pb::Manifest& manifest) {
+  if (auto departure = clients.DepartureOf(client, member)) {
+    *manifest.add_departures() = *std::move(departure);
+  }
 }
 
 void AddRequests(const ClientRoster& clients, const Client& client, std::set<std::string>& joining,
@@ -76,7 +82,7 @@ bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, Duration olde
   }
   // A round that leaves the minimum where it is frees nobody, and the next has to wait for it.
   const bool full = tally.ready_steps >= live && tally.holding_minimum == 0;
-  return tally.awaiting_commit > 0 || full ||
+  return tally.awaiting_commit > 0 || tally.awaiting_memory > 0 || full ||
          oldest_ready >= RoundDelay(ledger.state().settings(), pace) ||
          RoundWouldOpenGate(ledger.state(), tally);
 }
@@ -92,12 +98,12 @@ pb::Manifest DraftManifest(const Ledger& ledger, ClientRoster& clients) {
       *manifest.add_steps() = *step;
       client.named_below = step->next_clock();
     }
-    if (!Departs(clients, client)) continue;
-    pb::Departure& departure = *manifest.add_departures();
-    departure.set_member(member.id);
-    if (!client.beat.worker().leaving()) departure.set_death(client.death);
+    AddDeparture(clients, client, member.id, manifest);
   }
   if (clients.tally().other_business == 0) return manifest;
+  for (const Ledger::Member member : ledger.parked()) {
+    AddDeparture(clients, clients.Of(ledger.record(member)), member.id, manifest);
+  }
   std::set<std::string> joining;
   std::set<std::string> declaring;
   for (const auto& client : clients.all()) {

@@ -6,55 +6,70 @@
 #include <limits>
 #include <set>
 
-#include "base/median.h"
+#include "protocol/ledger/settings.h"
+#include "protocol/timing/workers.h"
 #include "protocol/wire/fleet_size.h"
 
 namespace paceline {
 namespace {
 
-// Workers need a moment to find a new coordinator.
-constexpr Duration kTakeoverGrace = 1s;
-constexpr Duration kUsualSilence = 150ms;  // Between two heartbeats.
-constexpr Duration kLongestDelay = 1500ms;
-// In an overload the unluckiest worker is about twice as late as the median one.
-constexpr int kAllowancePerDelay = 3;
-constexpr int kTimeToFade = 4;  // In multiples of the silence.
-constexpr double kStuckSteps = 20;
+using Beat = pb::WorkerBeat;
+
 constexpr size_t kWorkersNamed = 3;
+// If more of the fleet than this has strikes, the data or the network is to blame.
+constexpr size_t kWorkersPerRepeatOffender = 10;
+
+// Only a new process needs time to start. One that rejoins has started already.
+bool IsStarting(const pb::WorkerRecord& record, const Beat& beat) {
+  return !record.has_pushed() && beat.totals().steps() == 0;
+}
 
 }  // namespace
 
-WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients)
+WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients,
+                         const ReplicaRoster& replicas, const Primaries& primaries)
     : host_(host),
       ledger_(ledger),
       clients_(clients),
-      forgiven_(host.Now() + ForFleet(kTakeoverGrace, ledger.live().size())) {}
+      fleet_(host, ledger, clients),
+      complaints_(host, replicas, primaries),
+      forgiven_(host.Now() + ForFleet(timing::kWorkerTakeoverGrace, ledger.live().size())),
+      reviewed_(host.Now()) {}
 
 void WorkerWatch::Review(bool servers_at_fault, Time listened_until) {
+  const Time since = std::max(std::exchange(reviewed_, host_.Now()), forgiven_);
+  fleet_.Review(listened_until);
+  complaints_.Review(clients_, placement_epoch_);
+  servers_at_fault_ = servers_at_fault || complaints_.awaits_failover();
   const std::vector<Worker> workers = Gather();
-  MeasurePace(workers);
-  MeasureSharedDelay(workers, listened_until);
-  GatherComplaints(workers);
   const std::vector<bool> waited_on = FindWaitedOn(workers);
+
+  const Clock minimum = ledger_.state().minimum();
+  const bool somebody_went_on = std::ranges::any_of(workers, [&](const Worker& worker) {
+    const Beat& beat = worker.beat();
+    return worker.clock > minimum && !(beat.has_paused_at() && beat.paused_at() == minimum);
+  });
   std::vector<std::string> named;
   size_t count = 0;
-  bool deaths_changed = false;
   for (size_t i = 0; i < workers.size(); ++i) {
     const auto [record, client, clock] = workers[i];
-    if (std::exchange(client->judged_as, record->member()) != record->member() || !waited_on[i]) {
-      client->waited_on_since.reset();
-    } else if (!client->waited_on_since || client->waited_on_at != clock || servers_at_fault) {
-      client->waited_on_since = host_.Now();
-      client->waited_on_at = clock;
-    }
+    RunTimers(workers[i], waited_on[i], std::max(host_.Now() - since, Duration{}));
+    client->asked_to_park = ShouldPark(workers[i], somebody_went_on);
+    Sentence(*client, record->member(), Judge(workers[i], listened_until));
     if (waited_on[i] && ++count <= kWorkersNamed) {
       named.push_back(fmt::format("{} at clock {}", record->name(), clock));
     }
-    std::string death = Verdict(workers[i], listened_until);
-    deaths_changed = deaths_changed || death.empty() != client->death.empty();
-    client->death = std::move(death);
   }
-  if (deaths_changed) clients_.Recount();
+  for (const Ledger::Member member : ledger_.parked()) {
+    Client& client = clients_.Of(ledger_.record(member));
+    client.waited_on_since.reset();
+    client.asked_to_park = false;
+    Sentence(client, member.id, {JudgeSilence(client, listened_until)});
+  }
+  KeepOut(std::ranges::any_of(workers, [](const Worker& worker) {
+    return worker.beat().activity() != Beat::OUT_OF_ITEMS && worker.client->death.empty();
+  }));
+  if (std::exchange(needs_recount_, false)) clients_.Recount();
   if (count > kWorkersNamed) named.push_back(fmt::format("and {} more", count - kWorkersNamed));
   waiting_for_ = fmt::format("{}", fmt::join(named, ", "));
 }
@@ -72,49 +87,6 @@ std::vector<WorkerWatch::Worker> WorkerWatch::Gather() {
   return workers;
 }
 
-void WorkerWatch::MeasurePace(const std::vector<Worker>& workers) {
-  std::vector<float> steps;
-  for (const Worker& worker : workers) {
-    const float seconds = worker.client->beat.worker().step_seconds();
-    if (seconds > 0) steps.push_back(seconds);
-  }
-  pace_seconds_ = 0;
-  if (workers.size() < 2 || 2 * steps.size() < workers.size()) return;
-  pace_seconds_ = LowerMedian(std::move(steps));
-}
-
-// A silence that most workers share is no one's fault: their machines, the network or this process
-// are overloaded. The allowance has a limit, since most workers may also have died together.
-void WorkerWatch::MeasureSharedDelay(const std::vector<Worker>& workers, Time listened_until) {
-  const Duration faded = (host_.Now() - std::exchange(reviewed_, host_.Now())) / kTimeToFade;
-  const Duration usual = ForFleet(kUsualSilence, workers.size());
-  std::vector<Duration> silences;
-  for (const Worker& worker : workers) {
-    Client& client = *worker.client;
-    const Duration longest =
-        std::max(client.longest_silence - faded, listened_until - client.heard);
-    client.longest_silence = std::min(longest, usual + kLongestDelay);
-    if (!client.hung_up) silences.push_back(client.longest_silence);
-  }
-  const Duration shared = silences.empty() ? usual : std::max(LowerMedian(silences), usual);
-  allowance_ = kAllowancePerDelay * (shared - usual);
-}
-
-void WorkerWatch::GatherComplaints(const std::vector<Worker>& workers) {
-  std::map<uint32_t, size_t> complaints;
-  for (const Worker& worker : workers) {
-    if (worker.client->beat.placement_epoch() != placement_epoch_) continue;
-    for (const uint32_t shard : worker.client->beat.silent_shards()) ++complaints[shard];
-  }
-  silent_shards_.clear();
-  const uint32_t shards = ledger_.state().shards();
-  for (const auto& [shard, count] : complaints) {
-    if (shard < shards && 4 * count >= workers.size()) silent_shards_.push_back(shard);
-  }
-  // If most shards seem silent, the workers are overloaded, and new primaries would only add to it.
-  if (silent_shards_.size() > std::max(1U, shards / 2)) silent_shards_.clear();
-}
-
 std::vector<bool> WorkerWatch::FindWaitedOn(const std::vector<Worker>& workers) const {
   constexpr Clock kNone = std::numeric_limits<Clock>::max();
   Clock lowest_wanted = kNone;
@@ -127,6 +99,10 @@ std::vector<bool> WorkerWatch::FindWaitedOn(const std::vector<Worker>& workers) 
     }
     if (!record->pass().empty() && record->share().empty())
       passes_with_idlers.insert(record->pass());
+  }
+  for (const Ledger::Member member : ledger_.parked()) {
+    const Beat& beat = clients_.Of(ledger_.record(member)).beat.worker();
+    if (beat.activity() == Beat::OUT_OF_ITEMS) passes_with_idlers.insert(beat.pass());
   }
   const pb::LedgerState& state = ledger_.state();
   const int64_t bound = TightestBoundFrom(state.schedule(), state.minimum());
@@ -142,23 +118,172 @@ std::vector<bool> WorkerWatch::FindWaitedOn(const std::vector<Worker>& workers) 
   return waited_on;
 }
 
-std::string WorkerWatch::Verdict(const Worker& worker, Time listened_until) const {
-  const pb::Settings& settings = ledger_.state().settings();
+// Time in which a worker's bytes move, or queue for a full link, is not its own.
+void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, Duration elapsed) {
+  Client& client = *worker.client;
+  const Beat& beat = worker.beat();
+  const bool is_new = client.judged_as != worker.record->member();
+  const bool moves_bytes =
+      (client.beat.transferring() || beat.staging()) && !client.complains_since;
+  const bool excused = servers_at_fault_ || moves_bytes;
+
+  if (is_new || !waited_on) {
+    client.waited_on_since.reset();
+  } else if (!client.waited_on_since || client.waited_on_at != worker.clock || servers_at_fault_) {
+    client.waited_on_since = host_.Now();
+    client.waited_on_at = worker.clock;
+  } else if (moves_bytes) {
+    *client.waited_on_since += elapsed;
+  }
+
+  const Client::Task task{beat.totals().steps(), beat.activity()};
+  if (std::exchange(client.task, task) != task || is_new) {
+    client.time_on_task = {};
+  } else if (!excused && beat.wait() == Beat::NOTHING) {
+    client.time_on_task += elapsed;
+  }
+}
+
+Duration WorkerWatch::Waited(const Client& client) const {
+  return client.waited_on_since ? host_.Now() - std::max(*client.waited_on_since, forgiven_) : 0s;
+}
+
+// `somebody_went_on` means that a worker has pushed the lowest clock, and did not pause before it.
+bool WorkerWatch::ShouldPark(const Worker& worker, bool somebody_went_on) const {
   const Client& client = *worker.client;
+  const pb::LedgerState& state = ledger_.state();
+  if (!state.started()) return false;
+  const bool lockstep = BoundAt(state.schedule(), worker.clock) == kLockstep;
+  const bool waited_on = client.waited_on_since.has_value();
+  switch (worker.beat().activity()) {
+    case Beat::PAUSED:
+      // Ranks that all pause before one lockstep clock take that clock together.
+      return !lockstep || (worker.clock == state.minimum() && somebody_went_on) ||
+             Waited(client) > FromSeconds(state.settings().start_timeout());
+    case Beat::STOPPED:
+      return waited_on;
+    case Beat::OUT_OF_ITEMS:
+      return waited_on && !lockstep;
+    case Beat::BETWEEN_STEPS: {
+      const bool skips = worker.beat().step_kind() != Beat::EVERY_CLOCK;
+      const Duration least = skips ? timing::kLeastWaitToPark : timing::kLeastWaitToSurprise;
+      return waited_on && !lockstep &&
+             client.time_on_task > std::max(least, timing::kCyclesToPark * fleet_.cycle());
+    }
+    default:
+      return false;
+  }
+}
+
+WorkerWatch::Verdict WorkerWatch::Judge(const Worker& worker, Time listened_until) const {
+  const Client& client = *worker.client;
+  if (std::string death = JudgeSilence(client, listened_until); !death.empty()) return {death};
+  if (!client.waited_on_since || servers_at_fault_) return {};
+  const Beat& beat = worker.beat();
+  const pb::Settings& settings = ledger_.state().settings();
+  const double waited = ToSeconds(Waited(client));
+  const double stuck =
+      std::max<double>(settings.stuck_timeout(), timing::kStepsToBeStuck * fleet_.pace_seconds());
+
+  if (client.complains_since) {
+    const bool at_once = complaints_.IsCutOff(client) && !ledger_.InLockstep();
+    return {at_once || waited > stuck ? complaints_.Describe(client) : ""};
+  }
+  const bool in_step = beat.activity() == Beat::IN_STEP;
+  if (beat.activity() == Beat::PAUSED || (in_step && beat.step_kind() == Beat::RETRY)) return {};
+  if (const auto longest = LongestStall(worker); longest && client.time_on_task > *longest) {
+    return {fmt::format("its step had taken {:.1f} s, and others waited",
+                        ToSeconds(client.time_on_task)),
+            true};
+  }
+  const bool starting = IsStarting(*worker.record, beat);
+  if (waited <= (starting ? std::max(stuck, settings.start_timeout()) : stuck)) return {};
+  return {fmt::format("others waited {:.1f} s for one step", waited), in_step};
+}
+
+std::string WorkerWatch::JudgeSilence(const Client& client, Time listened_until) const {
+  const pb::Settings& settings = ledger_.state().settings();
   const double silence = ToSeconds(listened_until - std::max(client.heard, forgiven_));
   const double timeout =
       client.waited_on_since ? settings.silent_timeout() : settings.idle_timeout();
-  const double excused = client.hung_up ? 0 : ToSeconds(allowance_);
-  if (silence > timeout * ToSeconds(ForFleet(1s, ledger_.live().size())) + excused) {
-    return fmt::format("silent for {:.1f} s", silence);
+  const double excused = client.hung_up ? 0 : ToSeconds(fleet_.allowance());
+  if (silence <= timeout * ToSeconds(ForFleet(1s, ledger_.live().size())) + excused) return "";
+  return fmt::format("silent for {:.1f} s", silence);
+}
+
+// None if the open step gets the whole of `stuck_timeout`. An operator who raises that wants it.
+std::optional<Duration> WorkerWatch::LongestStall(const Worker& worker) const {
+  static const double kUsualStuckTimeout = DefaultSettings().stuck_timeout();
+  const Beat& beat = worker.beat();
+  const bool redone = beat.step_kind() == Beat::REDONE;
+  const bool skippable = beat.step_kind() == Beat::SKIPPABLE && !IsStarting(*worker.record, beat);
+  if (beat.activity() != Beat::IN_STEP || !(redone || skippable) || fleet_.cycle() == 0s ||
+      BoundAt(ledger_.state().schedule(), worker.clock) == kLockstep ||
+      ledger_.state().settings().stuck_timeout() > kUsualStuckTimeout) {
+    return std::nullopt;
   }
-  if (!client.waited_on_since) return "";
-  const double waited = ToSeconds(host_.Now() - std::max(*client.waited_on_since, forgiven_));
-  const double stuck = std::max(settings.stuck_timeout(), kStuckSteps * pace_seconds_);
-  // Only a new process needs time to start. One that rejoins has started already.
-  const bool starting = !worker.record->has_pushed() && client.beat.worker().totals().steps() == 0;
-  if (waited <= (starting ? std::max(stuck, settings.start_timeout()) : stuck)) return "";
-  return fmt::format("others waited {:.1f} s for one step", waited);
+  return fleet_.allowance() +
+         std::max({redone ? timing::kLeastWaitToPassOver : timing::kLeastWaitToSurprise,
+                   timing::kCyclesToPassOver * fleet_.cycle(),
+                   timing::kOwnCyclesToPassOver * FromSeconds(beat.cycle_seconds())});
+}
+
+void WorkerWatch::Sentence(Client& client, MemberId member, Verdict verdict) {
+  needs_recount_ = needs_recount_ || verdict.death.empty() != client.death.empty();
+  client.judged_as = member;
+  client.death = std::move(verdict.death);
+  client.slow_items = verdict.for_slowness ? client.beat.worker().offered_items() : 0;
+  Client::Strikes& strikes = client.strikes;
+  if (client.death.empty() || !client.waited_on_since || strikes.last_as == member) return;
+  const bool repeats =
+      strikes.last_at && host_.Now() - *strikes.last_at < timing::kWorkerStrikeLifetime;
+  const Duration longer = std::clamp(timing::kKeepOutGrowth * strikes.keep_out,
+                                     timing::kFirstKeepOut, timing::kLongestKeepOut);
+  strikes = {.last_as = member, .last_at = host_.Now(), .keep_out = repeats ? longer : 0s};
+}
+
+// A live worker is judged too, so that the answer is there when it asks to join again.
+void WorkerWatch::KeepOut(bool fleet_is_working) {
+  const auto struck_within = [&](const Client& client, Duration time) {
+    return client.strikes.last_at && host_.Now() - *client.strikes.last_at < time;
+  };
+  const auto offenders =
+      static_cast<size_t>(std::ranges::count_if(clients_.all(), [&](const auto& client) {
+        return struck_within(*client, timing::kWorkerStrikeLifetime);
+      }));
+  const bool strikes_count =
+      fleet_is_working && !ledger_.InLockstep() &&
+      offenders <= std::max<size_t>(1, ledger_.live().size() / kWorkersPerRepeatOffender);
+  for (const auto& client : clients_.all()) {
+    const bool kept_out = complaints_.IsCutOff(*client) ||
+                          (strikes_count && struck_within(*client, client->strikes.keep_out));
+    needs_recount_ = std::exchange(client->kept_out, kept_out) != kept_out || needs_recount_;
+  }
+}
+
+void WorkerWatch::FillView(const Client& client, pb::View& view) const {
+  view.set_pace_seconds(fleet_.pace_seconds());
+  if (!client.beat.has_worker()) return;
+  fleet_.FillView(*view.mutable_fleet());
+  view.mutable_fleet()->set_park(client.asked_to_park &&
+                                 client.judged_as == client.beat.worker().member());
+  if (!client.kept_out || !client.beat.worker().has_join_replacing()) return;
+  view.set_waiting_for(fmt::format("this worker is kept out for now: {}",
+                                   complaints_.IsCutOff(client)
+                                       ? complaints_.Describe(client)
+                                       : "it has held up the others again and again"));
+}
+
+void WorkerWatch::FillStatus(const pb::WorkerRecord& record, pb::Status::Worker& worker) const {
+  const Client* client = clients_.Find(record.session());
+  if (client == nullptr || client->beat.sequence() == 0) return;
+  const Beat& beat = client->beat.worker();
+  worker.set_begun(beat.begun());
+  worker.set_waited_for(client->waited_on_since && record.state() == pb::WorkerRecord::LIVE);
+  worker.set_step_seconds(beat.step_seconds());
+  *worker.mutable_totals() = beat.totals();
+  if (!complaints_.IsCutOff(*client)) return;
+  for (std::string& node : complaints_.NodesCutFrom(*client)) worker.add_cut_from(std::move(node));
 }
 
 }  // namespace paceline

@@ -1,56 +1,74 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "protocol/coordinator/client_roster.h"
+#include "protocol/coordinator/complaints.h"
+#include "protocol/coordinator/fleet_gauge.h"
 
 namespace paceline {
 
-// Works out whom the fleet is waiting for, and who of those should be declared dead.
+// Works out whom the fleet is waiting for, and who of those should be parked, declared dead or
+// kept out.
 class WorkerWatch {
  public:
-  WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients);
+  WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients,
+              const ReplicaRoster& replicas, const Primaries& primaries);
 
-  // Marks or clears each live worker's death. While the servers are at fault, nobody counts as
+  // Writes each worker's verdict into the roster. While the servers are at fault, nobody counts as
   // stuck. Silence counts only up to `listened_until`.
   void Review(bool servers_at_fault, Time listened_until);
   // Silence before now counts against nobody, since this process was not listening.
   void Forgive() { forgiven_ = std::max(forgiven_, host_.Now()); }
 
-  // The fleet's median step; 0 if unknown, or if there is no fleet to keep up with.
-  float pace_seconds() const { return pace_seconds_; }
+  float pace_seconds() const { return fleet_.pace_seconds(); }
   // Such as "w3 at clock 5"; empty if nobody waits.
   const std::string& waiting_for() const { return waiting_for_; }
-  // Shards whose primaries fail many workers, while most other shards do not.
-  const std::vector<uint32_t>& silent_shards() const { return silent_shards_; }
+  const Complaints& complaints() const { return complaints_; }
 
   void set_placement_epoch(Stamp epoch) { placement_epoch_ = epoch; }
+
+  // Call it last: it may say better what this client waits for.
+  void FillView(const Client& client, pb::View& view) const;
+  void FillStatus(const pb::WorkerRecord& record, pb::Status::Worker& worker) const;
 
  private:
   struct Worker {
     const pb::WorkerRecord* record;
     Client* client;
     Clock clock;  // Its next, after its ready steps.
+
+    const pb::WorkerBeat& beat() const { return client->beat.worker(); }
+  };
+  struct Verdict {
+    std::string death;
+    bool for_slowness = false;
   };
 
   std::vector<Worker> Gather();
-  void MeasurePace(const std::vector<Worker>& workers);
-  void MeasureSharedDelay(const std::vector<Worker>& workers, Time listened_until);
-  void GatherComplaints(const std::vector<Worker>& workers);
   std::vector<bool> FindWaitedOn(const std::vector<Worker>& workers) const;
-  std::string Verdict(const Worker& worker, Time listened_until) const;
+  void RunTimers(const Worker& worker, bool waited_on, Duration elapsed);
+  bool ShouldPark(const Worker& worker, bool somebody_went_on) const;
+  Verdict Judge(const Worker& worker, Time listened_until) const;
+  std::string JudgeSilence(const Client& client, Time listened_until) const;
+  std::optional<Duration> LongestStall(const Worker& worker) const;
+  Duration Waited(const Client& client) const;
+  void Sentence(Client& client, MemberId member, Verdict verdict);
+  void KeepOut(bool fleet_is_working);
 
   Host& host_;
   const Ledger& ledger_;
   ClientRoster& clients_;
+  FleetGauge fleet_;
+  Complaints complaints_;
   Time forgiven_;
   Time reviewed_;
-  Duration allowance_{};  // Silence that a delay of the whole fleet excuses.
+  bool servers_at_fault_ = false;
+  bool needs_recount_ = false;
   Stamp placement_epoch_ = 0;
-  float pace_seconds_ = 0;
   std::string waiting_for_;
-  std::vector<uint32_t> silent_shards_;
 };
 
 }  // namespace paceline

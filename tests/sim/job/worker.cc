@@ -110,6 +110,7 @@ bool Worker::TryBegin() {
       job_.oracle.OnPassDone(PassName(), items);
       world().Count("pass finished");
       ++passes_done_;
+      if (!std::exchange(stepped_in_pass_, false)) ++passes_sat_out_;
     }
     membership().JoinPass(PassName(), items, kBatchItems, kChunkItems);
     Require(membership().pass().error().empty(), "a pass was refused: {}",
@@ -118,6 +119,7 @@ bool Worker::TryBegin() {
   const std::optional<OpenStep> step = membership().TryBegin();
   if (!step) return false;
   step_ = *step;
+  stepped_in_pass_ = true;
   world().Trace(name(), "begins clock {} under bound {}", step_.clock, step_.bound);
   job_.oracle.OnBegin(step_, session_->view());
   if (habits_.skips_idle_steps && membership().pass().offer().empty()) {

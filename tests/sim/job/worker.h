@@ -32,6 +32,8 @@ class Worker : public Client {
   uint64_t saved() const { return saved_; }
   uint64_t dropped() const { return dropped_; }
   int passes_done() const { return passes_done_; }
+  // Saved steps, and passes that others finished while it waited for items.
+  uint64_t progress() const { return saved_ + passes_sat_out_; }
 
  private:
   enum class Phase : uint8_t {
@@ -81,6 +83,8 @@ class Worker : public Client {
   uint64_t saved_ = 0;
   uint64_t dropped_ = 0;
   int passes_done_ = 0;
+  uint64_t passes_sat_out_ = 0;
+  bool stepped_in_pass_ = false;
 };
 
 }  // namespace paceline::sim
