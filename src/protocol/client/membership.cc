@@ -160,17 +160,24 @@ void Membership::MarkRetry() { kind_ = pb::WorkerBeat::RETRY; }
 void Membership::EndLoop() {
   loop_ended_ = true;
   out_of_items_ = false;
-  timer_.SkipInput();
+  timer_.Suspend(host_.Now());
+}
+
+void Membership::UseStep() {
+  loop_ended_ = false;
+  timer_.Resume(host_.Now());
 }
 
 void Membership::Pause() {
-  open_.reset();
-  timer_.SkipInput();
+  EndLoop();
   paused_at_ = next_clock_;
   if (!std::exchange(paused_, true)) beat_();
 }
 
-void Membership::Resume() { paused_ = false; }
+void Membership::Resume() {
+  paused_ = false;
+  if (open_) UseStep();
+}
 
 pb::Command Membership::StopCommand() {
   pb::Command command;
@@ -218,6 +225,7 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   if (contents.read_progress) step.set_read_progress(*contents.read_progress);
   if (contents.lr_scale != 1) step.set_lr_scale(contents.lr_scale);
   for (pb::Tuning& tuning : contents.tunings) *step.add_tunings() = std::move(tuning);
+  if (contents.tables) step.set_tables(*std::move(contents.tables));
   if (step.bound() != kLockstep && fleet > 1) step.set_fleet(fleet);
   pass_.FillStep(step, contents.items_used, unsaved_.size(),
                  IsLaggard(timer_.whole_step_seconds(), job_.pace_seconds));
@@ -281,6 +289,17 @@ void Membership::JoinPass(std::string name, uint64_t items, uint64_t batch, uint
   JoinPass(std::move(pass), batch);
 }
 
+bool Membership::TryExtendOffer(uint64_t items) {
+  const bool may_ask = state_ == State::kLive && !parking_;
+  if (!pass_.TryExtendOffer(items, UnsavedInPass(), may_ask)) {
+    Wait(pb::WorkerBeat::COMMIT);
+    return false;
+  }
+  EndWait();
+  if (pass_.StepKind() == pb::WorkerBeat::RETRY) MarkRetry();
+  return true;
+}
+
 // Joining gives back the share of the last pass, so steps that used it must be saved first.
 void Membership::PursuePass() {
   if (pass_.Pursue(/*may_ask=*/state_ == State::kLive && !parking_ && unsaved_.empty())) beat_();
@@ -321,6 +340,7 @@ void Membership::FillBeat(pb::WorkerBeat& beat) const {
   beat.set_wait(leaving_ || (paused_ && !unsaved_.empty()) ? pb::WorkerBeat::COMMIT : wait_);
   beat.set_step_kind(loop_ended_ ? pb::WorkerBeat::SKIPPABLE : kind_);
   if (paused_at_) beat.set_paused_at(*paused_at_);
+  beat.set_step_open(open_.has_value());
   if (open_) beat.set_offered_items(pass_.OfferedItems());
   beat.set_cycle_seconds(timer_.cycle_seconds());
   beat.set_wanted_clock(next_clock_);

@@ -33,7 +33,8 @@ struct StepContents {
   std::vector<pb::Tuning> tunings;
   std::optional<double> loss;
   bool catch_up = false;
-  uint64_t items_used = 0;  // From the front of the offer.
+  std::optional<std::string> tables;  // See Step.tables.
+  uint64_t items_used = 0;            // From the front of the offer.
 };
 
 // What became of a push. The state machine updates it in place.
@@ -79,12 +80,12 @@ class Membership {
   // push is then dropped.
   void EndLoop();
   // The open step is in use after all.
-  void UseStep() { loop_ended_ = false; }
+  void UseStep();
   // Forgets any open step. The next one may have the same clock.
   void AbandonStep() { open_.reset(); }
 
-  // Forgets any open step, and holds nobody until Resume or TryBegin. In lockstep, workers that
-  // all pause before one clock still wait for each other there, as they would under DDP.
+  // Holds nobody until Resume or TryBegin. An open step is set aside, as by EndLoop. In lockstep,
+  // workers that all pause before one clock still wait for each other there, as under DDP.
   void Pause();
   // Whether the steps before the pause are settled.
   bool Paused() const { return paused_ && unsaved_.empty(); }
@@ -107,6 +108,8 @@ class Membership {
   void JoinPass(pb::Command::JoinPass pass, uint64_t batch);
   void JoinPass(std::string name, uint64_t items, uint64_t batch, uint64_t chunk);
   void LeavePass() { pass_.Leave(); }
+  // Adds up to `items` to the open step's offer. False while it waits for the ledger to give more.
+  bool TryExtendOffer(uint64_t items);
   // Ask whether it is done before TryBegin.
   const PassShare& pass() const { return pass_; }
 

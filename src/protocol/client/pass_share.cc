@@ -7,11 +7,10 @@
 namespace paceline {
 
 bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch) {
-  if (pass.name() == join_.name() && pass.items() == join_.items() &&
-      pass.fingerprint() == join_.fingerprint() && batch == batch_) {
-    return false;
-  }
+  std::string choice = pass.SerializeAsString();
+  if (choice == choice_ && batch == batch_) return false;
   Leave();
+  choice_ = std::move(choice);
   join_ = std::move(pass);
   if (join_.chunk() == 0) join_.set_chunk(batch);
   join_.set_member(0);
@@ -20,6 +19,7 @@ bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch) {
 }
 
 void PassShare::Leave() {
+  choice_.clear();
   join_.Clear();
   error_.clear();
   admitted_ = finished_ = false;
@@ -66,12 +66,36 @@ bool PassShare::OutOfItems() const {
 bool PassShare::PrepareOffer(const Unsaved& unsaved) {
   offer_.clear();
   if (!chosen()) return true;
-  if (!Joined() || unsaved.releases) return false;
+  if (!Joined() || unsaved.releases || AwaitsExtension()) return false;
   const Ranges& share = job_.ledger.worker().share();
   const uint64_t free = CountItems(share) - unsaved.items_used;
   const bool more_to_come = job_.ledger.pass_unclaimed() > 0;
   if (unsaved.steps > 0 && free < (more_to_come ? batch_ : 1)) return false;
   offer_ = PeekItems(share, unsaved.items_used, batch_);
+  return true;
+}
+
+bool PassShare::AwaitsExtension() {
+  if (extension_ != 0 && commands_.TakeOutcome(extension_)) extension_ = 0;
+  return extension_ != 0;
+}
+
+bool PassShare::TryExtendOffer(uint64_t items, const Unsaved& unsaved, bool may_ask) {
+  const bool asked = extension_ != 0;
+  if (AwaitsExtension()) return false;
+  if (!may_ask || !Joined()) return true;
+  const Ranges& share = job_.ledger.worker().share();
+  const uint64_t offered = OfferedItems() + items;
+  if (!asked && CountItems(share) < unsaved.items_used + offered &&
+      job_.ledger.pass_unclaimed() > 0) {
+    pb::Command command;
+    pb::Command::JoinPass& join = *command.mutable_join_pass() = join_;
+    join.set_extend(true);
+    join.set_want(unsaved.items_used + offered);
+    extension_ = commands_.Submit(std::move(command), {});
+    return false;
+  }
+  offer_ = PeekItems(share, unsaved.items_used, offered);
   return true;
 }
 
@@ -88,7 +112,8 @@ std::optional<pb::WorkerBeat::StepKind> PassShare::StepKind() const {
 }
 
 double PassShare::PartOfBatch(uint64_t items_used) const {
-  return chosen() ? static_cast<double>(items_used) / static_cast<double>(batch_) : 1;
+  if (!chosen()) return 1;
+  return static_cast<double>(items_used) / static_cast<double>(std::max(batch_, OfferedItems()));
 }
 
 void PassShare::FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_steps,
@@ -98,7 +123,7 @@ void PassShare::FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_ste
   pb::PassUse& use = *step.mutable_pass();
   use.set_used(items_used);
   // The share must last until this step's commit is seen.
-  use.set_want(batch_ * (step.bound() == kLockstep ? 1 : unsaved_steps + 2));
+  use.set_want(std::max(batch_, items_used) * (step.bound() == kLockstep ? 1 : unsaved_steps + 2));
   use.set_release(lagging && items_used > 0 && job_.ledger.pass_unclaimed() == 0);
 }
 

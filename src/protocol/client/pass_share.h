@@ -42,8 +42,10 @@ class PassShare {
 
   // False if the worker should wait for a commit, which may bring it more items.
   bool PrepareOffer(const Unsaved& unsaved);
-  // Up to a batch of items for the open step.
+  // Up to a batch of items for the open step, unless it was extended.
   const std::vector<pb::Range>& offer() const { return offer_; }
+  // False while the ledger is being asked for more.
+  bool TryExtendOffer(uint64_t items, const Unsaved& unsaved, bool may_ask);
   uint64_t OfferedItems() const;
   // That of a step on the offer; none outside a pass.
   std::optional<pb::WorkerBeat::StepKind> StepKind() const;
@@ -54,14 +56,17 @@ class PassShare {
 
  private:
   bool Joined() const;
+  bool AwaitsExtension();
 
   const JobView& job_;
   CommandQueue& commands_;
   const MemberId& member_;
 
+  std::string choice_;  // The pass as it was named to Choose.
   pb::Command::JoinPass join_;
   uint64_t batch_ = 0;
-  uint64_t command_ = 0;  // Set while the ledger is being asked.
+  uint64_t command_ = 0;    // Set while the ledger is being asked.
+  uint64_t extension_ = 0;  // Likewise, for more items.
   std::string error_;
   bool admitted_ = false;  // In this incarnation or an earlier one.
   bool finished_ = false;  // When this incarnation asked.

@@ -21,6 +21,7 @@ void StepTimer::Begin(Time now, bool lockstep) {
   lockstep_ = lockstep;
   begun_ = now;
   micro_batch_begun_.reset();
+  suspended_.reset();
   trimmed_ = false;
 }
 
@@ -56,6 +57,17 @@ Duration StepTimer::EndInput(Time now) {
   if (!input_since_) return {};
   input_ = std::max(now - *std::exchange(input_since_, std::nullopt), Duration{});
   return input_;
+}
+
+void StepTimer::Suspend(Time now) {
+  input_since_.reset();
+  if (!suspended_) suspended_ = now;
+}
+
+void StepTimer::Resume(Time now) {
+  const Duration away = now - std::exchange(suspended_, std::nullopt).value_or(now);
+  begun_ += away;
+  if (micro_batch_begun_) *micro_batch_begun_ += away;
 }
 
 void StepTimer::OnBlocked(Duration blocked) {

@@ -20,8 +20,9 @@ class StepTimer {
   // job. EndInput returns it once.
   Duration EndInput(Time now);
   void OnBlocked(Duration blocked);
-  // The time until the next step is not spent loading it.
-  void SkipInput() { input_since_.reset(); }
+  // The time from now is neither input nor, until Resume, part of an open step.
+  void Suspend(Time now);
+  void Resume(Time now);
 
   // What a whole step takes this worker, trimmed or not. The fleet's pace is the median of these,
   // so trimming cannot shrink it.
@@ -36,6 +37,7 @@ class StepTimer {
   Duration micro_batch_{};
   bool trimmed_ = false;
   Duration whole_step_{};
+  std::optional<Time> suspended_;
   std::optional<Time> input_since_;
   Duration input_{};
   Duration cycle_{};

@@ -157,8 +157,9 @@ bool WorkerWatch::ShouldPark(const Worker& worker, bool somebody_went_on) const 
   const bool waited_on = client.waited_on_since.has_value();
   switch (worker.beat().activity()) {
     case Beat::PAUSED:
+      if (!lockstep) return waited_on || !worker.beat().step_open();
       // Ranks that all pause before one lockstep clock take that clock together.
-      return !lockstep || (worker.clock == state.minimum() && somebody_went_on) ||
+      return (worker.clock == state.minimum() && somebody_went_on) ||
              Waited(client) > FromSeconds(state.settings().start_timeout());
     case Beat::STOPPED:
       return waited_on;

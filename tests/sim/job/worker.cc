@@ -52,7 +52,10 @@ void Worker::SettleTickets() {
   while (!tickets_.empty() && tickets_.front()->state != StepFate::State::kPending) {
     const StepFate& fate = *tickets_.front();
     job_.oracle.OnFate(peer(), fate);
-    if (fate.state == StepFate::State::kSaved) ++saved_;
+    if (fate.state == StepFate::State::kSaved) {
+      ++saved_;
+      last_saved_ = {fate.step.member, fate.step.clock};
+    }
     if (fate.state == StepFate::State::kDropped) {
       ++dropped_;
       world().Count("step dropped");
@@ -73,7 +76,7 @@ bool Worker::TryPhase() {
       phase_ = Phase::kAtGate;
       return true;
     case Phase::kAtGate:
-      return TryBegin();
+      return !TakeBreak() && TryBegin();
     case Phase::kReading:
       return TryFinishRead();
     case Phase::kCopying:
@@ -104,6 +107,39 @@ void Worker::DeclareTables() {
   Declare(DenseSpec(kStripes), /*upload=*/false);
 }
 
+void Worker::DrawBreak() {
+  // Lockstep gives up on a worker that is idle for `stuck_timeout`, but not on one that pauses.
+  if (random().Percent(habits_.idle_percent)) IdleFor(random().Skewed(1s));
+  if (!random().Percent(habits_.pause_percent)) return;
+  random().OneIn(10) ? StopJob() : PauseFor(random().Skewed(4s));
+}
+
+bool Worker::TakeBreak() {
+  if (membership().stopped()) {
+    world().Count("loop stopped");
+    ++loops_stopped_;
+    membership().ClearStop();
+    membership().EndLoop();
+    StayAway(kBetweenLoops);
+    return true;
+  }
+  if (!break_ || step_.clock + 1 < break_->clock) return false;
+  if (break_->paused) membership().Pause();
+  StayAway(std::exchange(break_, std::nullopt)->time);
+  return true;
+}
+
+void Worker::StayAway(Duration time) {
+  membership().StopWaiting();
+  phase_ = Phase::kAway;
+  After(time, [this] {
+    if (leaving()) return;
+    membership().Resume();
+    phase_ = Phase::kAtGate;
+    Advance();
+  });
+}
+
 bool Worker::TryBegin() {
   if (const uint64_t items = job_.plan.pass_items; items > 0) {
     if (membership().pass().Done()) {
@@ -116,8 +152,14 @@ bool Worker::TryBegin() {
     Require(membership().pass().error().empty(), "a pass was refused: {}",
             membership().pass().error());
   }
-  const std::optional<OpenStep> step = membership().TryBegin();
+  const StepKind skipping = habits_.redoes ? pb::WorkerBeat::REDONE : pb::WorkerBeat::SKIPPABLE;
+  const std::optional<OpenStep> step =
+      membership().TryBegin(habits_.catches_up ? skipping : pb::WorkerBeat::EVERY_CLOCK);
   if (!step) return false;
+  if (habits_.redoes && job_.plan.pass_items == 0 && redone_ < dropped_) {
+    ++redone_;
+    membership().MarkRetry();
+  }
   step_ = *step;
   stepped_in_pass_ = true;
   world().Trace(name(), "begins clock {} under bound {}", step_.clock, step_.bound);
@@ -194,10 +236,21 @@ bool Worker::TryFinishCopy() {
   return true;
 }
 
+Duration Worker::TakeStall() {
+  Duration stall = std::exchange(stall_, {});
+  for (const pb::Range& range : membership().pass().offer()) {
+    for (const auto& [item, time] : slow_items_) {
+      if (item >= range.begin() && item < range.end()) stall += time;
+    }
+  }
+  return stall;
+}
+
 void Worker::Compute(int micro_batches) {
   phase_ = Phase::kComputing;
   const Duration usual = habits_.step_time / kMicroBatches;
-  After(random().Between(usual * 4 / 5, usual * 6 / 5), [this, left = micro_batches - 1] {
+  const Duration stall = micro_batches == kMicroBatches ? TakeStall() : 0s;
+  After(stall + random().Between(usual * 4 / 5, usual * 6 / 5), [this, left = micro_batches - 1] {
     if (leaving()) return;
     trimmed_ = left > 0 && habits_.trims && membership().OutOfTime();
     if (trimmed_) world().Count("step trimmed");
@@ -224,6 +277,7 @@ void Worker::Push() {
   job_.history.NotePush({step_.member, step_.clock}, std::move(pushed));
   tickets_.push_back(membership().Push(std::move(contents)));
 
+  DrawBreak();
   phase_ = random().Percent(habits_.wait_percent) ? Phase::kWaiting : Phase::kAtGate;
   if (phase_ == Phase::kWaiting) membership().WaitForCommit();
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,6 +16,7 @@ namespace paceline::sim {
 class Worker : public Client {
  public:
   static constexpr Clock kNever = std::numeric_limits<Clock>::max();
+  static constexpr Duration kBetweenLoops = 1s;
 
   // `label` tells apart the processes that use one name.
   Worker(const Surroundings& job, const std::string& name, std::string label, Habits habits);
@@ -22,15 +24,27 @@ class Worker : public Client {
   Habits& habits() { return habits_; }
   // It stays inside any step from this clock on, and still heartbeats.
   void HangFrom(Clock clock) { hang_from_ = clock; }
+  // Its next step takes this much longer, or any step on that item of a pass does.
+  void StallFor(Duration time) { stall_ = time; }
+  void StallOnItem(uint64_t item, Duration time) { slow_items_[item] = time; }
+  // Before its next step at `clock` or later it does something else, inside `paused()` or not.
+  void IdleFor(Duration time, Clock clock = 0) { break_ = {time, clock, false}; }
+  void PauseFor(Duration time, Clock clock = 0) { break_ = {time, clock, true}; }
+  // Ends every worker's loop. Each starts another after `kBetweenLoops`.
+  void StopJob() { Submit(membership().StopCommand()); }
   // Its process ends once it has left.
   void Leave();
 
   const std::string& worker_name() const { return worker_name_; }
   bool leaving() const { return phase_ == Phase::kLeaving; }
+  bool computing() const { return phase_ == Phase::kComputing; }
   Clock begun() const { return step_.clock; }
   size_t pending() const { return tickets_.size(); }
   uint64_t saved() const { return saved_; }
   uint64_t dropped() const { return dropped_; }
+  int loops_stopped() const { return loops_stopped_; }
+  // The last of its steps that was saved.
+  const PushedStep& last_saved() const { return job_.history.step(last_saved_); }
   int passes_done() const { return passes_done_; }
   // Saved steps, and passes that others finished while it waited for items.
   uint64_t progress() const { return saved_ + passes_sat_out_; }
@@ -40,6 +54,7 @@ class Worker : public Client {
     kConnecting,
     kDeclaring,
     kAtGate,
+    kAway,
     kReading,
     kCopying,
     kComputing,
@@ -48,13 +63,23 @@ class Worker : public Client {
     kLeaving
   };
 
+  struct Break {
+    Duration time;
+    Clock clock;
+    bool paused;
+  };
+
   void Advance() override;
   // Returns false if the phase has to wait.
   bool TryPhase();
   void FindSteward();
   void SettleTickets();
   void DeclareTables();
+  void DrawBreak();
+  bool TakeBreak();
+  void StayAway(Duration time);
   bool TryBegin();
+  Duration TakeStall();
   void Read();
   bool ReadCache();
   bool TryFinishRead();
@@ -70,6 +95,12 @@ class Worker : public Client {
   const std::string worker_name_;
   Habits habits_;
   Clock hang_from_ = kNever;
+  Duration stall_{};
+  std::map<uint64_t, Duration> slow_items_;
+  std::optional<Break> break_;
+  int loops_stopped_ = 0;
+  uint64_t redone_ = 0;  // Of the dropped steps.
+  StepId last_saved_;
   Phase phase_ = Phase::kConnecting;
   OpenStep step_{.clock = -1};
   bool trimmed_ = false;

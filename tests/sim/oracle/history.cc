@@ -6,6 +6,7 @@
 namespace paceline::sim {
 
 void History::NotePush(StepId id, PushedStep step) {
+  Require(!parked_.contains(id.first), "{} was parked in the middle of a step", step.worker);
   Require(steps_.emplace(id, std::move(step)).second, "P1: member {} made two steps at clock {}",
           id.first, id.second);
 }
@@ -31,7 +32,22 @@ void History::Commit(const pb::Manifest& manifest) {
     if (note.kind() == "handover") world_.Count("primary handed over");
   }
   for (const pb::Departure& departure : manifest.departures()) {
-    world_.Count(departure.death().empty() ? "worker left" : "worker declared dead");
+    if (departure.parks()) {
+      Park(departure.member());
+    } else {
+      world_.Count(departure.death().empty() ? "worker left" : "worker declared dead");
+    }
+    if (departure.slow_items() > 0) world_.Count("slow batch dropped");
+  }
+}
+
+void History::Park(MemberId member) {
+  world_.Count("worker parked");
+  parked_.insert(member);
+  for (auto step = steps_.lower_bound({member, 0});
+       step != steps_.end() && step->first.first == member; ++step) {
+    Require(step->second.saved_at > 0, "parking cost {} its step at clock {}", step->second.worker,
+            step->first.second);
   }
 }
 
@@ -73,6 +89,7 @@ void History::SaveStep(const pb::Step& step, PushedStep& pushed, State& state) {
             pushed.pass);
   }
   pushed.saved_at = latest();
+  pushed.fleet = step.fleet();
   saved.emplace_back(step.member(), clock);
   live->second = step.next_clock();
   state.lowest_step = std::min(state.lowest_step, clock);

@@ -24,6 +24,7 @@ struct PushedStep {
   std::vector<uint64_t> items;
 
   Version saved_at = 0;
+  uint32_t fleet = 0;  // That it was weighed in.
   bool reported_dropped = false;
 };
 
@@ -65,6 +66,7 @@ class History {
  private:
   using CommandId = std::pair<Peer, uint64_t>;
 
+  void Park(MemberId member);
   void SaveSteps(const pb::Manifest& manifest, State& state);
   void SaveStep(const pb::Step& step, PushedStep& pushed, State& state);
   void FollowMembers(State& state);
@@ -83,6 +85,7 @@ class History {
   std::map<std::string, std::set<uint64_t>> items_saved_;
   std::map<Clock, int64_t> bounds_;
   std::map<Clock, double> rates_;  // Of kWeights.
+  std::set<MemberId> parked_;
   MemberId last_member_ = 0;
   Clock highest_begun_ = -1;
   Clock highest_saved_ = -1;
