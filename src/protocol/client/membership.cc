@@ -118,7 +118,7 @@ std::optional<OpenStep> Membership::TryBegin(StepKind kind) {
   totals_.set_input_seconds(totals_.input_seconds() + ToSeconds(timer_.EndInput(host_.Now())));
   // Empty steps would move the clock for nothing. Only lockstep needs them.
   const bool out_of_items =
-      unsaved_.empty() && pass_.OutOfItems() &&
+      fleet_.SizeFrom(0) > 0 && unsaved_.empty() && pass_.OutOfItems() &&
       (state_ != State::kLive || BoundAt(view.schedule(), next_clock_) != kLockstep);
   const bool ran_out = !std::exchange(out_of_items_, out_of_items) && out_of_items;
   if (out_of_items && state_ != State::kDead) {
