@@ -76,7 +76,6 @@ const Shard::Entry& Shard::EntryFor(const SectionHeader& section, SectionUse use
 // A table's gradient stands for the time since its last one, up to a clock: in lockstep a table
 // that few workers push gets a whole update, and short rounds must not shrink that.
 double Shard::ShareOf(const Entry& entry, const RoundScale& scale) {
-  if (entry.last_push == 0) return scale.share;
   return std::max(scale.share, std::min(scale.progress - entry.last_push, 1.0));
 }
 

@@ -70,7 +70,7 @@ class Shard {
   struct Entry {
     std::unique_ptr<StoredTable> table;
     size_t declared_after = 0;        // How many other tables.
-    double last_push = 0;             // The job's progress then, or 0 if not known.
+    double last_push = 0;             // The job's progress then.
     std::optional<int64_t> swept_at;  // Set while a sweep is due.
     size_t rows = 0;                  // As counted in the shard's totals.
     size_t bytes = 0;

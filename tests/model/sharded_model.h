@@ -130,11 +130,14 @@ class ShardedModel {
     }
   }
 
-  Floats Read(const pb::TableSpec& spec, const Keys& keys = {}) const {
+  Floats Read(const pb::TableSpec& spec, const Keys& keys = {},
+              std::optional<uint64_t> pinned = std::nullopt) const {
     const TableKeys table = {&spec, keys};
     const ReadPlan plan({&table, 1}, count_);
     std::vector<Payload> answers;
-    for (uint32_t i = 0; i < count_; ++i) answers.push_back(shards_[i].Read(plan.queries()[i]));
+    for (uint32_t i = 0; i < count_; ++i) {
+      answers.push_back(shards_[i].Read(plan.queries()[i], pinned));
+    }
     const Bytes values = plan.Assemble(answers).front();
     return {values.As<float>().begin(), values.As<float>().end()};
   }
@@ -160,6 +163,7 @@ class ShardedModel {
     return digests;
   }
 
+  std::span<Shard> shards() { return shards_; }
   const Shard& shard(size_t index) const { return shards_[index]; }
 
  private:

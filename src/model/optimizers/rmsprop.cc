@@ -68,8 +68,11 @@ OptimizerState State(const pb::Optimizer& options) {
 RuleForShare Prepare(const TableRound& round) {
   const pb::Optimizer& options = round.spec.optimizer();
   const double momentum = round.momentum.value_or(options.momentum());
-  return [=, &options, of_v = Forgetting(options.alpha()),
-          of_buffer = Forgetting(momentum)](double share) {
+  const Forgetting of_v(options.alpha());
+  // With no bias correction, the first rounds of a clock would divide by less than its whole does.
+  const double clocks = std::max(round.clocks, round.share);
+  const double early = std::sqrt(of_v.After(clocks) / of_v.After(std::ceil(clocks)));
+  return [=, &options, of_buffer = Forgetting(momentum)](double share) {
     const double renewed = std::min(2 * share / (1 + share), 1.0);
     const double forgotten = of_v.After(share);
     const WithoutMomentum plain = {{.gradient = Gradient::Of(round, share),
@@ -78,7 +81,7 @@ RuleForShare Prepare(const TableRound& round) {
                                     .keep = ToFloat(1 - forgotten),
                                     .gain = ToFloat(forgotten),
                                     .eps = Divisor(options.eps()),
-                                    .lr = ToFloat(round.lr)}};
+                                    .lr = ToFloat(share < 1 ? round.lr * early : round.lr)}};
     if (options.momentum() == 0) return options.centered() ? RuleOf<3>(plain) : RuleOf<2>(plain);
     // While a schedule holds the momentum at 0, PyTorch leaves the buffer alone.
     const WithMomentum rule =

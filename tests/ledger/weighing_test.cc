@@ -1,0 +1,99 @@
+// What a round asks of each table.
+#include <gmock/gmock.h>
+
+#include "ledger/rounds.h"
+#include "model/optimizer.h"
+#include "model/table_set.h"
+#include "protocol/ledger/rules.h"
+
+namespace paceline {
+namespace {
+
+std::string SetOf(std::initializer_list<uint32_t> numbers) {
+  std::string set;
+  for (const uint32_t number : numbers) AddTable(set, number);
+  return set;
+}
+
+class Weighing : public LedgerTest {
+ protected:
+  void DeclareTables(int count) {
+    for (int number = 0; number < count; ++number) {
+      pb::TableSpec& spec = *Command().mutable_declare();
+      spec.set_name(std::to_string(number));
+      spec.set_size(1);
+      *spec.mutable_optimizer() = MakeOptimizer("Adam", {{"lr", 2}, {"beta1", 0.75}});
+    }
+    Commit();
+  }
+
+  pb::Step& Push(const std::string& name, uint64_t examples,
+                 std::initializer_list<uint32_t> tables) {
+    pb::Step& step = Step(name);
+    step.set_examples(examples);
+    step.set_tables(SetOf(tables));
+    return step;
+  }
+
+  RoundScale Weigh() {
+    next_.set_rules(kRules);
+    return Commit().scale.value();
+  }
+};
+
+TEST_F(Weighing, NamesOnlyTheTablesThatWerePushed) {
+  Begin(kLockstep, {"a", "b"});
+  DeclareTables(4000);
+  Push("a", 3, {7, 3999});
+  Push("b", 1, {7, 4090});
+  const RoundScale scale = Weigh();
+  EXPECT_EQ(scale.tables.size(), 2);
+  EXPECT_EQ(scale.tables.at(TableIdOf("7")).examples, 4);
+  EXPECT_EQ(scale.tables.at(TableIdOf("3999")).examples, 3);
+  EXPECT_EQ(scale.tables.at(TableIdOf("3999")).lr, 2);
+  EXPECT_EQ(scale.clock_examples, 4);
+}
+
+TEST_F(Weighing, EachTableGetsTheMeanOfItsStepsTunings) {
+  Begin(kLockstep, {"a", "b"});
+  DeclareTables(3);
+  pb::Step& tuned = Push("a", 3, {0, 1, 2});
+  tuned.set_lr_scale(0.5);
+  tuned.add_tunings()->set_lr_scale(0.25);
+  pb::Tuning& named = *tuned.add_tunings();
+  named.set_tables(SetOf({1}));
+  named.set_momentum(0.25);
+  Push("b", 1, {0, 1});
+  const RoundScale scale = Weigh();
+  EXPECT_EQ(scale.tables.at(TableIdOf("0")).lr, 2 * (0.75 * 0.125 + 0.25));
+  EXPECT_EQ(scale.tables.at(TableIdOf("0")).momentum, std::nullopt);
+  EXPECT_EQ(scale.tables.at(TableIdOf("1")).lr, 2 * (0.75 * 0.5 + 0.25));
+  EXPECT_EQ(scale.tables.at(TableIdOf("1")).momentum, 0.75 * 0.25 + 0.25 * 0.75);
+  EXPECT_EQ(scale.tables.at(TableIdOf("2")).lr, 0.25);
+}
+
+TEST_F(Weighing, AnEmptyStepTrainsNothing) {
+  Begin(kAsync, {"a"});
+  DeclareTables(1);
+  Step("a").set_untouched("\x03");
+  const RoundScale scale = Weigh();
+  EXPECT_TRUE(scale.tables.empty());
+  EXPECT_EQ(scale.share, 0);
+}
+
+TEST_F(Weighing, AWorkerThatEndsAloneKeepsItsPartOfTheClock) {
+  Begin(3, {"slow"});
+  Push("slow", 10, {}).set_fleet(8);
+  const RoundScale scale = Weigh();
+  EXPECT_EQ(scale.clock_examples, 80);
+  EXPECT_EQ(scale.share, 0.125);
+}
+
+TEST_F(Weighing, ALockstepRoundIsAWholeClockWhateverTheFleetWas) {
+  Begin(kLockstep, {"a"});
+  Push("a", 10, {}).set_fleet(8);
+  EXPECT_EQ(Weigh().clock_examples, 10);
+}
+
+}  // namespace
+}  // namespace paceline
