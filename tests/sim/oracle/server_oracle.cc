@@ -69,6 +69,7 @@ void ServerOracle::OnReadReply(const Process& from, const pb::ReadReply& reply) 
 }
 
 void ServerOracle::OnBeat(const Process& from, const pb::ReplicaBeat& beat) {
+  if (beat.relayed()) return;  // It is not the sender's own.
   const Replica& replica = replicas_.at(from.peer());
   history_.at(beat.applied_version());
   const auto first =
