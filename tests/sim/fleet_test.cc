@@ -100,6 +100,7 @@ TEST_F(Fleet, ReadsElsewhereIfOneReplicaIsSlow) {
 }
 
 TEST_F(Fleet, GoesOnWithoutAWorkerThatHeartbeatsButHangs) {
+  plan_.habits.catches_up = false;  // Such a loop gets all of `stuck_timeout`.
   Start(100);
   worker(17).HangFrom(5);
   RunFor(10s);
