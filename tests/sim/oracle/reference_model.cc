@@ -8,6 +8,8 @@ namespace paceline::sim {
 void ReferenceModel::Declare(const pb::TableSpec& spec, const Cells& initial) {
   Table table{.optimizer = spec.optimizer().kind(), .eps = spec.optimizer().eps()};
   std::ranges::copy(initial, table.values.begin());
+  table.expire_after = spec.expire_after();
+  table.pushed_at.fill(now());
   tables_.emplace(spec.name(), table);
 }
 
@@ -16,6 +18,7 @@ void ReferenceModel::Apply(const Rows& sum, double rate) {
     Table& table = tables_.at(name);
     for (size_t cell = 0; cell < kCells; ++cell) {
       const double gradient = gradients[cell];
+      if (gradient != 0) table.pushed_at[cell] = now();
       if (table.optimizer == pb::Optimizer::ADD) {
         table.values[cell] += gradient;
       } else if (table.optimizer == pb::Optimizer::SGD) {
@@ -25,6 +28,24 @@ void ReferenceModel::Apply(const Rows& sum, double rate) {
         table.values[cell] -= rate * gradient / (std::sqrt(table.squares[cell]) + table.eps);
       }
     }
+  }
+  for (auto& [name, table] : tables_) Expire(table);
+}
+
+void ReferenceModel::CountTraining(const std::set<int64_t>& clocks) {
+  for (const int64_t clock : clocks) {
+    if (clock <= highest_trained_) continue;
+    highest_trained_ = clock;
+    ++trained_clocks_;
+  }
+}
+
+void ReferenceModel::Expire(Table& table) {
+  for (size_t cell = 0; table.expire_after > 0 && cell < kCells; ++cell) {
+    if (now() - table.pushed_at[cell].value_or(now()) <= table.expire_after) continue;
+    table.values[cell] = table.squares[cell] = 0;
+    table.pushed_at[cell].reset();
+    ++expired_rows_;
   }
 }
 

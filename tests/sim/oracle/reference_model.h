@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "sim/oracle/tables.h"
@@ -14,6 +17,9 @@ class ReferenceModel {
   void Declare(const pb::TableSpec& spec, const Cells& initial);
   // One optimizer step on a round's sum. Only `kWeights` uses the rate.
   void Apply(const Rows& sum, double rate);
+  // Call before Apply with the clocks of the round's steps that are not empty. Only they age rows.
+  void CountTraining(const std::set<int64_t>& clocks);
+  size_t expired_rows() const { return expired_rows_; }
 
   bool Has(const std::string& table) const { return tables_.contains(table); }
   double Value(const std::string& table, size_t cell) const;
@@ -26,9 +32,18 @@ class ReferenceModel {
     double eps = 0;
     std::array<double, kCells> values{};
     std::array<double, kCells> squares{};
+    int64_t expire_after = 0;
+    std::array<std::optional<int64_t>, kCells> pushed_at{};
   };
 
+  // The first clock of training counts as 0, like the time before it.
+  int64_t now() const { return std::max<int64_t>(trained_clocks_ - 1, 0); }
+  void Expire(Table& table);
+
   std::map<std::string, Table> tables_;
+  int64_t highest_trained_ = -1;
+  int64_t trained_clocks_ = 0;
+  size_t expired_rows_ = 0;
 };
 
 }  // namespace paceline::sim

@@ -112,9 +112,9 @@ class Run {
 
   void RequireProgress() {
     for (Worker* worker : cluster_.RunningWorkers()) {
-      const uint64_t goal = worker->saved() + worker->pending() + 2;
+      const uint64_t goal = worker->progress() + worker->pending() + 2;
       Await(fmt::format("{} to save more steps", worker->name()),
-            [&] { return worker->saved() >= goal || !worker->running(); });
+            [&] { return worker->progress() >= goal || !worker->running(); });
     }
     if (cluster_.plan().pass_items > 0 && random_.OneIn(2)) {
       for (Worker* worker : cluster_.RunningWorkers()) {
