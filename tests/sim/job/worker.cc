@@ -38,7 +38,8 @@ void Worker::Advance() {
   FindSteward();
   SettleTickets();
   const Membership::State state = membership().state();
-  Require(membership().refusal().empty(), "a good push of {} was refused: {}", name(),
+  const bool refused = !membership().refusal().empty();
+  Require(!refused || job_.plan.room_bytes > 0, "a good push of {} was refused: {}", name(),
           membership().refusal());
   if (state == Membership::State::kReplaced) world().Count("worker replaced under its name");
   if (state == Membership::State::kReplaced || state == Membership::State::kLeft) {
@@ -58,7 +59,7 @@ void Worker::SettleTickets() {
     }
     if (fate.state == StepFate::State::kDropped) {
       ++dropped_;
-      world().Count("step dropped");
+      world().Count(fate.refusal.empty() ? "step dropped" : "push refused");
     }
     tickets_.pop_front();
   }
@@ -102,6 +103,7 @@ void Worker::DeclareTables() {
   optimizer.set_lr(1.0 / 64);
   optimizer.set_age_aware(job_.plan.age_aware);
   if (optimizer.kind() == pb::Optimizer::ADAGRAD) optimizer.set_eps(1e-10);
+  weights.set_expire_after(job_.plan.expire_after);
   Declare(weights, /*upload=*/true);
   Declare(SparseSpec(kMarks), /*upload=*/false);
   Declare(DenseSpec(kStripes), /*upload=*/false);

@@ -53,6 +53,7 @@ void History::Park(MemberId member) {
 
 void History::SaveSteps(const pb::Manifest& manifest, State& state) {
   Rows sum;
+  std::set<int64_t> trained;
   double examples = 0;
   double rate_by_examples = 0;
   for (const pb::Step& step : manifest.steps()) {
@@ -66,9 +67,11 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
       std::ranges::transform(sum[table], cells, sum[table].begin(), std::plus{});
     }
     const auto weight = static_cast<double>(pushed.examples);
+    if (weight > 0) trained.insert(step.clock());
     examples += weight;
     rate_by_examples += weight * std::prev(rates_.upper_bound(step.clock()))->second;
   }
+  state.model.CountTraining(trained);
   if (examples > 0) state.model.Apply(sum, rate_by_examples / examples);
 }
 
