@@ -15,7 +15,7 @@ struct CanStopOptions : ActionOptions {
 };
 
 int CanStop(const CanStopOptions& options) {
-  Reporter reporter(options.job);
+  Reporter reporter(options.job, Role::kWorker);
   std::string cost;
   const auto harmless = [&] {
     const Report report = reporter.Take();

@@ -7,6 +7,7 @@
 #include "job/job.h"
 #include "net/address.h"
 #include "net/certificates.h"
+#include "storage/file.h"
 
 namespace paceline {
 namespace {
@@ -84,17 +85,21 @@ void CertifyEtcd(const Job& job) {
   }
 }
 
-const CliCommand kCerts("certs", "Make or renew a job's TLS certificates, and turn TLS on",
-                        [](CLI::App& app) {
-                          auto path = std::make_shared<std::string>();
-                          AddJobOption(app, *path);
-                          return [path] {
-                            const Job job = LoadJob(*path);
-                            CertifyNodes(job);
-                            CertifyEtcd(job);
-                            return 0;
-                          };
-                        });
+const CliCommand kCerts(
+    "certs", "Make or renew a job's TLS certificates, and turn TLS on", [](CLI::App& app) {
+      auto path = std::make_shared<std::string>();
+      AddJobOption(app, *path);
+      return [path] {
+        // Two runs at once would each add a section, and sign with different authorities.
+        const File folder = OpenFolder(LoadJob(*path).file.parent_path());
+        folder.Lock();
+        const Job job = LoadJob(*path);
+        SecretFor(Role::kNode, job.credentials.secret);  // Refuses workers' and operators' folders.
+        CertifyNodes(job);
+        CertifyEtcd(job);
+        return 0;
+      };
+    });
 
 }  // namespace
 }  // namespace paceline

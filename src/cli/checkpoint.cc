@@ -39,7 +39,8 @@ void Report(const Options& options, std::string_view verb, const Checkpoint& che
              static_cast<double>(checkpoint.Size()) / 1e6);
 }
 
-void SaveOnSchedule(const Options& options) {
+// False if the checkpoint at exit failed.
+bool SaveOnSchedule(const Options& options) {
   LoadJob(options.job);  // Mistakes in the arguments end the command. Later failures do not.
   OpenFolder(options.path);
   BecomeNode("checkpoints");
@@ -47,19 +48,20 @@ void SaveOnSchedule(const Options& options) {
     try {
       const size_t keep = options.keep.value_or(kKeptByDefault);
       Report(options, "Saved", AddToSeries(options.access(), options.path, keep));
+      return true;
     } catch (const std::exception& error) {
       spdlog::error("no checkpoint this time: {}", error.what());
+      return false;
     }
   };
   save();
   while (!WaitForStopSignal(FromSeconds(options.every))) save();
-  if (options.at_exit) save();
+  return !options.at_exit || save();
 }
 
 int Save(const Options& options) {
-  if (options.every > 0) {
-    SaveOnSchedule(options);
-  } else if (options.keep) {
+  if (options.every > 0) return SaveOnSchedule(options) ? 0 : 1;
+  if (options.keep) {
     Report(options, "Saved", AddToSeries(options.access(), options.path, *options.keep));
   } else {
     Report(options, "Saved", TakeCheckpoint(options.access(), options.path));

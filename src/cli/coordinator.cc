@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "coordinator/coordinator_process.h"
+#include "job/home.h"
 
 namespace paceline {
 namespace {
@@ -14,7 +15,9 @@ const CliCommand kCoordinator("coordinator", "Run one of a job's coordinators", 
   AddJobOption(app, options->job);
   app.add_option("--name", options->name, "Its name in the job file")->required();
   return [options] {
-    RunCoordinator(LoadJob(options->job), options->name);
+    const Job job = LoadJob(options->job);
+    const auto running = MarkAsRunning(job);
+    RunCoordinator(job, options->name);
     return 0;
   };
 });

@@ -6,14 +6,29 @@
 namespace paceline {
 namespace {
 
+struct Options {
+  std::string job;
+  bool force = false;
+  double timeout = ToSeconds(DownOptions().save_timeout);
+};
+
+int Down(const Options& options) {
+  const std::string loss = LocalCluster::Open(options.job, {.owned = false})
+                               .Down({options.force, FromSeconds(options.timeout)});
+  if (loss.empty()) {
+    fmt::print("{} is down. Its data is kept.\n", options.job);
+  } else {
+    fmt::print("{} is down, and may have lost data: {}.\n", options.job, loss);
+  }
+  return 0;
+}
+
 const CliCommand kDown("down", "Stop a local cluster and keep its data", [](CLI::App& app) {
-  auto job = std::make_shared<std::string>();
-  AddJobOption(app, *job);
-  return [job] {
-    LocalCluster::Open(*job, {.owned = false}).Down();
-    fmt::print("{} is down. Its data is kept.\n", *job);
-    return 0;
-  };
+  auto options = std::make_shared<Options>();
+  AddJobOption(app, options->job);
+  app.add_flag("--force", options->force, "Stop a job in memory even if it cannot be saved");
+  AddTimeoutOption(app, options->timeout);
+  return [options] { return Down(*options); };
 });
 
 }  // namespace

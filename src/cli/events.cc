@@ -13,7 +13,8 @@ std::string UtcTime(int64_t unix_millis) {
 }
 
 int Events(const ActionOptions& options) {
-  const pb::Status status = Operator(options.job).FetchStatus(FromSeconds(options.timeout), true);
+  const pb::Status status =
+      Operator(options.job, Role::kWorker).FetchStatus(FromSeconds(options.timeout), true);
   if (status.schedule().empty()) {
     throw Unavailable("no coordinator has the ledger; the job waits for " + status.waiting_for());
   }

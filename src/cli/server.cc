@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "job/home.h"
 #include "server/server.h"
 
 namespace paceline {
@@ -16,7 +17,10 @@ const CliCommand kServer("server", "Run one replica of a job", [](CLI::App& app)
   AddJobOption(app, options->job);
   app.add_option("--name", options->name, "This replica's name in the job file")->required();
   return [options] {
-    RunServer(LoadJob(options->job), options->name);
+    const Job job = LoadJob(options->job);
+    SecretFor(Role::kNode, job.credentials.secret);  // Refuses weaker ones before any file is made.
+    const auto running = MarkAsRunning(job);
+    RunServer(job, options->name);
     return 0;
   };
 });

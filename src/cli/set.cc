@@ -14,7 +14,7 @@ struct SetOptions : ActionOptions {
 int Set(const SetOptions& options) {
   pb::Command command;
   *command.mutable_configure() = ParseSettings(options.assignments);
-  Operator connection(options.job);
+  Operator connection(options.job, options.assignments.empty() ? Role::kWorker : Role::kOperator);
   const Version version =
       options.assignments.empty() ? 1 : options.Run(connection, command).version();
   const pb::Status status =

@@ -31,7 +31,7 @@ void Show(const StatusOptions& options, const Report& report, const Rates& rates
 }
 
 int Status(const StatusOptions& options) {
-  Reporter reporter(options.job);
+  Reporter reporter(options.job, Role::kWorker);
   Report earlier = reporter.Take();
   // Rates need a second look, which a script that polls should not have to wait for.
   if (!options.watch && options.json) {

@@ -33,10 +33,14 @@ void Revive(LocalCluster& cluster, const LocalNode& node, Backoff& backoff) {
 }
 
 int Supervise(const std::string& job) {
-  LocalCluster cluster = LocalCluster::Open(job, {.owned = false});
+  std::optional<LocalCluster> cluster;
   std::map<std::string, Backoff> backoffs;
-  while (exists(cluster.job().file)) {
-    for (const LocalNode& node : cluster.nodes()) Revive(cluster, node, backoffs[node.name]);
+  while (std::filesystem::exists(job)) {
+    // A relative path follows a rename of the folder.
+    if (!cluster || cluster->job().file != std::filesystem::absolute(job)) {
+      cluster.emplace(LocalCluster::Open(job, {.owned = false}));
+    }
+    for (const LocalNode& node : cluster->nodes()) Revive(*cluster, node, backoffs[node.name]);
     std::this_thread::sleep_for(kShortestPause);
   }
   return 0;

@@ -12,7 +12,6 @@ namespace paceline {
 namespace {
 
 constexpr Duration kRejoinTimeout = 20s;
-constexpr std::string_view kStartedBefore = ".started";
 
 std::string PeerUrl(const EtcdMemberSpec& member) { return "https://" + member.peer_address; }
 
@@ -25,10 +24,14 @@ std::string RosterFlag(const std::vector<EtcdMemberSpec>& members) {
 }
 
 std::vector<std::string> CommandLine(const Job& job, const EtcdMemberSpec& member) {
+  // etcd opens these again and again, so they must stay right if the job's folder is renamed.
+  const auto relative = [&](const std::filesystem::path& path) {
+    return RelativeIfBelow(path, job.file.parent_path()).string();
+  };
   const TlsFiles tls = EtcdMemberTls(job);
   std::vector<std::string> line = {
       PacelineProgram().parent_path() / "paceline-etcd", "--name=" + member.name,
-      "--data-dir=" + member.data_dir.string(),
+      "--data-dir=" + relative(member.data_dir),
       "--listen-client-urls=https://" + member.ListenAddress(),
       "--advertise-client-urls=https://" + member.address,
       "--listen-peer-urls=https://" + member.PeerListenAddress(),
@@ -45,9 +48,9 @@ std::vector<std::string> CommandLine(const Job& job, const EtcdMemberSpec& membe
       "--logger=zap", "--log-level=error"};
   for (const char* side : {"--", "--peer-"}) {
     line.insert(line.end(), {fmt::format("{}client-cert-auth", side),
-                             fmt::format("{}trusted-ca-file={}", side, tls.ca.string()),
-                             fmt::format("{}cert-file={}", side, tls.certificate.string()),
-                             fmt::format("{}key-file={}", side, tls.key.string())});
+                             fmt::format("{}trusted-ca-file={}", side, relative(tls.ca)),
+                             fmt::format("{}cert-file={}", side, relative(tls.certificate)),
+                             fmt::format("{}key-file={}", side, relative(tls.key))});
   }
   return line;
 }
@@ -145,7 +148,8 @@ void LocalCluster::EtcdStarter::Run(const EtcdMemberSpec& member,
   // etcd would take settings from ETCD_* variables, and its peers' addresses through a proxy.
   Launch launch{.arguments = CommandLine(job_, member),
                 .environment = {{"GOMAXPROCS", "4"}},
-                .inherit_environment = false};
+                .inherit_environment = false,
+                .folder = cluster_.path()};
   launch.arguments.insert(launch.arguments.end(), flags.begin(), flags.end());
   cluster_.Spawn(cluster_.node(member.name), std::move(launch));
 }

@@ -3,9 +3,6 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/ranges.h>
-#include <sys/file.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -16,6 +13,7 @@
 #include "cluster/limits.h"
 #include "cluster/local_job.h"
 #include "job/files.h"
+#include "job/home.h"
 
 namespace paceline {
 namespace {
@@ -29,30 +27,13 @@ constexpr std::string_view kCheckpointer = "_checkpointer";
 constexpr Duration kStopTimeout = 300s;
 
 // Keeps two commands from making one job, or starting one node, twice.
-class FolderLock {
- public:
-  explicit FolderLock(const fs::path& folder)
-      : descriptor_(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
-    if (descriptor_ < 0 || flock(descriptor_, LOCK_EX) != 0) {
-      ThrowErrno("cannot lock " + folder.string());
-    }
-  }
-  ~FolderLock() { close(descriptor_); }
-  FolderLock(const FolderLock&) = delete;
-  FolderLock& operator=(const FolderLock&) = delete;
-
- private:
-  int descriptor_;
+struct FolderLock : File {
+  explicit FolderLock(const fs::path& folder) : File(folder, O_RDONLY | O_DIRECTORY) { Lock(); }
 };
 
-// Tells a folder from its copy, whose pid files name the original's processes.
-std::string FolderIdentity(const fs::path& folder) {
-  struct stat info {};
-  if (stat(folder.c_str(), &info) != 0) ThrowErrno("cannot read " + folder.string());
-  return fmt::format("{}:{}", info.st_dev, info.st_ino);
-}
-
+// The folder's identity keeps a copy's pid files from naming the original's processes.
 void WritePidFile(const fs::path& file, const Process& process) {
+  fs::remove(file);  // On a full disk, this frees the block that is needed.
   const fs::path draft = file.string() + ".new";
   if (!(std::ofstream(draft) << process.Identity() << '\n'
                              << FolderIdentity(file.parent_path()) << std::endl)) {
@@ -96,14 +77,17 @@ LocalCluster LocalCluster::Create(const fs::path& folder, const ClusterShape& sh
     if (is_empty(folder)) permissions(folder, fs::perms::owner_all);
     if (!exists(folder / kJobFileName)) MakeLocalJob(canonical(folder), shape);
   }
-  LocalCluster cluster = Open(folder, {.owned = false});
+  const LocalCluster cluster = Open(folder, {.owned = false});
   CheckAgrees(shape, cluster.job_);
-  cluster.options_ = std::move(options);
-  return cluster;
+  {
+    const FolderLock lock(cluster.path());
+    Open(folder, {.owned = false}).ClaimFolder();
+  }
+  return Open(folder, std::move(options));
 }
 
 LocalCluster LocalCluster::Open(const fs::path& folder, LaunchOptions options) {
-  return {LoadJob(folder), std::move(options)};
+  return {ReadJobFile(folder), std::move(options)};
 }
 
 LocalCluster::LocalCluster(Job job, LaunchOptions options)
@@ -140,6 +124,7 @@ LocalCluster::~LocalCluster() {
 }
 
 void LocalCluster::Up(Duration timeout) {
+  RequireOwnJob(job_);
   RequireRoomFor(nodes_.size(), 0);
   std::vector<const LocalNode*> started;
   {
@@ -157,35 +142,73 @@ void LocalCluster::Up(Duration timeout) {
 }
 
 void LocalCluster::StartSupervisor() {
-  StartCompanion(kSupervisor, {PacelineProgram(), "supervise", "--job", job_.file});
+  const FolderLock lock(path());
+  StartCompanion(kSupervisor, {PacelineProgram(), "supervise", "--job", job_.file.filename()});
 }
 
 void LocalCluster::StartCheckpoints(Duration every) {
+  const FolderLock lock(path());
   // The timeout is short because Down waits for the last one, also when the job cannot commit.
-  StartCompanion(kCheckpointer, {PacelineProgram(), "checkpoint", fs::path(path()) / "checkpoints",
-                                 "--job", job_.file, "--every", fmt::to_string(ToSeconds(every)),
-                                 "--at-exit", "--timeout", "5"});
+  StartCompanion(kCheckpointer,
+                 {PacelineProgram(), "checkpoint", "checkpoints", "--job", job_.file.filename(),
+                  "--every", fmt::to_string(ToSeconds(every)), "--at-exit", "--timeout", "5"});
 }
 
+// It runs in the job's folder, and so follows a rename.
 void LocalCluster::StartCompanion(std::string_view name, std::vector<std::string> arguments) {
-  const FolderLock lock(path());
   if (Find(name)) return;
   const Launch launch{.arguments = std::move(arguments),
+                      .folder = path(),
                       .output = fs::path(path()) / "logs" / fmt::format("{}.log", name.substr(1)),
                       .owned = options_.owned};
   WritePidFile(RunFile(name, ".pid"), Process::Spawn(launch));
 }
 
-void LocalCluster::Down() {
-  // With the lock held, the supervisor is not half-way through starting a node.
+std::string LocalCluster::Down(const DownOptions& options) {
+  // With the lock held, the supervisor starts no node.
   const FolderLock lock(path());
-  Kill(kSupervisor);
-  if (auto checkpointer = Find(kCheckpointer)) StopProcesses({&*checkpointer, 1}, SIGTERM);
+  std::vector<std::string> checkpoint_command;
+  if (auto checkpointer = Find(kCheckpointer)) {
+    checkpoint_command = checkpointer->Arguments();
+    StopProcesses({&*checkpointer, 1}, SIGTERM);
+  }
   // Rounds end first, so that the servers all stop at one version.
+  const std::vector<std::string> coordinators = Running(NodeKind::kCoordinator);
   StopAll(NodeKind::kCoordinator, SIGTERM);
+
+  std::string loss;
+  try {
+    if (job_.durability == Durability::kMemory) loss = SaveEveryShard(options.save_timeout);
+  } catch (const std::exception& failure) {
+    loss = failure.what();
+    if (!options.force) {
+      std::string outcome = "The job is still running";
+      try {
+        for (const std::string& name : coordinators) StartUnlessRunning(node(name));
+        if (!checkpoint_command.empty()) StartCompanion(kCheckpointer, checkpoint_command);
+      } catch (const std::exception& error) {
+        outcome = fmt::format(
+            "The replicas are still running, but training needs `paceline up` ({})", error.what());
+      }
+      throw Error(fmt::format(
+          "{}. {}. Mend that and try again, or give up the data with `paceline down --force`", loss,
+          outcome));
+    }
+  }
+  Kill(kSupervisor);
   StopAll(NodeKind::kServer, SIGTERM);
   // etcd has synced all that it answered, and on SIGTERM would wait seconds to hand over its lead.
   StopAll(NodeKind::kEtcd, SIGKILL);
+  if (loss.empty()) remove(UnsavedMark());
+  return loss;
+}
+
+std::vector<std::string> LocalCluster::Running(NodeKind kind) const {
+  std::vector<std::string> names;
+  for (const LocalNode& node : nodes_) {
+    if (node.kind == kind && Find(node.name)) names.push_back(node.name);
+  }
+  return names;
 }
 
 const LocalNode& LocalCluster::node(std::string_view name) const {
@@ -246,6 +269,9 @@ bool LocalCluster::StartUnlessRunning(const LocalNode& node) {
   if (node.kind == NodeKind::kEtcd) {
     EtcdStarter(*this).Start(*std::ranges::find(job_.etcd_members, node.name, &NodeSpec::name));
   } else {
+    const bool holds_unsaved =
+        node.kind == NodeKind::kServer && job_.durability == Durability::kMemory;
+    if (holds_unsaved && !exists(UnsavedMark())) WritePrivateFile(UnsavedMark(), "");
     const char* command = node.kind == NodeKind::kServer ? "server" : "coordinator";
     Spawn(node,
           {.arguments = {PacelineProgram(), command, "--job", job_.file, "--name", node.name}});

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -46,11 +47,17 @@ struct LaunchOptions {
   std::function<void(const LocalNode&, Launch&)> edit;
 };
 
+struct DownOptions {
+  bool force = false;  // Stop even what cannot be saved.
+  Duration save_timeout = 1h;
+};
+
 // A job whose nodes are processes on this machine, and whose state is all in one folder. Any number
 // of these, in any processes, may manage one folder. One thread at a time may use each.
 class LocalCluster {
  public:
-  // Makes the job, unless the folder holds one already. Starts nothing.
+  // Makes the job, unless the folder holds one already. A copy of a folder becomes a job of its
+  // own. Starts nothing.
   static LocalCluster Create(const std::filesystem::path& folder, const ClusterShape& shape = {},
                              LaunchOptions options = {});
   static LocalCluster Open(const std::filesystem::path& folder, LaunchOptions options = {});
@@ -66,8 +73,9 @@ class LocalCluster {
   void StartSupervisor();
   // Leaves a process that saves checkpoints in the job's folder, and one more at Down.
   void StartCheckpoints(Duration every);
-  // Stops every node in good order, and keeps the data.
-  void Down();
+  // Stops every node in good order. Without a log, it first has every replica save, and if one
+  // cannot, it throws Error and leaves the job running. Returns why data may be lost, or nothing.
+  std::string Down(const DownOptions& options = {});
 
   const Job& job() const { return job_; }
   // What paceline::connect and --job take.
@@ -79,6 +87,8 @@ class LocalCluster {
   std::optional<pid_t> Pid(std::string_view name) const;
   std::optional<Process> Find(std::string_view name) const;
   void Signal(std::string_view name, int signal) const;
+  // Has a server without a log write what it holds. Throws Error if it cannot.
+  void Save(std::string_view name, Duration timeout) const;
   // Each returns once the process has ended: Stop after SIGTERM, Kill after SIGKILL.
   void Stop(std::string_view name);
   void Kill(std::string_view name);
@@ -101,12 +111,25 @@ class LocalCluster {
  private:
   class EtcdStarter;
 
+  static constexpr std::string_view kStartedBefore = ".started";  // Marks an etcd member in run/.
+
   LocalCluster(Job job, LaunchOptions options);
   std::filesystem::path RunFile(std::string_view name, std::string_view extension) const;
+  // Exists from when a server without a log starts until Down has saved every shard.
+  std::filesystem::path UnsavedMark() const { return RunFile("_unsaved", ""); }
   void Spawn(const LocalNode& node, Launch launch);
+  // With the folder locked.
   void StartCompanion(std::string_view name, std::vector<std::string> arguments);
+  // local_cluster_copy.cc
+  void ClaimFolder();
+  void SeparateFromOriginal();
+  // local_cluster_save.cc
+  std::string SaveEveryShard(Duration timeout) const;
+  std::set<uint32_t> SaveServers(const std::vector<std::string>& names, Duration timeout) const;
+
   // False if it was running.
   bool StartUnlessRunning(const LocalNode& node);
+  std::vector<std::string> Running(NodeKind kind) const;
   void StopAll(NodeKind kind, int signal);
   void WaitUntilUp(const std::vector<const LocalNode*>& started, Duration timeout) const;
   bool EtcdSettled(const std::vector<const LocalNode*>& started) const;

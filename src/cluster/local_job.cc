@@ -1,17 +1,13 @@
 #include "cluster/local_job.h"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
-#include <sys/socket.h>
-#include <unistd.h>
 
-#include <absl/cleanup/cleanup.h>
 #include <algorithm>
-#include <map>
 #include <set>
 
 #include "cluster/limits.h"
 #include "job/files.h"
+#include "job/home.h"
 #include "job/naming.h"
 #include "job/placement.h"
 #include "job/settings.h"
@@ -38,25 +34,14 @@ class Ports {
   }
 
   std::string Next() {
-    while (!IsFree(next_)) {
+    // Another program may listen on a port of every address.
+    while (IsInUse(ToString({host_, next_}))) {
       if (++next_ == 0) throw Error("no free port is left on " + host_);
     }
     return ToString({host_, next_++});
   }
 
  private:
-  // Another program may listen on a port of every address.
-  bool IsFree(uint16_t port) const {
-    const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-    if (probe < 0) ThrowErrno("cannot make a socket");
-    const absl::Cleanup close_probe = [probe] { close(probe); };
-    sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port)};
-    inet_pton(AF_INET, host_.c_str(), &address.sin_addr);
-    if (bind(probe, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) return true;
-    if (errno != EADDRINUSE) ThrowErrno("cannot listen on the loopback address " + host_);
-    return false;
-  }
-
   std::string host_;
   uint16_t next_ = 12000;  // Below the ports that the kernel hands out.
 };
@@ -132,6 +117,31 @@ Job MakeLocalJob(const fs::path& folder, const ClusterShape& shape) {
   SecureEtcd(job);
   SaveJob(job);
   return job;
+}
+
+void GiveNewIdentity(Job& job) {
+  const fs::path folder = job.file.parent_path();
+  job.former_ids.push_back(std::exchange(job.credentials.job_id, NewJobId(RandomId())));
+  job.credentials.secret = NewSecret();
+  job.secret_file = folder / "secret";
+
+  Ports ports;
+  const auto move = [&](NodeSpec& node) {
+    node.address = ports.Next();
+    node.listen.clear();
+    if (!node.http.empty()) node.http = ports.Next();
+  };
+  std::ranges::for_each(job.coordinators, move);
+  std::ranges::for_each(job.servers, move);
+  for (EtcdMemberSpec& member : job.etcd_members) {
+    move(member);
+    member.peer_address = ports.Next();
+    member.peer_listen.clear();
+  }
+  job.etcd = {};
+  remove_all(folder / kEtcdTlsFolder);
+  SecureEtcd(job);
+  SaveJob(job);
 }
 
 void CheckAgrees(const ClusterShape& shape, const Job& job) {

@@ -9,6 +9,9 @@ namespace paceline {
 // Writes a new job, with its secret and etcd's certificates, into an existing folder.
 Job MakeLocalJob(const std::filesystem::path& folder, const ClusterShape& shape);
 
+// Rewrites the job with another id, secret, addresses and etcd certificates. Its data stays valid.
+void GiveNewIdentity(Job& job);
+
 // Throws InvalidArgument if the shape asks for anything that the job was not made with.
 void CheckAgrees(const ClusterShape& shape, const Job& job);
 

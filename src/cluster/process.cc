@@ -67,6 +67,7 @@ pid_t StartProcess(Launch launch, const Attachment& attachment) {
                                      O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
     posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
   }
+  if (!launch.folder.empty()) posix_spawn_file_actions_addchdir_np(&files, launch.folder.c_str());
   posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
 
   sigset_t signals;
@@ -163,6 +164,11 @@ std::string Process::Identity() const {
 bool Process::Paused() const {
   const std::vector<std::string> stat = StatOf(pid_);
   return !stat.empty() && stat[0] == "T";
+}
+
+std::vector<std::string> Process::Arguments() const {
+  const std::string line = ReadFile(fmt::format("/proc/{}/cmdline", pid_));
+  return absl::StrSplit(line, absl::ByChar('\0'), absl::SkipEmpty());
 }
 
 void Process::Signal(int signal) const {

@@ -17,6 +17,7 @@ struct Launch {
   std::vector<std::string> arguments;  // The first is the program, looked up in PATH.
   std::map<std::string, std::string> environment;
   bool inherit_environment = true;
+  std::filesystem::path folder;  // To run in; empty for ours.
   std::filesystem::path output;  // Takes stdout and stderr, appended. Empty to share ours.
   // An owned process, and any that it starts, dies with this one, however this one ends. Any other
   // gets a session of its own, and stays.
@@ -37,6 +38,7 @@ class Process {
 
   bool Running() { return !WaitFor(0s); }
   bool Paused() const;
+  std::vector<std::string> Arguments() const;
   void Signal(int signal) const;
   // True once it has ended.
   bool WaitFor(Duration timeout);

@@ -10,8 +10,5 @@ namespace paceline {
 // Bytes past which the process is killed or throttled. `root` holds proc and sys.
 std::optional<uint64_t> CgroupMemoryLimit(const std::filesystem::path& root = "/");
 std::optional<uint64_t> CgroupThreadLimit(const std::filesystem::path& root = "/");
-inline std::optional<uint64_t> CgroupLimit(const char* /*memory.max*/) {
-  return CgroupMemoryLimit();
-}
 
 }  // namespace paceline

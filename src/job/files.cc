@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <absl/cleanup/cleanup.h>
@@ -22,6 +23,18 @@ void MakePrivateFolder(const std::filesystem::path& folder) {
   if (is_directory(folder)) return;
   OpenFolder(folder);
   permissions(folder, std::filesystem::perms::owner_all);
+}
+
+std::filesystem::path RelativeIfBelow(const std::filesystem::path& path,
+                                      const std::filesystem::path& folder) {
+  const std::filesystem::path relative = path.lexically_relative(folder);
+  return relative.empty() || *relative.begin() == ".." ? path : relative;
+}
+
+std::string FolderIdentity(const std::filesystem::path& folder) {
+  struct stat info {};
+  if (stat(folder.c_str(), &info) != 0) ThrowErrno("cannot read " + folder.string());
+  return fmt::format("{}:{}", info.st_dev, info.st_ino);
 }
 
 std::string ReadFile(const std::filesystem::path& file) {

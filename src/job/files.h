@@ -12,6 +12,11 @@ namespace paceline {
 // If it does not exist yet, and durably.
 void MakePrivateFolder(const std::filesystem::path& folder);
 
+std::filesystem::path RelativeIfBelow(const std::filesystem::path& path,
+                                      const std::filesystem::path& folder);
+// Stays the same through a rename, and differs in a copy.
+std::string FolderIdentity(const std::filesystem::path& folder);
+
 std::string ReadFile(const std::filesystem::path& file);
 // Replaces the file, whole or not at all, durably. Only its owner can read it.
 void WritePrivateFile(const std::filesystem::path& file, std::string_view contents);

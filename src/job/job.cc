@@ -23,61 +23,83 @@ const Spec& FindByName(const std::vector<Spec>& nodes, std::string_view name, co
 }
 
 // Names end up in paths, metric labels and etcd keys.
-void CheckName(const std::string& name, const char* kind) {
+void CheckName(const std::string& place, const std::string& name, const char* kind) {
   constexpr size_t kMaxLength = 64;
   static const std::regex kName("[A-Za-z0-9][A-Za-z0-9._-]*");
   if (name.size() > kMaxLength || !std::regex_match(name, kName)) {
-    throw InvalidArgument(fmt::format("{} '{}' must be 1 to {} letters, digits, '.', '_' or '-'",
-                                      kind, name, kMaxLength));
+    throw JobMistake(place, fmt::format("{} '{}' must be 1 to {} letters, digits, '.', '_' or '-'",
+                                        kind, name, kMaxLength));
   }
 }
 
-void CheckAddress(const std::string& address, std::string_view owner) {
+void CheckAddress(const std::string& place, const std::string& address, std::string_view owner) {
   try {
     ParseAddress(address);
   } catch (const InvalidArgument& error) {
-    throw InvalidArgument(fmt::format("{}: {}", owner, error.what()));
+    throw JobMistake(place, fmt::format("{}: {}", owner, error.what()));
   }
 }
 
 void CheckNodes(const Job& job) {
   std::set<std::string> names;
   std::set<std::string> addresses;
-  const auto check = [&](const NodeSpec& node) {
-    CheckName(node.name, "the node name");
-    CheckAddress(node.address, node.name);
-    CheckAddress(node.ListenAddress(), node.name);
-    if (!node.http.empty()) CheckAddress(node.http, node.name);
+  const auto check = [&](const NodeSpec& node, const char* list, size_t index) {
+    const auto at = [&](const char* key) { return fmt::format("{}[{}].{}", list, index, key); };
+    CheckName(at("name"), node.name, "the node name");
+    CheckAddress(at("address"), node.address, node.name);
+    CheckAddress(at("listen"), node.ListenAddress(), node.name);
+    if (!node.http.empty()) CheckAddress(at("http"), node.http, node.name);
     if (!names.insert(node.name).second) {
-      throw InvalidArgument(fmt::format("two nodes are named '{}'", node.name));
+      throw JobMistake(at("name"), fmt::format("two nodes are named '{}'", node.name));
     }
     if (!addresses.insert(node.address).second) {
-      throw InvalidArgument(fmt::format("two nodes have the address {}", node.address));
+      throw JobMistake(at("address"), fmt::format("two nodes have the address {}", node.address));
     }
   };
-  std::ranges::for_each(job.coordinators, check);
-  std::ranges::for_each(job.servers, check);
-  std::ranges::for_each(job.etcd_members, check);
-  for (const std::string& url : job.etcd.endpoints) {
+  for (size_t i = 0; i < job.etcd_members.size(); ++i) {
+    const EtcdMemberSpec& member = job.etcd_members[i];
+    const std::string at = fmt::format("etcd.member[{}].", i);
+    check(member, "etcd.member", i);
+    CheckAddress(at + "peer_address", member.peer_address, member.name);
+    CheckAddress(at + "peer_listen", member.PeerListenAddress(), member.name);
+  }
+  for (size_t i = 0; i < job.coordinators.size(); ++i) check(job.coordinators[i], "coordinator", i);
+  for (size_t i = 0; i < job.servers.size(); ++i) check(job.servers[i], "server", i);
+}
+
+void CheckEndpoints(const std::vector<std::string>& urls) {
+  for (size_t i = 0; i < urls.size(); ++i) {
+    const std::string place = fmt::format("etcd.endpoints[{}]", i);
+    const std::string& url = urls[i];
     if (!url.starts_with("http://") && !url.starts_with("https://")) {
-      throw InvalidArgument(fmt::format("the etcd endpoint '{}' must be https://HOST:PORT", url));
+      throw JobMistake(place, fmt::format("the etcd endpoint '{}' must be https://HOST:PORT", url));
     }
-    CheckAddress(url.substr(url.find("//") + 2), "etcd");
+    CheckAddress(place, url.substr(url.find("//") + 2), "etcd");
   }
 }
 
 void CheckShards(const Job& job) {
+  // The first server of the shard, or else of a higher one.
+  const auto place_of = [&](uint32_t shard) {
+    auto server = std::ranges::find(job.servers, std::optional(shard), &ServerSpec::shard);
+    if (server == job.servers.end()) {
+      server = std::ranges::find_if(job.servers, [&](const auto& s) { return s.shard > shard; });
+    }
+    return fmt::format("server[{}].shard", server - job.servers.begin());
+  };
   for (const ServerSpec& server : job.servers) {
     if (server.shard >= Job::kMaxShards) {
-      throw InvalidArgument(fmt::format("a job has at most {} shards", Job::kMaxShards));
+      throw JobMistake(place_of(Job::kMaxShards),
+                       fmt::format("a job has at most {} shards", Job::kMaxShards));
     }
   }
   const auto shards = job.ShardNodes();
-  if (shards.empty()) throw InvalidArgument("a job needs a server for shard 0");
+  if (shards.empty()) throw JobMistake("server", "a job needs a server for shard 0");
   for (size_t shard = 0; shard < shards.size(); ++shard) {
     if (shards[shard].size() != shards[0].size() || shards[shard].empty() ||
         shards[shard].size() > Job::kMaxReplicas) {
-      throw InvalidArgument(
+      throw JobMistake(
+          place_of(shard),
           fmt::format("shard {} has {} servers, but each needs the same number, from 1 to {}",
                       shard, shards[shard].size(), Job::kMaxReplicas));
     }
@@ -133,9 +155,10 @@ const NodeSpec& Job::FindCoordinator(std::string_view name) const {
 }
 
 void CheckJob(const Job& job) {
-  CheckName(job.credentials.job_id, "the job id");
-  if (job.coordinators.empty()) throw InvalidArgument("a job needs a coordinator");
+  CheckName("id", job.credentials.job_id, "the job id");
+  if (job.coordinators.empty()) throw JobMistake("coordinator", "a job needs a coordinator");
   CheckNodes(job);
+  CheckEndpoints(job.etcd.endpoints);
   CheckShards(job);
 }
 

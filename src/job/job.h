@@ -10,6 +10,7 @@
 
 #include "etcd/client.h"
 #include "net/credentials.h"
+#include "paceline/errors.h"
 #include "protocol/wire/ledger.pb.h"
 
 namespace paceline {
@@ -58,6 +59,7 @@ struct Job {
   std::filesystem::path file;         // Absolute, like every path here.
   std::filesystem::path secret_file;  // Empty if the secret stands in the job file.
   Credentials credentials;
+  std::vector<std::string> former_ids;  // Of the jobs that its folder was copied from.
 
   EtcdOptions etcd;  // Only coordinators need it.
   std::vector<EtcdMemberSpec> etcd_members;
@@ -81,10 +83,18 @@ struct Job {
 
 // `path` is a job file, or a folder that holds one under this name.
 constexpr std::string_view kJobFileName = "job.toml";
+Job ReadJobFile(const std::filesystem::path& path);
+// Also refuses a copy of a local cluster's folder, whose addresses lead to the original.
 Job LoadJob(const std::filesystem::path& path);
 // Writes `job.file` and `job.secret_file`. Paths below its folder become relative.
 void SaveJob(const Job& job);
-// Throws InvalidArgument for a job that cannot run. Loading and saving both call it.
+
+struct JobMistake : InvalidArgument {
+  JobMistake(std::string place, const std::string& problem)
+      : InvalidArgument(problem), place(std::move(place)) {}
+  std::string place;  // A path into the job file, such as "server[2].name".
+};
+// Throws JobMistake for a job that cannot run. Loading and saving both call it.
 void CheckJob(const Job& job);
 
 // "lockstep", "async" or a bound such as "3".

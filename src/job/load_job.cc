@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 
 #include "job/files.h"
+#include "job/home.h"
 #include "job/job.h"
 #include "job/settings.h"
 #include "job/toml_section.h"
@@ -19,7 +20,7 @@ template <typename Read>
 void ReadAt(const toml::node& node, const Read& read) {
   try {
     read();
-  } catch (const InvalidArgument& error) {
+  } catch (const Error& error) {
     TomlSection::Fail(node, error.what());
   }
 }
@@ -72,6 +73,7 @@ void ReadCredentials(TomlSection& top, const fs::path& folder, Job& job) {
   constexpr size_t kMinSecretLength = 32;
   Credentials& credentials = job.credentials;
   credentials.job_id = top.Require<std::string>("id");
+  job.former_ids = top.Strings("former_ids");
   credentials.trusted_network = top.Find<bool>("trusted_network").value_or(false);
   credentials.tls = ReadTls(top, folder);
   const auto secret_file = top.Find<std::string>("secret_file");
@@ -80,10 +82,11 @@ void ReadCredentials(TomlSection& top, const fs::path& folder, Job& job) {
     TomlSection::Fail(top.table(), "a job has either a 'secret_file' or a 'secret'");
   }
   if (secret_file) job.secret_file = Resolve(folder, *secret_file);
-  credentials.secret = secret ? *secret : ReadFile(job.secret_file);
+  const toml::node& entry = *top.Use(secret ? "secret" : "secret_file");
+  ReadAt(entry, [&] { credentials.secret = secret ? *secret : ReadFile(job.secret_file); });
   absl::StripAsciiWhitespace(&credentials.secret);
   if (credentials.secret.size() < kMinSecretLength) {
-    TomlSection::Fail(top.table(),
+    TomlSection::Fail(entry,
                       fmt::format("the secret must have {} characters or more", kMinSecretLength));
   }
 }
@@ -122,7 +125,7 @@ void ReadBehaviour(TomlSection& top, Job& job) {
 
 }  // namespace
 
-Job LoadJob(const fs::path& path) {
+Job ReadJobFile(const fs::path& path) {
   if (path.empty()) throw InvalidArgument("no job was named: give its folder or its job file");
   Job job;
   job.file = absolute(is_directory(path) ? path / kJobFileName : path).lexically_normal();
@@ -135,8 +138,9 @@ Job LoadJob(const fs::path& path) {
   const toml::table document = ParseTomlFile(job.file);
   TomlSection top(document);
   if (const auto format = top.Require<int64_t>("format"); format != Job::kFormat) {
-    throw InvalidArgument(fmt::format("{} has format {}, but this version reads format {}",
-                                      job.file.string(), format, Job::kFormat));
+    TomlSection::Fail(
+        *top.Use("format"),
+        fmt::format("it has format {}, but this version reads format {}", format, Job::kFormat));
   }
   ReadCredentials(top, folder, job);
   ReadBehaviour(top, job);
@@ -148,7 +152,18 @@ Job LoadJob(const fs::path& path) {
     job.servers.push_back(ReadServer(section, folder));
   }
   top.RefuseUnknownKeys();
-  ReadAt(document, [&] { CheckJob(job); });
+  try {
+    CheckJob(job);
+  } catch (const JobMistake& mistake) {
+    const toml::node* node = document.at_path(mistake.place).node();
+    TomlSection::Fail(node != nullptr ? *node : document, mistake.what());
+  }
+  return job;
+}
+
+Job LoadJob(const fs::path& path) {
+  Job job = ReadJobFile(path);
+  RequireOwnJob(job);
   return job;
 }
 

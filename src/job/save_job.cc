@@ -30,10 +30,15 @@ class JobWriter {
     if (!value.empty()) Put(key, value);
   }
 
+  void PutIfSet(std::string_view key, const std::vector<std::string>& values) {
+    toml::array list;
+    for (const std::string& value : values) list.push_back(value);
+    if (!list.empty()) Put(key, list);
+  }
+
   void PutPath(std::string_view key, const fs::path& path) {
     if (path.empty()) return;
-    const fs::path relative = path.lexically_relative(folder_);
-    Put(key, (relative.empty() || *relative.begin() == ".." ? path : relative).string());
+    Put(key, RelativeIfBelow(path, folder_).string());
   }
 
   void PutTls(std::string_view heading, const std::optional<TlsFiles>& files) {
@@ -64,9 +69,7 @@ class JobWriter {
 void PutEtcd(const Job& job, JobWriter& out) {
   if (job.etcd.endpoints.empty()) return;
   out.Heading("[etcd]");
-  toml::array endpoints;
-  for (const std::string& endpoint : job.etcd.endpoints) endpoints.push_back(endpoint);
-  out.Put("endpoints", endpoints);
+  out.PutIfSet("endpoints", job.etcd.endpoints);
   out.PutTls("[etcd.tls]", job.etcd.tls);
   for (const EtcdMemberSpec& member : job.etcd_members) {
     out.PutNode("[[etcd.member]]", member);
@@ -82,6 +85,7 @@ void SaveJob(const Job& job) {
   JobWriter out(job.file.parent_path());
   out.Put("format", Job::kFormat);
   out.Put("id", job.credentials.job_id);
+  out.PutIfSet("former_ids", job.former_ids);
   if (job.secret_file.empty()) {
     out.Put("secret", job.credentials.secret);
   } else {

@@ -62,6 +62,11 @@ void Restart(LocalCluster& cluster, Reporter& reporter, const std::string& name,
     return replica != nullptr ? std::optional(replica->boot()) : std::nullopt;
   };
   const std::optional<uint64_t> old_boot = boot_of(reporter.Take());
+  try {
+    cluster.Save(name, timeout);
+  } catch (const Error& failure) {
+    throw Error(fmt::format("refusing to restart {}: {}", name, failure.what()));
+  }
   cluster.Stop(name);
   cluster.Start(name);
   Report report;

@@ -150,7 +150,11 @@ Rates RatesBetween(const Report& earlier, const Report& later) {
           .loss = Ratio(loss, examples)};
 }
 
-Reporter::Reporter(const std::string& job) : job_(LoadJob(job)), connection_(job) {
+Reporter::Reporter(const std::string& job, Role role) : job_(LoadJob(job)), connection_(job, role) {
+  if (RoleOf(job_.credentials.secret) != Role::kNode) {  // Its job file does not say where data is.
+    for (NodeSpec& node : job_.coordinators) node.data_dir.clear();
+    for (NodeSpec& node : job_.servers) node.data_dir.clear();
+  }
   if (LocalCluster::IsLocal(job_)) local_.emplace(LocalCluster::Open(job, {.owned = false}));
 }
 

@@ -63,7 +63,8 @@ Rates RatesBetween(const Report& earlier, const Report& later);
 
 class Reporter {
  public:
-  explicit Reporter(const std::string& job);
+  // A worker's role is enough to take reports.
+  explicit Reporter(const std::string& job, Role role = Role::kOperator);
 
   // Answers within about a second, whatever is down. Throws only if the nodes refuse us.
   Report Take();

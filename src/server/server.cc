@@ -52,13 +52,16 @@ sigset_t ServerSignals() {
 }  // namespace
 
 Server::Server(const Job& job, const ServerSpec& spec)
-    : folder_(spec.data_dir, job.credentials.job_id, ShardOf(job, spec)),
+    : folder_(spec.data_dir, job.credentials.job_id, ShardOf(job, spec), FolderDisk::kSegmentBytes,
+              job.former_ids),
       host_(NetworkOptionsFor(job, spec), Threads(job.resources.compute_threads, job, spec)) {
   ReplicaConfig config{.node = spec.ToProto(),
                        .boot = RandomId(),
                        .shard = ShardOf(job, spec),
                        .coordinators = job.CoordinatorNodes(),
                        .parallel = host_.parallel()};
+  config.staging_bytes = StagingBytes(job, spec);
+  config.servers_on_host = ServersOnHost(job, spec);
   Disk* disk = &folder_;
   if (job.durability == Durability::kMemory) disk = &exit_disk_.emplace(folder_);
   host_.TakeTurn([&] { replica_ = std::make_unique<Replica>(std::move(config), host_, *disk); });

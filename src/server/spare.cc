@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <atomic>
 
 #include "job/files.h"
@@ -16,8 +17,8 @@ namespace {
 constexpr Duration kOfferInterval = 100ms;
 constexpr int64_t kNoShard = -1;
 
-std::string Describe(const Job& job, uint32_t shard) {
-  return fmt::format("format 1: shard {} of job {}\n", shard, job.credentials.job_id);
+std::string Describe(const std::string& job_id, uint32_t shard) {
+  return fmt::format("format 1: shard {} of job {}\n", shard, job_id);
 }
 
 // None if the file is missing or damaged. A coordinator then names the same shard again.
@@ -25,7 +26,8 @@ std::optional<uint32_t> Recall(const Job& job, const std::filesystem::path& file
   if (!exists(file)) return std::nullopt;
   const std::string text = ReadFile(file);
   for (uint32_t shard = 0, shards = job.ShardCount(); shard < shards; ++shard) {
-    if (text == Describe(job, shard)) return shard;
+    const auto fits = [&](const std::string& id) { return text == Describe(id, shard); };
+    if (fits(job.credentials.job_id) || std::ranges::any_of(job.former_ids, fits)) return shard;
   }
   return std::nullopt;
 }
@@ -67,7 +69,7 @@ std::optional<uint32_t> AwaitShard(const Job& job, const ServerSpec& spec) {
   if (const auto shard = Recall(job, file)) return shard;
   MakePrivateFolder(spec.data_dir);
   const auto shard = Offer(job, spec);
-  if (shard) WritePrivateFile(file, Describe(job, *shard));
+  if (shard) WritePrivateFile(file, Describe(job.credentials.job_id, *shard));
   return shard;
 }
 

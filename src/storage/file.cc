@@ -92,6 +92,17 @@ void File::Lock() const {
   if (flock(descriptor_, LOCK_EX) != 0) Fail("lock");
 }
 
+void File::Mark() const {
+  struct flock whole = {.l_type = F_RDLCK};
+  if (fcntl(descriptor_, F_OFD_SETLK, &whole) != 0) Fail("lock");
+}
+
+bool File::IsMarkedByAnother() const {
+  struct flock whole = {.l_type = F_WRLCK};
+  if (fcntl(descriptor_, F_OFD_GETLK, &whole) != 0) Fail("inspect");
+  return whole.l_type != F_UNLCK;
+}
+
 void File::ClaimAsDraftOf(const fs::path& destination) const {
   // Between our open and our lock, the last writer may have published or removed this very file.
   struct stat opened {};

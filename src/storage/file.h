@@ -32,6 +32,9 @@ class File {
   // False if another File holds the lock. It ends with this object or its process.
   bool TryLock() const;
   void Lock() const;
+  // Any number of Files may hold a mark. Others can ask about it without getting in their way.
+  void Mark() const;
+  bool IsMarkedByAnother() const;
   // Locks a draft of `destination`. Throws InvalidArgument if another writer has it.
   void ClaimAsDraftOf(const std::filesystem::path& destination) const;
 
