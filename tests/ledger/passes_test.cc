@@ -8,13 +8,13 @@ namespace {
 
 class Passes : public LedgerTest {
  protected:
-  void JoinPass(const std::string& name, uint64_t items) {
-    pb::Command::JoinPass& join = *Command(Worker(name).session()).mutable_join_pass();
-    join.set_member(Worker(name).member());
-    join.set_name("epoch");
-    join.set_items(items);
-    join.set_chunk(10);
-    join.set_want(2);
+  void JoinPass(const std::string& name, uint64_t items, const std::string& fingerprint = "") {
+    AskForPass(name, "epoch", items).set_fingerprint(fingerprint);
+    Commit();
+  }
+
+  void Finish(const std::string& name) {
+    Step(name).mutable_pass()->set_used(pass().items());
     Commit();
   }
 
@@ -58,6 +58,66 @@ TEST_F(Passes, AnotherSizeIsAnError) {
   JoinPass("b", 99);
   EXPECT_THAT(LastOutcome().error(), testing::HasSubstr("100 items, not 99"));
   EXPECT_EQ(Worker("b").pass(), "");
+}
+
+TEST_F(Passes, OtherDataIsAnErrorBeforeAndAfterTheEnd) {
+  Begin(3, {"a", "b"});
+  JoinPass("a", 2, "monday");
+  JoinPass("b", 2, "tuesday");
+  EXPECT_THAT(LastOutcome().error(), testing::HasSubstr("'epoch' was begun on other data"));
+  Finish("a");
+  JoinPass("b", 2, "tuesday");
+  EXPECT_THAT(LastOutcome().error(), testing::HasSubstr("'epoch' was finished on other data"));
+  JoinPass("b", 2, "monday");
+  EXPECT_TRUE(LastOutcome().pass_finished() && LastOutcome().pass_verified());
+}
+
+TEST_F(Passes, WithoutAFingerprintALateWorkerLearnsWhenThePassEnded) {
+  Begin(3, {"a", "b"});
+  JoinPass("a", 2);
+  EXPECT_FALSE(LastOutcome().pass_finished());
+  unix_millis_ = 1234;
+  Finish("a");
+  unix_millis_ = 9999;
+  Finish("a");  // An idle step.
+  JoinPass("b", 2, "tuesday");
+  EXPECT_TRUE(LastOutcome().pass_finished());
+  EXPECT_FALSE(LastOutcome().pass_verified());
+  EXPECT_EQ(LastOutcome().pass_finished_unix_millis(), 1234);
+}
+
+TEST_F(Passes, AnotherOrderIsAnError) {
+  Begin(3, {"a", "b"});
+  AskForPass("a", "epoch", 9).set_shuffle(0);
+  JoinPass("b", 9);
+  EXPECT_THAT(LastOutcome().error(), testing::HasSubstr("with shuffle=0"));
+}
+
+TEST_F(Passes, ExtendingKeepsTheShareAlthoughEarlierItemsAreFree) {
+  Begin(3, {"a", "b"});
+  JoinPass("a", 100);
+  JoinPass("b", 100);
+  Depart("a");
+  pb::Command::JoinPass& more = AskForPass("b", "epoch", 100);
+  more.set_extend(true);
+  more.set_want(15);
+  Commit();
+  EXPECT_EQ(Worker("b").share(0).begin(), 10);
+  EXPECT_GE(CountItems(Worker("b").share()), 15);
+}
+
+TEST_F(Passes, SlowItemsKeepTheirFlagAndReturnedRangesMerge) {
+  Begin(3, {"a", "b"});
+  JoinPass("a", 100);
+  JoinPass("b", 100);
+  Depart("a", "stuck");
+  next_.mutable_departures(0)->set_slow_items(2);
+  Depart("b");
+  Commit();
+  ASSERT_EQ(pass().unclaimed_size(), 2);
+  EXPECT_TRUE(pass().unclaimed(0).slow());
+  EXPECT_EQ(pass().unclaimed(0).end(), 2);
+  EXPECT_FALSE(pass().unclaimed(1).slow());
 }
 
 }  // namespace

@@ -58,17 +58,34 @@ class LedgerTest : public testing::Test {
     pb::Command& command = *next_.add_commands();
     command.set_session(session);
     command.set_sequence(++last_sequence_);
+    command.set_seen_version(ledger_.version());
     return command;
+  }
+
+  pb::Command::JoinPass& AskForPass(const std::string& worker, const std::string& pass,
+                                    uint64_t items) {
+    pb::Command::JoinPass& join = *Command(Worker(worker).session()).mutable_join_pass();
+    join.set_member(Worker(worker).member());
+    join.set_name(pass);
+    join.set_items(items);
+    join.set_chunk(10);
+    join.set_want(2);
+    return join;
   }
 
   void SetMode(int64_t bound) { Command().mutable_set_mode()->set_bound(bound); }
 
-  RoundEffect Commit() {
+  // The round so far, as it would be sealed.
+  pb::Manifest Seal() {
+    next_.set_rules(rules_);
+    next_.set_unix_millis(unix_millis_);
     next_.set_parent(ledger_.round());
     next_.set_round(ledger_.round() + 1);
     next_.set_version(ledger_.version() + 1);
-    return ledger_.Apply(std::exchange(next_, {}));
+    return std::exchange(next_, {});
   }
+
+  RoundEffect Commit() { return ledger_.Apply(Seal()); }
 
   // A round for each step.
   void Advance(const std::string& name, Clock to) {
@@ -86,6 +103,8 @@ class LedgerTest : public testing::Test {
 
   Ledger ledger_;
   pb::Manifest next_;
+  uint32_t rules_ = kRules;
+  int64_t unix_millis_ = 0;
 
  private:
   Peer last_session_ = 100;

@@ -2,6 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "ledger/rounds.h"
+#include "protocol/client/known_tables.h"
+#include "protocol/coordinator/views.h"
+#include "protocol/ledger/tables.h"
 
 namespace paceline {
 namespace {
@@ -12,18 +15,24 @@ using testing::HasSubstr;
 
 class Tables : public LedgerTest {
  protected:
-  void Declare(uint32_t dim) {
+  void Declare(uint32_t dim, double lr = 0.5) {
     pb::Command& command = Command();
     command.set_has_upload(true);
     pb::TableSpec& spec = *command.mutable_declare();
     spec.set_name("ads");
     spec.set_dim(dim);
     spec.mutable_optimizer()->set_kind(pb::Optimizer::SGD);
-    spec.mutable_optimizer()->set_lr(0.5);
+    spec.mutable_optimizer()->set_lr(lr);
+  }
+
+  void DeclareDense(const std::string& name, uint64_t megabytes_a_shard) {
+    pb::TableSpec& spec = *Command().mutable_declare();
+    spec.set_name(name);
+    spec.set_size((megabytes_a_shard << 20) / sizeof(float) * state().shards());
   }
 
   RoundScale CommitAndWeigh() { return Commit().scale.value(); }
-  double CommitForRate() { return CommitAndWeigh().lr.at(TableIdOf("ads")); }
+  double CommitForRate() { return CommitAndWeigh().tables.at(TableIdOf("ads")).lr; }
 };
 
 TEST_F(Tables, OnlyTheFirstDeclarationsUploadCounts) {
@@ -79,6 +88,92 @@ TEST_F(Tables, ARateChangesAtItsBoundary) {
   EXPECT_EQ(CommitForRate(), 0.375);
   Step("b");
   EXPECT_EQ(CommitForRate(), 0.25);
+}
+
+TEST_F(Tables, ADeclarationMayNameAnyRateThatTheTableHasHad) {
+  Begin(1, {});
+  Declare(1);
+  for (const double lr : {0.25, 0.125, 0.0625}) {
+    Command().mutable_set_rate()->set_lr(lr);
+    Commit();
+  }
+  for (const double lr : {0.5, 0.25, 0.125, 0.0625}) {
+    Declare(1, lr);
+    Commit();
+    EXPECT_EQ(LastOutcome().error(), "") << lr;
+  }
+  EXPECT_EQ(RateAt(state().tables(0), state().minimum()), 0.0625);
+  Declare(1, 0.3);
+  Commit();
+  EXPECT_THAT(LastOutcome().error(), AllOf(HasSubstr("lr=0.0625"), HasSubstr("lr=0.3")));
+}
+
+TEST_F(Tables, RatesDoNotPileUpBehindALaggard) {
+  Begin(kAsync, {"fast", "stuck"});
+  Declare(1);
+  for (int clock = 1; clock <= 500; ++clock) {
+    Command().mutable_set_rate()->set_lr(1.0 / clock);
+    Advance("fast", clock);
+  }
+  EXPECT_LT(state().tables(0).ByteSizeLong(), 1500);
+  EXPECT_EQ(RateAt(state().tables(0), 1000), 1.0 / 500);
+}
+
+TEST_F(Tables, AViewBringsOnlyNewTablesAndNewRates) {
+  Begin(1, {});
+  KnownTables known;
+  const auto tables_in_view = [&] {
+    Commit();
+    pb::ClientBeat beat;
+    beat.set_catalog_version(known.version());
+    pb::LedgerView view;
+    FillLedgerView(ledger_, beat, view);
+    known.Learn(view);
+    return view.changed_tables_size();
+  };
+  DeclareDense("first", 1);
+  Declare(1);
+  EXPECT_EQ(tables_in_view(), 2);
+  EXPECT_EQ(tables_in_view(), 0);
+  DeclareDense("third", 1);
+  EXPECT_EQ(tables_in_view(), 1);
+  Command().mutable_set_rate()->set_lr(0.25);
+  EXPECT_EQ(tables_in_view(), 1);
+  EXPECT_EQ(known.catalog().size(), 3);
+  EXPECT_EQ(known.NumberOf(TableIdOf("third")), 2);
+  EXPECT_EQ(RateAt(*known.RecordOf(TableIdOf("ads")), state().minimum()), 0.25);
+}
+
+TEST_F(Tables, DeclarationsOfOneRoundShareTheRoomThatIsLeft) {
+  Begin(1, {});
+  next_.set_free_bytes(100 << 20);
+  DeclareDense("a", 60);
+  DeclareDense("b", 60);
+  DeclareDense("c", 40);
+  EXPECT_EQ(Commit().declared.size(), 2);
+  EXPECT_THAT(state().outcomes(1).error(), HasSubstr("'b' needs 60 MB on each shard"));
+  EXPECT_EQ(ledger_.DenseBytesDeclaredAfter(ledger_.version() - 1), 100 << 20);
+  EXPECT_EQ(ledger_.DenseBytesDeclaredAfter(ledger_.version()), 0);
+}
+
+TEST_F(Tables, OnlyOneSessionAtATimeLoadsATable) {
+  Begin(1, {});
+  const auto load = [&](Peer session, bool finish, Version take_over_at = 0) {
+    pb::Command& command = Command(session);
+    command.set_has_upload(true);
+    command.mutable_load()->mutable_spec()->set_name("ads");
+    command.mutable_load()->mutable_spec()->set_dim(1);
+    command.mutable_load()->set_finish(finish);
+    command.mutable_load()->set_take_over_at(take_over_at);
+    return !Commit().uploads.empty();
+  };
+  EXPECT_TRUE(load(1, false));
+  const Version stalled_at = ledger_.version();
+  EXPECT_FALSE(load(2, false));
+  EXPECT_TRUE(load(2, false, stalled_at));
+  EXPECT_FALSE(load(1, true, stalled_at));
+  EXPECT_TRUE(load(2, true));
+  EXPECT_FALSE(load(2, true, ledger_.version()));
 }
 
 TEST_F(Tables, ALockstepRoundIsAWholeClockWithNoAge) {

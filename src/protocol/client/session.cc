@@ -8,14 +8,6 @@
 #include "protocol/wire/fleet_size.h"
 
 namespace paceline {
-namespace {
-
-constexpr Duration kBeatInterval = 90ms;  // Every second tick.
-constexpr Duration kSearchInterval = 40ms;
-constexpr Duration kSlowestSearch = 1s;
-constexpr Duration kCoordinatorSilence = 350ms;
-
-}  // namespace
 
 Session::Session(SessionConfig config, Host& host, StewardHost* steward_host)
     : host_(host),
@@ -24,11 +16,11 @@ Session::Session(SessionConfig config, Host& host, StewardHost* steward_host)
            .turn_free_bytes = config.turn_free_bytes},
       stager_(host, job_),
       reader_(host, job_),
-      commands_(job_, stager_),
+      commands_(job_, stager_, reader_),
       neighbour_(host, job_, stager_, [this] { Beat(); }),
       started_(host.Now()) {
   if (steward_host != nullptr) {
-    steward_.emplace(Steward{{host, *steward_host, job_, catalog_, stager_},
+    steward_.emplace(Steward{{host, *steward_host, job_, catalog(), stager_},
                              {host, *steward_host, job_, reader_}});
   }
   for (const pb::Node& coordinator : config.coordinators) {
@@ -36,6 +28,7 @@ Session::Session(SessionConfig config, Host& host, StewardHost* steward_host)
     coordinators_.push_back(PeerOfNode(coordinator.name()));
   }
   if (!config.worker_name.empty()) {
+    own_record_.emplace(config.worker_name, config.default_name, job_, reader_);
     membership_.emplace(std::move(config.worker_name), host, job_, neighbour_, commands_,
                         [this] { Beat(); });
   }
@@ -50,6 +43,7 @@ bool Session::OnMessage(Sender from, Message message) {
     case pb::Envelope::kReadReply:
       if (!reader_.OnReply(from.peer, std::move(message))) return false;
       if (steward_) steward_->copies.Review();
+      AdvanceLookups();
       return true;
     case pb::Envelope::kReceipt:
       if (!stager_.OnReceipt(from.peer, message.envelope.receipt())) return false;
@@ -98,25 +92,31 @@ void Session::OnView(Peer from, Message message) {
       answer = true;
     }
   }
+  tables_.Learn(view.ledger());
+  view.mutable_ledger()->clear_changed_tables();
+  if (TakeIn(std::move(view)) || answer) Beat();
+}
+
+bool Session::TakeIn(pb::View view) {
   pb::LedgerView& ledger = *view.mutable_ledger();
-  if (ledger.catalog_version() > catalog_version_) {
-    catalog_version_ = ledger.catalog_version();
-    catalog_.clear();
-    for (const pb::TableSpec& spec : ledger.tables()) {
-      table_numbers_[TableIdOf(spec.name())] = catalog_.size();
-      catalog_[TableIdOf(spec.name())] = spec;
+  const bool is_first = job_.ledger.version() == 0 && ledger.version() > 0;
+  if (ledger.version() > job_.ledger.version()) {
+    if (own_record_ && !own_record_->Complete(ledger)) {
+      incomplete_view_ = std::move(view);
+      return false;
     }
-  }
-  const bool is_newer = ledger.version() > job_.ledger.version();
-  if (is_newer) {
-    answer = answer || job_.ledger.version() == 0;
-    ledger.clear_tables();
     job_.ledger = std::move(ledger);
   }
   for (const pb::Outcome& outcome : view.outcomes()) commands_.OnOutcome(outcome);
-  if (membership_) membership_->OnView();
+  if (membership_) membership_->OnView(view.fleet());
   if (view.has_hold()) neighbour_.OnHold(view.hold());
-  if (answer) Beat();
+  return is_first;
+}
+
+void Session::AdvanceLookups() {
+  const bool found_name = own_record_ && own_record_->Advance();
+  if (found_name) TakeIn(std::exchange(incomplete_view_, std::nullopt).value());
+  if (commands_.AdvanceLookups() || found_name) Beat();
 }
 
 void Session::OnPlacement(pb::Placement placement) {
@@ -155,6 +155,7 @@ void Session::Tick() {
   stager_.Tick();
   reader_.Tick();
   neighbour_.Tick();
+  AdvanceLookups();
   if (steward_) {
     steward_->sums.Review();
     steward_->copies.Review();
@@ -165,15 +166,17 @@ void Session::Tick() {
 Duration Session::BeatInterval() const {
   // A newcomer cannot know how many others are starting with it, so it backs off.
   if (job_.ledger.version() == 0) {
-    return std::clamp<Duration>((host_.Now() - started_) / 2, kSearchInterval, kSlowestSearch);
+    return std::clamp<Duration>((host_.Now() - started_) / 2, kCoordinatorSearchInterval,
+                                kSlowestCoordinatorSearch);
   }
   // A silent coordinator may only be overloaded, so only a broken connection quickens the beat.
-  return ForFleet(active_ == 0 ? kSearchInterval : kBeatInterval, job_.ledger.live_workers());
+  return ForFleet(active_ == 0 ? kCoordinatorSearchInterval : kClientBeatInterval,
+                  job_.ledger.live_workers());
 }
 
 bool Session::CoordinatorLost() const {
   return active_ == 0 ||
-         host_.Now() - heard_ > ForFleet(kCoordinatorSilence, job_.ledger.live_workers());
+         host_.Now() - heard_ > ForFleet(kCoordinatorSilenceForClient, job_.ledger.live_workers());
 }
 
 void Session::Beat() {
@@ -183,16 +186,20 @@ void Session::Beat() {
   beat.set_sequence(++beats_);
   beat.set_seen_version(job_.ledger.version());
   beat.set_placement_epoch(job_.placement.epoch());
-  beat.set_catalog_version(catalog_version_);
+  beat.set_catalog_version(tables_.version());
   for (const uint32_t shard : stager_.SilentShards()) beat.add_silent_shards(shard);
+  for (const uint32_t shard : reader_.SilentShards()) beat.add_unread_shards(shard);
+  beat.set_transferring(stager_.Uploading() || reader_.Downloading() || neighbour_.Transferring());
+  beat.set_waits_for_memory(stager_.WaitsForMemory());
   commands_.FillBeat(beat);
   if (membership_) membership_->FillBeat(*beat.mutable_worker());
+  if (own_record_) own_record_->FillBeat(beat);
   if (!CoordinatorLost()) return host_.Send(active_, std::move(message));
   for (const Peer coordinator : coordinators_) host_.Send(coordinator, message);
 }
 
 uint64_t Session::Submit(pb::Command command, std::vector<Payload> upload) {
-  if (command.has_declare() && catalog_.contains(TableIdOf(command.declare().name()))) {
+  if (command.has_declare() && catalog().contains(TableIdOf(command.declare().name()))) {
     upload.clear();
   }
   const uint64_t sequence = commands_.Submit(std::move(command), std::move(upload));

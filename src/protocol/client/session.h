@@ -6,12 +6,15 @@
 
 #include "model/table_spec.h"
 #include "protocol/client/command_queue.h"
+#include "protocol/client/known_tables.h"
 #include "protocol/client/membership.h"
 #include "protocol/client/neighbours/copy_steward.h"
 #include "protocol/client/neighbours/sum_steward.h"
+#include "protocol/client/own_record.h"
 #include "protocol/client/reader.h"
 #include "protocol/client/stager.h"
 #include "protocol/host.h"
+#include "protocol/timing/views.h"
 
 namespace paceline {
 
@@ -27,7 +30,7 @@ struct SessionConfig {
 // A client's side of the protocol. Nothing here waits: the caller asks again after each event.
 class Session {
  public:
-  static constexpr Duration kTick = 50ms;
+  static constexpr Duration kTick = kSessionTick;
 
   // With a `steward_host`, it serves any neighbours that turn to it.
   Session(SessionConfig config, Host& host, StewardHost* steward_host = nullptr);
@@ -58,9 +61,11 @@ class Session {
   // Its version is 0 until a coordinator has answered.
   const pb::LedgerView& view() const { return job_.ledger; }
   const pb::Placement& placement() const { return job_.placement; }
-  const Catalog& catalog() const { return catalog_; }
+  const Catalog& catalog() const { return tables_.catalog(); }
   // Of a table in the catalog, for a step's tunings.
-  uint32_t TableNumber(TableId table) const { return table_numbers_.at(table); }
+  uint32_t TableNumber(TableId table) const { return tables_.NumberOf(table); }
+  // With its rates. Null if the table is not in the catalog.
+  const pb::TableRecord* RecordOf(TableId table) const { return tables_.RecordOf(table); }
   // One sentence for a timeout's message, naming the shard or the workers at fault.
   std::string WaitingFor() const;
 
@@ -72,6 +77,9 @@ class Session {
 
   Steward& steward();
   void OnView(Peer from, Message message);
+  // True if the coordinator should hear back at once.
+  bool TakeIn(pb::View view);
+  void AdvanceLookups();
   void OnPlacement(pb::Placement placement);
   void Beat();
   Duration BeatInterval() const;
@@ -80,15 +88,15 @@ class Session {
   Host& host_;
   std::vector<Peer> coordinators_;
   JobView job_;
-  Catalog catalog_;
-  std::map<TableId, uint32_t> table_numbers_;
-  uint64_t catalog_version_ = 0;
+  KnownTables tables_;
   Stager stager_;
   Reader reader_;
   CommandQueue commands_;
   Neighbour neighbour_;
   std::optional<Steward> steward_;
   std::optional<Membership> membership_;
+  std::optional<OwnRecord> own_record_;
+  std::optional<pb::View> incomplete_view_;  // The latest, while own_record_ looks the name up.
 
   Peer active_ = 0;  // The coordinator of the highest generation seen; 0 once it is lost.
   uint64_t generation_ = 0;

@@ -3,14 +3,10 @@
 #include <algorithm>
 
 #include "protocol/coordinator/views.h"
+#include "protocol/timing/views.h"
 #include "protocol/wire/fleet_size.h"
 
 namespace paceline {
-namespace {
-
-constexpr Duration kLongestWithoutView = 150ms;
-
-}  // namespace
 
 Announcer::Announcer(Host& host, RecordKeeper& keeper, ShardDirector& director, const Ledger& tip,
                      ClientRoster& clients, const WorkerWatch& watch)
@@ -25,20 +21,29 @@ Announcer::Announcer(Host& host, RecordKeeper& keeper, ShardDirector& director, 
 
 void Announcer::OnBeat(Client& client) {
   const bool behind = client.beat.placement_epoch() < director_.placement().epoch() ||
-                      (has_acknowledged_ && client.beat.seen_version() == 0);
-  if (!OutcomesFor(client).empty() || behind ||
+                      (has_acknowledged_ && client.beat.seen_version() == 0) ||
+                      JoinsTooLate(client);
+  const bool to_park = client.asked_to_park && !client.beat.worker().parking();
+  if (!OutcomesFor(client).empty() || behind || to_park ||
       host_.Now() - client.viewed > ForFleet(kLongestWithoutView, tip_.live().size())) {
     SendView(client);
   }
 }
 
+// The ledger has forgotten names since the worker's last view, so it must look its own up.
+bool Announcer::JoinsTooLate(const Client& client) const {
+  const pb::WorkerBeat& worker = client.beat.worker();
+  return worker.has_join_replacing() && acknowledged_.FindWorker(worker.name()) == nullptr &&
+         client.beat.seen_version() < acknowledged_.ForgottenSince(worker.name());
+}
+
 std::vector<pb::Outcome> Announcer::OutcomesFor(Client& client) {
   std::vector<pb::Outcome> outcomes;
   if (!has_acknowledged_) return outcomes;
-  const auto answer = [&](const pb::Command& command, const std::string& error) {
-    outcomes.emplace_back().set_sequence(command.sequence());
-    outcomes.back().set_version(acknowledged_.version());
-    outcomes.back().set_error(error);
+  const auto answer = [&](const pb::Command& command, pb::Outcome outcome) {
+    outcome.set_sequence(command.sequence());
+    outcome.set_version(acknowledged_.version());
+    outcomes.push_back(std::move(outcome));
   };
   std::map<uint64_t, Client::Barrier> barriers;
   for (const pb::Command& command : client.beat.commands()) {
@@ -52,16 +57,14 @@ std::vector<pb::Outcome> Announcer::OutcomesFor(Client& client) {
       if (keeper_.Confirmed(barrier.record_ticket) &&
           director_.Confirmed(barrier.replicas_ticket) &&
           !clients_.HasYetToSee(command.barrier().witness(), command.seen_version())) {
-        answer(command, "");
+        answer(command, {});
       }
     } else if (const auto* outcome = acknowledged_.FindOutcome(client.peer, command.sequence())) {
       outcomes.push_back(*outcome);
-    } else if (clients_.JoinsFinishedPass(command) &&
-               acknowledged_.HasFinished(command.join_pass())) {
-      answer(command, "");
-      outcomes.back().set_pass_finished(true);
-    } else if (acknowledged_.state().catalog_version() == tip_.state().catalog_version()) {
-      if (const auto error = clients_.ErrorWithoutRound(client, command)) answer(command, *error);
+    } else if (clients_.screen().AnswerWithoutRound(client.role, command)) {
+      // The tip says that no round will take it, but a client may hear only what is acknowledged.
+      auto given = CommandScreen(acknowledged_).AnswerWithoutRound(client.role, command);
+      if (given) answer(command, *std::move(given));
     }
   }
   client.barriers = std::move(barriers);
@@ -74,7 +77,7 @@ void Announcer::SendView(Client& client) {
   Message message;
   pb::View& view = *message.envelope.mutable_view();
   view.set_generation(generation_);
-  view.set_pace_seconds(watch_.pace_seconds());
+  watch_.FillView(client, view);
   view.set_waiting_for(waiting_for_);
   if (client.held_from) {
     view.mutable_hold()->set_clock(*client.held_from);
@@ -94,8 +97,7 @@ void Announcer::SendView(Client& client) {
 // A client that we have not heard lately gets its view at its next beat. If we are the one that is
 // deaf, views would only keep it from looking for our successor.
 bool Announcer::HeardLately(const Client& client) const {
-  constexpr Duration kLately = 300ms;
-  return host_.Now() - client.heard < ForFleet(kLately, tip_.live().size());
+  return host_.Now() - client.heard < ForFleet(kClientHeardLately, tip_.live().size());
 }
 
 void Announcer::SendViewsToAll() {

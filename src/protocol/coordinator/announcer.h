@@ -31,6 +31,7 @@ class Announcer {
  private:
   std::vector<pb::Outcome> OutcomesFor(Client& client);
   void SendView(Client& client);
+  bool JoinsTooLate(const Client& client) const;
   bool HeardLately(const Client& client) const;
 
   Host& host_;

@@ -4,6 +4,7 @@
 
 #include "protocol/coordinator/notebook.h"
 #include "protocol/coordinator/replica_roster.h"
+#include "protocol/ledger/ledger.h"
 
 namespace paceline {
 
@@ -14,8 +15,8 @@ class CapacityWatch {
 
   void Review();
   const pb::Room& room(uint32_t shard) const { return shards_[shard].room; }
-  // What the fullest shard can still take.
-  uint64_t free_bytes() const { return free_bytes_; }
+  // What the fullest shard can still take, once it has made every table in the ledger.
+  uint64_t FreeBytes(const Ledger& ledger) const;
 
  private:
   struct Shard {
@@ -26,7 +27,6 @@ class CapacityWatch {
   const ReplicaRoster& roster_;
   Notebook& notebook_;
   std::vector<Shard> shards_;
-  uint64_t free_bytes_ = UINT64_MAX;
 };
 
 }  // namespace paceline

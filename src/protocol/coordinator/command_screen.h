@@ -1,7 +1,7 @@
 #pragma once
 
 #include <optional>
-#include <string>
+#include <set>
 
 #include "protocol/ledger/ledger.h"
 #include "protocol/wire/message.h"
@@ -9,22 +9,30 @@
 namespace paceline {
 
 // Decides which of the clients' joins and commands go into a round, and which are answered without.
+// A refusal without a round must hold at every later version, or a successor could still commit the
+// command. Any other is left to the ledger.
 class CommandScreen {
  public:
   explicit CommandScreen(const Ledger& ledger) : ledger_(ledger) {}
 
   // The join that the beat asks for, if the ledger would admit it now.
   std::optional<pb::Join> JoinOf(Peer session, const pb::ClientBeat& beat) const;
-  bool NeedsRound(Role role, const pb::Command& command) const;
+  // For a session whose join the ledger failed on.
+  void BarFromJoining(Peer session) { barred_.insert(session); }
 
-  // The outcome of a command that needs no round; none if it needs one, or has had one.
+  bool NeedsRound(Role role, const pb::Command& command) const;
+  // None if the command needs a round, has had one, or must be sent again.
+  std::optional<pb::Outcome> AnswerWithoutRound(Role role, const pb::Command& command) const;
+
   std::optional<std::string> ErrorWithoutRound(Role role, const pb::Command& command) const;
-  // A restarted worker goes through every finished pass, and holds the fleet's clock meanwhile. So
-  // such a join gets no round, unless the worker has items of another pass to give back.
   bool JoinsFinishedPass(const pb::Command& command) const;
 
  private:
+  bool IsOpen(const pb::Command& command) const;
+  std::optional<pb::Outcome> AnswerToJoinPass(const pb::Command::JoinPass& join) const;
+
   const Ledger& ledger_;
+  std::set<Peer> barred_;
 };
 
 }  // namespace paceline

@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
+#include "protocol/timing/views.h"
+
 namespace paceline {
 namespace {
-
-constexpr Duration kOwnStall = 150ms;
 
 pb::Status::Replica Describe(const ReplicaRoster& roster, const ReplicaRoster::Seat& seat) {
   pb::Status::Replica replica;
@@ -37,7 +37,7 @@ void Coordinator::OnMessage(Sender from, Message message) {
   } else if (envelope.has_status_request()) {
     OnStatusRequest(from, envelope.status_request());
   } else if (from.role == Role::kNode) {
-    OnNodeMessage(from.peer, envelope);
+    OnNodeMessage(from.peer, message);
   } else {
     throw InvalidArgument("only a node may send this kind of message");
   }
@@ -53,7 +53,8 @@ void Coordinator::OnStatusRequest(Sender from, const pb::StatusRequest& request)
   host_.Send(from.peer, std::move(reply));
 }
 
-void Coordinator::OnNodeMessage(Peer from, pb::Envelope& envelope) {
+void Coordinator::OnNodeMessage(Peer from, Message& message) {
+  pb::Envelope& envelope = message.envelope;
   switch (envelope.body_case()) {
     case pb::Envelope::kReplicaBeat: {
       const uint64_t promised = envelope.replica_beat().promised();
@@ -70,7 +71,8 @@ void Coordinator::OnNodeMessage(Peer from, pb::Envelope& envelope) {
       if (recovery_) recovery_->OnReply(from, envelope.promise_reply());
       return FollowGeneration();
     case pb::Envelope::kLedgerReply:
-      if (recovery_) recovery_->OnLedger(std::move(*envelope.mutable_ledger_reply()));
+      if (message.payload.empty()) message.payload = {Serialize(envelope.ledger_reply())};
+      if (recovery_) recovery_->OnLedger(Parse<pb::LedgerState>(message.payload[0]));
       return FollowGeneration();
     case pb::Envelope::BODY_NOT_SET:  // A standby keeps its connection open.
       return;
@@ -86,7 +88,7 @@ void Coordinator::OnDisconnect(Peer peer) {
 }
 
 void Coordinator::Tick() {
-  if (host_.Now() - std::exchange(ticked_, host_.Now()) > kOwnStall) {
+  if (host_.Now() - std::exchange(ticked_, host_.Now()) > kCoordinatorStall) {
     roster_.Forgive();
     if (sequencer_) sequencer_->Forgive();
   }

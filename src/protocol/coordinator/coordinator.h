@@ -30,7 +30,7 @@ class Coordinator {
   pb::Status Status(const pb::StatusRequest& request) const;
 
  private:
-  void OnNodeMessage(Peer from, pb::Envelope& envelope);
+  void OnNodeMessage(Peer from, Message& message);
   void OnStatusRequest(Sender from, const pb::StatusRequest& request);
   void OnRecordChanged();
   void Resign(uint64_t generation_seen);

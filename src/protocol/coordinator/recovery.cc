@@ -4,16 +4,12 @@
 
 #include <algorithm>
 
+#include "protocol/timing/views.h"
+
 namespace paceline {
-namespace {
-
-constexpr Duration kRetry = 60ms;
-constexpr Duration kNoticeableDelay = 500ms;
-
-}  // namespace
 
 Recovery::Recovery(const pb::CommitRecord& record, Host& host, const ReplicaRoster& roster)
-    : host_(host), roster_(roster), started_(host.Now()), asked_at_(started_ - kRetry) {
+    : host_(host), roster_(roster), started_(host.Now()), asked_at_(started_ - kRecoveryRetry) {
   promise_.set_generation(record.generation());
   promise_.set_holder_boot(record.holder_boot());
   seating_ = record.seating();
@@ -24,7 +20,7 @@ Recovery::Recovery(const pb::CommitRecord& record, Host& host, const ReplicaRost
 
 // Everyone is asked again, since what a replica holds can change.
 void Recovery::Tick() {
-  if (host_.Now() - asked_at_ < kRetry) return;
+  if (host_.Now() - asked_at_ < kRecoveryRetry) return;
   asked_at_ = host_.Now();
   ForgetTheUnreachable();
   Message request;
@@ -116,7 +112,12 @@ RoundId Recovery::ChooseBase() const {
 }
 
 void Recovery::AskForLedger() {
-  base_ = ChooseBase();
+  const Time now = host_.Now();
+  if (const RoundId base = ChooseBase(); std::exchange(base_, base) != base) {
+    base_since_ = now;
+  } else if (now - ledger_asked_at_ < std::min((now - base_since_) / 2, kSlowestLedgerRetry)) {
+    return;
+  }
   if (base_ == 0) return OnLedger({});
   std::vector<Peer> holders;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
@@ -125,6 +126,7 @@ void Recovery::AskForLedger() {
     }
   }
   if (holders.empty()) return;
+  ledger_asked_at_ = now;
   Message request;
   request.envelope.mutable_ledger_request()->set_round(*base_);
   host_.Send(holders[ledger_requests_++ % holders.size()], std::move(request));
@@ -142,7 +144,7 @@ void Recovery::OnLedger(pb::LedgerState ledger) {
 }
 
 void Recovery::ExplainDelay(Peer client) {
-  if (host_.Now() - started_ < kNoticeableDelay) return;
+  if (host_.Now() - started_ < kNoticeableRecovery) return;
   Message message;
   message.envelope.mutable_view()->set_generation(promise_.generation());
   message.envelope.mutable_view()->set_waiting_for(WaitingFor());

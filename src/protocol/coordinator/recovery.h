@@ -61,6 +61,8 @@ class Recovery {
   std::optional<RoundId> base_;
   Time started_;
   Time asked_at_;
+  Time base_since_;
+  Time ledger_asked_at_;
   size_t ledger_requests_ = 0;
   std::optional<Inheritance> result_;
 };

@@ -6,19 +6,12 @@
 #include "protocol/ledger/describe.h"
 #include "protocol/ledger/rules.h"
 #include "protocol/ledger/settings.h"
+#include "protocol/timing/views.h"
 #include "protocol/wire/fleet_size.h"
 
 namespace paceline {
 namespace {
 
-constexpr Duration kInstalmentInterval = 15ms;
-constexpr Duration kUrgentInstalmentInterval = 1ms;
-constexpr Duration kInstalmentTimePerShard = 400us;
-constexpr Duration kRoundTimePerShard = 400us;
-constexpr Duration kShortestPacedRound = 10ms;  // Below this, the tick is too coarse to pace by.
-constexpr Duration kReviewInterval = 40ms;
-constexpr Duration kSlowRound = 500ms;
-constexpr Duration kStrandedAfter = 5s;
 // Committed rounds that the replicas have yet to apply. More would only queue up in their memory.
 constexpr size_t kMaxUnacknowledged = 2;
 
@@ -32,12 +25,13 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       roster_(roster),
       keeper_(keeper),
       tip_(inheritance.ledger),
+      trial_(tip_),
       notebook_(host),
       capacity_(roster, notebook_),
       director_(host, roster, keeper, capacity_, notebook_, inheritance),
       planner_(host, roster, keeper, notebook_),
       clients_(host, tip_),
-      watch_(host, tip_, clients_),
+      watch_(host, tip_, clients_, &roster, &director_.primaries()),
       announcer_(host, keeper, director_, tip_, clients_, watch_),
       unavailable_at_(host.Now()) {
   notebook_.Note("coordinator",
@@ -87,10 +81,9 @@ void Sequencer::Tick() {
   ReviewShards();
   const Time now = host_.Now();
   if (now >= next_review_) {
-    next_review_ = now + ForFleet(kReviewInterval, tip_.live().size());
+    next_review_ = now + ForFleet(kWorkerReviewInterval, tip_.live().size());
     ReviewWorkers();
     capacity_.Review();
-    clients_.set_free_bytes(capacity_.free_bytes());
     if (has_committed_) planner_.Review(FromSeconds(tip_.state().settings().replace_timeout()));
   }
   Advance();
@@ -109,7 +102,7 @@ void Sequencer::ReviewShards() {
 void Sequencer::ReviewWorkers() {
   watch_.set_placement_epoch(director_.placement().epoch());
   watch_.Review(ServersAtFault(), roster_.last_heard());
-  for (const uint32_t shard : watch_.silent_shards()) director_.OnComplaints(shard);
+  for (const uint32_t shard : watch_.complaints().silent_shards()) director_.OnComplaints(shard);
   clients_.DropSilent();
   announcer_.set_waiting_for(WaitingFor());
 }
@@ -136,6 +129,7 @@ void Sequencer::Advance() {
     ready_since_ = host_.Now();
   }
   if (sealed_ || unacknowledged_.size() >= kMaxUnacknowledged || !director_.Available()) return;
+  if (host_.Now() < no_trial_before_) return;
   // Every round costs messages to every replica, however little it holds.
   const Duration shortest_round = kRoundTimePerShard * roster_.shards();
   if (shortest_round > kShortestPacedRound && host_.Now() - sealed_at_ < shortest_round) return;
@@ -148,7 +142,35 @@ void Sequencer::Advance() {
 }
 
 void Sequencer::Seal() {
-  pb::Manifest& manifest = sealed_.emplace(DraftManifest(tip_, clients_));
+  pb::Manifest manifest = DraftManifest(tip_, clients_);
+  Complete(manifest);
+  while (const std::optional<ManifestTrial::Failure> failure = trial_.Try(manifest)) {
+    if (!Mend(manifest, *failure)) return;
+  }
+  trial_error_.clear();
+  if (!manifest.steps().empty()) {
+    last_round_with_steps_ = manifest.round();
+    ready_since_.reset();
+  }
+  sealed_at_ = host_.Now();
+  director_.Prepare(sealed_.emplace(std::move(manifest)));
+}
+
+// Only a bug leads here. The request at fault is refused, so that the job can go on without it.
+bool Sequencer::Mend(pb::Manifest& manifest, const ManifestTrial::Failure& failure) {
+  const std::string error = "the ledger failed on it, which is a bug in Paceline: " + failure.error;
+  notebook_.Note("bug", "a round was held back, as " + error);
+  for (const pb::Join& join : failure.culprit.joins()) {
+    clients_.screen().BarFromJoining(join.session());
+    clients_.Recount();
+  }
+  if (RemoveCulprit(manifest, failure.culprit, error)) return true;
+  trial_error_ = "the next round: " + error;
+  no_trial_before_ = host_.Now() + kFailedTrialPause;
+  return false;
+}
+
+void Sequencer::Complete(pb::Manifest& manifest) {
   manifest.set_round(director_.NextStamp());
   manifest.set_rules(kRules);
   manifest.set_parent(tip_.round());
@@ -165,12 +187,12 @@ void Sequencer::Seal() {
     *genesis.mutable_settings() = DefaultSettings();
     genesis.mutable_settings()->MergeFrom(config_.initial_settings);
   }
-  if (!manifest.steps().empty()) {
-    last_round_with_steps_ = manifest.round();
-    ready_since_.reset();
+  const auto adds_tables = [](const pb::Command& command) {
+    return command.has_declare() || command.has_load() || command.restore().has_begin();
+  };
+  if (std::ranges::any_of(manifest.commands(), adds_tables)) {
+    manifest.set_free_bytes(capacity_.FreeBytes(tip_));
   }
-  sealed_at_ = host_.Now();
-  director_.Prepare(manifest);
 }
 
 // While many wait for a commit, whatever is summed ahead shortens their wait.
@@ -197,8 +219,9 @@ void Sequencer::Acknowledge() {
 
 bool Sequencer::ServersAtFault() const {
   const bool in_flight = sealed_ || !unacknowledged_.empty();
-  return !director_.Available() || keeper_.Silence() > kSlowRound ||
-         (in_flight && host_.Now() - sealed_at_ > kSlowRound) || !watch_.silent_shards().empty();
+  return !director_.Available() || !trial_error_.empty() || keeper_.Silence() > kSlowRound ||
+         (in_flight && host_.Now() - sealed_at_ > kSlowRound) ||
+         watch_.complaints().awaits_failover();
 }
 
 bool Sequencer::Stranded() const {
@@ -209,6 +232,7 @@ std::string Sequencer::WaitingFor() const {
   if (std::string outage = roster_.Outage(); !outage.empty()) return outage;
   if (keeper_.Silence() > kSlowRound) return "etcd does not answer";
   if (std::string delay = director_.Delay(); !delay.empty()) return delay;
+  if (!trial_error_.empty()) return trial_error_;
   if (tip_.restoring())
     return "a restore to finish. If `paceline restore` has stopped, run it again";
   const pb::LedgerState& state = tip_.state();
@@ -225,6 +249,7 @@ void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status)
   status.set_waiting_for(WaitingFor());
   status.set_can_commit(announcer_.has_acknowledged() && !ServersAtFault());
   if (request.events()) *status.mutable_events() = state.events();
+  for (std::string& warning : planner_.Warnings()) status.add_warnings(std::move(warning));
   if (request.brief()) return;
   DescribeLedger(state, status);
   for (pb::Status::Replica& replica : *status.mutable_replicas()) {
@@ -232,14 +257,7 @@ void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status)
     replica.set_primary(director_.primaries().of(at.shard) == at.index);
   }
   for (int i = 0; i < state.workers_size(); ++i) {
-    const pb::WorkerRecord& record = state.workers(i);
-    pb::Status::Worker& worker = *status.mutable_workers(i);
-    const Client* client = clients_.Find(record.session());
-    if (client == nullptr || client->beat.sequence() == 0) continue;
-    worker.set_begun(client->beat.worker().begun());
-    worker.set_waited_for(client->waited_on_since && record.state() == pb::WorkerRecord::LIVE);
-    worker.set_step_seconds(client->beat.worker().step_seconds());
-    *worker.mutable_totals() = client->beat.worker().totals();
+    watch_.FillStatus(state.workers(i), *status.mutable_workers(i));
   }
 }
 

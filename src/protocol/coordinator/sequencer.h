@@ -6,6 +6,7 @@
 
 #include "protocol/coordinator/announcer.h"
 #include "protocol/coordinator/client_roster.h"
+#include "protocol/coordinator/manifest_trial.h"
 #include "protocol/coordinator/seat_planner.h"
 #include "protocol/coordinator/shard_director.h"
 #include "protocol/coordinator/worker_watch.h"
@@ -38,6 +39,9 @@ class Sequencer {
  private:
   void Advance();
   void Seal();
+  void Complete(pb::Manifest& manifest);
+  // False if the round cannot be saved.
+  bool Mend(pb::Manifest& manifest, const ManifestTrial::Failure& failure);
   void SendInstalmentIfDue();
   void Acknowledge();
   void ReviewShards();
@@ -51,6 +55,9 @@ class Sequencer {
   RecordKeeper& keeper_;
 
   Ledger tip_;  // What the next round builds on.
+  ManifestTrial trial_;
+  std::string trial_error_;  // While no round passes its trial.
+  Time no_trial_before_;
   bool has_committed_ = false;
   std::optional<pb::Manifest> sealed_;
   bool swapping_ = false;

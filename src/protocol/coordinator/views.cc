@@ -18,22 +18,35 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   view.set_window(state.settings().window());
   view.set_live_workers(ledger.live().size());
   view.set_catalog_version(state.catalog_version());
+  view.set_stops(state.stops());
   if (beat.catalog_version() < state.catalog_version()) {
-    for (const pb::TableRecord& table : state.tables()) *view.add_tables() = table.spec();
+    for (const uint32_t number : ledger.TablesChangedAfter(beat.catalog_version())) {
+      pb::TableRecord& table = *view.add_changed_tables() = state.tables(static_cast<int>(number));
+      table.set_number(number);
+      table.clear_former_rates();
+    }
   }
+  if (!beat.has_worker()) return;
   const pb::WorkerRecord* worker = ledger.FindWorker(beat.worker().name());
-  if (worker == nullptr) return;
+  if (worker == nullptr)
+    return view.set_forgotten_since(ledger.ForgottenSince(beat.worker().name()));
   *view.mutable_worker() = *worker;
-  if (const pb::PassRecord* pass =
-          worker->pass().empty() ? nullptr : ledger.FindPass(worker->pass())) {
-    view.set_pass_unsaved(pass->items() - pass->saved());
-    view.set_pass_unclaimed(CountItems(pass->unclaimed()));
-  }
+  // A parked worker is in no pass, but waits for the end of one, or for items that come back to it.
+  const std::string& name = worker->pass().empty() ? beat.worker().pass() : worker->pass();
+  if (name.empty()) return;
+  // If the pass has been forgotten, only joining it again can tell.
+  const pb::PassRecord* pass = ledger.FindPass(name);
+  view.set_pass_unsaved(pass == nullptr ? 1 : pass->items() - pass->saved());
+  view.set_pass_unclaimed(pass == nullptr ? 1 : CountItems(pass->unclaimed()));
 }
 
 bool ClocksConcern(const Client& client, const Ledger& ledger) {
   const pb::WorkerBeat& worker = client.beat.worker();
   if (worker.member() == 0) return false;
+  if (worker.activity() == pb::WorkerBeat::OUT_OF_ITEMS) {
+    const pb::PassRecord* pass = ledger.FindPass(worker.pass());
+    return pass == nullptr || !pass->unclaimed().empty();
+  }
   const pb::LedgerState& state = ledger.state();
   const Clock upcoming = std::max(worker.wanted_clock(), state.median()) + 1;
   const bool near_gate =
@@ -44,9 +57,7 @@ bool ClocksConcern(const Client& client, const Ledger& ledger) {
 
 std::string NewsForAll(const Ledger& ledger) {
   const pb::LedgerState& state = ledger.state();
-  const auto passes_done = std::ranges::count_if(
-      state.passes(), [](const pb::PassRecord& pass) { return pass.saved() == pass.items(); });
-  return fmt::format("{} {} {}", state.catalog_version(), passes_done, state.stops());
+  return fmt::format("{} {} {}", state.catalog_version(), ledger.pass_finished_at(), state.stops());
 }
 
 }  // namespace paceline

@@ -12,6 +12,8 @@ void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
   *status.mutable_settings() = state.settings();
   *status.mutable_tables() = state.tables();
   *status.mutable_passes() = state.passes();
+  status.set_unlisted_workers(state.archived_workers());
+  status.set_unlisted_passes(state.archived_passes());
   for (const pb::WorkerRecord& record : state.workers()) {
     pb::Status::Worker& worker = *status.add_workers();
     worker.set_name(record.name());

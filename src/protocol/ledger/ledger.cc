@@ -3,13 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <set>
 
-#include "base/check.h"
 #include "base/median.h"
+#include "protocol/ledger/fault.h"
 #include "protocol/ledger/pass_queue.h"
-#include "protocol/ledger/rules.h"
+#include "protocol/ledger/pins.h"
 #include "protocol/ledger/settings.h"
 #include "protocol/ledger/weighing.h"
 
@@ -17,6 +18,19 @@ namespace paceline {
 namespace {
 
 constexpr int kEventsKept = 500;
+constexpr Version kRoundsPerWholeDigest = 512;
+
+// Only what a worker keeps between incarnations, since a client supplies it.
+pb::WorkerRecord RecordFor(const pb::Join& join) {
+  pb::WorkerRecord worker;
+  worker.set_name(join.name());
+  if (!join.has_recalled()) return worker;
+  worker.set_member(join.recalled().member());
+  worker.set_state(join.recalled().state());
+  worker.set_next_clock(join.recalled().next_clock());
+  if (join.recalled().has_cursor()) worker.set_cursor(join.recalled().cursor());
+  return worker;
+}
 
 const Ledger::Member* FindMember(std::span<const Ledger::Member> members, MemberId id) {
   const auto found = std::ranges::lower_bound(members, id, {}, &Ledger::Member::id);
@@ -45,21 +59,30 @@ std::string TuningsError(const pb::Step& step) {
 }  // namespace
 
 Ledger::Ledger(pb::LedgerState state) : state_(std::move(state)) {
+  if (UnderFirstRules()) state_.set_highest_trained_clock(state_.highest_clock());
+  for (int number = 0; number < state_.tables_size(); ++number) IndexTable(number);
+  IndexWorkers();
+  IndexPasses();
+  IndexOutcomes();
+}
+
+void Ledger::IndexWorkers() {
+  workers_by_name_.clear();
+  live_.clear();
+  parked_.clear();
   for (int i = 0; i < state_.workers_size(); ++i) {
     const pb::WorkerRecord& worker = state_.workers(i);
     workers_by_name_[worker.name()] = i;
     if (worker.state() == pb::WorkerRecord::LIVE) live_.push_back({worker.member(), i});
     if (worker.state() == pb::WorkerRecord::PARKED) parked_.push_back({worker.member(), i});
   }
-  std::ranges::sort(parked_, {}, &Member::id);
   std::ranges::sort(live_, {}, &Member::id);
-  for (int number = 0; number < state_.tables_size(); ++number) IndexTable(number);
-  if (state_.rules() == kFirstRules) state_.set_highest_trained_clock(state_.highest_clock());
-  IndexOutcomes();
+  std::ranges::sort(parked_, {}, &Member::id);
 }
 
 RoundEffect Ledger::Apply(const pb::Manifest& manifest) {
-  PACELINE_CHECK(manifest.parent() == round() && manifest.version() == version() + 1);
+  Insist(manifest.parent() == round() && manifest.version() == version() + 1,
+         "a round follows its parent");
   state_.set_version(manifest.version());
   state_.set_round(manifest.round());
   state_.set_rules(manifest.rules());
@@ -89,35 +112,33 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest) {
   ApplyCommands(manifest, effect);
   MeasureClocks();
   AdvanceHorizon(manifest.start());
+  if (UnderFirstRules()) return effect;
+  NoteTablesChangedBy(effect);
+  ExpirePins(*state_.mutable_pins(), unix_millis_);
+  Forget(!manifest.departures().empty(), effect);
+  UpdateDigest(manifest);
   return effect;
 }
 
 void Ledger::ApplySteps(const pb::Manifest& manifest) {
   for (const pb::Step& step : manifest.steps()) {
     pb::WorkerRecord& worker = Live(step.member());
-    PACELINE_CHECK(step.clock() == worker.next_clock());  // This is what makes it exactly once.
+    // This is what makes it exactly once.
+    Insist(step.clock() == worker.next_clock(), "a step is at its worker's next clock");
     worker.set_next_clock(step.next_clock());
     worker.set_has_pushed(true);
     // An idle worker still counts in a clock's weight.
     const uint64_t weight = WeightOf(step, state_.shards());
-    if (weight > 0 || state_.rules() == kFirstRules) worker.set_last_examples(weight);
+    if (weight > 0 || UnderFirstRules()) worker.set_last_examples(weight);
     if (step.has_cursor()) worker.set_cursor(step.cursor());
     state_.set_highest_clock(std::max(state_.highest_clock(), step.clock()));
     state_.set_examples(state_.examples() + step.examples());
-
-    pb::PassRecord* pass = step.has_pass() ? MutablePass(worker.pass()) : nullptr;
-    if (pass == nullptr) continue;
-    SaveItems(*pass, *worker.mutable_share(), step.pass().used());
-    if (step.pass().release()) {
-      ReturnShare(*pass, *worker.mutable_share());
-    } else {
-      TopUpShare(*pass, *worker.mutable_share(), step.pass().want(), live_.size());
-    }
+    if (step.has_pass()) UsePass(worker, step.pass());
   }
 }
 
 void Ledger::CountTraining(const pb::Manifest& manifest) {
-  if (state_.rules() == kFirstRules) {
+  if (UnderFirstRules()) {
     return state_.set_highest_trained_clock(state_.highest_clock());
   }
   const Clock before = state_.highest_trained_clock();
@@ -134,17 +155,15 @@ void Ledger::Depart(const pb::Departure& departure) {
   const MemberId id = departure.member();
   std::vector<Member>& present = FindLive(id) != nullptr ? live_ : parked_;
   const Member* found = FindMember(present, id);
-  PACELINE_CHECK(found != nullptr);
+  Insist(found != nullptr, "only a member departs");
   const Member member = *found;
   present.erase(present.begin() + (found - present.data()));
 
   pb::WorkerRecord& worker = *state_.mutable_workers(member.worker);
   worker.set_state(StateAfter(departure));
-  if (pb::PassRecord* pass = MutablePass(worker.pass())) {
-    MarkSlow(*worker.mutable_share(), departure.slow_items());
-    ReturnShare(*pass, *worker.mutable_share());
-  }
-  worker.clear_pass();
+  if (!UnderFirstRules()) worker.set_gone_version(version());
+  MarkSlow(*worker.mutable_share(), departure.slow_items());
+  LeavePass(worker);
   if (!HasGone(worker)) {
     parked_.insert(std::ranges::lower_bound(parked_, id, {}, &Member::id), member);
   } else if (!departure.death().empty()) {
@@ -168,10 +187,13 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
   }
   MeasureClocks();
   for (const pb::Join& join : manifest.joins()) {
-    PACELINE_CHECK(Admits(join));
-    const auto [entry, is_new] = workers_by_name_.try_emplace(join.name(), state_.workers_size());
-    if (is_new) state_.add_workers()->set_name(join.name());
-    pb::WorkerRecord& worker = *state_.mutable_workers(entry->second);
+    Insist(Admits(join), "a join is admissible");
+    const bool is_new = FindWorker(join.name()) == nullptr;
+    const int place = is_new ? AddWorker(RecordFor(join)) : workers_by_name_.at(join.name());
+    if (is_new && join.has_recalled()) {
+      state_.set_archived_workers(std::max<uint64_t>(state_.archived_workers(), 1) - 1);
+    }
+    pb::WorkerRecord& worker = *state_.mutable_workers(place);
     if (worker.state() == pb::WorkerRecord::DEAD) Note("rejoin", join.name() + " rejoined");
     worker.set_previous_member(worker.member());
     worker.set_previous_next_clock(worker.next_clock());
@@ -183,8 +205,16 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
     worker.set_has_pushed(false);
     // A name never saves two steps at one clock.
     worker.set_next_clock(std::max(state_.median(), worker.next_clock()));
-    live_.push_back({worker.member(), entry->second});
+    live_.push_back({worker.member(), place});
   }
+}
+
+int Ledger::AddWorker(pb::WorkerRecord worker) {
+  const int place = state_.workers_size();
+  if (!UnderFirstRules()) worker.set_since_version(version());
+  workers_by_name_[worker.name()] = place;
+  *state_.add_workers() = std::move(worker);
+  return place;
 }
 
 void Ledger::MeasureClocks() {
@@ -197,7 +227,7 @@ void Ledger::MeasureClocks() {
   clocks.reserve(live_.size());
   for (const Member member : live_) clocks.push_back(record(member).next_clock());
   const auto [minimum, highest] = std::ranges::minmax(clocks);
-  PACELINE_CHECK(minimum >= state_.minimum());
+  Insist(minimum >= state_.minimum(), "the minimum never falls");
   state_.set_minimum(minimum);
   state_.set_highest_next_clock(highest);
   state_.set_median(LowerMedian(std::move(clocks)));
@@ -214,6 +244,21 @@ void Ledger::AdvanceHorizon(bool start) {
   const int64_t bound = TightestBoundFrom(state_.schedule(), minimum);
   if (bound != kAsync) horizon = std::min(horizon, minimum + bound);
   state_.set_horizon(std::max(state_.horizon(), horizon));
+}
+
+// Hashing all of the state would cost more than the rest of a round, so most rounds hash only what
+// they are likely to have changed.
+void Ledger::UpdateDigest(const pb::Manifest& manifest) {
+  uint64_t digest = state_.digest();
+  const auto add = [&](auto... words) { ((digest = Mix(digest + words)), ...); };
+  add(round(), state_.minimum(), state_.horizon(), TrainingClock(), state_.examples(),
+      std::bit_cast<uint64_t>(state_.progress()), state_.last_member(), state_.catalog_version(),
+      live_.size());
+  for (const pb::Command& command : manifest.commands()) {
+    add(FindOutcome(command.session(), command.sequence())->error().empty());
+  }
+  if (version() % kRoundsPerWholeDigest == 0) add(HashOf(state_.SerializeAsString()));
+  state_.set_digest(digest);
 }
 
 void Ledger::Note(std::string_view kind, std::string text) {
@@ -245,14 +290,15 @@ std::string Ledger::StepError(const pb::Step& step) const {
 bool Ledger::Admits(const pb::Join& join) const {
   if (restoring()) return false;
   const pb::WorkerRecord* worker = FindWorker(join.name());
-  if (worker == nullptr) return join.replaces() == 0;
+  if (worker == nullptr) {
+    const pb::WorkerRecord& recalled = join.recalled();
+    return join.absent_at() >= ForgottenSince(join.name()) &&
+           join.replaces() == recalled.member() && FindLive(join.replaces()) == nullptr &&
+           FindParked(join.replaces()) == nullptr && recalled.cursor().size() <= kMaxCursorBytes &&
+           recalled.next_clock() <= state_.horizon() + kMaxBound;
+  }
   return join.replaces() == worker->member() &&
          (worker->session() != join.session() || worker->state() != pb::WorkerRecord::LIVE);
-}
-
-bool Ledger::HasFinished(const pb::Command::JoinPass& join) const {
-  const pb::PassRecord* pass = FindPass(join.name());
-  return pass != nullptr && pass->items() == join.items() && pass->saved() == pass->items();
 }
 
 const pb::WorkerRecord* Ledger::FindLive(MemberId id) const {
@@ -267,35 +313,13 @@ const pb::WorkerRecord* Ledger::FindParked(MemberId id) const {
 
 pb::WorkerRecord& Ledger::Live(MemberId id) {
   const Member* member = FindMember(live_, id);
-  PACELINE_CHECK(member != nullptr);
+  Insist(member != nullptr, "a step's worker is live");
   return *state_.mutable_workers(member->worker);
 }
 
 const pb::WorkerRecord* Ledger::FindWorker(std::string_view name) const {
   const auto found = workers_by_name_.find(absl::string_view(name.data(), name.size()));
   return found == workers_by_name_.end() ? nullptr : &state_.workers(found->second);
-}
-
-std::optional<uint32_t> Ledger::TableNumber(TableId table) const {
-  const auto found = table_numbers_.find(table);
-  return found == table_numbers_.end() ? std::nullopt : std::optional(found->second);
-}
-
-void Ledger::IndexTable(uint32_t number) {
-  const pb::TableSpec& spec = state_.tables(static_cast<int>(number)).spec();
-  catalog_[TableIdOf(spec.name())] = spec;
-  table_numbers_[TableIdOf(spec.name())] = number;
-}
-
-const pb::PassRecord* Ledger::FindPass(std::string_view name) const {
-  const auto& passes = state_.passes();
-  const auto found = std::find_if(passes.rbegin(), passes.rend(),
-                                  [&](const pb::PassRecord& pass) { return pass.name() == name; });
-  return found == passes.rend() ? nullptr : &*found;
-}
-
-pb::PassRecord* Ledger::MutablePass(std::string_view name) {
-  return const_cast<pb::PassRecord*>(FindPass(name));
 }
 
 const pb::Outcome* Ledger::FindOutcome(Peer session, uint64_t sequence) const {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -10,6 +11,8 @@
 
 #include "model/round_scale.h"
 #include "model/table_spec.h"
+#include "protocol/ledger/archive_rows.h"
+#include "protocol/ledger/rules.h"
 #include "protocol/ledger/schedule.h"
 #include "protocol/wire/ids.h"
 #include "protocol/wire/ledger.pb.h"
@@ -23,11 +26,17 @@ inline bool HasGone(const pb::WorkerRecord& worker) {
   return worker.state() == pb::WorkerRecord::LEFT || worker.state() == pb::WorkerRecord::DEAD;
 }
 
+// Whether it does no harm to run the command again, while its client still waits for an outcome.
+inline bool IsRepeatable(const pb::Command& command) {
+  return command.has_declare() || command.has_join_pass() || command.has_stop();
+}
+
 // What a committed round asks of a shard's tables, in this order.
 struct RoundEffect {
   std::optional<RoundScale> scale;  // Set if the round holds steps, or moves the clock.
   std::vector<pb::TableSpec> declared;
-  std::vector<size_t> uploads;  // The commands whose uploads count.
+  std::optional<std::vector<ArchiveEntry>> archived;  // For WriteArchive.
+  std::vector<size_t> uploads;                        // The commands whose uploads count.
   bool checkpoint = false;
 };
 
@@ -41,11 +50,14 @@ class Ledger {
 
   explicit Ledger(pb::LedgerState state = {});
 
+  // Throws std::logic_error if the manifest breaks an invariant. The ledger is then unusable.
   RoundEffect Apply(const pb::Manifest& manifest);
 
   const pb::LedgerState& state() const { return state_; }
   Version version() const { return state_.version(); }
   RoundId round() const { return state_.round(); }
+  // Equal digests show that two ledgers agree, or did a few hundred rounds ago.
+  uint64_t digest() const { return state_.digest(); }
   const Catalog& catalog() const { return catalog_; }
   // Whether the tables hold only part of a checkpoint. Then nobody may join or read.
   bool restoring() const { return state_.restoring() != 0; }
@@ -63,40 +75,77 @@ class Ledger {
   const pb::WorkerRecord* FindWorker(std::string_view name) const;
   // Its place in state().tables(), which never changes.
   std::optional<uint32_t> TableNumber(TableId table) const;
+  std::vector<uint32_t> TablesChangedAfter(Version seen) const;
+  uint64_t DenseBytesDeclaredAfter(Version seen) const;  // On each shard.
   const pb::PassRecord* FindPass(std::string_view name) const;
   const pb::Outcome* FindOutcome(Peer session, uint64_t sequence) const;
 
   // Why no correct worker could have made this step; empty if one could.
   std::string StepError(const pb::Step& step) const;
   bool Admits(const pb::Join& join) const;
-  // Whether that very pass is known, and all of its items are saved. That never changes again.
-  bool HasFinished(const pb::Command::JoinPass& join) const;
-  // Why a table cannot be declared; empty if it is new, or the same as before.
+  // The answer, if the pass is finished, is of other data, or must be looked up first.
+  std::optional<pb::Outcome> TurnAway(const pb::Command::JoinPass& join) const;
+  // A look-up of the name that began before this version may be out of date. 0 if none is needed.
+  Version ForgottenSince(std::string_view name) const;
+  // Changes whenever a pass is finished.
+  Version pass_finished_at() const { return pass_finished_at_; }
+  // Why a table cannot be declared; empty if it is new, or the same as before. It may
+  // name any learning rate that the table has had.
   std::string DeclarationError(const pb::TableSpec& spec) const;
 
  private:
+  bool UnderFirstRules() const { return state_.rules() == kFirstRules; }
   void ApplySteps(const pb::Manifest& manifest);
-  void ApplyJoins(const pb::Manifest& manifest);
   void CountTraining(const pb::Manifest& manifest);
+  void ApplyJoins(const pb::Manifest& manifest);
+  int AddWorker(pb::WorkerRecord worker);
   void Depart(const pb::Departure& departure);
   void Expel(MemberId id, std::string death);
-  void IndexTable(uint32_t number);
   void MeasureClocks();
   void AdvanceHorizon(bool start);
+  void UpdateDigest(const pb::Manifest& manifest);
   void Note(std::string_view kind, std::string text);
   pb::WorkerRecord& Live(MemberId id);
-  pb::PassRecord* MutablePass(std::string_view name);
+  void IndexWorkers();
 
-  // In commands.cc. Each action throws InvalidArgument before it changes anything.
+  // In commands.cc. Each action refuses before it changes anything.
+  static void Refuse(const std::string& error);  // Throws InvalidArgument, unless it is empty.
   void ApplyCommands(const pb::Manifest& manifest, RoundEffect& effect);
-  void Run(const pb::Command& command, size_t position, RoundEffect& effect);
-  bool Declare(const pb::TableSpec& spec);
+  void Run(const pb::Command& command, size_t position, pb::Outcome& outcome, RoundEffect& effect);
+  void NoteTablesChangedBy(const RoundEffect& effect);
   void SetMode(int64_t bound);
-  void SetRate(const pb::Command::SetRate& change);
-  void JoinPass(const pb::Command::JoinPass& join, Peer session);
   void IndexOutcomes();
   // Nobody can have begun this clock, nor begin it without seeing the present version.
   Clock Boundary() const { return state_.horizon() + 1; }
+
+  // In tables.cc.
+  bool Declare(const pb::TableSpec& spec);
+  bool Load(const pb::Command::Load& load, Peer session, bool is_new);
+  void NoteChange(int number);
+  void Reserve(uint64_t bytes, std::string_view what);
+  void AddTable(pb::TableRecord table);
+  void IndexTable(uint32_t number);
+  void SetRate(const pb::Command::SetRate& change);
+  void SetRateOf(int number, double lr);
+
+  // In passes.cc.
+  const pb::PassRecord* PassOf(const pb::Command::JoinPass& join) const;
+  void JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome);
+  pb::PassRecord& AddPass(const pb::Command::JoinPass& join);
+  void UsePass(pb::WorkerRecord& worker, const pb::PassUse& use);
+  void NoteIfFinished(pb::PassRecord& pass);
+  void LeavePass(pb::WorkerRecord& worker);
+  void GiveBackShare(pb::PassRecord& pass, pb::WorkerRecord& worker);
+  pb::PassRecord* MutablePass(std::string_view name);
+  void IndexPasses();
+
+  // In forgetting.cc.
+  void Forget(bool any_went, RoundEffect& effect);
+  void ForgetWorkers(size_t kept, RoundEffect& effect);
+  void ArchiveWorkers(const std::vector<int>& places, RoundEffect& effect);
+  void ForgetPasses(size_t kept, RoundEffect& effect);
+  void OpenArchive(RoundEffect& effect);
+  void Mark(std::string_view name, Version since, RoundEffect& effect);
 
   // In restore.cc.
   void Restore(const pb::Command::Restore& restore, RoundEffect& effect);
@@ -104,12 +153,18 @@ class Ledger {
   void RestoreWorker(pb::WorkerRecord saved);
 
   pb::LedgerState state_;
-  int64_t unix_millis_ = 0;  // Of the round being applied.
+  // Of the round being applied.
+  int64_t unix_millis_ = 0;
+  uint64_t free_bytes_ = 0;
+
   Catalog catalog_;
   absl::flat_hash_map<TableId, uint32_t> table_numbers_;
+  std::set<std::pair<Version, uint32_t>> table_changes_;
   std::vector<Member> live_;
   std::vector<Member> parked_;
   absl::flat_hash_map<std::string, int> workers_by_name_;
+  absl::flat_hash_map<std::string, int> passes_by_name_;
+  Version pass_finished_at_ = 0;
   absl::flat_hash_map<std::pair<Peer, uint64_t>, int> outcomes_;
 };
 

@@ -53,6 +53,12 @@ std::vector<pb::Range> PeekItems(const Ranges& ranges, uint64_t skip, uint64_t c
   return items;
 }
 
+void MergeRanges(Ranges& ranges) {
+  Ranges merged;
+  for (const pb::Range& range : ranges) AppendRange(merged, range);
+  ranges = std::move(merged);
+}
+
 void MarkSlow(Ranges& share, uint64_t count) {
   if (count == 0) return;
   Ranges marked;

@@ -14,6 +14,8 @@ uint64_t CountItems(const Ranges& ranges);
 // Up to `count` items, after the first `skip`.
 std::vector<pb::Range> PeekItems(const Ranges& ranges, uint64_t skip, uint64_t count);
 
+// Joins those that touch.
+void MergeRanges(Ranges& ranges);
 // Flags the first `count` items.
 void MarkSlow(Ranges& share, uint64_t count);
 void SaveItems(pb::PassRecord& pass, Ranges& share, uint64_t count);

@@ -18,6 +18,7 @@ pb::Settings DefaultSettings() {
   settings.set_max_round_delay(1);
   settings.set_rounds_per_clock(2);
   settings.set_replace_timeout(30);
+  settings.set_departed_kept(kDepartedKept);
   return settings;
 }
 
@@ -36,6 +37,7 @@ std::string SettingsError(const pb::Settings& settings) {
       Limit{"replace_timeout", all.replace_timeout(), 1, kYear},
       Limit{"max_round_delay", all.max_round_delay(), 0, 60},
       Limit{"rounds_per_clock", all.rounds_per_clock(), 1, 1000},
+      Limit{"departed_kept", all.departed_kept(), 0, 10'000},
   };
   for (const auto& [name, value, low, high] : limits) {
     if (value >= low && value <= high) continue;

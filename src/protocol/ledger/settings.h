@@ -10,7 +10,8 @@ namespace paceline {
 constexpr uint32_t kMaxWindow = 64;
 constexpr size_t kMaxCursorBytes = 4096;
 constexpr size_t kMaxTables = 4096;
-constexpr int kMaxTunings = 256;  // In one step.
+constexpr uint32_t kDepartedKept = 1000;  // Also for a job whose settings lack it.
+constexpr int kMaxTunings = 256;          // In one step.
 
 pb::Settings DefaultSettings();
 

@@ -1,0 +1,160 @@
+// The ledger's part that lets workers into passes.
+#include <fmt/core.h>
+
+#include "model/size_limits.h"
+#include "protocol/ledger/ledger.h"
+#include "protocol/ledger/pass_queue.h"
+
+namespace paceline {
+namespace {
+
+bool IsFinished(const pb::PassRecord& pass) { return pass.saved() == pass.items(); }
+
+std::string MismatchOf(const pb::PassRecord& pass, const pb::Command::JoinPass& join) {
+  if (pass.items() != join.items()) {
+    return fmt::format("pass '{}' has {} items, not {}", join.name(), pass.items(), join.items());
+  }
+  if (!IsFinished(pass) &&
+      (pass.has_shuffle() != join.has_shuffle() || pass.shuffle() != join.shuffle())) {
+    return fmt::format("pass '{}' was begun {}, and every worker must take it in that order",
+                       join.name(),
+                       pass.has_shuffle() ? fmt::format("with shuffle={}", pass.shuffle())
+                                          : std::string("unshuffled"));
+  }
+  if (pass.fingerprint().empty() || join.fingerprint().empty() ||
+      pass.fingerprint() == join.fingerprint()) {
+    return "";
+  }
+  return fmt::format(
+      "pass '{}' {} on other data: its fingerprint differs from this one. Give new data a pass "
+      "with a new name",
+      join.name(), IsFinished(pass) ? "was finished" : "was begun");
+}
+
+// Nobody was in it when it was forgotten, so each item is saved or unclaimed.
+bool IsWhole(const pb::PassRecord& pass) {
+  uint64_t next = 0;
+  for (const pb::Range& range : pass.unclaimed()) {
+    if (range.begin() < next || range.end() < range.begin()) return false;
+    next = range.end();
+  }
+  return next <= pass.items() && pass.saved() == pass.items() - CountItems(pass.unclaimed());
+}
+
+}  // namespace
+
+const pb::PassRecord* Ledger::PassOf(const pb::Command::JoinPass& join) const {
+  const pb::PassRecord* pass = FindPass(join.name());
+  return pass == nullptr && join.has_recalled() ? &join.recalled() : pass;
+}
+
+std::optional<pb::Outcome> Ledger::TurnAway(const pb::Command::JoinPass& join) const {
+  pb::Outcome outcome;
+  const bool is_known = FindPass(join.name()) != nullptr;
+  if (!is_known && join.absent_at() < ForgottenSince(join.name())) {
+    outcome.set_absent_at(version());
+    return outcome;
+  }
+  const pb::PassRecord* pass = PassOf(join);
+  if (pass == nullptr) return std::nullopt;
+  if (!is_known && (pass->name() != join.name() || !IsWhole(*pass))) {
+    outcome.set_error(fmt::format("the archive's record of pass '{}' is damaged", join.name()));
+  } else if (std::string mismatch = MismatchOf(*pass, join); !mismatch.empty()) {
+    outcome.set_error(std::move(mismatch));
+  } else if (IsFinished(*pass)) {
+    outcome.set_pass_finished(true);
+    outcome.set_pass_finished_unix_millis(pass->finished_unix_millis());
+    outcome.set_pass_verified(!join.fingerprint().empty() && !pass->fingerprint().empty());
+  } else {
+    return std::nullopt;
+  }
+  return outcome;
+}
+
+void Ledger::JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
+  if (join.name().empty() || join.name().size() > kMaxNameBytes) {
+    Refuse(fmt::format("a pass needs a name of 1 to {} bytes", kMaxNameBytes));
+  }
+  if (join.fingerprint().size() > kMaxNameBytes) {
+    Refuse(fmt::format("a pass's fingerprint has {} bytes at most", kMaxNameBytes));
+  }
+  const pb::WorkerRecord* asker = FindLive(join.member());
+  // It asks again once it rejoins.
+  if (asker == nullptr || asker->session() != outcome.session()) return;
+  if (const std::optional<pb::Outcome> answer = TurnAway(join)) {
+    Refuse(answer->error());
+    // A later command of this round may bring the pass back.
+    if (answer->has_absent_at()) return outcome.set_absent_at(version() - 1);
+    if (!UnderFirstRules()) outcome.MergeFrom(*answer);
+  }
+  pb::PassRecord* pass = MutablePass(join.name());
+  if (pass == nullptr) pass = &AddPass(join);
+  if (pass->fingerprint().empty() && !IsFinished(*pass)) pass->set_fingerprint(join.fingerprint());
+  pb::WorkerRecord& worker = Live(join.member());
+  if (!join.extend() || worker.pass() != join.name()) LeavePass(worker);
+  worker.set_pass(join.name());
+  TopUpShare(*pass, *worker.mutable_share(), join.want(), live_.size());
+}
+
+pb::PassRecord& Ledger::AddPass(const pb::Command::JoinPass& join) {
+  passes_by_name_[join.name()] = state_.passes_size();
+  pb::PassRecord& pass = *state_.add_passes();
+  if (join.has_recalled()) {
+    pass = join.recalled();
+    state_.set_archived_passes(std::max<uint64_t>(state_.archived_passes(), 1) - 1);
+  } else {
+    pass.set_name(join.name());
+    pass.set_items(join.items());
+    pass.set_chunk(join.chunk());
+    if (join.has_shuffle()) pass.set_shuffle(join.shuffle());
+    if (join.items() > 0) pass.add_unclaimed()->set_end(join.items());
+    NoteIfFinished(pass);
+  }
+  if (!UnderFirstRules()) pass.set_since_version(version());
+  return pass;
+}
+
+void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
+  pb::PassRecord* pass = MutablePass(worker.pass());
+  if (pass == nullptr) return;
+  const bool was_finished = IsFinished(*pass);
+  SaveItems(*pass, *worker.mutable_share(), use.used());
+  if (!was_finished) NoteIfFinished(*pass);
+  if (use.release()) {
+    GiveBackShare(*pass, worker);
+  } else {
+    TopUpShare(*pass, *worker.mutable_share(), use.want(), live_.size());
+  }
+}
+
+void Ledger::NoteIfFinished(pb::PassRecord& pass) {
+  if (!IsFinished(pass)) return;
+  pass_finished_at_ = version();
+  if (!UnderFirstRules()) pass.set_finished_unix_millis(unix_millis_);
+}
+
+void Ledger::LeavePass(pb::WorkerRecord& worker) {
+  if (pb::PassRecord* pass = MutablePass(worker.pass())) GiveBackShare(*pass, worker);
+  worker.clear_pass();
+}
+
+void Ledger::GiveBackShare(pb::PassRecord& pass, pb::WorkerRecord& worker) {
+  ReturnShare(pass, *worker.mutable_share());
+  if (!UnderFirstRules()) MergeRanges(*pass.mutable_unclaimed());
+}
+
+const pb::PassRecord* Ledger::FindPass(std::string_view name) const {
+  const auto found = passes_by_name_.find(absl::string_view(name.data(), name.size()));
+  return found == passes_by_name_.end() ? nullptr : &state_.passes(found->second);
+}
+
+pb::PassRecord* Ledger::MutablePass(std::string_view name) {
+  return const_cast<pb::PassRecord*>(FindPass(name));
+}
+
+void Ledger::IndexPasses() {
+  passes_by_name_.clear();
+  for (int i = 0; i < state_.passes_size(); ++i) passes_by_name_[state_.passes(i).name()] = i;
+}
+
+}  // namespace paceline

@@ -1,0 +1,16 @@
+// What can be said of a table from its record alone.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/wire/ids.h"
+#include "protocol/wire/ledger.pb.h"
+
+namespace paceline {
+
+// The learning rate of steps at that clock.
+double RateAt(const pb::TableRecord& table, Clock clock);
+// What a dense table takes on each shard, with its optimizer's state. 0 for a sparse one.
+uint64_t DenseBytesPerShard(const pb::TableSpec& spec, uint32_t shards);
+
+}  // namespace paceline

@@ -1,0 +1,79 @@
+// Which clocks age rows, what release 0.1.0's manifests still do, and the ledger's digest.
+#include <gmock/gmock.h>
+
+#include "ledger/rounds.h"
+
+namespace paceline {
+namespace {
+
+class Rules : public LedgerTest {
+ protected:
+  // Returns the clock that rows age by.
+  Clock Idle(const std::string& name) {
+    Step(name).set_untouched("\x03");
+    return Commit().scale.value().clock;
+  }
+  Clock Train(const std::string& name) {
+    Step(name).set_examples(8);
+    return Commit().scale.value().clock;
+  }
+};
+
+TEST_F(Rules, IdleStepsAgeNothing) {
+  Begin(kAsync, {"a"});
+  EXPECT_EQ(Train("a"), 0);
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(Idle("a"), 0);
+  EXPECT_EQ(Train("a"), 1);
+}
+
+TEST_F(Rules, AnIdleWorkerFarAheadDoesNotKeepRowsFromAgeing) {
+  Begin(kAsync, {"idle", "busy"});
+  for (int i = 0; i < 20; ++i) Idle("idle");
+  for (int clock = 0; clock < 5; ++clock) EXPECT_EQ(Train("busy"), clock);
+}
+
+TEST_F(Rules, CommandsOnAnIdleJobAgeNothing) {
+  Begin(3, {"a"});
+  Train("a");
+  Depart("a");
+  for (int i = 0; i < 20; ++i) {
+    SetMode(3 + i);
+    Commit();
+  }
+  Join("a");
+  Commit();
+  ASSERT_GT(Worker("a").next_clock(), 20);
+  EXPECT_EQ(Train("a"), 1);
+}
+
+TEST_F(Rules, AnOldLogAgesByEveryClockAndNewRoundsGoOnFromThere) {
+  rules_ = kFirstRules;
+  Begin(kAsync, {"a"});
+  for (int clock = 0; clock < 5; ++clock) EXPECT_EQ(Idle("a"), clock);
+  pb::LedgerState stored = state();
+  stored.clear_highest_trained_clock();
+  ledger_ = Ledger(stored);
+  rules_ = kRules;
+  EXPECT_EQ(Idle("a"), 4);
+  EXPECT_EQ(Train("a"), 5);
+}
+
+TEST_F(Rules, ADifferenceAnywhereInTheStateReachesTheDigest) {
+  Begin(kAsync, {"a", "b"});
+  Step("b").set_cursor("right");
+  Commit();
+  Ledger same(state());
+  pb::LedgerState damaged = state();
+  damaged.mutable_workers(1)->set_cursor("wrong");
+  Ledger other(damaged);
+  for (int i = 0; i < 600; ++i) {
+    Step("a");
+    const pb::Manifest manifest = Seal();
+    for (Ledger* ledger : {&ledger_, &same, &other}) ledger->Apply(manifest);
+  }
+  EXPECT_EQ(same.digest(), ledger_.digest());
+  EXPECT_NE(other.digest(), ledger_.digest());
+}
+
+}  // namespace
+}  // namespace paceline
