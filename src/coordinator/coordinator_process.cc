@@ -43,6 +43,7 @@ CoordinatorConfig ConfigFor(const Job& job, const NodeSpec& node) {
           .boot = RandomId(),
           .coordinators = job.CoordinatorNodes(),
           .shards = job.ShardNodes(),
+          .spares = job.SpareNodes(),
           .initial_bound = job.initial_bound,
           .initial_settings = job.initial_settings};
 }

@@ -8,13 +8,14 @@
 
 #include "base/time.h"
 #include "net/credentials.h"
+#include "protocol/timing/replication.h"
 
 namespace paceline {
 
 struct EtcdOptions {
   std::vector<std::string> endpoints;  // Each http://HOST:PORT or https://HOST:PORT.
   std::optional<TlsFiles> tls;
-  Duration timeout = 150ms;  // For one request. It stretches while etcd is slow.
+  Duration timeout = timing::kEtcdRequest;  // For one request. It stretches while etcd is slow.
 };
 
 struct EtcdMember {

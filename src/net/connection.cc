@@ -132,9 +132,12 @@ Progress Connection::Outgoing() {
 }
 
 void Connection::AddIncoming(Progress& progress) const {
-  progress.heard = std::max(progress.heard.value_or(Time::min()), heard_.load());
   progress.received_bytes += received_bytes_;
-  progress.receiving = progress.receiving || receiving_;
+  // A connection that the peer has abandoned may be stuck inside a frame.
+  const Time heard = heard_;
+  if (progress.heard > heard) return;
+  progress.heard = heard;
+  progress.receiving = receiving_;
 }
 
 void Connection::Send(Payload pieces, bool urgent) {

@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "net/tcp_state.h"
+#include "protocol/timing/replication.h"
 
 namespace paceline {
 namespace {
@@ -16,7 +17,6 @@ namespace {
 // Later retransmissions are ever further apart, so a new connection notices a healed partition
 // sooner than this one would. A full queue can swallow a few tries in much less time.
 constexpr int kMaxIgnoredTries = 3;
-constexpr Duration kLongestUnanswered = 1400ms;
 
 void Require(bool succeeded) {
   if (!succeeded) throw Broken(DescribeSocketError(errno));
@@ -136,7 +136,7 @@ Socket::Delivery Socket::delivery() const {
           .undelivered_bytes = static_cast<uint64_t>(undelivered),
           .round_trip = state.round_trip,
           .lost = undelivered > 0 && state.ignored_tries >= kMaxIgnoredTries &&
-                  state.unanswered >= kLongestUnanswered};
+                  state.unanswered >= timing::kConnectionUnanswered};
 }
 
 uint64_t Socket::bytes_per_second() const { return TcpStateOf(fd_).bytes_per_second; }

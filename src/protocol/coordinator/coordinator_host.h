@@ -29,6 +29,7 @@ struct CoordinatorConfig {
   uint64_t boot = 0;  // Random, and new at each start.
   std::vector<pb::Node> coordinators;
   std::vector<std::vector<pb::Node>> shards;  // Each shard's replicas.
+  std::vector<pb::Node> spares;
   int64_t initial_bound = 3;
   pb::Settings initial_settings;  // Fields that are not set take their defaults.
 };

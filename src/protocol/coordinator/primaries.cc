@@ -5,15 +5,11 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/timing/replication.h"
+
 namespace paceline {
 namespace {
 
-// At the start, the preferred replica gets a moment to report, so that primaries stay spread.
-constexpr Duration kWaitForPreferred = 100ms;
-constexpr Duration kWaitForPreferredInNewJob = 2s;
-constexpr Duration kHoldDown = 500ms;
-constexpr Duration kStrikeLifetime = 20s;
-constexpr Duration kHomeHoldDown = 15s;
 constexpr int kMaxStrikes = 5;
 
 }  // namespace
@@ -53,15 +49,15 @@ void Primaries::Apply(const Change& change, Stamp term) {
 
 std::optional<Primaries::Change> Primaries::Review(uint32_t index) {
   Shard& shard = shards_[index];
-  if (host_.Now() - shard.named_at > kStrikeLifetime) shard.strikes = 0;
+  if (host_.Now() - shard.named_at > timing::kStrikeLifetime) shard.strikes = 0;
   ReviewHome(index);
   if (shard.primary && roster_.Serving(roster_.seat({index, *shard.primary}))) return std::nullopt;
   const std::optional<uint32_t> best = BestCandidate(index, std::nullopt);
   const Duration waited = host_.Now() - started_;
   const bool await_preferred =
       best != shard.preferred &&
-      (committed_version_ == 0 ? waited < kWaitForPreferredInNewJob
-                               : waited < kWaitForPreferred &&
+      (committed_version_ == 0 ? waited < timing::kWaitForPreferredInNewJob
+                               : waited < timing::kWaitForPreferred &&
                                      roster_.Reachable(roster_.seat({index, shard.preferred})));
   if (!shard.primary && (!best || await_preferred)) return std::nullopt;
   return Change{index, best, "is unreachable"};
@@ -85,7 +81,8 @@ std::optional<Primaries::Change> Primaries::OnSeatsChanged(uint32_t index) {
 }
 
 std::optional<Primaries::Change> Primaries::OnComplaints(uint32_t shard) {
-  if (host_.Now() - shards_[shard].named_at <= kHoldDown * Patience(shard)) return std::nullopt;
+  if (host_.Now() - shards_[shard].named_at <= timing::kComplaintHoldDown * Patience(shard))
+    return std::nullopt;
   return Suspect(shard, "does not answer the workers");
 }
 
@@ -103,9 +100,9 @@ std::vector<Primaries::Change> Primaries::Handovers() {
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
     const Duration fit = ReviewHome(shard);
     const Version applied = roster_.seat({shard, HomeOf(shard)}).beat.applied_version();
-    if (fit < kHomeHoldDown / 2 || applied + kCloseVersions < committed_version_) continue;
+    if (fit < timing::kHomeHoldDown / 2 || applied + kCloseVersions < committed_version_) continue;
     handovers.push_back({shard, HomeOf(shard), "stood in", "handover"});
-    due = due || fit >= kHomeHoldDown;
+    due = due || fit >= timing::kHomeHoldDown;
   }
   if (!due) handovers.clear();
   return handovers;

@@ -7,22 +7,6 @@
 #include "protocol/wire/fleet_size.h"
 
 namespace paceline {
-namespace {
-
-constexpr Duration kWriteInterval = 40ms;
-// Leaves room for a successor's swap to find the value that it read.
-constexpr Duration kWriteIntervalWhenCutOff = 150ms;
-constexpr Duration kWatchInterval = 50ms;
-constexpr Duration kEagerWatchInterval = 15ms;
-constexpr Duration kPatience = 400ms;
-// A broken connection is only a hint: the holder keeps the record if it goes on writing.
-constexpr Duration kPatienceWithLostHolder = 80ms;
-constexpr Duration kPatienceWithCutOffHolder = 100ms;
-constexpr Duration kPatienceByRank = 20ms;
-// Workers need a moment to find a new holder, and those that can hear none must not keep it moving.
-constexpr Duration kShortestTerm = 2s;
-
-}  // namespace
 
 RecordKeeper::RecordKeeper(const CoordinatorConfig& config, CoordinatorHost& host,
                            std::function<void()> changed)
@@ -38,11 +22,15 @@ void RecordKeeper::Tick(const Standing& standing) {
   if (holding_) return WriteIfDue();
   const bool eager =
       holder_lost_at_ || record_.holder() == config_.name || given_up_ == record_.generation();
-  if (!busy_ && host_.Now() - asked_at_ >= (eager ? kEagerWatchInterval : kWatchInterval)) Watch();
+  if (!busy_ &&
+      host_.Now() - asked_at_ >= (eager ? timing::kEagerRecordWatchGap : timing::kRecordWatchGap))
+    Watch();
 }
 
 void RecordKeeper::OnDisconnect(Peer peer) {
-  if (!holding_ && peer == PeerOfNode(record_.holder())) holder_lost_at_ = host_.Now();
+  // A connection that had stalled may have been given up, with both ends alive.
+  if (holding_ || peer != PeerOfNode(record_.holder()) || holder_stalled_) return;
+  holder_lost_at_ = host_.Now();
 }
 
 void RecordKeeper::OnFarewell(uint64_t generation) {
@@ -57,17 +45,21 @@ void RecordKeeper::Watch() {
   asked_at_ = host_.Now();
   // Keeps a connection open, so that the holder's death is noticed at once.
   if (!record_.holder().empty() && record_.holder() != config_.name) {
-    host_.Send(PeerOfNode(record_.holder()), {});
+    const Peer holder = PeerOfNode(record_.holder());
+    const Progress progress = host_.ProgressWith(holder);
+    holder_stalled_ = progress.stalled > timing::kRecordSilence;
+    round_trip_.Add(progress.round_trip, asked_at_);
+    host_.Send(holder, {});
   }
   host_.ReadRecord(std::bind_front(&RecordKeeper::OnRead, this, asked_at_));
 }
 
 void RecordKeeper::OnRead(Time asked, RecordAnswer answer) {
   busy_ = false;
-  // Time in which etcd did not answer counts against nobody.
-  if (!answer || host_.Now() - asked > kPatience / 2) unchanged_since_.reset();
+  DiscountSlowRead(host_.Now() - asked, answer.has_value());
   if (!answer) return;
   answered_at_ = host_.Now();
+  if (*answer != value_) NoteWriteGap();
   if (*answer != value_ || !unchanged_since_) Learn(*std::move(answer));
   if (!BetterPlaced()) {
     better_placed_since_.reset();
@@ -85,21 +77,45 @@ void RecordKeeper::OnRead(Time asked, RecordAnswer answer) {
   Write(std::move(claim));
 }
 
+// Time in which etcd did not answer counts against no holder that is alive. For one that nobody
+// hears a part of it does, or on full links, where every read is slow, it would never be replaced.
+void RecordKeeper::DiscountSlowRead(Duration took, bool answered) {
+  constexpr Duration kSlowRead = timing::kRecordSilence / 2;
+  if (answered && took <= kSlowRead) return;
+  if (HolderIsHeard() || standing_.cut_off || !unchanged_since_) return unchanged_since_.reset();
+  *unchanged_since_ += took - std::min(took, kSlowRead / 2);
+}
+
+// The holder's own way to etcd may be the full one. A write takes a few round trips.
+void RecordKeeper::NoteWriteGap() {
+  constexpr Duration kUsualGap = timing::kRecordWriteGap + 2 * timing::kRecordWatchGap;
+  const Duration gap = host_.Now() - std::exchange(changed_at_, host_.Now());
+  if (gap < timing::kLongestStall) round_trip_.Add((gap - kUsualGap) / 4, host_.Now());
+}
+
+bool RecordKeeper::HolderIsHeard() const {
+  return standing_.holder_heard > host_.Now() - timing::kHolderSilence;
+}
+
 bool RecordKeeper::BetterPlaced() const {
   const bool deserted =
       2 * standing_.stray_workers > record_.live_workers() &&
-      host_.Now() - generation_since_ > ForFleet(kShortestTerm, record_.live_workers());
+      host_.Now() - generation_since_ > ForFleet(timing::kShortestTerm, record_.live_workers());
   return !standing_.cut_off && (record_.cut_off() || deserted);
 }
 
 bool RecordKeeper::ShouldClaim(Time asked) const {
   if (given_up_ == record_.generation()) return true;
   if (record_.holder() == config_.name) return asked >= unchanged_since_;
-  const Time turn = asked - rank_ * kPatienceByRank;
-  if (better_placed_since_ && turn - *better_placed_since_ >= kPatienceWithCutOffHolder)
+  const Time turn = asked - rank_ * timing::kWaitForEachRank;
+  if (better_placed_since_ && turn - *better_placed_since_ >= timing::kWaitWithCutOffHolder)
     return true;
-  const bool lost = record_.holder().empty() || holder_lost_at_;
-  return turn - unchanged_since_.value() >= (lost ? kPatienceWithLostHolder : kPatience);
+  const Duration unchanged = turn - unchanged_since_.value();
+  if (record_.holder().empty() || holder_lost_at_) {
+    return unchanged >= timing::kRecordSilenceWithLostHolder;
+  }
+  const Duration round_trip = HolderIsHeard() ? round_trip_.at(host_.Now()) : 0s;
+  return unchanged >= timing::StretchedBy(round_trip, timing::kRecordSilence);
 }
 
 void RecordKeeper::Learn(std::string value) {
@@ -115,7 +131,7 @@ void RecordKeeper::Learn(std::string value) {
   }
   highest_generation_ = std::max(highest_generation_, record_.generation());
   unchanged_since_ = host_.Now();
-  if (holder_lost_at_ && host_.Now() - *holder_lost_at_ > kPatienceWithLostHolder) {
+  if (holder_lost_at_ && host_.Now() - *holder_lost_at_ > timing::kRecordSilenceWithLostHolder) {
     holder_lost_at_.reset();
   }
 }
@@ -146,8 +162,9 @@ uint64_t RecordKeeper::RequestConfirmation() {
 
 void RecordKeeper::WriteIfDue() {
   if (!holding_ || busy_) return;
-  const Duration interval =
-      standing_.cut_off && record_.cut_off() ? kWriteIntervalWhenCutOff : kWriteInterval;
+  const Duration interval = standing_.cut_off && record_.cut_off()
+                                ? timing::kRecordWriteGapWhenCutOff
+                                : timing::kRecordWriteGap;
   if (!to_commit_ && writes_wanted_ <= writes_begun_ && host_.Now() - asked_at_ < interval) return;
   pb::CommitRecord desired = record_;
   *desired.mutable_seating() = seating_;

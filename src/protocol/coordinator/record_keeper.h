@@ -4,6 +4,8 @@
 #include <string>
 
 #include "protocol/coordinator/coordinator_host.h"
+#include "protocol/fading_peak.h"
+#include "protocol/timing/replication.h"
 
 namespace paceline {
 
@@ -25,6 +27,7 @@ class RecordKeeper {
     bool cut_off = true;  // It reaches no majority of some shard.
     size_t live_workers = 0;
     size_t stray_workers = 0;
+    std::optional<Time> holder_heard;  // By any replica.
   };
 
   void Tick(const Standing& standing);
@@ -61,6 +64,9 @@ class RecordKeeper {
   void Write(pb::CommitRecord desired);
   void Swap(const pb::CommitRecord& desired);
   void Learn(std::string value);
+  void DiscountSlowRead(Duration took, bool answered);
+  void NoteWriteGap();
+  bool HolderIsHeard() const;
   bool BetterPlaced() const;
   bool ShouldClaim(Time asked) const;
 
@@ -80,6 +86,9 @@ class RecordKeeper {
   uint64_t highest_generation_ = 0;
 
   std::optional<Time> unchanged_since_;
+  Time changed_at_;
+  FadingPeak round_trip_{timing::kRoundTripHalfLife};  // To the holder.
+  bool holder_stalled_ = false;
   std::optional<Time> holder_lost_at_;
   std::optional<uint64_t> given_up_;
   std::optional<Time> better_placed_since_;

@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
+
+#include "protocol/timing/replication.h"
 
 namespace paceline {
 namespace {
 
-constexpr Duration kSilence = 450ms;
-constexpr Duration kGreetingInterval = 80ms;
-constexpr Duration kStandbyGreetingInterval = 300ms;
 constexpr size_t kShardsNamed = 3;
 
 }  // namespace
@@ -26,6 +26,7 @@ ReplicaRoster::ReplicaRoster(const CoordinatorConfig& config, Host& host)
 }
 
 bool ReplicaRoster::Follow(const pb::CommitRecord& record) {
+  if (std::exchange(generation_, record.generation()) != generation_) holder_heard_.reset();
   const auto same = [](const pb::Assignment& a, const pb::Assignment& b) {
     return a.stage() == b.stage() && a.shard() == b.shard() && a.index() == b.index() &&
            a.node().name() == b.node().name();
@@ -43,12 +44,12 @@ void ReplicaRoster::Reseat() {
     if (entry.shard() >= shards() || entry.index() >= voters()) {
       throw Error("the commit record in etcd names a seat that this job file does not have");
     }
-    if (entry.stage() == pb::Assignment::SEATED) nodes[entry.shard()][entry.index()] = entry.node();
-    if (entry.stage() == pb::Assignment::INCOMING) nodes[entry.shard()].push_back(entry.node());
+    const pb::Node& node = AsConfigured(entry.node());
+    if (entry.stage() == pb::Assignment::SEATED) nodes[entry.shard()][entry.index()] = node;
+    if (entry.stage() == pb::Assignment::INCOMING) nodes[entry.shard()].push_back(node);
     if (entry.stage() == pb::Assignment::RESERVE) {
-      spares_.try_emplace(entry.node().name(),
-                          Spare{{entry.node(), PeerOfNode(entry.node().name())}, entry.shard()});
-      host_.Introduce(entry.node());
+      spares_.try_emplace(node.name(), Spare{{node, PeerOfNode(node.name())}, entry.shard()});
+      host_.Introduce(node);
     }
   }
   positions_.clear();
@@ -63,11 +64,23 @@ void ReplicaRoster::Reseat() {
         throw Error(node.name() + " has one seat in the job file and another in etcd's record");
       }
       positions_[peer] = {shard, static_cast<uint32_t>(seats_[shard].size())};
-      seats_[shard].push_back(
-          {node, peer, heard.beat, heard.shard == shard ? heard.heard : std::nullopt});
+      Seat& seat =
+          seats_[shard].emplace_back(heard.shard == shard ? Seat(heard) : Seat{.beat = heard.beat});
+      seat.node = node;
+      seat.peer = peer;
       host_.Introduce(node);
     }
   }
+}
+
+// A job whose folders were copied has new addresses, which the record cannot know.
+const pb::Node& ReplicaRoster::AsConfigured(const pb::Node& recorded) const {
+  for (const std::vector<pb::Node>& shard : config_.shards) {
+    const auto node = std::ranges::find(shard, recorded.name(), &pb::Node::name);
+    if (node != shard.end()) return *node;
+  }
+  const auto spare = std::ranges::find(config_.spares, recorded.name(), &pb::Node::name);
+  return spare != config_.spares.end() ? *spare : recorded;
 }
 
 std::optional<uint32_t> ReplicaRoster::SeatOnOffer(uint32_t shard) const {
@@ -98,25 +111,49 @@ std::optional<ReplicaRoster::Position> ReplicaRoster::Find(Peer peer) const {
 }
 
 std::optional<ReplicaRoster::Position> ReplicaRoster::OnBeat(Peer from, pb::ReplicaBeat beat) {
-  const std::optional<Position> at = Find(from);
+  const std::optional<Position> at = Find(beat.relayed() ? PeerOfNode(beat.node().name()) : from);
   if (!at) {
+    if (beat.relayed()) return std::nullopt;
     if (PeerOfNode(beat.node().name()) != from) throw InvalidArgument("a beat has another's name");
-    spares_[beat.node().name()] = {{beat.node(), from, beat, host_.Now()}, beat.shard()};
+    spares_[beat.node().name()] = {{beat.node(), from, beat, host_.Now(), host_.Now()},
+                                   beat.shard()};
     return std::nullopt;
   }
   // An etcd that rolled back may have forgotten which shard a spare was given.
   if (beat.shard() != at->shard) return std::nullopt;
   Seat& seat = seats_[at->shard][at->index];
+  if (!beat.relayed()) seat.heard_directly = host_.Now();
   if (beat.boot() == seat.beat.boot() && beat.sequence() <= seat.beat.sequence()) {
     return std::nullopt;
   }
   seat.beat = std::move(beat);
   seat.heard = last_heard_ = host_.Now();
+  TakeTestimony(seat, at->shard);
   return at;
 }
 
+void ReplicaRoster::TakeTestimony(const Seat& witness, uint32_t shard) {
+  const pb::ReplicaBeat& beat = witness.beat;
+  const auto ago = [this](uint32_t millis) { return std::optional(host_.Now() - millis * 1ms); };
+  if (beat.has_coordinator_millis_ago() && beat.promised() == generation_) {
+    holder_heard_ = std::max(holder_heard_, ago(beat.coordinator_millis_ago()));
+  }
+  if (beat.relayed()) return;
+  for (const pb::ReplicaBeat::Sighting& sighting : beat.peers()) {
+    const auto seat = std::ranges::find(seats_[shard], sighting.peer(), &Seat::peer);
+    if (seat == seats_[shard].end() || seat->sighted > ago(sighting.millis_ago())) continue;
+    seat->sighted = ago(sighting.millis_ago());
+    seat->witness = witness.peer;
+  }
+}
+
 void ReplicaRoster::OnDisconnect(Peer peer) {
-  if (const auto at = Find(peer)) seats_[at->shard][at->index].heard.reset();
+  if (const auto at = Find(peer)) {
+    Seat& seat = seats_[at->shard][at->index];
+    // A connection that had stalled may have been given up, with both ends alive.
+    const bool had_stalled = !IsRecent(seat.heard_directly) && IsRecent(seat.sighted);
+    if (!had_stalled) seat.heard = seat.heard_directly = std::nullopt;
+  }
   if (IsSession(peer)) return;
   for (auto& [name, spare] : spares_) {
     if (spare.peer == peer) spare.heard.reset();
@@ -124,27 +161,58 @@ void ReplicaRoster::OnDisconnect(Peer peer) {
 }
 
 void ReplicaRoster::Tick(bool active) {
-  if (host_.Now() - greeted_ < (active ? kGreetingInterval : kStandbyGreetingInterval)) return;
+  active_ = active;
+  if (host_.Now() - greeted_ < (active ? timing::kGreetingGap : timing::kStandbyGreetingGap))
+    return;
   greeted_ = host_.Now();
   for (const std::vector<Seat>& shard : seats_) {
-    for (const Seat& seat : shard) host_.Send(seat.peer, {});
+    for (const Seat& seat : shard) Send(seat, {});
   }
   for (const auto& [name, spare] : spares_) host_.Send(spare.peer, {});
 }
 
+void ReplicaRoster::Send(const Seat& seat, Message message) const {
+  if (NeedsRelay(seat)) {
+    Message detour{.payload = message.payload};
+    pb::Relay& relay = *detour.envelope.mutable_relay();
+    relay.set_coordinator(PeerOfNode(config_.name));
+    relay.set_replica(seat.peer);
+    relay.set_envelope(message.envelope.SerializeAsString());
+    host_.Send(seat.witness, std::move(detour));
+  }
+  host_.Send(seat.peer, std::move(message));
+}
+
+bool ReplicaRoster::NeedsRelay(const Seat& seat) const {
+  return active_ && seat.heard_directly < host_.Now() - timing::kRelayAfter &&
+         IsRecent(seat.sighted);
+}
+
+bool ReplicaRoster::IsRecent(std::optional<Time> heard) const {
+  if (!heard) return false;
+  const bool was_recent = forgiven_ - *heard < 4 * timing::kReplicaSilence;
+  return host_.Now() - (was_recent ? std::max(*heard, forgiven_) : *heard) <
+         timing::kReplicaSilence;
+}
+
 bool ReplicaRoster::Reachable(const Seat& seat) const {
-  if (!seat.heard) return false;
-  const bool was_reachable = forgiven_ - *seat.heard < 4 * kSilence;
-  return host_.Now() - (was_reachable ? std::max(*seat.heard, forgiven_) : *seat.heard) < kSilence;
+  return IsRecent(seat.heard) ||
+         (IsRecent(seat.sighted) && seat.heard > host_.Now() - timing::kLongestStall);
 }
 
 bool ReplicaRoster::HasMajority(uint32_t shard) const {
   return Majority(shard, [this](const Seat& seat) { return Serving(seat); });
 }
 
+// A new generation gathers its promises directly, so relays excuse only a holder, and only a stall.
 bool ReplicaRoster::CutOff() const {
+  const auto answers = [this](const Seat& seat) {
+    return IsRecent(seat.heard_directly) ||
+           (active_ && Reachable(seat) &&
+            seat.heard_directly > host_.Now() - timing::kLongestStall);
+  };
   for (uint32_t shard = 0; shard < shards(); ++shard) {
-    if (!Majority(shard, [this](const Seat& seat) { return Reachable(seat); })) return true;
+    if (!Majority(shard, answers)) return true;
   }
   return false;
 }

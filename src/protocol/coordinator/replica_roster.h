@@ -30,6 +30,10 @@ class ReplicaRoster {
     Peer peer = 0;
     pb::ReplicaBeat beat;       // The latest.
     std::optional<Time> heard;  // None once its connection broke.
+    std::optional<Time> heard_directly;
+    // When a peer last heard from it, and which.
+    std::optional<Time> sighted;
+    Peer witness = 0;
   };
   // A server without a seat.
   struct Spare : Seat {
@@ -46,6 +50,8 @@ class ReplicaRoster {
   void OnDisconnect(Peer peer);
   // Greets the replicas. They beat only to coordinators that they hear, so a beat proves both ways.
   void Tick(bool active);
+  // Also by way of a peer, if the seat's own connection is silent.
+  void Send(const Seat& seat, Message message) const;
   // Silence before now counts against nobody, since this process was not listening.
   void Forgive() { forgiven_ = host_.Now(); }
 
@@ -61,6 +67,9 @@ class ReplicaRoster {
 
   // When any replica last beat. Since then this process may have been deaf.
   Time last_heard() const { return last_heard_; }
+  // When a replica last heard the holder of the commit record.
+  std::optional<Time> holder_heard() const { return holder_heard_; }
+  // One connection can stall on a full link, so a peer's word counts too, for a while.
   bool Reachable(const Seat& seat) const;
   bool Serving(const Seat& seat) const { return seat.beat.caught_up() && Reachable(seat); }
 
@@ -88,6 +97,10 @@ class ReplicaRoster {
 
  private:
   void Reseat();
+  const pb::Node& AsConfigured(const pb::Node& recorded) const;
+  void TakeTestimony(const Seat& witness, uint32_t shard);
+  bool IsRecent(std::optional<Time> heard) const;
+  bool NeedsRelay(const Seat& seat) const;
 
   const CoordinatorConfig& config_;
   Host& host_;
@@ -98,6 +111,9 @@ class ReplicaRoster {
   Time forgiven_;
   Time last_heard_;
   Time greeted_;
+  bool active_ = false;
+  uint64_t generation_ = 0;
+  std::optional<Time> holder_heard_;
 };
 
 }  // namespace paceline

@@ -2,15 +2,12 @@
 
 #include <algorithm>
 
+#include "protocol/timing/replication.h"
 #include "protocol/wire/seal.h"
 
 namespace paceline {
 namespace {
 
-constexpr Duration kResend = 120ms;
-constexpr Duration kSlowSum = 2s;
-constexpr Duration kSlowStream = 450ms;
-constexpr Duration kSlowestByte = 50ns;
 constexpr int kPatienceInOverload = 4;
 
 }  // namespace
@@ -27,13 +24,17 @@ void RoundTracker::Open(const pb::Manifest& manifest) {
 }
 
 RoundId RoundTracker::SummedRound(uint32_t shard) const {
-  return round_ && shards_[shard].summed_at ? round_->id : 0;
+  return round_ && shards_[shard].summed ? round_->id : 0;
 }
 
 bool RoundTracker::OnPrimaryBeat(uint32_t index, const pb::ReplicaBeat& beat) {
   Shard& shard = shards_[index];
   if (!round_ || shard.prepared) return true;
-  if (beat.received_round() == round_->id && !shard.summed_at) shard.summed_at = host_.Now();
+  if (beat.received_round() == round_->id && !shard.summed) {
+    shard.summed = true;
+    shard.moved_at = host_.Now();
+    shard.bytes = beat.received_bytes();
+  }
   return beat.missing_round() != round_->id;
 }
 
@@ -48,6 +49,7 @@ void RoundTracker::CountVotes(uint32_t shard, bool moving) {
     if (moving && !roster_.MajorityOnceMoved(shard, agrees)) return;
     shards_[shard].with_newcomer = moving;
     shards_[shard].prepared = true;
+    shards_[shard].took = Age();
     if (--round_->shards_left == 0) usual_round_ = std::max(Age(), usual_round_ * 7 / 8);
     return;
   }
@@ -65,15 +67,31 @@ bool RoundTracker::Review(uint32_t index) {
     Close();
     return false;
   }
-  if (host_.Now() - shard.sealed_at <= kResend) return false;
+  ReviewProgress(index);
+  if (host_.Now() - shard.sealed_at <= timing::kRepeatSeal) return false;
   shard.sealed_at = host_.Now();
   if (PrimaryOf(index).beat.sealing_round() < round_->id) SendSeal(index);
-  return shard.summed_at.has_value();
+  return shard.summed;
+}
+
+void RoundTracker::ReviewProgress(uint32_t index) {
+  uint64_t progress = 0;
+  for (const ReplicaRoster::Seat& seat : roster_.seats(index)) {
+    if (roster_.Serving(seat) && !HasRound(seat)) progress += seat.beat.progress();
+  }
+  Shard& shard = shards_[index];
+  if (std::exchange(shard.progress, progress) == progress) return;
+  shard.moved_at = host_.Now();
+  moved_at_ = host_.Now();
+}
+
+bool RoundTracker::HasRound(const ReplicaRoster::Seat& seat) const {
+  return seat.beat.received_round() == round_.value().id;
 }
 
 std::vector<RoundTracker::Straggler> RoundTracker::Stragglers() const {
   std::vector<Straggler> stragglers;
-  if (!round_ || Age() <= kSlowStream) return stragglers;
+  if (!round_ || Age() <= timing::kDeltaSilence) return stragglers;
   // If most shards are slow, so is whatever they share, and new primaries would only add to it.
   const bool overload = round_->shards_left > std::max<size_t>(2, shards_.size() / 2);
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
@@ -86,19 +104,38 @@ std::vector<RoundTracker::Straggler> RoundTracker::Stragglers() const {
 std::optional<std::string_view> RoundTracker::WhyStraggling(uint32_t index, int patience) const {
   const Shard& shard = shards_[index];
   if (shard.prepared || !primaries_.of(index)) return std::nullopt;
-  if (!shard.summed_at) {
-    if (Age() <= (kSlowSum + 4 * usual_round_) * patience) return std::nullopt;
+  if (!shard.summed) {
+    if (Age() <= (timing::kSlownessMargin + 4 * usual_round_) * patience) return std::nullopt;
     return "is slow";
   }
-  const auto received = [round = round_.value().id](const ReplicaRoster::Seat& seat) {
-    return seat.beat.received_round() == round;
-  };
-  const auto bytes = static_cast<int64_t>(PrimaryOf(index).beat.received_bytes());
-  const Duration limit = std::max(kSlowStream, 2 * usual_round_) + kSlowestByte * bytes;
-  if (roster_.Majority(index, received) || host_.Now() - *shard.summed_at <= limit * patience) {
-    return std::nullopt;
+  if (roster_.Majority(index, std::bind_front(&RoundTracker::HasRound, this))) return std::nullopt;
+  if (host_.Now() - shard.moved_at > StallLimit(index) * patience)
+    return "cannot reach its backups";
+  if (round_.value().shards_left > 1 || shards_.size() == 1) return std::nullopt;
+  const Duration expected = std::max(usual_round_, TimeAtNeighboursPace(shard));
+  if (Age() <= (timing::kSlownessMargin + 8 * expected) * patience) return std::nullopt;
+  return "is much slower than its neighbours to reach its backups";
+}
+
+Duration RoundTracker::StallLimit(uint32_t shard) const {
+  Duration round_trip{};
+  for (const ReplicaRoster::Seat& seat : roster_.seats(shard)) {
+    round_trip = std::max<Duration>(round_trip, seat.beat.round_trip_micros() * 1us);
   }
-  return "cannot reach its backups";
+  return timing::StretchedBy(
+      round_trip, std::clamp(2 * usual_round_, timing::kDeltaSilence, timing::kLongestStall));
+}
+
+// How long the slowest of the other shards would have taken with this shard's delta.
+Duration RoundTracker::TimeAtNeighboursPace(const Shard& shard) const {
+  constexpr uint64_t kLargestRatio = 1 << 16;
+  Duration longest{};
+  for (const Shard& other : shards_) {
+    const uint64_t ratio =
+        std::min(shard.bytes / std::max<uint64_t>(other.bytes, 1), kLargestRatio);
+    longest = std::max(longest, other.took * static_cast<int64_t>(ratio + 1));
+  }
+  return longest;
 }
 
 const ReplicaRoster::Seat& RoundTracker::PrimaryOf(uint32_t shard) const {
@@ -109,7 +146,7 @@ void RoundTracker::SendSeal(uint32_t shard) {
   const ReplicaRoster::Seat& primary = PrimaryOf(shard);
   Message message = round_.value().seal;
   message.envelope.mutable_seal()->set_boot(primary.beat.boot());
-  host_.Send(primary.peer, std::move(message));
+  roster_.Send(primary, std::move(message));
 }
 
 }  // namespace paceline

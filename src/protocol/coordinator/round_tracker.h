@@ -31,6 +31,8 @@ class RoundTracker {
   RoundId SummedRound(uint32_t shard) const;
   // For how long the round has been open.
   Duration Age() const { return host_.Now() - round_.value().since; }
+  // When a replica last came closer to having an open round.
+  Time moved_at() const { return moved_at_; }
 
   // False if the primary lacks a step of the round.
   bool OnPrimaryBeat(uint32_t shard, const pb::ReplicaBeat& beat);
@@ -52,7 +54,11 @@ class RoundTracker {
     bool prepared = false;
     bool with_newcomer = false;
     Time sealed_at;
-    std::optional<Time> summed_at;
+    bool summed = false;
+    uint64_t bytes = 0;
+    uint64_t progress = 0;  // Of the replicas that lack the round.
+    Time moved_at;
+    Duration took{};
   };
   struct Round {
     RoundId id = 0;
@@ -62,6 +68,10 @@ class RoundTracker {
   };
 
   const ReplicaRoster::Seat& PrimaryOf(uint32_t shard) const;
+  void ReviewProgress(uint32_t shard);
+  bool HasRound(const ReplicaRoster::Seat& seat) const;
+  Duration StallLimit(uint32_t shard) const;
+  Duration TimeAtNeighboursPace(const Shard& shard) const;
   void SendSeal(uint32_t shard);
   std::optional<std::string_view> WhyStraggling(uint32_t shard, int patience) const;
 
@@ -70,6 +80,7 @@ class RoundTracker {
   const Primaries& primaries_;
   std::vector<Shard> shards_;
   std::optional<Round> round_;
+  Time moved_at_;
   Duration usual_round_{};  // A slowly falling maximum.
 };
 

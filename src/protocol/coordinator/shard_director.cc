@@ -4,13 +4,9 @@
 
 #include <algorithm>
 
+#include "protocol/timing/replication.h"
+
 namespace paceline {
-namespace {
-
-constexpr Duration kRepeatDirective = 60ms;
-constexpr Duration kNoticeableDelay = 500ms;
-
-}  // namespace
 
 ShardDirector::ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper,
                              const CapacityWatch& capacity, Notebook& notebook,
@@ -28,7 +24,10 @@ ShardDirector::ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeep
       committed_version_(inheritance.committed_version),
       committed_round_(inheritance.committed_round) {
   for (uint32_t shard = 0; shard < roster.shards(); ++shard) {
-    for (const auto& seat : roster.seats(shard)) shards_[shard].seats.push_back({seat.peer});
+    for (const auto& seat : roster.seats(shard)) {
+      shards_[shard].seats.push_back({seat.peer});
+      rebuilds_noted_[seat.peer] = {seat.beat.boot(), seat.beat.rebuilds()};
+    }
   }
   Review();
 }
@@ -38,6 +37,7 @@ void ShardDirector::OnBeat(Position at) {
   const pb::ReplicaBeat& beat = roster_.seat(at).beat;
   ReviewSeat(at);
   CompareDigests(at);
+  NoteRebuild(roster_.seat(at));
   const auto has_applied = [&](const auto& seat) {
     return seat.beat.applied_version() >= beat.applied_version() && seat.beat.caught_up();
   };
@@ -104,7 +104,7 @@ void ShardDirector::ReviewSeat(Position at) {
   }
   if (!heard.beat.caught_up()) seat.rebuild = false;
   const bool newly_confirmed = !seat.told_confirmed && keeper_.Confirmed(seat.boot_ticket);
-  const bool overdue = *heard.heard - seat.directed_at > kRepeatDirective;
+  const bool overdue = *heard.heard - seat.directed_at > timing::kRepeatDirective;
   const bool unheard = overdue && heard.beat.directive_seen() < seat.directive;
   if (newly_confirmed || unheard) Direct(at, true);
 }
@@ -161,7 +161,7 @@ void ShardDirector::Direct(Position at, bool answer) {
   directive.set_rebuild(seat.rebuild);
   directive.set_answer(answer);
   *directive.mutable_room() = capacity_.room(at.shard);
-  host_.Send(roster_.seat(at).peer, std::move(message));
+  roster_.Send(roster_.seat(at), std::move(message));
 }
 
 void ShardDirector::DirectShard(uint32_t shard, bool answer) {
@@ -177,7 +177,7 @@ void ShardDirector::DirectShard(uint32_t shard, bool answer) {
 void ShardDirector::SendToPrimaries(const Message& message) {
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
     if (const auto index = primaries_.of(shard)) {
-      host_.Send(roster_.seat({shard, *index}).peer, message);
+      roster_.Send(roster_.seat({shard, *index}), message);
     }
   }
 }
@@ -206,6 +206,14 @@ void ShardDirector::CompareDigests(Position at) {
                                other.node.name(), beat.applied_version()));
     Direct({at.shard, index});
   }
+}
+
+void ShardDirector::NoteRebuild(const ReplicaRoster::Seat& seat) {
+  const std::pair rebuilds(seat.beat.boot(), seat.beat.rebuilds());
+  if (std::exchange(rebuilds_noted_[seat.peer], rebuilds) == rebuilds || rebuilds.second == 0)
+    return;
+  notebook_.Note("rebuild", fmt::format("shard {}: {} is rebuilding from a peer's image",
+                                        seat.beat.shard(), seat.node.name()));
 }
 
 void ShardDirector::AnnounceCommit(Version version, RoundId id) {
@@ -237,7 +245,7 @@ bool ShardDirector::Confirmed(Stamp ticket) const {
 std::string ShardDirector::Delay() const {
   for (uint32_t index = 0; index < shards_.size(); ++index) {
     if (!primaries_.of(index)) return fmt::format("shard {} has no primary", index);
-    if (round_.Awaits(index) && round_.Age() > kNoticeableDelay) {
+    if (round_.Awaits(index) && round_.Age() > timing::kNoticeableRound) {
       return fmt::format("shard {} is slow to log a round", index);
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -74,6 +75,7 @@ class ShardDirector {
   void ReviewSeat(Position at);
   void ReviewMajority(uint32_t shard);
   void CompareDigests(Position at);
+  void NoteRebuild(const ReplicaRoster::Seat& seat);
   bool NewcomerIsClose(uint32_t shard) const;
   void CountVotes(uint32_t shard) { round_.CountVotes(shard, NewcomerIsClose(shard)); }
 
@@ -97,6 +99,7 @@ class ShardDirector {
 
   Stamp stamp_;
   std::vector<Shard> shards_;
+  std::map<Peer, std::pair<uint64_t, uint32_t>> rebuilds_noted_;  // A boot, and its count.
   bool available_ = false;
   bool newcomer_ready_ = false;
   Version committed_version_;

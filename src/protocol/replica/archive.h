@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "protocol/replica/served_shard.h"
@@ -24,6 +26,19 @@ class Archive {
   void Append(const std::vector<RoundPtr>& rounds, Done done);
   void AfterAppends(Done done);
 
+  // Call for each round that the ledger applies.
+  void OnCommitted(const Round& round);
+  // Whether the committed rounds after `version` have not been dropped from the log.
+  bool HasAllAfter(Version version) const { return version >= dropped_through_; }
+  // Gives `done` the first of them, about `max_bytes`. None if the disk keeps no log.
+  void ReadAfter(Version version, size_t max_bytes,
+                 std::function<void(const std::vector<RoundPtr>&)> done);
+  // The ledger has been replaced by an image's.
+  void Restart();
+  // Drops what the last snapshot covers, unless a peer needs it and the disk has room. The next
+  // snapshot drops it in any case.
+  void TrimLog(Version needed_after, const pb::Room& room);
+
   void SnapshotIfDue(const pb::Room& room);
   void Snapshot(Done done);
   // Makes a peer's image the snapshot. `done` must adopt it.
@@ -32,8 +47,15 @@ class Archive {
   bool snapshotting() const { return snapshotting_; }
   size_t queued_bytes() const { return queued_bytes_; }
   size_t logged_bytes() const { return logged_bytes_; }
+  Duration busy_time() const { return busy_time_; }
 
  private:
+  struct Cut {
+    Version version = 0;
+    size_t logged_bytes = 0;
+  };
+
+  void DropCovered();
   void DropLogThrough(Version version);
 
   const ReplicaConfig& config_;
@@ -43,6 +65,12 @@ class Archive {
   const pb::Promise& promise_;
   ServedShard& served_;
 
+  Version dropped_through_ = 0;
+  std::deque<RoundId> committed_;  // From the version after that one.
+  std::optional<Cut> covered_;     // By the last snapshot, and not yet dropped.
+  size_t logged_at_drop_ = 0;
+  Time busy_since_;
+  Duration busy_time_{};
   size_t queued_bytes_ = 0;
   size_t logged_bytes_ = 0;
   size_t logged_at_snapshot_ = 0;

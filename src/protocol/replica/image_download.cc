@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "protocol/timing/replication.h"
+
 namespace paceline {
 namespace {
 
 constexpr uint64_t kPiecesAhead = 4;
-constexpr Duration kFirstRetry = 250ms;
 constexpr int kMaxRetries = 4;
 
 }  // namespace
@@ -34,7 +35,10 @@ void ImageDownload::OnPiece(Peer from, Message message) {
 
 void ImageDownload::Tick() {
   if (failed_ || taken_ + arrived_.size() == requested_) return;
-  if (host_.Now() - waiting_since_ < kFirstRetry * (1 << retries_)) return;
+  if (const Progress progress = host_.ProgressWith(source_); progress.receiving) {
+    waiting_since_ = std::max(waiting_since_, progress.heard.value_or(waiting_since_));
+  }
+  if (host_.Now() - waiting_since_ < timing::kImagePieceSilence * (1 << retries_)) return;
   waiting_since_ = host_.Now();
   failed_ = ++retries_ > kMaxRetries;
   for (uint64_t piece = taken_; piece < requested_ && !failed_; ++piece) {

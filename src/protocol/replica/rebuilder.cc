@@ -2,12 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "protocol/timing/replication.h"
+
 namespace paceline {
-namespace {
-
-constexpr Duration kReminderInterval = 1s;
-
-}  // namespace
 
 Rebuilder::Rebuilder(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
                      Archive& archive, Ended ended)
@@ -35,9 +32,10 @@ void Rebuilder::Tick() {
 
 // The source keeps the rounds that follow the image for as long as it hears from us.
 void Rebuilder::RemindSource(Attempt& attempt) {
-  if (attempt.download.version() == 0 || host_.Now() - attempt.reminded < kReminderInterval) return;
+  if (attempt.download.version() == 0 || host_.Now() - attempt.reminded < timing::kLendingReminder)
+    return;
   attempt.reminded = host_.Now();
-  Message message;
+  Message message{.urgent = true};
   message.envelope.mutable_fetch()->set_have_version(attempt.download.version());
   message.envelope.mutable_fetch()->set_later(true);
   host_.Send(attempt.download.source(), std::move(message));
@@ -65,6 +63,7 @@ void Rebuilder::Continue() {
   }
   std::optional<Payload> piece = download.Next();
   if (!piece) return;
+  if (!std::exchange(attempt_->has_piece, true)) ++images_;
   attempt_->loading = true;
   host_.Run(
       Lane::kSnapshot, [loader, piece = *std::move(piece)] { loader->Add(piece); },

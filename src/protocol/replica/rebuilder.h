@@ -23,12 +23,15 @@ class Rebuilder {
   void OnPiece(Peer from, Message message);
   void Tick();
   bool running() const { return attempt_.has_value(); }
+  // How many images have begun to arrive.
+  uint32_t images() const { return images_; }
 
  private:
   struct Attempt {
     ImageDownload download;
     std::shared_ptr<ImageLoader> loader;
     bool loading = false;
+    bool has_piece = false;
     Time reminded;
   };
 
@@ -41,6 +44,7 @@ class Rebuilder {
   Archive& archive_;
   Ended ended_;
   std::optional<Attempt> attempt_;
+  uint32_t images_ = 0;
 };
 
 }  // namespace paceline

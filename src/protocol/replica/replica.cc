@@ -6,6 +6,7 @@
 
 #include "model/bf16.h"
 #include "model/slice.h"
+#include "protocol/replica/round_memory.h"
 #include "protocol/wire/seal.h"
 
 namespace paceline {
@@ -25,8 +26,9 @@ Replica::Replica(ReplicaConfig config, ReplicaHost& host, Disk& disk)
       desk_(config_, host, ledger_, directive_, intake_, served_, [this] { return CaughtUp(); }),
       shelf_(host, served_, ledger_),
       archive_(config_, host, disk, ledger_, promise_, served_),
-      supplier_(config_, host, tree_, peers_),
-      fetcher_(host, ledger_, peers_),
+      watch_(host, peers_),
+      supplier_(config_, host, tree_, archive_, peers_),
+      fetcher_(host, ledger_, peers_, watch_),
       rebuilder_(config_, host, ledger_, archive_, std::bind_front(&Replica::OnRebuildEnded, this)),
       heartbeat_(host, config_.shard.count, [this] { return Report(); }) {
   LoadFromDisk(disk);
@@ -92,16 +94,15 @@ void Replica::OnNodeMessage(Peer from, Message message) {
   const pb::Envelope& envelope = message.envelope;
   switch (envelope.body_case()) {
     case pb::Envelope::BODY_NOT_SET:
+    case pb::Envelope::kDirective:
+      OnCoordinatorMessage(from, message);
       return heartbeat_.OnGreeting(from);
+    case pb::Envelope::kRelay:
+      return OnRelay(from, std::move(message));
+    case pb::Envelope::kPulse:
+      return OnPulse(from, envelope.pulse());
     case pb::Envelope::kAssignment:  // A late answer to its offer, from when it was a spare.
       return;
-    case pb::Envelope::kDirective:
-      OnDirective(from, envelope.directive());
-      return heartbeat_.OnGreeting(from);
-    case pb::Envelope::kInstalment:
-      return intake_.SumAhead(envelope.instalment());
-    case pb::Envelope::kSeal:
-      return OnSeal(message);
     case pb::Envelope::kPromiseRequest:
       return OnPromiseRequest(from, envelope.promise_request());
     case pb::Envelope::kLedgerRequest:
@@ -114,15 +115,37 @@ void Replica::OnNodeMessage(Peer from, Message message) {
     case pb::Envelope::kImagePiece:
       return rebuilder_.OnPiece(from, std::move(message));
     default:
+      return OnCoordinatorMessage(from, message);
+  }
+}
+
+// These may also come by way of a peer.
+void Replica::OnCoordinatorMessage(Peer from, const Message& message) {
+  const pb::Envelope& envelope = message.envelope;
+  switch (envelope.body_case()) {
+    case pb::Envelope::BODY_NOT_SET:
+      return;
+    case pb::Envelope::kDirective:
+      OnDirective(from, envelope.directive());
+      // Cut off from the primary, it must fetch every round, and readers are waiting.
+      if (!IsPrimary() && watch_.HearsAny() && !watch_.Hears(peers_.front())) CatchUp();
+      return;
+    case pb::Envelope::kInstalment:
+      return intake_.SumAhead(envelope.instalment());
+    case pb::Envelope::kSeal:
+      return OnSeal(message);
+    default:
       throw InvalidArgument("a replica cannot take this kind of message");
   }
 }
 
 void Replica::Tick() {
+  WatchPeers();
   heartbeat_.Tick();
   CatchUp();
   shelf_.Tick();
-  supplier_.Trim(served_.summary().bytes);
+  supplier_.Trim(served_.summary().bytes, room_);
+  archive_.TrimLog(supplier_.NeededFromLog(), room_);
   intake_.DropSettled();
   desk_.Tick();
 }
@@ -175,6 +198,7 @@ void Replica::OnRounds(Peer from, const Message& message) {
   Commit(rounds.committed_round());
   if (rounds.fetched() && !rounds.has_more() && !rebuilder_.running()) OnNothingMissing();
   const bool progressed = !held.empty() || ledger_.version() > before;
+  if (!rounds.fetched() && !progressed && Lacking()) fetcher_.OnGap(from);
   if (rounds.fetched() && progressed && !Overloaded()) Fetch();
 }
 
@@ -183,7 +207,7 @@ void Replica::Hold(const std::vector<RoundPtr>& rounds) {
   // Not always the last: an abandoned round may follow one that had waited for its parent.
   const RoundSummary summary = Summarize(**std::ranges::max_element(rounds, {}, &Round::id));
   if (summary.id > received_.id) received_ = summary;
-  fetcher_.OnProgress(received_.bytes);
+  fetcher_.OnProgress();
   if (!IsStale(summary.id)) tree_.DropRivalsOf(summary.id);
   archive_.Append(rounds, [this, summary] {
     if (summary.id <= logged_.id) return;
@@ -201,11 +225,12 @@ void Replica::Commit(RoundId id) {
   if (rounds.empty()) return;
   for (const RoundPtr& round : rounds) {
     RoundEffect effect = ledger_.Apply(round->manifest);
+    archive_.OnCommitted(*round);
     const bool checkpoint = effect.checkpoint && floor_ && ledger_.version() > *floor_;
     served_.Apply(round, std::move(effect), ledger_);
     if (checkpoint) shelf_.Keep();
   }
-  supplier_.Trim(served_.summary().bytes);
+  supplier_.Trim(served_.summary().bytes, room_);
   intake_.DropSettled();
   desk_.RetryParked();
 }
@@ -222,7 +247,8 @@ bool Replica::Lacking() const {
 }
 
 bool Replica::Overloaded() const {
-  return archive_.queued_bytes() + served_.queued_bytes() > config_.max_backlog_bytes;
+  return std::max(archive_.queued_bytes(), served_.queued_bytes()) >
+         MostQueuedBytes(config_, room_);
 }
 
 void Replica::CatchUp() {
@@ -230,7 +256,7 @@ void Replica::CatchUp() {
   if (distrusts_tables_) {
     if (const auto source = fetcher_.NextSource()) rebuilder_.Start(*source);
   } else if (!Lacking()) {
-    fetcher_.OnProgress(received_.bytes);
+    fetcher_.OnProgress();
     fetcher_.ForgetLender();
     OnNothingMissing();
   } else if (fetcher_.FetchIsDue(/*in_a_hurry=*/!CaughtUp()) && !Overloaded()) {
@@ -255,13 +281,14 @@ void Replica::OnRebuildEnded(const ImageLoader* image, Peer source) {
     const auto nothing = [] {};
     host_.Run(Lane::kApply, nothing, [this] { distrusts_tables_ = false; });
   }
-  fetcher_.OnProgress(received_.bytes);
+  fetcher_.OnProgress();
   fetcher_.OnAnswer(source, /*has_more=*/true);
   Fetch();
 }
 
 void Replica::Adopt(const ImageLoader& image) {
   ledger_ = Ledger(image.ledger());
+  archive_.Restart();
   served_.Replace(image.shard(), ledger_);
   Hold(tree_.Restart(ledger_.round(), ledger_.version()));
   Commit(ledger_.round());

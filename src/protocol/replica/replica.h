@@ -9,19 +9,21 @@
 #include "protocol/replica/heartbeat.h"
 #include "protocol/replica/image_shelf.h"
 #include "protocol/replica/intake.h"
+#include "protocol/replica/peer_watch.h"
 #include "protocol/replica/rebuilder.h"
 #include "protocol/replica/replica_host.h"
 #include "protocol/replica/round_fetcher.h"
 #include "protocol/replica/round_supplier.h"
 #include "protocol/replica/round_tree.h"
 #include "protocol/replica/served_shard.h"
+#include "protocol/timing/replication.h"
 
 namespace paceline {
 
 // One replica of one shard.
 class Replica {
  public:
-  static constexpr Duration kTick = 50ms;
+  static constexpr Duration kTick = timing::kReplicaTick;
 
   // Loads the snapshot and replays the log, on the calling thread.
   Replica(ReplicaConfig config, ReplicaHost& host, Disk& disk);
@@ -51,6 +53,7 @@ class Replica {
   // replica.cc: the life of a round.
   void LoadFromDisk(Disk& disk);
   void OnNodeMessage(Peer from, Message message);
+  void OnCoordinatorMessage(Peer from, const Message& message);
   void OnImageRequest(Sender from, const pb::ImageRequest& request);
   void OnSeal(const Message& message);
   void OnRounds(Peer from, const Message& message);
@@ -66,8 +69,11 @@ class Replica {
   bool Overloaded() const;
   static RoundSummary Summarize(const Round& round);
 
-  // replica_votes.cc: what it tells and promises the coordinator.
+  // replica_votes.cc: what it tells its peers, and tells and promises the coordinator.
   void OnDirective(Peer from, const pb::Directive& directive);
+  void OnRelay(Peer from, Message message);
+  void OnPulse(Peer from, const pb::Pulse& pulse);
+  void WatchPeers();
   void OnPromiseRequest(Peer from, const pb::Promise& asked);
   void OnLedgerRequest(Peer from, RoundId round);
   void OnStatusRequest(Peer from);
@@ -96,6 +102,8 @@ class Replica {
   RoundId missing_ = 0;
   RoundSummary received_;
   RoundSummary logged_;
+  Time ticked_;
+  Duration link_time_{};
 
   Ledger ledger_;  // At the tree's root. The served tables follow a little behind.
   RoundTree tree_;
@@ -104,6 +112,7 @@ class Replica {
   FrontDesk desk_;
   ImageShelf shelf_;
   Archive archive_;
+  PeerWatch watch_;
   RoundSupplier supplier_;
   RoundFetcher fetcher_;
   Rebuilder rebuilder_;

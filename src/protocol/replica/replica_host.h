@@ -21,6 +21,8 @@ class Disk {
   virtual void DropThrough(Version version) = 0;
   // Called once, before any Append. Visits the records in order and cuts the log at a bad one.
   virtual void ReadLog(const std::function<void(Payload)>& visit) = 0;
+  // Visits, in order and until `visit` returns false, the records that are kept beyond a version.
+  virtual void ScanLog(Version /*after*/, const std::function<bool(Payload)>& /*visit*/) {}
 
   // Replaces the snapshot, whole or not at all.
   virtual void WriteSnapshot(const ShardImage& image) = 0;
@@ -52,7 +54,8 @@ struct ReplicaConfig {
   // A snapshot is due once the log passes this, and several times the shard's size, if the disk
   // allows.
   size_t min_log_bytes = size_t{64} << 20;
-  // Applied rounds kept in memory for a lagging peer: the shard's size, within these limits.
+  // Applied rounds kept in memory in any case: the shard's size, within these limits. A peer that
+  // lags gets more. round_memory.h holds all of these within the replica's memory.
   size_t min_recent_bytes = size_t{4} << 20;
   size_t max_recent_bytes = size_t{256} << 20;
   // A replica with this much still to log or apply, or to send to a backup, skips rounds.

@@ -1,5 +1,6 @@
-// The part of a replica that reports to the coordinator, and makes it promises.
+// The part of a replica that reports to its peers and the coordinator, and makes promises.
 #include <algorithm>
+#include <utility>
 
 #include "protocol/ledger/describe.h"
 #include "protocol/replica/replica.h"
@@ -25,6 +26,37 @@ void Replica::OnDirective(Peer from, const pb::Directive& directive) {
     if (directive.answer()) heartbeat_.Beat();
   }
   Commit(directive.committed_round());  // True, whoever says it.
+}
+
+void Replica::OnRelay(Peer from, Message message) {
+  const pb::Relay& relay = message.envelope.relay();
+  if (relay.replica() == 0) return heartbeat_.Forward(relay);
+  if (relay.replica() != PeerOfNode(config_.node.name())) {
+    const auto peer = std::ranges::find(peers_, relay.replica());
+    message.urgent = true;
+    if (peer != peers_.end()) host_.Send(*peer, std::move(message));
+    return;
+  }
+  Message inner{.payload = std::move(message.payload)};
+  if (!inner.envelope.ParseFromString(relay.envelope())) throw InvalidArgument("malformed relay");
+  heartbeat_.OnRelayed(relay.coordinator(), from);
+  OnCoordinatorMessage(relay.coordinator(), inner);
+}
+
+void Replica::OnPulse(Peer from, const pb::Pulse& pulse) {
+  if (pulse.shard() != config_.shard.index) return;
+  watch_.OnPulse(from, pulse);
+  supplier_.OnPulse(from, pulse.have_version());
+}
+
+void Replica::WatchPeers() {
+  pb::Pulse pulse;
+  pulse.set_shard(config_.shard.index);
+  pulse.set_deaf(!heartbeat_.HearsActive() && !watch_.HearsAny());
+  pulse.set_have_version(ledger_.version());
+  watch_.Tick(std::move(pulse));
+  const Duration tick = std::min(host_.Now() - std::exchange(ticked_, host_.Now()), 2 * kTick);
+  if (watch_.in_transit() || intake_.WaitsForLink()) link_time_ += tick;
 }
 
 void Replica::MeetPeers() {
@@ -135,6 +167,10 @@ pb::ReplicaBeat Replica::Report() const {
   beat.set_missing_round(missing_);
   beat.set_received_round(received_.id);
   beat.set_received_bytes(received_.bytes);
+  beat.set_rebuilds(rebuilder_.images());
+  // A backup that is busy with earlier rounds is on its way to this one too.
+  beat.set_progress(archive_.logged_bytes() + served.version);
+  watch_.Report(beat);
   pb::ReplicaTotals& totals = *beat.mutable_totals();
   *totals.mutable_room() = room_;
   totals.set_rows(served.rows);
@@ -142,6 +178,8 @@ pb::ReplicaBeat Replica::Report() const {
   totals.set_staged_bytes(intake_.staged_bytes());
   totals.set_pushed_bytes(intake_.pushed_bytes());
   totals.set_logged_bytes(archive_.logged_bytes());
+  totals.set_disk_seconds(ToSeconds(archive_.busy_time()));
+  totals.set_link_seconds(ToSeconds(link_time_));
   totals.set_reads(served_.reads());
   return beat;
 }

@@ -1,50 +1,60 @@
 #include "protocol/replica/round_fetcher.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "protocol/timing/replication.h"
 
 namespace paceline {
-namespace {
-
-constexpr Duration kArrivalPatience = 25ms;
-constexpr Duration kFetchPatience = 150ms;
-constexpr Duration kSlowestByte = 20ns;
-// For a silent peer, once another has refused. A lender is known to have the rounds.
-constexpr Duration kPeerPatience = 500ms;
-constexpr Duration kLenderPatience = 5s;
-
-}  // namespace
 
 std::optional<Peer> RoundFetcher::NextSource() {
   if (peers_.empty()) return std::nullopt;
   const size_t first = lender_ ? std::ranges::find(peers_, *lender_) - peers_.begin() : 0;
-  return peers_[(first + unanswered_++) % peers_.size()];
-}
-
-Duration RoundFetcher::TimeInFlight() const {
-  return kSlowestByte * static_cast<int64_t>(round_bytes_);
+  while (true) {
+    const Peer peer = peers_[(first + unanswered_++) % peers_.size()];
+    if (watch_.Hears(peer) || !watch_.HearsAny()) return peer;
+  }
 }
 
 bool RoundFetcher::FetchIsDue(bool in_a_hurry) {
-  const bool may_arrive = !in_a_hurry && !lender_;
-  if (!fetch_at_) fetch_at_ = host_.Now() + (may_arrive ? kArrivalPatience + TimeInFlight() : 0s);
-  return host_.Now() >= *fetch_at_;
+  if (peers_.empty()) return false;
+  const Peer awaited = asked_.value_or(peers_.front());
+  if (!fetch_at_) {
+    const bool may_arrive = !in_a_hurry && !lender_ && watch_.Hears(awaited);
+    fetch_at_ = host_.Now() + (may_arrive ? Patience(timing::kRoundArrival) : 0s);
+  }
+  if (host_.Now() < *fetch_at_) return false;
+  if (gap_) return true;
+  // However slowly its bytes come, a second copy would only share their link.
+  const Progress progress = host_.ProgressWith(awaited);
+  return !progress.receiving || host_.Now() - progress.heard.value_or(Time()) >
+                                    timing::StretchedBy(watch_.round_trip(), timing::kFetchSilence);
 }
 
 void RoundFetcher::Fetch(RoundId want) {
-  const std::optional<Peer> source = NextSource();
-  if (!source) return;
-  Message message;
-  message.envelope.mutable_fetch()->set_have_version(ledger_.version());
-  message.envelope.mutable_fetch()->set_want_round(want);
-  host_.Send(*source, std::move(message));
-  fetch_at_ = host_.Now() + kFetchPatience + TimeInFlight();
+  const bool gap = std::exchange(gap_, false);
+  asked_ = NextSource();
+  if (!asked_) return;
+  Message message{.urgent = true};
+  pb::Fetch& fetch = *message.envelope.mutable_fetch();
+  fetch.set_have_version(ledger_.version());
+  fetch.set_want_round(want);
+  fetch.set_gap(gap);
+  host_.Send(*asked_, std::move(message));
+  fetch_at_ = host_.Now() + Patience(timing::kFetchSilence);
 }
 
-void RoundFetcher::OnProgress(size_t bytes) {
+void RoundFetcher::OnProgress() {
   fetch_at_.reset();
+  asked_.reset();
+  gap_ = false;
   unanswered_ = 0;
-  round_bytes_ = bytes;
   refusers_.clear();
+}
+
+// Its bytes are then no sign that the missing round is coming. It stops them once it is asked.
+void RoundFetcher::OnGap(Peer from) {
+  if (asked_.value_or(from) == from) gap_ = true;
 }
 
 void RoundFetcher::OnAnswer(Peer from, bool has_more) {
@@ -59,8 +69,10 @@ bool RoundFetcher::OnRefusal(Peer from) {
   OnAnswer(from, /*has_more=*/false);
   if (refusers_.empty()) first_refusal_ = host_.Now();
   if (refusers_.insert(from).second) fetch_at_ = host_.Now();
+  const Duration wait = lender_ ? timing::kRefusalWaitWithLender
+                                : timing::StretchedBy(watch_.round_trip(), timing::kRefusalWait);
   return std::ranges::all_of(peers_, [&](Peer peer) { return refusers_.contains(peer); }) ||
-         host_.Now() - first_refusal_ > (lender_ ? kLenderPatience : kPeerPatience);
+         host_.Now() - first_refusal_ > wait;
 }
 
 }  // namespace paceline

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "protocol/ledger/ledger.h"
-#include "protocol/replica/replica_host.h"
+#include "protocol/replica/peer_watch.h"
 
 namespace paceline {
 
@@ -13,17 +13,20 @@ namespace paceline {
 class RoundFetcher {
  public:
   // `peers` has the primary first.
-  RoundFetcher(Host& host, const Ledger& ledger, const std::vector<Peer>& peers)
-      : host_(host), ledger_(ledger), peers_(peers) {}
+  RoundFetcher(Host& host, const Ledger& ledger, const std::vector<Peer>& peers,
+               const PeerWatch& watch)
+      : host_(host), ledger_(ledger), peers_(peers), watch_(watch) {}
 
-  // Each peer in turn. None before the first directive.
+  // Each peer in turn, of those that can be heard if any can. None before the first directive.
   std::optional<Peer> NextSource();
 
-  // Whether a missing round has had time to arrive by itself, or the last fetch to be answered.
+  // False while a missing round, or the answer to the last fetch, may be on its way.
   bool FetchIsDue(bool in_a_hurry);
   void Fetch(RoundId want);
-  // Call when something arrives, or nothing is missing. `bytes` is the size of the newest round.
-  void OnProgress(size_t bytes);
+  // Call when a round is gained, or nothing is missing.
+  void OnProgress();
+  // `from` has sent a round that follows a missing one.
+  void OnGap(Peer from);
   // Whether `from` has more rounds than it sent. If so it keeps them, and is asked first.
   void OnAnswer(Peer from, bool has_more);
   void ForgetLender() { lender_.reset(); }
@@ -31,14 +34,16 @@ class RoundFetcher {
   bool OnRefusal(Peer from);
 
  private:
-  Duration TimeInFlight() const;
+  Duration Patience(Duration when_idle) const { return when_idle + 4 * watch_.round_trip(); }
 
   Host& host_;
   const Ledger& ledger_;
   const std::vector<Peer>& peers_;
+  const PeerWatch& watch_;
   std::optional<Peer> lender_;
+  std::optional<Peer> asked_;
+  bool gap_ = false;
   size_t unanswered_ = 0;
-  size_t round_bytes_ = 0;
   std::optional<Time> fetch_at_;
   std::set<Peer> refusers_;
   Time first_refusal_;

@@ -2,84 +2,133 @@
 
 #include <algorithm>
 
+#include "protocol/replica/round_memory.h"
+#include "protocol/timing/replication.h"
+
 namespace paceline {
 namespace {
 
 constexpr size_t kFetchBytes = size_t{16} << 20;
 // Freeing gigabytes in one go would hold up the heartbeat.
 constexpr size_t kMostFreedAtOnce = size_t{64} << 20;
-constexpr Duration kStragglerSilence = 30s;
 
 }  // namespace
 
 void RoundSupplier::Broadcast(const RoundPtr& round) {
-  Message prepare;
-  pb::Rounds& rounds = *prepare.envelope.mutable_rounds();
-  rounds.set_shard(config_.shard.index);
-  rounds.set_committed_round(tree_.root());
-  EncodeRounds({&round, 1}, *rounds.mutable_rounds(), prepare.payload);
+  pb::Rounds header;
+  header.set_committed_round(tree_.root());
   for (const Peer peer : peers_) {
-    if (stragglers_.contains(peer) || host_.Backlog(peer) >= config_.max_backlog_bytes) continue;
-    host_.Send(peer, prepare);
+    Borrower& borrower = borrowers_[peer];
+    // Once it misses one round, the next are of no use to it.
+    if (host_.Backlog(peer) >= std::min(config_.max_backlog_bytes, most_kept_bytes_)) {
+      borrower.straggles = true;
+    }
+    if (!borrower.straggles) Send(peer, header, {round});
   }
 }
 
 void RoundSupplier::OnFetch(Peer from, const pb::Fetch& fetch) {
-  if (fetch.later()) return OnStraggler(from, fetch.have_version());
-  if (AnswerMayBeQueued(from, fetch.have_version())) return;
-  Message message;
-  pb::Rounds& reply = *message.envelope.mutable_rounds();
-  reply.set_shard(config_.shard.index);
-  reply.set_fetched(true);
-  if (!tree_.HasAllAfter(fetch.have_version())) {
-    OnStraggler(from, fetch.have_version());
-    reply.set_too_old(true);
-    return host_.Send(from, std::move(message));
-  }
-  std::vector<RoundPtr> rounds = tree_.RecentAfter(fetch.have_version(), kFetchBytes);
-  last_answered_[from] = fetch.have_version();
-  reply.set_committed_round(rounds.empty() ? tree_.root() : rounds.back()->id());
-  reply.set_has_more(reply.committed_round() != tree_.root());
-  if (reply.has_more()) {
-    OnStraggler(from, fetch.have_version());
-  } else {
-    stragglers_.erase(from);
+  const Version have = fetch.have_version();
+  if (fetch.later()) return OnStraggler(from, have);
+  if (AnswerMayBeQueued(from, fetch)) return;
+  OnStraggler(from, have);
+  if (!tree_.HasAllAfter(have)) return AnswerFromLog(from, have);
+
+  std::vector<RoundPtr> rounds = tree_.RecentAfter(have, kFetchBytes);
+  pb::Rounds header;
+  header.set_fetched(true);
+  header.set_committed_round(rounds.empty() ? tree_.root() : rounds.back()->id());
+  header.set_has_more(header.committed_round() != tree_.root());
+  borrowers_[from].answered = have;
+  if (!header.has_more()) {
+    borrowers_[from].straggles = false;
     // Lacking the round itself, it may still have a parent that the asker needs.
     for (const auto& [id, round] : tree_.above()) {
-      const bool wanted = id <= fetch.want_round() && round->version() > fetch.have_version();
-      if (wanted) rounds.push_back(round);
+      if (id <= fetch.want_round() && round->version() > have) rounds.push_back(round);
     }
   }
-  EncodeRounds(rounds, *reply.mutable_rounds(), message.payload);
-  host_.Send(from, std::move(message));
+  Send(from, std::move(header), rounds);
 }
 
-// A straggler is sent only what it asks for. Anyone else's queue may hold the newest rounds.
-bool RoundSupplier::AnswerMayBeQueued(Peer to, Version have) const {
+void RoundSupplier::AnswerFromLog(Peer to, Version have) {
+  // One that has nothing is not merely behind, and the log may be many times the tables' size.
+  if (have == 0 || !archive_.HasAllAfter(have)) return Refuse(to);
+  borrowers_[to].awaits_log = true;
+  archive_.ReadAfter(have, kFetchBytes, [this, to, have](const std::vector<RoundPtr>& rounds) {
+    Borrower& borrower = borrowers_[to];
+    borrower.awaits_log = false;
+    if (rounds.empty()) return Refuse(to);
+    borrower.answered = have;
+    pb::Rounds header;
+    header.set_fetched(true);
+    header.set_committed_round(rounds.back()->id());
+    header.set_has_more(true);
+    Send(to, std::move(header), rounds);
+  });
+}
+
+void RoundSupplier::Send(Peer to, pb::Rounds header, const std::vector<RoundPtr>& rounds) {
+  Message message;
+  header.set_shard(config_.shard.index);
+  EncodeRounds(rounds, *header.mutable_rounds(), message.payload);
+  *message.envelope.mutable_rounds() = std::move(header);
+  host_.Send(to, std::move(message));
+}
+
+void RoundSupplier::Refuse(Peer to) {
+  pb::Rounds header;
+  header.set_fetched(true);
+  header.set_too_old(true);
+  Send(to, std::move(header), {});
+}
+
+// The queue of a peer that does not straggle may hold the very rounds that it asks for.
+bool RoundSupplier::AnswerMayBeQueued(Peer to, const pb::Fetch& fetch) {
+  const Borrower& borrower = borrowers_[to];
+  if (borrower.awaits_log) return true;
   if (host_.Backlog(to) == 0) return false;
-  const auto last = last_answered_.find(to);
-  return (last != last_answered_.end() && last->second == have) ||
-         (!stragglers_.contains(to) && tree_.HasAllAfter(have));
+  return borrower.answered == fetch.have_version() || (!borrower.straggles && !fetch.gap());
+}
+
+void RoundSupplier::OnPulse(Peer peer, Version version) {
+  Borrower& borrower = borrowers_[peer];
+  borrower.heard = host_.Now();
+  // A straggler may be taking an image, and then needs only what follows that.
+  borrower.version = borrower.straggles ? std::max(borrower.version, version) : version;
+  if (version >= tree_.root_version()) borrower.straggles = false;
 }
 
 void RoundSupplier::OnStraggler(Peer peer, Version version) {
-  stragglers_[peer] = {version, host_.Now()};
+  Borrower& borrower = borrowers_[peer];
+  borrower.version = version;
+  borrower.heard = host_.Now();
+  borrower.straggles = true;
 }
 
-void RoundSupplier::Trim(size_t table_bytes) {
-  const Time expired = host_.Now() - kStragglerSilence;
-  std::erase_if(stragglers_, [&](const auto& entry) { return entry.second.heard < expired; });
+void RoundSupplier::Trim(size_t table_bytes, const pb::Room& room) {
+  const Time expired = host_.Now() - timing::kLendingSilence;
+  std::erase_if(borrowers_, [&](const auto& entry) { return entry.second.heard < expired; });
   Version needed_after = UINT64_MAX;
-  for (const auto& [peer, straggler] : stragglers_) {
-    if (tree_.HasAllAfter(straggler.version))
-      needed_after = std::min(needed_after, straggler.version);
+  for (const auto& [peer, borrower] : borrowers_) {
+    if (tree_.HasAllAfter(borrower.version)) {
+      needed_after = std::min(needed_after, borrower.version);
+    }
   }
-  const size_t usual = std::clamp(table_bytes, config_.min_recent_bytes, config_.max_recent_bytes);
+  const size_t usual = UsuallyKeptBytes(config_, table_bytes, room);
   const size_t held = tree_.recent_bytes();
   tree_.TrimRecent(std::max(usual, held - std::min(held, kMostFreedAtOnce)), needed_after);
-  // A peer that takes bytes faster than the job writes them falls behind by less than the tables'
-  // size while it downloads them, and as much again while it saves them.
-  tree_.TrimRecent(std::max(config_.max_recent_bytes, 2 * table_bytes));
+  most_kept_bytes_ = MostKeptBytes(config_, table_bytes, room);
+  tree_.TrimRecent(most_kept_bytes_);
+}
+
+Version RoundSupplier::NeededFromLog() const {
+  Version needed_after = UINT64_MAX;
+  for (const auto& [peer, borrower] : borrowers_) {
+    if (borrower.version > 0 && archive_.HasAllAfter(borrower.version)) {
+      needed_after = std::min(needed_after, borrower.version);
+    }
+  }
+  return needed_after;
 }
 
 }  // namespace paceline

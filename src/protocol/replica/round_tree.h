@@ -13,6 +13,7 @@ namespace paceline {
 class RoundTree {
  public:
   RoundId root() const { return root_; }
+  Version root_version() const { return root_version_; }
   bool Holds(RoundId id) const { return id == root_ || above_.contains(id); }
   const std::map<RoundId, RoundPtr>& above() const { return above_; }
 

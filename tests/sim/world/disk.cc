@@ -39,6 +39,13 @@ void SimulatedDisk::ReadLog(const std::function<void(Payload)>& visit) {
   for (const Record& record : contents_.log) visit(record.parts);
 }
 
+void SimulatedDisk::ScanLog(Version after, const std::function<bool(Payload)>& visit) {
+  world_.Count("rounds read from the log");
+  for (const Record& record : contents_.log) {
+    if (record.version > after && !visit(record.parts)) return;
+  }
+}
+
 void SimulatedDisk::WriteSnapshot(const ShardImage& image) {
   Write([&] {
     auto& pieces = contents_.snapshot.emplace();

@@ -32,6 +32,7 @@ class SimulatedDisk : public Disk {
   void Append(Version version, const Payload& record) override;
   void DropThrough(Version version) override;
   void ReadLog(const std::function<void(Payload)>& visit) override;
+  void ScanLog(Version after, const std::function<bool(Payload)>& visit) override;
   void WriteSnapshot(const ShardImage& image) override;
   bool ReadSnapshot(const std::function<void(Payload)>& visit) override;
 
