@@ -15,6 +15,11 @@ class Rebuild : public Story {
     plan_.limits.min_log_bytes = size_t{1} << 30;
   }
 
+  void StartWithoutLogs(int workers) {
+    Start(workers);
+    for (ReplicaProcess& replica : job_->replicas()) replica.disk().HideLogFromPeers();
+  }
+
   // Counts the images that `replica` has downloaded, and loses the messages that `lose` picks.
   void Watch(const ReplicaProcess& replica,
              std::function<bool(const Process& to, const pb::Envelope&)> lose) {
@@ -46,7 +51,7 @@ class Rebuild : public Story {
 };
 
 TEST_F(Rebuild, TakesOneImageThoughItsSourceIsSlowToSendTheLaterRounds) {
-  Start(3);
+  StartWithoutLogs(3);
   RunFor(3s);
   ReplicaProcess& wiped = job_->Backup(0, 1);
   bool source_is_busy = true;
@@ -67,7 +72,7 @@ TEST_F(Rebuild, TakesOneImageThoughItsSourceIsSlowToSendTheLaterRounds) {
 }
 
 TEST_F(Rebuild, TakesOneImageThoughSavingItTakesMinutes) {
-  Start(3);
+  StartWithoutLogs(3);
   RunFor(3s);
   ReplicaProcess& wiped = job_->Backup(0, 1);
   Watch(wiped, [&](const Process&, const pb::Envelope& envelope) {
@@ -104,7 +109,8 @@ TEST_F(Rebuild, TakesNoImageWhileOnePeerHasTheRounds) {
 }
 
 TEST_F(Rebuild, AReplicaThatNeedsAnImageIsNotMadePrimary) {
-  Start(3);
+  plan_.limits.max_recent_bytes = 1;
+  StartWithoutLogs(3);
   ReplicaProcess& primary = job_->Primary(0);
   ReplicaProcess& behind = job_->Backup(0, 1);
   ReplicaProcess& other = job_->Backup(0, 2);

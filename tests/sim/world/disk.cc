@@ -40,6 +40,7 @@ void SimulatedDisk::ReadLog(const std::function<void(Payload)>& visit) {
 }
 
 void SimulatedDisk::ScanLog(Version after, const std::function<bool(Payload)>& visit) {
+  if (hides_log_) return;
   world_.Count("rounds read from the log");
   for (const Record& record : contents_.log) {
     if (record.version > after && !visit(record.parts)) return;

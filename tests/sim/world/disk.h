@@ -38,6 +38,8 @@ class SimulatedDisk : public Disk {
 
   // The next write never returns, and may or may not have reached the disk.
   void set_tear_next_write(bool tear) { tear_next_write_ = tear; }
+  // As with `memory` durability, where only a peer's memory can spare a backup an image.
+  void HideLogFromPeers() { hides_log_ = true; }
   // Change it only while the process is down.
   Contents& contents() { return contents_; }
 
@@ -48,6 +50,7 @@ class SimulatedDisk : public Disk {
   SyncListener on_sync_;
   Contents contents_;
   bool tear_next_write_ = false;
+  bool hides_log_ = false;
 };
 
 }  // namespace paceline::sim
