@@ -3,20 +3,26 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/flow/rank.h"
+#include "protocol/timing/staging.h"
+
 namespace paceline {
 namespace {
 
-constexpr Duration kQuickestHedge = 30ms;
-constexpr Duration kSlowestRetry = 2s;
+size_t AnswerBytes(const Payload& query) {
+  size_t bytes = 0;
+  for (const Section& section : DecodeSlice(query)) bytes += AnswerTo(section).bytes();
+  return bytes;
+}
 
 }  // namespace
 
 Reader::Reader(Host& host, const JobView& job)
     : host_(host),
       job_(job),
-      homes_(job.shards),
-      served_before_(job.shards),
-      answers_large_(job.shards) {}
+      choice_(host, job),
+      window_(kFewestClientTransfers),
+      served_before_(job.shards) {}
 
 uint64_t Reader::Start(std::vector<Payload> queries, MemberId member, std::optional<Clock> clock,
                        Version at_least, Version pinned) {
@@ -30,12 +36,20 @@ uint64_t Reader::Start(std::vector<Payload> queries, MemberId member, std::optio
   read.asks.resize(job_.shards);
   read.result.replies.resize(job_.shards);
   read.result.answers.resize(job_.shards);
-  for (size_t i = 0; i < queries.size(); ++i) {
-    const auto shard = static_cast<uint32_t>((i + job_.session % queries.size()) % queries.size());
+  for (uint32_t n = 0; n < queries.size(); ++n) {
+    const uint32_t shard = NthShard(job_.session, job_.shards, n);
     if (queries[shard].empty()) continue;
-    read.asks[shard] = {.query = std::move(queries[shard]), .seat = FirstSeat(shard)};
+    Ask& ask = read.asks[shard];
+    ask.bytes = AnswerBytes(queries[shard]);
+    ask.query = std::move(queries[shard]);
     ++read.unanswered;
-    Send(read, shard);
+    read.has_large = read.has_large || IsLarge(ask);
+    if (!IsLarge(ask)) SendFirst(read, shard);
+  }
+  if (read.has_large) {
+    *read.request.mutable_priority() =
+        PriorityAt(job_.ledger, clock.value_or(job_.ledger.minimum()));
+    FillWindow();
   }
   return last_id_;
 }
@@ -46,58 +60,102 @@ std::optional<ReadResult> Reader::Take(uint64_t id) {
   return std::move(reads_.extract(found).mapped().result);
 }
 
+void Reader::Cancel(uint64_t id) {
+  auto node = reads_.extract(id);
+  if (node.empty() || !node.mapped().has_large) return;
+  for (uint32_t shard = 0; shard < job_.shards; ++shard) EndTurns(node.mapped(), shard, {});
+  FillWindow();
+}
+
 std::vector<Buffer> Reader::TakePlaces(const pb::ReadReply& reply) {
   const auto found = reads_.find(reply.id());
   if (found == reads_.end() || reply.shard() >= found->second.places.size()) return {};
   return std::exchange(found->second.places[reply.shard()], {});
 }
 
-bool Reader::Serving(uint32_t shard, size_t seat) const {
-  return (job_.placement.shards(static_cast<int>(shard)).serving() >> seat & 1U) != 0;
-}
-
-size_t Reader::FirstSeat(uint32_t shard) const {
-  if (answers_large_[shard] || job_.PrimaryOf(shard) == 0) return homes_[shard];
-  return job_.placement.shards(static_cast<int>(shard)).primary();
+// The window is counted afresh from the first read. A shard that is away has no place in it.
+void Reader::FillWindow() {
+  InFlight open;
+  for (auto& [id, read] : reads_) {
+    for (uint32_t n = 0; read.has_large && n < job_.shards; ++n) {
+      const uint32_t shard = NthShard(job_.session, job_.shards, n);
+      Ask& ask = read.asks[shard];
+      if (!IsLarge(ask) || ask.query.empty() || ask.quiet) continue;
+      if (!ask.open()) {
+        if (!window_.Admits(open, ask.bytes)) continue;
+        ask.opened = host_.Now();
+        ask.crowd = open.bytes + ask.bytes;
+        SendFirst(read, shard);
+      }
+      open.Add(ask.bytes);
+    }
+  }
+  open_bytes_ = open.bytes;
 }
 
 // A hedge helps against one slow replica. If answers still come in, or many are missing, the cause
 // is likely one that they share, and a fleet's hedges, each with a dial, would feed it.
 Time Reader::HedgeTime(const Read& read, uint32_t shard) const {
   const Ask& ask = read.asks[shard];
-  const Duration first = std::max(kQuickestHedge, 3 * usual_);
   // The wait also doubles after each turn round the replicas.
   const size_t turns = std::min<size_t>((ask.tries - 1) / job_.replicas[shard].size(), 8);
+  if (IsLarge(ask))
+    return ask.moved +
+           std::min(timing::kLargeReadSilence * (1 << turns), timing::kSlowestReadRetry);
+  const Duration first = std::max(timing::kQuickestHedge, 3 * usual_);
   const Duration wait = first * static_cast<int64_t>(read.unanswered << turns);
-  return std::max(ask.sent, read.last_answer) + std::min(wait, std::max(first, kSlowestRetry));
+  return std::max(ask.moved, read.last_answer) +
+         std::min(wait, std::max(first, timing::kSlowestReadRetry));
 }
 
-void Reader::Send(Read& read, uint32_t shard) {
-  if (job_.replicas.empty()) return;
-  Ask& ask = read.asks[shard];
-  ++ask.tries;
-  ask.sent = host_.Now();
-  Message message{.payload = ask.query};
-  *message.envelope.mutable_read_request() = read.request;
-  host_.Send(job_.replicas[shard][ask.seat], std::move(message));
-}
-
-void Reader::SendElsewhere(Read& read, uint32_t shard) {
-  if (job_.replicas.empty()) return;
-  const size_t seats = job_.replicas[shard].size();
-  size_t& seat = read.asks[shard].seat;
-  // With none serving, as far as we know, this still moves on by one.
-  for (size_t step = 0; step <= seats; ++step) {
-    seat = (seat + 1) % seats;
-    if (Serving(shard, seat)) break;
+// The answer may be arriving, or the query still leaving.
+void Reader::Watch(Ask& ask, Peer replica) {
+  const Progress progress = host_.ProgressWith(replica);
+  if (progress.receiving && progress.heard > ask.moved) {
+    ask.moved = *progress.heard;
+    ask.quiet = false;
+  } else if (IsLarge(ask) && progress.undelivered_bytes > 0) {
+    ask.moved = std::max(ask.moved, host_.Now() - progress.stalled);
   }
-  Send(read, shard);
+}
+
+void Reader::Send(Read& read, uint32_t shard, size_t seat) {
+  Ask& ask = read.asks[shard];
+  ask.seat = seat;
+  ask.quiet = ask.tries++ > 0;
+  ask.moved = host_.Now();
+  Message message{.payload = ask.query};
+  pb::ReadRequest& request = *message.envelope.mutable_read_request() = read.request;
+  message.urgent = SizeOf(ask.query) <= kSmallPayloadBytes;
+  if (IsLarge(ask)) {
+    request.set_answer_bytes(ask.bytes);
+    ask.turns |= 1U << seat;
+  }
+  host_.Send(job_.replicas[shard][seat], std::move(message));
+}
+
+void Reader::SendFirst(Read& read, uint32_t shard) {
+  if (job_.replicas.empty()) return;
+  const Ask& ask = read.asks[shard];
+  Send(read, shard, choice_.First(shard, IsLarge(ask) || ask.bytes > kSmallPayloadBytes));
+}
+
+void Reader::EndTurns(Read& read, uint32_t shard, std::optional<size_t> answered_by) {
+  const uint32_t turns = std::exchange(read.asks[shard].turns, 0);
+  for (size_t seat = 0; turns != 0 && seat < job_.replicas[shard].size(); ++seat) {
+    if ((turns >> seat & 1U) == 0) continue;
+    Message message{.urgent = true};
+    pb::ReadRequest& request = *message.envelope.mutable_read_request();
+    request.set_id(read.request.id());
+    request.set_end(seat == answered_by ? pb::ReadRequest::RECEIVED : pb::ReadRequest::CANCELLED);
+    host_.Send(job_.replicas[shard][seat], std::move(message));
+  }
 }
 
 void Reader::OnUnavailable(Peer peer, Read& read, uint32_t shard) {
   const Ask& ask = read.asks[shard];
-  if (ask.query.empty() || job_.replicas.empty() || job_.replicas[shard][ask.seat] != peer) return;
-  if (ask.tries < job_.replicas[shard].size()) SendElsewhere(read, shard);
+  if (!ask.open() || job_.replicas[shard][ask.seat] != peer) return;
+  if (ask.tries < job_.replicas[shard].size()) Send(read, shard, choice_.After(shard, ask.seat));
 }
 
 // False if no replica is left to ask.
@@ -105,96 +163,135 @@ bool Reader::SeekSnapshot(Read& read, uint32_t shard, size_t lacking_seat) {
   Ask& ask = read.asks[shard];
   ask.lost |= 1U << lacking_seat;
   for (size_t seat = 0; seat < job_.replicas[shard].size(); ++seat) {
-    if ((ask.lost >> seat & 1U) != 0 || !Serving(shard, seat)) continue;
-    ask.seat = seat;
-    Send(read, shard);
+    if ((ask.lost >> seat & 1U) != 0 || !choice_.Serving(shard, seat)) continue;
+    EndTurns(read, shard, {});
+    Send(read, shard, seat);
     return true;
   }
   return false;
 }
 
 bool Reader::OnReply(Peer from, Message message) {
-  pb::ReadReply& reply = *message.envelope.mutable_read_reply();
+  const pb::ReadReply& reply = message.envelope.read_reply();
   const uint32_t shard = reply.shard();
+  if (shard >= job_.replicas.size()) return false;
+  const size_t seat = std::ranges::find(job_.replicas[shard], from) - job_.replicas[shard].begin();
+  if (seat == job_.replicas[shard].size()) return false;  // It may answer another shard's query.
+  choice_.OnReply(shard, seat, !reply.unavailable());
   const auto found = reads_.find(reply.id());
-  if (found == reads_.end() || shard >= job_.replicas.size()) return false;
+  if (found == reads_.end() || !found->second.asks[shard].open()) return false;
   Read& read = found->second;
-  Ask& ask = read.asks[shard];
-  if (ask.query.empty()) return false;
+  if (reply.queued()) {
+    Ask& ask = read.asks[shard];
+    ask.moved = host_.Now();
+    ask.quiet = false;
+    // It keeps its place with the first replica to show life, and so is answered once.
+    if ((ask.turns >> seat & 1U) != 0 && ask.turns != 1U << seat) {
+      ask.turns &= ~(1U << seat);
+      EndTurns(read, shard, {});
+      ask.turns = 1U << seat;
+      ask.seat = seat;
+    }
+    return false;
+  }
   if (reply.unavailable()) {
     OnUnavailable(from, read, shard);
     return false;
   }
-  const auto seat = std::ranges::find(job_.replicas[shard], from);
-  if (seat == job_.replicas[shard].end()) return false;  // It may answer another shard's query.
-  if (reply.lost() && SeekSnapshot(read, shard, seat - job_.replicas[shard].begin())) return false;
-  if (ask.tries > 1) homes_[shard] = seat - job_.replicas[shard].begin();
-  answers_large_[shard] = SizeOf(message.payload) > kSmallPayloadBytes;
+  if (reply.lost() && SeekSnapshot(read, shard, seat)) return false;
+  return OnAnswer(read, seat, std::move(message));
+}
+
+bool Reader::OnAnswer(Read& read, size_t seat, Message message) {
+  pb::ReadReply& reply = *message.envelope.mutable_read_reply();
+  const uint32_t shard = reply.shard();
+  Ask& ask = read.asks[shard];
   if (!reply.error().empty()) read.result.error = reply.error();
   ask.query.clear();
   read.result.replies[shard] = std::move(reply);
   read.result.answers[shard] = std::move(message.payload);
   read.last_answer = host_.Now();
+  if (IsLarge(ask)) {
+    EndTurns(read, shard, seat);
+    window_.OnFinished(std::max(ask.crowd, open_bytes_), read.last_answer - ask.opened);
+    FillWindow();
+  }
   if (--read.unanswered > 0) return false;
   // One outage must not switch hedging off for long.
-  usual_ = std::clamp(read.last_answer - read.started, usual_ * 3 / 4, 2 * usual_ + kQuickestHedge);
+  const Duration took = read.last_answer - read.started;
+  if (!read.has_large)
+    usual_ = std::clamp(took, usual_ * 3 / 4, 2 * usual_ + timing::kQuickestHedge);
   return true;
 }
 
 void Reader::OnPlacement() {
   // A new coordinator cannot say who was away before its time.
   const uint64_t generation = GenerationOf(job_.placement.epoch());
-  if (std::exchange(generation_, generation) != generation) std::ranges::fill(served_before_, 0);
+  const bool is_new = std::exchange(generation_, generation) != generation;
   for (uint32_t shard = 0; shard < job_.shards; ++shard) {
-    // Backups take the large reads, since the primary takes the pushes.
-    const size_t primary = job_.placement.shards(static_cast<int>(shard)).primary();
-    std::vector<size_t> backups;
-    for (size_t seat = 0; seat < job_.replicas[shard].size(); ++seat) {
-      if (seat != primary && Serving(shard, seat)) backups.push_back(seat);
-    }
-    homes_[shard] = backups.empty() ? primary : backups[Mix(job_.session + shard) % backups.size()];
     // A replica that was away has lost or refused the read, whose next retry may be far off.
     const uint32_t serving = job_.placement.shards(static_cast<int>(shard)).serving();
     const uint32_t steady = serving & std::exchange(served_before_[shard], serving);
     for (auto& [id, read] : reads_) {
-      Ask& ask = read.asks[shard];
-      if (ask.query.empty() || (ask.tries > 0 && (steady >> ask.seat & 1U) != 0)) continue;
-      ask.seat = FirstSeat(shard);
-      Send(read, shard);
+      const Ask& ask = read.asks[shard];
+      if (ask.query.empty() || (IsLarge(ask) && !ask.open())) continue;
+      // A large answer that is on its way would only be sent twice.
+      if (IsLarge(ask) && !ask.quiet && (is_new || host_.Now() - ask.moved < timing::kQueueNotice))
+        continue;
+      if (ask.open() && !is_new && (steady >> ask.seat & 1U) != 0) continue;
+      SendFirst(read, shard);
     }
   }
+  FillWindow();
 }
 
 void Reader::OnDisconnect(Peer peer) {
   for (auto& [id, read] : reads_) {
-    for (uint32_t shard = 0; shard < job_.shards; ++shard) OnUnavailable(peer, read, shard);
+    for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+      const Ask& ask = read.asks[shard];
+      if (!ask.open() || job_.replicas[shard][ask.seat] != peer) continue;
+      choice_.OnSilence(shard, ask.seat);
+      OnUnavailable(peer, read, shard);
+    }
   }
 }
 
 void Reader::Tick() {
   const Time now = host_.Now();
+  choice_.Tick();
   for (auto& [id, read] : reads_) {
     for (uint32_t shard = 0; read.unanswered > 0 && shard < job_.shards; ++shard) {
-      const Ask& ask = read.asks[shard];
-      if (ask.query.empty() || ask.tries == 0) continue;
-      if (now >= HedgeTime(read, shard)) SendElsewhere(read, shard);
+      Ask& ask = read.asks[shard];
+      if (!ask.open()) continue;
+      const bool overdue =
+          IsLarge(ask) ? now - ask.moved > timing::kQueueNotice : now >= HedgeTime(read, shard);
+      if (!overdue) continue;
+      Watch(ask, job_.replicas[shard][ask.seat]);
+      if (now < HedgeTime(read, shard)) continue;
+      choice_.OnSilence(shard, ask.seat);
+      Send(read, shard, choice_.After(shard, ask.seat));
     }
   }
+  FillWindow();
 }
 
 bool Reader::Downloading() const {
-  const auto retried = [](const Ask& ask) { return !ask.query.empty() && ask.tries != 1; };
+  const auto quiet = [](const Ask& ask) { return ask.open() && ask.quiet; };
   return std::ranges::any_of(reads_, [&](const auto& entry) {
-    return entry.second.unanswered > 0 && std::ranges::none_of(entry.second.asks, retried);
+    return entry.second.unanswered > 0 && std::ranges::none_of(entry.second.asks, quiet);
   });
 }
 
 std::optional<uint32_t> Reader::UnansweredShard() const {
+  std::optional<uint32_t> unanswered;
   for (const auto& [id, read] : reads_) {
-    const auto ask = std::ranges::find_if(read.asks, [](const Ask& a) { return !a.query.empty(); });
-    if (ask != read.asks.end()) return ask - read.asks.begin();
+    for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+      if (read.asks[shard].query.empty()) continue;
+      if (read.asks[shard].quiet) return shard;
+      unanswered = unanswered.value_or(shard);
+    }
   }
-  return std::nullopt;
+  return unanswered;
 }
 
 }  // namespace paceline

@@ -7,6 +7,8 @@
 
 #include "model/read_plan.h"
 #include "protocol/client/job_view.h"
+#include "protocol/client/replica_choice.h"
+#include "protocol/flow/flow_window.h"
 #include "protocol/host.h"
 
 namespace paceline {
@@ -18,7 +20,8 @@ struct ReadResult {
   std::string error;
 };
 
-// Sends each read to one home replica a shard, and to the next if that one is slow or away.
+// Sends each read to one replica a shard, and to the next if that one shows no progress. It asks
+// for only a few large answers at a time.
 class Reader {
  public:
   Reader(Host& host, const JobView& job);
@@ -26,7 +29,7 @@ class Reader {
   uint64_t Start(std::vector<Payload> queries, MemberId member, std::optional<Clock> clock,
                  Version at_least, Version pinned = 0);
   std::optional<ReadResult> Take(uint64_t id);
-  void Cancel(uint64_t id) { reads_.erase(id); }
+  void Cancel(uint64_t id);
   // Where the answers should arrive. Of a shard's replicas, only the first to answer gets them.
   void SetPlaces(uint64_t id, Places places) { reads_.at(id).places = std::move(places); }
   std::vector<Buffer> TakePlaces(const pb::ReadReply& reply);
@@ -41,43 +44,55 @@ class Reader {
   // Whether a read is queued at its replicas or arriving from them, and none has gone quiet.
   bool Downloading() const;
   // Shards of which no replica answers. They stay so, with or without reads, until one does.
-  std::vector<uint32_t> SilentShards() const { return {}; }
+  std::vector<uint32_t> SilentShards() const { return choice_.SilentShards(); }
 
  private:
   struct Ask {
-    Payload query;  // Empty once answered.
+    Payload query;     // Empty once answered.
+    size_t bytes = 0;  // Of the answer.
     size_t seat = 0;
     size_t tries = 0;
-    uint32_t lost = 0;  // Bit i is set if replica i lacks the snapshot.
-    Time sent;
+    uint32_t lost = 0;   // Bit i is set if replica i lacks the snapshot.
+    uint32_t turns = 0;  // Bit i is set if replica i may have a turn for it.
+    bool quiet = false;  // It was sent again, and nothing has come of that yet.
+    Time moved;          // When it was sent, or last showed progress.
+    Time opened;         // When it was first sent.
+    size_t crowd = 0;
+
+    bool open() const { return !query.empty() && tries > 0; }
   };
   struct Read {
     pb::ReadRequest request;
     std::vector<Ask> asks;
     size_t unanswered = 0;
+    bool has_large = false;
     Time started;
     Time last_answer;
     Places places;
     ReadResult result;
   };
 
-  bool Serving(uint32_t shard, size_t seat) const;
-  size_t FirstSeat(uint32_t shard) const;
+  bool IsLarge(const Ask& ask) const { return ask.bytes > job_.turn_free_bytes; }
+  void FillWindow();
   Time HedgeTime(const Read& read, uint32_t shard) const;
-  void Send(Read& read, uint32_t shard);
-  void SendElsewhere(Read& read, uint32_t shard);
+  void Watch(Ask& ask, Peer replica);
+  void Send(Read& read, uint32_t shard, size_t seat);
+  void SendFirst(Read& read, uint32_t shard);
+  void EndTurns(Read& read, uint32_t shard, std::optional<size_t> answered_by);
   bool SeekSnapshot(Read& read, uint32_t shard, size_t lacking_seat);
   void OnUnavailable(Peer peer, Read& read, uint32_t shard);
+  bool OnAnswer(Read& read, size_t seat, Message message);
 
   Host& host_;
   const JobView& job_;
-  std::vector<size_t> homes_;
+  ReplicaChoice choice_;
+  FlowWindow window_;
+  size_t open_bytes_ = 0;                // As of the last FillWindow.
   std::vector<uint32_t> served_before_;  // Each shard's serving bits in the last placement.
-  std::vector<bool> answers_large_;      // By shard, going by the last one.
   std::map<uint64_t, Read> reads_;
   uint64_t generation_ = 0;  // Of the last placement.
   uint64_t last_id_ = 0;
-  Duration usual_ = 250ms;  // A slowly falling maximum of read times.
+  Duration usual_ = timing::kUnknownReadTime;  // A slowly falling maximum of small reads' times.
 };
 
 }  // namespace paceline

@@ -1,39 +1,45 @@
 #include "protocol/replica/front_desk.h"
 
-#include "protocol/wire/room.h"
+#include "protocol/timing/staging.h"
 
 namespace paceline {
 namespace {
 
-constexpr Duration kLongestPark = 2s;
 constexpr Version kVersionsWorthAwaiting = 3;
-// From a row's optimizer state and its place in the index.
-constexpr size_t kMostGrowthPerByte = 4;
 
 }  // namespace
 
-FrontDesk::FrontDesk(ShardIndex shard, Host& host, const Ledger& ledger,
+FrontDesk::FrontDesk(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
                      const pb::Directive& directive, Intake& intake, ServedShard& served,
                      std::function<bool()> caught_up)
-    : shard_(shard),
-      host_(host),
+    : host_(host),
       ledger_(ledger),
       directive_(directive),
-      intake_(intake),
       served_(served),
-      caught_up_(std::move(caught_up)) {}
+      caught_up_(std::move(caught_up)),
+      pushes_(config, host, ledger, directive, intake, served),
+      reads_(config, host, std::bind_front(&FrontDesk::Serve, this)) {}
 
 void FrontDesk::OnRequest(Sender from, Message message) {
+  const pb::Envelope& envelope = message.envelope;
+  if (envelope.stage().release()) return pushes_.OnRelease(from.peer, envelope.stage());
+  if (envelope.read_request().end() != pb::ReadRequest::OPEN) {
+    return reads_.OnEnd(from.peer, envelope.read_request());
+  }
+  if (envelope.has_stage() && !message.payload.empty()) pushes_.OnArrival(envelope.stage());
   Try({from, std::move(message), host_.Now()});
 }
 
 void FrontDesk::RetryParked() {
+  pushes_.OnProgress();
   for (Request& request : std::exchange(parked_, {})) Try(std::move(request));
 }
 
 void FrontDesk::Tick() {
-  const Time expired = host_.Now() - kLongestPark;
+  const Time expired = host_.Now() - timing::kLongestPark;
   std::erase_if(parked_, [&](const Request& request) { return request.since < expired; });
+  pushes_.Tick();
+  reads_.Tick();
 }
 
 void FrontDesk::Try(Request request) {
@@ -46,11 +52,11 @@ void FrontDesk::Try(Request request) {
 bool FrontDesk::TryStage(Sender from, Message& message) {
   const pb::Stage& stage = message.envelope.stage();
   if (directive_.no_majority()) {
-    Intake::Answer(host_, from.peer, stage, pb::Receipt::LATER);
+    pushes_.Conclude(from.peer, stage, pb::Receipt::LATER);
     return true;
   }
   if (stage.seen_version() > ledger_.version()) return false;
-  StageIfRoom(from, std::move(message));
+  pushes_.OnStage(from, std::move(message));
   return true;
 }
 
@@ -62,25 +68,18 @@ bool FrontDesk::TryRead(Sender from, Message& message) {
     return true;
   }
   if (request.seen_version() > served) return false;
-  served_.Read(from.peer, std::move(message));
+  if (request.answer_bytes() > 0) {
+    reads_.OnRequest(from.peer, std::move(message));
+  } else {
+    served_.Read(from.peer, std::move(message));
+  }
   return true;
 }
 
-// Only a shard near its limit pays for looking a slice's keys up. Its old rows can still train.
-void FrontDesk::StageIfRoom(Sender from, Message message) {
-  const auto fits = [this](size_t growth) {
-    return growth == 0 || served_.summary().bytes + growth <= LimitOf(directive_.room());
-  };
-  if (fits(kMostGrowthPerByte * SizeOf(message.payload))) {
-    return intake_.OnStage(from, std::move(message));
-  }
-  served_.MeasureGrowth(message.payload, [this, fits, from, message](size_t growth) {
-    const pb::Stage& stage = message.envelope.stage();
-    if (fits(growth) || intake_.Has(stage)) return intake_.OnStage(from, message);
-    Intake::Answer(host_, from.peer, stage, pb::Receipt::INVALID,
-                   "a push with new rows was refused: " +
-                       DescribeFill(shard_.index, served_.summary().bytes, directive_.room()));
-  });
+// The replica may have fallen behind while the read waited for its turn.
+void FrontDesk::Serve(Peer reader, Message message) {
+  message.envelope.mutable_read_request()->clear_answer_bytes();
+  Try({{reader}, std::move(message), host_.Now()});
 }
 
 }  // namespace paceline

@@ -3,21 +3,19 @@
 #include <functional>
 #include <vector>
 
+#include "protocol/flow/push_turns.h"
+#include "protocol/flow/read_turns.h"
 #include "protocol/replica/intake.h"
 #include "protocol/replica/served_shard.h"
 
 namespace paceline {
 
-// Decides whether a client's slice or read is taken now, later or not at all.
+// Holds a client's slice or read until the replica is new enough for it, and then passes it on.
 class FrontDesk {
  public:
-  FrontDesk(ShardIndex shard, Host& host, const Ledger& ledger, const pb::Directive& directive,
-            Intake& intake, ServedShard& served, std::function<bool()> caught_up);
-
   FrontDesk(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
             const pb::Directive& directive, Intake& intake, ServedShard& served,
-            std::function<bool()> caught_up)
-      : FrontDesk(config.shard, host, ledger, directive, intake, served, std::move(caught_up)) {}
+            std::function<bool()> caught_up);
 
   // Takes a Stage or a ReadRequest.
   void OnRequest(Sender from, Message message);
@@ -36,15 +34,15 @@ class FrontDesk {
   bool TryStage(Sender from, Message& message);
   bool TryRead(Sender from, Message& message);
   void Try(Request request);
-  void StageIfRoom(Sender from, Message message);
+  void Serve(Peer reader, Message message);
 
-  ShardIndex shard_;
   Host& host_;
   const Ledger& ledger_;
   const pb::Directive& directive_;
-  Intake& intake_;
   ServedShard& served_;
   std::function<bool()> caught_up_;
+  PushTurns pushes_;
+  ReadTurns reads_;
   std::vector<Request> parked_;
 };
 

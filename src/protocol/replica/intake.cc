@@ -5,22 +5,21 @@
 
 #include "model/slice.h"
 #include "protocol/ledger/settings.h"
+#include "protocol/timing/staging.h"
 #include "protocol/wire/shard_set.h"
 
 namespace paceline {
-namespace {
 
-// An upload's client may have gone, and no ledger entry would ever say so.
-constexpr Duration kUploadLifetime = 120s;
-
-}  // namespace
+std::optional<TableId> DeclaredBy(const pb::Stage& stage) {
+  return stage.has_declares() ? std::optional(TableIdOf(stage.declares().name())) : std::nullopt;
+}
 
 Intake::Intake(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger)
     : shard_(config.shard), host_(host), ledger_(ledger), summer_(config.shard, config.parallel) {}
 
 void Intake::Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Result result,
                     const std::string& error) {
-  Message message;
+  Message message{.urgent = true};
   pb::Receipt& receipt = *message.envelope.mutable_receipt();
   receipt.set_source(stage.source());
   receipt.set_index(stage.index());
@@ -30,34 +29,31 @@ void Intake::Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Re
   host.Send(to, std::move(message));
 }
 
-void Intake::OnStage(Sender from, Message message) {
-  const pb::Stage& stage = message.envelope.stage();
-  const Key key{stage.source(), stage.index()};
-  const auto answer = [&](auto... what) { Answer(host_, from.peer, stage, what...); };
-  // A settled step needs no bytes, and the coordinator ignores its Ready.
-  if (Has(stage)) return answer(pb::Receipt::STAGED);
-  if (message.payload.empty()) return answer(pb::Receipt::MISSING);
-  try {
-    Check(from, stage, message.payload);
-  } catch (const InvalidArgument& error) {
-    return answer(pb::Receipt::INVALID, error.what());
-  }
-  // The limit is for each source, so that half-staged steps cannot block each other. Each step
-  // may also give its name to a sum.
-  const auto first = staged_.lower_bound({key.first, std::numeric_limits<int64_t>::min()});
-  const auto end = staged_.upper_bound({key.first, std::numeric_limits<int64_t>::max()});
-  if (std::distance(first, end) >= 2 * kMaxWindow) return answer(pb::Receipt::LATER);
-  const size_t bytes = SizeOf(message.payload);
-  staged_bytes_ += bytes;
-  pushed_bytes_ += bytes;
-  staged_[key] = {std::move(message.payload), host_.Now()};
-  if (stage.has_declares()) staged_[key].declares = TableIdOf(stage.declares().name());
-  answer(pb::Receipt::STAGED);
+bool Intake::Vouch(const pb::Stage& stage) {
+  const auto found = staged_.find(KeyOf(stage));
+  if (found == staged_.end()) return IsSettled(KeyOf(stage)) || IsBeaten(DeclaredBy(stage));
+  found->second.attempt = std::max(found->second.attempt, stage.attempt());
+  return true;
 }
 
-bool Intake::Has(const pb::Stage& stage) const {
-  const Key key{stage.source(), stage.index()};
-  return staged_.contains(key) || IsSettled(key);
+bool Intake::Add(Peer from, const pb::Stage& stage, Payload slice) {
+  const Key key = KeyOf(stage);
+  // Each step may also give its name to a sum.
+  const auto first = staged_.lower_bound({key.first, std::numeric_limits<int64_t>::min()});
+  const auto end = staged_.upper_bound({key.first, std::numeric_limits<int64_t>::max()});
+  if (std::distance(first, end) >= 2 * kMaxWindow) return false;
+  const size_t bytes = SizeOf(slice);
+  staged_bytes_ += bytes;
+  pushed_bytes_ += bytes;
+  staged_[key] = {
+      std::move(slice), host_.Now(), DeclaredBy(stage), RankOf(stage.priority(), key), from,
+      stage.attempt()};
+  return true;
+}
+
+// Every worker may bring a table's initial values, and only one declaration gets a round.
+bool Intake::IsBeaten(std::optional<TableId> declares) const {
+  return declares && ledger_.catalog().contains(*declares);
 }
 
 bool Intake::IsSettled(Key key) const {
@@ -73,6 +69,7 @@ void Intake::Check(Sender from, const pb::Stage& stage, const Payload& slice) co
       (is_upload ? stage.source() : ledger_.FindLive(stage.source())->session()) != from.peer) {
     throw InvalidArgument("the slice names another client as its source");
   }
+  if (slice.empty()) return;
   if (!is_upload) return CheckGradientShapes(slice, ledger_.catalog(), shard_);
   if (!stage.has_declares()) return CheckUploadShapes(slice, ledger_.catalog(), shard_);
   CheckSpec(stage.declares());
@@ -97,14 +94,26 @@ void Intake::Sum(std::span<const Key> keys) {
   }
   if (slices.empty()) return;
   host_.Run(
-      Lane::kSum, [this, slices = std::move(slices)] { summer_.Add(slices); }, nullptr);
+      Lane::kSum,
+      [this, slices = std::move(slices)]() mutable {
+        if (!sealed_sum_.empty()) slices.push_back(std::exchange(sealed_sum_, {}));
+        summer_.Add(std::exchange(slices, {}));
+      },
+      nullptr);
 }
 
 void Intake::ForgetSum() {
   if (summed_.empty()) return;
   summed_.clear();
   host_.Run(
-      Lane::kSum, [this] { summer_.Finish(); }, nullptr);
+      Lane::kSum,
+      [this] {
+        sealed_sum_.clear();
+        summer_.Finish();
+      },
+      nullptr);
+  if (!std::exchange(has_folded_, false)) return;
+  DropIf([](Key, const Staged& staged) { return staged.slice.empty(); });
 }
 
 bool Intake::Seal(pb::Manifest manifest, Bytes manifest_bytes, std::function<void(RoundPtr)> done) {
@@ -112,6 +121,10 @@ bool Intake::Seal(pb::Manifest manifest, Bytes manifest_bytes, std::function<voi
   for (const pb::Step& step : manifest.steps()) {
     if (Touches(step.untouched(), shard_.index)) keys.push_back(KeyOf(step));
   }
+  // Instalments are only hints. The delta must be the sum of exactly the manifest's steps.
+  const bool has_steps = !manifest.steps().empty();
+  std::ranges::sort(keys);
+  if (has_steps && !std::ranges::includes(keys, summed_)) ForgetSum();
   if (!std::ranges::all_of(keys, [&](Key key) { return staged_.contains(key); })) return false;
   std::vector<Payload> uploads;
   for (const pb::Command& command : manifest.commands()) {
@@ -122,21 +135,19 @@ bool Intake::Seal(pb::Manifest manifest, Bytes manifest_bytes, std::function<voi
     uploads.back() = staged->second.slice;
   }
 
-  // Instalments are only hints. The delta must be the sum of exactly the manifest's steps.
-  const bool has_steps = !manifest.steps().empty();
   if (has_steps) {
-    std::ranges::sort(keys);
-    if (!std::ranges::includes(keys, summed_)) ForgetSum();
     Sum(keys);
-    summed_.clear();
+    if (!has_folded_) summed_.clear();
     last_summed_ = manifest.round();
   }
   const auto round = std::make_shared<RoundPtr>();
   host_.Run(
       Lane::kSum,
-      [this, has_steps, round, manifest = std::move(manifest), bytes = std::move(manifest_bytes),
-       uploads = std::move(uploads)]() mutable {
-        const Payload delta = has_steps ? summer_.Finish() : Payload();
+      [this, has_steps, keep = has_folded_, round, manifest = std::move(manifest),
+       bytes = std::move(manifest_bytes), uploads = std::move(uploads)]() mutable {
+        Payload delta;
+        if (has_steps) delta = sealed_sum_.empty() ? summer_.Finish() : sealed_sum_;
+        if (has_steps && keep) sealed_sum_ = delta;
         *round = MakeRound(std::move(manifest), std::move(bytes), delta, uploads);
       },
       [round, done = std::move(done)] { done(*round); });
@@ -144,16 +155,99 @@ bool Intake::Seal(pb::Manifest manifest, Bytes manifest_bytes, std::function<voi
 }
 
 void Intake::DropSettled() {
-  const Time expired = host_.Now() - kUploadLifetime;
+  const Time expired = host_.Now() - timing::kUploadLifetime;
+  DropIf([&](Key key, const Staged& staged) {
+    return IsSettled(key) || IsBeaten(staged.declares) ||
+           (IsSession(key.first) && staged.since < expired);
+  });
+}
+
+void Intake::DropIf(const std::function<bool(Key, const Staged&)>& which) {
+  bool spoils_sum = false;
   std::erase_if(staged_, [&](const auto& entry) {
     const auto& [key, staged] = entry;
-    // Every worker may bring a table's initial values, and only one declaration gets a round.
-    const bool beaten = staged.declares && ledger_.catalog().contains(*staged.declares);
-    const bool abandoned = IsSession(key.first) && staged.since < expired;
-    if (!IsSettled(key) && !beaten && !abandoned) return false;
+    if (!which(key, staged)) return false;
+    spoils_sum = spoils_sum || summed_.contains(key);
     staged_bytes_ -= SizeOf(staged.slice);
+    listener_.on_drop(key);
     return true;
   });
+  if (spoils_sum) ForgetSum();
+}
+
+bool Intake::Fold(size_t bytes) {
+  if (folding_) return true;
+  // The coordinator has named the summed ones, so they are the surest to be in the round.
+  std::vector<Key> keys;
+  size_t folded = 0;
+  for (const bool summed : {true, false}) {
+    for (const auto& [key, staged] : staged_) {
+      if (IsSession(key.first) || staged.slice.empty() || summed_.contains(key) != summed) continue;
+      if (!summed && folded >= bytes) break;
+      keys.push_back(key);
+      folded += SizeOf(staged.slice);
+    }
+  }
+  if (keys.empty()) return false;
+  Sum(keys);
+  for (const Key& key : keys) {
+    staged_.at(key).slice.clear();
+    listener_.on_fold(key);
+  }
+  has_folded_ = folding_ = true;
+  host_.Run(
+      Lane::kSum, [] {},
+      [this, folded] {
+        folding_ = false;
+        staged_bytes_ -= folded;
+        listener_.on_freed();
+      });
+  return true;
+}
+
+std::set<Intake::Key> Intake::LastInRank(
+    size_t bytes, const std::function<bool(Key, const Staged&)>& among) const {
+  std::map<TurnRank, Key, std::greater<>> ranked;
+  for (const auto& [key, staged] : staged_) {
+    if (!staged.slice.empty() && among(key, staged)) ranked[staged.rank] = key;
+  }
+  std::set<Key> keys;
+  for (const auto& [rank, key] : ranked) {
+    if (bytes == 0) break;
+    keys.insert(key);
+    bytes -= std::min(bytes, SizeOf(staged_.at(key).slice));
+  }
+  return keys;
+}
+
+void Intake::Recall(const TurnRank& waiter, size_t bytes) {
+  const auto is_later = [&](Key, const Staged& staged) { return staged.rank > waiter; };
+  for (const Key& key : LastInRank(bytes, is_later)) {
+    pb::Stage stage;
+    stage.set_source(key.first);
+    stage.set_index(key.second);
+    stage.set_attempt(staged_.at(key).attempt);
+    Answer(host_, staged_.at(key).sender, stage, pb::Receipt::RECALLED);
+  }
+}
+
+void Intake::Release(Peer from, const pb::Stage& stage) {
+  if (!Holds(KeyOf(stage))) return;
+  DropIf([&](Key key, const Staged& staged) {
+    return key == KeyOf(stage) && staged.sender == from && staged.attempt < stage.attempt() &&
+           !staged.slice.empty();
+  });
+}
+
+void Intake::DropSumsOf(const std::function<bool(StagingKey)>& goes_alone) {
+  DropIf([&](Key key, const Staged& staged) {
+    return IsGroup(key) && !staged.slice.empty() && goes_alone({key.first, ClockOf(key)});
+  });
+}
+
+void Intake::Evict(size_t bytes) {
+  const std::set<Key> keys = LastInRank(bytes, [](Key, const Staged&) { return true; });
+  DropIf([&](Key key, const Staged&) { return keys.contains(key); });
 }
 
 }  // namespace paceline

@@ -19,10 +19,9 @@ struct Habits {
   uint64_t wait_percent = 0;    // Of steps, whose ticket is waited for.
   uint64_t sparse_percent = 0;  // Of cells and tables, which a push leaves out.
   int host_group = 0;           // 0 for none.
-  bool redoes = false;
-  uint64_t stall_percent = 0;
-  uint64_t idle_percent = 0;
-  uint64_t pause_percent = 0;
+  bool redoes = false;          // Takes a dropped step's batch again.
+  uint64_t idle_percent = 0;    // Of steps, after which it does something else for a while.
+  uint64_t pause_percent = 0;   // Likewise, but inside a pause.
 };
 
 // The shape of a job. The defaults suit scripted tests.

@@ -39,7 +39,7 @@ void ServerOracle::OnSend(const Process& from, const Process& to, const Message&
       if (!envelope.promise_reply().granted()) world_.Count("promise refused");
       return;
     case pb::Envelope::kReceipt:
-      if (envelope.receipt().result() == pb::Receipt::MISSING) world_.Count("slice was missing");
+      if (envelope.receipt().result() == pb::Receipt::GRANTED) world_.Count("slice was missing");
       return;
     default:
       return;
@@ -61,6 +61,7 @@ void ServerOracle::OnSeal(const Process& to, const Message& message) {
 }
 
 void ServerOracle::OnReadReply(const Process& from, const pb::ReadReply& reply) {
+  if (reply.queued()) return world_.Count("read queued");
   if (reply.unavailable()) return world_.Count("read turned away");
   Require(reply.error().empty(), "{} refused a good read: {}", from.name(), reply.error());
   Require(reply.version() >= replicas_.at(from.peer()).floor,

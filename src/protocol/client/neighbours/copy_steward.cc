@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/timing/staging.h"
+
 namespace paceline {
 
 CopySteward::CopySteward(Host& host, StewardHost& steward_host, const JobView& job, Reader& reader)
@@ -35,7 +37,15 @@ void CopySteward::Review() {
     if (!fetch.read) continue;
     if (std::optional<ReadResult> result = reader_.Take(*fetch.read)) {
       Assemble(fetch, *std::move(result));
-    } else if (host_.Now() - fetch.started > kStewardGivesUp) {
+    } else if (host_.Now() - fetch.moved >= timing::kStewardNotice && reader_.Downloading()) {
+      fetch.moved = host_.Now();
+      for (const Asker asker : fetch.askers) {
+        Message notice;
+        notice.envelope.mutable_copy_reply()->set_id(asker.id);
+        notice.envelope.mutable_copy_reply()->set_pending(true);
+        host_.Send(asker.peer, std::move(notice));
+      }
+    } else if (host_.Now() - fetch.moved > timing::kStewardGivesUp) {
       reader_.Cancel(*fetch.read);
       Finish(fetch, {});
     }

@@ -29,7 +29,7 @@ class CopySteward {
     std::vector<TableId> tables;
     Version version;  // That the copy is sure to hold.
     ReadPlan plan;
-    Time started;
+    Time moved;                    // When its askers were last told of progress.
     std::optional<uint64_t> read;  // Until the answers are in.
     std::optional<SharedCopy> copy;
     std::vector<Asker> askers;

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "protocol/timing/staging.h"
+
 namespace paceline {
 namespace {
 
-constexpr Duration kPatience = 300ms;
-constexpr Duration kPatiencePerByte = 10ns;
 // A steward that is often late then costs its neighbours a tenth of their time at most.
 constexpr int kShunnedWaits = 10;
 
@@ -20,7 +20,8 @@ bool Neighbour::StewardIsWell() const {
 }
 
 Neighbour::Wait Neighbour::WaitFor(size_t bytes) const {
-  return {host_.Now(), kPatience + kPatiencePerByte * static_cast<int64_t>(bytes)};
+  return {host_.Now(),
+          timing::kStewardSilence + timing::kStewardTimePerByte * static_cast<int64_t>(bytes)};
 }
 
 void Neighbour::Add(Key key, std::vector<Payload> slices) {
@@ -77,6 +78,8 @@ void Neighbour::OnSummed(const pb::Summed& summed) {
   steward_owes_ = false;
   const auto found = offered_.find({summed.member(), summed.clock()});
   if (found == offered_.end() || found->second.summed) return;
+  found->second.wait.since = host_.Now();
+  if (summed.pending()) return;
   found->second.summed = summed;
   OnPlacement();
   if (offered_.contains({summed.member(), summed.clock()})) beat_();
@@ -119,6 +122,8 @@ void Neighbour::OnCopy(Message message) {
   const pb::CopyReply& reply = message.envelope.copy_reply();
   const auto found = copies_.find(reply.id());
   if (found == copies_.end()) return;
+  found->second.wait.since = host_.Now();
+  if (reply.pending()) return;
   found->second.answer = {std::move(message.payload),
                           {reply.version(), reply.minimum(), reply.progress()}};
 }

@@ -22,7 +22,4 @@ class StewardHost {
   virtual BufferSource* shared_memory() { return nullptr; }
 };
 
-// By now its neighbours have long gone alone.
-constexpr Duration kStewardGivesUp = 15s;
-
 }  // namespace paceline

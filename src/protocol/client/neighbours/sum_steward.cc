@@ -5,16 +5,10 @@
 
 #include "model/bf16.h"
 #include "model/summer.h"
+#include "protocol/timing/staging.h"
 #include "protocol/wire/staging_key.h"
 
 namespace paceline {
-namespace {
-
-constexpr Duration kShortestWindow = 2ms;
-constexpr Duration kLongestWindow = 100ms;
-constexpr Duration kExpectedFor = 500ms;
-
-}  // namespace
 
 SumSteward::SumSteward(Host& host, StewardHost& steward_host, const JobView& job,
                        const Catalog& catalog, Stager& stager)
@@ -31,7 +25,7 @@ pb::Group SumSteward::Batch::group() const {
 // About what it would take to send the step, or a small part of what it took to compute.
 Duration SumSteward::Window(size_t bytes) const {
   const Duration worth = std::max(Duration(bytes), FromSeconds(job_.pace_seconds) / 4);
-  return std::clamp(worth, kShortestWindow, kLongestWindow);
+  return std::clamp(worth, timing::kShortestSumWindow, timing::kLongestSumWindow);
 }
 
 void SumSteward::OnOffer(Peer from, Message message) {
@@ -44,7 +38,8 @@ void SumSteward::OnOffer(Peer from, Message message) {
   // A step in two groups could give two sums one key.
   const Stager::Key key{offer.member(), offer.clock()};
   if (key <= offerers_[from].last) return;
-  offerers_[from] = {key, host_.Now() + kExpectedFor + 2 * FromSeconds(job_.pace_seconds)};
+  offerers_[from] = {key,
+                     host_.Now() + timing::kOfferExpectedFor + 2 * FromSeconds(job_.pace_seconds)};
 
   if (!open_) {
     open_ = std::make_shared<Batch>();
@@ -89,7 +84,7 @@ void SumSteward::Close() {
   batch->unsummed = job_.shards;
   const auto stage = [this, batch] {
     if (--batch->unsummed > 0) return;
-    batch->staged_at = host_.Now();
+    batch->moved = host_.Now();
     stager_.Add(KeyOf(batch->group()), std::move(batch->sums), {}, batch->seen_version);
     staging_.push_back(batch);
   };
@@ -112,8 +107,15 @@ void SumSteward::Review() {
     const bool staged = stager_.Staged(key);
     // After a refusal each worker sends its own slices, and so learns whether they were the cause.
     const bool failed =
-        !stager_.Refusal(key).empty() || host_.Now() - batch->staged_at > kStewardGivesUp;
-    if (!staged && !failed) return false;
+        !stager_.Refusal(key).empty() || host_.Now() - batch->moved > timing::kStewardGivesUp;
+    if (!staged && !failed) {
+      if (host_.Now() - batch->moved < timing::kStewardNotice || !stager_.Uploading()) return false;
+      batch->moved = host_.Now();
+      pb::Summed notice;
+      notice.set_pending(true);
+      Tell(*batch, std::move(notice));
+      return false;
+    }
     stager_.Remove(key);
     Answer(*batch, staged);
     return true;
@@ -121,13 +123,18 @@ void SumSteward::Review() {
 }
 
 void SumSteward::Answer(const Batch& batch, bool staged) {
+  pb::Summed summed;
+  if (staged) *summed.mutable_group() = batch.group();
+  summed.set_placement_epoch(job_.placement.epoch());
+  Tell(batch, std::move(summed));
+}
+
+void SumSteward::Tell(const Batch& batch, pb::Summed summed) {
   for (const Step& step : batch.steps) {
-    Message message;
-    pb::Summed& summed = *message.envelope.mutable_summed();
     summed.set_member(step.key.first);
     summed.set_clock(step.key.second);
-    if (staged) *summed.mutable_group() = batch.group();
-    summed.set_placement_epoch(job_.placement.epoch());
+    Message message;
+    *message.envelope.mutable_summed() = summed;
     host_.Send(step.from, std::move(message));
   }
 }

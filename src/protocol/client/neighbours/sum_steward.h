@@ -39,7 +39,7 @@ class SumSteward {
     std::set<TableId> bf16;
     std::vector<Payload> sums;
     size_t unsummed = 0;
-    Time staged_at;
+    Time moved;  // When its neighbours were last told of progress.
 
     pb::Group group() const;
   };
@@ -48,6 +48,7 @@ class SumSteward {
   bool AllHaveOffered() const;
   void Close();
   void Answer(const Batch& batch, bool staged);
+  void Tell(const Batch& batch, pb::Summed summed);
 
   Host& host_;
   StewardHost& steward_host_;
