@@ -1,6 +1,6 @@
 #include "cli/command.h"
+#include "cli/node.h"
 #include "coordinator/coordinator_process.h"
-#include "job/home.h"
 
 namespace paceline {
 namespace {
@@ -14,12 +14,7 @@ const CliCommand kCoordinator("coordinator", "Run one of a job's coordinators", 
   auto options = std::make_shared<Options>();
   AddJobOption(app, options->job);
   app.add_option("--name", options->name, "Its name in the job file")->required();
-  return [options] {
-    const Job job = LoadJob(options->job);
-    const auto running = MarkAsRunning(job);
-    RunCoordinator(job, options->name);
-    return 0;
-  };
+  return [options] { return RunNode(options->job, options->name, RunCoordinator); };
 });
 
 }  // namespace

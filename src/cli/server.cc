@@ -1,7 +1,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "job/home.h"
+#include "cli/node.h"
 #include "server/server.h"
 
 namespace paceline {
@@ -16,13 +16,7 @@ const CliCommand kServer("server", "Run one replica of a job", [](CLI::App& app)
   auto options = std::make_shared<ServerOptions>();
   AddJobOption(app, options->job);
   app.add_option("--name", options->name, "This replica's name in the job file")->required();
-  return [options] {
-    const Job job = LoadJob(options->job);
-    SecretFor(Role::kNode, job.credentials.secret);  // Refuses weaker ones before any file is made.
-    const auto running = MarkAsRunning(job);
-    RunServer(job, options->name);
-    return 0;
-  };
+  return [options] { return RunNode(options->job, options->name, RunServer); };
 });
 
 }  // namespace

@@ -14,7 +14,7 @@ struct StatusOptions {
   std::string job;
   bool json = false;
   bool watch = false;
-  double interval = 1;
+  std::optional<double> interval;
 };
 
 void Show(const StatusOptions& options, const Report& report, const Rates& rates) {
@@ -34,16 +34,17 @@ int Status(const StatusOptions& options) {
   Reporter reporter(options.job, Role::kWorker);
   Report earlier = reporter.Take();
   // Rates need a second look, which a script that polls should not have to wait for.
-  if (!options.watch && options.json) {
+  if (!options.watch && options.json && !options.interval) {
     PrintJson(StatusJson(earlier));
     return 0;
   }
-  if (!options.watch && (earlier.LiveWorkers().empty() || !earlier.status.can_commit())) {
+  const bool no_workers = earlier.LiveWorkers().empty() && earlier.CountWorkers(pb::WorkerRecord::PARKED) == 0;
+  if (!options.watch && (no_workers || !earlier.status.can_commit())) {
     Show(options, earlier, {});
     return 0;
   }
   do {
-    std::this_thread::sleep_until(earlier.taken + FromSeconds(options.interval));
+    std::this_thread::sleep_until(earlier.taken + FromSeconds(options.interval.value_or(1)));
     Report later = reporter.Take();
     Show(options, later, RatesBetween(earlier, later));
     earlier = std::move(later);
@@ -56,8 +57,7 @@ const CliCommand kStatus("status", "Show the job on one screen", [](CLI::App& ap
   AddJobOption(app, options->job);
   AddJsonFlag(app, options->json);
   app.add_flag("--watch", options->watch, "Keep it up to date until Ctrl-C");
-  app.add_option("--interval", options->interval, "Seconds that rates are measured over")
-      ->capture_default_str()
+  app.add_option("--interval", options->interval, "Seconds that rates are measured over (default 1). Adds them to --json")
       ->check(CLI::Range(0.05, 3600.0).description(""));
   return [options] { return Status(*options); };
 });

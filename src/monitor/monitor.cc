@@ -5,6 +5,7 @@
 #include <ctime>
 #include <fstream>
 
+#include "job/certificate_expiry.h"
 #include "monitor/web_server.h"
 
 namespace paceline {
@@ -35,6 +36,8 @@ Monitor::Monitor(const Job& job, const NodeSpec& node, const Network& network, P
   if (node.http.empty()) return;
   const Metrics::Labels identity = {
       {"job_id", job.credentials.job_id}, {"node", node.name}, {"zone", node.zone}};
+  // Read once, as the node reads the certificates themselves.
+  const std::vector<CertificateExpiry> expiries = CertificateExpiries(job);
   const auto serve_metrics = [=, &network](const httplib::Request&, httplib::Response& response) {
     Metrics metrics;
     metrics.Gauge("node_info", "Which node this is", 1, identity);
@@ -42,6 +45,10 @@ Monitor::Monitor(const Job& job, const NodeSpec& node, const Network& network, P
     metrics.Gauge("healthy", "1 if /health says so", health.ok);
     AddNetwork(network.totals(), metrics);
     AddProcess(metrics);
+    for (const CertificateExpiry& expiry : expiries) {
+      metrics.Gauge("certificate_expiry_seconds", "The Unix time at which it expires",
+                    expiry.time.time_since_epoch().count(), {{"use", expiry.use}});
+    }
     response.set_content(metrics.Text(), "text/plain; version=0.0.4; charset=utf-8");
   };
   const auto serve_health = [probe = std::move(probe)](const httplib::Request&,

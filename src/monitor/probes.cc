@@ -2,6 +2,7 @@
 #include <map>
 
 #include "monitor/monitor.h"
+#include "monitor/worker_totals.h"
 #include "protocol/ledger/schedule.h"
 #include "protocol/wire/room.h"
 
@@ -22,13 +23,20 @@ void AddLedger(const pb::Status& status, Metrics& metrics) {
 void AddWorkers(const pb::Status& status, Metrics& metrics) {
   const auto& workers = status.workers();
   for (const auto& [state, label] :
-       {std::pair(pb::WorkerRecord::LIVE, "live"), std::pair(pb::WorkerRecord::DEAD, "dead")}) {
+       {std::pair(pb::WorkerRecord::LIVE, "live"), std::pair(pb::WorkerRecord::PARKED, "parked"), std::pair(pb::WorkerRecord::DEAD, "dead")}) {
     metrics.Gauge("workers", "Workers in each state",
                   std::ranges::count(workers, state, &pb::Status::Worker::state),
                   {{"state", label}});
   }
   metrics.Gauge("workers_waited_for", "Workers that others are waiting for",
                 std::ranges::count_if(workers, &pb::Status::Worker::waited_for));
+  std::map<std::string, int> cut;
+  for (const auto& worker : workers) {
+    for (const std::string& node : worker.cut_from()) ++cut[node];
+  }
+  for (const auto& [node, count] : cut) {
+    metrics.Gauge("workers_cut_from", "Workers that cannot reach a node that others can", count, {{"node", node}});
+  }
   metrics.Gauge("pace_seconds", "The fleet's median step", status.pace_seconds());
 }
 
@@ -37,21 +45,12 @@ void AddFleet(const pb::WorkerTotals& fleet, Metrics& metrics) {
   metrics.Counter("worker_busy_seconds", "Time that workers have computed", fleet.busy_seconds());
   metrics.Counter("worker_blocked_seconds", "Time that workers have waited",
                   fleet.blocked_seconds());
+  metrics.Counter("worker_input_seconds", "Time that workers have spent between steps", fleet.input_seconds());
   metrics.Counter("worker_reads", "Reads that workers have made", fleet.reads());
   metrics.Counter("worker_read_age_clocks", "The sum of those reads' ages", fleet.read_age());
   metrics.Counter("worker_loss_examples", "Examples whose loss was reported",
                   fleet.loss_examples());
   metrics.Counter("worker_loss", "The sum of those examples' losses", fleet.loss());
-}
-
-void AddGrowth(const pb::WorkerTotals& from, const pb::WorkerTotals& to, pb::WorkerTotals& sum) {
-  sum.set_steps(sum.steps() + to.steps() - from.steps());
-  sum.set_busy_seconds(sum.busy_seconds() + (to.busy_seconds() - from.busy_seconds()));
-  sum.set_blocked_seconds(sum.blocked_seconds() + (to.blocked_seconds() - from.blocked_seconds()));
-  sum.set_reads(sum.reads() + to.reads() - from.reads());
-  sum.set_read_age(sum.read_age() + (to.read_age() - from.read_age()));
-  sum.set_loss_examples(sum.loss_examples() + to.loss_examples() - from.loss_examples());
-  sum.set_loss(sum.loss() + (to.loss() - from.loss()));
 }
 
 void AddShards(const pb::Status& status, Metrics& metrics) {
@@ -77,6 +76,8 @@ Health ProbeReplica(const pb::ReplicaBeat& report, Metrics& metrics) {
   metrics.Gauge("staged_bytes", "Slices that wait for a commit", totals.staged_bytes());
   metrics.Counter("pushed_bytes", "Slices that it has taken", totals.pushed_bytes());
   metrics.Counter("logged_bytes", "Bytes written to its log", totals.logged_bytes());
+  metrics.Counter("disk_busy_seconds", "Time spent writing its log", totals.disk_seconds());
+  metrics.Counter("link_busy_seconds", "Time in which data waited for its link", totals.link_seconds());
   metrics.Counter("reads", "Reads that it has answered", totals.reads());
   return {report.caught_up(), report.caught_up() ? "caught up" : "catching up"};
 }
@@ -99,6 +100,7 @@ Health CoordinatorProbe::operator()(const pb::Status& status, bool etcd_answers,
   if (status.active()) {
     metrics.Gauge("generation", "Rises each time a coordinator takes over", status.generation());
     metrics.Gauge("can_commit", "1 unless the job is stopped by a fault", status.can_commit());
+    metrics.Gauge("warnings", "Trouble that does not stop the job: see `paceline status`", status.warnings_size());
     AddLedger(status, metrics);
     AddWorkers(status, metrics);
     Accumulate(status);

@@ -1,14 +1,15 @@
 #include "ops/report.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <future>
-#include <map>
 #include <span>
 #include <tuple>
 
+#include "job/certificate_expiry.h"
 #include "protocol/ledger/schedule.h"
 #include "protocol/wire/laggard.h"
 #include "protocol/wire/room.h"
@@ -59,8 +60,17 @@ NodeSpec SpecOf(const Job& job, const pb::Node& node) {
   return {.name = node.name(), .address = node.address(), .zone = node.zone()};
 }
 
-std::optional<double> Ratio(double part, double whole) {
-  return whole > 0 ? std::optional(part / whole) : std::nullopt;
+std::vector<std::string> ExpiringCertificates(const Job& job) {
+  constexpr std::chrono::days kNotice(30);
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  std::vector<std::string> warnings;
+  for (const CertificateExpiry& expiry : CertificateExpiries(job)) {
+    if (expiry.time > now + kNotice) continue;
+    warnings.push_back(fmt::format("the certificate {} {} on {:%Y-%m-%d}", expiry.file.string(),
+                                   expiry.time < now ? "expired" : "expires",
+                                   fmt::gmtime(expiry.time.time_since_epoch().count())));
+  }
+  return warnings;
 }
 
 }  // namespace
@@ -90,6 +100,10 @@ std::vector<const pb::Status::Worker*> Report::LiveWorkers() const {
   return live;
 }
 
+size_t Report::CountWorkers(pb::WorkerRecord::State state) const {
+  return std::ranges::count(status.workers(), state, &pb::Status::Worker::state);
+}
+
 Clock Report::MaxClock() const {
   Clock highest = status.minimum();
   for (const auto* worker : LiveWorkers()) highest = std::max(highest, worker->begun());
@@ -105,7 +119,7 @@ std::vector<const pb::Status::Worker*> Report::Laggards() const {
   return laggards;
 }
 
-std::vector<std::string> Report::Warnings() const {
+std::vector<std::string> Report::NearlyFull() const {
   std::vector<std::string> warnings;
   for (const auto& replica : status.replicas()) {
     const pb::ReplicaTotals& totals = replica.totals();
@@ -117,37 +131,20 @@ std::vector<std::string> Report::Warnings() const {
   return warnings;
 }
 
-Rates RatesBetween(const Report& earlier, const Report& later) {
-  std::map<std::string_view, const pb::WorkerTotals*> before;
-  for (const auto* worker : earlier.LiveWorkers()) before[worker->name()] = &worker->totals();
-  double blocked = 0;
-  double busy = 0;
-  double age = 0;
-  double reads = 0;
-  double loss = 0;
-  double examples = 0;
-  for (const auto* worker : later.LiveWorkers()) {
-    const pb::WorkerTotals& now = worker->totals();
-    const auto found = before.find(worker->name());
-    if (found == before.end() || found->second->steps() > now.steps()) continue;  // Restarted.
-    const pb::WorkerTotals& then = *found->second;
-    blocked += now.blocked_seconds() - then.blocked_seconds();
-    busy += now.busy_seconds() - then.busy_seconds();
-    age += now.read_age() - then.read_age();
-    reads += static_cast<double>(now.reads()) - static_cast<double>(then.reads());
-    loss += now.loss() - then.loss();
-    examples +=
-        static_cast<double>(now.loss_examples()) - static_cast<double>(then.loss_examples());
+std::vector<std::string> Report::CutLinks() const {
+  std::vector<std::string> links;
+  for (const auto& worker : status.workers()) {
+    for (const std::string& node : worker.cut_from()) {
+      links.push_back(fmt::format("{:.40} to {}", worker.name(), node));
+    }
   }
-  const auto rate = [&](uint64_t from, uint64_t to) {
-    if (!earlier.status.active() || to < from) return 0.0;
-    return static_cast<double>(to - from) / ToSeconds(later.taken - earlier.taken);
-  };
-  return {.examples_per_second = rate(earlier.status.examples(), later.status.examples()),
-          .commits_per_second = rate(earlier.status.version(), later.status.version()),
-          .blocked_share = Ratio(blocked, blocked + busy),
-          .read_age = Ratio(age, reads),
-          .loss = Ratio(loss, examples)};
+  return links;
+}
+
+std::vector<std::string> Report::OtherWarnings() const {
+  std::vector<std::string> warnings(status.warnings().begin(), status.warnings().end());
+  warnings.insert(warnings.end(), expiring_certificates.begin(), expiring_certificates.end());
+  return warnings;
 }
 
 Reporter::Reporter(const std::string& job, Role role) : job_(LoadJob(job)), connection_(job, role) {
@@ -163,7 +160,7 @@ Report Reporter::Take() {
   for (size_t i = 0; i < etcd.size(); ++i) {
     etcd[i] = std::async(std::launch::async, AskEtcd, std::cref(job_), i);
   }
-  Report report{.taken = std::chrono::steady_clock::now()};
+  Report report{.taken = std::chrono::steady_clock::now(), .expiring_certificates = ExpiringCertificates(job_)};
   AskCoordinators(report);
   if (!report.status.active() || report.status.schedule().empty()) AskServers(report);
   AddServers(report);
@@ -202,6 +199,7 @@ void Reporter::AskServers(Report& report) {
     *status.mutable_schedule() = answer.schedule();
     *status.mutable_settings() = answer.settings();
     *status.mutable_workers() = answer.workers();
+    status.set_unlisted_workers(answer.unlisted_workers());
     *status.mutable_tables() = answer.tables();
   }
 }

@@ -38,28 +38,24 @@ struct Report {
   Time taken;
   pb::Status status;  // Its schedule is empty if no node could tell the ledger.
   std::vector<NodeReport> nodes;
+  std::vector<std::string> expiring_certificates;  // A sentence each.
 
   // In force at the minimum clock.
   std::optional<int64_t> Bound() const;
   // The last change that some live worker has yet to reach.
   std::optional<pb::ModeChange> Pending() const;
   std::vector<const pb::Status::Worker*> LiveWorkers() const;
+  size_t CountWorkers(pb::WorkerRecord::State state) const;
   Clock MaxClock() const;
-  // One for each replica that is near its limit.
-  std::vector<std::string> Warnings() const;
+  // A sentence for each replica that is near its limit.
+  std::vector<std::string> NearlyFull() const;
+  // "WORKER to NODE", for each link that a worker has found cut.
+  std::vector<std::string> CutLinks() const;
+  // All other trouble that does not stop the job.
+  std::vector<std::string> OtherWarnings() const;
   // Live workers whose steps take much longer than the fleet's, slowest first.
   std::vector<const pb::Status::Worker*> Laggards() const;
 };
-
-// Between two reports.
-struct Rates {
-  double examples_per_second = 0;
-  double commits_per_second = 0;
-  std::optional<double> blocked_share;
-  std::optional<double> read_age;  // In clocks.
-  std::optional<double> loss;
-};
-Rates RatesBetween(const Report& earlier, const Report& later);
 
 class Reporter {
  public:

@@ -28,9 +28,11 @@ json WorkerJson(const pb::Status::Worker& worker) {
           {"next_clock", worker.next_clock()},
           {"state", absl::AsciiStrToLower(pb::WorkerRecord::State_Name(worker.state()))},
           {"waited_for", worker.waited_for()},
+          {"cut_from", std::vector(worker.cut_from().begin(), worker.cut_from().end())},
           {"step_seconds", worker.step_seconds()},
           {"steps", worker.totals().steps()},
           {"busy_seconds", worker.totals().busy_seconds()},
+{"input_seconds", worker.totals().input_seconds()},
           {"blocked_seconds", worker.totals().blocked_seconds()}};
 }
 
@@ -49,17 +51,34 @@ json NodeJson(const NodeReport& node) {
           {"version", OrNull(node.version)}};
 }
 
-json TableJson(const pb::TableRecord& table) {
+json TableJson(const pb::TableRecord& table, Clock minimum) {
   const pb::TableSpec& spec = table.spec();
-  const bool has_rate = spec.optimizer().kind() != pb::Optimizer::ADD && !table.rates().empty();
+  json rate;
+  json pending;
+  for (const pb::TableRecord::Rate& change : table.rates()) {
+    if (spec.optimizer().kind() == pb::Optimizer::ADD) break;
+    if (rate.is_null() || change.from_clock() <= minimum) {
+      rate = change.lr();
+    } else {
+      pending = {{"lr", change.lr()}, {"boundary", change.from_clock()}};
+    }
+  }
   return {{"name", spec.name()},
           {spec.dim() > 0 ? "dim" : "size", spec.dim() > 0 ? spec.dim() : spec.size()},
           {"optimizer", absl::AsciiStrToLower(pb::Optimizer::Kind_Name(spec.optimizer().kind()))},
-          {"lr", has_rate ? json(table.rates().rbegin()->lr()) : json()}};
+          {"lr", rate},
+{"pending", pending}};
 }
 
 json PassJson(const pb::PassRecord& pass) {
   return {{"name", pass.name()}, {"items", pass.items()}, {"saved", pass.saved()}};
+}
+
+std::vector<std::string> WarningsOf(const Report& report) {
+  std::vector<std::string> warnings = report.NearlyFull();
+  for (const std::string& link : report.CutLinks()) warnings.push_back("the link from " + link + " is cut");
+  for (const std::string& warning : report.OtherWarnings()) warnings.push_back(warning);
+  return warnings;
 }
 
 template <typename Items, typename Convert>
@@ -74,6 +93,7 @@ json ListOf(const Items& items, Convert convert) {
 json StatusJson(const Report& report) {
   const pb::Status& status = report.status;
   const auto known = [&](auto value) { return report.Bound() ? json(value) : json(); };
+  const auto table_json = [&](const auto& table) { return TableJson(table, status.minimum()); };
   json pending;
   if (const auto change = report.Pending()) {
     pending = ModeJson(change->bound());
@@ -90,11 +110,13 @@ json StatusJson(const Report& report) {
                  {"pace_seconds", status.pace_seconds()},
                  {"can_commit", status.can_commit()},
                  {"waiting_for", status.waiting_for()},
-                 {"warnings", report.Warnings()},
+                 {"warnings", WarningsOf(report)},
                  {"settings", SettingsJson(status.settings())},
-                 {"tables", ListOf(status.tables(), TableJson)},
+                 {"tables", ListOf(status.tables(), table_json)},
                  {"passes", ListOf(status.passes(), PassJson)},
+{"unlisted_passes", status.unlisted_passes()},
                  {"workers", ListOf(status.workers(), WorkerJson)},
+{"unlisted_workers", status.unlisted_workers()},
                  {"nodes", ListOf(report.nodes, NodeJson)}});
   return result;
 }
@@ -104,7 +126,10 @@ json RatesJson(const Rates& rates) {
           {"commits_per_second", rates.commits_per_second},
           {"blocked_share", OrNull(rates.blocked_share)},
           {"read_age", OrNull(rates.read_age)},
-          {"loss", OrNull(rates.loss)}};
+          {"loss", OrNull(rates.loss)},
+{"input_share", OrNull(rates.input_share)},
+{"bound_by", rates.bottleneck ? json(rates.bottleneck->cause) : json()},
+{"bottleneck", rates.bottleneck ? json(rates.bottleneck->text) : json()}};
 }
 
 json SettingsJson(const pb::Settings& settings) {

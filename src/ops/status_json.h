@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "ops/report.h"
+#include "ops/rates.h"
 
 namespace paceline {
 

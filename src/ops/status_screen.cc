@@ -19,10 +19,10 @@ std::string Line(std::string_view label, std::string_view text) {
   return text.empty() ? "" : fmt::format("{:<13} {}\n", label, Printable(text));
 }
 
-std::string Few(Names names) {
+std::string Few(Names names, size_t width = kNameWidth) {
   const size_t total = names.size();
   names.resize(std::min(total, kNamesShown));
-  for (std::string& name : names) name = fmt::format("{:.{}}", name, kNameWidth);
+  for (std::string& name : names) name = fmt::format("{:.{}}", name, width);
   const std::string rest =
       total > kNamesShown ? fmt::format(" and {} more", total - kNamesShown) : "";
   return fmt::format("{}{}", fmt::join(names, ", "), rest);
@@ -59,12 +59,23 @@ std::string Spread(const Report& report) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
-std::string WorkerCounts(const pb::Status& status) {
-  const auto count = [&](pb::WorkerRecord::State state) {
-    return std::ranges::count(status.workers(), state, &pb::Status::Worker::state);
+std::string WorkerCounts(const Report& report) {
+  const auto if_any = [](uint64_t count, const char* what) {
+    return count > 0 ? fmt::format(", {} {}", count, what) : "";
   };
-  return fmt::format("{} live, {} dead, {} left", count(pb::WorkerRecord::LIVE),
-                     count(pb::WorkerRecord::DEAD), count(pb::WorkerRecord::LEFT));
+  return fmt::format("{} live{}, {} dead, {} left{}", report.CountWorkers(pb::WorkerRecord::LIVE),
+                     if_any(report.CountWorkers(pb::WorkerRecord::PARKED), "parked"),
+                     report.CountWorkers(pb::WorkerRecord::DEAD),
+                     report.CountWorkers(pb::WorkerRecord::LEFT),
+                     if_any(report.status.unlisted_workers(), "gone earlier"));
+}
+
+std::string Parked(const Report& report) {
+  Names names;
+  for (const auto& worker : report.status.workers()) {
+    if (worker.state() == pb::WorkerRecord::PARKED) names.push_back(worker.name());
+  }
+  return Few(names);
 }
 
 std::string Laggards(const Report& report) {
@@ -81,7 +92,8 @@ std::string Progress(const Report& report, const Rates& rates) {
   std::string text =
       Line("Clocks", fmt::format("minimum {}, median {}, highest {}, version {}", status.minimum(),
                                  status.median(), report.MaxClock(), status.version()));
-  text += Line("Workers", WorkerCounts(status));
+  text += Line("Workers", WorkerCounts(report)) + Line("Parked", Parked(report));
+  text += Line("Cut links", Few(report.CutLinks(), 2 * kNameWidth));
   if (report.LiveWorkers().empty()) return text;
   text += Line("Spread", Spread(report)) + Line("Laggards", Laggards(report));
   text += Line("Speed", fmt::format("{} examples/s, {:.0f} ms a step, {:.0f} commits/s",
@@ -145,8 +157,7 @@ std::string Faults(const Report& report) {
   return text;
 }
 
-std::string Warning(const Report& report) {
-  const Names warnings = report.Warnings();
+std::string First(const Names& warnings) {
   if (warnings.size() < 2) return warnings.empty() ? "" : warnings[0];
   return fmt::format("{} (and {} more)", warnings[0], warnings.size() - 1);
 }
@@ -162,14 +173,17 @@ std::string Printable(std::string_view text) {
 
 std::string StatusScreen(const Report& report, const Rates& rates) {
   const std::string& obstacle = report.status.waiting_for();
+  const std::string bottleneck = rates.bottleneck ? rates.bottleneck->text : "";
+  // A job that is bound by something is not waiting for nothing.
+  const std::string otherwise = bottleneck.empty() ? "nothing" : "";
   return Line(report.status.can_commit() ? "Waiting for" : "STOPPED for",
-              obstacle.empty() ? "nothing" : obstacle) +
+              obstacle.empty() ? otherwise : obstacle) + Line("Bound by", bottleneck) +
          Line("Mode", Modes(report)) + (report.Bound() ? Progress(report, rates) : "") +
          Model(report.status) + Line("Replicas", Health(report, NodeKind::kServer)) +
          Line("Spares", Health(report, NodeKind::kServer, true)) +
          Line("Coordinators", Health(report, NodeKind::kCoordinator)) +
          Line("etcd", Health(report, NodeKind::kEtcd)) + Faults(report) +
-         Line("Nearly full", Warning(report));
+         Line("Nearly full", First(report.NearlyFull())) + Line("Warning", First(report.OtherWarnings()));
 }
 
 }  // namespace paceline

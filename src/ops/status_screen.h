@@ -3,7 +3,7 @@
 #include <string>
 #include <string_view>
 
-#include "ops/report.h"
+#include "ops/rates.h"
 
 namespace paceline {
 

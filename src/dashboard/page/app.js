@@ -4,6 +4,7 @@ import { describeBound, drawClocks, drawSeries, timeOfDay } from "./charts.js";
 
 const POLL_MILLIS = 1000;
 const PATIENCE_MILLIS = 10000;
+const WARNINGS_SHOWN = 5;
 
 const byId = (id) => document.getElementById(id);
 const percent = (share) => `${Math.round(100 * share)}%`;
@@ -34,11 +35,18 @@ function showVerdict(text, stopped) {
   byId("verdict").classList.toggle("stopped", stopped);
 }
 
+function showWarnings(warnings) {
+  const lines = warnings.slice(0, WARNINGS_SHOWN);
+  if (warnings.length > lines.length) lines.push(`and ${warnings.length - lines.length} more`);
+  byId("warnings").replaceChildren(...lines.map((line) => make("li", {}, line)));
+}
+
 function showFigures(state) {
   const recent = (value, format) => {
     const figure = state.samples.length === 0 ? null : value(state.samples.at(-1));
     return figure === null ? "–" : format(figure);
   };
+  const count = (kind) => state.workers.filter((worker) => worker.state === kind).length;
   const { pending } = state;
   const change = pending ? ` → ${describeMode(pending)} at clock ${pending.boundary}` : "";
   const figures = {
@@ -46,7 +54,7 @@ function showFigures(state) {
     mode: describeMode(state) + change,
     goodput: recent(goodputOf, percent),
     examples: recent((sample) => sample.examples_per_second, whole),
-    live: whole(state.workers.filter((worker) => worker.state === "live").length),
+    live: whole(count("live")) + (count("parked") > 0 ? ` + ${whole(count("parked"))} parked` : ""),
     spread: state.min_clock === null ? "–" : `${state.min_clock} to ${state.max_clock}`,
     age: recent((sample) => sample.read_age, (age) => `${age.toFixed(1)} clocks`),
   };
@@ -82,8 +90,11 @@ function showEvents(events) {
 function show(state) {
   byId("login").hidden = true;
   byId("page").hidden = false;
-  const waiting = state.waiting_for ? `Waiting for ${state.waiting_for}.` : "Nothing is waiting.";
+  const bottleneck = state.samples.at(-1)?.bottleneck;
+  const reasons = [state.waiting_for && `Waiting for ${state.waiting_for}.`, bottleneck && `Bound by ${bottleneck}.`];
+  const waiting = reasons.filter(Boolean).join(" ") || "Nothing is waiting.";
   showVerdict(state.can_commit ? waiting : `The job cannot commit. ${waiting}`, !state.can_commit);
+  showWarnings(state.warnings);
   showFigures(state);
   showNodes(state.nodes);
   showEvents(state.events);

@@ -64,12 +64,13 @@ export function drawClocks(svg, state) {
   workers.forEach((worker, index) => {
     let kind = laggards.has(worker.name) ? "laggard" : "steady";
     if (worker.waited_for) kind = "waited";
-    if (worker.state === "dead") kind = "dead";
+    if (worker.state !== "live") kind = worker.state;
     // Those that stand out are drawn wide enough to see in any crowd.
     const wide = kind === "steady" ? width : Math.max(width, 2);
     const top = plot.y(Math.min(Math.max(worker.clock, floor + 0.3), ceiling));
     const place = { x: plot.x(index + 0.5) - wide / 2, y: top, width: wide, height: plot.bottom - top };
-    const summary = `${worker.name}: clock ${worker.clock}, ${worker.step_seconds.toFixed(2)} s a step`;
+    const cuts = worker.cut_from.map((node) => `, cut from ${node}`).join("");
+    const summary = `${worker.name}: clock ${worker.clock}, ${worker.step_seconds.toFixed(2)} s a step${cuts}`;
     add(add(svg, "rect", { class: kind, ...place }), "title", {}, summary);
   });
   for (const bar of svg.querySelectorAll("rect:not(.steady)")) svg.append(bar);
