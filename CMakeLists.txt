@@ -9,8 +9,6 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 paceline_add_subdirectories(src)
-get_property(libraries GLOBAL PROPERTY PACELINE_LIBRARIES)
-target_link_libraries(paceline_cli PRIVATE ${libraries})
 include(cmake/etcd.cmake)
 include(cmake/package.cmake)
 

@@ -1,6 +1,6 @@
-# Copies the shared libraries that `program` needs into the wheel, each with its licence. The C and
+# Copies the shared libraries that `programs` need into the wheel, each with its licence. The C and
 # C++ runtimes, zlib and OpenSSL stay the system's: Python needs them too, and they get its updates.
-file(GET_RUNTIME_DEPENDENCIES EXECUTABLES ${program} RESOLVED_DEPENDENCIES_VAR libraries
+file(GET_RUNTIME_DEPENDENCIES EXECUTABLES ${programs} RESOLVED_DEPENDENCIES_VAR libraries
      PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|gcc_s|stdc\\+\\+|z|ssl|crypto)\\.so")
 file(MAKE_DIRECTORY ${CMAKE_INSTALL_PREFIX}/lib ${CMAKE_INSTALL_PREFIX}/share/doc/paceline)
 # Debian's copyright files refer to this text instead of repeating it.

@@ -1,5 +1,3 @@
-set(PACELINE_SOURCES ${PROJECT_SOURCE_DIR}/src)
-
 # Adds each folder under `parent` that has a CMakeLists.txt.
 function(paceline_add_subdirectories parent)
   file(GLOB lists CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
@@ -29,10 +27,6 @@ function(paceline_library name)
                                                      ${PROJECT_SOURCE_DIR}/include)
   target_include_directories(paceline_${name} SYSTEM PUBLIC ${generated})
   target_link_libraries(paceline_${name} PUBLIC ${ARGN})
-  cmake_path(IS_PREFIX PACELINE_SOURCES ${CMAKE_CURRENT_SOURCE_DIR} in_product)
-  if(in_product)
-    set_property(GLOBAL APPEND PROPERTY PACELINE_LIBRARIES paceline_${name})
-  endif()
 endfunction()
 
 # Builds this folder's .cc files as the GoogleTest program `<name>_test`.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/program_names.h"
 #include "bench/workload.h"
 #include "job/files.h"
 #include "paceline/errors.h"
@@ -29,9 +30,9 @@ std::filesystem::path Fleet::LogOf(uint32_t first) const {
 }
 
 Process Fleet::Spawn(uint32_t first) const {
-  Launch launch = {
-      .arguments = {PacelineProgram(), "bench-workers", plan_.folder, std::to_string(first)},
-      .output = LogOf(first)};
+  Launch launch = {.arguments = {PacelineProgram(kLabProgram), "bench-workers", plan_.folder,
+                                 std::to_string(first)},
+                   .output = LogOf(first)};
   if (shim_ != nullptr) shim_->Preload(launch);
   if (hosts_ != nullptr) hosts_->LaunchWorker(first, plan_.workers(), launch);
   return Process::Spawn(launch);

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/process.h"
 #include "job/job.h"
+#include "process/process.h"
 
 namespace paceline::bench {
 

@@ -79,7 +79,7 @@ std::string Trial::StartJob(const Scenario& scenario, const TrialOptions& option
   if (!options.job.empty()) {
     if (needs_shim)
       throw InvalidArgument("partitions, failing disks and power cuts need bench's own cluster");
-    if (fs::is_directory(options.job) && !LoadJob(options.job).etcd_members.empty()) {
+    if (fs::is_directory(options.job) && LoadJob(options.job).IsLocal()) {
       cluster_.emplace(LocalCluster::Open(options.job, {.owned = false}));
     }
     return fs::absolute(options.job);

@@ -1,7 +1,7 @@
 #include "cli/action.h"
 #include "cli/output.h"
-#include "cluster/poll.h"
 #include "ops/maintenance.h"
+#include "process/poll.h"
 
 namespace paceline {
 namespace {

@@ -15,6 +15,7 @@ constexpr int kBadUsage = 2;
 struct Entry {
   std::string description;
   CliCommand::Define define;
+  std::function<void(char** argv)> forward;
 };
 
 std::map<std::string, Entry>& Registry() {
@@ -26,6 +27,13 @@ std::map<std::string, Entry>& Registry() {
 
 CliCommand::CliCommand(const char* name, const char* description, Define define) {
   Registry()[name] = {description, std::move(define)};
+}
+
+CliForwarding::CliForwarding(Become become) {
+  for (const ForwardedCommand& command : kForwardedCommands) {
+    Registry()[command.name] = {command.description, [](CLI::App&) { return CliCommand::Run(); },
+                                std::bind_front(become, command.program)};
+  }
 }
 
 CLI::Option* AddJobOption(CLI::App& app, std::string& job) {
@@ -56,8 +64,10 @@ int RunCommandLine(int argc, char** argv) {
     runs[command] = entry.define(*command);
   }
   try {
+    const auto named = Registry().find(argc > 1 ? argv[1] : "");
+    if (named != Registry().end() && named->second.forward) named->second.forward(argv);
     app.parse(argc, argv);
-    if (app.get_subcommands().empty()) {
+    if (app.get_subcommands().empty() || !runs.at(app.get_subcommands().front())) {
       fmt::print(stderr, "{}", app.help());
       return kBadUsage;
     }

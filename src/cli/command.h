@@ -4,6 +4,8 @@
 #include <functional>
 #include <string>
 
+#include "cli/programs.h"
+
 namespace paceline {
 
 // Adds a command to the program. Define one at namespace scope, in the command's own file:
@@ -21,6 +23,15 @@ struct CliCommand {
   using Define = std::function<Run(CLI::App&)>;
 
   CliCommand(const char* name, const char* description, Define define);
+  CliCommand(const ForwardedCommand& command, Define define)
+      : CliCommand(command.name, command.description, std::move(define)) {}
+};
+
+// Makes this the program that lists the forwarded commands, and hands them on unparsed.
+struct CliForwarding {
+  using Become = void (*)(const char* program, char** argv);
+
+  explicit CliForwarding(Become become);
 };
 
 // --job, or PACELINE_JOB. Required, unless the caller says ->required(false).

@@ -1,7 +1,7 @@
 #include "cli/action.h"
 #include "cli/output.h"
-#include "cluster/status_wait.h"
 #include "job/job.h"
+#include "ops/status_wait.h"
 #include "ops/switch_wait.h"
 #include "protocol/ledger/schedule.h"
 

@@ -1,6 +1,6 @@
 #include "cli/action.h"
 #include "cli/output.h"
-#include "ops/maintenance.h"
+#include "cluster/rolling_restart.h"
 
 namespace paceline {
 namespace {

@@ -1,8 +1,8 @@
 #include "cli/action.h"
 #include "cli/output.h"
-#include "cluster/status_wait.h"
 #include "job/settings.h"
 #include "ops/status_json.h"
+#include "ops/status_wait.h"
 
 namespace paceline {
 namespace {

@@ -38,7 +38,8 @@ int Status(const StatusOptions& options) {
     PrintJson(StatusJson(earlier));
     return 0;
   }
-  const bool no_workers = earlier.LiveWorkers().empty() && earlier.CountWorkers(pb::WorkerRecord::PARKED) == 0;
+  const bool no_workers =
+      earlier.LiveWorkers().empty() && earlier.CountWorkers(pb::WorkerRecord::PARKED) == 0;
   if (!options.watch && (no_workers || !earlier.status.can_commit())) {
     Show(options, earlier, {});
     return 0;
@@ -57,7 +58,8 @@ const CliCommand kStatus("status", "Show the job on one screen", [](CLI::App& ap
   AddJobOption(app, options->job);
   AddJsonFlag(app, options->json);
   app.add_flag("--watch", options->watch, "Keep it up to date until Ctrl-C");
-  app.add_option("--interval", options->interval, "Seconds that rates are measured over (default 1). Adds them to --json")
+  app.add_option("--interval", options->interval,
+                 "Seconds that rates are measured over (default 1). Adds them to --json")
       ->check(CLI::Range(0.05, 3600.0).description(""));
   return [options] { return Status(*options); };
 });

@@ -1,1 +1,1 @@
-paceline_library(cluster paceline_client paceline_etcd paceline_job nlohmann_json::nlohmann_json)
+paceline_library(cluster paceline_ops)

@@ -4,9 +4,10 @@
 
 #include <algorithm>
 
+#include "base/program_names.h"
 #include "cluster/local_job.h"
-#include "cluster/poll.h"
 #include "job/files.h"
+#include "process/poll.h"
 
 namespace paceline {
 namespace {
@@ -30,7 +31,7 @@ std::vector<std::string> CommandLine(const Job& job, const EtcdMemberSpec& membe
   };
   const TlsFiles tls = EtcdMemberTls(job);
   std::vector<std::string> line = {
-      PacelineProgram().parent_path() / "paceline-etcd", "--name=" + member.name,
+      PacelineProgram(kEtcdProgram), "--name=" + member.name,
       "--data-dir=" + relative(member.data_dir),
       "--listen-client-urls=https://" + member.ListenAddress(),
       "--advertise-client-urls=https://" + member.address,

@@ -9,11 +9,13 @@
 #include <fstream>
 #include <span>
 
+#include "base/program_names.h"
 #include "cluster/etcd_starter.h"
 #include "cluster/limits.h"
 #include "cluster/local_job.h"
 #include "job/files.h"
 #include "job/home.h"
+#include "process/pid_file.h"
 
 namespace paceline {
 namespace {
@@ -30,20 +32,6 @@ constexpr Duration kStopTimeout = 300s;
 struct FolderLock : File {
   explicit FolderLock(const fs::path& folder) : File(folder, O_RDONLY | O_DIRECTORY) { Lock(); }
 };
-
-// The folder's identity keeps a copy's pid files from naming the original's processes.
-void WritePidFile(const fs::path& file, const Process& process) {
-  fs::remove(file);  // On a full disk, this frees the block that is needed.
-  const fs::path draft = file.string() + ".new";
-  if (!(std::ofstream(draft) << process.Identity() << '\n'
-                             << FolderIdentity(file.parent_path()) << std::endl)) {
-    const int cause = errno;
-    process.Signal(SIGKILL);  // Nobody could ever find it to stop it.
-    errno = cause;
-    ThrowErrno("cannot write " + file.string());
-  }
-  rename(draft, file);
-}
 
 void StopProcesses(std::span<Process> processes, int signal) {
   for (const Process& process : processes) {
@@ -92,7 +80,7 @@ LocalCluster LocalCluster::Open(const fs::path& folder, LaunchOptions options) {
 
 LocalCluster::LocalCluster(Job job, LaunchOptions options)
     : job_(std::move(job)), options_(std::move(options)) {
-  if (!IsLocal(job_)) {
+  if (!job_.IsLocal()) {
     throw InvalidArgument(fmt::format(
         "{} is not a local cluster: its nodes are started and stopped on their own hosts",
         job_.file.string()));
@@ -133,7 +121,7 @@ void LocalCluster::Up(Duration timeout) {
     for (const bool lost_data_too : {false, true}) {
       for (const LocalNode& node : nodes_) {
         const bool waits = node.kind == NodeKind::kEtcd && !EtcdStarter::HasData(node) &&
-                           exists(RunFile(node.name, ".pid"));
+                           exists(PidFile(job_, node.name));
         if ((lost_data_too || !waits) && StartUnlessRunning(node)) started.push_back(&node);
       }
     }
@@ -161,7 +149,7 @@ void LocalCluster::StartCompanion(std::string_view name, std::vector<std::string
                       .folder = path(),
                       .output = fs::path(path()) / "logs" / fmt::format("{}.log", name.substr(1)),
                       .owned = options_.owned};
-  WritePidFile(RunFile(name, ".pid"), Process::Spawn(launch));
+  WritePidFile(PidFile(job_, name), Process::Spawn(launch));
 }
 
 std::string LocalCluster::Down(const DownOptions& options) {
@@ -222,13 +210,7 @@ fs::path LocalCluster::RunFile(std::string_view name, std::string_view extension
 }
 
 std::optional<Process> LocalCluster::Find(std::string_view name) const {
-  const fs::path file = RunFile(name, ".pid");
-  std::ifstream lines(file);
-  std::string process;
-  std::string folder;
-  if (!std::getline(lines, process) || !std::getline(lines, folder)) return std::nullopt;
-  if (folder != FolderIdentity(file.parent_path())) return std::nullopt;
-  return Process::Find(process);
+  return ReadPidFile(PidFile(job_, name));
 }
 
 std::optional<pid_t> LocalCluster::Pid(std::string_view name) const {
@@ -273,8 +255,8 @@ bool LocalCluster::StartUnlessRunning(const LocalNode& node) {
         node.kind == NodeKind::kServer && job_.durability == Durability::kMemory;
     if (holds_unsaved && !exists(UnsavedMark())) WritePrivateFile(UnsavedMark(), "");
     const char* command = node.kind == NodeKind::kServer ? "server" : "coordinator";
-    Spawn(node,
-          {.arguments = {PacelineProgram(), command, "--job", job_.file, "--name", node.name}});
+    Spawn(node, {.arguments = {PacelineProgram(kNodeProgram), command, "--job", job_.file, "--name",
+                               node.name}});
   }
   return true;
 }
@@ -283,7 +265,7 @@ void LocalCluster::Spawn(const LocalNode& node, Launch launch) {
   launch.output = node.log;
   launch.owned = options_.owned;
   if (options_.edit) options_.edit(node, launch);
-  WritePidFile(RunFile(node.name, ".pid"), Process::Spawn(launch));
+  WritePidFile(PidFile(job_, node.name), Process::Spawn(launch));
 }
 
 void LocalCluster::Wipe(std::string_view name) {

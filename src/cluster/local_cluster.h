@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "cluster/process.h"
 #include "job/job.h"
 #include "job/placement.h"
+#include "process/process.h"
 
 namespace paceline {
 
@@ -28,8 +28,6 @@ struct ClusterShape {
   // Gives a new job its durability, mode and settings, and returns `layout` with the counts set.
   Layout ApplyTo(Job& job, Layout layout = {}) const;
 };
-
-enum class NodeKind : uint8_t { kEtcd, kCoordinator, kServer };
 
 // Nodes are named etcd0, coordinator0, shard0-a (-b, -c) and spare0.
 struct LocalNode : NodeSpec {
@@ -61,7 +59,6 @@ class LocalCluster {
   static LocalCluster Create(const std::filesystem::path& folder, const ClusterShape& shape = {},
                              LaunchOptions options = {});
   static LocalCluster Open(const std::filesystem::path& folder, LaunchOptions options = {});
-  static bool IsLocal(const Job& job) { return !job.etcd_members.empty(); }
 
   LocalCluster(LocalCluster&& other) noexcept;
   LocalCluster& operator=(LocalCluster&&) = delete;

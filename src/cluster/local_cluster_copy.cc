@@ -8,6 +8,7 @@
 #include "cluster/local_job.h"
 #include "job/files.h"
 #include "job/home.h"
+#include "process/pid_file.h"
 
 namespace paceline {
 namespace {
@@ -76,7 +77,7 @@ void LocalCluster::SeparateFromOriginal() {
   for (const EtcdMemberSpec& member : job_.etcd_members) {
     remove_all(member.data_dir / "member");
     remove(RunFile(member.name, kStartedBefore));
-    remove(RunFile(member.name, ".pid"));
+    remove(PidFile(job_, member.name));
   }
   for (const ServerSpec& server : job_.servers) {
     if (exists(server.data_dir)) BreakHardLinks(server.data_dir);

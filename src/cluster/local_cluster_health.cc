@@ -5,8 +5,8 @@
 
 #include "client/operator.h"
 #include "cluster/local_cluster.h"
-#include "cluster/poll.h"
-#include "cluster/status_wait.h"
+#include "ops/status_wait.h"
+#include "process/poll.h"
 
 namespace paceline {
 namespace {

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "cluster/local_cluster.h"
-#include "cluster/poll.h"
 #include "job/save_report.h"
+#include "process/poll.h"
 
 namespace paceline {
 

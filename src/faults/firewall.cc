@@ -12,11 +12,11 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "cluster/process.h"
 #include "faults/shim/conventions.h"
 #include "job/files.h"
 #include "net/address.h"
 #include "paceline/errors.h"
+#include "process/process.h"
 
 namespace paceline {
 namespace {

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <random>
 
-#include "cluster/process.h"
+#include "process/process.h"
 
 namespace paceline {
 

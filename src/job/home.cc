@@ -59,7 +59,7 @@ std::optional<fs::path> OriginalOf(const Job& job) {
 }
 
 std::unique_ptr<File> MarkAsRunning(const Job& job) {
-  if (job.etcd_members.empty()) return nullptr;
+  if (!job.IsLocal()) return nullptr;
   auto folder = std::make_unique<File>(FolderOf(job), O_RDONLY);
   folder->Mark();
   return folder;
@@ -100,7 +100,7 @@ std::optional<std::string> AddressHeldElsewhere(const Job& job) {
 
 void RequireOwnJob(const Job& job) {
   const std::string folder = FolderOf(job);
-  if (job.etcd_members.empty() || !exists(FolderOf(job) / "data") || IsRunningFromItsFolder(job)) {
+  if (!job.IsLocal() || !exists(FolderOf(job) / "data") || IsRunningFromItsFolder(job)) {
     return;
   }
   if (const auto original = OriginalOf(job)) {

@@ -17,6 +17,8 @@ namespace paceline {
 
 enum class Durability : uint8_t { kDisk, kMemory };
 
+enum class NodeKind : uint8_t { kEtcd, kCoordinator, kServer };
+
 // Addresses are "host:port".
 struct NodeSpec {
   std::string name;
@@ -72,6 +74,8 @@ struct Job {
   int64_t initial_bound = 3;
   pb::Settings initial_settings;
 
+  // Whether `paceline up` runs it, from its folder.
+  bool IsLocal() const { return !etcd_members.empty(); }
   uint32_t ShardCount() const;
   std::vector<pb::Node> CoordinatorNodes() const;
   std::vector<std::vector<pb::Node>> ShardNodes() const;  // Each shard's replicas, by seat.

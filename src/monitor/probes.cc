@@ -23,7 +23,8 @@ void AddLedger(const pb::Status& status, Metrics& metrics) {
 void AddWorkers(const pb::Status& status, Metrics& metrics) {
   const auto& workers = status.workers();
   for (const auto& [state, label] :
-       {std::pair(pb::WorkerRecord::LIVE, "live"), std::pair(pb::WorkerRecord::PARKED, "parked"), std::pair(pb::WorkerRecord::DEAD, "dead")}) {
+       {std::pair(pb::WorkerRecord::LIVE, "live"), std::pair(pb::WorkerRecord::PARKED, "parked"),
+        std::pair(pb::WorkerRecord::DEAD, "dead")}) {
     metrics.Gauge("workers", "Workers in each state",
                   std::ranges::count(workers, state, &pb::Status::Worker::state),
                   {{"state", label}});
@@ -35,7 +36,8 @@ void AddWorkers(const pb::Status& status, Metrics& metrics) {
     for (const std::string& node : worker.cut_from()) ++cut[node];
   }
   for (const auto& [node, count] : cut) {
-    metrics.Gauge("workers_cut_from", "Workers that cannot reach a node that others can", count, {{"node", node}});
+    metrics.Gauge("workers_cut_from", "Workers that cannot reach a node that others can", count,
+                  {{"node", node}});
   }
   metrics.Gauge("pace_seconds", "The fleet's median step", status.pace_seconds());
 }
@@ -45,7 +47,8 @@ void AddFleet(const pb::WorkerTotals& fleet, Metrics& metrics) {
   metrics.Counter("worker_busy_seconds", "Time that workers have computed", fleet.busy_seconds());
   metrics.Counter("worker_blocked_seconds", "Time that workers have waited",
                   fleet.blocked_seconds());
-  metrics.Counter("worker_input_seconds", "Time that workers have spent between steps", fleet.input_seconds());
+  metrics.Counter("worker_input_seconds", "Time that workers have spent between steps",
+                  fleet.input_seconds());
   metrics.Counter("worker_reads", "Reads that workers have made", fleet.reads());
   metrics.Counter("worker_read_age_clocks", "The sum of those reads' ages", fleet.read_age());
   metrics.Counter("worker_loss_examples", "Examples whose loss was reported",
@@ -77,7 +80,8 @@ Health ProbeReplica(const pb::ReplicaBeat& report, Metrics& metrics) {
   metrics.Counter("pushed_bytes", "Slices that it has taken", totals.pushed_bytes());
   metrics.Counter("logged_bytes", "Bytes written to its log", totals.logged_bytes());
   metrics.Counter("disk_busy_seconds", "Time spent writing its log", totals.disk_seconds());
-  metrics.Counter("link_busy_seconds", "Time in which data waited for its link", totals.link_seconds());
+  metrics.Counter("link_busy_seconds", "Time in which data waited for its link",
+                  totals.link_seconds());
   metrics.Counter("reads", "Reads that it has answered", totals.reads());
   return {report.caught_up(), report.caught_up() ? "caught up" : "catching up"};
 }
@@ -100,7 +104,8 @@ Health CoordinatorProbe::operator()(const pb::Status& status, bool etcd_answers,
   if (status.active()) {
     metrics.Gauge("generation", "Rises each time a coordinator takes over", status.generation());
     metrics.Gauge("can_commit", "1 unless the job is stopped by a fault", status.can_commit());
-    metrics.Gauge("warnings", "Trouble that does not stop the job: see `paceline status`", status.warnings_size());
+    metrics.Gauge("warnings", "Trouble that does not stop the job: see `paceline status`",
+                  status.warnings_size());
     AddLedger(status, metrics);
     AddWorkers(status, metrics);
     Accumulate(status);

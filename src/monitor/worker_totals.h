@@ -4,7 +4,8 @@
 
 namespace paceline {
 
-inline void AddGrowth(const pb::WorkerTotals& from, const pb::WorkerTotals& to, pb::WorkerTotals& sum) {
+inline void AddGrowth(const pb::WorkerTotals& from, const pb::WorkerTotals& to,
+                      pb::WorkerTotals& sum) {
   sum.set_steps(sum.steps() + to.steps() - from.steps());
   sum.set_busy_seconds(sum.busy_seconds() + (to.busy_seconds() - from.busy_seconds()));
   sum.set_blocked_seconds(sum.blocked_seconds() + (to.blocked_seconds() - from.blocked_seconds()));

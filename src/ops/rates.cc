@@ -98,7 +98,8 @@ std::optional<Bottleneck> FindBottleneck(const Report& earlier, const Report& la
   const double input = Ratio(workers.input_seconds(), SecondsIn(workers)).value_or(0);
   if (input >= kMostOfTheTime) {
     return Bottleneck{"input", fmt::format("the workers' input: they spend {:.0f}% of their time "
-                                           "between steps", 100 * input)};
+                                           "between steps",
+                                           100 * input)};
   }
   const bool waiting = reported ? growth.blocked_seconds() >= kNoticeableWait * SecondsIn(growth)
                                 : !later.LiveWorkers().empty();

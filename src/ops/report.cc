@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "job/certificate_expiry.h"
+#include "process/pid_file.h"
 #include "protocol/ledger/schedule.h"
 #include "protocol/wire/laggard.h"
 #include "protocol/wire/room.h"
@@ -152,7 +153,6 @@ Reporter::Reporter(const std::string& job, Role role) : job_(LoadJob(job)), conn
     for (NodeSpec& node : job_.coordinators) node.data_dir.clear();
     for (NodeSpec& node : job_.servers) node.data_dir.clear();
   }
-  if (LocalCluster::IsLocal(job_)) local_.emplace(LocalCluster::Open(job, {.owned = false}));
 }
 
 Report Reporter::Take() {
@@ -160,7 +160,8 @@ Report Reporter::Take() {
   for (size_t i = 0; i < etcd.size(); ++i) {
     etcd[i] = std::async(std::launch::async, AskEtcd, std::cref(job_), i);
   }
-  Report report{.taken = std::chrono::steady_clock::now(), .expiring_certificates = ExpiringCertificates(job_)};
+  Report report{.taken = std::chrono::steady_clock::now(),
+                .expiring_certificates = ExpiringCertificates(job_)};
   AskCoordinators(report);
   if (!report.status.active() || report.status.schedule().empty()) AskServers(report);
   AddServers(report);
@@ -227,8 +228,8 @@ void Reporter::AddServers(Report& report) const {
 
 // The kernel knows of a death or a pause before the coordinator does.
 void Reporter::AddProcess(NodeReport& node) const {
-  if (!local_ || node.data_dir.empty()) return;
-  const auto process = local_->Find(node.name);
+  if (!job_.IsLocal() || node.data_dir.empty()) return;
+  const auto process = ReadPidFile(PidFile(job_, node.name));
   if (process) node.pid = process->pid();
   if (process && !process->Paused()) return;
   node.state = process ? NodeState::kPaused : NodeState::kDown;

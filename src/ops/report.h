@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/operator.h"
-#include "cluster/local_cluster.h"
+#include "job/job.h"
 
 namespace paceline {
 
@@ -75,7 +75,6 @@ class Reporter {
 
   Job job_;
   Operator connection_;
-  std::optional<LocalCluster> local_;
 };
 
 }  // namespace paceline

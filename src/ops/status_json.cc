@@ -32,7 +32,7 @@ json WorkerJson(const pb::Status::Worker& worker) {
           {"step_seconds", worker.step_seconds()},
           {"steps", worker.totals().steps()},
           {"busy_seconds", worker.totals().busy_seconds()},
-{"input_seconds", worker.totals().input_seconds()},
+          {"input_seconds", worker.totals().input_seconds()},
           {"blocked_seconds", worker.totals().blocked_seconds()}};
 }
 
@@ -67,7 +67,7 @@ json TableJson(const pb::TableRecord& table, Clock minimum) {
           {spec.dim() > 0 ? "dim" : "size", spec.dim() > 0 ? spec.dim() : spec.size()},
           {"optimizer", absl::AsciiStrToLower(pb::Optimizer::Kind_Name(spec.optimizer().kind()))},
           {"lr", rate},
-{"pending", pending}};
+          {"pending", pending}};
 }
 
 json PassJson(const pb::PassRecord& pass) {
@@ -76,7 +76,8 @@ json PassJson(const pb::PassRecord& pass) {
 
 std::vector<std::string> WarningsOf(const Report& report) {
   std::vector<std::string> warnings = report.NearlyFull();
-  for (const std::string& link : report.CutLinks()) warnings.push_back("the link from " + link + " is cut");
+  for (const std::string& link : report.CutLinks())
+    warnings.push_back("the link from " + link + " is cut");
   for (const std::string& warning : report.OtherWarnings()) warnings.push_back(warning);
   return warnings;
 }
@@ -114,9 +115,9 @@ json StatusJson(const Report& report) {
                  {"settings", SettingsJson(status.settings())},
                  {"tables", ListOf(status.tables(), table_json)},
                  {"passes", ListOf(status.passes(), PassJson)},
-{"unlisted_passes", status.unlisted_passes()},
+                 {"unlisted_passes", status.unlisted_passes()},
                  {"workers", ListOf(status.workers(), WorkerJson)},
-{"unlisted_workers", status.unlisted_workers()},
+                 {"unlisted_workers", status.unlisted_workers()},
                  {"nodes", ListOf(report.nodes, NodeJson)}});
   return result;
 }
@@ -127,9 +128,9 @@ json RatesJson(const Rates& rates) {
           {"blocked_share", OrNull(rates.blocked_share)},
           {"read_age", OrNull(rates.read_age)},
           {"loss", OrNull(rates.loss)},
-{"input_share", OrNull(rates.input_share)},
-{"bound_by", rates.bottleneck ? json(rates.bottleneck->cause) : json()},
-{"bottleneck", rates.bottleneck ? json(rates.bottleneck->text) : json()}};
+          {"input_share", OrNull(rates.input_share)},
+          {"bound_by", rates.bottleneck ? json(rates.bottleneck->cause) : json()},
+          {"bottleneck", rates.bottleneck ? json(rates.bottleneck->text) : json()}};
 }
 
 json SettingsJson(const pb::Settings& settings) {

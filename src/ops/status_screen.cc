@@ -177,13 +177,15 @@ std::string StatusScreen(const Report& report, const Rates& rates) {
   // A job that is bound by something is not waiting for nothing.
   const std::string otherwise = bottleneck.empty() ? "nothing" : "";
   return Line(report.status.can_commit() ? "Waiting for" : "STOPPED for",
-              obstacle.empty() ? otherwise : obstacle) + Line("Bound by", bottleneck) +
-         Line("Mode", Modes(report)) + (report.Bound() ? Progress(report, rates) : "") +
-         Model(report.status) + Line("Replicas", Health(report, NodeKind::kServer)) +
+              obstacle.empty() ? otherwise : obstacle) +
+         Line("Bound by", bottleneck) + Line("Mode", Modes(report)) +
+         (report.Bound() ? Progress(report, rates) : "") + Model(report.status) +
+         Line("Replicas", Health(report, NodeKind::kServer)) +
          Line("Spares", Health(report, NodeKind::kServer, true)) +
          Line("Coordinators", Health(report, NodeKind::kCoordinator)) +
          Line("etcd", Health(report, NodeKind::kEtcd)) + Faults(report) +
-         Line("Nearly full", First(report.NearlyFull())) + Line("Warning", First(report.OtherWarnings()));
+         Line("Nearly full", First(report.NearlyFull())) +
+         Line("Warning", First(report.OtherWarnings()));
 }
 
 }  // namespace paceline

@@ -27,8 +27,8 @@ uint64_t Memory(const Job& job, const ServerSpec& spec) {
   const uint64_t neighbours = ServersOnHost(job, spec);
   const uint64_t group = CgroupMemoryLimit().value_or(machine);
   // A local cluster's servers share one control group, while a service has its own.
-  return job.etcd_members.empty() ? std::min(machine / neighbours, group)
-                                  : std::min(machine, group) / neighbours;
+  return !job.IsLocal() ? std::min(machine / neighbours, group)
+                        : std::min(machine, group) / neighbours;
 }
 
 // Where the folder is, or will be once its server has started.

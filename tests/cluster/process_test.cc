@@ -1,4 +1,4 @@
-#include "cluster/process.h"
+#include "process/process.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

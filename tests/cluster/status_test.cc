@@ -101,6 +101,63 @@ TEST_F(Status, ListsWhoChangedWhat) {
     EXPECT_THAT(events, HasSubstr(text));
 }
 
+TEST_F(Status, SaysThatSlowLoadersBindTheJobAndWhoIsParked) {
+  StartCluster({.shards = 1});
+  const Worker idle = connect(job(), "idle", 60s);
+  const std::jthread trainer([&](const std::stop_token& stop) {
+    Worker worker = connect(job(), "loader", 60s);
+    while (!stop.stop_requested()) {
+      worker.begin(60s).push().wait(60s);
+      std::this_thread::sleep_for(200ms);
+    }
+  });
+  EXPECT_TRUE(Eventually([&] {
+    return testing::Value(Succeed({"status"}),
+                          testing::AllOf(HasSubstr("Bound by      the workers' input"),
+                                         HasSubstr("Parked        idle")));
+  }));
+}
+
+// Two looks, a second apart, at one shard and a worker that waited for half of that second.
+std::optional<Bottleneck> BottleneckWith(std::array<double, 3> links, std::array<double, 3> disks) {
+  Report earlier;
+  earlier.status.add_workers()->set_name("w");
+  for (const char* name : {"a", "b", "c"}) {
+    auto& replica = *earlier.status.add_replicas();
+    replica.mutable_node()->set_name(name);
+    replica.set_reachable(true);
+    replica.set_caught_up(true);
+  }
+  Report later = earlier;
+  later.taken += 1s;
+  later.status.mutable_workers(0)->mutable_totals()->set_busy_seconds(0.5);
+  later.status.mutable_workers(0)->mutable_totals()->set_blocked_seconds(0.5);
+  for (int i = 0; i < 3; ++i) {
+    later.status.mutable_replicas(i)->mutable_totals()->set_link_seconds(links.at(i));
+    later.status.mutable_replicas(i)->mutable_totals()->set_disk_seconds(disks.at(i));
+  }
+  return RatesBetween(earlier, later).bottleneck;
+}
+
+TEST(Bottleneck, IsTheBusiestLinkOrTheDiskThatAMajorityNeeds) {
+  EXPECT_EQ(BottleneckWith({0.1, 0.9, 0}, {0.6, 0.6, 0.6}).value().text,
+            "links: that of b is busy 90% of the time");
+  EXPECT_EQ(BottleneckWith({0.1, 0.1, 0}, {1, 0.1, 0.8}).value().text,
+            "disks: that of c is busy 80% of the time");
+  EXPECT_FALSE(BottleneckWith({0.1, 0.1, 0}, {1, 0.1, 0.1}));
+}
+
+TEST(StatusScreen, NamesCutLinksAndWarnings) {
+  Report report;
+  report.status.add_schedule();
+  report.status.add_warnings("shard 0 depends on one host");
+  auto& worker = *report.status.add_workers();
+  worker.set_name("w3");
+  worker.add_cut_from("shard0-a");
+  EXPECT_THAT(StatusScreen(report, {}), HasSubstr("Cut links     w3 to shard0-a"));
+  EXPECT_THAT(StatusScreen(report, {}), HasSubstr("Warning       shard 0 depends on one host"));
+}
+
 Report FleetOf800() {
   Report report;
   report.status.add_schedule()->set_bound(3);

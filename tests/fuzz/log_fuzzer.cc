@@ -2,8 +2,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
-#include "cluster/process.h"
 #include "fuzz/damage.h"
+#include "process/process.h"
 #include "storage/log.h"
 #include "storage/stored_text.h"
 

@@ -2,8 +2,8 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "cluster/process.h"
 #include "fuzz/damage.h"
+#include "process/process.h"
 #include "storage/piece_file.h"
 #include "storage/stored_text.h"
 

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "cluster/process.h"
+#include "process/process.h"
 
 namespace paceline {
 namespace {

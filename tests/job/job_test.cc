@@ -4,9 +4,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "cluster/process.h"
 #include "job/files.h"
 #include "job/settings.h"
+#include "process/process.h"
 
 namespace paceline {
 namespace {

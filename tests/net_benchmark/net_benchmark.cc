@@ -7,9 +7,9 @@
 #include <semaphore>
 
 #include "base/check.h"
-#include "cluster/process.h"
 #include "net/certificates.h"
 #include "net/network.h"
+#include "process/process.h"
 
 namespace paceline {
 namespace {

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "client/operator.h"
-#include "cluster/status_wait.h"
+#include "ops/status_wait.h"
 #include "paceline/paceline.h"
 #include "support/cluster_test.h"
 

@@ -8,7 +8,7 @@
 #include <csignal>
 #include <random>
 
-#include "cluster/process.h"
+#include "process/process.h"
 #include "storage/piece_file.h"
 #include "storage/stored_text.h"
 

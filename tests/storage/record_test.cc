@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
-#include "cluster/process.h"
+#include "process/process.h"
 #include "storage/piece_file.h"
 #include "storage/stored_text.h"
 

@@ -1,7 +1,7 @@
 // Times synced appends to a replica's log, in the folder that TMPDIR names.
 #include <benchmark/benchmark.h>
 
-#include "cluster/process.h"
+#include "process/process.h"
 #include "storage/folder_disk.h"
 
 namespace paceline {

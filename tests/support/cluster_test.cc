@@ -2,7 +2,7 @@
 
 #include <iostream>
 
-#include "cluster/poll.h"
+#include "process/poll.h"
 
 namespace paceline {
 

@@ -9,8 +9,8 @@
 #include <map>
 
 #include "base/hash.h"
-#include "cluster/process.h"
 #include "paceline/errors.h"
+#include "process/process.h"
 #include "train/files/file_log.h"
 #include "train/files/line_reader.h"
 

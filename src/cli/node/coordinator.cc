@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "cli/node.h"
+#include "cli/node/run_node.h"
 #include "coordinator/coordinator_process.h"
 
 namespace paceline {
@@ -10,7 +10,7 @@ struct Options {
   std::string name;
 };
 
-const CliCommand kCoordinator("coordinator", "Run one of a job's coordinators", [](CLI::App& app) {
+const CliCommand kCoordinator(kCoordinatorCommand, [](CLI::App& app) {
   auto options = std::make_shared<Options>();
   AddJobOption(app, options->job);
   app.add_option("--name", options->name, "Its name in the job file")->required();

@@ -1,4 +1,4 @@
-#include "cluster/process.h"
+#include "process/process.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
@@ -212,13 +212,13 @@ Finished RunToEnd(std::vector<std::string> arguments) {
   return {code, ReadFile(output)};
 }
 
-fs::path PacelineProgram() {
+fs::path PacelineProgram(std::string_view name) {
   fs::path self = fs::read_symlink("/proc/self/exe");
   for (fs::path folder = self.parent_path(); folder.has_relative_path();
        folder = folder.parent_path()) {
-    if (is_regular_file(folder / "paceline")) return folder / "paceline";
+    if (is_regular_file(folder / "paceline")) return folder / name;
   }
-  return self;
+  return name == "paceline" ? self : self.parent_path() / name;
 }
 
 struct TempFolder::Sweeper : Watcher {

@@ -1,7 +1,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "cli/node.h"
+#include "cli/node/run_node.h"
 #include "server/server.h"
 
 namespace paceline {
@@ -12,7 +12,7 @@ struct ServerOptions {
   std::string name;
 };
 
-const CliCommand kServer("server", "Run one replica of a job", [](CLI::App& app) {
+const CliCommand kServer(kServerCommand, [](CLI::App& app) {
   auto options = std::make_shared<ServerOptions>();
   AddJobOption(app, options->job);
   app.add_option("--name", options->name, "This replica's name in the job file")->required();

@@ -39,22 +39,20 @@ int RunCheck(const CheckArguments& arguments) {
   return verdict.violations == 0 ? 0 : 1;
 }
 
-const CliCommand kCheck(
-    "check", "Check a recorded history against the promises", [](CLI::App& app) {
-      auto arguments = std::make_shared<CheckArguments>();
-      app.add_option("HISTORY", arguments->history,
-                     "A folder that `bench --out` wrote, or one of several")
-          ->required();
-      CLI::Option* skew =
-          app.add_option(
-                 "--max-skew", arguments->options.max_skew,
-                 "Compare times across machines, whose clocks differ by at most these seconds")
-              ->check(CLI::NonNegativeNumber);
-      app.add_option("--faults", arguments->faults, "Faults injected by other means, as JSON lines")
-          ->needs(skew);
-      AddJsonFlag(app, arguments->json);
-      return [arguments] { return RunCheck(*arguments); };
-    });
+const CliCommand kCheck(kCheckCommand, [](CLI::App& app) {
+  auto arguments = std::make_shared<CheckArguments>();
+  app.add_option("HISTORY", arguments->history,
+                 "A folder that `bench --out` wrote, or one of several")
+      ->required();
+  CLI::Option* skew =
+      app.add_option("--max-skew", arguments->options.max_skew,
+                     "Compare times across machines, whose clocks differ by at most these seconds")
+          ->check(CLI::NonNegativeNumber);
+  app.add_option("--faults", arguments->faults, "Faults injected by other means, as JSON lines")
+      ->needs(skew);
+  AddJsonFlag(app, arguments->json);
+  return [arguments] { return RunCheck(*arguments); };
+});
 
 }  // namespace
 }  // namespace paceline

@@ -1,8 +1,8 @@
-#include "cluster/status_wait.h"
+#include "ops/status_wait.h"
 
 #include <fmt/format.h>
 
-#include "cluster/poll.h"
+#include "process/poll.h"
 
 namespace paceline {
 

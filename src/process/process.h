@@ -63,8 +63,9 @@ struct Finished {
 // Runs a program to its end.
 Finished RunToEnd(std::vector<std::string> arguments);
 
-// The `paceline` program: this process's own, or the one in the build that made this test.
-std::filesystem::path PacelineProgram();
+// `paceline`, or a program beside it: in this process's own folder, or in the build that made this
+// test.
+std::filesystem::path PacelineProgram(std::string_view name = "paceline");
 
 // A private folder under TMPDIR. It goes when this object or this process does, however that ends.
 class TempFolder {

@@ -81,39 +81,32 @@ int RunChaos(const TrialArguments& arguments, bool partitions) {
   return exit_code;
 }
 
-const CliCommand kBench(
-    "bench", "Run a load with the checker on, and measure it", [](CLI::App& app) {
-      auto arguments = std::make_shared<TrialArguments>();
-      bench::TrialOptions& options = arguments->options;
-      app.add_option("SCENARIO", arguments->scenario,
-                     fmt::format("A TOML file, or {}", fmt::join(bench::BuiltInScenarios(), ", ")))
-          ->required();
-      CLI::Option* job = AddJobOption(app, options.job)->required(false);
-      AddTrialOptions(app, *arguments);
-      CLI::Option* run =
-          app.add_option("--run", options.run, "A new name, the same on every machine");
-      CLI::Option* parts =
-          app.add_option("--parts", options.parts, "Share the workers among this many machines")
-              ->needs(job, run);
-      app.add_option("--part", options.part, "Which share this machine runs, from 0")->needs(parts);
-      app.add_option("--start-at", options.start_at, "The Unix time at which the workers start");
-      return [arguments] { return RunBench(*arguments); };
-    });
+const CliCommand kBench(kBenchCommand, [](CLI::App& app) {
+  auto arguments = std::make_shared<TrialArguments>();
+  bench::TrialOptions& options = arguments->options;
+  app.add_option("SCENARIO", arguments->scenario,
+                 fmt::format("A TOML file, or {}", fmt::join(bench::BuiltInScenarios(), ", ")))
+      ->required();
+  CLI::Option* job = AddJobOption(app, options.job)->required(false);
+  AddTrialOptions(app, *arguments);
+  CLI::Option* run = app.add_option("--run", options.run, "A new name, the same on every machine");
+  CLI::Option* parts =
+      app.add_option("--parts", options.parts, "Share the workers among this many machines")
+          ->needs(job, run);
+  app.add_option("--part", options.part, "Which share this machine runs, from 0")->needs(parts);
+  app.add_option("--start-at", options.start_at, "The Unix time at which the workers start");
+  return [arguments] { return RunBench(*arguments); };
+});
 
-const CliCommand kChaos("chaos", "Check the promises under seeded faults of every kind",
-                        [](CLI::App& app) {
-                          auto arguments = std::make_shared<TrialArguments>(
-                              TrialArguments{"chaos", {}, {.shim = true}});
-                          auto no_partitions = std::make_shared<bool>(false);
-                          app.add_option("SCENARIO", arguments->scenario, "The load, as for bench")
-                              ->capture_default_str();
-                          AddTrialOptions(app, *arguments);
-                          app.add_flag("--no-partitions", *no_partitions,
-                                       "For machines without user namespaces or nftables");
-                          return [arguments, no_partitions] {
-                            return RunChaos(*arguments, !*no_partitions);
-                          };
-                        });
+const CliCommand kChaos(kChaosCommand, [](CLI::App& app) {
+  auto arguments = std::make_shared<TrialArguments>(TrialArguments{"chaos", {}, {.shim = true}});
+  auto no_partitions = std::make_shared<bool>(false);
+  app.add_option("SCENARIO", arguments->scenario, "The load, as for bench")->capture_default_str();
+  AddTrialOptions(app, *arguments);
+  app.add_flag("--no-partitions", *no_partitions,
+               "For machines without user namespaces or nftables");
+  return [arguments, no_partitions] { return RunChaos(*arguments, !*no_partitions); };
+});
 
 const CliCommand kBenchWorkers("bench-workers", "", [](CLI::App& app) {
   auto folder = std::make_shared<std::string>();

@@ -1,4 +1,4 @@
-#include "cli/node.h"
+#include "cli/node/run_node.h"
 
 #include <algorithm>
 
