@@ -188,8 +188,8 @@ void Replica::OnRounds(Peer from, const Message& message) {
   if (rounds.fetched()) fetcher_.OnAnswer(from, rounds.has_more());
   std::vector<RoundPtr> held;
   for (RoundPtr& round : DecodeRounds(rounds.rounds(), message.payload)) {
-    // Holding an old round is harmless. Voting for it is not, and Report never does.
-    if (!rounds.fetched() && IsStale(round->id())) continue;
+    // On a slow link every round is old when it arrives. Holding it is harmless. Voting for it is
+    // not, and Report never does.
     highest_seen_ = std::max(highest_seen_, round->id());
     std::ranges::move(tree_.Add(std::move(round)), std::back_inserter(held));
   }

@@ -110,11 +110,13 @@ void Replica::OnPromiseRequest(Peer from, const pb::Promise& asked) {
 }
 
 void Replica::OnLedgerRequest(Peer from, RoundId round) {
-  if (!tree_.Holds(round)) return;
+  constexpr size_t kLedgerMayBeQueued = size_t{64} << 10;
+  if (!tree_.Holds(round) || host_.Backlog(from) > kLedgerMayBeQueued) return;
   Ledger ledger = ledger_;
   for (const RoundPtr& next : tree_.PathTo(round)) ledger.Apply(next->manifest);
   Message message;
-  *message.envelope.mutable_ledger_reply() = ledger.state();
+  message.envelope.mutable_ledger_reply();
+  message.payload = {Serialize(ledger.state())};
   host_.Send(from, std::move(message));
 }
 

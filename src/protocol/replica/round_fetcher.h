@@ -34,7 +34,7 @@ class RoundFetcher {
   bool OnRefusal(Peer from);
 
  private:
-  Duration Patience(Duration when_idle) const { return when_idle + 4 * watch_.round_trip(); }
+  Duration Patience(Duration when_idle) const { return when_idle + watch_.round_trip(); }
 
   Host& host_;
   const Ledger& ledger_;

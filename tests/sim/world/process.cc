@@ -83,14 +83,17 @@ void Process::Receive(Sender from, Message message) {
   known_.insert(from.peer);
   Incoming& incoming = incoming_[from.peer];
   incoming.heard = epoch_ + world_.now();
-  incoming.whole_bytes += SizeOf(message.payload);
+  const uint64_t counted = std::min(incoming.early_bytes, SizeOf(message.payload));
+  incoming.early_bytes -= counted;
+  incoming.bytes += SizeOf(message.payload) - counted;
   OnMessage(from, std::move(message));
 }
 
 void Process::OnSegment(Peer from, size_t bytes, bool in_part) {
   if (!running_) return;
   Incoming& incoming = incoming_[from];
-  incoming.segment_bytes += bytes;
+  incoming.bytes += bytes;
+  incoming.early_bytes += bytes;
   incoming.in_part = in_part;
   if (bytes > 0 && !paused_) incoming.heard = epoch_ + world_.now();
 }
@@ -99,7 +102,7 @@ Progress Process::ProgressOf(Peer peer) const {
   Progress progress = network_.Outgoing(*this, peer);
   if (const auto found = incoming_.find(peer); found != incoming_.end()) {
     progress.heard = found->second.heard;
-    progress.received_bytes = std::max(found->second.whole_bytes, found->second.segment_bytes);
+    progress.received_bytes = found->second.bytes;
     progress.receiving = found->second.in_part;
   }
   return progress;

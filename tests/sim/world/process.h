@@ -75,8 +75,8 @@ class Process {
   absl::flat_hash_set<Peer> known_;
   struct Incoming {
     std::optional<Time> heard;
-    uint64_t whole_bytes = 0;
-    uint64_t segment_bytes = 0;
+    uint64_t bytes = 0;
+    uint64_t early_bytes = 0;  // Counted before their message was whole.
     bool in_part = false;
   };
   absl::flat_hash_map<Peer, Incoming> incoming_;
