@@ -5,9 +5,11 @@
 #include <httplib.h>
 
 #include <algorithm>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "net/address.h"
+#include "net/resolver.h"
 #include "net/tls.h"
 
 namespace paceline {
@@ -30,16 +32,19 @@ uint64_t NumberIn(const json& object, const char* field) {
 
 bool IsAlarm(const std::string& error) { return error.find("alarm:") != std::string::npos; }
 
-// The library's own constructors read neither every IPv6 address nor a certificate's chain.
-std::unique_ptr<httplib::ClientImpl> NewHttpClient(const std::string& endpoint,
-                                                   const EtcdOptions& options) {
+Address AddressOf(const std::string& endpoint, const EtcdOptions& options) {
   const std::string_view scheme = options.tls ? "https://" : "http://";
   if (!endpoint.starts_with(scheme)) {
     throw InvalidArgument(fmt::format(
         "etcd's endpoint '{}' must start with https:// if it has TLS files, and otherwise http://",
         endpoint));
   }
-  const Address address = ParseAddress(endpoint.substr(scheme.size()));
+  return ParseAddress(endpoint.substr(scheme.size()));
+}
+
+// The library's own constructors read neither every IPv6 address nor a certificate's chain.
+std::unique_ptr<httplib::ClientImpl> NewHttpClient(const Address& address,
+                                                   const EtcdOptions& options) {
   std::unique_ptr<httplib::ClientImpl> client;
   if (options.tls) {
     auto secure = std::make_unique<httplib::SSLClient>(address.host, address.port);
@@ -71,7 +76,9 @@ class EtcdClient::Gateway {
   explicit Gateway(EtcdOptions options) : options_(std::move(options)) {
     if (options_.endpoints.empty()) throw InvalidArgument("the job names no etcd endpoints");
     for (const std::string& endpoint : options_.endpoints) {
-      members_.push_back(NewHttpClient(endpoint, options_));
+      const Address address = AddressOf(endpoint, options_);
+      members_.push_back({address.host, NewHttpClient(address, options_)});
+      resolver_.Prefetch(address.host);
     }
   }
 
@@ -90,16 +97,21 @@ class EtcdClient::Gateway {
   }
 
   json CallMember(size_t index, const std::string& method, const json& request) {
-    httplib::ClientImpl& member = *members_.at(index);
+    const auto fail = [&](const std::string& reason) {
+      return Unavailable(fmt::format("etcd at {}: {}", options_.endpoints.at(index), reason));
+    };
+    httplib::ClientImpl& member = *members_.at(index).http;
+    if (member.is_socket_open() == 0) {
+      const Resolver::Answer answer = Resolve(members_[index].host);
+      if (!answer.ip) throw fail(answer.error);
+      member.set_hostname_addr_map({{members_[index].host, answer.ip->to_string()}});
+    }
     const Duration timeout = Timeout();
     // A handshake needs no quorum, so a paused member is passed over sooner than a slow one.
     member.set_connection_timeout(timeout / 2);
     member.set_read_timeout(timeout);
     member.set_write_timeout(timeout);
     const httplib::Result result = member.Post("/v3/" + method, request.dump(), "application/json");
-    const auto fail = [&](const std::string& reason) {
-      return Unavailable(fmt::format("etcd at {}: {}", options_.endpoints[index], reason));
-    };
     if (!result) throw fail(WhyUnanswered(member, result.error()));
     if (result->status == 404) throw fail("it has no JSON gateway: set enable-grpc-gateway");
     json reply = json::parse(result->body, nullptr, /*allow_exceptions=*/false);
@@ -114,12 +126,26 @@ class EtcdClient::Gateway {
   }
 
  private:
+  struct Member {
+    std::string host;
+    std::unique_ptr<httplib::ClientImpl> http;
+  };
+
+  Resolver::Answer Resolve(const std::string& host) {
+    const auto promise = std::make_shared<std::promise<Resolver::Answer>>();
+    std::future<Resolver::Answer> answer = promise->get_future();
+    resolver_.Find(host, [promise](const Resolver::Answer& found) { promise->set_value(found); });
+    if (answer.wait_for(Timeout()) == std::future_status::ready) return answer.get();
+    return {.error = "no name server has answered yet"};
+  }
+
   Duration Timeout() const {
     return std::max(options_.timeout, std::min(stretched_, kLongestTimeout));
   }
 
   EtcdOptions options_;
-  std::vector<std::unique_ptr<httplib::ClientImpl>> members_;
+  Resolver resolver_;
+  std::vector<Member> members_;
   size_t current_ = 0;
   Duration stretched_{};
 };

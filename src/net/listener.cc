@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "net/resolver.h"
+
 namespace paceline {
 namespace {
 
@@ -13,11 +15,11 @@ constexpr Duration kPatienceInCrowd = 1s;
 constexpr Duration kPause = 10ms;
 constexpr int kAcceptsPerTurn = 32;
 
-Socket Listen(IoThread& thread, const Address& address) {
+Socket Listen(const Address& address) {
   try {
-    asio::ip::tcp::resolver resolver(thread.context());
-    return Socket::Listen(
-        PreferredOf(resolver.resolve(address.host, std::to_string(address.port), {})));
+    const Resolver::Answer answer = Resolver::LookUp(address.host);
+    if (!answer.ip) throw Broken(answer.error);
+    return Socket::Listen({*answer.ip, address.port});
   } catch (const std::runtime_error& error) {
     throw Error(fmt::format("cannot listen on {}: {}", ToString(address), error.what()));
   }
@@ -36,7 +38,7 @@ void CheckMayListen(const Address& address, const Credentials& credentials) {
 Listener::Listener(IoThread& thread, const Address& address, Handlers handlers)
     : thread_(thread),
       handlers_(std::move(handlers)),
-      socket_(Listen(thread, address)),
+      socket_(Listen(address)),
       readiness_(thread, socket_),
       address_{address.host, socket_.local_endpoint().port()} {
   readiness_.WhenReadable([this] { Accept(); });

@@ -11,6 +11,7 @@
 #include "net/listener.h"
 #include "net/opening.h"
 #include "net/process.h"
+#include "net/resolver.h"
 #include "net/routes.h"
 
 namespace paceline {
@@ -37,6 +38,7 @@ class Network::Impl final : Connection::Owner {
   }
 
   Routes& routes() { return routes_; }
+  Resolver& resolver() { return resolver_; }
   const std::string& address() const { return address_; }
   Totals totals() const { return {connections_, sent_bytes, received_bytes, refusals_}; }
 
@@ -72,6 +74,7 @@ class Network::Impl final : Connection::Owner {
   std::atomic<size_t> next_greeter_ = 0;
   std::optional<Listener> listener_;
   Routes routes_;
+  Resolver resolver_;  // It posts to the threads, so it must end before them.
 
   std::atomic<size_t> connections_ = 0;
   std::atomic<uint64_t> refusals_ = 0;
@@ -153,7 +156,14 @@ void Network::Impl::Dial(Peer node, const Address& address, Duration delay) {
     }
     if (routes_.DialFailed(node, failure)) Disconnected(node);
   };
-  setup.thread.After(delay, [setup, node, address] { Opening::Dial(setup, node, address); });
+  const auto on_address = [setup, node, port = address.port](const Resolver::Answer& answer) {
+    setup.thread.Post([setup, node, port, answer] {
+      if (!answer.ip) return setup.on_failure({answer.error});
+      Opening::Dial(setup, node, {*answer.ip, port});
+    });
+  };
+  setup.thread.After(delay,
+                     [this, address, on_address] { resolver_.Find(address.host, on_address); });
 }
 
 void Network::Impl::Answer(Socket socket, const Endpoint& from, Duration patience) {
@@ -217,7 +227,11 @@ Network::~Network() { Stop(); }
 void Network::Start(NetworkHandlers handlers) { impl_->Start(std::move(handlers)); }
 void Network::Stop() { impl_->Stop(); }
 
-void Network::Introduce(const pb::Node& node) { impl_->routes().Introduce(node); }
+void Network::Introduce(const pb::Node& node) {
+  impl_->routes().Introduce(node);
+  // A node that is first dialled in a failover must not wait for a name server then.
+  impl_->resolver().Prefetch(ParseAddress(node.address()).host);
+}
 
 void Network::Send(Peer to, Message message) {
   const bool urgent = message.urgent;

@@ -15,20 +15,11 @@ Opening::Opening(Setup setup, std::optional<Peer> dialled)
       handshake_(setup_.self, dialled),
       deadline_(setup_.thread.context()) {}
 
-void Opening::Dial(Setup setup, Peer node, const Address& address) {
+void Opening::Dial(Setup setup, Peer node, const Endpoint& endpoint) {
   const auto opening = std::make_shared<Opening>(std::move(setup), node);
   opening->SetDeadline(opening->setup_.time_for_hello);
-  asio::error_code not_numeric;
-  opening->endpoint_ = {asio::ip::make_address(address.host, not_numeric), address.port};
-  if (!not_numeric) return opening->Run(&Opening::Connect);
-
-  const auto resolver = std::make_shared<asio::ip::tcp::resolver>(opening->setup_.thread.context());
-  resolver->async_resolve(address.host, std::to_string(address.port), {},
-                          [opening, resolver](asio::error_code error, const auto& results) {
-                            if (error) return opening->Fail({error.message()});
-                            opening->endpoint_ = PreferredOf(results);
-                            opening->Run(&Opening::Connect);
-                          });
+  opening->endpoint_ = endpoint;
+  opening->Run(&Opening::Connect);
 }
 
 void Opening::Answer(Setup setup, Socket socket) {

@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 
-#include "net/address.h"
 #include "net/handshake.h"
 #include "net/io_thread.h"
 #include "net/network.h"
@@ -27,7 +26,7 @@ class Opening : public std::enable_shared_from_this<Opening> {
   };
 
   // Dial must be called on the thread of the setup.
-  static void Dial(Setup setup, Peer node, const Address& address);
+  static void Dial(Setup setup, Peer node, const Endpoint& endpoint);
   static void Answer(Setup setup, Socket socket);
 
   Opening(Setup setup, std::optional<Peer> dialled);

@@ -36,13 +36,6 @@ std::string DescribeSocketError(int error) {
   return text;
 }
 
-Endpoint PreferredOf(const asio::ip::tcp::resolver::results_type& results) {
-  for (const auto& result : results) {
-    if (result.endpoint().address().is_v4()) return result;
-  }
-  return *results.begin();
-}
-
 Socket& Socket::operator=(Socket&& other) noexcept {
   std::swap(fd_, other.fd_);
   return *this;

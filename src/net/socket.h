@@ -22,9 +22,6 @@ struct Broken : Error {
 // The text for an errno value, with the limit to raise if one is the cause.
 std::string DescribeSocketError(int error);
 
-// Both ends must pick the same of a name's addresses.
-Endpoint PreferredOf(const asio::ip::tcp::resolver::results_type& results);
-
 // A non-blocking TCP socket. Asio's own are inherited by child processes, and belong to one thread.
 // Failures throw Broken.
 class Socket {

@@ -1,1 +1,1 @@
-paceline_test(net paceline_net paceline_test_support)
+paceline_test(net paceline_net paceline_etcd paceline_test_support)

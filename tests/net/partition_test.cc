@@ -1,19 +1,8 @@
-#include <sched.h>
-
-#include <fstream>
-
+#include "net/own_network.h"
 #include "net/test_process.h"
 
 namespace paceline {
 namespace {
-
-// Moves this process, which must have one thread, to a network of its own with only loopback.
-bool EnterOwnNetwork() {
-  const std::string own_user = "0 " + std::to_string(getuid()) + " 1";
-  if (unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0) return false;
-  std::ofstream("/proc/self/uid_map") << own_user;
-  return RunToEnd({"ip", "link", "set", "lo", "up"}).exit_code == 0;
-}
 
 void SetLoopback(const std::string& state) {
   ASSERT_EQ(RunToEnd({"ip", "link", "set", "lo", state}).exit_code, 0);
