@@ -114,7 +114,8 @@ TEST_F(Failover, TheJobStaysStoppedRatherThanGoOnFromOlderData) {
   LetWorkersGoOn();
   RunFor(20s);
   EXPECT_EQ(version(), committed);
-  EXPECT_THAT(worker(0).session().WaitingFor(), HasSubstr(fmt::format("version {}", committed)));
+  EXPECT_THAT(worker(0).session().WaitingFor(),
+              HasSubstr(fmt::format("shard 0 that holds version {}", committed)));
 
   holder.Start();
   AwaitProgress();

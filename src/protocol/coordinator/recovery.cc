@@ -81,6 +81,14 @@ bool Recovery::Holds(const ReplicaRoster::Seat& seat, RoundId round) const {
                               [&](const Held& held) { return held.round() == round; }));
 }
 
+bool Recovery::Remembers(uint32_t shard, const Held& committed) const {
+  return std::ranges::any_of(roster_.seats(shard), [&](const ReplicaRoster::Seat& seat) {
+    const auto reply = replies_.find(seat.peer);
+    return Holds(seat, committed.round()) ||
+           (reply != replies_.end() && reply->second.applied().round() > committed.round());
+  });
+}
+
 bool Recovery::EveryShardHolds(RoundId round) const {
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
     const auto holds = [&](const ReplicaRoster::Seat& seat) { return Holds(seat, round); };
@@ -155,10 +163,15 @@ std::string Recovery::WaitingFor() const {
   if (shards_fenced_ < roster_.shards()) {
     return fmt::format("shard {} has no majority that answers", shards_fenced_);
   }
-  return fmt::format(
-      "a replica that holds version {}, which was committed. If none is left, "
-      "restore a checkpoint into a new job",
-      HighestCommitted().version());
+  const Held committed = HighestCommitted();
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    if (Remembers(shard, committed)) continue;
+    return fmt::format(
+        "a replica of shard {} that holds version {}, which was committed. If none is left, "
+        "restore a checkpoint into a new job",
+        shard, committed.version());
+  }
+  return "a replica to send the ledger";
 }
 
 }  // namespace paceline
