@@ -165,8 +165,9 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
   } else if (recovery_) {
     status.set_waiting_for(recovery_->WaitingFor());
   } else {
-    status.set_waiting_for(keeper_.Silence() > 1s ? "etcd does not answer"
-                                                  : "an active coordinator");
+    status.set_waiting_for(keeper_.Silence() > timing::kNoticeableRecordSilence
+                               ? "etcd does not answer"
+                               : "an active coordinator");
   }
   return status;
 }

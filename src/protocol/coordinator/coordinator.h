@@ -14,7 +14,7 @@ namespace paceline {
 // One coordinator, which stands by, recovers once it holds the commit record, and then sequences.
 class Coordinator {
  public:
-  static constexpr Duration kTick = 5ms;
+  static constexpr Duration kTick = timing::kCoordinatorTick;
 
   Coordinator(CoordinatorConfig config, CoordinatorHost& host);
   Coordinator(const Coordinator&) = delete;

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <map>
 
-#include "base/time.h"
+#include "protocol/timing/views.h"
 #include "protocol/wire/fleet_size.h"
 #include "protocol/wire/ids.h"
 
@@ -19,7 +19,7 @@ class StrayWorkers {
 
   // Leaves out those that called once or twice, as after a pause of their own.
   size_t Count(Time now, size_t live_workers) {
-    const Duration span = ForFleet(kSpan, live_workers);
+    const Duration span = ForFleet(kStrayWorkerSpan, live_workers);
     std::erase_if(calls_, [&](const auto& entry) { return now - entry.second.last > span; });
     size_t count = 0;
     for (const auto& [worker, calls] : calls_) count += calls.last - calls.first >= span ? 1 : 0;
@@ -27,8 +27,6 @@ class StrayWorkers {
   }
 
  private:
-  static constexpr Duration kSpan = 140ms;
-
   struct Calls {
     Time first;
     Time last;

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "protocol/timing/replication.h"
+
 namespace paceline {
 namespace {
 
 // An image can cost as much memory as the shard, once the shard has moved on.
 constexpr size_t kMaxImages = 3;
-constexpr Duration kIdleLifetime = 60s;
 
 }  // namespace
 
@@ -64,7 +65,7 @@ void ImageShelf::SendPiece(Peer to, Version version, const ShardImage& image, ui
 }
 
 void ImageShelf::Tick() {
-  const Time expired = host_.Now() - kIdleLifetime;
+  const Time expired = host_.Now() - timing::kIdleImageLifetime;
   const auto idle =
       std::ranges::find_if(entries_, [&](auto& e) { return e.second.used < expired; });
   if (idle != entries_.end()) Drop(idle->first);

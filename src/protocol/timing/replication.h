@@ -81,6 +81,8 @@ inline constexpr Duration kRefusalWait = 500ms;
 inline constexpr Duration kRefusalWaitWithLender = 2 * kLongestStall;
 static_assert(kRefusalWait > 2 * kFetchSilence);
 inline constexpr Duration kImagePieceSilence = 250ms;  // It doubles with each retry.
+// An image that nobody asks for is let go.
+inline constexpr Duration kIdleImageLifetime = 60s;
 // Rounds are kept for a peer until it has been silent for this long.
 inline constexpr Duration kLendingSilence = 30s;
 inline constexpr Duration kLendingReminder = 1s;
@@ -98,6 +100,9 @@ inline constexpr Duration kEtcdRequest = 150ms;  // It stretches while etcd is s
 inline constexpr Duration kRecordSilence = 400ms;
 static_assert(kRecordSilence > kRecordWriteGap + kRecordWatchGap + kEtcdRequest * 3 / 2);
 static_assert(kRecordSilence > kRecordWriteGapWhenCutOff + kRecordWatchGap);
+// From then on a standby's `status` blames etcd.
+inline constexpr Duration kNoticeableRecordSilence = 1s;
+static_assert(kNoticeableRecordSilence > 2 * kRecordSilence);
 // A holder that a replica has heard more recently than this is alive.
 inline constexpr Duration kHolderSilence = kGreetingGap + kStandbyBeatGap + 20ms;
 static_assert(kHolderSilence < kRecordSilence);

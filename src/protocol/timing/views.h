@@ -21,6 +21,9 @@ constexpr Duration kCoordinatorSilenceForClient = 7 * kSessionTick;
 // A client that has not been heard for this long gets no views unasked. Scaled.
 constexpr Duration kClientHeardLately = 6 * kSessionTick;
 
+// A worker that has called a standby for this long hears no active coordinator. Scaled.
+constexpr Duration kStrayWorkerSpan = kClientBeatInterval + kSessionTick;
+
 static_assert(kLongestWithoutView + 2 * kClientBeatInterval < kCoordinatorSilenceForClient,
               "one lost beat must not send a client looking for another coordinator");
 static_assert(kClientHeardLately > 2 * kClientBeatInterval, "nor cost it its views");
