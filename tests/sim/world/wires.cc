@@ -13,7 +13,10 @@ constexpr int kMostDoublings = 2;
 constexpr Duration kWindowProbe = 10ms;
 
 size_t DataIn(const Message& message) {
-  return message.envelope.has_seal() || message.envelope.has_view() ? 0 : SizeOf(message.payload);
+  const pb::Envelope& envelope = message.envelope;
+  const bool is_control = envelope.has_seal() || envelope.has_relay() || envelope.has_view() ||
+                          envelope.has_ledger_reply();
+  return is_control ? 0 : SizeOf(message.payload);
 }
 
 Duration TimeFor(size_t bytes, const Bandwidth& link) {
