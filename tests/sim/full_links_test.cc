@@ -115,7 +115,7 @@ TEST_F(ServerLinks, APrimaryIsReplacedIfItsDeltaCrawlsWhileItsNeighboursDoNot) {
   const ReplicaProcess& primary = job_->Primary(0);
   job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
     if (&from == &primary && message.envelope.has_rounds()) {
-      job_->network().set_bandwidth(primary, {.bytes_per_second = 30});
+      job_->network().set_bandwidth(primary, {.bytes_per_second = 30, .queue = 1s});
     }
     return Verdict::kPass;
   });
