@@ -11,8 +11,11 @@
 // same bits. ThreadSanitizer is not yet set up when that choice is made, and would crash.
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
 #define PACELINE_VECTORIZED __attribute__((target_clones("avx512f", "avx2", "default"), flatten))
+// Promises that the arrays of the next loop do not overlap.
+#define PACELINE_NO_OVERLAP _Pragma("GCC ivdep")
 #else
 #define PACELINE_VECTORIZED
+#define PACELINE_NO_OVERLAP
 #endif
 
 namespace paceline {

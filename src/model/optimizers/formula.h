@@ -65,7 +65,8 @@ struct Momentum {
 
 // Taking `formula` by value tells the compiler that no store can change it.
 template <typename Formula, typename... Float>
-void ForEachWeight(const Formula formula, std::span<const float> sum, Float* __restrict... planes) {
+void ForEachWeight(const Formula formula, std::span<const float> sum, Float*... planes) {
+  PACELINE_NO_OVERLAP
   for (size_t i = 0; i < sum.size(); ++i) formula(sum[i], planes[i]...);
 }
 
