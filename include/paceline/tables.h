@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <variant>
+#include <vector>
 
 namespace paceline {
 
@@ -97,10 +98,14 @@ struct TableOptions {
   double weight_decay = 0;
   double clip = 0;        // If positive, clamps each element of a round's gradient to +-clip.
   bool age_aware = true;  // Damp the learning rate when gradients come from old reads.
-  int64_t expire_after =
-      0;  // If positive, forget a row after this many clocks of training without a push.
-  bool bf16 =
-      false;  // Lossy: workers' pushes and reads cross the network with 8 bits of precision.
+  // If positive, forget a row after this many clocks of training without a push.
+  int64_t expire_after = 0;
+  // Lossy: workers' pushes and reads cross the network with 8 bits of precision.
+  bool bf16 = false;
+  // A key gets a row once this many steps have pushed to it. Earlier pushes to it are discarded.
+  uint32_t min_count = 0;
+  // The shape that a dense table has in exports. Reads and pushes stay flat.
+  std::vector<uint64_t> shape = {};
 
   // Starting values, used only by the declaration that creates the table. Dense tables need no
   // keys.

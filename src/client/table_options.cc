@@ -112,6 +112,8 @@ pb::TableSpec MakeSpec(const Table& shape, const TableOptions& options) {
   spec.set_size(shape.size);
   spec.set_bf16(options.bf16);
   spec.set_expire_after(options.expire_after);
+  spec.set_min_count(options.min_count);
+  spec.mutable_shape()->Add(options.shape.begin(), options.shape.end());
   const NamedOptimizer named =
       std::visit([](const auto& o) { return Named(o); }, options.optimizer);
   pb::Optimizer& optimizer = *spec.mutable_optimizer() = MakeOptimizer(named.name, named.options);
@@ -134,7 +136,9 @@ TableOptions OptionsOf(const pb::TableSpec& spec) {
           .clip = optimizer.clip(),
           .age_aware = optimizer.age_aware(),
           .expire_after = spec.expire_after(),
-          .bf16 = spec.bf16()};
+          .bf16 = spec.bf16(),
+          .min_count = spec.min_count(),
+          .shape = {spec.shape().begin(), spec.shape().end()}};
 }
 
 Table TableOf(const pb::TableSpec& spec) {

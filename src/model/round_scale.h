@@ -22,8 +22,7 @@ struct RoundScale {
   double share = 0;   // The round's part of one clock of the fleet. 1 in lockstep; 0 if no pushes.
   double age = 0;     // Mean clocks of updates that the steps' reads missed. 0 in lockstep.
   int64_t clock = 0;  // Counts the clocks of training, for expiry.
-  double progress = 0;           // The job's, with this round. 0 if every table counts as pushed.
-  std::map<TableId, double> lr;  // Replaced by `tables`.
+  double progress = 0;  // The job's, with this round. 0 if every table counts as pushed.
 };
 
 }  // namespace paceline

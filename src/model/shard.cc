@@ -123,7 +123,6 @@ void Shard::Apply(const Payload& delta, const RoundScale& scale) {
     AfterChange(*job.entry);
   }
   Sweep();
-  LimitPins();
 }
 
 void Shard::BeforeChange(const Entry& entry, std::span<const uint64_t> keys) {
@@ -167,7 +166,6 @@ uint64_t Shard::Overwrite(const Payload& slice) {
       AfterChange(entry);
     }
   }
-  LimitPins();
   return fingerprint;
 }
 
@@ -182,8 +180,8 @@ void Shard::UnpinAllBut(std::span<const uint64_t> versions) {
                 [&](const auto& pin) { return std::ranges::count(versions, pin.first) == 0; });
 }
 
-void Shard::LimitPins() {
-  while (pinned_bytes() > bytes_ + kSparePinBytes) pins_.erase(pins_.begin());
+void Shard::LimitPins(size_t most_bytes) {
+  while (!pins_.empty() && bytes_ + pinned_bytes() > most_bytes) pins_.erase(pins_.begin());
 }
 
 size_t Shard::pinned_bytes() const {
@@ -288,6 +286,11 @@ void Shard::Load(const Payload& piece) {
       tables_.at(TableIdOf(spec.name())).last_push = head->last_pushes(i);
   }
   digest_ = head->digest();
+}
+
+size_t Shard::RowsOf(TableId table) const {
+  const auto found = tables_.find(table);
+  return found == tables_.end() ? 0 : found->second.rows;
 }
 
 uint64_t Shard::digest() const { return digest_; }

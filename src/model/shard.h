@@ -48,11 +48,11 @@ class Shard {
   // About how many bytes of new rows a checked slice would add.
   size_t GrowthFrom(const Payload& slice) const;
 
-  // Keeps the present weights for reads, under a version that is higher than any pinned before.
-  // Once the pins hold more than the tables do, and kSparePinBytes besides, the oldest is lost.
-  static constexpr size_t kSparePinBytes = size_t{256} << 20;
+  // Keeps the present weights for reads, unless this version is pinned already.
   void Pin(uint64_t version);
   void UnpinAllBut(std::span<const uint64_t> versions);
+  // Drops the oldest pins until they and the tables fit.
+  void LimitPins(size_t most_bytes);
   bool IsPinned(uint64_t version) const { return pins_.contains(version); }
   size_t pinned_bytes() const;
 
@@ -64,6 +64,7 @@ class Shard {
   uint64_t digest() const;
   // Sparse rows in memory, among them expired ones that are yet to be swept up.
   size_t rows() const { return rows_; }
+  size_t RowsOf(TableId table) const;
   size_t bytes() const { return bytes_; }
 
  private:
@@ -83,7 +84,6 @@ class Shard {
   void BeforeChange(const Entry& entry, std::span<const uint64_t> keys);
   void AfterChange(Entry& entry);
   void Sweep();
-  void LimitPins();
 
   ShardIndex index_;
   Parallel parallel_;

@@ -11,6 +11,8 @@ constexpr uint32_t kMaxDim = 1 << 16;
 constexpr uint32_t kMaxDenseSize = kMaxStepBytes / sizeof(float);
 constexpr size_t kMaxNameBytes = 255;  // Of a table, a worker or a pass.
 constexpr int64_t kMaxExpireAfter = int64_t{1} << 28;
+constexpr uint32_t kMaxMinCount = 255;
+constexpr int kMaxShapeRank = 64;
 
 // A float ends at 3.4e38. A round may sum ten million values at these limits, and neither that
 // sum's square, nor the step that plain SGD makes of it, overflows.

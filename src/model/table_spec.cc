@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <numeric>
 
 #include "model/optimizer.h"
 #include "model/size_limits.h"
@@ -56,6 +58,17 @@ void CheckShape(const pb::TableSpec& spec) {
   Require(spec.expire_after() >= 0 && spec.expire_after() <= kMaxExpireAfter, spec,
           "expire_after must be from 0 to {}, not {}", kMaxExpireAfter, spec.expire_after());
   Require(spec.expire_after() == 0 || spec.dim() != 0, spec, "expire_after needs a sparse table");
+  Require(spec.min_count() <= kMaxMinCount, spec, "min_count must be from 0 to {}, not {}",
+          kMaxMinCount, spec.min_count());
+  Require(spec.min_count() == 0 || spec.dim() != 0, spec, "min_count needs a sparse table");
+  if (spec.shape().empty()) return;
+  Require(spec.dim() == 0, spec, "a shape needs a dense table");
+  Require(spec.shape_size() <= kMaxShapeRank, spec, "a shape has {} dimensions at most",
+          kMaxShapeRank);
+  const double floats =  // A double cannot wrap round.
+      std::accumulate(spec.shape().begin(), spec.shape().end(), 1.0, std::multiplies<double>());
+  Require(floats == static_cast<double>(spec.size()), spec, "shape [{}] does not hold {} floats",
+          fmt::join(spec.shape(), ", "), spec.size());
 }
 
 void CheckInitializer(const pb::TableSpec& spec) {
@@ -84,6 +97,8 @@ std::string Describe(const pb::TableSpec& spec) {
   if (spec.reduce_mean()) text += ", reduce=mean";
   if (spec.bf16()) text += ", bf16 (lossy)";
   if (spec.expire_after() != 0) text += fmt::format(", expire_after={}", spec.expire_after());
+  if (spec.min_count() != 0) text += fmt::format(", min_count={}", spec.min_count());
+  if (!spec.shape().empty()) text += fmt::format(", shape=[{}]", fmt::join(spec.shape(), ", "));
   return text;
 }
 

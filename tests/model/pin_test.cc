@@ -65,13 +65,14 @@ TEST(Pins, HoldOnlyWhatChangedAndLeaveTheDigestAlone) {
   EXPECT_EQ(shard.pinned_bytes(), 0);
 }
 
-TEST(Pins, TheOldestIsLostBeforeTheyOutgrowTheShard) {
-  const auto spec = DenseSpec("t", Shard::kSparePinBytes / sizeof(float) / 8);
+TEST(Pins, TheOldestAreLostWhenMemoryIsShort) {
+  const auto spec = DenseSpec("t", 1000);
   ShardedModel model(1, {spec});
   Shard& shard = model.shards().front();
   for (uint64_t version = 1; version <= 10; ++version) shard.Pin(version);
   model.Push({{&spec, {}, Floats(spec.size(), 1)}});
   model.Commit();
+  shard.LimitPins(10 * shard.bytes());
   EXPECT_FALSE(shard.IsPinned(1));
   EXPECT_TRUE(shard.IsPinned(2));
 }

@@ -66,8 +66,9 @@ struct Momentum {
 // Taking `formula` by value tells the compiler that no store can change it.
 template <typename Formula, typename... Float>
 void ForEachWeight(const Formula formula, std::span<const float> sum, Float*... planes) {
+  const size_t count = sum.size();
   PACELINE_NO_OVERLAP
-  for (size_t i = 0; i < sum.size(); ++i) formula(sum[i], planes[i]...);
+  for (size_t i = 0; i < count; ++i) formula(sum[i], planes[i]...);
 }
 
 template <typename Formula, size_t... kPlane>

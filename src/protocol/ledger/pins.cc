@@ -25,7 +25,9 @@ void DropUnheld(pb::Pins& pins) {
 
 bool CanShareNewest(const pb::Pins& pins, const pb::PinRequest& request) {
   if (pins.pins().empty()) return false;
-  return pins.pins().rbegin()->version() >= pins.tables_changed() ||
+  const pb::Pin& newest = *pins.pins().rbegin();
+  return newest.version() >= pins.tables_changed() ||
+         pins.millis() - newest.taken() < request.max_age_millis() ||
          (request.may_be_older() && pins.pins_size() >= kPinsBeforeSharing);
 }
 
@@ -41,6 +43,7 @@ Version Take(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::
       throw InvalidArgument(fmt::format(
           "snapshots of {} versions are open, which is the limit: close one", pins.pins_size()));
     }
+    now.set_taken(pins.millis());
     *pins.add_pins() = std::move(now);
   }
   pb::Pin& pin = *pins.mutable_pins()->rbegin();

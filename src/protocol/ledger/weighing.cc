@@ -129,7 +129,6 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
   }
 
   RoundScale scale{.tables = ScaleTables(state, steps), .clock = ledger.TrainingClock()};
-  for (const auto& [id, table] : scale.tables) scale.lr[id] = table.lr;
   if (total == 0) return scale;
   const bool lockstep = manifest.steps(0).bound() == kLockstep;
   const double clock_weight = lockstep ? total : WeightOfClock(ledger, live + absent / total);

@@ -36,7 +36,10 @@ class Replica {
   void OnMessage(Sender from, Message message);
   void Tick();
   // What this server has room for. The coordinator works out the shard's limit from it.
-  void SetRoom(pb::Room room) { room_ = std::move(room); }
+  void SetRoom(pb::Room room) {
+    room_ = std::move(room);
+    served_.SetRoom(room_);
+  }
   // Writes all that it holds, as if the disk had kept nothing so far, and then calls `done`.
   void SaveEverything(std::function<void()> done);
 

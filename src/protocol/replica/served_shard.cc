@@ -1,8 +1,12 @@
 #include "protocol/replica/served_shard.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "model/bf16.h"
+#include "protocol/ledger/archive_rows.h"
+#include "protocol/ledger/pins.h"
 
 namespace paceline {
 namespace {
@@ -17,6 +21,15 @@ Image MakeImage(uint32_t index, pb::LedgerState ledger, const Shard& shard) {
     return i == 0 ? Payload{first} : tables.piece(i - 1);
   };
   return {version, {tables.pieces + 1, piece}};
+}
+
+pb::Pin WithoutHolds(const pb::Pin& held) {
+  pb::Pin pin;
+  pin.set_version(held.version());
+  pin.set_minimum(held.minimum());
+  pin.set_progress(held.progress());
+  if (held.has_bound()) pin.set_bound(held.bound());
+  return pin;
 }
 
 }  // namespace
@@ -49,6 +62,7 @@ void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger
   Change(ledger, bytes, [this, round = std::move(round), effect = std::move(effect)] {
     if (effect.scale) shard_->Apply(round->Delta(), *effect.scale);
     for (const pb::TableSpec& spec : effect.declared) shard_->Declare(spec);
+    WriteArchive(effect.archived, index_, *shard_);
     for (const size_t command : effect.uploads) {
       if (const Payload upload = round->Upload(command); !upload.empty()) shard_->Assign(upload);
     }
@@ -67,20 +81,42 @@ void ServedShard::Change(const Ledger& ledger, size_t bytes, std::function<void(
   for (const Ledger::Member member : ledger.live()) {
     clocks.next_clocks.emplace_back(member.id, ledger.record(member).next_clock());
   }
+  clocks.ledger_digest = ledger.digest();
+  clocks.tables_changed = state.pins().tables_changed();
+  for (const pb::Pin& pin : state.pins().pins()) clocks.pins.push_back(WithoutHolds(pin));
   queued_bytes_ += bytes;
   const auto summary = std::make_shared<Summary>();
   run_(
       Lane::kApply,
-      [this, summary, work = std::move(work), clocks = std::move(clocks)]() mutable {
+      [this, summary, most_bytes = most_bytes_, work = std::move(work),
+       clocks = std::move(clocks)]() mutable {
         work();
         clocks_ = std::move(clocks);
-        *summary = {clocks_.version, shard_->digest(), shard_->rows(), shard_->bytes()};
+        FollowPins(most_bytes);
+        *summary = {clocks_.version, shard_->digest() ^ clocks_.ledger_digest,
+                    shard_->rows() - shard_->RowsOf(ArchiveTable()), shard_->bytes()};
       },
       [this, summary, bytes] {
         queued_bytes_ -= bytes;
         summary_ = *summary;
         changed_();
       });
+}
+
+// A replica that starts from an image can still pin a version, if no weight has changed since.
+void ServedShard::FollowPins(size_t most_bytes) {
+  std::vector<Version> versions;
+  for (const pb::Pin& pin : clocks_.pins) {
+    versions.push_back(pin.version());
+    if (pin.version() >= clocks_.tables_changed) shard_->Pin(pin.version());
+  }
+  shard_->UnpinAllBut(versions);
+  shard_->LimitPins(most_bytes);
+}
+
+void ServedShard::SetRoom(const pb::Room& room) {
+  // A quarter over the tables' own limit, so that a full shard can keep some too.
+  most_bytes_ = room.has_memory() ? room.memory() + room.memory() / 4 : SIZE_MAX;
 }
 
 void ServedShard::Freeze(const Ledger& ledger, std::function<void(Image)> done) {
@@ -113,6 +149,26 @@ Message ServedShard::Answer(const Message& request) const {
   pb::ReadReply& reply = *message.envelope.mutable_read_reply();
   reply.set_id(read.id());
   reply.set_shard(index_.index);
+  try {
+    std::optional<Version> pinned;
+    if (read.pinned() != 0) {
+      DescribePin(pinned.emplace(read.pinned()), reply);
+    } else {
+      DescribePresent(read, reply);
+    }
+    if (clocks_.restoring) throw InvalidArgument(kHalfRestored);
+    message.payload = shard_->Read(request.payload, pinned);
+    if (read.member() != 0) {  // An observer reads exactly.
+      message.payload =
+          NarrowSlice(message.payload, [&](TableId table) { return shard_->IsBf16(table); });
+    }
+  } catch (const InvalidArgument& error) {
+    reply.set_error(error.what());
+  }
+  return message;
+}
+
+void ServedShard::DescribePresent(const pb::ReadRequest& read, pb::ReadReply& reply) const {
   reply.set_version(clocks_.version);
   reply.set_minimum(clocks_.minimum);
   reply.set_progress(clocks_.progress);
@@ -123,17 +179,23 @@ Message ServedShard::Answer(const Message& request) const {
   }
   const auto bound = BoundAt(clocks_.schedule, read.has_clock() ? read.clock() : clocks_.minimum);
   if (bound) reply.set_bound(*bound);
-  try {
-    if (clocks_.restoring) throw InvalidArgument(kHalfRestored);
-    message.payload = shard_->Read(request.payload);
-    if (read.member() != 0) {  // An observer reads exactly.
-      message.payload =
-          NarrowSlice(message.payload, [&](TableId table) { return shard_->IsBf16(table); });
-    }
-  } catch (const InvalidArgument& error) {
-    reply.set_error(error.what());
+}
+
+void ServedShard::DescribePin(Version version, pb::ReadReply& reply) const {
+  const auto pin = std::ranges::find(clocks_.pins, version, &pb::Pin::version);
+  reply.set_of_snapshot(true);
+  reply.set_lost(!shard_->IsPinned(version));
+  if (pin == clocks_.pins.end()) throw InvalidArgument(kSnapshotLapsed);
+  if (reply.lost()) {
+    throw InvalidArgument(
+        fmt::format("the snapshot of version {} is lost: the replicas of shard {} have restarted, "
+                    "or dropped it to save memory. Take another",
+                    version, index_.index));
   }
-  return message;
+  reply.set_version(version);
+  reply.set_minimum(pin->minimum());
+  reply.set_progress(pin->progress());
+  if (pin->has_bound()) reply.set_bound(pin->bound());
 }
 
 void ServedShard::Refuse(Peer from, const pb::ReadRequest& request) {

@@ -7,6 +7,7 @@
 #include "protocol/ledger/ledger.h"
 #include "protocol/replica/replica_host.h"
 #include "protocol/replica/round.h"
+#include "protocol/wire/status.pb.h"
 
 namespace paceline {
 
@@ -53,6 +54,9 @@ class ServedShard {
   void Replace(std::shared_ptr<Shard> shard, const Ledger& ledger);
   void Freeze(const Ledger& ledger, std::function<void(Image)> done);
 
+  // Snapshots give way before they exhaust the replica's memory.
+  void SetRoom(const pb::Room& room);
+
   void Read(Peer from, Message request);
   void MeasureGrowth(Payload slice, std::function<void(size_t)> done);
   void Refuse(Peer from, const pb::ReadRequest& request);
@@ -69,10 +73,16 @@ class ServedShard {
     Schedule schedule;
     std::vector<std::pair<MemberId, Clock>> next_clocks;
     bool restoring = false;
+    std::vector<pb::Pin> pins;  // Without their holds.
+    Version tables_changed = 0;
+    uint64_t ledger_digest = 0;
   };
 
   void Change(const Ledger& ledger, size_t bytes, std::function<void()> work);
+  void FollowPins(size_t most_bytes);
   Message Answer(const Message& request) const;
+  void DescribePresent(const pb::ReadRequest& read, pb::ReadReply& reply) const;
+  void DescribePin(Version version, pb::ReadReply& reply) const;
 
   ShardIndex index_;
   Host& host_;
@@ -81,6 +91,7 @@ class ServedShard {
   Summary summary_;
   size_t queued_bytes_ = 0;
   uint64_t reads_ = 0;
+  size_t most_bytes_ = SIZE_MAX;  // Of tables and pins together.
 
   // The lanes' own.
   std::shared_ptr<Shard> shard_;

@@ -63,8 +63,9 @@ void ServerOracle::OnSeal(const Process& to, const Message& message) {
 void ServerOracle::OnReadReply(const Process& from, const pb::ReadReply& reply) {
   if (reply.queued()) return world_.Count("read queued");
   if (reply.unavailable()) return world_.Count("read turned away");
+  if (reply.lost()) return world_.Count("snapshot lost");
   Require(reply.error().empty(), "{} refused a good read: {}", from.name(), reply.error());
-  Require(reply.version() >= replicas_.at(from.peer()).floor,
+  Require(reply.of_snapshot() || reply.version() >= replicas_.at(from.peer()).floor,
           "P7: {} served version {} before it had caught up", from.name(), reply.version());
   history_.RequireComplete(reply.version(), reply.minimum(), "P2: a reply's minimum");
 }
