@@ -21,12 +21,17 @@ typedef enum {
   PACELINE_REPLACED,
   PACELINE_INTERRUPTED,
   PACELINE_PUSH_REFUSED,
+  PACELINE_STOPPED,
+  PACELINE_SNAPSHOT_LOST,
 } paceline_result;
 
 // Handles. Pass each to paceline_free, in any order.
 typedef struct paceline_worker paceline_worker;
 typedef struct paceline_observer paceline_observer;
 typedef struct paceline_table paceline_table;
+typedef struct paceline_table_list paceline_table_list;
+typedef struct paceline_loader paceline_loader;
+typedef struct paceline_snapshot paceline_snapshot;
 typedef struct paceline_step paceline_step;
 typedef struct paceline_read paceline_read;
 typedef struct paceline_ticket paceline_ticket;
@@ -48,7 +53,12 @@ typedef struct {
   double lr, eps, initial_accumulator_value, beta1, beta2, beta, l1, l2;
 } paceline_optimizer;
 
-typedef enum { PACELINE_CONSTANT, PACELINE_NORMAL, PACELINE_UNIFORM } paceline_initializer_kind;
+typedef enum {
+  PACELINE_CONSTANT,
+  PACELINE_NORMAL,
+  PACELINE_UNIFORM,
+  PACELINE_NORMAL_ABOUT,  // Its mean is `value`.
+} paceline_initializer_kind;
 
 typedef struct {
   int kind;
@@ -79,6 +89,22 @@ typedef struct {
 
 typedef struct {
   const char* name;
+  double value;
+} paceline_option;
+
+// A table with any optimizer, which is given as a NamedOptimizer is.
+typedef struct {
+  const char* name;
+  uint32_t dim;           // 0 if dense.
+  uint64_t size;          // 0 if sparse.
+  const char* optimizer;  // Null to use `options.optimizer`.
+  const paceline_option* optimizer_options;
+  size_t optimizer_option_count;
+  paceline_table_options options;
+} paceline_table_spec;
+
+typedef struct {
+  const char* name;
   uint64_t items, batch, chunk;
 } paceline_pass;
 
@@ -102,6 +128,13 @@ typedef struct {
 } paceline_push_options;
 
 typedef struct {
+  const paceline_table* table;
+  double lr_scale;
+  bool has_momentum;
+  double momentum;
+} paceline_tuning;
+
+typedef struct {
   int64_t clock, bound, min_clock;
   uint64_t version;
 } paceline_read_info;
@@ -115,24 +148,44 @@ void paceline_set_interrupt_check(bool (*check)(void));
 // Freeing a worker leaves the job, as destroying a paceline::Worker does.
 void paceline_free(void* handle);
 
-// `host_group` is empty for none.
+// `name` is null for a new, disposable one. `host_group` is empty for none.
 paceline_result paceline_connect(const char* job, const char* name, const char* host_group,
                                  double timeout, paceline_worker** worker);
+// `*name` lasts as long as the worker.
+paceline_result paceline_worker_name(const paceline_worker* worker, const char** name);
 paceline_result paceline_worker_sparse(paceline_worker* worker, const char* name, uint32_t dim,
                                        const paceline_table_options* options, double timeout,
                                        paceline_table** table);
 paceline_result paceline_worker_dense(paceline_worker* worker, const char* name, uint64_t size,
                                       const paceline_table_options* options, double timeout,
                                       paceline_table** table);
+paceline_result paceline_worker_declare(paceline_worker* worker, const paceline_table_spec* spec,
+                                        double timeout, paceline_table** table);
+paceline_result paceline_worker_load(paceline_worker* worker, const paceline_table_spec* spec,
+                                     double timeout, paceline_loader** loader);
+paceline_result paceline_worker_tables(paceline_worker* worker, double timeout,
+                                       paceline_table_list** tables);
+paceline_result paceline_worker_lr(const paceline_worker* worker, const paceline_table* table,
+                                   double* lr);
+paceline_result paceline_worker_assign(paceline_worker* worker, const paceline_rows* updates,
+                                       size_t count, double timeout);
 paceline_result paceline_worker_table(paceline_worker* worker, const char* name, double timeout,
                                       paceline_table** table);
-// `pass` may be null. `*step` is null once the pass is done.
+// `pass` may be null. `*step` is null once the pass is done, or stopped.
 paceline_result paceline_worker_next(paceline_worker* worker, const paceline_pass* pass,
                                      bool catch_up, bool trim, double timeout,
                                      paceline_step** step);
 paceline_result paceline_worker_next_in_pass(paceline_worker* worker, const paceline_pass* pass,
                                              const paceline_pass_options* options, bool catch_up,
                                              bool trim, double timeout, paceline_step** step);
+// For a caller that redoes dropped steps.
+paceline_result paceline_worker_next_redoable(paceline_worker* worker, bool catch_up, bool trim,
+                                              double timeout, paceline_step** step);
+paceline_result paceline_worker_pause(paceline_worker* worker, double timeout);
+paceline_result paceline_worker_resume(paceline_worker* worker);
+paceline_result paceline_worker_stop_job(paceline_worker* worker, double timeout);
+paceline_result paceline_worker_stopped(const paceline_worker* worker, bool* stopped);
+paceline_result paceline_worker_clear_stop(paceline_worker* worker);
 // Fills `places`, which has room for one number for each of the query's keys.
 paceline_result paceline_worker_order(const paceline_worker* worker, const paceline_rows* query,
                                       uint32_t* places);
@@ -151,10 +204,37 @@ paceline_result paceline_observer_table(paceline_observer* observer, const char*
                                         double timeout, paceline_table** table);
 paceline_result paceline_observer_read(paceline_observer* observer, const paceline_rows* queries,
                                        size_t count, double timeout, paceline_read** read);
+paceline_result paceline_observer_tables(paceline_observer* observer, double timeout,
+                                         paceline_table_list** tables);
+// Freeing the snapshot releases its version.
+paceline_result paceline_observer_snapshot(paceline_observer* observer, bool may_be_older,
+                                           double timeout, paceline_snapshot** snapshot);
+
+paceline_result paceline_snapshot_version(const paceline_snapshot* snapshot, uint64_t* version);
+paceline_result paceline_snapshot_read(const paceline_snapshot* snapshot,
+                                       const paceline_rows* queries, size_t count, double timeout,
+                                       paceline_read** read);
 
 paceline_result paceline_table_shape(const paceline_table* table, uint32_t* dim, uint64_t* size);
+// `values` has room for `dim` floats for each key.
+paceline_result paceline_initial_rows(const char* table, uint32_t dim,
+                                      const paceline_initializer* init, const uint64_t* keys,
+                                      size_t key_count, float* values);
+
+paceline_result paceline_table_list_size(const paceline_table_list* tables, size_t* size);
+// What `*spec` points to lasts as long as the list.
+paceline_result paceline_table_list_get(const paceline_table_list* tables, size_t index,
+                                        paceline_table_spec* spec, double* lr);
+
+paceline_result paceline_loader_wanted(const paceline_loader* loader, bool* wanted);
+paceline_result paceline_loader_add(paceline_loader* loader, const paceline_rows* rows,
+                                    double timeout);
+paceline_result paceline_loader_finish(paceline_loader* loader, double timeout,
+                                       paceline_table** table);
 
 paceline_result paceline_step_info(const paceline_step* step, int64_t* clock, int64_t* bound);
+paceline_result paceline_step_lr(const paceline_step* step, const paceline_table* table,
+                                 double* lr);
 paceline_result paceline_step_read(paceline_step* step, const paceline_rows* queries, size_t count,
                                    bool cached, double timeout, paceline_read** read);
 paceline_result paceline_step_out_of_time(paceline_step* step, bool* out_of_time);
@@ -163,8 +243,15 @@ paceline_result paceline_step_items(paceline_step* step, const paceline_range** 
                                     size_t* count);
 paceline_result paceline_step_take(paceline_step* step, uint64_t items,
                                    const paceline_range** ranges, size_t* count);
+paceline_result paceline_step_extend(paceline_step* step, uint64_t items, double timeout);
+paceline_result paceline_step_mark_retry(paceline_step* step);
+paceline_result paceline_step_end_loop(paceline_step* step);
 paceline_result paceline_step_push(paceline_step* step, const paceline_rows* updates, size_t count,
                                    const paceline_push_options* options, paceline_ticket** ticket);
+paceline_result paceline_step_push_tuned(paceline_step* step, const paceline_rows* updates,
+                                         size_t count, const paceline_push_options* options,
+                                         const paceline_tuning* tunings, size_t tuning_count,
+                                         paceline_ticket** ticket);
 
 // A push that names a loan may send its values without a copy. They must then stay alive
 // and unchanged until the loan is no longer in use, some time after the step is saved or dropped.

@@ -36,6 +36,16 @@ struct PACELINE_API Replaced : Error {
   using Error::Error;
 };
 
+// A worker has stopped the job, so there is no next step.
+struct PACELINE_API Stopped : Error {
+  using Error::Error;
+};
+
+// The servers no longer have a snapshot's version. A new snapshot can be taken.
+struct PACELINE_API SnapshotLost : Error {
+  using Error::Error;
+};
+
 // The thread's interrupt check ended a wait. The call can be repeated.
 struct PACELINE_API Interrupted : Error {
   using Error::Error;

@@ -28,6 +28,12 @@ struct Table {
   uint64_t size = 0;  // Floats in a dense table; 0 if sparse.
 };
 
+struct TableInfo {
+  Table table;
+  TableOptions options;  // As declared, with a NamedOptimizer and no starting values.
+  double lr = 0;         // As declared, or as last set by `paceline lr`.
+};
+
 // Keys come in any order, with duplicates allowed. A dense table takes none.
 struct Query {
   const Table& table;
@@ -86,11 +92,19 @@ class PACELINE_API Ticket {
   std::shared_ptr<State> state_;
 };
 
+// How one table's optimizer differs from its declaration in one step, for schedules.
+struct Tuning {
+  Table table;
+  double lr_scale = 1;                  // On top of the push's own.
+  std::optional<double> momentum = {};  // In place of the declared momentum, or of Adam's beta1.
+};
+
 struct PushOptions {
   uint64_t examples = 0;
   std::optional<std::string> cursor;  // Saved with the step; see Worker::cursor.
   double lr_scale = 1;                // Multiplies the learning rates, for schedules.
   std::optional<double> loss;         // Mean loss of the examples, shown to the operator.
+  std::vector<Tuning> tunings = {};
 };
 
 // The items [begin, end) of a pass.
@@ -105,6 +119,7 @@ class PACELINE_API Step {
   int64_t clock() const;
   Mode mode() const;
   std::optional<int64_t> bound() const;
+  double lr(const Table& table) const;  // The rate in force at this clock, before any lr_scale.
 
   Read read(const std::vector<Query>& queries, const ReadOptions& options = {});
   // Ask between micro-batches: true once another would keep the fleet waiting.
@@ -113,6 +128,13 @@ class PACELINE_API Step {
   // but a step that never calls take() uses all of them.
   std::vector<Range> items() const;
   std::vector<Range> take(uint64_t count);
+  // Puts up to `count` more of the pass's items on offer, for a step that accumulates batches.
+  void extend(uint64_t count, Timeout timeout = {});
+  // Says that this step redoes a dropped one, so that the fleet waits for it however slow it is.
+  void mark_retry();
+  // Says that the loop ends with this step. If it is not pushed yet, the worker may be parked all
+  // the same, and a push after that is dropped. Destroying an unpushed step does this too.
+  void end_loop();
   // Ends the step without waiting for the commit. After InvalidArgument the step is still open.
   Ticket push(const std::vector<Update>& updates = {}, const PushOptions& options = {});
 
@@ -127,6 +149,8 @@ struct StepOptions {
   bool catch_up = true;  // A laggard skips to the fleet's clock.
   bool trim = true;      // If false, out_of_time() is never true.
   Timeout timeout;
+  // The caller redoes dropped steps, with mark_retry(), so a stalled one can be dropped sooner.
+  bool redoes_drops = false;
 };
 
 // One pass over items 0 to `items` - 1, shared out among all workers that give the same name.
@@ -140,26 +164,68 @@ struct Pass {
   std::optional<uint64_t> shuffle = {};  // A seed for the order of the items.
 };
 
+// Sends a new sparse table's starting rows in pieces. Nobody can use the table until all are in.
+class PACELINE_API TableLoader {
+ public:
+  // False if the table was whole already, or another worker has taken over from this stalled one.
+  bool wanted() const;
+  // Any number of rows. Of repeated keys, the last one counts.
+  void add(std::span<const uint64_t> keys, std::span<const float> values, Timeout timeout = {});
+  // Returns once the table is whole.
+  Table finish(Timeout timeout = {});
+
+  struct State;
+  explicit TableLoader(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
 class PACELINE_API Worker {
  public:
   Worker(Worker&&) noexcept;
   Worker& operator=(Worker&&) noexcept;
   ~Worker();  // Calls leave().
 
+  const std::string& name() const;
+
   // Declaring a table again is harmless. With another shape or other options it is an error.
   Table sparse(std::string_view name, uint32_t dim, const TableOptions& options = {},
                Timeout timeout = {});
   Table dense(std::string_view name, uint64_t size, const TableOptions& options = {},
               Timeout timeout = {});
+  // Like sparse(), for starting rows that are not all in memory. One worker loads them. In the
+  // others this waits until the table is whole, or until that one stalls and must be replaced.
+  TableLoader load(std::string_view name, uint32_t dim, const TableOptions& options = {},
+                   Timeout timeout = {});
   // A table that somebody has declared.
   Table table(std::string_view name, Timeout timeout = {});
+  // Every table that is ready for use, by name.
+  std::vector<TableInfo> tables(Timeout timeout = {});
+  // The rate in force at this worker's present or next step, before any lr_scale.
+  double lr(const Table& table) const;
+  // Overwrites weights once this worker's pushes are settled, and keeps the optimizer's state. It
+  // works after close() too. Beyond 32 MiB, others may see some of the rows before the rest.
+  void assign(const std::vector<Update>& updates, Timeout timeout = {});
 
   // Each waits at the gate. begin() is textbook SSP: each clock is the last plus one.
   // If the last step was not pushed, it ends, and its clock is handed out again.
+  // These two throw Stopped once the job is stopped.
   Step begin(Timeout timeout = {});
   Step next(const StepOptions& options = {});
-  // None once every item of the pass is saved. Near the end a step may offer no items.
+  // None once every item of the pass is saved, or the job is stopped. Near the end a step may offer
+  // no items.
   std::optional<Step> next(const Pass& pass, const StepOptions& options = {});
+
+  // Waits for this worker's pushes, and gives up its clock until resume(). No step can be begun or
+  // used in between. Pauses nest.
+  void pause(Timeout timeout = {});
+  void resume();
+  // Ends the loops of all workers that are connected now, this one included.
+  void stop_job(Timeout timeout = {});
+  // True from any worker's stop_job() until this one's clear_stop().
+  bool stopped() const;
+  void clear_stop();
 
   // The places of `keys`, in the order that is quickest to read and push: their rows are not moved.
   std::vector<uint32_t> order(const Table& table, std::span<const uint64_t> keys) const;
@@ -168,7 +234,8 @@ class PACELINE_API Worker {
 
   // Starts fetching rows for the next step, whose reads use them if its bound allows.
   void prefetch(const std::vector<Query>& queries);
-  // The cursor of this name's last saved step.
+  // The cursor of this name's last saved step. Under torchrun, a worker with no name and no cursor
+  // throws InvalidArgument, since it could never find the cursor of an earlier run.
   std::optional<std::string> cursor() const;
   // Waits for every step, then releases the clock. Throws StepDropped for a drop not yet seen.
   void close(Timeout timeout = {});
@@ -182,12 +249,36 @@ class PACELINE_API Worker {
   std::shared_ptr<State> state_;
 };
 
+// One version of the job, which the servers keep until the last copy of this is gone.
+class PACELINE_API Snapshot {
+ public:
+  uint64_t version() const;
+  // Holds exactly that version. Throws SnapshotLost if no replica of some shard has it any more.
+  Read read(const std::vector<Query>& queries, Timeout timeout = {}) const;
+
+  struct State;
+  explicit Snapshot(std::shared_ptr<const State> state) : state_(std::move(state)) {}
+
+ private:
+  std::shared_ptr<const State> state_;
+};
+
+struct SnapshotOptions {
+  // A job keeps few versions at once. When they are all in use, share the newest instead of
+  // failing.
+  bool may_be_older = false;
+  Timeout timeout;
+};
+
 // Reads without holding a clock.
 class PACELINE_API Observer {
  public:
   Table table(std::string_view name, Timeout timeout = {});
+  std::vector<TableInfo> tables(Timeout timeout = {});
   // Holds everything that was acknowledged before the call.
   Read read(const std::vector<Query>& queries, Timeout timeout = {});
+  // So does this.
+  Snapshot snapshot(const SnapshotOptions& options = {});
 
   struct State;
   explicit Observer(std::shared_ptr<State> state) : state_(std::move(state)) {}
@@ -200,12 +291,22 @@ struct WorkerOptions {
   // One user's workers on one machine that give the same name here read dense tables once for all,
   // and sum their pushes before the network. Every promise still holds.
   std::string host_group;
+  // No later process will use the name, so the job forgets it, and its cursor, once it has gone.
+  bool disposable_name = false;
 };
 
 // `job` is a local cluster's folder or a job file. Returns once the join is committed.
 PACELINE_API Worker connect(const std::string& job, std::string_view name, Timeout timeout = {},
                             const WorkerOptions& options = {});
+// The same under a new, disposable name.
+PACELINE_API Worker connect(const std::string& job, Timeout timeout = {},
+                            WorkerOptions options = {});
 PACELINE_API Observer observe(const std::string& job);
+
+// What those rows of a sparse table read as until they are written. It needs no job.
+PACELINE_API std::vector<float> initial_rows(std::string_view table, uint32_t dim,
+                                             const Initializer& init,
+                                             std::span<const uint64_t> keys);
 
 // The calling thread's waits run `check` ten times a second, and throw Interrupted if it says so.
 PACELINE_API void set_interrupt_check(std::function<bool()> check);

@@ -1,10 +1,36 @@
 """The client of Paceline, a sharded and replicated parameter server."""
 
 from paceline._control import checkpoint, export, local_cluster, restore, set_lr, set_mode, status
-from paceline._errors import Error, InvalidArgument, PushRefused, Replaced, StepDropped, Unavailable
+from paceline._declare import TableInfo, initial_rows
+from paceline._errors import (
+    Error,
+    InvalidArgument,
+    PushRefused,
+    Replaced,
+    SnapshotLost,
+    StepDropped,
+    Stopped,
+    Unavailable,
+)
+from paceline._loops import Loop, Steps
 from paceline._native import VERSION as __version__
-from paceline._observer import Observer, observe
-from paceline._options import FTRL, SGD, Adagrad, Adam, Constant, Normal, RowWiseAdagrad, Uniform
+from paceline._observer import Observer, Snapshot, observe
+from paceline._options import (
+    FTRL,
+    SGD,
+    Adagrad,
+    Adam,
+    AdamW,
+    Constant,
+    Initializer,
+    Mean,
+    Normal,
+    Optimizer,
+    RMSprop,
+    RowWiseAdagrad,
+    SparseAdam,
+    Uniform,
+)
 from paceline._pass import Pass, fingerprint
 from paceline._read import Read
 from paceline._step import Step, Ticket
@@ -16,19 +42,31 @@ __all__ = [
     "SGD",
     "Adagrad",
     "Adam",
+    "AdamW",
     "Constant",
     "Error",
+    "Initializer",
     "InvalidArgument",
+    "Loop",
+    "Mean",
     "Normal",
     "Observer",
+    "Optimizer",
     "Pass",
     "PushRefused",
+    "RMSprop",
     "Read",
     "Replaced",
     "RowWiseAdagrad",
+    "Snapshot",
+    "SnapshotLost",
+    "SparseAdam",
     "Step",
     "StepDropped",
+    "Steps",
+    "Stopped",
     "Table",
+    "TableInfo",
     "Ticket",
     "Unavailable",
     "Uniform",
@@ -38,6 +76,7 @@ __all__ = [
     "connect",
     "export",
     "fingerprint",
+    "initial_rows",
     "local_cluster",
     "observe",
     "restore",

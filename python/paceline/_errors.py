@@ -35,3 +35,15 @@ class Replaced(Error):
     """Another worker connected under this one's name."""
 
     __module__ = "paceline"
+
+
+class Stopped(Error):
+    """A worker has stopped the job, so begin() has no step to give. Loops just end."""
+
+    __module__ = "paceline"
+
+
+class SnapshotLost(Error):
+    """The servers no longer have a snapshot's version. A new snapshot can be taken."""
+
+    __module__ = "paceline"

@@ -1,17 +1,21 @@
 """The training loops. They are classes, since a generator could not go on after a timeout."""
 
+import sys
+from abc import abstractmethod
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from paceline._errors import StepDropped
+from paceline._errors import InvalidArgument, StepDropped, Stopped
 from paceline._step import Step, Ticket
+
+Batch = TypeVar("Batch")
 
 
 class Steps(Iterator[Step]):
@@ -22,23 +26,74 @@ class Steps(Iterator[Step]):
         self._step: Step | None = None
 
     def finish_step(self) -> None:
-        step, self._step = self._step, None
-        if step is not None and step.ticket is None:
+        if self._step is not None and self._step.ticket is None:
+            # It is tried once, so that a loop can go on after an error.
+            step, self._step = self._step, None
             step.push()
+            self._step = step
+
+    def open_step(self) -> Step:
+        if self._step is None or self._step.ticket is not None:
+            raise InvalidArgument("only a step that is not pushed yet can take another batch")
+        return self._step
+
+    def close(self) -> None:
+        """Says that the loop is over, so that nobody waits for the worker. Dropping it does too."""
+        step, self._step = self._step, None
+        if step is not None:
+            step._end_loop()
 
     def __next__(self) -> Step:
         self.finish_step()
-        self._step = self._begin()
-        if self._step is None:
+        try:
+            step = self._begin()
+        except Stopped:
+            step = None
+        self._step = step
+        if step is None:
             raise StopIteration
-        return self._step
+        return step
+
+    def __del__(self, finalizing: Callable[[], bool] = sys.is_finalizing) -> None:
+        if not finalizing():
+            self.close()
 
 
-class PassSteps(Iterator[tuple[Step, Any]]):
+class Loop(Iterator[tuple[Step, Batch]], Generic[Batch]):
+    """Steps with their batches. `shared` says whether the workers share out one set of data."""
+
+    shared = False
+
+    def __init__(self, steps: Steps, micro_batches: int | None, timeout: float | None) -> None:
+        self._steps, self._micro_batches, self._timeout = steps, micro_batches, timeout
+
+    def extend(self) -> Batch:
+        """Another batch for the step in hand, to be saved or dropped with it.
+
+        Raises StopIteration if there is none.
+        """
+        if self._micro_batches is not None:
+            raise InvalidArgument("a loop with micro_batches gives each step its batches by itself")
+        return self._another_batch(self._steps.open_step())
+
+    def close(self) -> None:
+        """As Steps.close."""
+        self._steps.close()
+
+    @abstractmethod
+    def _another_batch(self, step: Step) -> Batch: ...
+
+
+class PassLoop(Loop[Any]):
     """Steps with their items. The ledger knows which are saved, so nothing is tracked here."""
 
-    def __init__(self, steps: Steps, batch: int, micro_batches: int | None) -> None:
-        self._steps, self._batch, self._micro_batches = steps, batch, micro_batches
+    shared = True
+
+    def __init__(
+        self, steps: Steps, batch: int, micro_batches: int | None, timeout: float | None
+    ) -> None:
+        super().__init__(steps, micro_batches, timeout)
+        self._batch = batch
 
     def __next__(self) -> tuple[Step, Any]:
         while True:
@@ -46,6 +101,13 @@ class PassSteps(Iterator[tuple[Step, Any]]):
             first = step._take(self._batch)
             if first.size:
                 return step, first if self._micro_batches is None else self._trim(step, first)
+
+    def _another_batch(self, step: Step) -> NDArray[np.int64]:
+        step._extend(self._batch, self._timeout)
+        items = step._take(self._batch)
+        if not items.size:
+            raise StopIteration
+        return items
 
     def _trim(self, step: Step, items: NDArray[np.int64]) -> Iterator[NDArray[np.int64]]:
         while items.size:
@@ -66,10 +128,15 @@ class _Used:
 @dataclass
 class _Queued:
     batch: Any
+    retry: bool = False
     completes: Ticket | None = None  # The dropped step whose last batch this is.
 
+    def acknowledge_drop(self) -> None:
+        if self.completes is not None:
+            self.completes._state(peek=False)
 
-class BatchSteps(Iterator[tuple[Step, Any]]):
+
+class BatchLoop(Loop[Any]):
     """Steps with batches from the user's iterable. It ends once every batch is saved."""
 
     def __init__(
@@ -80,8 +147,8 @@ class BatchSteps(Iterator[tuple[Step, Any]]):
         prefetch: Callable[[Any], None] | None,
         timeout: float | None,
     ) -> None:
-        self._steps, self._source = steps, iter(batches)
-        self._micro_batches, self._prefetch, self._timeout = micro_batches, prefetch, timeout
+        super().__init__(steps, micro_batches, timeout)
+        self._source, self._prefetch = iter(batches), prefetch
         self._queue: deque[_Queued] = deque()
         self._unsettled: deque[_Used] = deque()
 
@@ -89,9 +156,14 @@ class BatchSteps(Iterator[tuple[Step, Any]]):
         self._steps.finish_step()
         while not self._has_batch():
             if not self._unsettled:
+                self.close()
                 raise StopIteration
             self._wait_for_oldest()
-        used = _Used(next(self._steps))
+        step = next(self._steps, None)
+        if step is None:
+            self._give_up_the_rest()
+            raise StopIteration
+        used = _Used(step)
         # Drops are all known after a rejoin, so their batches go before any later one.
         self._settle()
         self._unsettled.append(used)
@@ -100,6 +172,18 @@ class BatchSteps(Iterator[tuple[Step, Any]]):
         if self._micro_batches is None:
             return used.step, self._hand_out(used)
         return used.step, self._trim(used, self._micro_batches)
+
+    def _another_batch(self, step: Step) -> Any:
+        if not self._has_batch():
+            raise StopIteration
+        return self._hand_out(self._unsettled[-1])
+
+    def _give_up_the_rest(self) -> None:
+        """After a stop, a dropped batch is just one more that is not trained."""
+        while self._unsettled:
+            self._wait_for_oldest()
+        for queued in self._queue:
+            queued.acknowledge_drop()
 
     def _trim(self, used: _Used, limit: int) -> Iterator[Any]:
         for taken in range(limit):
@@ -113,8 +197,9 @@ class BatchSteps(Iterator[tuple[Step, Any]]):
 
     def _hand_out(self, used: _Used) -> Any:
         queued = self._queue.popleft()
-        if queued.completes is not None:
-            queued.completes._state(peek=False)
+        queued.acknowledge_drop()
+        if queued.retry:
+            used.step._mark_retry()
         used.batches.append(queued.batch)
         return queued.batch
 
@@ -145,6 +230,6 @@ class BatchSteps(Iterator[tuple[Step, Any]]):
                 break
             used = self._unsettled.popleft()
             if state == "dropped" and used.batches:
-                again += map(_Queued, used.batches)
+                again += (_Queued(batch, retry=True) for batch in used.batches)
                 again[-1].completes = ticket
         self._queue.extendleft(reversed(again))

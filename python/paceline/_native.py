@@ -17,7 +17,7 @@ from ctypes import (
 )
 from importlib import resources
 
-from paceline._errors import Error, InvalidArgument, PushRefused, Replaced, StepDropped, Unavailable
+from paceline import _errors
 
 
 class Optimizer(ctypes.Structure):
@@ -69,6 +69,22 @@ class TableOptions(ctypes.Structure):
     )
 
 
+class Option(ctypes.Structure):
+    _fields_ = (("name", c_char_p), ("value", c_double))
+
+
+class TableSpec(ctypes.Structure):
+    _fields_ = (
+        ("name", c_char_p),
+        ("dim", c_uint32),
+        ("size", c_uint64),
+        ("optimizer", c_char_p),
+        ("optimizer_options", ctypes.POINTER(Option)),
+        ("optimizer_option_count", c_size_t),
+        ("options", TableOptions),
+    )
+
+
 class Pass(ctypes.Structure):
     _fields_ = (("name", c_char_p), ("items", c_uint64), ("batch", c_uint64), ("chunk", c_uint64))
 
@@ -92,6 +108,15 @@ class PushOptions(ctypes.Structure):
     )
 
 
+class Tuning(ctypes.Structure):
+    _fields_ = (
+        ("table", c_void_p),
+        ("lr_scale", c_double),
+        ("has_momentum", c_bool),
+        ("momentum", c_double),
+    )
+
+
 class ReadInfo(ctypes.Structure):
     _fields_ = (
         ("clock", c_int64),
@@ -105,11 +130,21 @@ _InterruptCheck = ctypes.CFUNCTYPE(c_bool)
 _P = c_void_p
 _PARAMETERS = {
     "connect": (c_char_p, c_char_p, c_char_p, c_double, _P),
-    "worker_sparse": (_P, c_char_p, c_uint32, _P, c_double, _P),
-    "worker_dense": (_P, c_char_p, c_uint64, _P, c_double, _P),
+    "worker_declare": (_P, _P, c_double, _P),
+    "worker_load": (_P, _P, c_double, _P),
+    "worker_tables": (_P, c_double, _P),
+    "worker_lr": (_P, _P, _P),
+    "worker_assign": (_P, _P, c_size_t, c_double),
     "worker_table": (_P, c_char_p, c_double, _P),
     "worker_next": (_P, _P, c_bool, c_bool, c_double, _P),
     "worker_next_in_pass": (_P, _P, _P, c_bool, c_bool, c_double, _P),
+    "worker_next_redoable": (_P, c_bool, c_bool, c_double, _P),
+    "worker_name": (_P, _P),
+    "worker_pause": (_P, c_double),
+    "worker_resume": (_P,),
+    "worker_stop_job": (_P, c_double),
+    "worker_stopped": (_P, _P),
+    "worker_clear_stop": (_P,),
     "worker_order": (_P, _P, _P),
     "worker_allocate": (_P, c_size_t, _P, _P),
     "worker_prefetch": (_P, _P, c_size_t),
@@ -119,12 +154,26 @@ _PARAMETERS = {
     "observe": (c_char_p, _P),
     "observer_table": (_P, c_char_p, c_double, _P),
     "observer_read": (_P, _P, c_size_t, c_double, _P),
+    "observer_tables": (_P, c_double, _P),
+    "observer_snapshot": (_P, c_bool, c_double, _P),
+    "snapshot_version": (_P, _P),
+    "snapshot_read": (_P, _P, c_size_t, c_double, _P),
+    "initial_rows": (c_char_p, c_uint32, _P, _P, c_size_t, _P),
+    "table_list_size": (_P, _P),
+    "table_list_get": (_P, c_size_t, _P, _P),
+    "loader_wanted": (_P, _P),
+    "loader_add": (_P, _P, c_double),
+    "loader_finish": (_P, c_double, _P),
     "table_shape": (_P, _P, _P),
     "step_info": (_P, _P, _P),
+    "step_lr": (_P, _P, _P),
     "step_read": (_P, _P, c_size_t, c_bool, c_double, _P),
     "step_out_of_time": (_P, _P),
     "step_take": (_P, c_uint64, _P, _P),
-    "step_push": (_P, _P, c_size_t, _P, _P),
+    "step_extend": (_P, c_uint64, c_double),
+    "step_mark_retry": (_P,),
+    "step_end_loop": (_P,),
+    "step_push_tuned": (_P, _P, c_size_t, _P, _P, c_size_t, _P),
     "loan_create": (_P,),
     "loan_in_use": (_P, _P),
     "read_describe": (_P, _P),
@@ -134,7 +183,15 @@ _PARAMETERS = {
     "free": (_P,),
     "set_interrupt_check": (_InterruptCheck,),
 }
-_ERRORS = {2: InvalidArgument, 3: Unavailable, 4: StepDropped, 5: Replaced, 7: PushRefused}
+_ERRORS = {
+    2: _errors.InvalidArgument,
+    3: _errors.Unavailable,
+    4: _errors.StepDropped,
+    5: _errors.Replaced,
+    7: _errors.PushRefused,
+    8: _errors.Stopped,
+    9: _errors.SnapshotLost,
+}
 
 _library = ctypes.CDLL(str(resources.files("paceline") / "lib" / "libpaceline.so"))
 _library.paceline_version.restype = c_char_p
@@ -184,7 +241,8 @@ def call(name: str, *arguments: object) -> None:
     finally:
         raised.clear()
     if result != 0:
-        raise _ERRORS.get(result, Error)(_library.paceline_last_error().decode(errors="replace"))
+        message = _library.paceline_last_error().decode(errors="replace")
+        raise _ERRORS.get(result, _errors.Error)(message)
 
 
 class Handle:
@@ -207,7 +265,9 @@ class Handle:
     @property
     def pointer(self) -> c_void_p:
         if self.inherited:
-            raise Error("this belongs to the process that connected: connect again after a fork")
+            raise _errors.Error(
+                "this belongs to the process that connected: connect again after a fork"
+            )
         return self._pointer
 
     def __reduce__(self) -> str:

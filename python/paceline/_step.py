@@ -1,8 +1,8 @@
 """One worker's work at one clock, and what becomes of it."""
 
 import ctypes
-from collections.abc import Callable
-from typing import Literal
+from collections.abc import Callable, Mapping
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,8 +10,9 @@ from numpy.typing import NDArray
 from paceline import _convert, _loans, _native
 from paceline._errors import InvalidArgument
 from paceline._read import Read, mode_and_bound
-from paceline._table import Catalog, Queries, Request, Updates
+from paceline._table import Catalog, Queries, Request, Table, Updates
 
+ByTable = float | Mapping[Any, float]
 TicketState = Literal["pending", "saved", "dropped"]
 _STATES: tuple[TicketState, ...] = ("pending", "saved", "dropped")
 _RANGE_BYTES = 2 * ctypes.sizeof(ctypes.c_uint64)
@@ -71,6 +72,10 @@ class Step:
             after()
         return Read(handle, request)
 
+    def lr(self, table: Table | str) -> float:
+        """The table's learning rate at this clock, after any `paceline lr` and before lr_scale."""
+        return self._catalog.rate("step_lr", self._handle, table)
+
     def out_of_time(self) -> bool:
         """Ask between micro-batches: true once another would keep the fleet waiting."""
         answer = ctypes.c_bool()
@@ -83,7 +88,8 @@ class Step:
         *,
         examples: int | None = None,
         cursor: bytes | None = None,
-        lr_scale: float = 1.0,
+        lr_scale: ByTable = 1.0,
+        momentum: ByTable | None = None,
         loss: float | None = None,
         copy: bool = True,
     ) -> Ticket:
@@ -93,8 +99,10 @@ class Step:
         and does not wait for the commit. After a ValueError nothing is applied and the step is
         still open.
 
-        `cursor` is saved with the step, `lr_scale` multiplies the learning rates, and the examples'
-        mean `loss` is shown to the operator.
+        `cursor` is saved with the step, and the examples' mean `loss` is shown to the operator.
+
+        For schedules, `lr_scale` multiplies the learning rates, and `momentum` stands in for the
+        declared momentum or Adam's beta1. Each is a number, or a dict of numbers by table.
 
         With copy=False, the arrays of values are given away: they become read-only, and their
         memory must not be changed through any other array or tensor either.
@@ -102,7 +110,7 @@ class Step:
         request = Request.of_updates(self._catalog, {} if updates is None else updates)
         options = _native.PushOptions(
             examples=0 if examples is None else _convert.count("examples", examples),
-            lr_scale=_convert.real("lr_scale", lr_scale),
+            lr_scale=1 if isinstance(lr_scale, Mapping) else _convert.real("lr_scale", lr_scale),
         )
         if cursor is not None:
             if not isinstance(cursor, bytes | bytearray | memoryview):
@@ -110,15 +118,32 @@ class Step:
             options.cursor, options.cursor_size = bytes(cursor), memoryview(cursor).nbytes
         if loss is not None:
             options.loss = ctypes.pointer(ctypes.c_double(_convert.real("loss", loss)))
-        arguments = self._handle.pointer, *request.arguments, ctypes.byref(options)
+        tunings = _tunings(request, lr_scale, momentum)
+        arguments = (
+            self._handle.pointer,
+            *request.arguments,
+            ctypes.byref(options),
+            tunings,
+            len(tunings),
+        )
         _loans.collect()
         if copy:
-            handle = _native.Handle("step_push", *arguments)
+            handle = _native.Handle("step_push_tuned", *arguments)
         else:
             with _loans.lend(request.values()) as options.loan:
-                handle = _native.Handle("step_push", *arguments)
+                handle = _native.Handle("step_push_tuned", *arguments)
         self.ticket = Ticket(self._catalog.connection, handle)
         return self.ticket
+
+    def _extend(self, items: int, timeout: float | None) -> None:
+        _native.call("step_extend", self._handle.pointer, items, _convert.seconds(timeout))
+
+    def _mark_retry(self) -> None:
+        _native.call("step_mark_retry", self._handle.pointer)
+
+    def _end_loop(self) -> None:
+        if not self._handle.inherited:
+            _native.call("step_end_loop", self._handle.pointer)
 
     def _take(self, limit: int) -> NDArray[np.int64]:
         ranges, count = ctypes.c_void_p(), ctypes.c_size_t()
@@ -134,3 +159,24 @@ class Step:
 
     def __repr__(self) -> str:
         return f"<Step at clock {self.clock}, {self.mode}>"
+
+
+def _tunings(
+    request: Request, lr_scale: ByTable, momentum: ByTable | None
+) -> ctypes.Array[_native.Tuning]:
+    catalog = request.catalog
+    tunings: dict[str, _native.Tuning] = {}
+
+    def tuning_of(table: Any) -> _native.Tuning:
+        name = catalog.find(table).name
+        return tunings.setdefault(name, _native.Tuning(catalog.addresses[name], 1))
+
+    if isinstance(lr_scale, Mapping):
+        for table, scale in lr_scale.items():
+            tuning_of(table).lr_scale = _convert.real("lr_scale", scale)
+    if momentum is not None and not isinstance(momentum, Mapping):
+        momentum = {table: momentum for table, _ in request.parts}
+    for table, value in (momentum or {}).items():
+        tuning = tuning_of(table)
+        tuning.has_momentum, tuning.momentum = True, _convert.real("momentum", value)
+    return (_native.Tuning * len(tunings))(*tunings.values())

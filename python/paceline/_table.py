@@ -55,9 +55,16 @@ class Catalog:
                 self._look_up, self.connection.pointer, encoded, _convert.seconds(timeout)
             ),
         )
-        if isinstance(table, Table) and table != known:
+        if isinstance(table, Table) and (table.dim, table.size) != (known.dim, known.size):
             raise InvalidArgument(f"this job has {known}, not {table}")
         return known
+
+    def rate(self, function: str, asker: _native.Handle, table: Table | str) -> float:
+        lr = ctypes.c_double()
+        _native.call(
+            function, asker.pointer, self.addresses[self.find(table).name], ctypes.byref(lr)
+        )
+        return lr.value
 
 
 @dataclass(slots=True)

@@ -1,46 +1,48 @@
 """A worker's connection to a job."""
 
 import atexit
+import contextlib
 import ctypes
-import itertools
 import math
 import os
-import socket
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, Literal, TypeVar, overload
+from typing import Any, TypeVar, overload
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from paceline import _convert, _loans, _native
+from paceline._declare import Reduce as Reduce
+from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables, load
 from paceline._errors import InvalidArgument
-from paceline._loops import BatchSteps, PassSteps, Steps
+from paceline._loops import BatchLoop, Loop, PassLoop, Steps
 from paceline._memory import floats_at
 from paceline._options import Initializer, Optimizer
-from paceline._pass import NativePass, Pass, describe_pass
+from paceline._pass import Pass, describe_pass
 from paceline._step import Step
-from paceline._table import Arrays, Catalog, Queries, Request, Table
+from paceline._table import Arrays, Catalog, Queries, Request, Table, Updates
 
 Batch = TypeVar("Batch")
-Reduce = Literal["sum", "mean"]
 
 _connections: "weakref.WeakSet[_native.Handle]" = weakref.WeakSet()
-_unnamed = itertools.count()
 
 
 class Worker:
-    """It holds the job's clock until it is closed. One thread at a time may use it."""
+    """A member of a job. One thread at a time may use it."""
 
-    def __init__(self, job: str, name: str, host_group: str, timeout: float | None) -> None:
-        self.job, self.name, self.host_group = job, name, host_group
-        encoded = _convert.text("a worker's name", name)
+    def __init__(self, job: str, name: str | None, host_group: str, timeout: float | None) -> None:
+        self.job, self.host_group = job, host_group
+        encoded = None if name is None else _convert.text("a worker's name", name)
         group = _convert.text("host_group", host_group)
         self._handle = _native.Handle(
             "connect", os.fsencode(job), encoded, group, _convert.seconds(timeout)
         )
         self._catalog = Catalog("worker_table", self._handle)
         _connections.add(self._handle)
+        chosen = ctypes.c_char_p()
+        _native.call("worker_name", self._handle.pointer, ctypes.byref(chosen))
+        self.name = (chosen.value or b"").decode()
 
     def sparse(
         self,
@@ -49,7 +51,7 @@ class Worker:
         *,
         optimizer: Optimizer | None = None,
         init: Initializer | None = None,
-        values: tuple[ArrayLike, ArrayLike] | None = None,
+        values: Rows | Iterator[Rows] | None = None,
         reduce: Reduce = "sum",
         age_aware: bool = True,
         expire_after: int = 0,
@@ -59,16 +61,19 @@ class Worker:
         """Declares a table from 64-bit keys to rows of `dim` floats. Doing so again is harmless.
 
         With no optimizer, pushes are added. With no `init`, weights start at zero. `values` gives
-        starting (keys, rows), and counts only in the declaration that creates the table.
+        starting (keys, rows) of any size, or an iterator over such pieces. They count only in the
+        declaration that creates the table, and the others wait until all are in.
         reduce="mean" divides a round's sum by a whole clock's examples. If `expire_after` is
         positive, rows untouched for that many clocks are forgotten. `bf16` is lossy: workers'
         pushes and reads cross the network with 8 bits of precision.
         """
-        dim = _convert.count("dim", dim, bits=32)
-        options = _table_options(optimizer, init, reduce, age_aware, bf16)
-        options.expire_after = _convert.count("expire_after", expire_after, bits=63)
-        initial = Arrays() if values is None else Arrays.of_update(name, dim, values)
-        return self._declare("worker_sparse", name, dim, options, initial, timeout)
+        spec = describe_table(name, optimizer, init, reduce, age_aware, bf16)
+        spec.dim = _convert.count("dim", dim, bits=32)
+        spec.options.expire_after = _convert.count("expire_after", expire_after, bits=63)
+        if isinstance(values, Iterator):
+            return self._catalog.add(name, load(self._handle, spec, values, timeout))
+        start = Arrays() if values is None else Arrays.of_update(name, spec.dim, values)
+        return self._catalog.add(name, declare(self._handle, spec, start, timeout))
 
     def dense(
         self,
@@ -84,27 +89,47 @@ class Worker:
         timeout: float | None = None,
     ) -> Table:
         """Declares an array of `size` floats. The options are those of sparse."""
-        options = _table_options(optimizer, init, reduce, age_aware, bf16)
-        initial = Arrays() if values is None else Arrays.of_update(name, 0, values)
-        return self._declare(
-            "worker_dense", name, _convert.count("size", size), options, initial, timeout
-        )
+        spec = describe_table(name, optimizer, init, reduce, age_aware, bf16)
+        spec.size = _convert.count("size", size)
+        start = Arrays() if values is None else Arrays.of_update(name, 0, values)
+        return self._catalog.add(name, declare(self._handle, spec, start, timeout))
 
     def table(self, name: str, *, timeout: float | None = None) -> Table:
         """A table that somebody has declared."""
         return self._catalog.find(name, timeout)
 
+    def tables(self, *, timeout: float | None = None) -> dict[str, TableInfo]:
+        """Every table that is ready for use, by name."""
+        return list_tables("worker_tables", self._handle, timeout)
+
+    def lr(self, table: Table | str) -> float:
+        """The table's learning rate at this worker's present or next step. See Step.lr."""
+        return self._catalog.rate("worker_lr", self._handle, table)
+
+    def assign(self, updates: Updates, *, timeout: float | None = None) -> None:
+        """Overwrites weights, given as for Step.push, and keeps the optimizer's state.
+
+        It waits for this worker's pushes, then for its own commit, and works after close too.
+        """
+        request = Request.of_updates(self._catalog, updates)
+        seconds = _convert.seconds(timeout)
+        _native.call("worker_assign", self._handle.pointer, *request.arguments, seconds)
+
     def begin(self, timeout: float | None = None) -> Step:
         """Waits at the gate for one step of textbook SSP: each clock is the last plus one.
 
         If the last step was not pushed, it ends, and its clock is handed out again.
+        Raises Stopped once the job is stopped.
         """
-        return Step(self._catalog, self._next(None, catch_up=False, trim=False, timeout=timeout))
+        handle = _native.Handle(
+            "worker_next", self._handle.pointer, None, False, False, _convert.seconds(timeout)
+        )
+        return Step(self._catalog, handle)
 
     @overload
     def steps(
         self, *, catch_up: bool = True, trim: bool = True, timeout: float | None = None
-    ) -> Iterator[Step]: ...
+    ) -> Steps: ...
 
     @overload
     def steps(
@@ -114,7 +139,7 @@ class Worker:
         catch_up: bool = True,
         trim: bool = True,
         timeout: float | None = None,
-    ) -> Iterator[tuple[Step, NDArray[np.int64]]]: ...
+    ) -> Loop[NDArray[np.int64]]: ...
 
     @overload
     def steps(
@@ -125,7 +150,7 @@ class Worker:
         catch_up: bool = True,
         trim: bool = True,
         timeout: float | None = None,
-    ) -> Iterator[tuple[Step, Batch]]: ...
+    ) -> Loop[Batch]: ...
 
     @overload
     def steps(
@@ -137,7 +162,7 @@ class Worker:
         catch_up: bool = True,
         trim: bool = True,
         timeout: float | None = None,
-    ) -> Iterator[tuple[Step, Any]]: ...
+    ) -> Loop[Any]: ...
 
     def steps(
         self,
@@ -148,7 +173,7 @@ class Worker:
         catch_up: bool = True,
         trim: bool = True,
         timeout: float | None = None,
-    ) -> Iterator[Any]:
+    ) -> Steps | Loop[Any]:
         """The training loop, in which a laggard skips to the fleet's clock if `catch_up`.
 
         With `batches` it yields (step, batch), hands out again any batch whose step was dropped,
@@ -166,18 +191,52 @@ class Worker:
             raise InvalidArgument("micro_batches must be 1 or more, and needs batches")
         if prefetch is not None and (batches is None or isinstance(batches, Pass)):
             raise InvalidArgument("prefetch needs an iterable of batches to look ahead in")
-        shared = describe_pass(batches, micro_batches or 1) if isinstance(batches, Pass) else None
+        options = bool(catch_up), bool(trim), _convert.seconds(timeout)
 
-        def begin() -> Step | None:
-            handle = self._next(shared, catch_up=catch_up, trim=trim, timeout=timeout)
-            return Step(self._catalog, handle) if handle else None
+        def steps_from(function: str, *source: object) -> Steps:
+            def begin() -> Step | None:
+                handle = _native.Handle(function, self._handle.pointer, *source, *options)
+                return Step(self._catalog, handle) if handle else None
+
+            return Steps(begin)
 
         if batches is None:
-            return Steps(begin)
+            return steps_from("worker_next", None)
         if isinstance(batches, Pass):
-            return PassSteps(Steps(begin), batches.batch, micro_batches)
+            shared = map(ctypes.byref, describe_pass(batches, micro_batches or 1))
+            steps = steps_from("worker_next_in_pass", *shared)
+            return PassLoop(steps, batches.batch, micro_batches, timeout)
         fetch = None if prefetch is None else lambda batch: self.prefetch(prefetch(batch))
-        return BatchSteps(Steps(begin), batches, micro_batches, fetch, timeout)
+        return BatchLoop(steps_from("worker_next_redoable"), batches, micro_batches, fetch, timeout)
+
+    @contextlib.contextmanager
+    def paused(self, timeout: float | None = None) -> Iterator[None]:
+        """Waits for this worker's pushes, and gives up its clock until the block ends.
+
+        A step that is not pushed yet can be pushed after the block. It is dropped if the others
+        have gone on meanwhile, and a loop over batches then hands its batch out again.
+        """
+        _native.call("worker_pause", self._handle.pointer, _convert.seconds(timeout))
+        try:
+            yield
+        finally:
+            if not self._handle.inherited:
+                _native.call("worker_resume", self._handle.pointer)
+
+    def stop_job(self, timeout: float | None = None) -> None:
+        """Ends the loops of all workers that are connected now, this one included."""
+        _native.call("worker_stop_job", self._handle.pointer, _convert.seconds(timeout))
+
+    @property
+    def stopped(self) -> bool:
+        """True from any worker's stop_job until this one's clear_stop. Loops then yield nothing."""
+        answer = ctypes.c_bool()
+        _native.call("worker_stopped", self._handle.pointer, ctypes.byref(answer))
+        return answer.value
+
+    def clear_stop(self) -> None:
+        """Lets this worker's loops train again."""
+        _native.call("worker_clear_stop", self._handle.pointer)
 
     def order(self, table: Table | str, keys: ArrayLike) -> NDArray[np.uint32]:
         """Places in the flattened `keys`, in the order that is quickest to read and push.
@@ -235,32 +294,6 @@ class Worker:
     def __repr__(self) -> str:
         return f"<Worker {self.name!r} of {self.job!r}>"
 
-    def _next(
-        self, shared: NativePass | None, *, catch_up: bool, trim: bool, timeout: float | None
-    ) -> _native.Handle:
-        options = bool(catch_up), bool(trim), _convert.seconds(timeout)
-        if shared is None:
-            return _native.Handle("worker_next", self._handle.pointer, None, *options)
-        return _native.Handle(
-            "worker_next_in_pass", self._handle.pointer, *map(ctypes.byref, shared), *options
-        )
-
-    def _declare(
-        self,
-        function: str,
-        name: str,
-        width: int,
-        options: _native.TableOptions,
-        initial: Arrays,
-        timeout: float | None,
-    ) -> Table:
-        options.initial = initial.to_c()
-        arguments = _convert.text("a table's name", name), width, ctypes.byref(options)
-        handle = _native.Handle(
-            function, self._handle.pointer, *arguments, _convert.seconds(timeout)
-        )
-        return self._catalog.add(name, handle)
-
 
 def connect(
     job: _convert.JobPath | None = None,
@@ -271,44 +304,12 @@ def connect(
 ) -> Worker:
     """Joins a job, and returns once that is committed. It replaces any live worker of that name.
 
-    `job` is a local cluster's folder or a job file, by default $PACELINE_JOB. The default name is
-    rank0, rank1 and so on under torchrun, which survives a restart, and a new one otherwise.
+    `job` is a local cluster's folder or a job file, by default $PACELINE_JOB. The default name is a
+    new one each time, so give a name if a restarted worker must find its cursor.
     Workers on one machine that give the same `host_group` read dense tables once for all, and sum
     their pushes before the network.
     """
-    name = _default_name() if name is None else name
     return Worker(_convert.job_path(job), name, host_group, timeout)
-
-
-def _default_name() -> str:
-    if "RANK" in os.environ:
-        return f"rank{os.environ['RANK']}"
-    return f"{socket.gethostname()}-{os.getpid()}-{next(_unnamed)}"
-
-
-def _table_options(
-    optimizer: Optimizer | None,
-    init: Initializer | None,
-    reduce: Reduce,
-    age_aware: bool,
-    bf16: bool,
-) -> _native.TableOptions:
-    if reduce not in ("sum", "mean"):
-        raise InvalidArgument(f"reduce must be 'sum' or 'mean', not {reduce!r}")
-    if not isinstance(optimizer, Optimizer | None):
-        raise InvalidArgument(f"optimizer must be one like paceline.SGD(lr=0.1), not {optimizer!r}")
-    if not isinstance(init, Initializer | None):
-        raise InvalidArgument(
-            f"init must be one like paceline.Normal(0.01), not {type(init).__name__}; "
-            "starting weights go in values="
-        )
-    options = _native.TableOptions(
-        reduce_mean=reduce == "mean", age_aware=bool(age_aware), bf16=bool(bf16)
-    )
-    for choice in (optimizer, init):
-        if choice is not None:
-            choice._describe(options)
-    return options
 
 
 def _leave(connection: _native.Handle, timeout: float | None = None) -> None:

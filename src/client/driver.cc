@@ -59,7 +59,11 @@ Driver::Driver(const std::string& job, Role role, std::string worker_name,
 Driver::Driver(const Job& job, Role role, std::string worker_name, const WorkerOptions& options,
                Peer session)
     : NetworkHost(OptionsFor(job, role, options, session)),
-      config_{session, job.CoordinatorNodes(), job.ShardCount(), std::move(worker_name)},
+      config_{.session = session,
+              .coordinators = job.CoordinatorNodes(),
+              .shards = job.ShardCount(),
+              .worker_name = std::move(worker_name),
+              .default_name = options.disposable_name},
       host_group_(MakeHostGroup(job, options.host_group)),
       session_(config_, *this, host_group_.get()) {
   const auto on_disconnect = [this](Peer peer) {
@@ -70,6 +74,7 @@ Driver::Driver(const Job& job, Role role, std::string worker_name, const WorkerO
   const auto on_tick = [this] {
     const std::scoped_lock lock(mutex_);
     session_.Tick();
+    if (on_tick_) on_tick_(session_);
     PollWaiters();
   };
   network().Start({std::bind_front(&Driver::OnMessage, this), on_disconnect, on_tick,
@@ -115,6 +120,11 @@ void Driver::OnView(std::function<void()> handler) {
   on_view_ = std::move(handler);
 }
 
+void Driver::OnTick(std::function<void(Session&)> handler) {
+  const std::scoped_lock lock(mutex_);
+  on_tick_ = std::move(handler);
+}
+
 void Driver::OnMessage(Sender from, Message message) {
   const std::scoped_lock lock(mutex_);
   if (message.envelope.has_status() || message.envelope.has_image_piece()) {
@@ -127,10 +137,12 @@ void Driver::OnMessage(Sender from, Message message) {
   PollWaiters();
 }
 
-uint64_t Driver::StartRead(ReadPlan& plan, std::optional<Clock> clock) {
+uint64_t Driver::StartRead(ReadPlan& plan, std::optional<Clock> clock, Version pinned) {
   Places places = plan.ReservePlaces();
   const std::scoped_lock lock(mutex_);
-  const uint64_t id = session_.StartRead(plan.queries(), clock);
+  const uint64_t id = pinned == 0 ? session_.StartRead(plan.queries(), clock)
+                                  : session_.reader().Start(plan.queries(), /*member=*/0, clock,
+                                                            session_.view().version(), pinned);
   session_.reader().SetPlaces(id, std::move(places));
   return id;
 }
@@ -228,9 +240,13 @@ pb::Outcome Driver::Run(std::string_view what, pb::Command command, Deadline dea
                         std::vector<Payload> upload) {
   const uint64_t id =
       With([&](Session& session) { return session.Submit(std::move(command), std::move(upload)); });
+  return AwaitOutcome(what, id, deadline);
+}
+
+pb::Outcome Driver::AwaitOutcome(std::string_view what, uint64_t command, Deadline deadline) {
   pb::Outcome outcome;
   Await(what, deadline, [&](Session& session) {
-    std::optional<pb::Outcome> taken = session.TakeOutcome(id);
+    std::optional<pb::Outcome> taken = session.TakeOutcome(command);
     if (taken) outcome = std::move(*taken);
     return taken.has_value();
   });
@@ -273,12 +289,10 @@ bool Driver::Unreachable(const pb::Node& node) const {
   return network().LastFailure(PeerOfNode(node.name())).has_value();
 }
 
-// The session replaces its catalog as tables are added, so callers get a copy that stays put.
 const pb::TableSpec* Driver::FindTable(TableId id) {
   const std::scoped_lock lock(mutex_);
-  if (!tables_.contains(id)) tables_.insert(session_.catalog().begin(), session_.catalog().end());
-  const auto found = tables_.find(id);
-  return found == tables_.end() ? nullptr : &found->second;
+  const pb::TableRecord* record = session_.RecordOf(id);
+  return record == nullptr || record->loader() != 0 ? nullptr : &session_.catalog().at(id);
 }
 
 void Driver::Log(std::string_view text) {

@@ -40,6 +40,8 @@ class Driver final : private NetworkHost<> {
 
   // `handler` runs under the lock after each view, before any waiter is woken.
   void OnView(std::function<void()> handler);
+  // Likewise, at each of the session's ticks.
+  void OnTick(std::function<void(Session&)> handler);
 
   // Calls `use` under the lock, so it must be brief.
   template <typename Use>
@@ -54,12 +56,14 @@ class Driver final : private NetworkHost<> {
   void Await(std::string_view what, Deadline deadline, const std::function<bool(Session&)>& ready);
 
   // Session::TakeRead gives the result. Each read must be ended, finished or not.
-  uint64_t StartRead(ReadPlan& plan, std::optional<Clock> clock);
+  uint64_t StartRead(ReadPlan& plan, std::optional<Clock> clock, Version pinned);
   void EndRead(uint64_t id);
 
   // Throws InvalidArgument if the ledger refuses the command.
   pb::Outcome Run(std::string_view what, pb::Command command, Deadline deadline,
                   std::vector<Payload> upload = {});
+  // The same for a command that has been submitted.
+  pb::Outcome AwaitOutcome(std::string_view what, uint64_t command, Deadline deadline);
   // Learns a view and a catalog that hold all that has been acknowledged.
   // It also waits until `witness`, if that session is still there, knows what this one does.
   void Barrier(Deadline deadline, Peer witness = 0);
@@ -72,7 +76,7 @@ class Driver final : private NetworkHost<> {
   void Tell(const pb::Node& node, Message message);
   bool Unreachable(const pb::Node& node) const;
 
-  // Null if this client has not heard of the table. The result lives as long as the driver.
+  // Null unless this client knows the table to be whole. The result lives as long as the driver.
   const pb::TableSpec* FindTable(TableId id);
 
   // To standard error: standard output belongs to the user's program.
@@ -114,8 +118,8 @@ class Driver final : private NetworkHost<> {
   Session session_;
   std::vector<Waiter*> waiters_;
   std::function<void()> on_view_;
+  std::function<void(Session&)> on_tick_;
   Replies replies_;
-  Catalog tables_;
   std::atomic<bool> stopped_ = false;
   std::atomic<bool> gave_up_ = false;
 };

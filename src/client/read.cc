@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
+#include "client/catalog.h"
 #include "client/neighbours/host_group.h"
-#include "client/tables.h"
 
 namespace paceline {
 
@@ -56,11 +56,11 @@ std::vector<TableKeys> Resolve(Driver& driver, const std::vector<Query>& queries
 }
 
 PendingRead::PendingRead(Driver& driver, std::span<const TableKeys> tables,
-                         std::optional<Clock> clock)
+                         std::optional<Clock> clock, Version pinned)
     : driver_(driver), plan_(tables, driver.config().shards) {
   result_.answers.resize(plan_.queries().size());
   if (std::ranges::all_of(plan_.queries(), &Payload::empty)) return;
-  id_ = driver_.StartRead(plan_, clock);
+  id_ = driver_.StartRead(plan_, clock, pinned);
 }
 
 PendingRead::~PendingRead() {
@@ -75,6 +75,9 @@ PendingRead::Answer PendingRead::Wait(Deadline deadline) {
     return result.has_value();
   });
   if (id_) driver_.EndRead(*std::exchange(id_, std::nullopt));
+  for (const std::optional<pb::ReadReply>& reply : result_.replies) {
+    if (reply && reply->lost()) throw SnapshotLost(reply->error());
+  }
   if (!result_.error.empty()) throw InvalidArgument(result_.error);
   return {plan_.Assemble(result_.answers), result_.replies};
 }
@@ -86,8 +89,9 @@ Freshness FreshnessOfView(Driver& driver) {
 }
 
 Read::State ReadAfresh(Driver& driver, std::span<const TableKeys> tables,
-                       std::optional<Clock> clock, int64_t bound, Deadline deadline) {
-  PendingRead::Answer answer = PendingRead(driver, tables, clock).Wait(deadline);
+                       std::optional<Clock> clock, int64_t bound, Deadline deadline,
+                       Version pinned) {
+  PendingRead::Answer answer = PendingRead(driver, tables, clock, pinned).Wait(deadline);
   const std::optional<Freshness> freshness = FreshnessOf(answer.replies);
   Read::State read{.bound = bound, .freshness = freshness ? *freshness : FreshnessOfView(driver)};
   read.clock = clock.value_or(read.freshness.minimum);

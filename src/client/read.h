@@ -34,8 +34,9 @@ class PendingRead {
     std::vector<std::optional<pb::ReadReply>> replies;
   };
 
-  // The keys must outlive it. An observer gives no clock.
-  PendingRead(Driver& driver, std::span<const TableKeys> tables, std::optional<Clock> clock);
+  // The keys must outlive it. An observer gives no clock, and may name a pinned version.
+  PendingRead(Driver& driver, std::span<const TableKeys> tables, std::optional<Clock> clock,
+              Version pinned = 0);
   PendingRead(const PendingRead&) = delete;
   PendingRead& operator=(const PendingRead&) = delete;
   ~PendingRead();
@@ -52,7 +53,8 @@ class PendingRead {
 
 // Reads every row from the shards. `bound` is reported if no shard tells the clock's own.
 Read::State ReadAfresh(Driver& driver, std::span<const TableKeys> tables,
-                       std::optional<Clock> clock, int64_t bound, Deadline deadline);
+                       std::optional<Clock> clock, int64_t bound, Deadline deadline,
+                       Version pinned = 0);
 
 // The same for a worker, but its host's steward supplies the dense tables if it can.
 Read::State ReadWithNeighbours(Driver& driver, std::span<const TableKeys> tables,

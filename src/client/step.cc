@@ -4,7 +4,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "client/tables.h"
+#include "client/catalog.h"
+#include "client/tunings.h"
 #include "client/worker_state.h"
 #include "model/bf16.h"
 #include "model/slice.h"
@@ -58,6 +59,18 @@ std::vector<Payload> Split(std::span<const TableRows> rows, Driver& driver) {
 
 }  // namespace
 
+Step::State::~State() {
+  worker->driver.With([&](Session& session) {
+    if (worker->turn != turn || !std::exchange(worker->open, false)) return;
+    session.membership().AbandonStep();
+    session.membership().EndLoop();
+  });
+}
+
+void Step::State::CopyOffer(const Membership& membership) {
+  offer.Assign(membership.pass().offer().begin(), membership.pass().offer().end());
+}
+
 void Step::State::ThrowIfOver() const {
   if (worker->turn == turn && worker->open) return;
   throw InvalidArgument(fmt::format("the step at clock {} is over: begin another", step.clock));
@@ -69,9 +82,15 @@ std::optional<int64_t> Step::bound() const { return PublicBound(state_->step.bou
 
 Read Step::read(const std::vector<Query>& queries, const ReadOptions& options) {
   State& step = *state_;
+  Worker::State& worker = *step.worker;
+  const Deadline deadline = DeadlineAfter(options.timeout);
   step.With([](Membership&) {});
-  Read::State read = step.worker->reader.Serve(Resolve(step.worker->driver, queries), step.step,
-                                               options.cached, DeadlineAfter(options.timeout));
+  const std::vector<TableKeys> tables = Resolve(worker.driver, queries);
+  // With nobody to overlap with, a stale read would only cost the optimizer its exact result.
+  const bool exact = !options.cached && TrainsAlone(worker.driver, tables);
+  if (exact) worker.AwaitPushes(deadline);
+  Read::State read = exact ? worker.reader.ServeAfresh(tables, step.step, deadline)
+                           : worker.reader.Serve(tables, step.step, options.cached, deadline);
   if (std::ranges::any_of(read.values, [](const auto& table) { return !table.second.empty(); })) {
     const double progress = read.freshness.progress;
     step.read_progress = std::min(step.read_progress.value_or(progress), progress);
@@ -96,6 +115,30 @@ std::vector<Range> Step::take(uint64_t count) {
   return ItemsOf(*state_, skip, count);
 }
 
+void Step::extend(uint64_t count, Timeout timeout) {
+  State& step = *state_;
+  Worker::State& worker = *step.worker;
+  if (!step.in_pass) throw InvalidArgument("only a step of a pass has items to extend");
+  step.With([](Membership&) {});
+  const absl::Cleanup stop_waiting = [&] { worker.StopWaiting(); };
+  worker.driver.Await("for more items of the pass", DeadlineAfter(timeout), [&](Session& session) {
+    Membership& membership = worker.Usable(session);
+    if (!membership.TryExtendOffer(count)) return false;
+    step.CopyOffer(membership);
+    return true;
+  });
+}
+
+void Step::mark_retry() {
+  state_->With([](Membership& membership) { membership.MarkRetry(); });
+}
+
+void Step::end_loop() {
+  state_->worker->driver.With([&](Session& session) {
+    if (state_->worker->turn == state_->turn) session.membership().EndLoop();
+  });
+}
+
 Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options) {
   State& step = *state_;
   Worker::State& worker = *step.worker;
@@ -109,14 +152,20 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
     const BufferSource* shared = worker.driver.shared_memory();
     if (shared == nullptr || shared->Holds(update.values.data())) rows.back().owner = update.owner;
   }
-  StepContents contents{.slices = Split(rows, worker.driver),
-                        .examples = options.examples,
+  StepContents contents{.examples = options.examples,
                         .cursor = options.cursor,
                         .read_progress = step.read_progress,
-                        .lr_scale = options.lr_scale,
                         .loss = options.loss,
                         .catch_up = step.options.catch_up,
                         .items_used = step.taken.value_or(CountItems(step.offer))};
+  try {
+    ApplyTunings(worker.driver, options, rows, contents);
+    contents.slices = Split(rows, worker.driver);
+  } catch (const InvalidArgument& error) {
+    throw InvalidArgument(fmt::format("worker '{}' at clock {}: {}",
+                                      worker.driver.config().worker_name, step.step.clock,
+                                      error.what()));
+  }
 
   auto pushed = std::make_shared<Pushed>();
   pushed->drop_seen = step.in_pass;  // The ledger hands a dropped step's items out again.
@@ -146,19 +195,11 @@ Ticket::Status Ticket::state() const {
 void Ticket::wait(Timeout timeout) const {
   Worker::State& worker = *state_->worker;
   const StepFate& fate = *state_->pushed->fate;
-  bool waited = false;
-  const absl::Cleanup stop_waiting = [&] {
-    if (waited) worker.StopWaiting();
-  };
-  const auto settled = [&](Session& session) {
-    if (fate.state == StepFate::State::kSaved || fate.state == StepFate::State::kDropped)
-      return true;
-    worker.ThrowIfReplaced(session.membership());
-    if (!std::exchange(waited, true)) session.membership().WaitForCommit();
-    return false;
-  };
-  worker.driver.Await(fmt::format("for the step at clock {} to be saved", fate.step.clock),
-                      DeadlineAfter(timeout), settled);
+  worker.AwaitCommit(fmt::format("for the step at clock {} to be saved", fate.step.clock),
+                     DeadlineAfter(timeout), [&] {
+                       return fate.state == StepFate::State::kSaved ||
+                              fate.state == StepFate::State::kDropped;
+                     });
   if (state() == Status::kSaved) return;
   const bool replaced = worker.driver.With([&](Session& session) {
     if (!fate.refusal.empty()) worker.ThrowRefused(fate.step.member, fate.refusal);

@@ -16,13 +16,21 @@ void FillMissing(const RowCache::Found& found, std::span<const float> rows) {
 
 }  // namespace
 
+bool TrainsAlone(Driver& driver, std::span<const TableKeys> tables) {
+  const auto has_optimizer = [](const TableKeys& table) {
+    return table.spec->optimizer().kind() != pb::Optimizer::ADD;
+  };
+  return std::ranges::any_of(tables, has_optimizer) &&
+         driver.With([](const Session& session) { return session.view().live_workers() == 1; });
+}
+
 void StepReader::Fetch::Add(const pb::TableSpec* spec, std::vector<uint64_t> table_keys) {
   tables.push_back({spec, keys.emplace_back(std::move(table_keys))});
 }
 
 void StepReader::Prefetch(std::span<const TableKeys> tables, const OpenStep& step) {
-  // A lockstep clock needs every update before it, so rows fetched ahead of it would be wasted.
-  if (step.bound == kLockstep) return;
+  // In both cases the next step needs every update before it, so these rows would be wasted.
+  if (step.bound == kLockstep || TrainsAlone(driver_, tables)) return;
   std::list<Fetch> added(1);
   Fetch& fetch = added.front();
   fetch.request = {step.member, step.clock, /*prefetch=*/true};
@@ -31,6 +39,11 @@ void StepReader::Prefetch(std::span<const TableKeys> tables, const OpenStep& ste
   fetch.read.emplace(driver_, fetch.tables, step.clock);
   prefetches_.splice(prefetches_.end(), added);
   if (prefetches_.size() > kMaxPrefetches) prefetches_.pop_front();
+}
+
+void StepReader::Forget() {
+  prefetches_.clear();
+  cache_ = RowCache();
 }
 
 void StepReader::NotePush(const OpenStep& step, std::span<const TableRows> updates) {
@@ -52,6 +65,12 @@ Read::State StepReader::Serve(std::span<const TableKeys> tables, const OpenStep&
     return cache_.HasPrefetched(TableIdOf(table.spec->name()));
   });
   if (cached || prefetched) return ReadThroughCache(tables, step, cached, deadline);
+  return ReadWithNeighbours(driver_, tables, step, deadline);
+}
+
+Read::State StepReader::ServeAfresh(std::span<const TableKeys> tables, const OpenStep& step,
+                                    Deadline deadline) {
+  prefetches_.clear();
   return ReadWithNeighbours(driver_, tables, step, deadline);
 }
 

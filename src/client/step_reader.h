@@ -9,6 +9,9 @@
 
 namespace paceline {
 
+// Whether this is the job's only live worker, and an optimizer trains one of the tables.
+bool TrainsAlone(Driver& driver, std::span<const TableKeys> tables);
+
 // Serves a worker's reads: from its prefetches and its row cache where asked to, else afresh.
 class StepReader {
  public:
@@ -16,8 +19,13 @@ class StepReader {
 
   Read::State Serve(std::span<const TableKeys> tables, const OpenStep& step, bool cached,
                     Deadline deadline);
+  // Uses no earlier fetch, and gives up those under way.
+  Read::State ServeAfresh(std::span<const TableKeys> tables, const OpenStep& step,
+                          Deadline deadline);
   // `step` is the latest that the worker has begun.
   void Prefetch(std::span<const TableKeys> tables, const OpenStep& step);
+  // Gives up all that was fetched. No push may be pending.
+  void Forget();
   void NotePush(const OpenStep& step, std::span<const TableRows> updates);
 
  private:

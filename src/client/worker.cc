@@ -1,7 +1,13 @@
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
-#include "client/tables.h"
+#include <array>
+#include <climits>
+#include <filesystem>
+
+#include "client/catalog.h"
 #include "client/worker_state.h"
 #include "model/routing.h"
 #include "model/size_limits.h"
@@ -14,60 +20,19 @@ constexpr Duration kLeaveTimeout = 10s;
 constexpr Duration kForerunnerTimeout = 5s;
 constexpr Duration kHurriedLeaveTimeout = 1s;
 
-// A coordinator could not even parse a message with a name that is not UTF-8.
-void CheckName(std::string_view whose, std::string_view name) {
-  if (name.empty() || name.size() > kMaxNameBytes ||
-      !google::protobuf::internal::IsStructurallyValidUTF8(std::string(name))) {
-    throw InvalidArgument(
-        fmt::format("{} needs a name of 1 to {} bytes of UTF-8", whose, kMaxNameBytes));
-  }
+// torchrun's number for this process. It may differ after a restart, and other programs inherit it.
+std::optional<uint32_t> Rank() {
+  const char* text = std::getenv("RANK");
+  uint32_t rank = 0;
+  return text != nullptr && absl::SimpleAtoi(text, &rank) ? std::optional(rank) : std::nullopt;
 }
 
-// Runs under the driver's lock. True once `step` is begun, or the pass is done.
-// A pass with no name stands for none.
-bool TryToBegin(Worker::State& worker, Session& session, const Pass& pass, Step::State& step) {
-  Membership& membership = worker.Usable(session);
-  if (!membership.refusal().empty() && worker.told_refused != membership.member()) {
-    worker.ThrowRefused(membership.member(), membership.refusal());
-  }
-  if (worker.open) {
-    const pb::WorkerRecord& record = session.view().worker();
-    if (worker.latest_pass != pass.name || record.state() != pb::WorkerRecord::LIVE) {
-      membership.Push({});
-      worker.open = false;
-    }
-  }
-  if (!worker.open) {
-    if (pass.name.empty()) {
-      membership.LeavePass();
-    } else {
-      membership.JoinPass(pass.name, pass.items, pass.batch, pass.chunk);
-    }
-    if (!membership.pass().error().empty()) throw InvalidArgument(membership.pass().error());
-    if (membership.pass().Done()) return true;
-    const std::optional<OpenStep> begun = membership.TryBegin();
-    if (!begun) return false;
-    worker.latest = begun;
-    worker.latest_pass = pass.name;
-    worker.open = true;
-  }
-  step.step = *worker.latest;
-  step.turn = ++worker.turn;
-  step.in_pass = !pass.name.empty();
-  if (pass.shuffle) step.shuffle.emplace(pass.items, *pass.shuffle);
-  for (const pb::Range& range : membership.pass().offer()) *step.offer.Add() = range;
-  return true;
-}
-
-std::optional<Step> Begin(const std::shared_ptr<Worker::State>& worker, const Pass& pass,
-                          const StepOptions& options) {
-  auto step = std::make_shared<Step::State>(Step::State{.worker = worker, .options = options});
-  const absl::Cleanup stop_waiting = [&] {
-    if (step->turn == 0) worker->StopWaiting();
-  };
-  worker->driver.Await("to begin a step", DeadlineAfter(options.timeout),
-                       [&](Session& session) { return TryToBegin(*worker, session, pass, *step); });
-  return step->turn == 0 ? std::nullopt : std::optional(Step(step));
+// Containers may share a host name and a process id, so only the random part is sure to differ.
+std::string NewName() {
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  gethostname(host.data(), host.size() - 1);
+  const std::string rank = Rank() ? fmt::format("rank{}-", *Rank()) : "";
+  return fmt::format("{}{}-{}-{:010x}", rank, host.data(), getpid(), RandomId() >> 24);
 }
 
 // Waits until a worker that this one replaces knows it, so that its very next call fails.
@@ -100,8 +65,19 @@ void ThrowForUnseenDrops(Worker::State& worker) {
 
 }  // namespace
 
+// A coordinator could not even parse a message with a name that is not UTF-8.
+void CheckName(std::string_view whose, std::string_view name) {
+  if (name.empty() || name.size() > kMaxNameBytes ||
+      !google::protobuf::internal::IsStructurallyValidUTF8(std::string(name))) {
+    throw InvalidArgument(
+        fmt::format("{} needs a name of 1 to {} bytes of UTF-8", whose, kMaxNameBytes));
+  }
+}
+
 Worker::State::State(const std::string& job, std::string_view name, const WorkerOptions& options)
-    : driver(job, Role::kWorker, std::string(name), options), reader(driver) {
+    : driver(job, Role::kWorker, std::string(name), options),
+      reader(driver),
+      job(std::filesystem::absolute(job)) {
   driver.OnView([this] { SettlePushes(); });
 }
 
@@ -141,8 +117,37 @@ void Worker::State::ThrowRefused(MemberId member, const std::string& refusal) {
   throw PushRefused(refusal);
 }
 
+void Worker::State::ThrowIfPaused() const {
+  if (pauses == 0) return;
+  throw InvalidArgument(fmt::format("worker '{}' is paused, so it can neither begin nor use a step",
+                                    driver.config().worker_name));
+}
+
 void Worker::State::StopWaiting() {
   driver.With([](Session& session) { session.membership().StopWaiting(); });
+}
+
+void Worker::State::AwaitCommit(std::string_view what, Deadline deadline,
+                                const std::function<bool()>& done) {
+  bool waited = false;
+  const absl::Cleanup stop_waiting = [&] {
+    if (waited) StopWaiting();
+  };
+  driver.Await(what, deadline, [&](Session& session) {
+    if (done()) return true;
+    ThrowIfReplaced(session.membership());
+    if (!std::exchange(waited, true)) session.membership().WaitForCommit();
+    return false;
+  });
+}
+
+void Worker::State::AwaitPushes(Deadline deadline) {
+  AwaitCommit("for this worker's steps to be saved", deadline, [&] { return pending.empty(); });
+}
+
+Worker connect(const std::string& job, Timeout timeout, WorkerOptions options) {
+  options.disposable_name = true;
+  return connect(job, NewName(), timeout, options);
 }
 
 Worker connect(const std::string& job, std::string_view name, Timeout timeout,
@@ -168,36 +173,7 @@ Worker::~Worker() {
   if (state_) leave();
 }
 
-Table Worker::sparse(std::string_view name, uint32_t dim, const TableOptions& options,
-                     Timeout timeout) {
-  state_->With([](Membership&) {});
-  return DeclareTable(state_->driver, {.name = std::string(name), .dim = dim}, options,
-                      DeadlineAfter(timeout));
-}
-
-Table Worker::dense(std::string_view name, uint64_t size, const TableOptions& options,
-                    Timeout timeout) {
-  state_->With([](Membership&) {});
-  return DeclareTable(state_->driver, {.name = std::string(name), .size = size}, options,
-                      DeadlineAfter(timeout));
-}
-
-Table Worker::table(std::string_view name, Timeout timeout) {
-  state_->With([](Membership&) {});
-  return LookUpTable(state_->driver, name, DeadlineAfter(timeout));
-}
-
-Step Worker::begin(Timeout timeout) {
-  return next({.catch_up = false, .trim = false, .timeout = timeout});
-}
-
-Step Worker::next(const StepOptions& options) { return Begin(state_, Pass{}, options).value(); }
-
-std::optional<Step> Worker::next(const Pass& pass, const StepOptions& options) {
-  CheckName("a pass", pass.name);
-  if (pass.batch == 0) throw InvalidArgument("a pass needs a batch of 1 item or more");
-  return Begin(state_, pass, options);
-}
+const std::string& Worker::name() const { return state_->driver.config().worker_name; }
 
 std::vector<uint32_t> Worker::order(const Table& table, std::span<const uint64_t> keys) const {
   const pb::TableSpec& spec = SpecOf(state_->driver, table);
@@ -224,10 +200,17 @@ void Worker::prefetch(const std::vector<Query>& queries) {
 }
 
 std::optional<std::string> Worker::cursor() const {
-  return state_->driver.With([](const Session& session) {
+  std::optional<std::string> cursor = state_->driver.With([](const Session& session) {
     const pb::WorkerRecord& record = session.view().worker();
     return record.has_cursor() ? std::optional(record.cursor()) : std::nullopt;
   });
+  if (!cursor && state_->driver.config().default_name && Rank()) {
+    throw InvalidArgument(fmt::format(
+        "a cursor is kept under a worker's name, and '{}' is new in each run: connect under a name "
+        "that stands for this worker's part of the data, such as 'rank{}', or use a pass",
+        name(), *Rank()));
+  }
+  return cursor;
 }
 
 void Worker::close(Timeout timeout) {

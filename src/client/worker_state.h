@@ -17,6 +17,8 @@
 
 namespace paceline {
 
+void CheckName(std::string_view whose, std::string_view name);
+
 // A push, and whether the user has learnt that it was dropped.
 struct Pushed {
   std::shared_ptr<const StepFate> fate;  // Changes under the driver's lock.
@@ -33,26 +35,35 @@ struct Worker::State {
     return driver.With([&](Session& session) { return use(Usable(session)); });
   }
   void StopWaiting();
+  // Like Driver::Await, for what a commit of this worker's steps will bring.
+  void AwaitCommit(std::string_view what, Deadline deadline, const std::function<bool()>& done);
+  // Until every push so far is saved or dropped.
+  void AwaitPushes(Deadline deadline);
 
   // These need the driver's lock.
   Membership& Usable(Session& session);
   void ThrowIfReplaced(Membership& membership);
   // Tells the user of every step that the refusal cost that member.
   [[noreturn]] void ThrowRefused(MemberId member, const std::string& refusal);
+  void ThrowIfPaused() const;
   void SettlePushes();
 
   Driver driver;
   StepReader reader;
+  const std::string job;
+  bool told_rate = false;
 
   // The driver's lock guards the rest.
   std::optional<OpenStep> latest;  // The last step begun.
-  std::string latest_pass;         // Empty if it drew on none.
   bool open = false;               // Whether it is yet to be pushed.
   uint64_t turn = 0;               // Counts the Step objects handed out. Only the last is valid.
   std::deque<std::shared_ptr<Pushed>> pending;
   std::vector<std::shared_ptr<Pushed>> dropped;
+  std::string finished_pass;  // The last whose end it has seen.
+  int pauses = 0;
   bool closing = false;
   bool told_replaced = false;
+  bool told_stopped = false;
   MemberId told_refused = 0;
 };
 
@@ -62,15 +73,20 @@ struct Ticket::State {
 };
 
 struct Step::State {
+  ~State();
+
   // Like Worker::State::With, but also throws once the step is over.
   template <typename Use>
   auto With(Use use) const {
     return worker->With([&](Membership& membership) {
       ThrowIfOver();
+      worker->ThrowIfPaused();
+      membership.UseStep();
       return use(membership);
     });
   }
   void ThrowIfOver() const;
+  void CopyOffer(const Membership& membership);
 
   std::shared_ptr<Worker::State> worker;
   OpenStep step;

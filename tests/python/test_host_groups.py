@@ -17,7 +17,7 @@ def host_group(cluster, size):
         yield steward, neighbour
 
 
-@pytest.mark.parametrize("size", [100, 1_000_000])
+@pytest.mark.parametrize("size", [100, 2_000_000])
 def test_changing_a_read_changes_nobody_elses(up, size):
     with host_group(up(mode="async", shards=1), size) as workers:
         steps = [worker.begin() for worker in workers] * 2
@@ -33,7 +33,7 @@ def test_changing_a_read_changes_nobody_elses(up, size):
 
 @pytest.mark.filterwarnings("ignore:.*multi-threaded.*fork:DeprecationWarning")
 def test_a_forked_child_keeps_a_read_that_its_parent_has_let_go(up):
-    size = 1_000_000
+    size = 2_000_000
     context = multiprocessing.get_context("fork")
     trained = context.Event()
     with host_group(up(mode="async", shards=1), size) as (_, worker):

@@ -102,11 +102,27 @@ def test_a_forked_child_cannot_disturb_its_parent_but_can_connect(up):
     assert_array_equal(cluster.observe("t"), [55])
 
 
-def test_the_job_and_the_name_come_from_the_environment(up, monkeypatch):
-    monkeypatch.setenv("PACELINE_JOB", str(up().job))
+def test_workers_of_one_rank_do_not_replace_each_other(up, monkeypatch):
+    monkeypatch.setenv("PACELINE_JOB", str(up(mode="async").job))
     monkeypatch.setenv("RANK", "7")
+    with paceline.connect() as trainer:
+        with paceline.connect() as scorer:
+            assert scorer.name != trainer.name
+        trainer.begin().push().wait()
+        assert trainer.name.startswith("rank7-")
+
+
+def test_a_rank_that_looks_for_its_cursor_is_told_to_give_a_name(up, monkeypatch):
+    monkeypatch.setenv("PACELINE_JOB", str(up().job))
     with paceline.connect() as worker:
-        assert worker.name == "rank7"
+        assert worker.cursor is None
+    with paceline.connect(name="rank7") as worker:
+        worker.begin().push(cursor=b"3")
+    monkeypatch.setenv("RANK", "7")
+    with paceline.connect() as worker, pytest.raises(ValueError, match="'rank7'"):
+        _ = worker.cursor
+    with paceline.connect(name="rank7") as worker:
+        assert worker.cursor == b"3"
 
 
 def test_a_missing_job_is_named(tmp_path):

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "client/c_api/handles.h"
 
 namespace pl = paceline;
@@ -31,6 +33,8 @@ pl::Initializer Convert(const paceline_initializer& in) {
       return pl::Constant{in.value};
     case PACELINE_NORMAL:
       return pl::Normal{in.std, in.seed};
+    case PACELINE_NORMAL_ABOUT:
+      return pl::Normal{in.std, in.seed, in.value};
     case PACELINE_UNIFORM:
       return pl::Uniform{in.low, in.high, in.seed};
     default:
@@ -51,6 +55,22 @@ pl::TableOptions Convert(const paceline_table_options& in) {
           .initial_values = {in.initial.values, in.initial.value_count}};
 }
 
+pl::TableOptions Convert(const paceline_table_spec& in) {
+  pl::TableOptions options = Convert(in.options);
+  if (in.optimizer == nullptr) return options;
+  pl::NamedOptimizer named{in.optimizer};
+  for (const paceline_option& option : std::span(in.optimizer_options, in.optimizer_option_count)) {
+    named.options[option.name] = option.value;
+  }
+  options.optimizer = std::move(named);
+  return options;
+}
+
+void CheckShape(const paceline_table_spec& spec) {
+  if (spec.dim != 0 && spec.size != 0)
+    throw pl::InvalidArgument("a table has a dim or a size, not both");
+}
+
 }  // namespace
 
 paceline_result paceline_worker_sparse(paceline_worker* worker, const char* name, uint32_t dim,
@@ -68,5 +88,50 @@ paceline_result paceline_worker_dense(paceline_worker* worker, const char* name,
   return Guard([&] {
     *table =
         new paceline_table(worker->object.dense(name, size, Convert(*options), Seconds(timeout)));
+  });
+}
+
+paceline_result paceline_worker_declare(paceline_worker* worker, const paceline_table_spec* spec,
+                                        double timeout, paceline_table** table) {
+  return Guard([&] {
+    CheckShape(*spec);
+    pl::Worker& object = worker->object;
+    *table = new paceline_table(
+        spec->size == 0 ? object.sparse(spec->name, spec->dim, Convert(*spec), Seconds(timeout))
+                        : object.dense(spec->name, spec->size, Convert(*spec), Seconds(timeout)));
+  });
+}
+
+paceline_result paceline_worker_load(paceline_worker* worker, const paceline_table_spec* spec,
+                                     double timeout, paceline_loader** loader) {
+  return Guard([&] {
+    CheckShape(*spec);
+    *loader = new paceline_loader(
+        worker->object.load(spec->name, spec->dim, Convert(*spec), Seconds(timeout)));
+  });
+}
+
+paceline_result paceline_loader_wanted(const paceline_loader* loader, bool* wanted) {
+  return Guard([&] { *wanted = loader->object.wanted(); });
+}
+
+paceline_result paceline_loader_add(paceline_loader* loader, const paceline_rows* rows,
+                                    double timeout) {
+  return Guard([&] {
+    loader->object.add({rows->keys, rows->key_count}, {rows->values, rows->value_count},
+                       Seconds(timeout));
+  });
+}
+
+paceline_result paceline_loader_finish(paceline_loader* loader, double timeout,
+                                       paceline_table** table) {
+  return Guard([&] { *table = new paceline_table(loader->object.finish(Seconds(timeout))); });
+}
+
+paceline_result paceline_initial_rows(const char* table, uint32_t dim,
+                                      const paceline_initializer* init, const uint64_t* keys,
+                                      size_t key_count, float* values) {
+  return Guard([&] {
+    std::ranges::copy(pl::initial_rows(table, dim, Convert(*init), {keys, key_count}), values);
   });
 }

@@ -29,6 +29,10 @@ paceline_result Guard(const std::function<void()>& call) {
     return Fail(PACELINE_PUSH_REFUSED, error);
   } catch (const Replaced& error) {
     return Fail(PACELINE_REPLACED, error);
+  } catch (const Stopped& error) {
+    return Fail(PACELINE_STOPPED, error);
+  } catch (const SnapshotLost& error) {
+    return Fail(PACELINE_SNAPSHOT_LOST, error);
   } catch (const Interrupted& error) {
     return Fail(PACELINE_INTERRUPTED, error);
   } catch (const std::exception& error) {

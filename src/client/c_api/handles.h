@@ -46,6 +46,16 @@ struct paceline_observer : paceline::c_api::HandleTo<paceline::Observer> {
 struct paceline_table : paceline::c_api::HandleTo<paceline::Table> {
   using HandleTo::HandleTo;
 };
+struct paceline_table_list : paceline::c_api::HandleTo<std::vector<paceline::TableInfo>> {
+  explicit paceline_table_list(std::vector<paceline::TableInfo> tables);
+  std::vector<std::vector<paceline_option>> optimizer_options;  // For each table.
+};
+struct paceline_loader : paceline::c_api::HandleTo<paceline::TableLoader> {
+  using HandleTo::HandleTo;
+};
+struct paceline_snapshot : paceline::c_api::HandleTo<paceline::Snapshot> {
+  using HandleTo::HandleTo;
+};
 struct paceline_step : paceline::c_api::HandleTo<paceline::Step> {
   using HandleTo::HandleTo;
   std::vector<paceline_range> ranges;

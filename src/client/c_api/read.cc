@@ -23,6 +23,26 @@ paceline_result paceline_observer_read(paceline_observer* observer, const paceli
   });
 }
 
+paceline_result paceline_observer_snapshot(paceline_observer* observer, bool may_be_older,
+                                           double timeout, paceline_snapshot** snapshot) {
+  return Guard([&] {
+    *snapshot = new paceline_snapshot(observer->object.snapshot({may_be_older, Seconds(timeout)}));
+  });
+}
+
+paceline_result paceline_snapshot_version(const paceline_snapshot* snapshot, uint64_t* version) {
+  *version = snapshot->object.version();
+  return PACELINE_OK;
+}
+
+paceline_result paceline_snapshot_read(const paceline_snapshot* snapshot,
+                                       const paceline_rows* queries, size_t count, double timeout,
+                                       paceline_read** read) {
+  return Guard([&] {
+    *read = new paceline_read(snapshot->object.read(Queries(queries, count), Seconds(timeout)));
+  });
+}
+
 paceline_result paceline_read_describe(const paceline_read* read, paceline_read_info* info) {
   const pl::Read& in = read->object;
   *info = {in.clock(), in.bound().value_or(pl::kAsync), in.min_clock(), in.version()};

@@ -9,10 +9,14 @@ using pl::c_api::Updates;
 
 namespace {
 
-pl::PushOptions Convert(const paceline_push_options& in) {
+pl::PushOptions Convert(const paceline_push_options& in, std::span<const paceline_tuning> tunings) {
   pl::PushOptions options{.examples = in.examples, .lr_scale = in.lr_scale};
   if (in.cursor != nullptr) options.cursor.emplace(in.cursor, in.cursor_size);
   if (in.loss != nullptr) options.loss = *in.loss;
+  for (const paceline_tuning& tuning : tunings) {
+    options.tunings.push_back({tuning.table->object, tuning.lr_scale});
+    if (tuning.has_momentum) options.tunings.back().momentum = tuning.momentum;
+  }
   return options;
 }
 
@@ -38,6 +42,11 @@ paceline_result paceline_step_info(const paceline_step* step, int64_t* clock, in
   return PACELINE_OK;
 }
 
+paceline_result paceline_step_lr(const paceline_step* step, const paceline_table* table,
+                                 double* lr) {
+  return Guard([&] { *lr = step->object.lr(table->object); });
+}
+
 paceline_result paceline_step_read(paceline_step* step, const paceline_rows* queries, size_t count,
                                    bool cached, double timeout, paceline_read** read) {
   return Guard([&] {
@@ -60,11 +69,30 @@ paceline_result paceline_step_take(paceline_step* step, uint64_t items,
   return Guard([&] { Lend(step->object.take(items), *step, ranges, count); });
 }
 
+paceline_result paceline_step_extend(paceline_step* step, uint64_t items, double timeout) {
+  return Guard([&] { step->object.extend(items, Seconds(timeout)); });
+}
+
+paceline_result paceline_step_mark_retry(paceline_step* step) {
+  return Guard([&] { step->object.mark_retry(); });
+}
+
+paceline_result paceline_step_end_loop(paceline_step* step) {
+  return Guard([&] { step->object.end_loop(); });
+}
+
 paceline_result paceline_step_push(paceline_step* step, const paceline_rows* updates, size_t count,
                                    const paceline_push_options* options, paceline_ticket** ticket) {
+  return paceline_step_push_tuned(step, updates, count, options, nullptr, 0, ticket);
+}
+
+paceline_result paceline_step_push_tuned(paceline_step* step, const paceline_rows* updates,
+                                         size_t count, const paceline_push_options* options,
+                                         const paceline_tuning* tunings, size_t tuning_count,
+                                         paceline_ticket** ticket) {
   return Guard([&] {
-    *ticket = new paceline_ticket(
-        step->object.push(Updates(updates, count, Borrow(options->loan)), Convert(*options)));
+    *ticket = new paceline_ticket(step->object.push(Updates(updates, count, Borrow(options->loan)),
+                                                    Convert(*options, {tunings, tuning_count})));
   });
 }
 

@@ -6,17 +6,35 @@ namespace pl = paceline;
 using pl::c_api::Guard;
 using pl::c_api::Queries;
 using pl::c_api::Seconds;
+using pl::c_api::Updates;
 
 paceline_result paceline_connect(const char* job, const char* name, const char* host_group,
                                  double timeout, paceline_worker** worker) {
   return Guard([&] {
-    *worker = new paceline_worker(pl::connect(job, name, Seconds(timeout), {host_group}));
+    *worker = new paceline_worker(name == nullptr
+                                      ? pl::connect(job, Seconds(timeout), {host_group})
+                                      : pl::connect(job, name, Seconds(timeout), {host_group}));
   });
+}
+
+paceline_result paceline_worker_name(const paceline_worker* worker, const char** name) {
+  *name = worker->object.name().c_str();
+  return PACELINE_OK;
 }
 
 paceline_result paceline_worker_table(paceline_worker* worker, const char* name, double timeout,
                                       paceline_table** table) {
   return Guard([&] { *table = new paceline_table(worker->object.table(name, Seconds(timeout))); });
+}
+
+paceline_result paceline_worker_lr(const paceline_worker* worker, const paceline_table* table,
+                                   double* lr) {
+  return Guard([&] { *lr = worker->object.lr(table->object); });
+}
+
+paceline_result paceline_worker_assign(paceline_worker* worker, const paceline_rows* updates,
+                                       size_t count, double timeout) {
+  return Guard([&] { worker->object.assign(Updates(updates, count), Seconds(timeout)); });
 }
 
 paceline_result paceline_worker_next(paceline_worker* worker, const paceline_pass* pass,
@@ -44,6 +62,34 @@ paceline_result paceline_worker_next_in_pass(paceline_worker* worker, const pace
         worker->object.next(whole, {catch_up, trim, Seconds(timeout)});
     *step = next ? new paceline_step(*next) : nullptr;
   });
+}
+
+paceline_result paceline_worker_next_redoable(paceline_worker* worker, bool catch_up, bool trim,
+                                              double timeout, paceline_step** step) {
+  return Guard([&] {
+    *step = new paceline_step(
+        worker->object.next({catch_up, trim, Seconds(timeout), /*redoes_drops=*/true}));
+  });
+}
+
+paceline_result paceline_worker_pause(paceline_worker* worker, double timeout) {
+  return Guard([&] { worker->object.pause(Seconds(timeout)); });
+}
+
+paceline_result paceline_worker_resume(paceline_worker* worker) {
+  return Guard([&] { worker->object.resume(); });
+}
+
+paceline_result paceline_worker_stop_job(paceline_worker* worker, double timeout) {
+  return Guard([&] { worker->object.stop_job(Seconds(timeout)); });
+}
+
+paceline_result paceline_worker_stopped(const paceline_worker* worker, bool* stopped) {
+  return Guard([&] { *stopped = worker->object.stopped(); });
+}
+
+paceline_result paceline_worker_clear_stop(paceline_worker* worker) {
+  return Guard([&] { worker->object.clear_stop(); });
 }
 
 paceline_result paceline_worker_order(const paceline_worker* worker, const paceline_rows* query,

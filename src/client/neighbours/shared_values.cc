@@ -12,7 +12,7 @@ namespace paceline {
 namespace {
 
 // Below this, copying is quicker than mapping.
-constexpr size_t kMinMappedBytes = size_t{1} << 20;
+constexpr size_t kMinMappedBytes = size_t{4} << 20;
 
 size_t PageBytes() { return sysconf(_SC_PAGESIZE); }
 

@@ -1,0 +1,147 @@
+"""Declaring tables, and learning how they were declared."""
+
+import ctypes
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from paceline import _convert, _native
+from paceline._errors import InvalidArgument
+from paceline._options import Constant, Initializer, Normal, Optimizer, Uniform
+from paceline._table import Arrays, Table
+
+Reduce = Literal["sum", "mean"]
+Rows = tuple[ArrayLike, ArrayLike]
+
+# Iterators that failed to fill a table. What is left of one would make a table with rows missing.
+_spent: list[Iterator[Rows]] = []
+
+
+@dataclass(frozen=True)
+class TableInfo(Table):
+    """A table with its declared options. `lr` is the rate as last set, also by `paceline lr`."""
+
+    optimizer: Optimizer | None
+    init: Initializer
+    reduce: Reduce
+    expire_after: int
+    bf16: bool
+    lr: float
+
+
+def describe_table(
+    name: str,
+    optimizer: Optimizer | None,
+    init: Initializer | None,
+    reduce: Reduce,
+    age_aware: bool,
+    bf16: bool,
+) -> _native.TableSpec:
+    if reduce not in ("sum", "mean"):
+        raise InvalidArgument(f"reduce must be 'sum' or 'mean', not {reduce!r}")
+    if not isinstance(optimizer, Optimizer | None):
+        raise InvalidArgument(f"optimizer must be one like paceline.SGD(lr=0.1), not {optimizer!r}")
+    spec = _native.TableSpec(_convert.text("a table's name", name))
+    spec.options.init = _describe_initializer(init)
+    spec.options.reduce_mean, spec.options.bf16 = reduce == "mean", bool(bf16)
+    if optimizer is not None:
+        kind, numbers = optimizer._named()
+        options = [_native.Option(option.encode(), value) for option, value in numbers.items()]
+        spec.optimizer = kind.encode()
+        spec.optimizer_options = (_native.Option * len(options))(*options)
+        spec.optimizer_option_count = len(options)
+        spec.options.age_aware = bool(age_aware and optimizer.age_aware)
+    return spec
+
+
+def declare(
+    worker: _native.Handle, spec: _native.TableSpec, start: Arrays, timeout: float | None
+) -> _native.Handle:
+    spec.options.initial = start.to_c()
+    return _native.Handle(
+        "worker_declare", worker.pointer, ctypes.byref(spec), _convert.seconds(timeout)
+    )
+
+
+def load(
+    worker: _native.Handle, spec: _native.TableSpec, pieces: Iterator[Rows], timeout: float | None
+) -> _native.Handle:
+    name, seconds = spec.name.decode(), _convert.seconds(timeout)
+    if any(pieces is spent for spent in _spent):
+        raise InvalidArgument(f"that iterator is partly used: load table '{name}' from a new one")
+    loader = _native.Handle("worker_load", worker.pointer, ctypes.byref(spec), seconds)
+    wanted = ctypes.c_bool()
+    try:
+        _native.call("loader_wanted", loader.pointer, ctypes.byref(wanted))
+        while wanted and (piece := next(pieces, None)) is not None:
+            arrays = Arrays.of_update(name, spec.dim, piece)
+            _native.call("loader_add", loader.pointer, ctypes.byref(arrays.to_c()), seconds)
+            _native.call("loader_wanted", loader.pointer, ctypes.byref(wanted))
+        return _native.Handle("loader_finish", loader.pointer, seconds)
+    except BaseException:
+        _spent.append(pieces)
+        raise
+
+
+def list_tables(
+    function: str, connection: _native.Handle, timeout: float | None
+) -> dict[str, TableInfo]:
+    tables = _native.Handle(function, connection.pointer, _convert.seconds(timeout))
+    size, spec, lr = ctypes.c_size_t(), _native.TableSpec(), ctypes.c_double()
+    _native.call("table_list_size", tables.pointer, ctypes.byref(size))
+    infos = {}
+    for index in range(size.value):
+        _native.call("table_list_get", tables.pointer, index, ctypes.byref(spec), ctypes.byref(lr))
+        infos[spec.name.decode()] = _info(spec, lr.value)
+    return infos
+
+
+def initial_rows(
+    name: str, dim: int, init: Initializer | None, keys: ArrayLike
+) -> NDArray[np.float32]:
+    """What those rows of a sparse table read as until they are written. It needs no job."""
+    keys, dim = _convert.keys(name, keys), _convert.count("dim", dim, bits=32)
+    rows = np.empty((*keys.shape, dim), np.float32)
+    table = _convert.text("a table's name", name), dim, ctypes.byref(_describe_initializer(init))
+    _native.call("initial_rows", *table, keys.ctypes.data, keys.size, rows.ctypes.data)
+    return rows
+
+
+def _describe_initializer(init: Initializer | None) -> _native.Initializer:
+    if not isinstance(init, Initializer | None):
+        raise InvalidArgument(
+            f"init must be one like paceline.Normal(0.01), not {type(init).__name__}; "
+            "starting weights go in values="
+        )
+    options = _native.TableOptions()
+    if init is not None:
+        init._describe(options)
+    described: _native.Initializer = options.init
+    return described
+
+
+def _info(spec: _native.TableSpec, lr: float) -> TableInfo:
+    options, init = spec.options, spec.options.init
+    numbers = spec.optimizer_options[: spec.optimizer_option_count]
+    by_kind = {
+        Constant._KIND: Constant(init.value),
+        Uniform._KIND: Uniform(init.low, init.high, init.seed),
+    }
+    return TableInfo(
+        spec.name.decode(),
+        spec.dim,
+        spec.size,
+        Optimizer._from_named(
+            spec.optimizer.decode(),
+            {option.name.decode(): option.value for option in numbers},
+            options.age_aware,
+        ),
+        by_kind.get(init.kind, Normal(init.std, init.seed, mean=init.value)),
+        "mean" if options.reduce_mean else "sum",
+        options.expire_after,
+        options.bf16,
+        lr,
+    )

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <limits>
+#include <string_view>
+
+#include "client/driver.h"
+#include "model/slice.h"
+#include "paceline/paceline.h"
+
+namespace paceline {
+
+constexpr Clock kLastClock = std::numeric_limits<Clock>::max();
+
+// Declares the table of `start`, which may have no rows. Returns once the table is whole.
+void DeclareTable(Driver& driver, const TableRows& start, Deadline deadline);
+
+std::vector<TableInfo> ListTables(Driver& driver, Deadline deadline);
+
+// These throw InvalidArgument if the job has no such table. The first waits while it is loaded.
+Table LookUpTable(Driver& driver, std::string_view name, Deadline deadline);
+const pb::TableSpec& SpecOf(Driver& driver, const Table& table);
+double RateOf(Driver& driver, const Table& table, Clock clock);
+
+}  // namespace paceline

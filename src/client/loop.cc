@@ -1,0 +1,154 @@
+// The part of a worker that begins steps, pauses between them and stops.
+#include <absl/cleanup/cleanup.h>
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "client/worker_state.h"
+#include "model/size_limits.h"
+
+namespace paceline {
+namespace {
+
+constexpr const char* kStopped = "a worker has stopped the job: no step begins until clear_stop()";
+
+StepKind KindOf(const StepOptions& options) {
+  if (!options.catch_up) return pb::WorkerBeat::EVERY_CLOCK;
+  return options.redoes_drops ? pb::WorkerBeat::REDONE : pb::WorkerBeat::SKIPPABLE;
+}
+
+pb::Command::JoinPass Describe(const Pass& pass) {
+  pb::Command::JoinPass join;
+  join.set_name(pass.name);
+  join.set_items(pass.items);
+  join.set_chunk(pass.chunk);
+  join.set_fingerprint(pass.fingerprint);
+  if (pass.shuffle) join.set_shuffle(*pass.shuffle);
+  return join;
+}
+
+// With no fingerprint, nobody can tell a late worker from a name that is used again for new data.
+void ExplainEmptyPass(Driver& driver, const Pass& pass, const pb::Outcome& outcome) {
+  if (pass.items == 0) return;
+  const std::time_t seconds = outcome.pass_finished_unix_millis() / 1000;
+  const std::string when =
+      seconds == 0 ? "" : fmt::format(", at {:%Y-%m-%d %H:%M:%S} UTC", fmt::gmtime(seconds));
+  driver.Log(fmt::format(
+      "pass '{}' was finished earlier{}, so this loop trains nothing. Each epoch, and each day's "
+      "data, needs a name of its own{}",
+      pass.name, when,
+      pass.fingerprint.empty() ? ". A pass with a fingerprint refuses other data" : ""));
+}
+
+// Runs under the driver's lock. True once `step` is begun, the pass is done or the job is stopped.
+// `pass` may be null.
+bool TryToBegin(Worker::State& worker, Session& session, const Pass* pass, Step::State& step) {
+  Membership& membership = worker.Usable(session);
+  worker.ThrowIfPaused();
+  if (!membership.refusal().empty() && worker.told_refused != membership.member()) {
+    worker.ThrowRefused(membership.member(), membership.refusal());
+  }
+  if (std::exchange(worker.open, false)) membership.AbandonStep();
+  if (membership.stopped()) {
+    if (!std::exchange(worker.told_stopped, true)) worker.driver.Log(kStopped);
+    membership.EndLoop();
+    return true;
+  }
+  if (pass == nullptr) {
+    membership.LeavePass();
+  } else {
+    membership.JoinPass(Describe(*pass), pass->batch);
+    const PassShare& share = membership.pass();
+    if (!share.error().empty()) throw InvalidArgument(share.error());
+    if (share.Done()) {
+      const bool again = std::exchange(worker.finished_pass, pass->name) == pass->name;
+      const std::optional<pb::Outcome>& earlier = share.finished_earlier();
+      if (earlier && (again || !earlier->pass_verified()))
+        ExplainEmptyPass(worker.driver, *pass, *earlier);
+      membership.EndLoop();
+      membership.LeavePass();
+      return true;
+    }
+  }
+  const std::optional<OpenStep> begun = membership.TryBegin(KindOf(step.options));
+  if (!begun) return false;
+  worker.latest = step.step = *begun;
+  worker.open = true;
+  step.turn = ++worker.turn;
+  step.in_pass = pass != nullptr;
+  if (step.in_pass && pass->shuffle) step.shuffle.emplace(pass->items, *pass->shuffle);
+  step.CopyOffer(membership);
+  return true;
+}
+
+std::optional<Step> Begin(const std::shared_ptr<Worker::State>& worker, const Pass* pass,
+                          const StepOptions& options) {
+  const auto step = std::make_shared<Step::State>();
+  step->worker = worker;
+  step->options = options;
+  const absl::Cleanup stop_waiting = [&] {
+    if (step->turn == 0) worker->StopWaiting();
+  };
+  worker->driver.Await("to begin a step", DeadlineAfter(options.timeout),
+                       [&](Session& session) { return TryToBegin(*worker, session, pass, *step); });
+  return step->turn == 0 ? std::nullopt : std::optional(Step(step));
+}
+
+}  // namespace
+
+Step Worker::begin(Timeout timeout) {
+  return next({.catch_up = false, .trim = false, .timeout = timeout});
+}
+
+Step Worker::next(const StepOptions& options) {
+  std::optional<Step> step = Begin(state_, nullptr, options);
+  if (!step) throw Stopped(kStopped);
+  return *std::move(step);
+}
+
+std::optional<Step> Worker::next(const Pass& pass, const StepOptions& options) {
+  CheckName("a pass", pass.name);
+  if (pass.batch == 0) throw InvalidArgument("a pass needs a batch of 1 item or more");
+  if (pass.fingerprint.size() > kMaxNameBytes) {
+    throw InvalidArgument(fmt::format("a fingerprint has {} bytes at most, not {}: give a hash",
+                                      kMaxNameBytes, pass.fingerprint.size()));
+  }
+  return Begin(state_, &pass, options);
+}
+
+void Worker::pause(Timeout timeout) {
+  State& worker = *state_;
+  const Deadline deadline = DeadlineAfter(timeout);
+  worker.driver.With([&](Session& session) {
+    if (worker.pauses++ == 0 && !worker.closing) session.membership().Pause();
+  });
+  absl::Cleanup undo = [&] { resume(); };
+  worker.AwaitPushes(deadline);
+  std::move(undo).Cancel();
+}
+
+void Worker::resume() {
+  state_->driver.With([&](Session& session) {
+    if (state_->pauses == 0) throw InvalidArgument("the worker is not paused");
+    if (--state_->pauses == 0) session.membership().Resume();
+  });
+}
+
+void Worker::stop_job(Timeout timeout) {
+  pb::Command command =
+      state_->With([](Membership& membership) { return membership.StopCommand(); });
+  command.set_author(name());
+  state_->driver.Run("to stop the job", std::move(command), DeadlineAfter(timeout));
+}
+
+bool Worker::stopped() const {
+  return state_->driver.With([](Session& session) { return session.membership().stopped(); });
+}
+
+void Worker::clear_stop() {
+  state_->With([&](Membership& membership) {
+    membership.ClearStop();
+    state_->told_stopped = false;
+  });
+}
+
+}  // namespace paceline

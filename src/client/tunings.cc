@@ -1,0 +1,64 @@
+#include "client/tunings.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <map>
+
+#include "client/catalog.h"
+#include "model/optimizer.h"
+#include "model/table_set.h"
+
+namespace paceline {
+namespace {
+
+struct Setting {
+  double lr_scale = 1;
+  std::optional<double> momentum;
+  auto operator<=>(const Setting&) const = default;
+};
+
+using Settings = absl::flat_hash_map<const pb::TableSpec*, Setting>;
+
+Settings SettingsOf(Driver& driver, const std::vector<Tuning>& tunings) {
+  Settings settings;
+  for (const Tuning& tuning : tunings) {
+    const pb::TableSpec& spec = SpecOf(driver, tuning.table);
+    CheckTuning(spec, tuning.lr_scale, tuning.momentum);
+    if (!settings.emplace(&spec, Setting{tuning.lr_scale, tuning.momentum}).second) {
+      throw InvalidArgument(fmt::format("the push has two tunings for table '{}'", spec.name()));
+    }
+  }
+  return settings;
+}
+
+}  // namespace
+
+void ApplyTunings(Driver& driver, const PushOptions& options, std::span<TableRows> rows,
+                  StepContents& step) {
+  Settings settings = SettingsOf(driver, options.tunings);
+  for (TableRows& table : rows) {
+    const Setting& setting = settings[table.spec];
+    table.lr_scale = options.lr_scale * setting.lr_scale;
+    CheckTuning(*table.spec, table.lr_scale, setting.momentum);
+  }
+  // Hundreds of tables share a few settings, and every step's are kept in the round.
+  std::map<Setting, std::string> groups;
+  std::string& pushed = step.tables.emplace();
+  driver.With([&](const Session& session) {
+    for (const TableRows& table : rows) {
+      const uint32_t number = session.TableNumber(TableIdOf(table.spec->name()));
+      AddTable(pushed, number);
+      if (settings[table.spec] != Setting{}) AddTable(groups[settings[table.spec]], number);
+    }
+  });
+  step.lr_scale = options.lr_scale;
+  for (auto& [setting, tables] : groups) {
+    pb::Tuning& tuning = step.tunings.emplace_back();
+    tuning.set_tables(std::move(tables));
+    if (setting.lr_scale != 1) tuning.set_lr_scale(setting.lr_scale);
+    if (setting.momentum) tuning.set_momentum(*setting.momentum);
+  }
+}
+
+}  // namespace paceline

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <span>
+
+#include "client/driver.h"
+#include "model/slice.h"
+#include "protocol/client/membership.h"
+
+namespace paceline {
+
+// Checks a push's schedule, and writes it into the rows and the step. Throws InvalidArgument.
+void ApplyTunings(Driver& driver, const PushOptions& options, std::span<TableRows> rows,
+                  StepContents& step);
+
+}  // namespace paceline

@@ -1,0 +1,44 @@
+// Supplied values on their way to the servers: starting rows, and assignments.
+#pragma once
+
+#include <span>
+
+#include "client/driver.h"
+#include "model/slice.h"
+
+namespace paceline {
+
+// What one command carries, unless a single dense table is larger.
+constexpr size_t kUploadPieceBytes = size_t{32} << 20;
+
+size_t BytesOf(const TableRows& rows);
+// Throws InvalidArgument for a wrong length, or a value that is not finite.
+void CheckUpload(const TableRows& rows);
+
+void AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline deadline);
+
+// One worker's turn at filling a new sparse table. The ledger takes pieces from one session at a
+// time, and only until the table is whole, so no piece can land on trained rows.
+class TableLoad {
+ public:
+  // Declares the table. Returns once it is whole, or this session is to fill it.
+  TableLoad(Driver& driver, pb::TableSpec spec, Deadline deadline);
+
+  bool wanted() const;
+  void Add(std::span<const uint64_t> keys, std::span<const float> values, Deadline deadline);
+  // Returns once the table is whole.
+  void Finish(Deadline deadline);
+
+  const pb::TableSpec& spec() const { return spec_; }
+
+ private:
+  pb::TableRecord Record() const;
+  // True if the load has ended or moved on from `seen`, and false if it has stalled.
+  bool AwaitProgress(const pb::TableRecord& seen, Deadline deadline);
+  void Send(pb::Command::Load load, Deadline deadline, std::vector<Payload> upload = {});
+
+  Driver& driver_;
+  pb::TableSpec spec_;
+};
+
+}  // namespace paceline

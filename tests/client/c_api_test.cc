@@ -1,0 +1,62 @@
+#include "paceline/c_api.h"
+
+#include "client/client_test.h"
+
+namespace paceline {
+namespace {
+
+// Callers allocate these, so one that grew would break the programs built against 0.1.0.
+static_assert(sizeof(paceline_optimizer) == 72 && sizeof(paceline_initializer) == 48 &&
+              sizeof(paceline_rows) == 40 && sizeof(paceline_table_options) == 192 &&
+              sizeof(paceline_pass) == 32 && sizeof(paceline_push_options) == 48 &&
+              sizeof(paceline_read_info) == 32 && PACELINE_PUSH_REFUSED == 7);
+
+class CApiTest : public ClientTest {
+ protected:
+  // Calls a function whose last argument receives a handle.
+  template <typename Handle, typename Function, typename... Arguments>
+  Handle* Make(Function function, Arguments... arguments) {
+    Handle* handle = nullptr;
+    if (function(arguments..., &handle) != PACELINE_OK) throw Error(paceline_last_error());
+    handles_.emplace_back(handle, paceline_free);
+    return handle;
+  }
+
+  void TearDown() override {
+    handles_.clear();
+    ClientTest::TearDown();
+  }
+
+ private:
+  std::vector<std::shared_ptr<void>> handles_;
+};
+
+// The Python package, which tests the other functions, uses none of the worker's calls below.
+TEST_F(CApiTest, TheFirstReleasesCallsTrainAPass) {
+  Start(kLockstep);
+  const std::string path = job();
+  auto* worker = Make<paceline_worker>(paceline_connect, path.c_str(), "w", "", 60);
+  // A kind ignores the fields that it has no use for.
+  const paceline_table_options options{.optimizer = {.kind = PACELINE_SGD, .lr = 0.5, .beta1 = 7},
+                                       .init = {.kind = PACELINE_NORMAL, .value = 9, .std = 1e-9}};
+  auto* dense = Make<paceline_table>(paceline_worker_dense, worker, "d", 1, &options, 60);
+  auto* sparse = Make<paceline_table>(paceline_worker_sparse, worker, "s", 1, &options, 60);
+  const paceline_pass pass{.name = "p", .items = 10, .batch = 4};
+  const uint64_t key = 3;
+  while (auto* step = Make<paceline_step>(paceline_worker_next, worker, &pass, true, true, 60)) {
+    const paceline_range* ranges = nullptr;
+    size_t count = 0;
+    ASSERT_EQ(paceline_step_items(step, &ranges, &count), PACELINE_OK);
+    float items = 0;
+    for (const paceline_range& range : std::span(ranges, count)) items += range.end - range.begin;
+    const std::array<paceline_rows, 2> rows = {
+        {{dense, nullptr, 0, &items, 1}, {sparse, &key, 1, &items, 1}}};
+    const paceline_push_options push{.lr_scale = 2};
+    Make<paceline_ticket>(paceline_step_push, step, rows.data(), rows.size(), &push);
+  }
+  EXPECT_THAT(Observe({.name = "d", .size = 1}), testing::ElementsAre(testing::FloatEq(-10)));
+  EXPECT_THAT(Observe({.name = "s", .dim = 1}, {key}), testing::ElementsAre(testing::FloatEq(-10)));
+}
+
+}  // namespace
+}  // namespace paceline
