@@ -61,7 +61,7 @@ void Membership::FollowRecord() {
   }
   if (record.state() != pb::WorkerRecord::LIVE) {
     state_ = leaving_ ? State::kLeft : State::kDead;
-    return Settle(record.next_clock(), Fate::kDropped);
+    return Settle(record.next_clock(), record.fate_unknown() ? Fate::kUnknown : Fate::kDropped);
   }
   const bool had_unsaved = !unsaved_.empty();
   Settle(record.next_clock(), std::nullopt);
@@ -118,7 +118,7 @@ std::optional<OpenStep> Membership::TryBegin(StepKind kind) {
   totals_.set_input_seconds(totals_.input_seconds() + ToSeconds(timer_.EndInput(host_.Now())));
   // Empty steps would move the clock for nothing. Only lockstep needs them.
   const bool out_of_items =
-      fleet_.SizeFrom(0) > 0 && unsaved_.empty() && pass_.OutOfItems() &&
+      unsaved_.empty() && pass_.OutOfItems() &&
       (state_ != State::kLive || BoundAt(view.schedule(), next_clock_) != kLockstep);
   const bool ran_out = !std::exchange(out_of_items_, out_of_items) && out_of_items;
   if (out_of_items && state_ != State::kDead) {

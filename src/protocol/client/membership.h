@@ -41,7 +41,7 @@ struct StepContents {
 struct StepFate {
   enum class State : uint8_t { kPending, kSaved, kDropped, kUnknown };
   OpenStep step;
-  State state = State::kPending;  // kUnknown only after the name was taken over twice.
+  State state = State::kPending;  // kUnknown if the name was taken over twice, or forgotten.
   std::string refusal;  // If it was dropped because a shard refused it or an earlier step.
 };
 

@@ -75,8 +75,6 @@ bool PassShare::PrepareOffer(const Unsaved& unsaved) {
   return true;
 }
 
-constexpr bool kLedgerExtends = false;
-
 bool PassShare::AwaitsExtension() {
   if (extension_ != 0 && commands_.TakeOutcome(extension_)) extension_ = 0;
   return extension_ != 0;
@@ -88,10 +86,11 @@ bool PassShare::TryExtendOffer(uint64_t items, const Unsaved& unsaved, bool may_
   if (!may_ask || !Joined()) return true;
   const Ranges& share = job_.ledger.worker().share();
   const uint64_t offered = OfferedItems() + items;
-  if (kLedgerExtends && !asked && CountItems(share) < unsaved.items_used + offered &&
+  if (!asked && CountItems(share) < unsaved.items_used + offered &&
       job_.ledger.pass_unclaimed() > 0) {
     pb::Command command;
     pb::Command::JoinPass& join = *command.mutable_join_pass() = join_;
+    join.set_extend(true);
     join.set_want(unsaved.items_used + offered);
     extension_ = commands_.Submit(std::move(command), {});
     return false;

@@ -228,6 +228,7 @@ void ClientRoster::TakeStock(Client& client) {
       .at_gate = WaitsAtGate(client) ? 1 : 0,
       .awaiting_commit = steps > 0 && awaits_commit ? 1 : 0,
       .awaiting_memory = client.beat.waits_for_memory() ? 1 : 0,
+      .transferring = record && client.beat.transferring() ? 1 : 0,
       .other_business = other_business ? 1 : 0};
   Retally(client, tally);
 }
@@ -240,6 +241,7 @@ void ClientRoster::Retally(Client& client, Client::Tally tally) {
   tally_.at_gate += tally.at_gate - client.tally.at_gate;
   tally_.awaiting_commit += tally.awaiting_commit - client.tally.awaiting_commit;
   tally_.awaiting_memory += tally.awaiting_memory - client.tally.awaiting_memory;
+  tally_.transferring += tally.transferring - client.tally.transferring;
   tally_.other_business += tally.other_business - client.tally.other_business;
   client.tally = tally;
 }

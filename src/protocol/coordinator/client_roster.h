@@ -70,6 +70,7 @@ struct Client {
     int at_gate = 0;
     int awaiting_commit = 0;  // Blocked until its own ready steps are saved.
     int awaiting_memory = 0;
+    int transferring = 0;
     int other_business = 0;  // A join, a leave, a death or a command.
 
     bool waits() const { return at_gate + awaiting_commit > 0; }
@@ -90,7 +91,6 @@ class ClientRoster {
 
   // Readys gathered under an older placement are void.
   void RequireReceiptsFrom(Stamp epoch);
-  void set_free_bytes(uint64_t /*bytes*/) {}
   // Call when the ledger, or a client's death, has changed.
   void Recount();
 
@@ -117,13 +117,6 @@ class ClientRoster {
   // Whether that session is still there, and has yet to see `version`.
   bool HasYetToSee(Peer peer, Version version) const;
   std::optional<pb::Join> JoinOf(const Client& client) const;
-  std::optional<std::string> ErrorWithoutRound(const Client& client,
-                                               const pb::Command& command) const {
-    return screen_.ErrorWithoutRound(client.role, command);
-  }
-  bool JoinsFinishedPass(const pb::Command& command) const {
-    return screen_.JoinsFinishedPass(command);
-  }
   bool NeedsRound(const Client& client, const pb::Command& command) const;
 
  private:

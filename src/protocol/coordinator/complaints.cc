@@ -48,22 +48,21 @@ void Complaints::Review(ClientRoster& clients, Stamp placement_epoch) {
     }
   }
   // If most shards seem silent, the workers are overloaded, and new primaries would only add to it.
-  if (silent_shards_.size() > std::max<size_t>(1, replicas_ ? replicas_->shards() / 2 : 1)) {
+  if (silent_shards_.size() > std::max<size_t>(1, replicas_.shards() / 2)) {
     silent_shards_.clear();
     awaits_failover_ = false;
   }
 }
 
 std::string Complaints::PrimaryName(uint32_t shard) const {
-  if (replicas_ == nullptr) return "a node";
-  return replicas_->seat({shard, primaries_->of(shard).value_or(0)}).node.name();
+  return replicas_.seat({shard, primaries_.of(shard).value_or(0)}).node.name();
 }
 
 std::vector<std::string> Complaints::NodesCutFrom(const Client& client) const {
   std::set<std::string> nodes;
   for (const uint32_t shard : client.beat.silent_shards()) nodes.insert(PrimaryName(shard));
   for (const uint32_t shard : client.beat.unread_shards()) {
-    for (const auto& seat : replicas_->seats(shard)) nodes.insert(seat.node.name());
+    for (const auto& seat : replicas_.seats(shard)) nodes.insert(seat.node.name());
   }
   return {nodes.begin(), nodes.end()};
 }

@@ -12,7 +12,7 @@ namespace paceline {
 // a worker's own cut link.
 class Complaints {
  public:
-  Complaints(Host& host, const ReplicaRoster* replicas, const Primaries* primaries)
+  Complaints(Host& host, const ReplicaRoster& replicas, const Primaries& primaries)
       : host_(host), replicas_(replicas), primaries_(primaries) {}
 
   void Review(ClientRoster& clients, Stamp placement_epoch);
@@ -32,8 +32,8 @@ class Complaints {
   std::string PrimaryName(uint32_t shard) const;
 
   Host& host_;
-  const ReplicaRoster* replicas_;
-  const Primaries* primaries_;
+  const ReplicaRoster& replicas_;
+  const Primaries& primaries_;
   std::vector<uint32_t> silent_shards_;
   bool awaits_failover_ = false;
   bool some_are_well_ = false;

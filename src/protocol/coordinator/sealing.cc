@@ -9,6 +9,7 @@ namespace paceline {
 namespace {
 
 constexpr int kMaxCommands = 2048;  // Fewer than the ledger remembers.
+constexpr int64_t kLeastStepsToShareRounds = 16;
 
 bool WantsStart(const Ledger& ledger, const ClientRoster& clients) {
   return !ledger.state().started() && ledger.state().enough_workers() &&
@@ -43,6 +44,16 @@ Duration RoundDelay(const pb::Settings& settings, Duration pace) {
                   FromSeconds(settings.max_round_delay()));
 }
 
+// Each round sends two deltas over the links that the steps need, however few steps it holds.
+bool LinksNeedLongerRound(const Ledger& ledger, const Client::Tally& tally, Duration oldest_ready,
+                          Duration last_round) {
+  const int64_t live = std::ssize(ledger.live());
+  const int64_t rounds = ledger.state().settings().rounds_per_clock();
+  return 2 * tally.transferring >= live &&
+         tally.ready_steps * rounds < std::max(live, kLeastStepsToShareRounds) &&
+         oldest_ready < timing::kCommitsPerLongestRound * last_round;
+}
+
 void AddDeparture(const ClientRoster& clients, const Client& client, MemberId member,
                   pb::Manifest& manifest) {
   if (auto departure = clients.DepartureOf(client, member)) {
@@ -69,7 +80,7 @@ void AddRequests(const ClientRoster& clients, const Client& client, std::set<std
 }  // namespace
 
 bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, Duration oldest_ready,
-                Duration pace) {
+                Duration pace, Duration last_round) {
   const Client::Tally& tally = clients.tally();
   if (tally.other_business > 0 || WantsStart(ledger, clients)) return true;
   if (tally.ready_steps == 0) return false;
@@ -83,7 +94,8 @@ bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, Duration olde
   // A round that leaves the minimum where it is frees nobody, and the next has to wait for it.
   const bool full = tally.ready_steps >= live && tally.holding_minimum == 0;
   return tally.awaiting_commit > 0 || tally.awaiting_memory > 0 || full ||
-         oldest_ready >= RoundDelay(ledger.state().settings(), pace) ||
+         (oldest_ready >= RoundDelay(ledger.state().settings(), pace) &&
+          !LinksNeedLongerRound(ledger, tally, oldest_ready, last_round)) ||
          RoundWouldOpenGate(ledger.state(), tally);
 }
 

@@ -27,7 +27,7 @@ bool IsStarting(const pb::WorkerRecord& record, const Beat& beat) {
 }  // namespace
 
 WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients,
-                         const ReplicaRoster* replicas, const Primaries* primaries)
+                         const ReplicaRoster& replicas, const Primaries& primaries)
     : host_(host),
       ledger_(ledger),
       clients_(clients),

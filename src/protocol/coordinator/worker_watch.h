@@ -15,7 +15,10 @@ namespace paceline {
 class WorkerWatch {
  public:
   WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients,
-              const ReplicaRoster* replicas = nullptr, const Primaries* primaries = nullptr);
+              const ReplicaRoster& replicas, const Primaries& primaries);
+  WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients,
+              const ReplicaRoster* replicas, const Primaries* primaries)
+      : WorkerWatch(host, ledger, clients, *replicas, *primaries) {}
 
   // Writes each worker's verdict into the roster. While the servers are at fault, nobody counts as
   // stuck. Silence counts only up to `listened_until`.
@@ -26,7 +29,6 @@ class WorkerWatch {
   float pace_seconds() const { return fleet_.pace_seconds(); }
   // Such as "w3 at clock 5"; empty if nobody waits.
   const std::string& waiting_for() const { return waiting_for_; }
-  const std::vector<uint32_t>& silent_shards() const { return complaints_.silent_shards(); }
   const Complaints& complaints() const { return complaints_; }
 
   void set_placement_epoch(Stamp epoch) { placement_epoch_ = epoch; }

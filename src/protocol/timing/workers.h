@@ -7,6 +7,7 @@ namespace paceline::timing {
 
 // Sealing.
 inline constexpr Duration kShortestRoundDelay = 50ms;
+inline constexpr int kCommitsPerLongestRound = 20;  // While the links are full.
 
 // Silence.
 inline constexpr Duration kUsualWorkerSilence = 150ms;  // Between two heartbeats.
