@@ -10,7 +10,13 @@
 
 namespace paceline {
 
+namespace {
+
 using Fate = StepFate::State;
+
+bool IsBounded(int64_t bound) { return bound != kLockstep && bound != kAsync; }
+
+}  // namespace
 
 Membership::Membership(std::string name, Host& host, const JobView& job, Neighbour& neighbour,
                        CommandQueue& commands, std::function<void()> beat)
@@ -30,6 +36,7 @@ void Membership::OnView(const pb::View::Fleet& fleet) {
     own_clock_ = fleet.has_first_clock() ? fleet.first_clock() : next_clock_;
     cleared_stops_ = stops_at_begin_ = job_.ledger.stops();
   }
+  wave_.OnView(fleet);
   if (fleet.size() > 0) fleet_.Note(fleet.size(), fleet.front());
   if (fleet.park() && MayPark() && !std::exchange(parking_, true)) beat_();
 }
@@ -155,6 +162,18 @@ std::optional<OpenStep> Membership::TryBegin(StepKind kind) {
   return open_;
 }
 
+bool Membership::TryReadTower(bool has_time) {
+  const Time now = host_.Now();
+  const bool waits = wave_.Waits();
+  if (!wave_.TryRead(now, has_time && state_ == State::kLive,
+                     FromSeconds(timer_.cycle_seconds()))) {
+    if (!waits) timer_.Suspend(now);
+    return false;
+  }
+  if (waits) totals_.set_blocked_seconds(totals_.blocked_seconds() + ToSeconds(timer_.Resume(now)));
+  return true;
+}
+
 void Membership::MarkRetry() { kind_ = pb::WorkerBeat::RETRY; }
 
 void Membership::EndLoop() {
@@ -208,6 +227,7 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
     totals_.set_loss_examples(totals_.loss_examples() + examples);
   }
   if (!counts) {
+    wave_.OnPush(totals_.steps(), /*bounded=*/false);
     CountDrop();
     fate->state = Fate::kDropped;
     fate->refusal = refusal_;
@@ -229,6 +249,8 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   if (step.bound() != kLockstep && fleet > 1) step.set_fleet(fleet);
   pass_.FillStep(step, contents.items_used, unsaved_.size(),
                  IsLaggard(timer_.whole_step_seconds(), job_.pace_seconds));
+  const int64_t next_bound = BoundAt(job_.ledger.schedule(), next_clock_).value_or(step.bound());
+  wave_.OnPush(totals_.steps(), IsBounded(step.bound()) && IsBounded(next_bound));
   unsaved_.push_back({std::move(step), fate});
   neighbour_.Add(unsaved_.back().key(), std::move(contents.slices));
   if (!Staging()) beat_();
@@ -344,6 +366,7 @@ void Membership::FillBeat(pb::WorkerBeat& beat) const {
   if (open_) beat.set_offered_items(pass_.OfferedItems());
   beat.set_cycle_seconds(timer_.cycle_seconds());
   beat.set_wanted_clock(next_clock_);
+  wave_.FillBeat(beat);
   beat.set_step_seconds(timer_.whole_step_seconds());
   for (const Unsaved& unsaved : unsaved_) {
     if (!neighbour_.Staged(unsaved.key())) return beat.set_staging(true);

@@ -12,6 +12,7 @@
 #include "protocol/client/neighbours/neighbour.h"
 #include "protocol/client/pass_share.h"
 #include "protocol/client/step_timer.h"
+#include "protocol/client/wave_seat.h"
 #include "protocol/host.h"
 
 namespace paceline {
@@ -69,6 +70,10 @@ class Membership {
   // StopWaiting is called. A dead or parked worker rejoins. No step may be open. In a pass, every
   // step is of the kind that is redone.
   std::optional<OpenStep> TryBegin(StepKind kind = pb::WorkerBeat::EVERY_CLOCK);
+  // Call before the open step reads a dense table under an optimizer, and again after each event
+  // until it is true. It is false while the read should wait for a quorum's round, which it
+  // does not if the caller has no time.
+  bool TryReadTower(bool has_time = true);
   // The open step's batch was dropped before, so the fleet waits for it however long it takes.
   void MarkRetry();
   // Whether the open step should end now. Call it between micro-batches.
@@ -167,6 +172,7 @@ class Membership {
   uint64_t stops_at_begin_ = 0;
   bool asked_to_stop_ = false;
 
+  WaveSeat wave_;
   FleetHistory fleet_;
   Clock own_clock_ = 0;  // Its next clock, had it never skipped one.
 

@@ -64,10 +64,11 @@ void StepTimer::Suspend(Time now) {
   if (!suspended_) suspended_ = now;
 }
 
-void StepTimer::Resume(Time now) {
+Duration StepTimer::Resume(Time now) {
   const Duration away = now - std::exchange(suspended_, std::nullopt).value_or(now);
   begun_ += away;
   if (micro_batch_begun_) *micro_batch_begun_ += away;
+  return away;
 }
 
 void StepTimer::OnBlocked(Duration blocked) {

@@ -22,7 +22,7 @@ class StepTimer {
   void OnBlocked(Duration blocked);
   // The time from now is neither input nor, until Resume, part of an open step.
   void Suspend(Time now);
-  void Resume(Time now);
+  Duration Resume(Time now);  // Returns the time away.
 
   // What a whole step takes this worker, trimmed or not. The fleet's pace is the median of these,
   // so trimming cannot shrink it.

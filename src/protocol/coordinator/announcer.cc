@@ -24,7 +24,7 @@ void Announcer::OnBeat(Client& client) {
                       (has_acknowledged_ && client.beat.seen_version() == 0) ||
                       JoinsTooLate(client);
   const bool to_park = client.asked_to_park && !client.beat.worker().parking();
-  if (!OutcomesFor(client).empty() || behind || to_park ||
+  if (!OutcomesFor(client).empty() || behind || to_park || client.HasYetToHearOfRelease() ||
       host_.Now() - client.viewed > ForFleet(kLongestWithoutView, tip_.live().size())) {
     SendView(client);
   }
@@ -77,8 +77,8 @@ void Announcer::SendView(Client& client) {
   Message message;
   pb::View& view = *message.envelope.mutable_view();
   view.set_generation(generation_);
-  watch_.FillView(client, view);
   view.set_waiting_for(waiting_for_);
+  watch_.FillView(client, view);
   if (client.held_from) {
     view.mutable_hold()->set_clock(*client.held_from);
     view.mutable_hold()->set_seconds(
@@ -124,7 +124,8 @@ void Announcer::Acknowledge(const pb::Manifest& manifest) {
     const bool asking = !client.beat.commands().empty() && !manifest.commands().empty();
     const bool in_round =
         worker.member() != 0 && std::ranges::binary_search(members, worker.member());
-    const bool concerned = joining || asking || in_round || ClocksConcern(client, acknowledged_);
+    const bool concerned = joining || asking || in_round || client.HasYetToHearOfRelease() ||
+                           ClocksConcern(client, acknowledged_);
     if (concerned && HeardLately(client)) SendView(client);
   }
 }

@@ -219,7 +219,8 @@ void ClientRoster::TakeStock(Client& client) {
                               std::ranges::any_of(client.beat.commands(), needs_round);
   // While its later steps still upload, a commit would not speed it up, and costs the links a
   // delta.
-  const bool awaits_commit = worker.wait() == pb::WorkerBeat::COMMIT && !worker.staging();
+  const bool awaits_commit =
+      worker.wait() == pb::WorkerBeat::COMMIT && !worker.staging() && !client.AwaitsWave();
   const Client::Tally tally = {
       .ready_workers = steps > 0 ? 1 : 0,
       .ready_steps = steps,
@@ -229,6 +230,8 @@ void ClientRoster::TakeStock(Client& client) {
       .awaiting_commit = steps > 0 && awaits_commit ? 1 : 0,
       .awaiting_memory = client.beat.waits_for_memory() ? 1 : 0,
       .transferring = record && client.beat.transferring() ? 1 : 0,
+      .held = record && client.wave.held ? 1 : 0,
+      .needs_gate = WaitsAtGate(client) && !client.AwaitsWave() ? 1 : 0,
       .other_business = other_business ? 1 : 0};
   Retally(client, tally);
 }
@@ -242,6 +245,8 @@ void ClientRoster::Retally(Client& client, Client::Tally tally) {
   tally_.awaiting_commit += tally.awaiting_commit - client.tally.awaiting_commit;
   tally_.awaiting_memory += tally.awaiting_memory - client.tally.awaiting_memory;
   tally_.transferring += tally.transferring - client.tally.transferring;
+  tally_.held += tally.held - client.tally.held;
+  tally_.needs_gate += tally.needs_gate - client.tally.needs_gate;
   tally_.other_business += tally.other_business - client.tally.other_business;
   client.tally = tally;
 }

@@ -61,6 +61,19 @@ struct Client {
   bool asked_to_park = false;
   bool kept_out = false;
 
+  // Its place in the quorum's waves.
+  struct Wave {
+    uint64_t released = 0;  // It need not wait after this many steps.
+    bool held = false;      // Its step is ready, and it waits for the others'.
+    bool at_gate = false;
+    uint64_t number = 0;  // Of the wave in which its lap started.
+    std::optional<Time> started;
+    Duration lap{};  // From a release until its next step was ready.
+    Duration longest_wait{};
+  } wave;
+  bool AwaitsWave() const { return beat.worker().awaits_wave() > wave.released; }
+  bool HasYetToHearOfRelease() const { return beat.worker().awaits_wave() > 0 && !AwaitsWave(); }
+
   // Its part of the roster's tally.
   struct Tally {
     int ready_workers = 0;
@@ -71,6 +84,8 @@ struct Client {
     int awaiting_commit = 0;  // Blocked until its own ready steps are saved.
     int awaiting_memory = 0;
     int transferring = 0;
+    int held = 0;
+    int needs_gate = 0;      // At the gate, and not waiting for a quorum anyway.
     int other_business = 0;  // A join, a leave, a death or a command.
 
     bool waits() const { return at_gate + awaiting_commit > 0; }
@@ -93,6 +108,7 @@ class ClientRoster {
   void RequireReceiptsFrom(Stamp epoch);
   // Call when the ledger, or a client's death, has changed.
   void Recount();
+  void Recount(Client& client);
 
   std::span<const std::unique_ptr<Client>> all() { return clients_; }
   Client* Find(Peer peer);
@@ -124,7 +140,6 @@ class ClientRoster {
   bool IsMember(const Client& client) const;
   void Erase(Client& client);
   void Check(Peer from, const pb::ClientBeat& beat) const;
-  void Recount(Client& client);
   void TakeStock(Client& client);
   void Retally(Client& client, Client::Tally tally);
 

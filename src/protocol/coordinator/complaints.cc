@@ -6,11 +6,12 @@
 #include <map>
 #include <set>
 
+#include "protocol/timing/staging.h"
 #include "protocol/timing/workers.h"
 
 namespace paceline {
 
-void Complaints::Review(ClientRoster& clients, Stamp placement_epoch) {
+void Complaints::Review(ClientRoster& clients, Stamp placement_epoch, bool servers_at_fault) {
   struct Count {
     size_t workers = 0;
     Duration youngest = Duration::max();
@@ -36,6 +37,7 @@ void Complaints::Review(ClientRoster& clients, Stamp placement_epoch) {
   }
 
   some_are_well_ = well > 0;
+  if (!some_are_well_ || (servers_at_fault && !awaits_failover_)) outage_at_ = host_.Now();
   silent_shards_.clear();
   awaits_failover_ = false;
   for (const auto& [shard, count] : counts) {
@@ -52,6 +54,10 @@ void Complaints::Review(ClientRoster& clients, Stamp placement_epoch) {
     silent_shards_.clear();
     awaits_failover_ = false;
   }
+}
+
+bool Complaints::MayBeStale() const {
+  return host_.Now() - outage_at_ < timing::kSlowestProbe + timing::kUsualWorkerSilence;
 }
 
 std::string Complaints::PrimaryName(uint32_t shard) const {

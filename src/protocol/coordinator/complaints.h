@@ -15,7 +15,7 @@ class Complaints {
   Complaints(Host& host, const ReplicaRoster& replicas, const Primaries& primaries)
       : host_(host), replicas_(replicas), primaries_(primaries) {}
 
-  void Review(ClientRoster& clients, Stamp placement_epoch);
+  void Review(ClientRoster& clients, Stamp placement_epoch, bool servers_at_fault);
 
   // Shards whose primaries fail many workers, while most other shards do not.
   const std::vector<uint32_t>& silent_shards() const { return silent_shards_; }
@@ -23,6 +23,8 @@ class Complaints {
   bool awaits_failover() const { return awaits_failover_; }
   // Whether the worker cannot reach a shard, though some live worker reaches all.
   bool IsCutOff(const Client& client) const { return client.complains_since && some_are_well_; }
+  // Whether complaints may still be about an outage that has ended.
+  bool MayBeStale() const;
 
   std::vector<std::string> NodesCutFrom(const Client& client) const;
   // Such as "it cannot reach shard0-a, the primary of shard 0".
@@ -37,6 +39,7 @@ class Complaints {
   std::vector<uint32_t> silent_shards_;
   bool awaits_failover_ = false;
   bool some_are_well_ = false;
+  Time outage_at_;
 };
 
 }  // namespace paceline

@@ -79,8 +79,8 @@ void AddRequests(const ClientRoster& clients, const Client& client, std::set<std
 
 }  // namespace
 
-bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, Duration oldest_ready,
-                Duration pace, Duration last_round) {
+bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, const Quorum& quorum,
+                Duration oldest_ready, Duration pace, Duration last_round) {
   const Client::Tally& tally = clients.tally();
   if (tally.other_business > 0 || WantsStart(ledger, clients)) return true;
   if (tally.ready_steps == 0) return false;
@@ -91,9 +91,15 @@ bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, Duration olde
     return (tally.ready_workers == live || some_skipped) &&
            LockstepClockIsComplete(ledger, clients);
   }
+  if (tally.awaiting_commit > 0 || tally.awaiting_memory > 0) return true;
+  // Any other round would age the tower that the wave is computing on.
+  if (quorum.active() || tally.held > 0) {
+    return quorum.IsDue(oldest_ready) ||
+           (tally.needs_gate > 0 && RoundWouldOpenGate(ledger.state(), tally));
+  }
   // A round that leaves the minimum where it is frees nobody, and the next has to wait for it.
   const bool full = tally.ready_steps >= live && tally.holding_minimum == 0;
-  return tally.awaiting_commit > 0 || tally.awaiting_memory > 0 || full ||
+  return full ||
          (oldest_ready >= RoundDelay(ledger.state().settings(), pace) &&
           !LinksNeedLongerRound(ledger, tally, oldest_ready, last_round)) ||
          RoundWouldOpenGate(ledger.state(), tally);

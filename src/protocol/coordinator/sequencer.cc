@@ -31,7 +31,8 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       director_(host, roster, keeper, capacity_, notebook_, inheritance),
       planner_(host, roster, keeper, notebook_),
       clients_(host, tip_),
-      watch_(host, tip_, clients_, &roster, &director_.primaries()),
+      watch_(host, tip_, clients_, roster, director_.primaries()),
+      quorum_(host, tip_, clients_),
       announcer_(host, keeper, director_, tip_, clients_, watch_),
       unavailable_at_(host.Now()) {
   notebook_.Note("coordinator",
@@ -42,6 +43,7 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
 void Sequencer::OnClientBeat(Sender from, pb::ClientBeat beat) {
   Client* client = clients_.OnBeat(from, std::move(beat));
   if (client == nullptr) return;
+  quorum_.OnBeat(*client);
   announcer_.OnBeat(*client);
   Advance();
   SendInstalmentIfDue();
@@ -55,6 +57,8 @@ void Sequencer::OnReplicaBeat(ReplicaRoster::Position at) {
 
 void Sequencer::OnRecordChanged() {
   if (swapping_ && keeper_.record().round() == sealed_.value().round()) {
+    if (!sealed_->steps().empty()) last_round_ = host_.Now() - sealed_at_;
+    freshness_.OnCommit(tip_, *sealed_);
     tip_.Apply(*sealed_);
     notebook_.OnCommit(*sealed_);
     director_.AnnounceCommit(sealed_->version(), sealed_->round());
@@ -104,6 +108,7 @@ void Sequencer::ReviewWorkers() {
   watch_.Review(ServersAtFault(), roster_.last_heard());
   for (const uint32_t shard : watch_.complaints().silent_shards()) director_.OnComplaints(shard);
   clients_.DropSilent();
+  quorum_.Review();
   announcer_.set_waiting_for(WaitingFor());
 }
 
@@ -122,6 +127,18 @@ void Sequencer::Advance() {
     keeper_.Commit(sealed_->version(), sealed_->round());
   }
 
+  SealIfDue();
+  CloseWaveIfDue();
+}
+
+void Sequencer::CloseWaveIfDue() {
+  if (clients_.tally().ready_steps > (sealed_ ? sealed_->steps_size() : 0)) return;
+  quorum_.OnAllSealed(sealed_ ? sealed_->version() : tip_.version());
+  // Its steps may all have gone in earlier rounds.
+  if (quorum_.OnAcknowledged(announcer_.acknowledged().version())) announcer_.SendViewsToAll();
+}
+
+void Sequencer::SealIfDue() {
   const int sealed_steps = sealed_ ? sealed_->steps_size() : 0;
   if (clients_.tally().ready_steps <= sealed_steps) {
     ready_since_.reset();
@@ -135,8 +152,8 @@ void Sequencer::Advance() {
   if (shortest_round > kShortestPacedRound && host_.Now() - sealed_at_ < shortest_round) return;
   // An inherited round is committed only by committing a round of this generation on top of it.
   if (!has_committed_ || !notebook_.pending().empty() || director_.NewcomerReady() ||
-      RoundIsDue(tip_, clients_, ready_since_ ? host_.Now() - *ready_since_ : 0s,
-                 FromSeconds(watch_.pace_seconds()))) {
+      RoundIsDue(tip_, clients_, quorum_, ready_since_ ? host_.Now() - *ready_since_ : 0s,
+                 FromSeconds(watch_.pace_seconds()), last_round_)) {
     Seal();
   }
 }
@@ -198,7 +215,8 @@ void Sequencer::Complete(pb::Manifest& manifest) {
 // While many wait for a commit, whatever is summed ahead shortens their wait.
 void Sequencer::SendInstalmentIfDue() {
   const Client::Tally& tally = clients_.tally();
-  const bool urgent = 4 * (tally.at_gate + tally.awaiting_commit) >= std::ssize(tip_.live());
+  const bool urgent =
+      4 * (tally.needs_gate + tally.awaiting_commit + tally.held) >= std::ssize(tip_.live());
   const Duration interval = std::max(urgent ? kUrgentInstalmentInterval : kInstalmentInterval,
                                      kInstalmentTimePerShard * roster_.shards());
   if (tally.ready_steps == 0 || host_.Now() - instalment_at_ < interval) return;
@@ -212,6 +230,7 @@ void Sequencer::SendInstalmentIfDue() {
 void Sequencer::Acknowledge() {
   while (!unacknowledged_.empty() &&
          unacknowledged_.front().version() <= director_.AppliedEverywhere()) {
+    quorum_.OnAcknowledged(unacknowledged_.front().version());
     announcer_.Acknowledge(unacknowledged_.front());
     unacknowledged_.pop_front();
   }
@@ -247,6 +266,8 @@ void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status)
   const pb::LedgerState& state = announcer_.acknowledged().state();
   status.set_pace_seconds(watch_.pace_seconds());
   status.set_waiting_for(WaitingFor());
+  status.set_quorum(quorum_.size());
+  if (const auto share = freshness_.share()) status.set_fresh_share(*share);
   status.set_can_commit(announcer_.has_acknowledged() && !ServersAtFault());
   if (request.events()) *status.mutable_events() = state.events();
   for (std::string& warning : planner_.Warnings()) status.add_warnings(std::move(warning));

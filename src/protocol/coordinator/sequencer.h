@@ -6,7 +6,9 @@
 
 #include "protocol/coordinator/announcer.h"
 #include "protocol/coordinator/client_roster.h"
+#include "protocol/coordinator/freshness_gauge.h"
 #include "protocol/coordinator/manifest_trial.h"
+#include "protocol/coordinator/quorum.h"
 #include "protocol/coordinator/seat_planner.h"
 #include "protocol/coordinator/shard_director.h"
 #include "protocol/coordinator/worker_watch.h"
@@ -38,6 +40,8 @@ class Sequencer {
 
  private:
   void Advance();
+  void SealIfDue();
+  void CloseWaveIfDue();
   void Seal();
   void Complete(pb::Manifest& manifest);
   // False if the round cannot be saved.
@@ -70,10 +74,13 @@ class Sequencer {
   SeatPlanner planner_;
   ClientRoster clients_;
   WorkerWatch watch_;
+  Quorum quorum_;
+  FreshnessGauge freshness_;
   Announcer announcer_;
 
   std::optional<Time> ready_since_;
   Time sealed_at_;
+  Duration last_round_{};  // From the seal to the commit, of the last with steps.
   Time unavailable_at_;
   Time instalment_at_;
   Time next_review_;

@@ -39,7 +39,7 @@ WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients
 void WorkerWatch::Review(bool servers_at_fault, Time listened_until) {
   const Time since = std::max(std::exchange(reviewed_, host_.Now()), forgiven_);
   fleet_.Review(listened_until);
-  complaints_.Review(clients_, placement_epoch_);
+  complaints_.Review(clients_, placement_epoch_, servers_at_fault);
   servers_at_fault_ = servers_at_fault || complaints_.awaits_failover();
   const std::vector<Worker> workers = Gather();
   const std::vector<bool> waited_on = FindWaitedOn(workers);
@@ -139,7 +139,7 @@ void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, Duration elaps
   const Client::Task task{beat.totals().steps(), beat.activity()};
   if (std::exchange(client.task, task) != task || is_new) {
     client.time_on_task = {};
-  } else if (!excused && beat.wait() == Beat::NOTHING) {
+  } else if (!excused && beat.wait() == Beat::NOTHING && !client.AwaitsWave()) {
     client.time_on_task += elapsed;
   }
 }
@@ -187,12 +187,17 @@ WorkerWatch::Verdict WorkerWatch::Judge(const Worker& worker, Time listened_unti
       std::max<double>(settings.stuck_timeout(), timing::kStepsToBeStuck * fleet_.pace_seconds());
 
   if (client.complains_since) {
-    const bool at_once = complaints_.IsCutOff(client) && !ledger_.InLockstep();
+    const bool at_once =
+        complaints_.IsCutOff(client) && !complaints_.MayBeStale() && !ledger_.InLockstep();
     return {at_once || waited > stuck ? complaints_.Describe(client) : ""};
   }
   const bool in_step = beat.activity() == Beat::IN_STEP;
   if (beat.activity() == Beat::PAUSED || (in_step && beat.step_kind() == Beat::RETRY)) return {};
-  if (const auto longest = LongestStall(worker); longest && client.time_on_task > *longest) {
+  // A step that would be lost is not given up for a stall that has cost nobody anything yet.
+  const bool costly =
+      beat.step_kind() == Beat::REDONE || Waited(client) > timing::kLeastWaitToSurprise;
+  const std::optional<Duration> longest = LongestStall(worker);
+  if (costly && longest && client.time_on_task > *longest) {
     return {fmt::format("its step had taken {:.1f} s, and others waited",
                         ToSeconds(client.time_on_task)),
             true};
@@ -268,11 +273,15 @@ void WorkerWatch::FillView(const Client& client, pb::View& view) const {
   fleet_.FillView(*view.mutable_fleet());
   view.mutable_fleet()->set_park(client.asked_to_park &&
                                  client.judged_as == client.beat.worker().member());
-  if (!client.kept_out || !client.beat.worker().has_join_replacing()) return;
-  view.set_waiting_for(fmt::format("this worker is kept out for now: {}",
-                                   complaints_.IsCutOff(client)
-                                       ? complaints_.Describe(client)
-                                       : "it has held up the others again and again"));
+  view.mutable_fleet()->set_released(client.wave.released);
+  view.mutable_fleet()->set_longest_wait(static_cast<float>(ToSeconds(client.wave.longest_wait)));
+  if (!client.kept_out || clients_.WorkerOf(client) != nullptr) return;
+  view.set_waiting_for("this worker is kept out for now: " + WhyKeptOut(client));
+}
+
+std::string WorkerWatch::WhyKeptOut(const Client& client) const {
+  return complaints_.IsCutOff(client) ? complaints_.Describe(client)
+                                      : "it has held up the others again and again";
 }
 
 void WorkerWatch::FillStatus(const pb::WorkerRecord& record, pb::Status::Worker& worker) const {
@@ -283,6 +292,9 @@ void WorkerWatch::FillStatus(const pb::WorkerRecord& record, pb::Status::Worker&
   worker.set_waited_for(client->waited_on_since && record.state() == pb::WorkerRecord::LIVE);
   worker.set_step_seconds(beat.step_seconds());
   *worker.mutable_totals() = beat.totals();
+  if (client->kept_out && record.state() != pb::WorkerRecord::LIVE) {
+    worker.set_kept_out(WhyKeptOut(*client));
+  }
   if (!complaints_.IsCutOff(*client)) return;
   for (std::string& node : complaints_.NodesCutFrom(*client)) worker.add_cut_from(std::move(node));
 }

@@ -16,9 +16,6 @@ class WorkerWatch {
  public:
   WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients,
               const ReplicaRoster& replicas, const Primaries& primaries);
-  WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients,
-              const ReplicaRoster* replicas, const Primaries* primaries)
-      : WorkerWatch(host, ledger, clients, *replicas, *primaries) {}
 
   // Writes each worker's verdict into the roster. While the servers are at fault, nobody counts as
   // stuck. Silence counts only up to `listened_until`.
@@ -60,6 +57,7 @@ class WorkerWatch {
   Duration Waited(const Client& client) const;
   void Sentence(Client& client, MemberId member, Verdict verdict);
   void KeepOut(bool fleet_is_working);
+  std::string WhyKeptOut(const Client& client) const;
 
   Host& host_;
   const Ledger& ledger_;

@@ -19,7 +19,12 @@ pb::Settings DefaultSettings() {
   settings.set_rounds_per_clock(2);
   settings.set_replace_timeout(30);
   settings.set_departed_kept(kDepartedKept);
+  settings.set_quorum(QuorumOf(settings));
   return settings;
+}
+
+double QuorumOf(const pb::Settings& settings) {
+  return settings.has_quorum() ? settings.quorum() : 0.75;
 }
 
 std::string SettingsError(const pb::Settings& settings) {
@@ -37,6 +42,7 @@ std::string SettingsError(const pb::Settings& settings) {
       Limit{"replace_timeout", all.replace_timeout(), 1, kYear},
       Limit{"max_round_delay", all.max_round_delay(), 0, 60},
       Limit{"rounds_per_clock", all.rounds_per_clock(), 1, 1000},
+      Limit{"quorum", all.quorum(), 0, 1},
       Limit{"departed_kept", all.departed_kept(), 0, 10'000},
   };
   for (const auto& [name, value, low, high] : limits) {

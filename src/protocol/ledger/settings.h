@@ -15,6 +15,9 @@ constexpr int kMaxTunings = 256;          // In one step.
 
 pb::Settings DefaultSettings();
 
+// Also for a job whose settings lack it.
+double QuorumOf(const pb::Settings& settings);
+
 // Names the first setting that is out of range; empty if there is none.
 std::string SettingsError(const pb::Settings& settings);
 

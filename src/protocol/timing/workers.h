@@ -9,6 +9,11 @@ namespace paceline::timing {
 inline constexpr Duration kShortestRoundDelay = 50ms;
 inline constexpr int kCommitsPerLongestRound = 20;  // While the links are full.
 
+// A worker stops waiting for a quorum after this many of its own steps, or this long, unless the
+// coordinator has said that quorums take longer.
+inline constexpr int kCyclesToAwaitQuorum = 2;
+inline constexpr Duration kLeastWaitForQuorum = 2 * kShortestRoundDelay;
+
 // Silence.
 inline constexpr Duration kUsualWorkerSilence = 150ms;  // Between two heartbeats.
 inline constexpr Duration kWorkerTakeoverGrace = 1s;    // To find a new coordinator.

@@ -18,6 +18,7 @@ Plan RandomPlan(Random& random) {
   plan.pass_items = random.OneOf<uint64_t>({0, 0, 7, 60});
   plan.host_groups = random.OneOf({0, 0, 1, 2});
   plan.habits.step_time = random.OneOf<Duration>({30ms, 100ms, 100ms, 300ms});
+  plan.habits.trains_tower = random.OneIn(2);
 
   plan.settings.set_min_workers(random.OneOf<uint32_t>({1, 1, 2}));
   plan.settings.set_window(random.OneOf<uint32_t>({1, 2, 4, 8}));
@@ -45,7 +46,11 @@ Habits RandomHabits(const Plan& plan, Random& random) {
           .wait_percent = random.OneOf<uint64_t>({0, 0, 20, 100}),
           .sparse_percent = random.OneOf<uint64_t>({0, 30, 70}),
           .host_group =
-              plan.host_groups == 0 || random.OneIn(8) ? 0 : random.Between(1, plan.host_groups)};
+              plan.host_groups == 0 || random.OneIn(8) ? 0 : random.Between(1, plan.host_groups),
+          .redoes = random.OneIn(2),
+          .idle_percent = random.OneOf<uint64_t>({0, 0, 10}),
+          .pause_percent = random.OneOf<uint64_t>({0, 0, 0, 5}),
+          .trains_tower = plan.habits.trains_tower && !random.OneIn(10)};
 }
 
 }  // namespace paceline::sim

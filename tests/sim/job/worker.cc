@@ -78,6 +78,10 @@ bool Worker::TryPhase() {
       return true;
     case Phase::kAtGate:
       return !TakeBreak() && TryBegin();
+    case Phase::kAwaitingQuorum:
+      if (!membership().TryReadTower()) return false;
+      ReadAfresh();
+      return true;
     case Phase::kReading:
       return TryFinishRead();
     case Phase::kCopying:
@@ -178,6 +182,11 @@ void Worker::Read() {
   read_progress_.reset();
   if (!random().Percent(habits_.read_percent)) return Compute(kMicroBatches);
   if (random().Percent(habits_.cache_percent) && ReadCache()) return Compute(kMicroBatches);
+  if (!habits_.trains_tower) return ReadAfresh();
+  phase_ = Phase::kAwaitingQuorum;
+}
+
+void Worker::ReadAfresh() {
   if (habits_.host_group != 0 && random().OneIn(2) && StartCopy()) return;
   read_ = StartRead(kTables, step_.clock, job_.oracle.FloorFor(peer()));
   phase_ = Phase::kReading;

@@ -55,6 +55,7 @@ class Worker : public Client {
     kDeclaring,
     kAtGate,
     kAway,
+    kAwaitingQuorum,
     kReading,
     kCopying,
     kComputing,
@@ -81,6 +82,7 @@ class Worker : public Client {
   bool TryBegin();
   Duration TakeStall();
   void Read();
+  void ReadAfresh();
   bool ReadCache();
   bool TryFinishRead();
   bool StartCopy();

@@ -1,0 +1,142 @@
+// Quorum rounds keep most of a bounded fleet on the newest tower, and wait for nobody for long.
+#include "sim/story.h"
+
+namespace paceline::sim {
+namespace {
+
+constexpr Duration kStep = 200ms;
+
+class QuorumRounds : public Story {
+ protected:
+  QuorumRounds() { plan_.habits = {.step_time = kStep, .catches_up = true, .trains_tower = true}; }
+
+  void Start(int workers) {
+    Story::Start(workers);
+    RunFor(10 * kStep);
+  }
+
+  struct Rates {
+    double pace;  // Of the last worker, where 1 is a step in kStep.
+    double rounds_a_step;
+    double fresh;
+  };
+
+  Rates Measure(int steps = 100) {
+    const Worker& last = job_->workers().back();
+    const uint64_t saved = last.saved();
+    const Version before = version();
+    RunFor(steps * kStep);
+    const auto taken = static_cast<double>(last.saved() - saved);
+    return {taken / steps, static_cast<double>(version() - before) / taken, Status().fresh_share()};
+  }
+
+  pb::Status Status() { return job_->ActiveCoordinator().Status(); }
+};
+
+class QuorumOf : public QuorumRounds, public testing::WithParamInterface<int> {};
+
+// Steps vary by a fifth. A simulated replica serves one read at a time, which a large wave feels.
+TEST_P(QuorumOf, KeepsThreeQuartersFreshAtNearlyFullPace) {
+  Start(GetParam());
+  const Rates rates = Measure();
+  EXPECT_GT(rates.fresh, GetParam() == 1 ? 0.99 : 0.75);
+  EXPECT_GT(rates.pace, GetParam() > 100 ? 0.75 : 0.85);
+  EXPECT_LT(rates.rounds_a_step, 1.1);
+  Observe();
+}
+
+INSTANTIATE_TEST_SUITE_P(Workers, QuorumOf, testing::Values(1, 2, 4, 24, 128));
+
+TEST_F(QuorumRounds, WaitForNoLaggard) {
+  Start(24);
+  for (int i = 0; i < 2; ++i) worker(i).habits().step_time = 3 * kStep;
+  const uint64_t saved = worker(0).saved();
+  const Rates rates = Measure();
+  EXPECT_GT(rates.fresh, 0.72);
+  EXPECT_GT(rates.pace, 0.85);
+  EXPECT_GT(worker(0).saved() - saved, 30);
+  EXPECT_EQ(deaths(), 0);
+}
+
+TEST_F(QuorumRounds, ShrinkWhenHalfOfTheFleetLags) {
+  Start(8);
+  for (int i = 0; i < 4; ++i) worker(i).habits().step_time = 5 * kStep / 2;
+  EXPECT_GT(Measure().pace, 0.8);
+  EXPECT_LE(Status().quorum(), 4);
+}
+
+TEST_F(QuorumRounds, ServeAPass) {
+  plan_.pass_items = 1'000'000;
+  Start(24);
+  worker(0).habits().step_time = 3 * kStep;
+  const Rates rates = Measure();
+  EXPECT_GT(rates.fresh, 0.72);
+  EXPECT_GT(rates.pace, 0.85);
+}
+
+// The late ones need rounds of their own, which age the others' reads.
+TEST_F(QuorumRounds, ServeLoopsThatWaitForTheirTickets) {
+  plan_.habits.wait_percent = 100;
+  Start(24);
+  EXPECT_GT(Measure().fresh, 0.5);
+}
+
+TEST_F(QuorumRounds, GiveUpOnAStalledPartnerWithinAStep) {
+  Start(2);
+  worker(0).HangFrom(worker(0).begun() + 1);
+  const Clock horizon = worker(0).begun() + 1 + plan_.bound;
+  Await(
+      "the other to reach the gate", [&] { return worker(1).begun() == horizon; }, 7 * kStep);
+}
+
+TEST_F(QuorumRounds, HoldNoReadWhileNothingCommits) {
+  Start(4);
+  Await("a push", [&] { return worker(0).pending() == 1; });
+  const Clock clock = worker(0).begun();
+  InterceptCommits(Etcd::Fate::kLost);
+  Await(
+      "steps on the old tower", [&] { return worker(0).begun() > clock; }, 10 * kStep);
+}
+
+TEST_F(QuorumRounds, FormAgainAfterFailovers) {
+  Start(24);
+  job_->ActiveCoordinator().Kill();
+  RunFor(3s);
+  job_->Primary(1).Kill();
+  RunFor(3s);
+  EXPECT_GT(Measure().fresh, 0.75);
+  EXPECT_EQ(deaths(), 0);
+  Observe();
+}
+
+TEST_F(QuorumRounds, FormAgainAfterEachOtherMode) {
+  Start(24);
+  for (const int64_t bound : {kAsync, kLockstep}) {
+    job_->admin().SetMode(bound);
+    RunFor(10 * kStep);
+    EXPECT_EQ(Status().quorum(), 0);
+    job_->admin().SetMode(3);
+    RunFor(10 * kStep);
+    EXPECT_GT(Measure().fresh, 0.75);
+  }
+  Observe();
+}
+
+TEST_F(QuorumRounds, AreOnlyForTowers) {
+  plan_.habits.trains_tower = false;
+  Start(24);
+  const Rates rates = Measure();
+  EXPECT_GT(rates.pace, 0.97);
+  EXPECT_LT(rates.fresh, 0.1);
+  EXPECT_EQ(Status().quorum(), 0);
+}
+
+TEST_F(QuorumRounds, CanBeTurnedOff) {
+  plan_.settings.set_quorum(0);
+  Start(24);
+  EXPECT_GT(Measure().pace, 0.96);
+  EXPECT_EQ(Status().quorum(), 0);
+}
+
+}  // namespace
+}  // namespace paceline::sim
