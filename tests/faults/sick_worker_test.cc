@@ -1,0 +1,29 @@
+// One worker's cut link stops that worker alone.
+#include "faults/fault_test.h"
+
+namespace paceline {
+namespace {
+
+using SickWorker = FaultTest;
+
+TEST_F(SickWorker, CutFromOnePrimaryIsKeptOutUntilTheLinkIsBack) {
+  REQUIRE_PARTITIONS();
+  Start();
+  const std::string primary = cluster().Primary(1);
+  const std::string cut = Cut({.dialers = {fleet().ProcessOf(0).pid()}},
+                              injector().SideOfNode(primary), CutDirection::kBoth);
+  ASSERT_TRUE(Eventually([&] { return StatusOfWorker(0).state() == pb::WorkerRecord::DEAD; }));
+  const int64_t stopped_at = StatusOfWorker(0).next_clock();
+  AwaitSteps(100, 0);
+  const pb::Status::Worker status = StatusOfWorker(0);
+  EXPECT_EQ(status.state(), pb::WorkerRecord::DEAD);
+  EXPECT_EQ(status.next_clock(), stopped_at);
+  EXPECT_THAT(status.cut_from(), testing::ElementsAre(primary));
+  EXPECT_EQ(cluster().Primary(1), primary);
+
+  Heal(cut);
+  AwaitSteps();
+}
+
+}  // namespace
+}  // namespace paceline

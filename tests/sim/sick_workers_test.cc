@@ -1,0 +1,203 @@
+// One worker that stalls, flaps or loses a link must not take the fleet with it.
+#include "sim/worker_story.h"
+
+namespace paceline::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+using StalledWorker = WorkerStory;
+
+TEST_F(StalledWorker, WhoseBatchIsRedoneCostsAFewSteps) {
+  plan_.habits.redoes = true;
+  Start(4);
+  EXPECT_GT(PaceAfter([&] { worker(0).StallFor(60s); }), 0.98);
+  AwaitProgress();
+  EXPECT_EQ(worker(0).dropped(), 1);
+  Observe();
+}
+
+TEST_F(StalledWorker, WhoseStepWouldBeLostGetsTwoSeconds) {
+  Start(4);
+  worker(0).StallFor(1800ms);
+  RunFor(3s);
+  EXPECT_EQ(deaths(), 0);
+  EXPECT_GT(PaceAfter([&] { worker(0).StallFor(60s); }), 0.95);
+
+  // Its loop may be redoing that step by itself.
+  Await("the drop", [&] { return worker(0).dropped() == 1; });
+  worker(0).StallFor(5s);
+  RunFor(6s);
+  EXPECT_EQ(deaths(), 1);
+}
+
+TEST_F(StalledWorker, GetsAllOfAStuckTimeoutThatWasRaised) {
+  plan_.habits.redoes = true;
+  plan_.settings.set_stuck_timeout(30);
+  Start(3);
+  worker(0).StallFor(25s);
+  RunFor(26s);
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 0);
+}
+
+TEST_F(StalledWorker, IsWaitedForWhenItRetries) {
+  plan_.habits.redoes = true;
+  Start(3);
+  worker(0).StallFor(30s);
+  Await(
+      "the drop", [&] { return worker(0).dropped() == 1; }, 40s);
+  worker(0).StallFor(30s);
+  RunFor(29s);
+  EXPECT_THAT(job_->ActiveCoordinator().Status().waiting_for(), HasSubstr("w0 at clock"));
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 1);
+}
+
+TEST_F(StalledWorker, IsNotOneThatIsMerelySlow) {
+  plan_.habits.redoes = true;
+  plan_.habits.step_time = 300ms;
+  plan_.bound = 1;
+  Start(4);
+  worker(0).habits().step_time = 900ms;
+  RunFor(30s);
+  // Nor one that has grown slow by degrees.
+  for (const Duration step : {1400ms, 2500ms, 4000ms}) {
+    worker(0).habits().step_time = step;
+    RunFor(10s);
+  }
+  EXPECT_EQ(deaths() + parks(), 0);
+}
+
+TEST_F(StalledWorker, IsNotOneWhoseLinkIsFull) {
+  plan_.turn_free_bytes = 0;
+  plan_.habits.redoes = true;
+  Start(4);
+  RunFor(1s);
+  job_->network().set_bandwidth(worker(0), {.bytes_per_second = 1000});
+  RunFor(60s);
+  AwaitProgress(60s);
+  EXPECT_EQ(deaths() + parks(), 0);
+}
+
+class SlowBatch : public WorkerStory, public testing::WithParamInterface<int64_t> {};
+
+TEST_P(SlowBatch, IsDroppedOnceWhoeverRetriesIt) {
+  plan_.bound = GetParam();
+  plan_.pass_items = 400;
+  Start(4);
+  for (Worker& each : job_->workers()) each.StallOnItem(277, 12s);
+  Await(
+      "the first attempt's drop", [&] { return deaths() == 1; }, 20s);
+  job_->ActiveCoordinator().Kill();
+  Await(
+      "the end of the pass", [&] { return job_->history().ItemsSaved("pass 0") == 400; }, 20s);
+  EXPECT_EQ(deaths(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryMode, SlowBatch, testing::Values(kLockstep, 3, kAsync));
+
+using FlappingWorker = WorkerStory;
+
+TEST_F(FlappingWorker, IsKeptOutForLongerEachTime) {
+  plan_.pass_items = 1'000'000;
+  Start(4);
+  EXPECT_GT(PaceAfter([&] { SlowDown(1s); }), 0.95);
+  worker(0).habits().step_time = plan_.habits.step_time;
+  AwaitProgress(35s);
+}
+
+TEST_F(FlappingWorker, CanStillLeaveAndIsLetInWhenNobodyElseWorks) {
+  plan_.pass_items = 1'000'000;
+  Start(3);
+  SlowDown(1s);
+  Await(
+      "four deaths", [&] { return deaths() == 4; }, 30s);
+  RunFor(2s);
+  EXPECT_THAT(worker(0).session().WaitingFor(), HasSubstr("again and again"));
+  EXPECT_THAT(StatusOf("w0").kept_out(), HasSubstr("again and again"));
+  const uint64_t saved = worker(0).saved();
+  worker(1).Leave();
+  worker(2).Leave();
+  Await(
+      "its steps", [&] { return worker(0).saved() > saved; }, 3s);
+}
+
+TEST_F(FlappingWorker, IsNotEveryWorkerOfAJobWithManySlowBatches) {
+  plan_.pass_items = 2000;
+  Start(4);
+  for (Worker& each : job_->workers()) {
+    for (uint64_t item = 100; item < 2000; item += 100) each.StallOnItem(item, 700ms);
+  }
+  for (int i = 0; i < 100; ++i) {
+    RunFor(300ms);
+    const Ledger& now = job_->history().ledger();
+    if (deaths() <= 4) continue;
+    ASSERT_GE(now.live().size() + now.parked().size(), 2);
+  }
+  EXPECT_GT(deaths(), 12);
+}
+
+class CutWorker : public WorkerStory, public testing::WithParamInterface<int> {
+ protected:
+  std::vector<Process*> ReplicasOfShardOne() {
+    return {&job_->Backup(1, 0), &job_->Backup(1, 1), &job_->Backup(1, 2)};
+  }
+};
+
+TEST_P(CutWorker, FromOnePrimaryCostsTheOthersLittle) {
+  Start(GetParam());
+  ReplicaProcess& primary = job_->Primary(1);
+  EXPECT_GT(PaceAfter([&] { job_->network().CutLink(worker(0), primary); }), 0.95);
+  job_->network().MendLink(worker(0), primary);
+  AwaitProgress(3s);
+  Observe();
+}
+
+TEST_P(CutWorker, FromAWholeShardIsKeptOutUntilItCanWork) {
+  Start(GetParam());
+  const std::vector<Process*> replicas = ReplicasOfShardOne();
+  const auto cut = [&] {
+    for (Process* replica : replicas) job_->network().CutLink(worker(0), *replica);
+  };
+  EXPECT_GT(PaceAfter(cut), 0.95);
+  EXPECT_EQ(deaths(), 1);
+  EXPECT_THAT(Events(), HasSubstr("shard 1"));
+  EXPECT_THAT(worker(0).session().WaitingFor(), HasSubstr("kept out"));
+  EXPECT_FALSE(StatusOf("w0").cut_from().empty());
+  for (Process* replica : replicas) job_->network().MendLink(worker(0), *replica);
+  AwaitProgress(3s);
+  Observe();
+}
+
+TEST_P(CutWorker, FromABackupOrACoordinatorCostsTheOthersLittle) {
+  Start(GetParam());
+  for (Process* peer : std::vector<Process*>{&job_->Backup(1, 1), &job_->Backup(1, 2),
+                                             &job_->ActiveCoordinator()}) {
+    EXPECT_GT(PaceAfter([&] { job_->network().CutLink(worker(0), *peer); }), 0.95) << peer->name();
+    job_->network().MendLink(worker(0), *peer);
+    AwaitProgress();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Fleets, CutWorker, testing::Values(3, 8));
+
+using CutLink = WorkerStory;
+
+TEST_F(CutLink, IsNamedInTheStatusAndTheEvents) {
+  Start(8);
+  const std::string primary = job_->Primary(1).name();
+  job_->network().CutLink(worker(0), job_->Primary(1));
+  RunFor(10s);
+  EXPECT_THAT(StatusOf("w0").cut_from(), ElementsAre(primary));
+  EXPECT_THAT(Events(), HasSubstr("it cannot reach " + primary + ", the primary of shard 1"));
+  EXPECT_EQ(deaths(), 1);
+  EXPECT_EQ(world_.counted("primary changed"), 0);
+  worker(0).Leave();
+  Await(
+      "it to leave all the same", [&] { return !worker(0).running(); }, 2s);
+}
+
+}  // namespace
+}  // namespace paceline::sim
