@@ -36,7 +36,7 @@ Cluster::Cluster(World& world, Plan plan)
       network_(world),
       history_(world),
       server_oracle_(world, history_, FirstSeating(plan_)),
-      client_oracle_(history_),
+      client_oracle_(history_, plan_.room_bytes > 0),
       etcd_(world, [this](const pb::CommitRecord& record) { server_oracle_.OnRecord(record); }),
       surroundings_{world,          network_, history_,
                     client_oracle_, plan_,    MakeNodes("c", plan_.coordinators),
@@ -55,6 +55,7 @@ Cluster::Cluster(World& world, Plan plan)
     config.name = node.name();
     coordinators_.emplace_back(world_, network_, etcd_, config);
   }
+  if (plan_.room_bytes > 0) SetRoom(plan_.room_bytes);
   for (Process* server : Servers()) server->Start();
   admin_.Start();
 }
@@ -94,6 +95,12 @@ std::vector<Worker*> Cluster::RunningWorkers() {
     if (worker.running()) running.push_back(&worker);
   }
   return running;
+}
+
+void Cluster::SetRoom(std::optional<uint64_t> bytes) {
+  pb::Room room;
+  if (bytes) room.set_memory(*bytes);
+  for (ReplicaProcess& replica : replicas_) replica.set_room(room);
 }
 
 ReplicaProcess& Cluster::replica(uint32_t shard, size_t seat) {

@@ -20,6 +20,9 @@ class Cluster {
   // A process under a name that may be in use already.
   Worker& StartWorker(const std::string& name, const Habits& habits);
 
+  // What every server has room for, if there is a limit.
+  void SetRoom(std::optional<uint64_t> bytes);
+
   World& world() { return world_; }
   const Plan& plan() const { return plan_; }
   Network& network() { return network_; }
@@ -27,6 +30,7 @@ class Cluster {
   History& history() { return history_; }
   ServerOracle& server_oracle() { return server_oracle_; }
 
+  const ClientOracle& client_oracle() const { return client_oracle_; }
   std::deque<CoordinatorProcess>& coordinators() { return coordinators_; }
   std::deque<ReplicaProcess>& replicas() { return replicas_; }  // And spares.
   std::deque<Worker>& workers() { return workers_; }            // Those that have ended too.

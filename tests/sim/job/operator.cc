@@ -44,6 +44,12 @@ void Operator::DeclareTable() {
   Declare(SparseSpec(fmt::format("table{}", ++tables_)), /*upload=*/true);
 }
 
+void Operator::DeclareBallast(uint64_t bytes) {
+  pb::TableSpec spec = DenseSpec(fmt::format("{}{}", kBallast, ++tables_));
+  spec.set_size(bytes / sizeof(float) * job_.plan.shards);
+  Declare(spec, /*upload=*/false);
+}
+
 void Operator::Observe() {
   if (std::exchange(observing_, true)) return;
   floor_ = job_.oracle.FloorForObserver();
@@ -56,7 +62,9 @@ void Operator::Advance() {
   if (observing_ && !read_ && !commands_pending()) {
     world().Count("observer passed its barrier");
     std::vector<std::string> tables;
-    for (const auto& [id, spec] : session_->catalog()) tables.push_back(spec.name());
+    for (const auto& [id, spec] : session_->catalog()) {
+      if (!spec.name().starts_with(kBallast)) tables.push_back(spec.name());
+    }
     read_ = StartRead(std::move(tables), std::nullopt, floor_);
   }
   if (read_ && TakeRead(*read_)) {

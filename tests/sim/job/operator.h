@@ -21,6 +21,8 @@ class Operator : public Client {
   void Vacate(const std::string& replica);
   // A new one each time, with initial values.
   void DeclareTable();
+  // A new dense table that takes so much of each shard, and that nobody reads.
+  void DeclareBallast(uint64_t bytes);
   // Reads every table, unless such a read is under way.
   void Observe();
 

@@ -34,6 +34,9 @@ void ClientOracle::OnFate(Peer session, const StepFate& fate) {
 }
 
 void ClientOracle::OnOutcome(Peer session, const pb::Command& command, const pb::Outcome& outcome) {
+  if (limited_ && command.has_declare() && !outcome.error().empty()) {
+    return refused_tables_.push_back(command.declare().name());
+  }
   const bool may_fail = command.has_evict() || command.has_set_rate();
   Require(outcome.error().empty() || may_fail, "a good command failed: {}", outcome.error());
   // A barrier takes no round, and nor does declaring a table again.

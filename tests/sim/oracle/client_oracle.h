@@ -12,12 +12,16 @@ namespace paceline::sim {
 // Judges everything that a client is told: each gate that opens, each ticket and each value.
 class ClientOracle {
  public:
-  explicit ClientOracle(History& history) : history_(history) {}
+  // `limited` says that the shards can be full.
+  ClientOracle(History& history, bool limited) : history_(history), limited_(limited) {}
 
   void OnBegin(const OpenStep& step, const pb::LedgerView& view);
   void OnFate(Peer session, const StepFate& fate);
   void OnOutcome(Peer session, const pb::Command& command, const pb::Outcome& outcome);
   void OnPassDone(const std::string& pass, uint64_t items);
+
+  // Tables whose declarations were refused, which must never exist.
+  const std::vector<std::string>& refused_tables() const { return refused_tables_; }
 
   // The oldest version that a read may return, if this worker or an observer starts it now.
   Version FloorFor(Peer worker) { return floors_[worker]; }
@@ -35,6 +39,8 @@ class ClientOracle {
                      Version version);
 
   History& history_;
+  bool limited_;
+  std::vector<std::string> refused_tables_;
   std::map<Peer, std::vector<StepId>> saved_;  // That each session was told of.
   std::map<Peer, Version> floors_;
   Version acknowledged_ = 0;

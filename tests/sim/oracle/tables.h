@@ -25,6 +25,8 @@ inline const std::string kMarks = "marks";      // Sparse and additive.
 inline const std::string kStripes = "stripes";  // Dense and additive.
 inline const std::string kWeights = "weights";  // Sparse, with an optimizer.
 
+inline const std::string kBallast = "ballast";  // Starts the names of tables that only take room.
+
 pb::TableSpec SparseSpec(const std::string& name);
 pb::TableSpec DenseSpec(const std::string& name);
 

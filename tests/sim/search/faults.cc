@@ -4,6 +4,11 @@
 
 namespace paceline::sim {
 
+Bandwidth RandomBandwidth(Random& random) {
+  return {.bytes_per_second = random.OneOf<uint64_t>({2000, 10'000, 50'000}),
+          .queue = random.OneOf<Duration>({10ms, 50ms})};
+}
+
 Faults::Faults(Cluster& cluster)
     : cluster_(cluster),
       world_(cluster.world()),
@@ -25,8 +30,8 @@ Faults::Faults(Cluster& cluster)
   if (!spares_workers_) {
     draw_from({&Faults::CutLink, &Faults::IsolateProcess, &Faults::SplitNetwork,
                &Faults::CutWorkersFromServer, &Faults::BreakConnections, &Faults::ChangeWeather,
-               &Faults::LoseOneKindOfMessage, &Faults::HarmWorker, &Faults::HarmWorker,
-               &Faults::SwitchBehindALaggardsBack});
+               &Faults::NarrowLinks, &Faults::LoseOneKindOfMessage, &Faults::HarmWorker,
+               &Faults::HarmWorker, &Faults::SwitchBehindALaggardsBack});
   }
   if (kinds_.empty()) kinds_.push_back(&Faults::CrashServer);
 }
@@ -176,6 +181,13 @@ void Faults::ChangeWeather() {
                                   .lateness = longest_});
 }
 
+void Faults::NarrowLinks() {
+  Bandwidth bandwidth = RandomBandwidth(random_);
+  bandwidth.loss_percent = random_.OneOf<uint64_t>({0, 2, 10});
+  cluster_.network().set_bandwidth(bandwidth);
+  Later([this] { cluster_.network().set_bandwidth({}); });
+}
+
 // Holds the protocol at one of its stages, while other faults strike.
 void Faults::LoseOneKindOfMessage() {
   const auto kind = static_cast<pb::Envelope::BodyCase>(
@@ -271,6 +283,7 @@ void Faults::Heal() {
   Network& network = cluster_.network();
   network.MendAll();
   network.set_weather({});
+  network.set_bandwidth({});
   network.set_filter(nullptr);
   network.ReleaseHeld();
   cluster_.etcd().set_timeout_percent(0);
@@ -287,6 +300,19 @@ void Faults::Heal() {
     worker->Resume();
     worker->HangFrom(Worker::kNever);
   }
+}
+
+const Worker* Faults::CutOneLink() {
+  const Process& server = AnyServer();
+  const std::vector<Worker*> workers = cluster_.RunningWorkers();
+  if (spares_workers_ || workers.empty() || random_.OneIn(2)) {
+    if (const Process& other = AnyServer(); &other != &server)
+      cluster_.network().CutLink(server, other);
+    return nullptr;
+  }
+  const Worker* worker = random_.Among(workers);
+  cluster_.network().CutLink(server, *worker);
+  return worker;
 }
 
 std::vector<Process*> Faults::BreakMinority() {

@@ -8,6 +8,9 @@
 
 namespace paceline::sim {
 
+// A link on which one step takes between a hundredth of a second and about half a second.
+Bandwidth RandomBandwidth(Random& random);
+
 // Does random harm to a cluster. Each run draws its own mix of kinds, since a kind that is always
 // present can hide what another would find.
 class Faults {
@@ -22,6 +25,9 @@ class Faults {
   void Heal();
   // Breaks for good as much as the job can do without. Returns the servers that are lost.
   std::vector<Process*> BreakMinority();
+
+  // Cuts one link for good. Returns the worker at its end, if there is one.
+  const Worker* CutOneLink();
 
  private:
   // A shard may have one replica that has forgotten what it once synced.
@@ -39,6 +45,7 @@ class Faults {
   void CutWorkersFromServer();
   void BreakConnections();
   void ChangeWeather();
+  void NarrowLinks();
   void LoseOneKindOfMessage();
   void TearWrite();
   void SlowLane();

@@ -12,6 +12,18 @@ namespace paceline::sim {
 namespace {
 
 constexpr Duration kPatience = 30s;
+// The first pages of the sparse tables, which hold all of their few rows.
+constexpr uint64_t kRowsBytes = 16 << 10;
+
+// The limits that only the search draws, since stories set their own.
+Plan PlanWithLimits(Random& random) {
+  Plan plan = RandomPlan(random);
+  plan.expire_after = random.OneOf<int64_t>({0, 0, 1, 5});
+  plan.room_bytes = random.OneOf<uint64_t>({0, 0, 0, 1 << 20});
+  plan.turn_free_bytes = random.OneOf<size_t>({0, 100, 1 << 16});
+  plan.limits.staging_bytes = random.OneOf<size_t>({1, 300, 2000, 1 << 30});
+  return plan;
+}
 
 // The life of one job: a storm, recovery, and an orderly end.
 class Run {
@@ -19,20 +31,27 @@ class Run {
   explicit Run(World& world)
       : world_(world),
         random_(world.random()),
-        cluster_(world, RandomPlan(random_)),
+        cluster_(world, PlanWithLimits(random_)),
         faults_(cluster_) {}
 
   void Go() {
     for (int workers = random_.Between(1, 4); workers > 0; --workers) AddWorker();
-    random_.OneIn(20) ? Calm() : Storm();
+    random_.OneIn(10) ? Calm() : Storm();
+    RequireTablesWithinRoom();
+    cluster_.SetRoom(std::nullopt);
     RequireProgress();
+    if (has_cut_link_) cluster_.network().MendAll();
     RequireOrderlyEnd();
     Require(!faults_.spares_workers() || world_.counted("worker declared dead") == 0,
             "a healthy worker was declared dead");
+    RequireRefusedTablesAbsent();
+    if (history().at(history().latest()).model.expired_rows() > 0) world_.Count("row expired");
     if (lost_.empty() && random_.OneIn(2)) RequireSurvivalOfPowerCut();
   }
 
  private:
+  History& history() { return cluster_.history(); }
+
   void AddWorker() {
     const Habits habits = RandomHabits(cluster_.plan(), random_);
     cluster_.StartWorker(fmt::format("w{}", cluster_.workers().size()), habits);
@@ -52,7 +71,7 @@ class Run {
       case 1:
         return admin.SetWindow(random_.Between(1, 8));
       case 2:
-        return admin.DeclareTable();
+        return DeclareTables();
       case 3:
         return random_.OneIn(2) ? admin.Checkpoint() : admin.Evict(worker.worker_name());
       case 4:
@@ -72,7 +91,22 @@ class Run {
     }
   }
 
+  // Several at once, which race for the last room. The workers' own tables come first.
+  void DeclareTables() {
+    const uint64_t room = cluster_.plan().room_bytes;
+    if (room == 0) return cluster_.admin().DeclareTable();
+    if (history().ledger().catalog().size() < 3) return;
+    for (int tables = random_.Between(1, 5); tables > 0; --tables) {
+      cluster_.admin().DeclareBallast(room / random_.OneOf({3, 5, 20}));
+    }
+  }
+
+  // No faults, though perhaps full links.
   void Calm() {
+    if (random_.OneIn(2)) {
+      world_.Count("links full throughout");
+      cluster_.network().set_bandwidth(RandomBandwidth(random_));
+    }
     Await("the first commit", [&] { return cluster_.history().latest() > 0; });
     while (world_.now() < 6s) {
       world_.RunFor(random_.Skewed(2s));
@@ -101,6 +135,11 @@ class Run {
     if (random_.OneIn(3)) {
       world_.Count("minority left broken");
       lost_ = faults_.BreakMinority();
+    } else if (cluster_.plan().replicas > 1 && cluster_.plan().coordinators > 1 &&
+               random_.OneIn(2)) {
+      world_.Count("link left cut");
+      has_cut_link_ = true;
+      cut_worker_ = faults_.CutOneLink();
     }
   }
 
@@ -110,14 +149,37 @@ class Run {
     world_.RunFor(random_.Skewed(20ms));
   }
 
+  void RequireTablesWithinRoom() {
+    const uint64_t room = cluster_.plan().room_bytes;
+    for (const ReplicaProcess& replica : cluster_.replicas()) {
+      const uint64_t bytes = replica.Report().totals().table_bytes();
+      Require(room == 0 || bytes <= room + kRowsBytes,
+              "{} holds {} bytes of tables, with room for {}", replica.name(), bytes, room);
+    }
+  }
+
+  void RequireRefusedTablesAbsent() {
+    for (const std::string& name : cluster_.client_oracle().refused_tables()) {
+      world_.Count("table refused");
+      Require(!history().ledger().catalog().contains(TableIdOf(name)),
+              "table {} was refused, but exists", name);
+    }
+  }
+
+  std::vector<Worker*> WorkersThatCanWork() {
+    std::vector<Worker*> workers = cluster_.RunningWorkers();
+    std::erase(workers, cut_worker_);
+    return workers;
+  }
+
   void RequireProgress() {
-    for (Worker* worker : cluster_.RunningWorkers()) {
+    for (Worker* worker : WorkersThatCanWork()) {
       const uint64_t goal = worker->progress() + worker->pending() + 2;
       Await(fmt::format("{} to save more steps", worker->name()),
             [&] { return worker->progress() >= goal || !worker->running(); });
     }
     if (cluster_.plan().pass_items > 0 && random_.OneIn(2)) {
-      for (Worker* worker : cluster_.RunningWorkers()) {
+      for (Worker* worker : WorkersThatCanWork()) {
         const int done = worker->passes_done();
         Await("a pass to end", [&] { return worker->passes_done() > done || !worker->running(); });
         break;
@@ -179,6 +241,8 @@ class Run {
   Cluster cluster_;
   Faults faults_;
   std::vector<Process*> lost_;
+  bool has_cut_link_ = false;
+  const Worker* cut_worker_ = nullptr;
 };
 
 }  // namespace
