@@ -1,0 +1,175 @@
+"""The asynchronous peers: a parameter server on PyTorch RPC, and Hogwild in shared memory.
+
+Both keep one copy, join all tables into one, and hand the next batch to whoever is free.
+"""
+
+import itertools
+import os
+import threading
+from collections.abc import Callable, Iterator
+
+import torch
+from logs import Layout, Log
+from models import make_tower
+from race import ROW_RANGE, Race, Site, on_the_mark, wait_for
+from referee import referee
+from torch import Tensor
+from torch.distributed import rpc
+from torch.nn.functional import binary_cross_entropy_with_logits as log_loss
+from torch.nn.functional import embedding
+from torch.nn.utils import parameters_to_vector, vector_to_parameters
+
+from laggards import slow_down
+
+Push = tuple[Tensor, Tensor, Tensor]  # The tower's gradient, ids, and their rows' gradients.
+Exchange = Callable[[Tensor, Push | None], tuple[Tensor, Tensor]]  # Pushes, then reads.
+
+_SERVERS = 4
+_WARM_UP_CLOCKS = 20
+
+
+class Shard:
+    def __init__(self, race: Race, number: int = 0, of: int = 1) -> None:
+        weights = parameters_to_vector(make_tower(race).parameters()).detach()
+        self.tower, self.row_rate = weights.tensor_split(of)[number].clone(), race.row_rate
+        self.rate, self.warm_up_steps = race.rate, race.workers * _WARM_UP_CLOCKS
+        self.optimizer = race.tower_optimizer([self.tower], fused=True)
+        self.tower.grad = torch.zeros_like(self.tower)
+        self.optimizer.step()  # Makes the state, so that processes can share it.
+        self.optimizer.state[self.tower]["step"].zero_()
+        self.rows = torch.empty(Layout(race.model).rows // of + 1, race.width)
+        self.rows.uniform_(-ROW_RANGE, ROW_RANGE)
+        self.squares = torch.zeros_like(self.rows)
+
+    def update_tower(self, gradient: Tensor) -> None:
+        # Without a warm-up the fleet's first steps, all from one point, kill the tower's units.
+        steps = self.optimizer.state[self.tower]["step"].item() + 1
+        self.optimizer.param_groups[0]["lr"] = self.rate * min(1, steps / self.warm_up_steps)
+        self.tower.grad = gradient
+        self.optimizer.step()
+
+    def update_rows(self, ids: Tensor, gradients: Tensor) -> None:
+        squares = self.squares.index_select(0, ids).addcmul_(gradients, gradients)
+        self.squares.index_copy_(0, ids, squares)
+        self.rows.index_add_(
+            0, ids, gradients.div_(squares.sqrt_().add_(1e-10)).mul_(-self.row_rate)
+        )
+
+    def exchange(self, ids: Tensor, push: Push | None = None) -> tuple[Tensor, Tensor]:
+        if push is not None:
+            with _updating_tower:
+                self.update_tower(push[0])
+            self.update_rows(*push[1:])
+        return self.tower.clone(), self.rows.index_select(0, ids)
+
+
+_updating_tower = (
+    threading.Lock()
+)  # Among one server's threads. Hogwild's processes do not share it.
+
+
+def train(rank: int, site: Site, race: Race, exchange: Exchange, claims: Iterator[int]) -> None:
+    store, log, tower = site.store(), Log(race, site.scratch), make_tower(race)
+    on_the_mark(store)
+    slow_down(tower, race, rank)
+    push, trained = None, 0
+    for number in itertools.takewhile(lambda it: it * race.batch < race.examples, claims):
+        counts, ids, clicks = log.batch(number * race.batch, race.batch)
+        distinct, places = (ids + log.layout.offsets).unique(return_inverse=True)
+        weights, rows = exchange(distinct, push)
+        vector_to_parameters(weights, tower.parameters())
+        tower.zero_grad()
+        log_loss(tower(counts, embedding(places, rows.requires_grad_())), clicks).backward()
+        push = parameters_to_vector(it.grad for it in tower.parameters()), distinct, rows.grad
+        trained += len(clicks)
+    exchange(torch.zeros(1, dtype=torch.int64), push)
+    store.add("trained", trained)
+    store.add("finished", 1)
+
+
+def train_in_memory(rank: int, site: Site, race: Race, shard: Shard) -> None:
+    store = site.store()
+    train(rank, site, race, shard.exchange, iter(lambda: store.add("claims", 1) - 1, None))
+
+
+def run_hogwild(site: Site, race: Race) -> None:
+    if len({*site.servers, *site.trainers}) > 1:
+        raise ValueError("Hogwild needs one machine")
+    shard = Shard(race)
+    with site.running(train_in_memory, list(range(race.workers)), race, shard):
+        referee(site, race, shard.exchange)
+
+
+_shard: Shard
+_claims = itertools.count()
+
+
+def _serve(ids: Tensor, push: Push | None) -> tuple[Tensor, Tensor]:
+    torch.set_num_threads(1)
+    return _shard.exchange(ids, push)
+
+
+def _claim() -> int:
+    return next(_claims)
+
+
+def claims_ahead() -> Iterator[int]:
+    ahead = rpc.rpc_async("0", _claim)
+    while True:
+        number, ahead = ahead.wait(), rpc.rpc_async("0", _claim)
+        yield number
+
+
+def over_rpc(servers: int) -> Exchange:
+    """One call to each server a step, all at once."""
+
+    def owned(ids: Tensor) -> list[Tensor]:
+        owners = ids % servers
+        return list(owners.argsort(stable=True).split(owners.bincount(minlength=servers).tolist()))
+
+    def exchange(ids: Tensor, push: Push | None = None) -> tuple[Tensor, Tensor]:
+        pushes: list[Push | None] = [None] * servers
+        if push is not None:
+            parts = zip(push[0].tensor_split(servers), owned(push[1]), strict=True)
+            pushes = [(part.clone(), push[1][its] // servers, push[2][its]) for part, its in parts]
+        places = owned(ids)
+        calls = [
+            rpc.rpc_async(str(it), _serve, (ids[places[it]] // servers, pushes[it]))
+            for it in range(servers)
+        ]
+        towers, parts = zip(*torch.futures.wait_all(calls), strict=True)
+        rows = torch.cat(parts)
+        return torch.cat(towers), torch.empty_like(rows).index_copy_(0, torch.cat(places), rows)
+
+    return exchange
+
+
+def join_rpc(rank: int, site: Site, race: Race, servers: int) -> None:
+    """The servers have the first ranks, then comes the referee, then the workers."""
+    global _shard
+    if rank < servers:
+        _shard = Shard(race, rank, servers)
+    # Left to choose, it takes clones of one virtual machine for a single host, and hangs.
+    over_tcp = {"_transports": ["uv"], "_channels": ["basic"]} if len(site.servers) > 1 else {}
+    options = rpc.TensorPipeRpcBackendOptions(
+        num_worker_threads=4, rpc_timeout=900, init_method=site.rendezvous, **over_tcp
+    )
+    rpc.init_rpc(
+        str(rank), rank=rank, world_size=servers + 1 + race.workers, rpc_backend_options=options
+    )
+    if rank == servers:
+        torch.set_num_threads(len(os.sched_getaffinity(0)))
+        referee(site, race, over_rpc(servers))
+    elif rank > servers:
+        over_rpc(servers)(torch.arange(servers), None)  # Connects before the clock starts.
+        train(rank - servers - 1, site, race, over_rpc(servers), claims_ahead())
+    site.store().wait(["result"])
+    rpc.shutdown()
+
+
+def run_rpc(site: Site, race: Race) -> None:
+    servers = race.shards or max(_SERVERS, 2 * len(site.servers))
+    ranks = site.mine(site.servers, servers) + ([servers] if site.keeps_time else [])
+    ranks += [servers + 1 + rank for rank in site.mine(site.trainers, race.workers)]
+    with site.running(join_rpc, ranks, race, servers):
+        wait_for(site.store(), "published", 1)

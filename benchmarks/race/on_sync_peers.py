@@ -1,0 +1,117 @@
+"""The synchronous peers, on gloo: TorchRec, and DDP with sparse embeddings.
+
+Their clock stands still while they score the held-out examples.
+"""
+
+import time
+from collections.abc import Callable
+
+import torch
+import torch.distributed as dist
+from logs import HELD_OUT, Layout, Log
+from models import make_tower
+from race import ROW_RANGE, Race, Site, publish, wait_for
+from torch import Tensor, nn
+from torch.nn.functional import binary_cross_entropy_with_logits as log_loss
+from torch.nn.parallel import DistributedDataParallel
+
+from laggards import slow_down
+
+
+class JoinedTable(nn.Module):
+    def __init__(self, race: Race) -> None:
+        super().__init__()
+        self.layout = Layout(race.model)
+        self.table = nn.Embedding(self.layout.rows, race.width, sparse=True)
+        nn.init.uniform_(self.table.weight, -ROW_RANGE, ROW_RANGE)
+
+    def forward(self, ids: Tensor) -> Tensor:
+        distinct, places = (ids + self.layout.offsets).unique(return_inverse=True)
+        return nn.functional.embedding(places, self.table(distinct))
+
+
+def ddp_rows(race: Race) -> tuple[Callable[[Tensor], Tensor], list[torch.optim.Optimizer]]:
+    rows = DistributedDataParallel(JoinedTable(race), init_sync=False)
+    return rows, [torch.optim.Adagrad(rows.parameters(), lr=race.row_rate)]
+
+
+def torchrec_rows(race: Race) -> tuple[Callable[[Tensor], Tensor], list[torch.optim.Optimizer]]:
+    import torchrec
+    from torch.distributed.optim import _apply_optimizer_in_backward
+    from torchrec.distributed.embeddingbag import EmbeddingBagCollectionSharder
+    from torchrec.distributed.planner import (
+        EmbeddingShardingPlanner,
+        ParameterConstraints,
+        Topology,
+    )
+
+    layout, cpu = Layout(race.model), torch.device("cpu")
+    tables = [
+        torchrec.EmbeddingBagConfig(
+            size,
+            race.width,
+            name,
+            feature_names=[f"{name}_{slot}" for slot in range(slots)],
+            weight_init_min=-ROW_RANGE,
+            weight_init_max=ROW_RANGE,
+        )
+        for name, size, slots in zip(layout.names, layout.sizes, layout.slots, strict=True)
+    ]
+    features = [feature for table in tables for feature in table.feature_names]
+    bags = torchrec.EmbeddingBagCollection(tables, device=torch.device("meta"))
+    _apply_optimizer_in_backward(
+        torch.optim.Adagrad, bags.parameters(), {"lr": race.row_rate, "eps": 1e-10}
+    )
+    whole = {name: ParameterConstraints(sharding_types=["table_wise"]) for name in layout.names}
+    planner = EmbeddingShardingPlanner(Topology(race.workers, "cpu"), race.batch, constraints=whole)
+    plan = planner.collective_plan(bags, [EmbeddingBagCollectionSharder()], dist.group.WORLD)
+    sharded = torchrec.distributed.DistributedModelParallel(bags, device=cpu, plan=plan)
+
+    def rows(ids: Tensor) -> Tensor:
+        lengths = torch.ones(ids.numel(), dtype=torch.int32)
+        jagged = torchrec.KeyedJaggedTensor(features, ids.T.flatten(), lengths=lengths)
+        return sharded(jagged).values().view(*ids.shape, race.width)
+
+    return rows, []
+
+
+def train(rank: int, site: Site, race: Race) -> None:
+    store, log = site.store(), Log(race, site.scratch)
+    dist.init_process_group(
+        "gloo", store=dist.PrefixStore("gloo", store), rank=rank, world_size=race.workers
+    )
+    tower = DistributedDataParallel(make_tower(race), gradient_as_bucket_view=True)
+    rows, optimizers = {"ddp": ddp_rows, "torchrec": torchrec_rows}[race.system](race)
+    optimizers.append(race.tower_optimizer(tower.parameters(), fused=True))
+    share = HELD_OUT // race.workers
+    held_out = [it[rank * share : (rank + 1) * share] for it in log.held_out()]
+
+    @torch.no_grad()
+    def score() -> float:
+        loss = log_loss(tower(held_out[0], rows(held_out[1])), held_out[2])
+        dist.all_reduce(loss)
+        return loss.item() / race.workers
+
+    score()
+    slow_down(tower.module, race, rank)
+    clocks, curve, seconds = race.examples // (race.workers * race.batch), [], 0.0
+    start, due = time.monotonic(), 0.0
+    for clock in range(clocks):
+        counts, ids, clicks = log.batch((clock * race.workers + rank) * race.batch, race.batch)
+        log_loss(tower(counts, rows(ids)), clicks).backward()
+        for optimizer in optimizers:
+            optimizer.step()
+            optimizer.zero_grad()
+        if clock >= due or clock == clocks - 1:
+            dist.barrier()
+            seconds += time.monotonic() - start
+            curve.append((seconds, score()))
+            start, due = time.monotonic(), clock + max(4, 0.07 * clock)
+    if rank == 0:
+        publish(store, seconds, curve)
+    dist.destroy_process_group()
+
+
+def run(site: Site, race: Race) -> None:
+    with site.running(train, site.mine(site.trainers, race.workers), race):
+        wait_for(site.store(), "published", 1)

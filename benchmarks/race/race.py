@@ -1,0 +1,118 @@
+"""What one race is, and what its processes share."""
+
+import json
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from datetime import timedelta
+from pathlib import Path
+from typing import Any
+
+import torch
+import torch.multiprocessing
+from torch.distributed import PrefixStore, Store, TCPStore
+
+ROW_RANGE = 0.01  # Rows start uniform within this of zero.
+
+processes = torch.multiprocessing.get_context("forkserver")
+
+
+@dataclass(frozen=True)
+class Race:
+    system: str
+    model: str
+    optimizer: str  # The tower's. Rows are always under Adagrad.
+    seed: int
+    rate: float
+    row_rate: float
+    workers: int = 24
+    batch: int = 1024
+    examples: int = 400 * 24 * 1024
+    width: int = 16
+    laggards: float = 0.05
+    shards: int = 0  # Or the system's default.
+    set: str = ""  # One of Paceline's settings, as NAME=VALUE.
+
+    def __post_init__(self) -> None:
+        if self.examples % (self.workers * self.batch):
+            raise ValueError("examples must be a multiple of workers times batch")
+
+    def tower_optimizer(self, parameters: Iterable[torch.Tensor], **options: Any) -> Any:
+        kind = {"adagrad": torch.optim.Adagrad, "adam": torch.optim.Adam}[self.optimizer]
+        return kind(parameters, lr=self.rate, **options)
+
+
+@dataclass(frozen=True)
+class Site:
+    """Where a race runs. Every host runs the same races, and the first server keeps the time."""
+
+    servers: list[str]
+    trainers: list[str]
+    me: str
+    port: int  # The store's. Each race has a later one of its own.
+    scratch: Path
+    number: int = 0  # Of the race.
+
+    @property
+    def keeps_time(self) -> bool:
+        return self.me == self.servers[0]
+
+    @property
+    def rendezvous(self) -> str:
+        return f"tcp://{self.servers[0]}:{self.port + 1 + self.number}"
+
+    def store(self, *, serve: bool = False) -> Store:
+        patience = timedelta(minutes=15)
+        store = TCPStore(self.servers[0], self.port, None, serve, patience, wait_for_workers=False)
+        return PrefixStore(str(self.number), store)
+
+    def mine(self, hosts: list[str], count: int) -> list[int]:
+        return [rank for rank in range(count) if hosts[rank * len(hosts) // count] == self.me]
+
+    @contextmanager
+    def running(self, target: Callable[..., None], ranks: list[int], *args: Any) -> Iterator[None]:
+        started = [
+            processes.Process(target=_on_one_core, args=(target, rank, self, *args), daemon=True)
+            for rank in ranks
+        ]
+        for process in started:
+            process.start()
+        yield
+        for process in started:
+            process.join()
+            if process.exitcode != 0:
+                raise RuntimeError(f"{target.__name__} ended with {process.exitcode}")
+
+
+def _on_one_core(target: Callable[..., None], rank: int, site: Site, *args: Any) -> None:
+    torch.set_num_threads(1)
+    try:
+        target(rank, site, *args)
+    except Exception as error:
+        site.store().set("failure", f"{target.__name__} {rank}: {error!r}")
+        raise
+
+
+def wait_for(store: Store, counter: str, count: int, until: float = float("inf")) -> bool:
+    while store.add(counter, 0) < count:
+        if store.check(["failure"]):
+            raise RuntimeError(store.get("failure").decode())
+        if time.monotonic() >= until:
+            return False
+        time.sleep(0.02)
+    return True
+
+
+def on_the_mark(store: Store) -> None:
+    store.add("ready", 1)
+    store.wait(["go"])
+
+
+def next_probe(seconds: float) -> float:
+    return seconds + max(0.4, 0.07 * seconds)
+
+
+def publish(store: Store, seconds: float, curve: list[tuple[float, float]]) -> None:
+    store.set("result", json.dumps({"seconds": seconds, "curve": curve}))
+    store.add("published", 1)

@@ -1,0 +1,94 @@
+"""Compares the systems in files of results, seed by seed."""
+
+import json
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import pairwise
+from typing import Any
+
+Result = dict[str, Any]
+
+_MARGINS = (0.005, 0.01, 0.02)
+_T95 = [12.71, 4.30, 3.18, 2.78, 2.57, 2.45, 2.36, 2.31, 2.26]  # Student's, for 2 seeds and more.
+
+
+def final_loss(result: Result) -> float:
+    return result["curve"][-1][1]
+
+
+def seconds_to(result: Result, target: float) -> float:
+    """When the loss passed the target for good."""
+    for (later, below), (earlier, above) in pairwise(reversed(result["curve"])):
+        if above > target:
+            return later - (later - earlier) * (target - below) / (above - below)
+    return result["curve"][0][0]
+
+
+def largest_rise(result: Result) -> float:
+    """Over the best loss before, after the first quarter of the run."""
+    losses = [loss for at, loss in result["curve"] if at > result["seconds"] / 4]
+    return max(loss / min(losses[: place + 1]) - 1 for place, loss in enumerate(losses))
+
+
+def speed_up(ours: Result, peer: Result, margin: float) -> float:
+    target = max(final_loss(ours), final_loss(peer)) * (1 + margin)
+    return seconds_to(peer, target) / seconds_to(ours, target)
+
+
+def with_interval(values: list[float]) -> str:
+    mean = f"{100 * statistics.mean(values):+.2f}%"
+    if len(values) < 2:
+        return mean
+    error = statistics.stdev(values) / math.sqrt(len(values))
+    return f"{mean} ± {100 * error * _T95[min(len(values) - 2, len(_T95) - 1)]:.2f}"
+
+
+def with_range(values: list[float], digits: int) -> str:
+    low, middle, high = (
+        f"{it:.{digits}f}" for it in (min(values), statistics.median(values), max(values))
+    )
+    return middle if len(values) == 1 else f"{middle} ({low}-{high})"
+
+
+def row(name: str, entries: dict[str, dict[int, Result]]) -> list[str]:
+    def paired(other: str) -> list[tuple[Result, Result]]:
+        theirs = entries.get(other, {})
+        return [(it, theirs[seed]) for seed, it in entries[name].items() if seed in theirs]
+
+    results = entries[name].values()
+    lockstep = paired(next((it for it in entries if it.startswith("lockstep")), ""))
+    gaps = [final_loss(it) / final_loss(reference) - 1 for it, reference in lockstep]
+    ratios = [
+        [speed_up(ours, it, margin) for it, ours in paired("paceline")] for margin in _MARGINS
+    ]
+    return [
+        name,
+        str(len(results)),
+        with_range([it["examples"] / it["seconds"] / 1000 for it in results], 0),
+        f"{statistics.mean(map(final_loss, results)):.5f}",
+        with_interval(gaps) if gaps else "",
+        f"{100 * max(map(largest_rise, results)):.2f}%",
+        *(with_range(it, 2) if it else "" for it in ratios),
+    ]
+
+
+def report(lines: Iterable[str]) -> None:
+    tables: dict[str, Any] = defaultdict(lambda: defaultdict(dict))
+    for result in map(json.loads, lines):
+        title = "{model}, {optimizer}, {workers} workers".format(**result)
+        tables[title][result["entry"]][result["seed"]] = result
+    heads = [
+        "system",
+        "seeds",
+        "thousand examples/s",
+        "final loss",
+        "over lockstep",
+        "largest rise",
+    ]
+    heads += [f"its time over Paceline's, {margin:.1%}" for margin in _MARGINS]
+    for title, entries in tables.items():
+        print(f"\n{title}\n")
+        for cells in heads, ["---"] * len(heads), *(row(name, entries) for name in entries):
+            print("|", " | ".join(cells), "|")
