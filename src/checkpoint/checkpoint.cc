@@ -62,14 +62,19 @@ uint64_t Checkpoint::Size() const {
   return bytes;
 }
 
-void Checkpoint::ForEachSection(const std::function<void(const Section&)>& visit) const {
+void Checkpoint::ForEachSection(const Visitor& visit, const Visitor& visit_archive) const {
   for (int shard = 0; shard < index_.shard_checksums_size(); ++shard) {
     const fs::path file = ShardFile(folder_, shard);
     const uint64_t checksum = ReadWhole(file, [&](const Payload& piece) {
       if (DecodeImageHead(piece)) return;
       for (const Section& section : DecodeSlice(piece)) {
-        if (!catalog_.contains(section.table)) Refuse(file, kForeign);
-        visit(section);
+        if (catalog_.contains(section.table)) {
+          visit(section);
+        } else if (section.table != ArchiveTable()) {
+          Refuse(file, kForeign);
+        } else if (visit_archive) {
+          visit_archive(section);
+        }
       }
     });
     if (checksum != index_.shard_checksums(shard)) {

@@ -39,7 +39,8 @@ class Checkpoint {
   uint64_t Size() const;
 
   // Visits all rows and their state, shard by shard. It may find damage after it has visited some.
-  void ForEachSection(const std::function<void(const Section&)>& visit) const;
+  using Visitor = std::function<void(const Section&)>;
+  void ForEachSection(const Visitor& visit, const Visitor& visit_archive = nullptr) const;
   // Reads every byte.
   void Verify() const;
 

@@ -27,7 +27,10 @@ bool OwnRecord::Complete(pb::LedgerView& view) {
 
 bool OwnRecord::Advance() {
   if (!lookup_ || !lookup_->Advance()) return false;
-  Recollect(lookup_->absent_at(), lookup_->Found<pb::WorkerRecord>(name_));
+  std::optional<pb::WorkerRecord> found = lookup_->Found<pb::WorkerRecord>(name_);
+  // Members share a default name's key.
+  if (default_name_ && found && found->member() != job_.ledger.worker().member()) found.reset();
+  Recollect(lookup_->absent_at(), std::move(found));
   lookup_.reset();
   return true;
 }

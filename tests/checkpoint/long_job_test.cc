@@ -1,0 +1,107 @@
+// Jobs that have outlived many workers and passes.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "checkpoint/export.h"
+#include "checkpoint/restore.h"
+#include "checkpoint/take.h"
+#include "checkpoint/toy_job.h"
+#include "checkpoint/writer.h"
+#include "client/operator.h"
+#include "protocol/ledger/settings.h"
+
+namespace paceline {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class LongJob : public CheckpointTest {
+ protected:
+  static ClusterShape Forgetful(uint32_t shards) {
+    ClusterShape shape{.shards = shards, .bound = kAsync};
+    shape.settings.set_departed_kept(0);
+    return shape;
+  }
+
+  static std::string CursorOf(int pod) {
+    std::string cursor = std::to_string(pod);
+    cursor.resize(kMaxCursorBytes, '\xff');
+    return cursor;
+  }
+  static Worker Pod(const std::string& job, int pod) {
+    return connect(job, fmt::format("pod-{}", pod), 60s);
+  }
+  static Pass Day(int day, const std::string& fingerprint = "data") {
+    return {.name = fmt::format("day {}", day), .items = 4, .batch = 2, .fingerprint = fingerprint};
+  }
+
+  // Returns how many items it trained.
+  static int GoThrough(Worker& worker, const Pass& pass, const std::string& cursor = "") {
+    int items = 0;
+    while (std::optional<Step> step = worker.next(pass, {.timeout = 60s})) {
+      for (const auto& range : step->take(pass.batch))
+        items += static_cast<int>(range.end - range.begin);
+      step->push({}, {.cursor = cursor}).wait(60s);
+    }
+    return items;
+  }
+};
+
+TEST_F(LongJob, ForgottenCursorsAndPassesSurviveARestartAndARestoreOnOtherShards) {
+  constexpr int kPods = 8;
+  StartCluster(Forgetful(2));
+  for (int pod = 0; pod < kPods; ++pod) {
+    Worker worker = Pod(job(), pod);
+    EXPECT_EQ(GoThrough(worker, Day(pod), CursorOf(pod)), 4);
+  }
+  const pb::Status status = cluster().Status();
+  EXPECT_LE(status.workers_size(), 1);
+  EXPECT_EQ(status.workers_size() + status.unlisted_workers(), kPods);
+  EXPECT_EQ(status.passes_size() + status.unlisted_passes(), kPods);
+  cluster().Down();
+  cluster().Up();
+
+  const Checkpoint saved = TakeCheckpoint(AccessTo(job()), scratch() / "saved");
+  EXPECT_EQ(ExportCheckpoint(saved, scratch() / "model.safetensors").weights, 0);
+  const LocalCluster other = StartOther("other", Forgetful(3));
+  Pod(other.path(), 0).close();
+  RestoreCheckpoint(saved, AccessTo(other.path()));
+  for (const std::string& path : {job(), other.path()}) {
+    for (int pod = 0; pod < kPods; ++pod) {
+      Worker worker = Pod(path, pod);
+      EXPECT_EQ(worker.cursor(), CursorOf(pod));
+      EXPECT_EQ(GoThrough(worker, Day(pod)), 0);
+    }
+    Worker worker = Pod(path, kPods);
+    EXPECT_EQ(worker.cursor(), std::nullopt);
+    EXPECT_THAT([&] { GoThrough(worker, Day(0, "other data")); },
+                ThrowsMessage<InvalidArgument>(HasSubstr("finished on other data")));
+  }
+}
+
+// Release 0.1.0 saved every name that the job had seen.
+TEST_F(LongJob, ACheckpointWhoseLedgerIsLargerThanAnyMessageIsRestored) {
+  constexpr int kPods = 17000;
+  StartCluster({.shards = 1});
+  pb::CheckpointIndex index = TakeCheckpoint(AccessTo(job()), scratch() / "empty").index();
+  for (int pod = 0; pod < kPods; ++pod) {
+    pb::WorkerRecord& worker = *index.mutable_ledger()->add_workers();
+    worker.set_name(fmt::format("pod-{}", pod));
+    worker.set_member(pod + 1);
+    worker.set_state(pb::WorkerRecord::LEFT);
+    worker.set_cursor(CursorOf(pod));
+  }
+  index.mutable_ledger()->set_last_member(kPods);
+  ASSERT_GT(index.ByteSizeLong(), 64 << 20);
+  CheckpointWriter writer(scratch() / "large");
+  index.set_shard_checksums(0, writer.OpenShard({})->Finish());
+  RestoreCheckpoint(writer.Finish(index), AccessTo(job()));
+
+  cluster().Kill(cluster().ActiveCoordinator());
+  for (const int pod : {0, kPods / 2, kPods - 1})
+    EXPECT_EQ(Pod(job(), pod).cursor(), CursorOf(pod));
+}
+
+}  // namespace
+}  // namespace paceline
