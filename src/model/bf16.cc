@@ -49,7 +49,8 @@ Payload Recode(const Payload& slice, const std::function<Encoding(const Section&
 
 Payload NarrowSlice(const Payload& slice, const std::function<bool(TableId)>& is_bf16) {
   return Recode(slice, [&](const Section& section) {
-    return is_bf16(section.table) ? Encoding::kBf16 : section.encoding;
+    const bool narrows = section.kind != SectionKind::kRepeats && is_bf16(section.table);
+    return narrows ? Encoding::kBf16 : section.encoding;
   });
 }
 

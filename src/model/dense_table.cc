@@ -11,21 +11,17 @@
 #include "model/work_sharing.h"
 
 namespace paceline {
-namespace {
-
-// Gives `page` memory of its own if it is shared, and returns what must be copied into that.
-Page Detach(Page& page) {
-  return page.Writable() ? Page() : std::exchange(page, Page(page.size()));
-}
-
-}  // namespace
-
 class DenseTable::Pinned final : public PinnedTable {
  public:
   explicit Pinned(const DenseTable& table) : table_(table), weights_(table.planes_.front()) {}
 
   void PlanAnswer(const Section& query, Drafts& answer) const override {
     table_.AnswerFrom(weights_, query, answer);
+  }
+  uint32_t List(const Listing& listing, uint32_t page, Drafts& drafts) const override {
+    if (listing.keys_only || page >= weights_.size()) return 0;
+    drafts.push_back(table_.SharePage(weights_, 0, page));
+    return page + 1 == weights_.size() ? 0 : page + 1;
   }
   size_t bytes() const override { return table_.stripe_.size() * sizeof(float); }
 
@@ -65,7 +61,8 @@ uint64_t DenseTable::Apply(std::span<const Section> delta, const TableUpdate& up
 uint64_t DenseTable::ApplyToPage(const Section& sum, const UpdateRule& rule) {
   const size_t page = (sum.first - stripe_.begin) / kPartFloats;
   std::array<Page, kMaxPlanes> old;
-  for (size_t plane = 0; plane < planes_.size(); ++plane) old[plane] = Detach(planes_[plane][page]);
+  for (size_t plane = 0; plane < planes_.size(); ++plane)
+    old[plane] = planes_[plane][page].Detach();
   uint64_t fingerprint = id() + sum.first;
   for (size_t done = 0; done < sum.rows; done += kTileFloats) {
     const size_t count = std::min(kTileFloats, sum.rows - done);
@@ -86,7 +83,7 @@ uint64_t DenseTable::Assign(const Section& section, int64_t /*clock*/) {
   size_t at = section.first - stripe_.begin;
   for (std::span<const float> rest = section.values; !rest.empty();) {
     Page& page = planes_[section.plane][at / kPartFloats];
-    const Page old = Detach(page);
+    const Page old = page.Detach();
     std::ranges::copy(old.floats(), page.floats().begin());
     const std::span<float> room = page.floats().subspan(at % kPartFloats);
     const size_t count = std::min(room.size(), rest.size());

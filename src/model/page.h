@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <memory>
 #include <span>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -26,6 +27,8 @@ class Page {
   // The count alone would not order other threads' last reads before our writes. Taking and
   // dropping a reference does.
   bool Writable() const { return memory_.use_count() == 1 && !Share().empty(); }
+  // Takes memory of its own if it is shared, and returns what must be copied into that.
+  Page Detach() { return Writable() ? Page() : std::exchange(*this, Page(size_)); }
 
  private:
   std::shared_ptr<std::byte> memory_;

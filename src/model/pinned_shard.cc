@@ -13,10 +13,20 @@ void PinnedShard::Preserve(const StoredTable& table, std::span<const uint64_t> k
   bytes_ += pinned->bytes();
 }
 
-const TableReader& PinnedShard::ReaderOf(const StoredTable& table) const {
-  const auto changed = changed_.find(table.id());
-  if (changed == changed_.end()) return table;
-  return *changed->second;
+void PinnedShard::Inherit(std::shared_ptr<const StoredTable> table) {
+  bytes_ += table->bytes();
+  const TableId id = table->id();
+  inherited_[id] = std::move(table);
+}
+
+const StoredTable* PinnedShard::Inherited(TableId table) const {
+  const auto found = inherited_.find(table);
+  return found == inherited_.end() ? nullptr : found->second.get();
+}
+
+const PinnedTable* PinnedShard::Changed(TableId table) const {
+  const auto found = changed_.find(table);
+  return found == changed_.end() ? nullptr : found->second.get();
 }
 
 }  // namespace paceline

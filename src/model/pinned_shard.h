@@ -15,18 +15,24 @@ class PinnedShard {
   PinnedShard(int64_t clock, size_t tables) : clock_(clock), tables_(tables) {}
 
   int64_t clock() const { return clock_; }
-  // How many had been declared.
+  // How many had ever been made.
   size_t tables() const { return tables_; }
   size_t bytes() const { return bytes_; }
 
   // Call before these rows change or go. A dense table has no keys.
   void Preserve(const StoredTable& table, std::span<const uint64_t> keys);
-  const TableReader& ReaderOf(const StoredTable& table) const;
+  // Keeps a table that the shard gives up.
+  void Inherit(std::shared_ptr<const StoredTable> table);
+
+  // Both are null if there is none.
+  const StoredTable* Inherited(TableId table) const;
+  const PinnedTable* Changed(TableId table) const;
 
  private:
   int64_t clock_;
   size_t tables_;
   size_t bytes_ = 0;
+  absl::flat_hash_map<TableId, std::shared_ptr<const StoredTable>> inherited_;
   absl::flat_hash_map<TableId, std::unique_ptr<PinnedTable>> changed_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "model/kernels.h"
 #include "model/vectorize.h"
 
 namespace paceline {
@@ -18,6 +19,29 @@ constexpr size_t kMaxUnstripedRows = size_t{1} << 16;
 constexpr size_t kLookupBatch = 64;
 
 uint64_t HashOfKey(uint64_t key) { return Mix(key); }
+
+// The stripe, and then eight more bits.
+uint32_t PositionOf(uint64_t hash) { return (hash & 0xff00) | (hash >> 16 & 0xff); }
+
+Payload PieceOf(SectionHeader header, std::span<const FrozenRows::Entry> entries,
+                const std::function<bool(const float*)>& wanted) {
+  std::vector<uint64_t> keys;
+  std::vector<const float*> rows;
+  for (const auto [key, row] : entries) {
+    if (!wanted(row)) continue;
+    keys.push_back(key);
+    rows.push_back(row);
+  }
+  header.rows = keys.size();
+  Drafts drafts;
+  if (!keys.empty()) drafts.push_back({header});
+  Payload piece = LayOutSlice(drafts);
+  for (const Draft& draft : drafts) {
+    std::ranges::copy(keys, draft.keys.begin());
+    GatherRows(rows, header.width, draft.values.data());
+  }
+  return piece;
+}
 
 }  // namespace
 
@@ -110,6 +134,32 @@ void RowMap::Erase(Slot slot) {
     stripes_[StripeOf(moved)].Insert(moved, slot);
   }
   pages_.RemoveLast();
+}
+
+std::vector<uint64_t> RowMap::KeysBetween(uint32_t begin, uint32_t end) const {
+  std::vector<uint64_t> keys;
+  if (begin >= end) return keys;
+  for (size_t stripe = StripeOf(begin); stripe <= StripeOf(end - 1); ++stripe) {
+    const std::vector<Slot> slots = stripes_[stripe].Slots();
+    for (size_t i = 0; i < slots.size(); ++i) {
+      if (i + kPrefetchRows < slots.size()) __builtin_prefetch(&Key(slots[i + kPrefetchRows]));
+      const uint32_t position = PositionOf(HashOfKey(Key(slots[i])));
+      if (position >= begin && position < end) keys.push_back(Key(slots[i]));
+    }
+  }
+  return keys;
+}
+
+void RowMap::Freeze(const SectionHeader& header, const std::function<bool(const float*)>& wanted,
+                    std::vector<PieceMaker>& pieces) const {
+  const std::shared_ptr<const FrozenRows> frozen = Freeze();
+  for (size_t batch = 0; batch < frozen->batches(); ++batch) {
+    pieces.emplace_back([header, frozen, batch, wanted] {
+      Payload piece;
+      frozen->Visit(batch, [&](auto entries) { piece = PieceOf(header, entries, wanted); });
+      return piece;
+    });
+  }
 }
 
 std::shared_ptr<const FrozenRows> RowMap::Freeze() const {

@@ -9,6 +9,7 @@
 #include "model/frozen_rows.h"
 #include "model/key_numbering.h"
 #include "model/row_pages.h"
+#include "model/slice_format.h"
 #include "model/slot_index.h"
 
 namespace paceline {
@@ -32,8 +33,16 @@ class RowMap {
   float* Row(Slot slot) const { return pages_.Row(slot); }
   const uint64_t& Key(Slot slot) const { return pages_.Key(slot); }
 
+  // Each key has a position by its hash, so maps with the same keys can be listed in the same
+  // parts.
+  static constexpr uint32_t kPositions = 1 << 16;
+  std::vector<uint64_t> KeysBetween(uint32_t begin, uint32_t end) const;
+
   // The rows as they are now, at no copy. Later writes do not show in them.
   std::shared_ptr<const FrozenRows> Freeze() const;
+  // The same as sections with this header, of the rows that are `wanted`.
+  void Freeze(const SectionHeader& header, const std::function<bool(const float* row)>& wanted,
+              std::vector<PieceMaker>& pieces) const;
   // Lets whoever has frozen these rows copy them. Ignores kFresh.
   void Unshare(std::span<const Slot> slots, const Parallel& parallel);
 

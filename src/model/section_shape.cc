@@ -40,6 +40,10 @@ std::string ShapeText(bool sparse, uint64_t shape) {
 void CheckSectionShape(const SectionHeader& section, const pb::TableSpec& spec, ShardIndex shard,
                        SectionUse use) {
   if (section.kind == SectionKind::kProgress && use == SectionUse::kUpload) return;
+  const bool for_admission = section.holds_counts() ? use == SectionUse::kUpload
+                                                    : section.kind == SectionKind::kRepeats &&
+                                                          use == SectionUse::kGradient;
+  if (for_admission && section.encoding == Encoding::kFloat32 && spec.dim() != 0) return;
   const bool sparse = section.kind == SectionKind::kSparse;
   if (section.encoding == Encoding::kFloat32 && (sparse || section.kind == SectionKind::kDense)) {
     if (section.shape != (sparse ? spec.dim() : spec.size())) {

@@ -1,18 +1,13 @@
 #include "model/shard.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
 
 #include "model/age_damping.h"
 #include "model/dense_table.h"
-#include "model/image.h"
 #include "model/section_shape.h"
-#include "model/size_limits.h"
 #include "model/sparse_table.h"
 #include "model/work_sharing.h"
-#include "paceline/errors.h"
 
 namespace paceline {
 namespace {
@@ -36,16 +31,6 @@ TableRound RoundOf(const StoredTable& table, double share, const RoundScale& sca
           .clock_examples = scale.clock_examples};
 }
 
-Payload ProgressSlice(const std::vector<std::pair<TableId, uint64_t>>& tables) {
-  Drafts drafts;
-  for (const auto& [table, progress] : tables) {
-    drafts.push_back({{.table = table, .kind = SectionKind::kProgress, .rows = 1}});
-  }
-  Payload slice = LayOutSlice(drafts);
-  for (size_t i = 0; i < tables.size(); ++i) drafts[i].keys.front() = tables[i].second;
-  return slice;
-}
-
 }  // namespace
 
 Shard::Shard(ShardIndex index, Parallel parallel) : index_(index), parallel_(std::move(parallel)) {}
@@ -56,14 +41,45 @@ Shard::~Shard() = default;
 void Shard::Declare(const pb::TableSpec& spec) {
   const TableId id = TableIdOf(spec.name());
   if (tables_.contains(id)) return;
-  Entry entry{.declared_after = tables_.size()};
   if (spec.dim() != 0) {
-    entry.table = std::make_unique<SparseTable>(spec);
+    Add(std::make_shared<SparseTable>(spec, index_));
   } else {
-    entry.table = std::make_unique<DenseTable>(spec, index_, parallel_);
+    Add(std::make_shared<DenseTable>(spec, index_, parallel_));
   }
-  AfterChange(tables_[id] = std::move(entry));
+}
+
+void Shard::Add(std::shared_ptr<StoredTable> table) {
+  const TableId id = table->id();
+  AfterChange(tables_[id] = {.table = std::move(table), .declared_after = tables_added_++});
   digest_ = Mix(digest_ + id);
+}
+
+void Shard::Drop(TableId table) {
+  const auto dropped = tables_.extract(table);
+  if (dropped.empty()) return;
+  const Entry& entry = dropped.mapped();
+  for (auto& [version, pin] : pins_) {
+    if (entry.declared_after < pin.tables()) pin.Inherit(entry.table);
+  }
+  std::erase_if(sweeps_, [&](const auto& sweep) { return sweep.second == table; });
+  rows_ -= entry.rows;
+  bytes_ -= entry.bytes;
+  digest_ = Mix(digest_ - table);
+}
+
+void Shard::Clear() {
+  sweeps_.clear();
+  while (!tables_.empty()) Drop(tables_.begin()->first);
+  clock_ = 0;
+}
+
+void Shard::Alter(const pb::TableSpec& spec) {
+  const TableId id = TableIdOf(spec.name());
+  const Entry old = tables_.at(id);
+  if (spec.expire_after() == old.table->spec().expire_after()) return old.table->set_spec(spec);
+  Drop(id);
+  Add(std::make_shared<SparseTable>(static_cast<SparseTable&>(*old.table), spec, index_, clock_));
+  tables_.at(id).last_push = old.last_push;
 }
 
 const Shard::Entry& Shard::EntryFor(const SectionHeader& section, SectionUse use) const {
@@ -104,7 +120,7 @@ void Shard::Apply(const Payload& delta, const RoundScale& scale) {
     Job& job = jobs.back();
     job.sections = {job.sections.data(), &section + 1};
     job.bytes += section.bytes();
-    BeforeChange(*job.entry, section.keys);
+    if (section.kind != SectionKind::kRepeats) BeforeChange(*job.entry, section.keys);
   }
   for (const auto& [id, asked] : scale.tables) {
     if (const auto found = tables_.find(id); found != tables_.end())
@@ -161,7 +177,7 @@ uint64_t Shard::Overwrite(const Payload& slice) {
       table.set_progress(section.keys.front());
       fingerprint += Mix(table.id() + table.progress());
     } else {
-      BeforeChange(entry, section.keys);
+      if (!section.holds_counts()) BeforeChange(entry, section.keys);
       fingerprint += table.Assign(section, clock_);
       AfterChange(entry);
     }
@@ -173,7 +189,7 @@ void Shard::Assign(const Payload& slice) {
   if (!slice.empty()) digest_ = Mix(digest_ + Overwrite(slice));
 }
 
-void Shard::Pin(uint64_t version) { pins_.try_emplace(version, clock_, tables_.size()); }
+void Shard::Pin(uint64_t version) { pins_.try_emplace(version, clock_, tables_added_); }
 
 void Shard::UnpinAllBut(std::span<const uint64_t> versions) {
   std::erase_if(pins_,
@@ -190,51 +206,6 @@ size_t Shard::pinned_bytes() const {
   return bytes;
 }
 
-Payload Shard::Read(const Payload& query, std::optional<uint64_t> version) const {
-  const PinnedShard* pin = version ? &pins_.at(*version) : nullptr;
-  const int64_t clock = pin != nullptr ? pin->clock() : clock_;
-  struct Fill {
-    const TableReader* table;
-    std::span<const uint64_t> keys;
-    size_t draft;
-  };
-  Drafts drafts;
-  absl::InlinedVector<Fill, 4> fills;
-  size_t bytes = 0;
-  size_t filled_bytes = 0;
-  for (const Section& section : DecodeSlice(query)) {
-    const Entry& entry = EntryFor(section, SectionUse::kQuery);
-    const StoredTable& table = *entry.table;
-    if (pin != nullptr && entry.declared_after >= pin->tables()) {
-      throw InvalidArgument(fmt::format("table '{}' was declared after this snapshot was taken",
-                                        table.spec().name()));
-    }
-    const TableReader& reader = pin != nullptr ? pin->ReaderOf(table) : table;
-    bytes += size_t{section.rows} * std::max(table.spec().dim(), 1U) * sizeof(float);
-    if (bytes > kMaxStepBytes) {
-      throw InvalidArgument(fmt::format("table '{}' brings this read over the limit of {} GiB",
-                                        table.spec().name(), kMaxStepBytes >> 30));
-    }
-    size_t draft = drafts.size();
-    reader.PlanAnswer(section, drafts);
-    for (std::span<const uint64_t> keys = section.keys; !keys.empty(); ++draft) {
-      fills.push_back({&reader, keys.first(drafts[draft].rows), draft});
-      keys = keys.subspan(drafts[draft].rows);
-      filled_bytes += drafts[draft].bytes();
-      if (drafts[draft].bytes() < kMinSharedBytes) continue;
-      // As a part of its own, it can arrive where the reader wants it.
-      const Buffer values(drafts[draft].bytes());
-      drafts[draft].values = values.As<float>();
-      drafts[draft].ready_values = values.Share();
-    }
-  }
-  Payload answer = LayOutSlice(drafts);
-  ShareWork(parallel_, filled_bytes, fills.size(), [&](size_t i) {
-    fills[i].table->FillAnswer(fills[i].keys, clock, drafts[fills[i].draft].values.data());
-  });
-  return answer;
-}
-
 bool Shard::IsBf16(TableId table) const { return tables_.at(table).table->spec().bf16(); }
 
 size_t Shard::GrowthFrom(const Payload& slice) const {
@@ -248,49 +219,14 @@ size_t Shard::GrowthFrom(const Payload& slice) const {
   return bytes;
 }
 
-ShardImage Shard::Freeze() const {
-  pb::ImageHead head;
-  head.set_shard(index_.index);
-  head.set_shards(index_.count);
-  head.set_digest(digest_);
-  head.set_clock(clock_);
-  std::vector<std::pair<TableId, uint64_t>> progress;
-  for (const auto& [id, entry] : tables_) {
-    *head.add_tables() = entry.table->spec();
-    head.add_last_pushes(entry.last_push);
-    if (Learns(entry.table->spec().optimizer())) progress.emplace_back(id, entry.table->progress());
-  }
-  auto pieces = std::make_shared<std::vector<PieceMaker>>();
-  pieces->emplace_back([piece = EncodeImageHead(head)] { return piece; });
-  if (!progress.empty()) pieces->emplace_back([piece = ProgressSlice(progress)] { return piece; });
-  for (const auto& [id, entry] : tables_) entry.table->Freeze(clock_, *pieces);
-  return {pieces->size(), [pieces](size_t i) { return pieces->at(i)(); }};
-}
-
-void Shard::Load(const Payload& piece) {
-  const std::optional<pb::ImageHead> head = DecodeImageHead(piece);
-  if (!head) {
-    Overwrite(piece);
-    return;
-  }
-  if (head->shard() != index_.index || head->shards() != index_.count) {
-    throw InvalidArgument(fmt::format("this image is of shard {} of {}, not of shard {} of {}",
-                                      head->shard(), head->shards(), index_.index, index_.count));
-  }
-  clock_ = head->clock();
-  for (int i = 0; i < head->tables_size(); ++i) {
-    const pb::TableSpec& spec = head->tables(i);
-    CheckSpec(spec);
-    Declare(spec);
-    if (i < head->last_pushes_size())
-      tables_.at(TableIdOf(spec.name())).last_push = head->last_pushes(i);
-  }
-  digest_ = head->digest();
-}
-
 size_t Shard::RowsOf(TableId table) const {
   const auto found = tables_.find(table);
   return found == tables_.end() ? 0 : found->second.rows;
+}
+
+size_t Shard::BytesOf(TableId table) const {
+  const auto found = tables_.find(table);
+  return found == tables_.end() ? 0 : found->second.bytes;
 }
 
 uint64_t Shard::digest() const { return digest_; }

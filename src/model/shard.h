@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
+#include "model/listing.h"
 #include "model/pinned_shard.h"
 #include "model/round_scale.h"
 #include "model/section_shape.h"
@@ -33,6 +34,13 @@ class Shard {
   ~Shard();
 
   void Declare(const pb::TableSpec& spec);
+  // Pinned versions keep the table. Does nothing if there is none.
+  void Drop(TableId table);
+  // Drops every table, and lets the clock by which rows expire start again.
+  void Clear();
+  // Changes a table's `expire_after`, `min_count` or `clip`. A new expiry copies the table, and
+  // starts again for every row.
+  void Alter(const pb::TableSpec& spec);
   // Takes a Summer's delta, in every round that has steps, even if this shard's delta is empty.
   // Runs the optimizers, with bit-identical results on any CPU and with any number of threads.
   void Apply(const Payload& delta, const RoundScale& scale);
@@ -43,6 +51,8 @@ class Shard {
   // Answers a ReadPlan's query. Throws InvalidArgument if it is malformed or names no known table.
   // A `version` must be pinned.
   Payload Read(const Payload& query, std::optional<uint64_t> version = std::nullopt) const;
+  // One page. Both `version` and the query's `since` must be pinned. Throws InvalidArgument too.
+  ListedRows List(const pb::ListQuery& query, uint64_t version) const;
   bool IsBf16(TableId table) const;
 
   // About how many bytes of new rows a checked slice would add.
@@ -65,12 +75,13 @@ class Shard {
   // Sparse rows in memory, among them expired ones that are yet to be swept up.
   size_t rows() const { return rows_; }
   size_t RowsOf(TableId table) const;
+  size_t BytesOf(TableId table) const;
   size_t bytes() const { return bytes_; }
 
  private:
   struct Entry {
-    std::unique_ptr<StoredTable> table;
-    size_t declared_after = 0;        // How many other tables.
+    std::shared_ptr<StoredTable> table;
+    size_t declared_after = 0;        // How many other tables, dropped ones too.
     double last_push = 0;             // The job's progress then.
     std::optional<int64_t> swept_at;  // Set while a sweep is due.
     size_t rows = 0;                  // As counted in the shard's totals.
@@ -78,6 +89,10 @@ class Shard {
   };
 
   const Entry& EntryFor(const SectionHeader& section, SectionUse use) const;
+  // Null if the pin has no such table.
+  const StoredTable* FindPinned(const PinnedShard& pin, TableId table) const;
+  const StoredTable& TableFor(const PinnedShard* pin, TableId table) const;
+  void Add(std::shared_ptr<StoredTable> table);
   static double ShareOf(const Entry& entry, const RoundScale& scale);
   static void CountPush(Entry& entry, const RoundScale& scale);
   uint64_t Overwrite(const Payload& slice);
@@ -91,6 +106,7 @@ class Shard {
   std::map<TableId, Entry> tables_;
   std::set<std::pair<int64_t, TableId>> sweeps_;
   std::map<uint64_t, PinnedShard> pins_;
+  size_t tables_added_ = 0;
   int64_t clock_ = 0;
   uint64_t digest_ = 0;
   size_t rows_ = 0;

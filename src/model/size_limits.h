@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -13,6 +14,11 @@ constexpr size_t kMaxNameBytes = 255;  // Of a table, a worker or a pass.
 constexpr int64_t kMaxExpireAfter = int64_t{1} << 28;
 constexpr uint32_t kMaxMinCount = 255;
 constexpr int kMaxShapeRank = 64;
+
+// A count of steps, as slices and tables hold it.
+inline uint8_t CountIn(float value) {
+  return static_cast<uint8_t>(std::clamp<float>(value, 0, kMaxMinCount));
+}
 
 // A float ends at 3.4e38. A round may sum ten million values at these limits, and neither that
 // sum's square, nor the step that plain SGD makes of it, overflows.

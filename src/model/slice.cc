@@ -114,7 +114,7 @@ bool BelongsTo(const Section& section, ShardIndex shard) {
     const Stripe stripe = StripeOf(section.shape, shard);
     return section.first >= stripe.begin && section.first + section.rows <= stripe.end;
   }
-  return section.kind != SectionKind::kSparse ||
+  return section.kind == SectionKind::kProgress || section.kind == SectionKind::kSketch ||
          std::ranges::all_of(section.keys, [&](uint64_t key) {
            return ShardOfKey(section.table, key, shard.count) == shard.index;
          });
@@ -178,7 +178,7 @@ void CheckSliceContents(const Payload& slice, ShardIndex shard) {
       throw InvalidArgument(fmt::format("table {:016x}: some rows do not belong to shard {} of {}",
                                         section.table, shard.index, shard.count));
     }
-    if (!AllWithin(section.values, kMaxFloat)) {
+    if (section.kind != SectionKind::kSketch && !AllWithin(section.values, kMaxFloat)) {
       throw InvalidArgument(fmt::format("table {:016x}: a value is not finite", section.table));
     }
   }

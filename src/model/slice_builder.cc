@@ -1,6 +1,7 @@
 #include "model/slice_builder.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "model/sharding.h"
 #include "paceline/errors.h"
@@ -10,10 +11,15 @@ namespace paceline {
 void SliceBuilder::Add(const Section& section) {
   switch (section.kind) {
     case SectionKind::kSparse:
+    case SectionKind::kRepeats:
+    case SectionKind::kCounts:
       for (size_t row = 0; row < section.rows; ++row) {
-        AddRow(section.table, section.shape, section.keys[row], section.Row(row));
+        const uint64_t key = section.keys[row];
+        Gather(ShardOfKey(section.table, key, shards_.size()), section, key, section.Row(row));
       }
       return;
+    case SectionKind::kSketch:
+      return AddBlocks(section);
     case SectionKind::kDense:
       return AddRun(section);
     case SectionKind::kProgress:
@@ -26,13 +32,30 @@ void SliceBuilder::Add(const Section& section) {
 }
 
 void SliceBuilder::AddRow(TableId table, uint32_t dim, uint64_t key, std::span<const float> row) {
-  std::vector<Gathered>& shard = shards_[ShardOfKey(table, key, shards_.size())];
+  Gather(ShardOfKey(table, key, shards_.size()),
+         {.table = table, .shape = dim, .width = static_cast<uint32_t>(row.size())}, key, row);
+}
+
+void SliceBuilder::AddBlocks(const Section& section) {
+  for (size_t row = 0; row < section.rows; ++row) {
+    const auto places = std::bit_cast<PlaceRange>(section.keys[row]);
+    for (uint32_t shard = ShardOfPlace(places.first, shards_.size());
+         shard <= ShardOfPlace(places.last, shards_.size()); ++shard) {
+      Gather(shard, section, section.keys[row], section.Row(row));
+    }
+  }
+}
+
+void SliceBuilder::Gather(uint32_t index, SectionHeader header, uint64_t key,
+                          std::span<const float> row) {
+  std::vector<Gathered>& shard = shards_[index];
   const auto continues = [&](const SectionHeader& last) {
-    return last.kind == SectionKind::kSparse && last.table == table && last.shape == dim &&
-           last.width == row.size() && last.bytes() / last.rows * (last.rows + 1) <= kPartBytes;
+    header.rows = last.rows;
+    return header == last && last.bytes() / last.rows * (last.rows + 1) <= kPartBytes;
   };
   if (shard.empty() || !continues(shard.back().header)) {
-    shard.push_back({{.table = table, .shape = dim, .width = static_cast<uint32_t>(row.size())}});
+    header.rows = 0;
+    shard.push_back({header});
   }
   Gathered& last = shard.back();
   ++last.header.rows;

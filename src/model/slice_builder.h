@@ -15,7 +15,7 @@ class SliceBuilder {
  public:
   explicit SliceBuilder(uint32_t shards) : shards_(shards) {}
 
-  // Copies a sparse, dense or progress section. Throws InvalidArgument for an answer.
+  // Copies a section. Throws InvalidArgument for an answer.
   void Add(const Section& section);
   // Copies one row of a sparse table: weights alone, or followed by their state.
   void AddRow(TableId table, uint32_t dim, uint64_t key, std::span<const float> row);
@@ -33,6 +33,8 @@ class SliceBuilder {
   };
 
   void AddRun(const Section& section);
+  void AddBlocks(const Section& section);
+  void Gather(uint32_t index, SectionHeader header, uint64_t key, std::span<const float> row);
 
   std::vector<std::vector<Gathered>> shards_;
   size_t bytes_ = 0;

@@ -76,6 +76,12 @@ bool IsCoherent(const SectionHeader& header) {
              uint64_t{header.first} + header.rows <= header.shape;
     case SectionKind::kProgress:
       return header.rows == 1 && header.width == 0;
+    case SectionKind::kRepeats:
+      return header.width == 1 && header.first == 0 && header.plane == 0;
+    case SectionKind::kCounts:
+    case SectionKind::kSketch:
+      return header.width == (header.kind == SectionKind::kCounts ? 1 : kSketchBlockFloats) &&
+             header.first == 0 && header.plane <= 1;
   }
   return false;
 }
@@ -169,6 +175,22 @@ void AppendDrafts(const SectionHeader& whole, Drafts& drafts) {
     Draft& draft = drafts.emplace_back(Draft{whole});
     draft.rows = std::min(most_rows, whole.rows - done);
     if (whole.kind == SectionKind::kDense) draft.first += done;
+  }
+}
+
+void AppendRows(SectionHeader header, std::span<const uint64_t> keys, const Bytes& values,
+                Drafts& drafts) {
+  header.rows = keys.size();
+  const size_t first = drafts.size();
+  AppendDrafts(header, drafts);
+  const size_t row_bytes = header.width * sizeof(float);
+  size_t done = 0;
+  for (Draft& draft : std::span(drafts).subspan(first)) {
+    const Buffer own_keys(draft.rows * sizeof(uint64_t));
+    std::ranges::copy(keys.subspan(done, draft.rows), own_keys.As<uint64_t>().begin());
+    draft.ready_keys = own_keys.Share();
+    draft.ready_values = values.Slice(done * row_bytes, draft.rows * row_bytes);
+    done += draft.rows;
   }
 }
 

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -29,7 +30,13 @@ enum class SectionKind : uint16_t {
   kDense,     // A run of a dense table, as rows of one float.
   kAnswer,    // Sparse rows without keys, in the order of a query.
   kProgress,  // How far a table has been trained, in one key. Every shard holds the same.
+  // For admission by `min_count`:
+  kRepeats,  // In a sum: for the keys that several steps pushed to, how many beyond the first.
+  kCounts,   // In an image: how many steps have pushed to keys that have no row yet.
+  kSketch,   // The same, as blocks of a CountSketch. Each one's key is its PlaceRange.
 };
+
+constexpr uint32_t kSketchBlockFloats = 16;
 
 enum class Encoding : uint16_t {
   kFloat32,
@@ -48,8 +55,9 @@ struct SectionHeader {
 
   bool operator==(const SectionHeader&) const = default;
   size_t key_count() const {
-    return kind == SectionKind::kSparse || kind == SectionKind::kProgress ? rows : 0;
+    return kind == SectionKind::kDense || kind == SectionKind::kAnswer ? 0 : rows;
   }
+  bool holds_counts() const { return kind == SectionKind::kCounts || kind == SectionKind::kSketch; }
   size_t value_count() const {
     const size_t values = size_t{rows} * width;
     return encoding == Encoding::kBf16 ? (values + 1) / 2 : values;
@@ -81,11 +89,18 @@ struct Draft : SectionHeader {
 };
 using Drafts = absl::InlinedVector<Draft, 4>;
 
+// Makes one piece of an image, on any thread.
+using PieceMaker = std::function<Payload()>;
+
 // The header of the whole answer to one section of a query.
 SectionHeader AnswerTo(const SectionHeader& query);
 
 // Appends `whole`, cut into sections that each fit a part.
 void AppendDrafts(const SectionHeader& whole, Drafts& drafts);
+
+// The same for rows that are ready, one for each key. It shares the first of `values`.
+void AppendRows(SectionHeader header, std::span<const uint64_t> keys, const Bytes& values,
+                Drafts& drafts);
 
 // Allocates a slice, and points each draft at the keys and values that the caller must then fill.
 Payload LayOutSlice(std::span<Draft> drafts);

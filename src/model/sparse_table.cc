@@ -5,7 +5,10 @@
 #include <atomic>
 #include <iterator>
 
+#include "absl/container/flat_hash_map.h"
 #include "model/kernels.h"
+#include "model/pinned_rows.h"
+#include "model/size_limits.h"
 #include "model/vectorize.h"
 #include "model/work_sharing.h"
 
@@ -16,6 +19,9 @@ namespace {
 constexpr int64_t kSweeps = 8;
 // Progress stamps count these parts of a clock.
 constexpr int32_t kTicksPerClock = 1024;
+
+// In place of a slot, for a key that is not admitted.
+constexpr Slot kHeldBack = kNoSlot - 1;
 
 uint64_t TicksOf(uint64_t progress) { return progress / (kProgressPerClock / kTicksPerClock); }
 
@@ -49,94 +55,79 @@ class RowRules {
   int32_t last_ticks_ = -1;
 };
 
-Payload PieceOf(SectionHeader header, std::span<const FrozenRows::Entry> entries,
-                SparseTable::Expiry expiry) {
-  std::vector<uint64_t> keys;
-  std::vector<const float*> rows;
-  for (const auto [key, row] : entries) {
-    if (expiry.Covers(row)) continue;
-    keys.push_back(key);
-    rows.push_back(row);
-  }
-  header.rows = keys.size();
-  Drafts drafts;
-  if (!keys.empty()) drafts.push_back({header});
-  Payload piece = LayOutSlice(drafts);
-  for (const Draft& draft : drafts) {
-    std::ranges::copy(keys, draft.keys.begin());
-    GatherRows(rows, header.width, draft.values.data());
-  }
-  return piece;
-}
-
-// Keeps what a read would have given for each row that has changed since.
-class PinnedRows final : public PinnedTable {
- public:
-  explicit PinnedRows(const SparseTable& table)
-      : table_(table), dim_(table.spec().dim()), saved_(dim_) {}
-
-  void Preserve(std::span<const uint64_t> keys, int64_t clock) override {
-    std::vector<Slot> slots(keys.size());
-    saved_.Find(keys, slots.data());
-    saved_.AddMissing(keys, slots.data());
-    std::vector<uint64_t> new_keys;
-    std::vector<float*> rows;
-    for (size_t i = 0; i < keys.size(); ++i) {
-      if ((slots[i] & kFresh) == 0) continue;
-      new_keys.push_back(keys[i]);
-      rows.push_back(saved_.Row(slots[i] & ~kFresh));
-    }
-    if (rows.empty()) return;
-    const Buffer values(rows.size() * dim_ * sizeof(float));
-    table_.FillAnswer(new_keys, clock, values.As<float>().data());
-    ScatterRowsChecked(values.As<float>().data(), dim_, rows, kMaxFloat);
-  }
-
-  void PlanAnswer(const Section& query, Drafts& answer) const override {
-    table_.PlanAnswer(query, answer);
-  }
-
-  void FillAnswer(std::span<const uint64_t> keys, int64_t clock, float* values) const override {
-    table_.FillAnswer(keys, clock, values);
-    std::vector<Slot> slots(keys.size());
-    saved_.Find(keys, slots.data());
-    for (size_t i = 0; i < keys.size(); ++i) {
-      if (slots[i] != kNoSlot) std::copy_n(saved_.Row(slots[i]), dim_, values + i * dim_);
-    }
-  }
-
-  size_t bytes() const override { return saved_.bytes(); }
-
- private:
-  const SparseTable& table_;
-  size_t dim_;
-  RowMap saved_;
-};
-
 }  // namespace
 
-SparseTable::SparseTable(const pb::TableSpec& spec)
+SparseTable::SparseTable(const pb::TableSpec& spec, ShardIndex shard)
     : StoredTable(spec),
       layout_(spec),
       initializer_(spec),
       initial_state_(ToFloat(StateOf(spec.optimizer()).start)),
-      rows_(layout_.width) {}
+      rows_(layout_.width),
+      admission_(spec, shard) {}
+
+SparseTable::SparseTable(const SparseTable& old, const pb::TableSpec& spec, ShardIndex shard,
+                         int64_t clock)
+    : SparseTable(spec, shard) {
+  set_progress(old.progress());
+  admission_.Merge(old.admission_, clock);
+  const Expiry expired = old.ExpiryAt(clock);
+  for (Slot from = 0; from < old.rows(); ++from) {
+    if (expired.Covers(old.rows_.Row(from))) continue;
+    Slot slot = kNoSlot;
+    rows_.AddMissing({&old.rows_.Key(from), 1}, &slot);
+    float* row = rows_.Row(slot & ~kFresh);
+    std::copy_n(old.rows_.Row(from), std::min(layout_.width, old.layout_.width), row);
+    if (layout_.clock_stamp != 0) row[layout_.clock_stamp] = StampOf(clock);
+  }
+}
 
 uint64_t SparseTable::Apply(std::span<const Section> delta, const TableUpdate& update,
                             const Parallel& parallel) {
+  absl::InlinedVector<const Section*, 4> sums;
   absl::InlinedVector<size_t, 4> starts = {0};
-  for (const Section& sum : delta) starts.push_back(starts.back() + sum.rows);
+  for (const Section& section : delta) {
+    if (section.kind != SectionKind::kSparse) continue;
+    sums.push_back(&section);
+    starts.push_back(starts.back() + section.rows);
+  }
   const Buffer scratch(starts.back() * sizeof(Slot));
   const std::span<Slot> slots = scratch.As<Slot>();
   const size_t bytes = slots.size() * (sizeof(uint64_t) + layout_.width * sizeof(float));
 
-  ShareWork(parallel, bytes, delta.size(),
-            [&](size_t i) { rows_.Find(delta[i].keys, &slots[starts[i]]); });
-  for (size_t i = 0; i < delta.size(); ++i) rows_.AddMissing(delta[i].keys, &slots[starts[i]]);
+  ShareWork(parallel, bytes, sums.size(),
+            [&](size_t i) { rows_.Find(sums[i]->keys, &slots[starts[i]]); });
+  std::atomic<uint64_t> fingerprint = AdmitsByCount(spec()) ? HoldBack(delta, slots, update) : 0;
+  for (size_t i = 0; i < sums.size(); ++i) rows_.AddMissing(sums[i]->keys, &slots[starts[i]]);
   rows_.Unshare(slots, parallel);
-  std::atomic<uint64_t> fingerprint = 0;
-  ShareWork(parallel, bytes, delta.size(),
-            [&](size_t i) { fingerprint += UpdateRows(delta[i], &slots[starts[i]], update); });
+  ShareWork(parallel, bytes, sums.size(),
+            [&](size_t i) { fingerprint += UpdateRows(*sums[i], &slots[starts[i]], update); });
+  return fingerprint;
+}
+
+// Marks the slots of the keys that have no row and are not admitted now. Returns a fingerprint.
+uint64_t SparseTable::HoldBack(std::span<const Section> delta, std::span<Slot> slots,
+                               const TableUpdate& update) {
+  absl::flat_hash_map<uint64_t, uint8_t> repeats;
+  for (const Section& section : delta) {
+    if (section.kind != SectionKind::kRepeats) continue;
+    repeats.reserve(repeats.size() + section.rows);
+    for (size_t i = 0; i < section.rows; ++i) repeats[section.keys[i]] = CountIn(section.values[i]);
+  }
+  const Expiry expired = ExpiryAt(update.clock_before);
+  uint64_t fingerprint = 0;
+  auto next = slots.begin();
+  for (const Section& section : delta) {
+    if (section.kind != SectionKind::kSparse) continue;
+    for (const uint64_t key : section.keys) {
+      Slot& slot = *next++;
+      if (slot != kNoSlot && !expired.Covers(rows_.Row(slot))) continue;
+      const auto repeated = repeats.find(key);
+      const uint32_t steps = 1 + (repeated == repeats.end() ? 0 : repeated->second);
+      if (admission_.Admit(key, steps, spec().min_count(), update.clock_after)) continue;
+      slot = kHeldBack;
+      fingerprint += Mix(key ^ id()) * steps;
+    }
+  }
   return fingerprint;
 }
 
@@ -147,7 +138,8 @@ uint64_t SparseTable::UpdateRows(const Section& sum, const Slot* slots,
   RowRules rules(update, progress());
   uint64_t fingerprint = 0;
   for (size_t i = 0; i < sum.rows; ++i) {
-    if (i + kPrefetchRows < sum.rows) {
+    if (slots[i] == kHeldBack) continue;
+    if (i + kPrefetchRows < sum.rows && slots[i + kPrefetchRows] != kHeldBack) {
       PrefetchRow(rows_.Row(slots[i + kPrefetchRows] & ~kFresh), layout_.width);
     }
     float* row = rows_.Row(slots[i] & ~kFresh);
@@ -177,6 +169,10 @@ void SparseTable::ResetState(float* row) const {
 }
 
 uint64_t SparseTable::Assign(const Section& section, int64_t clock) {
+  if (section.holds_counts()) {
+    admission_.Merge(section, clock);
+    return Fingerprint(section.values, section.keys.front() ^ id());
+  }
   const Expiry expired = ExpiryAt(clock);
   std::vector<Slot> slots(section.rows);
   rows_.Find(section.keys, slots.data());
@@ -225,21 +221,28 @@ void SparseTable::PlanAnswer(const Section& query, Drafts& answer) const {
   AppendDrafts(AnswerTo(query), answer);
 }
 
-void SparseTable::FillAnswer(std::span<const uint64_t> keys, int64_t clock, float* values) const {
+void SparseTable::Locate(std::span<const uint64_t> keys, int64_t clock, const float** rows) const {
   const Expiry expired = ExpiryAt(clock);
-  const size_t dim = layout_.dim;
   std::array<Slot, kBatchRows> slots;
+  rows_.Find(keys, slots.data());
+  for (size_t i = 0; i < keys.size(); ++i) {
+    rows[i] = slots[i] == kNoSlot ? nullptr : rows_.Row(slots[i]);
+    if (rows[i] != nullptr) __builtin_prefetch(rows[i] + expired.stamp);
+  }
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (rows[i] != nullptr && expired.Covers(rows[i])) rows[i] = nullptr;
+  }
+}
+
+void SparseTable::FillAnswer(std::span<const uint64_t> keys, int64_t clock, float* values) const {
+  const size_t dim = layout_.dim;
   std::array<const float*, kBatchRows> rows;
   for (size_t done = 0; done < keys.size(); done += kBatchRows) {
     const auto batch = keys.subspan(done, std::min(kBatchRows, keys.size() - done));
     float* out = values + done * dim;
-    rows_.Find(batch, slots.data());
+    Locate(batch, clock, rows.data());
     for (size_t i = 0; i < batch.size(); ++i) {
-      rows[i] = slots[i] == kNoSlot ? nullptr : rows_.Row(slots[i]);
-      if (rows[i] != nullptr) __builtin_prefetch(rows[i] + expired.stamp);
-    }
-    for (size_t i = 0; i < batch.size(); ++i) {
-      if (rows[i] != nullptr && !expired.Covers(rows[i])) continue;
+      if (rows[i] != nullptr) continue;
       initializer_.FillRow(batch[i], {out + i * dim, dim});
       rows[i] = out + i * dim;
     }
@@ -259,15 +262,10 @@ std::unique_ptr<PinnedTable> SparseTable::Pin() const {
 }
 
 void SparseTable::Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const {
-  const std::shared_ptr<const FrozenRows> frozen = rows_.Freeze();
-  const SectionHeader header = {.table = id(), .shape = layout_.dim, .width = layout_.width};
-  for (size_t batch = 0; batch < frozen->batches(); ++batch) {
-    pieces.emplace_back([header, frozen, batch, expired = ExpiryAt(clock)] {
-      Payload piece;
-      frozen->Visit(batch, [&](auto entries) { piece = PieceOf(header, entries, expired); });
-      return piece;
-    });
-  }
+  rows_.Freeze(
+      {.table = id(), .shape = layout_.dim, .width = layout_.width},
+      [expired = ExpiryAt(clock)](const float* row) { return !expired.Covers(row); }, pieces);
+  admission_.Freeze(clock, pieces);
 }
 
 }  // namespace paceline

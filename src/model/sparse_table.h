@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "model/admission.h"
 #include "model/initializer.h"
 #include "model/row_layout.h"
 #include "model/row_map.h"
@@ -13,7 +14,9 @@ namespace paceline {
 // when its memory is swept up makes no difference to any read, update, image or digest.
 class SparseTable final : public StoredTable {
  public:
-  explicit SparseTable(const pb::TableSpec& spec);
+  SparseTable(const pb::TableSpec& spec, ShardIndex shard);
+  // A copy under another expiry. All that is alive at `clock` counts as pushed then.
+  SparseTable(const SparseTable& old, const pb::TableSpec& spec, ShardIndex shard, int64_t clock);
 
   uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
                  const Parallel& parallel) override;
@@ -27,7 +30,13 @@ class SparseTable final : public StoredTable {
   void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
   std::unique_ptr<PinnedTable> Pin() const override;
   size_t rows() const override { return rows_.size(); }
-  size_t bytes() const override { return rows_.bytes(); }
+  size_t bytes() const override { return rows_.bytes() + admission_.bytes(); }
+
+  // Gives each key's row, or null if it has none at that clock. Takes kBatchRows keys at most.
+  void Locate(std::span<const uint64_t> keys, int64_t clock, const float** rows) const;
+  const RowLayout& layout() const { return layout_; }
+  const Initializer& initializer() const { return initializer_; }
+  const RowMap& row_map() const { return rows_; }
 
   // Judges rows at one clock.
   struct Expiry {
@@ -45,6 +54,8 @@ class SparseTable final : public StoredTable {
     return {layout_.clock_stamp, spec().expire_after(), clock};
   }
   int64_t SweepPeriod() const;
+  uint64_t HoldBack(std::span<const Section> delta, std::span<Slot> slots,
+                    const TableUpdate& update);
   uint64_t UpdateRows(const Section& sum, const Slot* slots, const TableUpdate& update) const;
   void ResetState(float* row) const;
 
@@ -52,6 +63,7 @@ class SparseTable final : public StoredTable {
   Initializer initializer_;
   float initial_state_;
   RowMap rows_;
+  Admission admission_;
   Slot next_to_sweep_ = 0;
 };
 

@@ -13,9 +13,6 @@
 
 namespace paceline {
 
-// Makes one piece of an image, on any thread.
-using PieceMaker = std::function<Payload()>;
-
 // A table's progress is the sum of its rounds' shares, counted in these parts of a clock.
 constexpr uint64_t kProgressPerClock = uint64_t{1} << 24;
 
@@ -37,6 +34,15 @@ class TableReader {
 // A table's weights as they were at one moment. The table must outlive it.
 class PinnedTable : public TableReader {
  public:
+  struct Listing {
+    int64_t clock = 0;
+    const PinnedTable* since = nullptr;  // An earlier pin of the table, to list only changes.
+    bool keys_only = false;
+  };
+
+  // Appends about a part's worth of rows, from a position that is 0 at first and means the same on
+  // every replica. Returns the next position, or 0 at the end.
+  virtual uint32_t List(const Listing& listing, uint32_t position, Drafts& drafts) const = 0;
   // Call before these rows change or go.
   virtual void Preserve(std::span<const uint64_t> /*keys*/, int64_t /*clock*/) {}
 };
@@ -55,6 +61,8 @@ class StoredTable : public TableReader {
   explicit StoredTable(const pb::TableSpec& spec) : spec_(spec), id_(TableIdOf(spec.name())) {}
 
   const pb::TableSpec& spec() const { return spec_; }
+  // Rows must keep their layout and their expiry.
+  void set_spec(const pb::TableSpec& spec) { spec_ = spec; }
   TableId id() const { return id_; }
   uint64_t progress() const { return progress_; }
   void set_progress(uint64_t progress) { progress_ = progress; }

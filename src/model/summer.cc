@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/step_counter.h"
 #include "model/sums.h"
 #include "model/work_sharing.h"
 
@@ -13,14 +14,35 @@ struct Summer::Sum {
   Sections queued;
   DenseSum dense;
   SparseSum sparse;
+  std::vector<std::pair<Section, uint64_t>> to_count;  // With the number of its slice.
+  StepCounter counter;
 };
+
+std::set<TableId> CountedTables(const Catalog& catalog) {
+  std::set<TableId> counted;
+  for (const auto& [id, spec] : catalog) {
+    if (AdmitsByCount(spec)) counted.insert(id);
+  }
+  return counted;
+}
+
+std::set<TableId> CountedTables(std::span<const Payload> slices, const Catalog& catalog) {
+  std::set<TableId> counted;
+  for (const Payload& slice : slices) {
+    for (const Section& section : DecodeSlice(slice)) {
+      const auto table = catalog.find(section.table);
+      if (table != catalog.end() && AdmitsByCount(table->second)) counted.insert(section.table);
+    }
+  }
+  return counted;
+}
 
 Summer::Summer(ShardIndex /*shard*/, Parallel parallel) : parallel_(std::move(parallel)) {}
 Summer::Summer(Summer&&) noexcept = default;
 Summer& Summer::operator=(Summer&&) noexcept = default;
 Summer::~Summer() = default;
 
-void Summer::Add(std::span<const Payload> slices) {
+void Summer::Add(std::span<const Payload> slices, const std::set<TableId>& counted) {
   struct Job {
     Sum* sum;
     bool dense;
@@ -28,13 +50,20 @@ void Summer::Add(std::span<const Payload> slices) {
   };
   absl::InlinedVector<Job, 4> jobs;
   for (const Payload& slice : slices) {
+    ++slices_;
     for (const Section& section : DecodeSlice(slice)) {
+      const bool has_rows = section.kind != SectionKind::kRepeats;
+      const bool counts = counted.contains(section.table);
+      if (!has_rows && !counts) continue;
       std::unique_ptr<Sum>& sum = sums_[{section.table, section.first}];
       if (!sum) sum = std::make_unique<Sum>();
       sum->place = {section.table, section.first};
       if (!std::exchange(sum->touched, true)) touched_.push_back(sum.get());
-      if (sum->queued.empty()) jobs.push_back({sum.get(), section.kind == SectionKind::kDense});
-      sum->queued.push_back(section);
+      if (sum->queued.empty() && sum->to_count.empty()) {
+        jobs.push_back({sum.get(), section.kind == SectionKind::kDense});
+      }
+      if (has_rows) sum->queued.push_back(section);
+      if (counts) sum->to_count.emplace_back(section, slices_);
     }
   }
   for (Job& job : jobs) {
@@ -49,6 +78,8 @@ void Summer::Add(std::span<const Payload> slices) {
       job.sum->sparse.Add(job.sum->queued, parallel);
     }
     job.sum->queued.clear();
+    for (const auto& [section, slice] : job.sum->to_count) job.sum->counter.Add(section, slice);
+    job.sum->to_count.clear();
   });
 }
 
@@ -59,6 +90,7 @@ Payload Summer::Finish() {
     sum->touched = false;
     sum->dense.Finish(drafts);
     sum->sparse.Finish(drafts);
+    sum->counter.Finish(drafts);
   }
   return LayOutSlice(drafts);
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -12,6 +13,10 @@
 
 namespace paceline {
 
+// The tables that admit rows by count: all of them, or those in these slices.
+std::set<TableId> CountedTables(const Catalog& catalog);
+std::set<TableId> CountedTables(std::span<const Payload> slices, const Catalog& catalog);
+
 // Sums checked slices into a round's delta.
 class Summer {
  public:
@@ -20,7 +25,8 @@ class Summer {
   Summer& operator=(Summer&&) noexcept;
   ~Summer();
 
-  void Add(std::span<const Payload> slices);
+  // For the `counted` tables, the sum also says how many steps pushed to each key.
+  void Add(std::span<const Payload> slices, const std::set<TableId>& counted = {});
   // Returns the sum as a slice that names no row twice, and starts again from nothing.
   Payload Finish();
 
@@ -31,6 +37,7 @@ class Summer {
   // By table and first float. They outlive a round, to size the next one's index.
   std::map<std::pair<TableId, uint32_t>, std::unique_ptr<Sum>> sums_;
   std::vector<Sum*> touched_;  // In this round.
+  uint64_t slices_ = 0;
 };
 
 }  // namespace paceline

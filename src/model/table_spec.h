@@ -22,6 +22,8 @@ struct ShardIndex {
   uint32_t count = 1;
 };
 
+inline bool AdmitsByCount(const pb::TableSpec& spec) { return spec.min_count() > 1; }
+
 // Throws InvalidArgument, naming the option at fault.
 void CheckSpec(const pb::TableSpec& spec);
 

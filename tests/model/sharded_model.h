@@ -16,6 +16,7 @@
 #include "model/read_plan.h"
 #include "model/shard.h"
 #include "model/slice.h"
+#include "model/slice_builder.h"
 #include "model/summer.h"
 #include "paceline/errors.h"
 
@@ -105,12 +106,13 @@ class ShardedModel {
     }
   }
 
-  void Push(const std::vector<TableRows>& tables) {
-    const std::vector<Payload> slices = SplitIntoSlices(tables, count_);
+  void Push(const std::vector<TableRows>& tables) { PushSlices(SplitIntoSlices(tables, count_)); }
+
+  void PushSlices(const std::vector<Payload>& slices) {
     for (uint32_t i = 0; i < count_; ++i) {
       CheckSliceContents(slices[i], {i, count_});
       CheckGradientShapes(slices[i], catalog_, {i, count_});
-      summers_[i].Add({&slices[i], 1});
+      summers_[i].Add({&slices[i], 1}, CountedTables({&slices[i], 1}, catalog_));
     }
   }
 
@@ -129,6 +131,26 @@ class ShardedModel {
       shards_[i].Assign(slices[i]);
     }
   }
+
+  void Alter(const pb::TableSpec& spec) {
+    catalog_[TableIdOf(spec.name())] = spec;
+    for (Shard& shard : shards_) shard.Alter(spec);
+  }
+
+  // As a restore does.
+  void Restore(const std::vector<ShardImage>& images) {
+    SliceBuilder slices(count_);
+    for (const ShardImage& image : images) {
+      for (size_t i = 1; i < image.pieces; ++i) {
+        const Payload piece = image.piece(i);
+        for (const Section& section : DecodeSlice(piece)) slices.Add(section);
+        Upload(slices.Finish());
+      }
+    }
+  }
+
+  size_t rows() const { return Total(&Shard::rows); }
+  size_t bytes() const { return Total(&Shard::bytes); }
 
   Floats Read(const pb::TableSpec& spec, const Keys& keys = {},
               std::optional<uint64_t> pinned = std::nullopt) const {
@@ -167,6 +189,12 @@ class ShardedModel {
   const Shard& shard(size_t index) const { return shards_[index]; }
 
  private:
+  size_t Total(size_t (Shard::*figure)() const) const {
+    size_t total = 0;
+    for (const Shard& shard : shards_) total += (shard.*figure)();
+    return total;
+  }
+
   uint32_t count_;
   Catalog catalog_;
   std::vector<Summer> summers_;

@@ -25,7 +25,7 @@ class Snapshots : public Story {
     for (const Process& coordinator : job_->coordinators()) {
       coordinators.emplace_back().set_name(coordinator.name());
     }
-    oracle_.emplace(job_->history());
+    oracle_.emplace(job_->history(), /*limited=*/false);
     surroundings_.emplace(Surroundings{world_, job_->network(), job_->history(), *oracle_, plan_,
                                        coordinators, stewards_});
     scorer_.emplace(*surroundings_).Start();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/listing.h"
 #include "protocol/flow/rank.h"
 #include "protocol/timing/staging.h"
 
@@ -10,6 +11,7 @@ namespace paceline {
 namespace {
 
 size_t AnswerBytes(const Payload& query) {
+  if (DecodeListQuery(query)) return kListPageBytes;
   size_t bytes = 0;
   for (const Section& section : DecodeSlice(query)) bytes += AnswerTo(section).bytes();
   return bytes;

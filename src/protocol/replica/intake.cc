@@ -93,11 +93,14 @@ void Intake::Sum(std::span<const Key> keys) {
       slices.push_back(staged->second.slice);
   }
   if (slices.empty()) return;
+  // A sealed sum may be added too, and it can hold any table.
+  std::set<TableId> counted =
+      has_folded_ ? CountedTables(ledger_.catalog()) : CountedTables(slices, ledger_.catalog());
   host_.Run(
       Lane::kSum,
-      [this, slices = std::move(slices)]() mutable {
+      [this, slices = std::move(slices), counted = std::move(counted)]() mutable {
         if (!sealed_sum_.empty()) slices.push_back(std::exchange(sealed_sum_, {}));
-        summer_.Add(std::exchange(slices, {}));
+        summer_.Add(std::exchange(slices, {}), counted);
       },
       nullptr);
 }

@@ -150,15 +150,18 @@ Message ServedShard::Answer(const Message& request) const {
   reply.set_id(read.id());
   reply.set_shard(index_.index);
   try {
+    const std::optional<pb::ListQuery> listing = DecodeListQuery(request.payload);
+    if (listing && listing->since() != 0) DescribePin(listing->since(), reply);
     std::optional<Version> pinned;
-    if (read.pinned() != 0) {
+    if (read.pinned() != 0 || listing) {
       DescribePin(pinned.emplace(read.pinned()), reply);
     } else {
       DescribePresent(read, reply);
     }
     if (clocks_.restoring) throw InvalidArgument(kHalfRestored);
-    message.payload = shard_->Read(request.payload, pinned);
-    if (read.member() != 0) {  // An observer reads exactly.
+    message.payload = listing ? EncodeListedRows(shard_->List(*listing, read.pinned()))
+                              : shard_->Read(request.payload, pinned);
+    if (!pinned && read.member() != 0) {  // An observer reads exactly.
       message.payload =
           NarrowSlice(message.payload, [&](TableId table) { return shard_->IsBf16(table); });
     }

@@ -79,6 +79,7 @@ void SumSteward::Close() {
   for (const auto& [id, spec] : catalog_) {
     if (spec.bf16()) batch->bf16.insert(id);
   }
+  batch->counted = CountedTables(catalog_);
   if (batch->steps.size() == 1 && batch->bf16.empty()) return Answer(*batch, /*staged=*/false);
   batch->sums.resize(job_.shards);
   batch->unsummed = job_.shards;
@@ -93,7 +94,7 @@ void SumSteward::Close() {
                       parallel = steward_host_.parallel()] {
       const std::vector<Payload> slices = std::move(batch->slices[shard.index]);
       Summer summer(shard, parallel);
-      summer.Add(slices);
+      summer.Add(slices, batch->counted);
       batch->sums[shard.index] =
           NarrowSlice(summer.Finish(), [&](TableId id) { return batch->bf16.contains(id); });
     };

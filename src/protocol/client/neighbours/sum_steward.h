@@ -37,6 +37,7 @@ class SumSteward {
     std::vector<std::vector<Payload>> slices;  // By shard.
     Version seen_version = 0;
     std::set<TableId> bf16;
+    std::set<TableId> counted;  // For admission.
     std::vector<Payload> sums;
     size_t unsummed = 0;
     Time moved;  // When its neighbours were last told of progress.
