@@ -23,7 +23,7 @@ def make_clicks(size: int) -> tuple[Tensor, Tensor, Tensor]:
 class DLRM(nn.Module):
     def __init__(self) -> None:
         super().__init__()
-        self.bags = paceline.torch.EmbeddingBagCollection(dict.fromkeys(FEATURES, DIM))
+        self.bags = nn.ModuleDict({name: nn.EmbeddingBag(IDS, DIM) for name in FEATURES})
         self.bottom = nn.Sequential(nn.Linear(COUNTS, DIM), nn.ReLU())
         vectors = 1 + len(FEATURES)
         self.top = nn.Sequential(
@@ -32,7 +32,7 @@ class DLRM(nn.Module):
 
     def forward(self, counts: Tensor, ids: Tensor) -> Tensor:
         bags = dict(zip(FEATURES, ids.unbind(1), strict=True))
-        pooled = self.bags(bags)
+        pooled = {name: self.bags[name](bag) for name, bag in bags.items()}
         vectors = torch.stack([self.bottom(counts), *pooled.values()], 1)
         products = vectors @ vectors.transpose(1, 2) / DIM
         return self.top(torch.cat([vectors, products], 2).flatten(1)).squeeze(1)
@@ -41,17 +41,16 @@ class DLRM(nn.Module):
 def main() -> None:
     torch.manual_seed(0)
     counts, ids, clicks = make_clicks(TRAIN + HELD_OUT)
-    model = DLRM()
+    model = paceline.torch.convert(DLRM())
     optimizer = torch.optim.Adagrad(model.parameters(), lr=0.1)
     optimizer = paceline.torch.Optimizer(optimizer, model, paceline.connect())
     for epoch in range(EPOCHS):
         for batch in optimizer.steps(paceline.Pass(f"epoch{epoch}", TRAIN, BATCH)):
             optimizer.zero_grad()
             loss = log_loss(model(counts[batch], ids[batch]), clicks[batch])
-            optimizer.backward(loss, len(batch))
+            loss.backward()
             optimizer.step()
         print(f"epoch {epoch} is done")
-    optimizer.worker.close()
     with torch.no_grad():
         print(f"held-out loss {log_loss(model(counts[TRAIN:], ids[TRAIN:]), clicks[TRAIN:]):.4f}")
 

@@ -18,13 +18,13 @@ def test_a_guides_listings_run_in_order(up, repository, tmp_path, page):
     assert process.returncode == 0
 
 
-def test_porting_the_dlrm_example_changes_under_20_lines(repository):
+def test_porting_the_dlrm_example_changes_under_8_lines(repository):
     before, after = (
         (repository / "examples" / "pytorch" / name).read_text().splitlines()
         for name in ("dlrm.py", "dlrm_paceline.py")
     )
     changed = [line for line in difflib.ndiff(before, after) if line[0] in "+-"]
-    assert 0 < len(changed) < 20
+    assert 0 < len(changed) < 8
 
 
 def test_the_ported_dlrm_example_learns_as_well_under_torchrun(up, repository):

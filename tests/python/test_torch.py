@@ -133,10 +133,8 @@ def test_what_the_servers_cannot_run_is_refused(up):
     with pytest.raises(paceline.Error, match="Optimizer"):
         model(batch_of(0, 0)[0])
     with up().connect("w") as worker:
-        with pytest.raises(ValueError, match="momentum"):
-            paceline.torch.Optimizer(torch.optim.SGD(model.parameters(), 0.1, 0.9), model, worker)
-        with pytest.raises(ValueError, match="AdamW"):
-            paceline.torch.Optimizer(torch.optim.AdamW(model.parameters()), model, worker)
+        with pytest.raises(ValueError, match="not LBFGS"):
+            paceline.torch.Optimizer(torch.optim.LBFGS(model.parameters()), model, worker)
         optimizer = paceline.torch.Optimizer(torch.optim.Adam(model.parameters()), model, worker)
         with pytest.raises(paceline.Error, match="steps"):
             optimizer.step()

@@ -127,21 +127,21 @@ def trained_adam(model):
 @pytest.mark.parametrize(
     ("habit", "cause"),
     [
-        (lambda model, _: model.load_state_dict(nn.Linear(2, 1).state_dict()), "weight was chang"),
-        (lambda _, optimizer: optimizer.param_groups[0].update(lr=0.1), "started at 0"),
-        (lambda _, optimizer: optimizer.add_param_group({"params": []}), "group was added"),
-        (
-            lambda _, it: it.load_state_dict(trained_adam(nn.Linear(2, 1)).state_dict()),
-            "has taken steps",
-        ),
+        (lambda model, _: model.weight.data.add_(1), "weight was changed"),
+        (lambda _, it: it.load_state_dict(trained_adam(nn.Linear(2, 1)).state_dict()), "has taken"),
     ],
 )
 def test_a_change_that_the_servers_would_not_see_is_refused(worker, habit, cause):
+    def train():
+        for _ in optimizer.steps(range(2)):
+            model(torch.ones(2)).backward()
+            optimizer.step()
+            habit(model, optimizer)
+
     model = nn.Linear(2, 1)
-    optimizer = paceline.torch.Optimizer(torch.optim.Adam(model.parameters(), 0), model, worker)
-    habit(model, optimizer)
+    optimizer = paceline.torch.Optimizer(torch.optim.Adam(model.parameters()), model, worker)
     with pytest.raises(ValueError, match=cause):
-        next(optimizer.step() for _ in optimizer.steps([None]))
+        train()
 
 
 def test_what_a_table_cannot_hold_is_refused(worker):

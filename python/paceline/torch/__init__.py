@@ -1,6 +1,17 @@
 """Trains PyTorch models on a Paceline job. It needs the `torch` extra."""
 
+from paceline.torch._convert import convert
 from paceline.torch._embeddings import EmbeddingBagCollection, EmbeddingCollection
+from paceline.torch._exports import load
 from paceline.torch._optimizer import Optimizer
+from paceline.torch._scoring import Scorer, attach
 
-__all__ = ["EmbeddingBagCollection", "EmbeddingCollection", "Optimizer"]
+__all__ = [
+    "EmbeddingBagCollection",
+    "EmbeddingCollection",
+    "Optimizer",
+    "Scorer",
+    "attach",
+    "convert",
+    "load",
+]

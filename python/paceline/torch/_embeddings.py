@@ -1,25 +1,42 @@
 """Embedding tables that live on the servers, over raw 64-bit ids."""
 
-from collections.abc import Callable, Mapping
-from typing import Any, Literal
+from collections.abc import Mapping
+from typing import Any, Literal, Protocol
 
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
-from paceline._errors import Error, InvalidArgument
+from paceline._errors import InvalidArgument
 from paceline._options import Initializer, Normal, Optimizer
+from paceline.torch._intercept import uncompiled
+from paceline.torch._stand_in import Found, StandIn
+from paceline.torch._tables import Tables, signed
 
-# Takes distinct ids for each table, and gives their rows.
-Fetch = Callable[[dict[str, Tensor]], dict[str, Tensor]]
 Bags = Tensor | tuple[Tensor, Tensor] | tuple[Tensor, Tensor | None, Tensor]
+
+
+class Jagged(Protocol):
+    """As TorchRec's JaggedTensor."""
+
+    def values(self) -> Tensor: ...
+
+    def offsets(self) -> Tensor: ...
+
+    def weights_or_none(self) -> Tensor | None: ...
+
+
+class KeyedJagged(Protocol):
+    """As TorchRec's KeyedJaggedTensor."""
+
+    def to_dict(self) -> Mapping[str, Jagged]: ...
 
 
 class Collection(nn.Module):
     """Named tables whose rows are on the servers. paceline.torch.Optimizer connects them.
 
-    The empty parameter `weight` stands for the rows, so that they can be frozen, cast, and put in a
-    parameter group like any other weights.
+    The parameter `weight` stands for the rows, so that they can be initialised, frozen, cast,
+    clipped and put in a parameter group like any other weights.
     """
 
     def __init__(
@@ -27,47 +44,100 @@ class Collection(nn.Module):
         dims: Mapping[str, int],
         *,
         init: Initializer | None = None,
+        values: Mapping[str, Tensor | tuple[Tensor, Tensor]] | None = None,
+        padding_idx: int | None = None,
+        features: Mapping[str, str] | None = None,
         optimizer: Optimizer | None = None,
-        expire_after: int = 0,
+        **options: Any,
     ) -> None:
         super().__init__()
-        self.dims = dict(dims)
-        self.weight = nn.Parameter(torch.empty(0))
-        self.init = Normal() if init is None else init
-        self.optimizer = optimizer
-        self.expire_after = expire_after
-        self.fetch: Fetch | None = None
+        self.dims, self.padding_idx = dict(dims), padding_idx
+        self.features = {table: table for table in dims} | dict(features or {})
+        values = values or {}
+        if unknown := sorted({*self.features.values(), *values} - set(dims)):
+            raise InvalidArgument(f"unknown tables {unknown}: this collection has {list(dims)}")
+        tables = Tables(self.dims, Normal() if init is None else init, None, optimizer, options)
+        for table, dim in dims.items():
+            if table in values:
+                given = values[table]
+                ids, rows = (torch.arange(len(given)), given) if torch.is_tensor(given) else given
+                tables.hold(table, ids, rows)
+            elif padding_idx is not None:
+                tables.hold(table, torch.tensor([padding_idx]), torch.zeros(1, dim))
+        device = torch.get_default_device()
+        empty = torch.empty(0, device="cpu" if device.type == "meta" else device)
+        self.weight = StandIn.take_over(nn.Parameter(empty), tables)
 
     def extra_repr(self) -> str:
         return repr(self.dims)
 
-    def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "fetch": None}
-
-    def _look_up(self, ids: Mapping[str, Tensor]) -> dict[str, tuple[Tensor, Tensor]]:
-        """In one read, gives each table's distinct rows, and where each id is among them."""
-        if self.fetch is None:
-            raise Error("pass the model to paceline.torch.Optimizer before running it")
-        if unknown := sorted(set(ids) - set(self.dims)):
+    def _look_up(self, ids: Mapping[str, Tensor]) -> dict[str, Found]:
+        """In one read, by feature. Features that share a table share its distinct rows."""
+        if unknown := sorted(set(ids) - set(self.features)):
             raise InvalidArgument(
-                f"unknown tables {unknown}: this collection has {list(self.dims)}"
+                f"unknown tables {unknown}: this collection has {list(self.features)}"
             )
-        distinct = {
-            name: torch.unique(_signed(part), return_inverse=True) for name, part in ids.items()
+        if all(self.features[feature] == feature for feature in ids):
+            return self.weight.look_up(ids, self.padding_idx)
+        by_table: dict[str, list[str]] = {}
+        for feature in ids:
+            by_table.setdefault(self.features[feature], []).append(feature)
+        joined = {
+            table: torch.cat([signed(ids[feature]).reshape(-1) for feature in features])
+            for table, features in by_table.items()
         }
-        rows = self.fetch({name: keys for name, (keys, _) in distinct.items()})
-        return {name: (positions, rows[name]) for name, (_, positions) in distinct.items()}
+        found = {}
+        for table, whole in self.weight.look_up(joined, self.padding_idx).items():
+            parts = whole.places.split([ids[feature].numel() for feature in by_table[table]])
+            for feature, places in zip(by_table[table], parts, strict=True):
+                found[feature] = whole._replace(places=places.view(ids[feature].shape))
+        return {feature: found[feature] for feature in ids}
+
+    def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
+        super()._save_to_state_dict(destination, prefix, keep_vars)  # type: ignore[no-untyped-call]
+        del destination[prefix + "weight"]
+        for table, (ids, rows) in self.weight.tables.contents().items():
+            rows = rows.detach()
+            self.weight.shared.handed_out[id(rows)] = rows
+            destination[f"{prefix}{table}.keys"], destination[f"{prefix}{table}.values"] = ids, rows
+
+    def _load_from_state_dict(  # type: ignore[override]
+        self, state: Any, prefix: str, metadata: Any, strict: bool, missing: list[str], *rest: Any
+    ) -> None:
+        others, tables = {**state, prefix + "weight": self.weight}, self.weight.tables
+        for table in self.dims:
+            names = f"{prefix}{table}.keys", f"{prefix}{table}.values"
+            ids, rows = (others.pop(name, None) for name in names)
+            if ids is None or rows is None:
+                missing += names
+            # In PyTorch a state_dict() that was not copied follows the weights.
+            elif self.weight.shared.handed_out.get(id(rows)) is not rows:
+                tables.hold(table, ids, rows)
+                tables.loaded = True
+        super()._load_from_state_dict(others, prefix, metadata, strict, missing, *rest)  # type: ignore[no-untyped-call]
 
 
 class EmbeddingCollection(Collection):
     """Like an nn.Embedding for each name in `dims`, but with a row for every 64-bit id.
 
-    Rows start from `init`, by default N(0, 1) as in PyTorch. They are trained by `optimizer`, by
-    default as the parameter group that holds the collection.
+    Rows start from `values`, which gives a table's (ids, rows) or its rows from id 0 on. Others
+    start from `init`, by default N(0, 1), and that of `padding_idx` at zero, as in PyTorch.
+    `features` maps further names to the tables that they share. Rows are trained by `optimizer`,
+    by default as their parameter group says. `options` such as expire_after are Worker.sparse's.
     """
 
-    def forward(self, ids: Mapping[str, Tensor]) -> dict[str, Tensor]:
-        return {name: functional.embedding(*found) for name, found in self._look_up(ids).items()}
+    @uncompiled
+    def forward(self, ids: Mapping[str, Tensor] | KeyedJagged) -> dict[str, Any]:
+        """Keyed jagged ids give jagged rows, of the class that their parts have."""
+        if isinstance(ids, Mapping):
+            found = self._look_up(ids).items()
+            return {name: functional.embedding(it.places, it.rows) for name, it in found}
+        parts: Mapping[str, Any] = _own_features(ids, self.features)
+        rows = EmbeddingCollection.forward(self, {name: it.values() for name, it in parts.items()})
+        return {
+            name: type(part)(values=rows[name], offsets=part.offsets())
+            for name, part in parts.items()
+        }
 
 
 class EmbeddingBagCollection(Collection):
@@ -78,27 +148,49 @@ class EmbeddingBagCollection(Collection):
         dims: Mapping[str, int],
         *,
         mode: Literal["sum", "mean", "max"] = "mean",
+        include_last_offset: bool = False,
         **options: Any,
     ) -> None:
         super().__init__(dims, **options)
-        self.mode = mode
+        self.mode, self.include_last_offset = mode, include_last_offset
 
-    def forward(self, bags: Mapping[str, Bags]) -> dict[str, Tensor]:
+    @uncompiled
+    def forward(self, bags: Mapping[str, Bags] | KeyedJagged) -> dict[str, Tensor]:
         """Each table takes ids with a bag to a row, (ids, offsets) or (ids, offsets, weights)."""
-        inputs = {
-            name: (bag, None, None) if isinstance(bag, Tensor) else (*bag, None)[:3]
-            for name, bag in bags.items()
-        }
-        found = self._look_up(
-            {name: bag if isinstance(bag, Tensor) else bag[0] for name, bag in bags.items()}
-        )
+        inputs: dict[str, Any]
+        if isinstance(bags, Mapping):
+            has_last = self.include_last_offset
+            inputs = {
+                name: (bag, None, None) if isinstance(bag, Tensor) else (*bag, None)[:3]
+                for name, bag in bags.items()
+            }
+        else:
+            has_last = True
+            inputs = {
+                name: (part.values(), part.offsets(), part.weights_or_none())
+                for name, part in _own_features(bags, self.features).items()
+            }
+        found = self._look_up({name: ids for name, (ids, _, _) in inputs.items()})
         return {
             name: functional.embedding_bag(
-                *found[name], offsets, mode=self.mode, per_sample_weights=weights
+                found[name].places,
+                found[name].rows,
+                offsets,
+                mode=self.mode,
+                per_sample_weights=weights,
+                include_last_offset=has_last and offsets is not None,
+                padding_idx=found[name].padding,
             )
             for name, (_, offsets, weights) in inputs.items()
         }
 
 
-def _signed(ids: Tensor) -> Tensor:
-    return ids.view(torch.int64) if ids.dtype == torch.uint64 else ids
+def _own_features(ids: KeyedJagged, features: Mapping[str, str]) -> dict[str, Jagged]:
+    """A batch in this form holds the features of all of a model's collections."""
+    parts = ids.to_dict()
+    if not any(name in features for name in parts):
+        raise InvalidArgument(
+            f"unknown tables {list(parts)}: this collection has {list(features)}. Map features to "
+            "tables with features="
+        )
+    return {name: part for name, part in parts.items() if name in features}

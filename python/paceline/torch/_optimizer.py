@@ -1,63 +1,90 @@
 """The optimizer that sends a model's gradients to the servers."""
 
-import math
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from functools import partial
-from typing import Any, NamedTuple
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager, suppress
+from typing import Any, NoReturn
 
-import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor, nn
 
 import paceline
+from paceline import _convert
+from paceline._errors import Error, InvalidArgument
 from paceline._table import Queries
 from paceline._worker import Reduce
-from paceline.torch._embeddings import Collection
-from paceline.torch._translate import require_unstepped, translate
+from paceline.torch._declare import Declarer
+from paceline.torch._edits import Edits
+from paceline.torch._gradients import Gradients
+from paceline.torch._groups import Groups
+from paceline.torch._inventory import shapes_of, take_inventory
+from paceline.torch._mirror import Mirror, mirror_of
+from paceline.torch._schedules import Schedules
+from paceline.torch._tally import Tally
+from paceline.torch._transfer import ids_to_host, to_host
+from paceline.torch._translate import has_state, require_unstepped
 
+# A loop may be left by an exception, which must not hang on a cluster that is down.
+_SECONDS_TO_UPDATE_AFTER_BREAK = 3.0
 
-class _Rows(NamedTuple):
-    """Rows that are trained in the current step."""
-
-    table: str
-    ids: Tensor
-    values: Tensor
+_latest: "weakref.WeakKeyDictionary[paceline.Worker, weakref.ref[Optimizer]]" = (
+    weakref.WeakKeyDictionary()
+)
 
 
 class Optimizer(torch.optim.Optimizer):
-    """Stands in for a torch.optim.SGD, Adagrad or Adam, whose formula the servers then run.
+    """Stands in for one or several torch.optim optimizers, whose formulas the servers then run.
 
-    Each parameter becomes a dense table under its name in the model, and starts from the values of
-    the first worker to get here. The model's embedding collections become sparse tables.
-    `reduction` says whether the loss is a mean or a sum over the batch. Learning-rate schedulers
-    work on it.
+    Each parameter and buffer becomes a table under its name in the model, or under that in `names`,
+    and starts from the values of the first worker to get here. `reduction` says whether the loss is
+    a mean or a sum over the batch. A restarted worker's schedulers go on from where the job's are,
+    unless `schedule` has a new name.
     """
+
+    _step_supports_amp_scaling = True  # GradScaler then calls step() after an overflow too.
 
     def __init__(
         self,
-        optimizer: torch.optim.Optimizer,
+        optimizer: torch.optim.Optimizer | Sequence[torch.optim.Optimizer],
         model: nn.Module,
         worker: paceline.Worker,
         *,
         reduction: Reduce = "mean",
         age_aware: bool = True,
+        names: Mapping[str, str] | None = None,
+        schedule: str = "",
     ) -> None:
-        require_unstepped(optimizer)
-        super().__init__(optimizer.param_groups, optimizer.defaults)
+        inner = [optimizer] if isinstance(optimizer, torch.optim.Optimizer) else list(optimizer)
+        for each in inner:
+            require_unstepped(each.state)
+        self._inner, self._groups = inner, Groups(inner, age_aware)
+        self._inventory = take_inventory(model, shapes_of(worker.tables()), names or {})
+        self._groups.check(self._inventory, model)
+        self._require_first_of(worker, model)
+        super().__init__([it for each in inner for it in each.param_groups], inner[0].defaults)
         self.worker = worker
         self.clock = 0  # Of the latest step.
-        self.ticket: paceline.Ticket | None = None  # Of the latest push.
-        self._kind, self._reduction, self._age_aware = type(optimizer), reduction, age_aware
-        self._rates = [float(group.get("initial_lr", group["lr"])) for group in self.param_groups]
-        self._rules = self._translate_groups()
-        self._observer: paceline.Observer | None = None
-        self._step: paceline.Step | None = None
-        self._rows: list[_Rows] = []
-        self._examples, self._loss = 0, 0.0
-        self._dense = self._declare(model)
-        self._loaded = self._edit_counts()
+        self._reduction, self._has_looped, self._loop = reduction, False, object()
+        self._declarer = Declarer(worker, reduction, self._groups.rule_of)
+        self._declarer.declare(self._inventory)
+        observer = paceline.observe(worker.job)
+        self._mirror = Mirror(model, self._inventory, observer, worker.job, follows_calls=False)
+        self._edits = Edits(self._mirror, worker)
+        self._schedules = Schedules([self, *inner], worker, schedule)
+        self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
+        self._bind()
+        self._groups.show_job_rates(worker.tables())
+        for each in inner:
+            _take_over(each)
+        _keep_groups_on_load(self)
+        self.register_state_dict_post_hook(lambda _, state: state.update(clock=self._next_clock()))
+        self.register_load_state_dict_pre_hook(lambda _, state: self._refuse_going_back(state))
+        _latest[worker] = weakref.ref(self)
+
+    @property
+    def ticket(self) -> paceline.Ticket | None:
+        """Of the latest push."""
+        return self._mirror.ticket
 
     def steps(
         self,
@@ -66,199 +93,279 @@ class Optimizer(torch.optim.Optimizer):
         micro_batches: int | None = None,
         prefetch: Callable[[Any], Mapping[str, Tensor]] | None = None,
         catch_up: bool = True,
+        trim: bool = True,
         timeout: float | None = None,
     ) -> Iterator[Any]:
         """Yields each batch, with the model's parameters freshly read. See Worker.steps.
 
+        A batch that leaves a gradient without calling step() shares its step with the next.
         `prefetch` maps a batch to its ids by table name. When the loop ends, the model holds the
         job's latest parameters.
         """
-        ahead = None if prefetch is None else lambda batch: self._queries(prefetch(batch))
-        steps = self.worker.steps(
-            batches, micro_batches=micro_batches, prefetch=ahead, catch_up=catch_up, timeout=timeout
+        self._prepare_loop(shares_data=isinstance(batches, paceline.Pass))
+        ahead = None if prefetch is None else lambda batch: _queries(prefetch(batch))
+        loop: Any = self.worker.steps(
+            batches,
+            micro_batches=micro_batches,
+            prefetch=ahead,
+            catch_up=catch_up,
+            trim=trim,
+            timeout=timeout,
         )
+        self._loop = loop
         try:
-            for step, batch in steps:
+            for step, batch in loop:
                 self._begin(step, timeout)
-                yield batch
+                if micro_batches is None:
+                    yield from self._until_stepped(batch, loop)
+                else:
+                    yield self._parts(batch)
+                    self._require_stepped()
+                self._mirror.step = None
+        except GeneratorExit:
+            if self._leave(loop) and self.ticket is not None:
+                with suppress(Error):  # The parameters are then updated when they are used.
+                    self._mirror.update(_SECONDS_TO_UPDATE_AFTER_BREAK)
+            raise
         finally:
-            self._end_step()
-        self.refresh(timeout)
+            self._leave(loop)
+        self._mirror.update(timeout)
+        self._schedules.end_epoch(self._mirror.observer)
 
-    def backward(self, loss: Tensor, examples: int) -> None:
-        """Use for loss.backward(), so that each batch or micro-batch weighs as its examples do."""
-        total = loss * examples if self._reduction == "mean" else loss
-        torch.autograd.backward(total)
-        self._examples += examples
-        self._loss += total.item()
+    def backward(
+        self, loss: Tensor, examples: int, *, new_examples: bool | None = None, **options: Any
+    ) -> None:
+        """loss.backward(**options), by which the step weighs as its examples do.
 
-    def step(self, closure: None = None, *, cursor: bytes | None = None) -> None:  # type: ignore[override]
+        Calls for the parts of a batch leave their mean in .grad. `new_examples` tells a further
+        part from a second loss on the same examples, where the batch's size does not.
+        """
+        self._tally.backward(loss, _convert.count("examples", examples), new_examples, **options)
+
+    def step(  # type: ignore[override]
+        self, closure: Callable[[], Any] | None = None, *, cursor: bytes | None = None
+    ) -> Any:
         """Pushes the gradients and ends the step. After a plain backward, all steps weigh alike."""
-        if closure is not None:
-            raise paceline.InvalidArgument(
-                "a closure is not supported: compute the loss in the loop"
-            )
-        if self._step is None:
-            raise paceline.Error(
-                "call step() once for each batch of `for batch in optimizer.steps(...)`"
-            )
-        mean_loss = self._loss / self._examples if self._examples else math.nan
-        self.ticket = self._step.push(
-            self._gradients(),
-            examples=self._examples or 1,
-            cursor=cursor,
-            lr_scale=self._lr_scale(),
-            loss=mean_loss if math.isfinite(mean_loss) else None,
-        )
-        self._end_step()
+        self._require_usable()
+        with torch.enable_grad():
+            result = None if closure is None else closure()
+        self._follow_groups()
+        if self._mirror.step is None and not self._begin_outside_loop():
+            return result
+        self._edits.refuse(moving_only=True)
+        self._push(cursor)
+        return result
 
     def zero_grad(self, set_to_none: bool = True) -> None:
-        super().zero_grad(set_to_none)
-        self._examples, self._loss = 0, 0.0
+        self._follow_groups()
+        self._gradients.zero(set_to_none)
+        self._tally.clear()
+
+    def add_param_group(self, param_group: dict[str, Any]) -> None:
+        if not hasattr(self, "worker"):  # The constructor's own calls.
+            self.param_groups.append(param_group)
+            return
+        self._inner[0].add_param_group(param_group)
+        self._follow_groups()
 
     def refresh(self, timeout: float | None = None) -> None:
         """Loads the job's latest parameters into the model, also after the worker has left."""
-        self._load(self._read(dict.fromkeys(self._dense), timeout))
+        self._mirror.refresh(timeout)
 
-    def _translate_groups(self) -> list[Any]:
-        groups = zip(self.param_groups, self._rates, strict=True)
-        return [translate(self._kind, group, lr, self._age_aware) for group, lr in groups]
+    @contextmanager
+    def paused(self, timeout: float | None = None) -> Iterator[None]:
+        """For validation: nobody waits for this worker, and the model stays at one version."""
+        with self._edits.frozen(timeout), self.worker.paused(timeout):
+            yield
 
-    def _declare(self, model: nn.Module) -> dict[str, Tensor]:
-        """Declares every table, and gives the dense ones' parameters."""
-        names = {parameter: name for name, parameter in model.named_parameters()}
-        groups = {
-            parameter: index
-            for index, group in enumerate(self.param_groups)
-            for parameter in group["params"]
-        }
-        if any(parameter not in names for parameter in groups):
-            raise paceline.InvalidArgument("the optimizer has a parameter that the model lacks")
-        dense = {names[parameter]: parameter for parameter in groups if parameter.numel()}
-        for name, parameter in dense.items():
-            if parameter.is_complex():
-                raise paceline.InvalidArgument(f"{name} is complex, but tables hold real numbers")
-            rule, size, start = (
-                self._rules[groups[parameter]],
-                parameter.numel(),
-                _to_numpy(parameter),
-            )
-            self.worker.dense(name, size, optimizer=rule, values=start, reduce=self._reduction)
-        for module in model.modules():
-            if isinstance(module, Collection):
-                self._declare_collection(module, groups.get(module.weight))
-        return dense
+    def editing(self) -> AbstractContextManager[None]:
+        """Weights and buffers that are changed in the block overwrite the job's when it ends."""
+        return self._edits.editing()
 
-    def _declare_collection(self, collection: Collection, group: int | None) -> None:
-        for name, dim in collection.dims.items():
-            self.worker.sparse(
-                name,
-                dim,
-                optimizer=collection.optimizer or self._rules[group or 0],
-                init=collection.init,
-                reduce=self._reduction,
-                expire_after=collection.expire_after,
-            )
-        if group is None and collection.optimizer:
-            group = 0
-        collection.fetch = partial(self._fetch, collection.weight, group)
+    def stop_job(self, timeout: float | None = None) -> None:
+        """Ends every worker's loops, as for early stopping. See Worker.stop_job."""
+        self.worker.stop_job(timeout)
+
+    def _prepare_loop(self, shares_data: bool) -> None:
+        self._require_usable()
+        self._follow_groups()
+        self._edits.before_loop()
+        self._groups.show_job_rates(self.worker.tables())
+        groups_have_schedule = any("initial_lr" in group for group in self.param_groups)
+        self._schedules.begin_loop(shares_data, search=groups_have_schedule or not self._has_looped)
+        self._has_looped = True
+        for each in (self, *self._inner):
+            each._opt_called = True  # type: ignore[attr-defined]  # Schedulers warn without it.
 
     def _begin(self, step: paceline.Step, timeout: float | None) -> None:
-        self._end_step()
-        for name, edits in self._edit_counts().items():
-            if edits != self._loaded[name]:
-                raise paceline.InvalidArgument(
-                    f"{name} was changed in this process, which the servers do not see: set "
-                    "weights before making the optimizer, or discard the change with refresh()"
-                )
-        self._step, self.clock = step, step.clock
-        self.zero_grad()
-        self.refresh(timeout)
+        self._edits.refuse()
+        self._gradients.clear_pushed()
+        self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
+        self._schedules.begin_step(step)
+        self.clock = step.clock
+        self._mirror.begin(step, timeout)
 
-    def _end_step(self) -> None:
-        lent = {rows.values for rows in self._rows}
-        for group in self.param_groups if lent else ():
-            group["params"] = [each for each in group["params"] if each not in lent]
-        self._step, self._rows = None, []
+    def _until_stepped(self, batch: Any, loop: Any) -> Iterator[Any]:
+        """A gradient that is left when the batches run out goes into the next loop's first step."""
+        while True:
+            self._tally.begin_batch(batch)
+            yield batch
+            if self._mirror.step is None or not self._gradients.any():
+                return
+            try:
+                batch = loop.extend()
+            except StopIteration:
+                return
 
-    def _edit_counts(self) -> dict[str, int]:
-        return {name: parameter._version for name, parameter in self._dense.items()}
+    def _parts(self, parts: Iterable[Any]) -> Iterator[Any]:
+        for index, part in enumerate(parts):
+            self._tally.begin_batch(part, is_part=index > 0)
+            yield part
 
-    def _read(self, queries: Queries, timeout: float | None = None) -> paceline.Read:
-        if self._step is not None:
-            return self._step.read(queries, timeout=timeout)
-        self._observer = self._observer or paceline.observe(self.worker.job)
-        return self._observer.read(queries, timeout=timeout)
-
-    def _load(self, read: paceline.Read) -> None:
-        with torch.no_grad():
-            for name, parameter in self._dense.items():
-                parameter.copy_(torch.from_numpy(read[name]).view_as(parameter))
-        self._loaded = self._edit_counts()
-
-    def _fetch(
-        self, weight: Tensor, group: int | None, ids: dict[str, Tensor]
-    ) -> dict[str, Tensor]:
-        """Trained rows join their group for the step, where a GradScaler or a clip finds them."""
-        read = self._read(self._queries(ids))
-        rows = {
-            name: torch.from_numpy(read[name]).to(keys.device, weight.dtype)
-            for name, keys in ids.items()
-        }
-        training = self._step is not None and torch.is_grad_enabled()
-        if training and weight.requires_grad and group is not None:
-            self._rows += [_Rows(name, ids[name], rows[name].requires_grad_()) for name in ids]
-            self.param_groups[group]["params"] += rows.values()
-        return rows
-
-    @staticmethod
-    def _queries(ids: Mapping[str, Tensor]) -> Queries:
-        return {name: keys.cpu().numpy() for name, keys in ids.items()}
-
-    def _gradients(self) -> dict[str, Any]:
-        updates: dict[str, Any] = {
-            name: _to_numpy(parameter.grad.to_dense())
-            for name, parameter in self._dense.items()
-            if parameter.grad is not None
-        }
-        ids, gradients = defaultdict(list), defaultdict(list)
-        for name, keys, rows in self._rows:
-            if rows.grad is not None:
-                ids[name].append(keys.long())
-                gradients[name].append(rows.grad)
-        for name in ids:
-            updates[name] = _join(ids[name]).cpu().numpy(), _to_numpy(_join(gradients[name]))
-        return updates
-
-    def _lr_scale(self) -> float:
-        require_unstepped(self)
-        if len(self.param_groups) != len(self._rules):
-            raise paceline.InvalidArgument(
-                "a parameter group was added: give the optimizer all groups at first, and freeze "
-                "those that start later"
+    def _require_stepped(self) -> None:
+        if self._mirror.step is not None and self._gradients.any():
+            raise InvalidArgument(
+                "with micro_batches, call step() or zero_grad() after each set of parts. To "
+                "accumulate over more batches, raise micro_batches"
             )
-        if self._translate_groups() != self._rules:
-            raise paceline.InvalidArgument(
-                "of an optimizer's options, only lr may change in training"
+
+    def _leave(self, loop: Any) -> bool:
+        """False if another loop has begun since."""
+        if self._loop is not loop:
+            return False
+        self._mirror.step, self._loop = None, object()
+        loop.close()
+        return True
+
+    def _begin_outside_loop(self) -> bool:
+        """For the rest of an accumulated gradient, or a second step on one batch."""
+        if not self._gradients.any():
+            if self._has_looped:
+                return False
+            raise Error("call step() in `for batch in optimizer.steps(...)`, after backward()")
+        self._edits.refuse()
+        self._mirror.step = next(self.worker.steps(), None)
+        return self._mirror.step is not None
+
+    def _push(self, cursor: bytes | None) -> None:
+        step, tally, buffers = self._mirror.step, self._tally, self._mirror.buffers
+        assert step is not None
+        is_scaled = hasattr(self, "found_inf")
+        overflowed = bool(getattr(self, "found_inf", False))
+        scale = getattr(self, "grad_scale", None)
+        examples = tally.examples or 1
+        factor = (examples if self._reduction == "mean" else 1) / float(scale or 1)
+        skipped = overflowed or (tally.counted and not tally.examples)
+        updates = {} if skipped else self._gradients.updates(factor)
+        lr_scale, momentum = self._groups.tunings(updates)
+        if not updates:
+            ticket = step.push(cursor=cursor)
+        else:
+            self._groups.negate_maximized(updates)
+            changed = buffers.changed(buffers.moving)
+            buffers.require_storable(changed)
+            updates |= zip(changed, to_host(list(changed.values()), examples), strict=True)
+            ticket = step.push(
+                updates | self._schedules.updates(examples),
+                examples=examples,
+                cursor=cursor,
+                lr_scale=lr_scale,
+                momentum=momentum,
+                loss=tally.mean_loss(is_scaled),
+                copy=False,
             )
-        rates = list(
-            zip((float(group["lr"]) for group in self.param_groups), self._rates, strict=True)
+            buffers.mark_synced(changed)
+        self.clock = step.clock
+        self._gradients.note_push()
+        self._mirror.note_push(ticket)
+        tally.clear()
+
+    def _follow_groups(self) -> None:
+        if not self._groups.scan():
+            return
+        try:
+            self._groups.check(self._inventory, self._mirror.model)
+            self._declarer.declare(self._inventory)
+        except BaseException:
+            self._groups.forget_scan()
+            raise
+        self._bind()
+
+    def _bind(self) -> None:
+        mirror, groups = self._mirror, self._groups
+        for weight in mirror.stand_ins:
+            if weight.tables.optimizer and not groups.has(weight):
+                self._inner[0].param_groups[0]["params"].append(weight)
+        groups.scan()
+        self.param_groups[:] = [group for each in self._inner for group in each.param_groups]
+        dense = {name: it for name, it in mirror.parameters.all.items() if groups.has(it)}
+        sparse = {table: weight for weight in mirror.stand_ins for table in weight.tables.dims}
+        groups.bind(dense | sparse, self.worker.tables())
+        mirror.parameters.moving = dense
+        self._gradients = Gradients(
+            dense,
+            trained=[weight for weight in mirror.stand_ins if groups.has(weight)],
+            others=[weight for weight in mirror.stand_ins if not groups.has(weight)],
         )
-        if any(now and not first for now, first in rates):
-            raise paceline.InvalidArgument(
-                "an lr that started at 0 cannot be scaled up: make the optimizer with its full lr"
+
+    def _require_usable(self) -> None:
+        if self._mirror.released or _latest[self.worker]() is not self:
+            raise Error(
+                "a newer Optimizer has taken this one's model or worker. To use two at once, write "
+                "Optimizer([first, second], model, worker), and call its step() alone"
             )
-        scales = [now / first for now, first in rates if first]
-        if not all(math.isclose(scale, scales[0]) for scale in scales):
-            raise paceline.InvalidArgument(
-                "a schedule must scale every group's lr by the same factor"
+        if self._mirror.is_frozen:
+            raise Error("a paused optimizer takes no steps: leave `with optimizer.paused():` first")
+
+    def _require_first_of(self, worker: paceline.Worker, model: nn.Module) -> None:
+        earlier = _latest[worker]() if worker in _latest else None
+        if earlier is None or earlier._mirror is not mirror_of(model) or earlier.ticket is None:
+            return
+        shared = any(map(earlier._groups.has, filter(self._groups.has, model.parameters())))
+        if shared and any(map(has_state, self._groups.rules())):
+            raise InvalidArgument(
+                "the servers keep the first optimizer's state, which a new one would not have. "
+                "Keep the first, and change its param_groups or call add_param_group"
             )
-        return scales[0] if scales else 1.0
+
+    def _next_clock(self) -> int:
+        return 0 if self.ticket is None else self.clock + 1
+
+    def _refuse_going_back(self, state: Mapping[str, Any]) -> None:
+        is_older = state.get("clock", 0) < self._next_clock()
+        if is_older and any(map(has_state, self._groups.rules())):
+            raise InvalidArgument(
+                "the optimizer's state is on the servers, and state_dict() has only its groups. To "
+                "go back to an earlier state, use paceline.checkpoint and paceline.restore"
+            )
 
 
-def _join(parts: list[Tensor]) -> Tensor:
-    return parts[0] if len(parts) == 1 else torch.cat(parts)
+def _queries(ids: Mapping[str, Tensor]) -> Queries:
+    on_host = ids_to_host(list(ids.values()))
+    return {table: keys.numpy() for table, keys in zip(ids, on_host, strict=True)}
 
 
-def _to_numpy(values: Tensor) -> NDArray[np.float32]:
-    return values.detach().to("cpu", torch.float32).numpy()
+def _take_over(inner: torch.optim.Optimizer) -> None:
+    def refuse(*_: object) -> NoReturn:
+        raise Error("call step() on the paceline.torch.Optimizer, not on the optimizer in it")
+
+    inner.state.clear()
+    inner.register_step_pre_hook(refuse)
+    _keep_groups_on_load(inner)
+
+
+def _keep_groups_on_load(optimizer: torch.optim.Optimizer) -> None:
+    """Loading makes new groups, but the wrapper and the wrapped must go on sharing theirs."""
+    kept: list[dict[str, Any]] = []
+
+    def before(optimizer: torch.optim.Optimizer, state: Mapping[str, Any]) -> None:
+        require_unstepped(state["state"])
+        kept[:] = optimizer.param_groups
+
+    def after(optimizer: torch.optim.Optimizer) -> None:
+        for group, loaded in zip(kept, optimizer.param_groups, strict=True):
+            group.update(loaded)
+        optimizer.param_groups = list(kept)
+
+    optimizer.register_load_state_dict_pre_hook(before)
+    optimizer.register_load_state_dict_post_hook(after)

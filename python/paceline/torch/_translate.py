@@ -1,36 +1,87 @@
 """Finds the servers' equivalent of a PyTorch optimizer."""
 
 from collections.abc import Mapping
+from dataclasses import fields, replace
 from typing import Any
 
 import torch
 
 from paceline._errors import InvalidArgument
-from paceline._options import SGD, Adagrad, Adam, Optimizer
+from paceline._options import SGD, Adagrad, Adam, AdamW, Optimizer, RMSprop, SparseAdam
 
-# Each changes the formula when it is set.
-_UNSUPPORTED = ("momentum", "nesterov", "lr_decay", "amsgrad", "maximize", "decoupled_weight_decay")
+Group = Mapping[str, Any]
+
+# The servers' options have PyTorch's names.
+_RULES: dict[type, Any] = {
+    torch.optim.SGD: SGD,
+    torch.optim.Adagrad: Adagrad,
+    torch.optim.Adam: Adam,
+    torch.optim.AdamW: AdamW,
+    torch.optim.SparseAdam: SparseAdam,
+    torch.optim.RMSprop: RMSprop,
+}
+_OPTIONS = {rule: {each.name for each in fields(rule)} - {"clip"} for rule in _RULES.values()}
+_OPTIONS[SparseAdam].remove("weight_decay")
 
 
-def require_unstepped(optimizer: torch.optim.Optimizer) -> None:
-    if any(state.get("step") for state in optimizer.state.values()):
+def require_unstepped(states: Mapping[Any, Mapping[str, Any]]) -> None:
+    if any(it.get("step") or it.get("momentum_buffer") is not None for it in states.values()):
         raise InvalidArgument(
             "the optimizer has taken steps, and the servers cannot take over its state: use a new "
             "one. A job keeps its own state, also in its checkpoints"
         )
 
 
-def translate(kind: type, group: Mapping[str, Any], lr: float, age_aware: bool) -> Optimizer:
-    """Raises ValueError rather than train with another formula than the one asked for."""
-    if kind not in (torch.optim.SGD, torch.optim.Adagrad, torch.optim.Adam):
-        raise InvalidArgument(f"the servers run SGD, Adagrad and Adam, but not {kind.__name__}")
-    for option in _UNSUPPORTED:
-        if group.get(option):
-            raise InvalidArgument(f"the servers' {kind.__name__} has no option {option}")
-    shared: dict[str, Any] = {"weight_decay": group["weight_decay"], "age_aware": age_aware}
-    if kind is torch.optim.SGD:
-        return SGD(lr, **shared)
-    if kind is torch.optim.Adam:
-        return Adam(lr, group["betas"], group["eps"], **shared)
-    start = group["initial_accumulator_value"]
-    return Adagrad(lr, eps=group["eps"], initial_accumulator_value=start, **shared)
+def translate(kind: type, group: Group, age_aware: bool) -> Optimizer:
+    """The group's formula as it is now."""
+    if kind not in _RULES:
+        known = ", ".join(each.__name__ for each in _RULES)
+        raise InvalidArgument(f"the servers run {known}, but not {kind.__name__}")
+    if group.get("differentiable"):
+        raise InvalidArgument("the servers' optimizers have no option differentiable")
+    rule = (
+        AdamW if kind is torch.optim.Adam and group.get("decoupled_weight_decay") else _RULES[kind]
+    )
+    options = {name: _plain(group[name]) for name in _OPTIONS[rule] if name in group}
+    translated: Optimizer = rule(**options | {"age_aware": age_aware})
+    return translated
+
+
+def rate_of(rule: Optimizer | None) -> float:
+    return getattr(rule, "lr", 0.0)
+
+
+def momentum_of(rule: Optimizer | None) -> float | None:
+    """What a schedule may change besides the rate. Without momentum, SGD keeps no state for it."""
+    if isinstance(rule, Adam | SparseAdam):
+        return rule.betas[0]
+    return getattr(rule, "momentum", None) or None
+
+
+def tuned(rule: Any, lr: float, momentum: float | None) -> Optimizer:
+    changes: dict[str, Any] = {"lr": lr}
+    if momentum is not None and isinstance(rule, Adam | SparseAdam):
+        changes["betas"] = momentum, rule.betas[1]
+    elif momentum is not None and momentum_of(rule) is not None:
+        changes["momentum"] = momentum
+    result: Optimizer = replace(rule, **changes)
+    return result
+
+
+def has_state(rule: Optimizer) -> bool:
+    return not isinstance(rule, SGD) or bool(rule.momentum)
+
+
+def what_moves_other_rows(rule: Optimizer) -> str | None:
+    """What makes PyTorch change a row, or its state, in a step that does not look it up."""
+    if isinstance(rule, Adam | RMSprop):
+        return type(rule).__name__
+    if isinstance(rule, SGD) and rule.momentum:
+        return "momentum"
+    return "weight decay" if rule.weight_decay else None
+
+
+def _plain(option: Any) -> Any:
+    if isinstance(option, tuple | list):
+        return tuple(map(float, option))
+    return option if isinstance(option, bool) else float(option)

@@ -1,0 +1,101 @@
+"""Moves a model's own embeddings to the servers."""
+
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+import torch
+from torch import Tensor, nn
+
+from paceline._errors import InvalidArgument
+from paceline._options import Initializer, Normal, Optimizer
+from paceline.torch._names import plain_name
+from paceline.torch._stand_in import MAX_NORM_ADVICE, StandIn
+from paceline.torch._tables import Tables
+
+Model = TypeVar("Model", bound=nn.Module)
+Embedding = nn.Embedding | nn.EmbeddingBag
+Pieces = Iterable[tuple[Any, Any]]
+
+
+@dataclass
+class Conversion:
+    """What convert leaves on a module. Its weight stays here until the model meets a job."""
+
+    sparse_updates: bool = False
+    optimizer: Optimizer | None = None
+    options: dict[str, Any] = field(default_factory=dict)
+    pieces: Pieces | None = None
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "pieces": None}
+
+
+def convert(
+    model: Model,
+    *,
+    sparse_updates: bool | Collection[str] = False,
+    exclude: Collection[str] = (),
+    init: Initializer | Mapping[str, Initializer] | None = None,
+    values: Mapping[str, Pieces] | None = None,
+    optimizer: Optimizer | None = None,
+    **options: Any,
+) -> Model:
+    """Moves every nn.Embedding and nn.EmbeddingBag to the servers, in place, and gives the model.
+
+    Call it before making the optimizer, which uploads the weights. Modules are named as in
+    named_modules(), and those in `exclude` stay dense.
+
+    The servers update only the rows of a batch. If the optimizer would move others too,
+    `sparse_updates` must accept the difference, for all modules or for those that it names.
+
+    A module on the meta device starts from `init`, by default N(0, 1), except for the rows in its
+    `values`, which are (ids, rows) pieces. `optimizer` replaces its group's formula, and `options`
+    such as expire_after are those of Worker.sparse.
+    """
+    embeddings = {
+        plain_name(name): module
+        for name, module in model.named_modules(remove_duplicate=False)
+        if isinstance(module, Embedding) and "weight" in module._parameters
+    }
+    accepted = set(embeddings if sparse_updates is True else sparse_updates or ())
+    inits = init if isinstance(init, Mapping) else {}
+    values = values or {}
+    if unknown := sorted({*accepted, *exclude, *inits, *values} - set(embeddings)):
+        raise InvalidArgument(f"{unknown} are not among the model's embeddings, {list(embeddings)}")
+    excluded = {id(embeddings[name].weight) for name in exclude}
+    chosen = {name: each for name, each in embeddings.items() if id(each.weight) not in excluded}
+    if isinstance(init, Initializer) and not any(each.weight.is_meta for each in chosen.values()):
+        inits = dict.fromkeys(chosen, init)
+    for name, module in chosen.items():
+        if module.max_norm is not None:
+            raise InvalidArgument(f"{name}: {MAX_NORM_ADVICE}")
+        if not module.weight.is_meta and (name in inits or name in values):
+            raise InvalidArgument(
+                f"{name} has weights of its own: init and values are for the meta device. Set "
+                "these with nn.init"
+            )
+    for name, module in chosen.items():
+        conversion = Conversion(name in accepted, optimizer, options, values.get(name))
+        vars(module)["_conversion"] = conversion
+        if module.weight.is_meta:
+            _replace_meta(model, module, inits.get(name) if isinstance(init, Mapping) else init)
+    return model
+
+
+def conversion_of(module: nn.Module) -> Conversion | None:
+    return vars(module).get("_conversion")
+
+
+def _replace_meta(model: nn.Module, module: Embedding, init: Initializer | None) -> None:
+    old, padded = module.weight, module.padding_idx is not None
+    # The constructor writes once, and once more to zero the padding.
+    if init is None and old._version <= 1 + padded:
+        init = Normal()
+    count, dim = old.shape
+    empty = nn.Parameter(torch.empty(0, dtype=old.dtype, device="cpu"), old.requires_grad)
+    new: Tensor = StandIn.take_over(empty, Tables({"weight": dim}, init, count))
+    if module.padding_idx is not None:
+        new[module.padding_idx] = 0
+    for each in model.modules():
+        each._parameters.update({key: empty for key, it in each._parameters.items() if it is old})

@@ -1,0 +1,101 @@
+"""Declares a model's tables."""
+
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor
+
+import paceline
+from paceline._errors import InvalidArgument
+from paceline._options import Optimizer
+from paceline._worker import Reduce
+from paceline.torch._inventory import Converted, Inventory
+from paceline.torch._stand_in import StandIn
+from paceline.torch._tables import Tables
+from paceline.torch._transfer import to_host
+from paceline.torch._translate import momentum_of, rate_of, tuned
+
+
+class Rule(NamedTuple):
+    optimizer: Optimizer
+    trained: bool  # Otherwise `optimizer` is only a guess at a group that may be added later.
+
+
+class Declarer:
+    """Only a table that is new takes the model's values."""
+
+    def __init__(
+        self, worker: paceline.Worker, reduction: Reduce, rule_of: Callable[[Tensor], Rule]
+    ) -> None:
+        self._worker, self._reduction, self._rule_of = worker, reduction, rule_of
+        self._stored: Mapping[str, paceline.TableInfo] = {}
+
+    def declare(self, inventory: Inventory) -> None:
+        self._stored = self._worker.tables()
+        for name, parameter in inventory.parameters.items():
+            if rule := self._rule(name, parameter):
+                self._dense(name, parameter, optimizer=rule, reduce=self._reduction)
+        for name, slot in inventory.buffers.items():
+            self._dense(name, slot.get(), optimizer=paceline.Mean())
+        for name, converted in inventory.converted.items():
+            self._converted(name, converted)
+        for weight in inventory.collections:
+            tables = weight.tables
+            for name in tables.dims:
+                rows = tables.starting_rows(name) if name in tables.held else None
+                self._sparse(name, weight, tables, rows)
+
+    def _dense(self, name: str, tensor: Tensor, **options: Any) -> None:
+        values = None if name in self._stored else to_host([tensor])[0]
+        self._worker.dense(name, tensor.numel(), values=values, **options)
+
+    def _converted(self, name: str, converted: Converted) -> None:
+        weight, conversion = converted.weight, converted.conversion
+        if isinstance(weight, StandIn) and not weight.shared.was_whole:
+            tables = converted.stand_in(name).tables
+            return self._sparse(name, weight, tables, _given_rows(name, tables, conversion.pieces))
+        count, dim = weight.shape
+        tables = Tables({name: dim}, paceline.Constant(), count, conversion.optimizer)
+        tables.options = conversion.options
+        return self._sparse(name, weight, tables, _own_rows(name, tables, weight))
+
+    def _sparse(self, name: str, weight: Tensor, tables: Tables, rows: Any) -> None:
+        rule = tables.optimizer or self._rule(name, weight)
+        if rule is None:
+            return
+        stored = self._stored.get(name)
+        self._worker.sparse(
+            name,
+            tables.dims[name],
+            optimizer=rule,
+            init=stored.init if stored else tables.initializer(name),
+            values=rows,
+            reduce=self._reduction,
+            **tables.options,
+        )
+
+    def _rule(self, name: str, weight: Tensor) -> Optimizer | None:
+        """None if the table will do as it is. Each push sets the rate and the momentum anyway."""
+        rule, trained = self._rule_of(weight)
+        if name not in self._stored:
+            return rule
+        declared = self._stored[name].optimizer
+        return tuned(rule, rate_of(declared), momentum_of(declared)) if trained else None
+
+
+def _own_rows(name: str, tables: Tables, weight: Tensor) -> Iterator[tuple[Any, Any]]:
+    values = weight.detach()
+    for piece in tables.pieces(name, len(values)):
+        rows = values[piece].to("cpu", torch.float32)
+        yield torch.arange(piece.start, piece.start + len(rows)).numpy(), rows.numpy()
+
+
+def _given_rows(name: str, tables: Tables, pieces: Any) -> Iterator[tuple[Any, Any]]:
+    if name in tables.held:
+        yield from tables.starting_rows(name)
+    for ids, rows in pieces or ():
+        ids = torch.as_tensor(ids).cpu()
+        if len(ids) and not 0 <= ids.min() <= ids.max() < (tables.count or 0):
+            raise InvalidArgument(f"the values of {name} have ids beyond its {tables.count} rows")
+        yield ids.numpy(), to_host([torch.as_tensor(rows)])[0]

@@ -1,0 +1,173 @@
+"""Follows an optimizer's parameter groups, and says at what rate each table is trained."""
+
+import logging
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch import Tensor
+
+import paceline
+from paceline._errors import InvalidArgument
+from paceline._options import Optimizer
+from paceline.torch._declare import Rule
+from paceline.torch._inventory import Inventory
+from paceline.torch._stand_in import StandIn
+from paceline.torch._translate import (
+    momentum_of,
+    rate_of,
+    translate,
+    tuned,
+    what_moves_other_rows,
+)
+
+
+@dataclass(eq=False)
+class Group:
+    options: dict[str, Any]  # One of param_groups.
+    kind: type
+    first: Optimizer  # Its formula before any schedule.
+
+
+@dataclass
+class _Trained:
+    group: Group
+    base_rate: float  # What the group's rate is when the table's needs no scaling.
+    momentum: float | None  # As declared.
+    has_own_optimizer: bool
+
+
+class Groups:
+    def __init__(self, optimizers: Sequence[torch.optim.Optimizer], age_aware: bool) -> None:
+        self._optimizers, self._age_aware = optimizers, age_aware
+        self._groups: list[Group] = []
+        self._group_of: dict[int, Group] = {}
+        self._tables: dict[str, _Trained] = {}
+        self._unaccepted: dict[str, str] = {}  # Errors for tables that are frozen so far.
+        self._sizes: list[int] = []
+        self.scan()
+
+    def scan(self) -> bool:
+        """True if groups or parameters were added since the last call."""
+        listed = [(type(it), group) for it in self._optimizers for group in it.param_groups]
+        sizes = [len(options["params"]) for _, options in listed]
+        if sizes == self._sizes:
+            return False
+        known = {id(group.options): group for group in self._groups}
+        self._groups = [known.get(id(it)) or self._group(kind, it) for kind, it in listed]
+        self._group_of = {id(it): group for group in self._groups for it in group.options["params"]}
+        if len(self._group_of) != sum(sizes):
+            raise InvalidArgument("a parameter is in two groups or optimizers: leave it in one")
+        self._sizes = sizes
+        return True
+
+    def forget_scan(self) -> None:
+        self._sizes = []
+
+    def has(self, weight: Tensor) -> bool:
+        return id(weight) in self._group_of
+
+    def negate_maximized(self, updates: Mapping[str, Any]) -> None:
+        if any(group.options.get("maximize") for group in self._groups):
+            for name, update in updates.items():
+                if self._tables[name].group.options.get("maximize"):
+                    values = update[1] if isinstance(update, tuple) else update
+                    values *= -1
+
+    def rules(self) -> list[Optimizer]:
+        return [group.first for group in self._groups]
+
+    def rule_of(self, weight: Tensor) -> Rule:
+        group = self._group_of.get(id(weight))
+        if group is None and not isinstance(weight, StandIn):
+            dense = (it for it in self._groups if it.kind is not torch.optim.SparseAdam)
+            return Rule(next((it.first for it in dense), paceline.SGD()), trained=False)
+        return Rule((group or self._groups[0]).first, trained=group is not None)
+
+    def check(self, inventory: Inventory, model: torch.nn.Module) -> None:
+        """Refuses what the servers would not train as PyTorch does."""
+        if not self._group_of.keys() <= set(map(id, model.parameters())):
+            raise InvalidArgument(
+                "the optimizer has a parameter that the model lacks, or lacked at first. Call "
+                "convert before making the optimizer, and pass several modules as an nn.ModuleDict"
+            )
+        for name, converted in inventory.converted.items():
+            group, conversion = self._group_of.get(id(converted.weight)), converted.conversion
+            cause = group and what_moves_other_rows(group.first)
+            if cause and not conversion.sparse_updates and not conversion.optimizer:
+                module = name.removesuffix("weight").removesuffix(".")
+                self._unaccepted[name] = (
+                    f"with {cause}, PyTorch changes rows of {name} that a batch does not use, and "
+                    "the servers do not. Accept that with convert(model, sparse_updates=True), or "
+                    f"keep the table dense with convert(model, exclude=['{module}'])"
+                )
+                if converted.weight.requires_grad:
+                    raise InvalidArgument(self._unaccepted[name])
+
+    def bind(self, weights: Mapping[str, Tensor], stored: Mapping[str, paceline.TableInfo]) -> None:
+        for name, weight in weights.items():
+            if name in self._tables or (group := self._group_of.get(id(weight))) is None:
+                continue
+            own = isinstance(weight, StandIn) and weight.tables.optimizer is not None
+            table, first = stored[name], rate_of(group.first)
+            # A script that names the declared rate follows `paceline lr`. Another gets its own.
+            base = first if own or first == rate_of(table.optimizer) else table.lr
+            self._tables[name] = _Trained(group, base, momentum_of(table.optimizer), own)
+
+    def show_job_rates(self, stored: Mapping[str, paceline.TableInfo]) -> None:
+        """Puts a rate that `paceline lr` has set into param_groups."""
+        for group in self._groups:
+            tables = {
+                name: table
+                for name, table in self._tables.items()
+                if table.group is group and not table.has_own_optimizer and table.base_rate
+            }
+            factors = [stored[name].lr / table.base_rate for name, table in tables.items()]
+            if all(factor == 1 for factor in factors):
+                continue
+            alike = all(math.isclose(factor, factors[0]) for factor in factors)
+            if "initial_lr" in group.options or not alike or not factors[0]:
+                logging.getLogger("paceline").warning(
+                    "`paceline lr` multiplies the rates that param_groups shows by %s",
+                    ", ".join(sorted({f"{factor:g}" for factor in factors})),
+                )
+                continue
+            group.options["lr"] = float(f"{group.options['lr'] * factors[0]:.15g}")
+            for name, table in self._tables.items():
+                if table.group is group:
+                    table.base_rate = (
+                        stored[name].lr if name in tables else table.base_rate * factors[0]
+                    )
+
+    def tunings(self, tables: Iterable[str]) -> tuple[dict[str, float], dict[str, float]]:
+        """The lr_scale and the momentum of a push to these tables."""
+        now = {group: self._tuning(group) for group in self._groups}
+        scales, momenta = {}, {}
+        for name in tables:
+            if name in self._unaccepted:
+                raise InvalidArgument(self._unaccepted[name])
+            table = self._tables[name]
+            rate, momentum = now[table.group]
+            if rate != table.base_rate and table.base_rate:
+                scales[name] = rate / table.base_rate
+            if momentum != table.momentum and momentum is not None and not table.has_own_optimizer:
+                momenta[name] = momentum
+        return scales, momenta
+
+    def _tuning(self, group: Group) -> tuple[float, float | None]:
+        rule = translate(group.kind, group.options, self._age_aware)
+        rate, momentum = rate_of(rule), momentum_of(rule)
+        if tuned(group.first, rate, momentum) != rule:
+            raise InvalidArgument(
+                f"the optimizer began as {group.first} and is now {rule}, but only lr and a "
+                "momentum above 0 may change. For OneCycleLR, give the optimizer a momentum"
+            )
+        return rate, momentum
+
+    def _group(self, kind: type, options: dict[str, Any]) -> Group:
+        rule = translate(kind, options, self._age_aware)
+        # A rate of 0 could not be scaled up.
+        rate = float(options.get("initial_lr", options["lr"])) or 1.0
+        return Group(options, kind, tuned(rule, rate, options.get("max_momentum")))

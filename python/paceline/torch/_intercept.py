@@ -1,0 +1,92 @@
+"""What the tensor subclasses and the hooks have in common."""
+
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from typing import Any, TypeVar, cast
+
+import torch
+from torch import Tensor
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+# These say nothing of a tensor's values.
+_METADATA = frozenset(
+    {
+        "__hash__",
+        "_backward_hooks",
+        "_base",
+        "_grad",
+        "_has_compatible_shallow_copy_type",
+        "_is_view",
+        "_version",
+        "device",
+        "dtype",
+        "element_size",
+        "get_device",
+        "grad",
+        "grad_dtype",
+        "grad_fn",
+        "is_complex",
+        "is_contiguous",
+        "is_cpu",
+        "is_cuda",
+        "is_floating_point",
+        "is_leaf",
+        "is_meta",
+        "is_mkldnn",
+        "is_nested",
+        "is_quantized",
+        "is_sparse",
+        "layout",
+        "requires_grad",
+        "requires_grad_",
+        "retains_grad",
+    }
+)
+SHAPE_QUERIES = frozenset({"__len__", "dim", "ndim", "nelement", "numel", "shape", "size"})
+
+
+def name_of(function: Any) -> str:
+    """The name of a function that __torch_function__ got, or of the attribute that it accesses."""
+    name: str = function.__name__
+    return function.__self__.__name__ if name in ("__get__", "__set__", "__delete__") else name
+
+
+def is_metadata(name: str) -> bool:
+    return name in _METADATA
+
+
+def unintercepted() -> AbstractContextManager[None]:
+    """In this context, subclasses act as the plain tensors that they are made of."""
+    return cast(AbstractContextManager[None], torch._C.DisableTorchFunctionSubclass())
+
+
+def uncompiled(function: Function) -> Function:
+    """Keeps torch.compile from tracing what talks to the servers."""
+    return cast(Function, torch.compiler.disable(function))
+
+
+def substitute(value: Any, replace: Callable[[Tensor], Any]) -> Any:
+    """A call's arguments, with each tensor replaced."""
+    if isinstance(value, Tensor):
+        return replace(value)
+    if type(value) in (list, tuple):
+        return type(value)(substitute(each, replace) for each in value)
+    if type(value) is dict:
+        return {key: substitute(each, replace) for key, each in value.items()}
+    return value
+
+
+class Hook:
+    """A module's hook that does nothing in a copy of the module, which is not connected."""
+
+    def __init__(self, action: Callable[..., None] | None = None) -> None:
+        self._action = action
+
+    @uncompiled
+    def __call__(self, *arguments: object) -> None:
+        if self._action is not None:
+            self._action(*arguments)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Hook, ()

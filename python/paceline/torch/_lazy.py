@@ -1,0 +1,62 @@
+"""Parameters that are brought up to date when they are next used.
+
+In PyTorch, step() changes the parameters at once. Waiting for that here would keep a worker from
+loading its next batch meanwhile, and most loops do not look at them before the next step.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from torch import Tensor
+
+from paceline.torch._intercept import (
+    SHAPE_QUERIES,
+    is_metadata,
+    name_of,
+    uncompiled,
+    unintercepted,
+)
+
+
+class Outdated:
+    """While it is set, any use of the parameters' values first calls `update`, which clears it."""
+
+    def __init__(self, parameters: Sequence[Tensor], update: Callable[[], None]) -> None:
+        traps = {kind: _trap(kind, update) for kind in set(map(type, parameters))}
+        self._classes = [(each, type(each), traps[type(each)]) for each in parameters]
+        self._is_set = False
+
+    def __bool__(self) -> bool:
+        return self._is_set
+
+    def set(self) -> None:
+        for parameter, _, trap in self._classes:
+            parameter.__class__ = trap
+        self._is_set = True
+
+    def clear(self) -> None:
+        for parameter, own, _ in self._classes if self._is_set else ():
+            parameter.__class__ = own
+        self._is_set = False
+
+
+def _trap(kind: type[Tensor], update: Callable[[], None]) -> type[Tensor]:
+    @uncompiled
+    def intercept(_: type, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        name = name_of(function)
+        if is_metadata(name) or name in SHAPE_QUERIES:
+            with unintercepted():
+                return function(*args, **kwargs or {})
+        update()
+        return function(*args, **kwargs or {})
+
+    def after_update(method: str) -> Callable[..., Any]:
+        def call(parameter: Tensor, *arguments: Any) -> Any:
+            update()
+            return getattr(parameter, method)(*arguments)
+
+        return call
+
+    # These two would make a parameter of the trap's class.
+    copying = {method: after_update(method) for method in ("__deepcopy__", "__reduce_ex__")}
+    return type(kind.__name__, (kind,), {"__torch_function__": classmethod(intercept), **copying})

@@ -1,0 +1,222 @@
+"""Keeps a model at one version of its job, tower and rows alike."""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from typing import Any
+
+from torch import Tensor, nn
+
+import paceline
+from paceline.torch._dense import Buffers, Copies, Parameters
+from paceline.torch._exports import written_ids
+from paceline.torch._intercept import Hook
+from paceline.torch._inventory import Inventory, unwrap
+from paceline.torch._lazy import Outdated
+from paceline.torch._pin import Pin
+
+
+class Mirror:
+    """In a step, all is read through the step. Outside, all is read from one snapshot."""
+
+    def __init__(
+        self,
+        model: nn.Module,
+        inventory: Inventory,
+        observer: paceline.Observer,
+        job: str,
+        follows_calls: bool,
+    ) -> None:
+        self.model, self.observer, self._job = unwrap(model), observer, job
+        if (earlier := mirror_of(self.model)) is not None:
+            earlier.release()
+        self.parameters = Parameters(inventory.parameters)
+        self.buffers = Buffers(inventory.buffers, inventory.unstorable)
+        self.stand_ins = inventory.stand_ins()
+        self.step: paceline.Step | None = None
+        self.ticket: paceline.Ticket | None = None  # Of the latest push.
+        self.released = False
+        self._outdated = Outdated(list(inventory.parameters.values()), self.update)
+        self._pin: Pin | None = None
+        self._frozen = 0
+        self._version = -1  # Of the parameters.
+        self._hooks: list[Any] = []
+        vars(self.model)[_ATTRIBUTE] = _Link(self)
+        if follows_calls or self.stand_ins:
+            self.add_hook(self.model.register_forward_pre_hook, self._follow)
+        stored = observer.tables()
+        for weight in self.stand_ins:
+            tables = weight.tables
+            tables.source, tables.held = self, {}
+            tables.inits = {name: stored[name].init for name in tables.dims}
+        self.refresh()
+
+    @property
+    def is_frozen(self) -> bool:
+        return self._frozen > 0
+
+    def add_hook(self, register: Callable[[Any], Any], action: Callable[..., None]) -> None:
+        self._hooks.append(register(Hook(action)))
+
+    def begin(self, step: paceline.Step, timeout: float | None) -> None:
+        self.unpin()
+        self.step = step
+        self._load(step, timeout, moving_only=True)
+
+    def note_push(self, ticket: paceline.Ticket) -> None:
+        self.unpin()
+        self.step, self.ticket = None, ticket
+        for weight in self.stand_ins:
+            weight.forget_whole()
+        self._outdated.set()
+
+    def note_write(self) -> None:
+        """A snapshot from before it would undo the write here."""
+        pin, self._pin = self._pin, None
+        if pin is not None:
+            pin.release()
+        if self._frozen:
+            self._repin(kept=True)
+
+    def update(self, timeout: float | None = None) -> None:
+        """Loads what the job holds after this worker's last step, and keeps changes made here."""
+        self._load(self._newest(timeout), timeout)
+
+    def update_if_outdated(self) -> None:
+        if self._outdated:
+            self.update()
+
+    def refresh(self, timeout: float | None = None) -> None:
+        """As update, but it discards changes."""
+        for weight in self.stand_ins:
+            weight.forget_whole()
+            weight.tables.held = {}
+        self._load(self._newest(timeout), timeout, keep_changes=False)
+
+    @contextmanager
+    def frozen(self, timeout: float | None = None) -> Iterator[None]:
+        if not self._frozen:
+            self._repin(kept=True, timeout=timeout)
+        self._frozen += 1
+        try:
+            yield
+        finally:
+            self._frozen -= 1
+            self.unpin()
+
+    def changed_parameters(self, moving_only: bool = False) -> dict[str, Tensor]:
+        if self._outdated:  # Nobody has touched them.
+            return {}
+        return self.parameters.changed(
+            self.parameters.moving if moving_only else self.parameters.all
+        )
+
+    def unpin(self) -> None:
+        if self._pin is not None and not self._frozen:
+            pin, self._pin = self._pin, None
+            pin.release()
+
+    def release(self) -> None:
+        """Leaves the model to another mirror."""
+        self.unpin()
+        self._outdated.clear()
+        for hook in self._hooks:
+            hook.remove()
+        self.released = True
+
+    def rows(self, ids: Mapping[str, Tensor]) -> paceline.Read:
+        queries = {table: keys.numpy() for table, keys in ids.items()}
+        if self.step is not None and not self._frozen:
+            return self.step.read(queries)
+        try:
+            return self._pinned().read(queries)
+        except paceline.SnapshotLost:
+            if self._frozen:
+                raise
+            return self._repin(kept=False).read(queries)
+
+    def written_ids(self, tables: Iterable[str]) -> dict[str, Tensor]:
+        self.follow_once()
+        return written_ids(self._job, tables)
+
+    def follow_once(self) -> None:
+        if self.step is None:
+            self._pinned()
+
+    def _follow(self, *_: object) -> None:
+        """Each call of the model gets the newest version."""
+        if self.step is not None or self._frozen:
+            return
+        if self._pin is not None and self.observer.read({}).version != self._version:
+            self.unpin()
+        self._pinned()
+
+    def _pinned(self) -> Pin:
+        if self._pin is not None and self._pin.use():
+            return self._pin
+        return self._repin(kept=False)
+
+    def _repin(self, kept: bool, timeout: float | None = None) -> Pin:
+        self.unpin()
+        self._await_push(timeout)
+        pin = Pin(self.observer, kept, timeout)
+        try:
+            self._load(pin, timeout)
+        except BaseException:
+            pin.release()
+            raise
+        self._pin = pin
+        return pin
+
+    def _newest(self, timeout: float | None) -> "Pin | paceline.Step | paceline.Observer":
+        self.unpin()
+        if reader := self._pin or self.step:
+            return reader
+        self._await_push(timeout)
+        return self.observer
+
+    def _await_push(self, timeout: float | None) -> None:
+        # Waiting counts as having seen a drop, which the worker must report if nobody redoes it.
+        if self.ticket is not None and self.ticket._state(peek=True) == "pending":
+            with suppress(paceline.StepDropped):
+                self.ticket.wait(timeout)
+
+    def _load(
+        self,
+        reader: "Pin | paceline.Step | paceline.Observer",
+        timeout: float | None,
+        moving_only: bool = False,
+        keep_changes: bool = True,
+    ) -> None:
+        wanted: dict[Copies, list[str]] = {}
+        for copies in (self.parameters, self.buffers):
+            names = copies.moving if moving_only else copies.all
+            untouched = copies is self.parameters and self._outdated
+            changed = copies.changed(names) if keep_changes and not untouched else {}
+            wanted[copies] = [name for name in names if name not in changed]
+        queries = {name: None for names in wanted.values() for name in names}
+        read: Any = reader.read(queries, timeout=timeout)
+        self._outdated.clear()
+        for copies, names in wanted.items():
+            copies.load(read, names)
+        for weight in self.stand_ins:
+            if not weight.is_edited():
+                weight.forget_whole()
+        self._version = read.version
+
+
+_ATTRIBUTE = "_paceline_mirror"
+
+
+class _Link:
+    """A copy of the model has none."""
+
+    def __init__(self, mirror: Mirror | None = None) -> None:
+        self.mirror = mirror
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Link, ()
+
+
+def mirror_of(model: nn.Module) -> Mirror | None:
+    link: _Link = vars(unwrap(model)).get(_ATTRIBUTE, _Link())
+    return link.mirror

@@ -1,0 +1,45 @@
+"""Keeps a snapshot for as long as it is being read."""
+
+import threading
+import time
+
+import paceline
+from paceline._table import Queries
+
+# The servers keep a copy of each row that changes under a snapshot.
+_IDLE_SECONDS = 10.0
+
+
+class Pin:
+    """One version of a job. Unless it is `kept`, it lets go when nobody has read it for a while."""
+
+    def __init__(self, observer: paceline.Observer, kept: bool, timeout: float | None) -> None:
+        self._snapshot = observer.snapshot(may_be_older=True, timeout=timeout)
+        self._lock = threading.Lock()
+        self._released = threading.Event()
+        self._last_use = time.monotonic()
+        if not kept:
+            threading.Thread(target=self._release_when_idle, daemon=True).start()
+
+    def use(self) -> bool:
+        """False once it has let go."""
+        with self._lock:
+            self._last_use = time.monotonic()
+            return not self._released.is_set()
+
+    def read(self, queries: Queries, *, timeout: float | None = None) -> paceline.Read:
+        with self._lock:
+            try:
+                return self._snapshot.read(queries, timeout=timeout)
+            finally:
+                self._last_use = time.monotonic()
+
+    def release(self, if_idle_for: float = 0) -> None:
+        with self._lock:
+            if time.monotonic() - self._last_use >= if_idle_for:
+                self._released.set()
+                self._snapshot.close()
+
+    def _release_when_idle(self) -> None:
+        while not self._released.wait(_IDLE_SECONDS / 2):
+            self.release(if_idle_for=_IDLE_SECONDS)

@@ -1,0 +1,309 @@
+"""The parameter that stands for rows on the servers."""
+
+import copy
+import weakref
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor, nn
+from torch.nn import functional
+
+from paceline._errors import InvalidArgument
+from paceline.torch._init_recorder import InitRecorder
+from paceline.torch._intercept import (
+    SHAPE_QUERIES,
+    is_metadata,
+    name_of,
+    substitute,
+    uncompiled,
+    unintercepted,
+)
+from paceline.torch._row_gradients import RowGradients
+from paceline.torch._tables import Rows, Tables, signed
+from paceline.torch._transfer import ids_to_host, to_device
+
+# The most weights of a table that is read whole: in each step, and if no worker ever held it.
+MAX_WHOLE_IN_LOSS = 2**24
+MAX_WHOLE = 2**28
+
+_CASTS = frozenset({"bfloat16", "cpu", "cuda", "double", "empty_like", "float", "half", "to"})
+_STATE_MAKERS = frozenset({"full_like", "zeros_like"})  # Adagrad makes its state at once.
+
+
+class Found(NamedTuple):
+    """A table's distinct rows, where each id is among them, and where the padding is."""
+
+    places: Tensor
+    rows: Tensor
+    padding: int | None
+
+
+class Shared:
+    """What a stand-in has in common with its casts."""
+
+    def __init__(self, tables: Tables, was_whole: bool) -> None:
+        self.tables, self.was_whole = tables, was_whole
+        self.gradients = RowGradients()
+        self.whole: Tensor | None = None  # A converted table, read whole. The user may change it.
+        self.whole_as_read: Tensor | None = None
+        self.handed_out: weakref.WeakValueDictionary[int, Tensor] = weakref.WeakValueDictionary()
+
+
+class StandIn(nn.Parameter):
+    """Holds no values, and gets them when an operation needs them.
+
+    A lookup reads its rows. Anything else reads a converted embedding whole, and is refused for a
+    collection, which has no last row.
+    """
+
+    shared: Shared
+
+    @staticmethod
+    def take_over(weight: Tensor, tables: Tables, was_whole: bool = False) -> "StandIn":
+        """Works in place, so that optimizers, ties and lists of penalised weights still hold."""
+        weight.grad, weight.data = None, weight.new_empty(0)
+        weight.__class__ = StandIn
+        assert isinstance(weight, StandIn)
+        weight.shared = Shared(tables, was_whole)
+        return weight
+
+    @property
+    def tables(self) -> Tables:
+        return self.shared.tables
+
+    @property
+    def grad(self) -> Tensor | None:
+        return self.shared.gradients.joined()
+
+    @grad.setter
+    def grad(self, values: Tensor | None) -> None:
+        if values is None:
+            self.shared.gradients.clear()
+        elif (present := self.grad) is not None and present.shape == values.shape:
+            present.copy_(values)
+        else:
+            raise InvalidArgument(
+                "a table's .grad comes from backward(). It can be scaled in place, but not replaced"
+            )
+
+    @uncompiled
+    def look_up(self, ids: Mapping[str, Tensor], padding: int | None = None) -> dict[str, Found]:
+        """Reads each distinct id once, and all tables together."""
+        with unintercepted():
+            device, dtype, trained = self.device, self.dtype, self.requires_grad
+        on_host = ids_to_host([signed(part) for part in ids.values()])
+        distinct = [torch.unique(part, return_inverse=True) for part in on_host]
+        keys = {table: part for table, (part, _) in zip(ids, distinct, strict=True)}
+        rows = to_device(list(self._fetch(keys).values()), device, dtype)
+        places = to_device([part for _, part in distinct], device, torch.int64)
+        found = {}
+        for (table, part), place, values in zip(keys.items(), places, rows, strict=True):
+            at = None if padding is None else _place_of(padding, part)
+            if trained and torch.is_grad_enabled():
+                self.shared.gradients.track(table, part, values, at)
+            found[table] = Found(place, values, at)
+        return found
+
+    def take_edits(self) -> dict[str, Rows]:
+        """The tables that were changed here. They follow the job again afterwards."""
+        whole, as_read = self.shared.whole, self.shared.whole_as_read
+        if whole is None or as_read is None:
+            return self.tables.take_edits()
+        self.forget_whole()
+        if torch.equal(whole, as_read):
+            return {}
+        return dict.fromkeys(self.tables.dims, (torch.arange(len(whole)), whole.cpu().float()))
+
+    def is_edited(self) -> bool:
+        whole, as_read = self.shared.whole, self.shared.whole_as_read
+        if whole is None or as_read is None:
+            return bool(self.tables.held)
+        return not torch.equal(whole, as_read)
+
+    def forget_whole(self) -> None:
+        self.shared.whole = self.shared.whole_as_read = None
+
+    def __repr__(self) -> str:  # type: ignore[override]
+        return f"<the rows of {', '.join(self.tables.dims)}>"
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> Any:
+        make, arguments = self.__reduce_ex__(0)
+        return memo.setdefault(id(self), make(*copy.deepcopy(arguments, memo)))
+
+    def __reduce_ex__(self, _: Any) -> Any:
+        """A copy keeps the rows as they are now."""
+        if self._can_be_whole():
+            return nn.Parameter, (self._whole().to(self.device, self.dtype), self.requires_grad)
+        with unintercepted():
+            return _rebuild, (self.detach(), self.requires_grad, self.tables)
+
+    @classmethod
+    @uncompiled
+    def __torch_function__(  # type: ignore[override]
+        cls, function: Any, _: Any, args: tuple[Any, ...] = (), kwargs: Any = None
+    ) -> Any:
+        name, kwargs = name_of(function), kwargs or {}
+        if is_metadata(name) or name in _STATE_MAKERS:
+            with unintercepted():
+                return function(*args, **kwargs)
+        if function in (functional.embedding, functional.embedding_bag):
+            return _embed(function, *args, **kwargs)
+        first = args[0] if args else kwargs.get("tensor")
+        if isinstance(first, StandIn):
+            result = first._apply_as_first(name, function, args[1:], kwargs)
+            if result is not NotImplemented:
+                return result
+        args, kwargs = substitute((args, kwargs), _values_of)
+        return function(*args, **kwargs)
+
+    def _apply_as_first(self, name: str, function: Any, args: Any, kwargs: Any) -> Any:
+        """What needs no whole table, or must not be given a differentiable one."""
+        if name in SHAPE_QUERIES:
+            return function(torch.empty(self._shape(), device="meta"), *args, **kwargs)
+        if name in _CASTS:
+            with unintercepted():
+                cast = function(self, *args, **kwargs)
+                return self if cast is self else self._sibling(cast, self.requires_grad)
+        if name == "data" and args:
+            return self._set_data(args[0])
+        if name.startswith("register_") or name == "retain_grad":
+            raise InvalidArgument(f"{self} take no {name}: apply it to the rows that you look up")
+        if name in ("data", "detach"):
+            return self._detached()
+        if self.tables.source is None and not self.tables.loaded:
+            return self._initialize(name, function, args, kwargs)
+        if name == "copy_" and self.shared.handed_out.get(id(args[0])) is args[0]:
+            return self  # In PyTorch a state_dict() that was not copied follows the weights.
+        if name == "__getitem__" and self.tables.count and _is_ids(args[0]):
+            return _embed(functional.embedding, args[0] + self._shape()[0] * (args[0] < 0), self)
+        return NotImplemented
+
+    def _initialize(self, name: str, function: Any, args: Any, kwargs: Any) -> Any:
+        recorder = InitRecorder(self.tables, self._shape())
+        if name in ("__getitem__", "__setitem__") and isinstance(args[0], int):
+            return function(self._starting_row(args[0]), slice(None), *args[1:])
+        if "tensor" in kwargs:
+            function(**{**kwargs, "tensor": recorder})
+        else:
+            getattr(recorder, name)(*args, **kwargs)
+        return self
+
+    def _starting_row(self, index: int) -> Tensor:
+        """For scripts that set the padding's row themselves."""
+        if len(self.tables.dims) != 1:
+            raise InvalidArgument(f"{self} are of several tables: give their rows with values=")
+        ((table, dim),) = self.tables.dims.items()
+        index += (self.tables.count or 0) * (index < 0)
+        ids, rows = self.tables.contents()[table]
+        if index not in ids:
+            ids, rows = (
+                torch.cat([ids, torch.tensor([index])]),
+                torch.cat([rows, torch.zeros(1, dim)]),
+            )
+            self.tables.hold(table, ids, rows)
+        ids, rows = self.tables.held[table]
+        return rows[_place_of(index, ids)]
+
+    def _set_data(self, values: Tensor) -> None:
+        if isinstance(values, StandIn) and values.shared is self.shared:
+            with unintercepted():
+                self.data = values.data
+        else:
+            self._whole().copy_(values.detach())
+
+    def _detached(self) -> Tensor:
+        if not self._can_be_whole():
+            with unintercepted():
+                return self._sibling(self, requires_grad=False)
+        values = self._whole().to(self.device, self.dtype).detach()
+        self.shared.handed_out[id(values)] = values
+        return values
+
+    def _sibling(self, empty: Tensor, requires_grad: bool) -> "StandIn":
+        sibling = StandIn(empty.detach(), requires_grad)
+        sibling.shared = self.shared
+        return sibling
+
+    def _shape(self) -> torch.Size:
+        return torch.Size((self.tables.count or 0, max(self.tables.dims.values(), default=0)))
+
+    def _can_be_whole(self) -> bool:
+        fits = self.shared.was_whole or self._shape().numel() <= MAX_WHOLE
+        readable = self.tables.source is not None or self.tables.loaded
+        return self.tables.count is not None and fits and readable
+
+    def _whole(self) -> Tensor:
+        shared, tables = self.shared, self.tables
+        if not self._can_be_whole():
+            raise InvalidArgument(
+                f"{self} cannot be used as one tensor. For a penalty, use the optimizer's "
+                "weight_decay or the rows that you look up, and leave this parameter out. Set "
+                "starting values before making the optimizer, and save with paceline.export"
+            )
+        if tables.source is not None:
+            tables.source.follow_once()
+        if shared.whole is None:
+            rows = tables.fetch_many(*tables.dims, torch.arange(self._shape()[0]))
+            shared.whole_as_read = rows.to(self.device, self.dtype)
+            shared.whole = shared.whole_as_read.clone()
+        return shared.whole
+
+    def _fetch(self, ids: dict[str, Tensor]) -> dict[str, Tensor]:
+        count = self.tables.count
+        if count is not None:
+            ((table, keys),) = ids.items()
+            if len(keys) and not 0 <= keys[0] <= keys[-1] < count:
+                raise IndexError(f"{table} has {count} rows, but got ids {keys[0]} to {keys[-1]}")
+            if self.shared.whole is not None:
+                return {table: self.shared.whole[keys].cpu()}
+        return self.tables.fetch(ids)
+
+
+def _values_of(weight: Tensor) -> Tensor:
+    if not isinstance(weight, StandIn):
+        return weight
+    trained = weight.requires_grad and torch.is_grad_enabled()
+    if trained and weight.numel() > MAX_WHOLE_IN_LOSS:
+        raise InvalidArgument(
+            f"{weight} are over {MAX_WHOLE_IN_LOSS} weights, too many to read in each step. For a "
+            "penalty, use weight_decay or the rows that you look up. Otherwise write "
+            "`weight.detach()`, or keep the table dense with convert(model, exclude=[...])"
+        )
+    whole = weight._whole().to(weight.device, weight.dtype)
+    if not trained:
+        return whole
+    (table,) = weight.tables.dims
+    return weight.shared.gradients.track(table, torch.arange(len(whole)), whole.detach())
+
+
+def _embed(function: Callable[..., Tensor], ids: Tensor, weight: Tensor, **options: Any) -> Tensor:
+    if not isinstance(weight, StandIn) or len(weight.tables.dims) != 1:
+        raise InvalidArgument(f"{function.__name__} needs one table: call the collection instead")
+    if options.get("max_norm") is not None:
+        raise InvalidArgument(MAX_NORM_ADVICE)
+    padding = options.get("padding_idx")
+    if padding is not None and padding < 0:
+        padding += weight.tables.count or 0
+    (found,) = weight.look_up(dict.fromkeys(weight.tables.dims, ids), padding).values()
+    options.update(padding_idx=found.padding, sparse=False)
+    return function(found.places, found.rows, **options)
+
+
+MAX_NORM_ADVICE = (
+    "max_norm rewrites rows as they are looked up, which the servers do not do. Leave it out, and "
+    "write `rows.renorm(2, 0, max_norm)` on what you look up"
+)
+
+
+def _rebuild(empty: Tensor, requires_grad: bool, tables: Tables) -> StandIn:
+    return StandIn.take_over(nn.Parameter(empty, requires_grad), tables)
+
+
+def _is_ids(index: object) -> bool:
+    return isinstance(index, Tensor) and index.dtype in (torch.int32, torch.int64)
+
+
+def _place_of(key: int, keys: Tensor) -> int | None:
+    at = int(torch.searchsorted(keys, key))
+    return at if at < len(keys) and keys[at] == key else None

@@ -1,0 +1,207 @@
+"""A converted model's embeddings do all that they did before."""
+
+import copy
+import io
+
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+from torch.testing import assert_close
+from torch_support import IDS, assert_alike, lockstep_job, lone_worker, sgd, train  # noqa: F401
+
+import paceline
+import paceline.torch as pt
+
+HUGE = 10**11
+
+
+def small(**options):
+    torch.manual_seed(0)
+    return nn.Sequential(nn.Embedding(6, 3, **options), nn.Linear(3, 2))
+
+
+class Uses(nn.Module):
+    def __init__(self, use):
+        super().__init__()
+        self.use, self.table, self.out = use, nn.Embedding(6, 3), nn.Linear(3, 6)
+
+    def forward(self, ids):
+        return self.use(self, ids)
+
+
+def test_rows_are_sparse_tables_named_as_their_parameters(worker):
+    model = pt.convert(small())
+    pt.Optimizer(sgd(model), model, worker)
+    shapes = {name: (table.dim, table.size) for name, table in worker.tables().items()}
+    assert shapes == {"0.weight": (3, 0), "1.weight": (0, 6), "1.bias": (0, 2)}
+    assert model[0].weight.shape == (6, 3)
+    assert sum(each.numel() for each in model.parameters()) == 26
+    for wrong in (6, -1):
+        with pytest.raises(IndexError, match="has 6 rows"):
+            model(torch.tensor([wrong]))
+
+
+@pytest.mark.parametrize(
+    "options", [{"padding_idx": 1}, {"scale_grad_by_freq": True}, {"dtype": torch.float32}]
+)
+def test_options(worker, options):
+    assert_alike(worker, small(**options))
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        lambda model, ids: model.table.weight[ids - 2],
+        lambda model, ids: model.table.weight[:2] * model.table(ids.int())[0],
+        lambda model, ids: model.table(ids) @ model.table.weight.T,
+        lambda model, ids: functional.embedding(ids, model.table.weight, padding_idx=-3),
+        lambda model, ids: model.table(ids[:0]).sum() + model.table(ids[1]),
+        lambda model, ids: torch.utils.checkpoint.checkpoint(model.table, ids, use_reentrant=False),
+    ],
+)
+def test_the_weight_may_be_used_directly(worker, use):
+    assert_alike(worker, Uses(use))
+
+
+def test_an_embedding_may_be_tied_to_an_output_layer(worker):
+    model = Uses(lambda model, ids: model.out(model.table(ids)))
+    model.out.weight = model.table.weight
+    assert_alike(worker, model)
+
+
+def test_a_pretrained_table_stays_frozen_under_any_optimizer(worker):
+    model = nn.Sequential(nn.Embedding.from_pretrained(torch.randn(6, 3)), nn.Linear(3, 2))
+    assert_alike(worker, model, make_optimizer=lambda it: torch.optim.AdamW(it.parameters()))
+
+
+def test_weights_may_be_set_until_the_first_step(worker):
+    def script(model, optimizer):
+        nn.init.eye_(model[0].weight)
+        model[0].weight.data[1] = 5
+        model[1].bias.data.fill_(0.5)
+        model.double().float()
+        train(model, optimizer)
+        return model[0].weight.cpu().detach().numpy()
+
+    assert_alike(worker, small(), script)
+
+
+def test_a_copy_of_the_model_is_plain_pytorch(worker):
+    def script(model, optimizer):
+        train(model, optimizer)
+        file = io.BytesIO()
+        torch.save(model, file)
+        file.seek(0)
+        copies = [copy.deepcopy(model), torch.load(file, weights_only=False)]
+        train(model, optimizer)
+        for each in copies:
+            train(each, sgd(each), steps=1)
+        return [each(IDS) for each in copies]
+
+    assert_alike(worker, small(), script)
+
+
+@pytest.mark.parametrize(
+    ("kind", "options", "cause"),
+    [
+        (torch.optim.Adam, {}, "Adam"),
+        (torch.optim.RMSprop, {}, "RMSprop"),
+        (torch.optim.SGD, {"momentum": 0.9}, "momentum"),
+        (torch.optim.Adagrad, {"weight_decay": 0.1}, "weight decay"),
+    ],
+)
+def test_updating_only_a_batchs_rows_must_be_accepted(worker, kind, options, cause):
+    model = pt.convert(small())
+    with pytest.raises(ValueError, match=f"with {cause}, .*sparse_updates=True"):
+        pt.Optimizer(kind(model.parameters(), **options), model, worker)
+    assert not worker.tables()
+    before = pt.convert(model, sparse_updates=["0"])[0].weight.detach().clone()
+    train(model, pt.Optimizer(kind(model.parameters(), **options), model, worker))
+    assert (model[0].weight != before).any(1).tolist() == [True, True, False, True, False, False]
+
+
+def test_unfreezing_needs_the_same_acceptance(worker):
+    model = pt.convert(small(_freeze=True))
+    optimizer = pt.Optimizer(torch.optim.Adam(model.parameters()), model, worker)
+    model.requires_grad_()
+    with pytest.raises(ValueError, match="sparse_updates"):
+        train(model, optimizer)
+
+
+def test_what_cannot_be_converted_is_refused(worker):
+    with pytest.raises(ValueError, match="renorm"):
+        pt.convert(small(max_norm=1))
+    with pytest.raises(ValueError, match="not among the model's embeddings"):
+        pt.convert(small(), exclude=["1"])
+    with pytest.raises(ValueError, match="weights of its own"):
+        pt.convert(small(), init=paceline.Constant())
+    rows = torch.zeros(6, 3)
+    twins = nn.ModuleList(nn.Embedding.from_pretrained(rows, freeze=False) for _ in range(2))
+    with pytest.raises(ValueError, match="one memory"):
+        pt.Optimizer(sgd(pt.convert(twins)), twins, worker)
+
+
+def test_a_gradient_cannot_be_indexed_by_id(worker):
+    model = pt.convert(small())
+    for _ in pt.Optimizer(sgd(model), model, worker).steps([0]):
+        model(IDS).sum().backward()
+        with pytest.raises(ValueError, match="cannot be indexed"):
+            model[0].weight.grad.data[3] = 0
+        with pytest.raises(ValueError, match="no register_hook"):
+            model[0].weight.register_hook(print)
+
+
+def test_a_table_on_the_meta_device_may_be_larger_than_any_worker(worker, tmp_path):
+    with torch.device("meta"):
+        model = nn.Sequential(nn.Embedding(HUGE, 8, padding_idx=0), nn.Linear(8, 1))
+    pieces = (([HUGE - index], torch.full((1, 8), index)) for index in (1, 2))
+    pt.convert(model, values={"0": pieces}).to_empty(device="cpu")
+    model[1].reset_parameters()
+    optimizer = pt.Optimizer(torch.optim.Adagrad(model.parameters(), 0.1), model, worker)
+    ids = torch.tensor([0, HUGE - 1, HUGE - 2, *range(1, 500)])
+    rows = model[0](ids).detach()
+    assert rows[:3, 0].tolist() == [0, 1, 2]
+    assert rows[3:].std().item() == pytest.approx(1, abs=0.1)
+
+    plain = nn.Sequential(nn.Embedding(4, 8, padding_idx=0), copy.deepcopy(model[1]))
+    plain[0].weight.data = model[0](torch.arange(4)).detach()
+    train(plain, torch.optim.Adagrad(plain.parameters(), 0.1))
+    train(model, optimizer)
+    assert_close(model(IDS), plain(IDS))
+    with pytest.raises(ValueError, match="too many to read in each step"):
+        model[0].weight.square()
+    with pytest.raises(ValueError, match=r"paceline\.export"):
+        model.state_dict()
+
+    paceline.export(tmp_path / "model", worker.job)
+    fresh = pt.convert(nn.Sequential(nn.Embedding(HUGE, 8, device="meta"), nn.Linear(8, 1)))
+    pt.load(fresh, tmp_path / "model")
+    assert_close(fresh(ids), model(ids))
+
+
+@pytest.mark.parametrize(
+    ("initialize", "init"),
+    [
+        (lambda it: nn.init.normal_(it.weight, 1, 0.1), paceline.Normal(0.1, mean=1)),
+        (lambda it: it.weight.data.uniform_(-1, 1), paceline.Uniform(-1, 1)),
+        (lambda it: nn.init.xavier_uniform_(it.weight), paceline.Uniform(-0.5, 0.5)),
+        (lambda it: nn.init.kaiming_normal_(it.weight), paceline.Normal(0.5)),
+        (lambda it: nn.init.constant_(it.weight, 2), paceline.Constant(2)),
+        (lambda it: it.reset_parameters(), paceline.Normal()),
+    ],
+)
+def test_nn_init_sets_how_the_servers_draw_rows(worker, initialize, init):
+    model = pt.convert(nn.Embedding(16, 8, device="meta"))
+    initialize(model)
+    pt.Optimizer(sgd(model), model, worker)
+    assert_close(model.weight.detach().numpy(), paceline.initial_rows("weight", 8, init, range(16)))
+
+
+def test_initial_values_that_the_meta_device_lost_are_asked_for(worker):
+    model = nn.Embedding(16, 8, device="meta")
+    nn.init.normal_(model.weight, std=0.01)
+    with pytest.raises(ValueError, match="init=paceline"):
+        pt.Optimizer(sgd(pt.convert(model)), model, worker)
+    with pytest.raises(ValueError, match="values="):
+        nn.init.trunc_normal_(model.weight)

@@ -1,0 +1,114 @@
+"""A job's weights are found again, whichever release made them and however the model is wrapped."""
+
+import tarfile
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+from torch.testing import assert_close
+from torch_story import STEPS, WRAPPERS, Model, loss_of
+from torch_support import IDS, Table, lockstep_job, lone_worker, sgd, train  # noqa: F401
+
+import paceline
+import paceline.torch as pt
+
+
+@pytest.mark.filterwarnings("ignore:Sparse invariant checks")
+@pytest.mark.parametrize(
+    ("then", "now"),
+    [("plain", "compiled"), ("compiled", "plain"), ("parallel", "plain"), ("parallel", "parallel")],
+)
+def test_a_checkpoint_of_0_1_0_trains_on_as_pytorch_would(job, tmp_path, then, now):
+    with tarfile.open(Path(__file__).with_name("torch-0.1.0.tar.xz")) as tar:
+        tar.extractall(tmp_path, filter="data")
+    paceline.restore(tmp_path / then, job)
+    users = nn.Embedding.from_pretrained(torch.full((20, 2), 0.5), freeze=False, sparse=True)
+    plain = Model(users).start()
+    dense = [*plain.hours.parameters(), *plain.tower.parameters()]
+    optimizers = torch.optim.Adam(dense, 0.05), torch.optim.SparseAdam(users.parameters(), 0.05)
+    for step in range(2 * STEPS):
+        plain.zero_grad()
+        loss_of(plain, step).backward()
+        for optimizer in optimizers:
+            optimizer.step()
+
+    model = WRAPPERS[now](pt.convert(Model()))
+    with paceline.connect(job) as worker:
+        optimizer = pt.Optimizer(torch.optim.Adam(model.parameters(), 0.05), model, worker)
+        for step in optimizer.steps(range(STEPS, 2 * STEPS)):
+            optimizer.backward(loss_of(model, step), 3)
+            optimizer.step()
+    assert_close(model(torch.arange(20)), plain(torch.arange(20)), atol=1e-5, rtol=0)
+
+
+def tower():
+    return nn.Sequential(nn.Embedding(4, 2), nn.Linear(2, 2), nn.Linear(2, 2))
+
+
+def trained(model, worker, steps=3, **options):
+    optimizer = pt.Optimizer(sgd(pt.convert(model)), model, worker, **options)
+    train(model, optimizer, steps)
+    return model(IDS)
+
+
+@pytest.mark.parametrize("depths", [(0, 1), (2, 0), (1, 2)])
+def test_a_wrapper_may_come_or_go(worker, depths):
+    def wrapped(depth):
+        return nn.Sequential(wrapped(depth - 1)) if depth else tower()
+
+    assert_close(trained(wrapped(depths[0]), worker), trained(wrapped(depths[1]), worker, steps=0))
+
+
+def test_a_renamed_layer_must_be_matched_by_hand(worker):
+    def named(name):
+        model = nn.Sequential(nn.Embedding(4, 2))
+        model.add_module(name, nn.Linear(2, 1, bias=False))
+        return model
+
+    expected = trained(named("old"), worker)
+    with pytest.raises(ValueError, match=r"names=\{'new.weight': 'old.weight'\}"):
+        trained(named("new"), worker, steps=0)
+    assert_close(trained(named("new"), worker, 0, names={"new.weight": "old.weight"}), expected)
+
+
+def test_a_model_may_grow_a_layer(worker):
+    expected = trained(tower(), worker)
+    grown = tower().append(nn.Linear(2, 2))
+    trained(grown, worker, steps=0)
+    assert_close(grown[:3](IDS), expected)
+
+
+def test_frozen_weights_and_buffers_of_every_type_come_back(worker):
+    def make():
+        model = tower().insert(2, nn.BatchNorm1d(2, momentum=None))
+        model[1].requires_grad_(False)
+        model.register_buffer("mask", torch.rand(3) < 0.5)
+        model.register_buffer("order", torch.randperm(2**17))
+        model.register_buffer("constant", torch.tensor([-torch.inf, 0]))
+        model.register_buffer("offsets", torch.tensor([2**40 + 1]))
+        trainable = [each for each in model.parameters() if each.requires_grad]
+        return model, pt.Optimizer(torch.optim.SGD(trainable, 0.1), model, worker)
+
+    model, optimizer = make()
+    train(model, optimizer)
+    expected = model.state_dict()
+    assert expected["2.num_batches_tracked"] == 3
+    assert_close(make()[0].state_dict(), expected)
+
+
+def test_a_buffer_that_a_table_would_spoil_must_not_change(worker):
+    model = tower()
+    model.register_buffer("seen", torch.tensor(2**40))
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    model.seen += 1
+    with pytest.raises(ValueError, match="persistent=False"):
+        train(model, optimizer)
+
+
+def test_two_tables_of_one_name_are_refused(worker):
+    model = nn.ModuleList([Table(), Table()])
+    with pytest.raises(ValueError, match="two tables named 'rows'"):
+        pt.Optimizer(sgd(model), model, worker)
+    model[1] = model[0]
+    pt.Optimizer(sgd(model), model, worker)
