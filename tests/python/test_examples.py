@@ -48,4 +48,5 @@ def test_the_ported_dlrm_example_learns_as_well_under_torchrun(up, repository):
     shared = losses(*torchrun, folder / "dlrm_paceline.py")
     assert alone < 0.6
     assert shared == pytest.approx([alone, alone], abs=0.02)
-    assert {worker["name"] for worker in cluster.status()["workers"]} == {"rank0", "rank1"}
+    names = {worker["name"].split("-")[0] for worker in cluster.status()["workers"]}
+    assert names == {"rank0", "rank1"}

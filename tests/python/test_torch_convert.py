@@ -171,8 +171,12 @@ def test_a_table_on_the_meta_device_may_be_larger_than_any_worker(worker, tmp_pa
     assert_close(model(IDS), plain(IDS))
     with pytest.raises(ValueError, match="too many to read in each step"):
         model[0].weight.square()
-    with pytest.raises(ValueError, match=r"paceline\.export"):
-        model.state_dict()
+    best, expected = copy.deepcopy(model.state_dict()), model(ids)
+    for _ in optimizer.steps([0]):
+        model(ids).sum().backward()
+        optimizer.step()
+    model.load_state_dict(best)
+    assert_close(model(ids), expected)
 
     paceline.export(tmp_path / "model", worker.job)
     fresh = pt.convert(nn.Sequential(nn.Embedding(HUGE, 8, device="meta"), nn.Linear(8, 1)))

@@ -26,16 +26,21 @@ class Declarer:
     """Only a table that is new takes the model's values."""
 
     def __init__(
-        self, worker: paceline.Worker, reduction: Reduce, rule_of: Callable[[Tensor], Rule]
+        self,
+        worker: paceline.Worker,
+        reduction: Reduce,
+        bf16: bool,
+        rule_of: Callable[[Tensor], Rule],
     ) -> None:
-        self._worker, self._reduction, self._rule_of = worker, reduction, rule_of
+        self._worker, self._rule_of = worker, rule_of
+        self._options: dict[str, Any] = {"reduce": reduction, "bf16": bf16}
         self._stored: Mapping[str, paceline.TableInfo] = {}
 
     def declare(self, inventory: Inventory) -> None:
         self._stored = self._worker.tables()
         for name, parameter in inventory.parameters.items():
             if rule := self._rule(name, parameter):
-                self._dense(name, parameter, optimizer=rule, reduce=self._reduction)
+                self._dense(name, parameter, optimizer=rule, **self._options)
         for name, slot in inventory.buffers.items():
             self._dense(name, slot.get(), optimizer=paceline.Mean())
         for name, converted in inventory.converted.items():
@@ -71,8 +76,7 @@ class Declarer:
             optimizer=rule,
             init=stored.init if stored else tables.initializer(name),
             values=rows,
-            reduce=self._reduction,
-            **tables.options,
+            **self._options | tables.options,
         )
 
     def _rule(self, name: str, weight: Tensor) -> Optimizer | None:

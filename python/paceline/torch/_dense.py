@@ -1,11 +1,14 @@
 """A model's parameters and buffers, beside the values that the job last gave them."""
 
+from collections import Counter
 from collections.abc import Collection, Mapping
+from typing import Any
 
 import torch
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
+from paceline.torch._intercept import unintercepted
 from paceline.torch._inventory import Slot
 from paceline.torch._transfer import Floats, differing, shaped_like
 
@@ -16,13 +19,20 @@ _SMALL_BUFFER = 2**16
 class Copies:
     """Tensors that follow dense tables. A change is found by value, since .data leaves no trace."""
 
+    all: Mapping[str, Any]
+
     def __init__(self) -> None:
         self._synced: dict[str, Tensor] = {}
+
+    @property
+    def moving(self) -> Collection[str]:
+        """Those that a step reads."""
+        raise NotImplementedError
 
     def tensors(self, names: Collection[str]) -> list[Tensor]:
         raise NotImplementedError
 
-    def load(self, read: Mapping[str, Floats], names: Collection[str]) -> None:
+    def load(self, read: Mapping[Any, Floats], names: Collection[str]) -> None:
         tensors = self.tensors(names)
         values = shaped_like([read[name] for name in names], tensors)
         with torch.no_grad():
@@ -43,17 +53,29 @@ class Copies:
 class Parameters(Copies):
     def __init__(self, parameters: dict[str, Tensor]) -> None:
         super().__init__()
-        self.all = parameters
-        self.moving: Collection[str] = parameters  # Those that a step reads.
+        self.all: dict[str, Tensor] = parameters
+        self.trained = parameters
+
+    @property
+    def moving(self) -> Collection[str]:
+        return self.trained
 
     def tensors(self, names: Collection[str]) -> list[Tensor]:
         return [self.all[name] for name in names]
+
+    def have_aliases(self) -> bool:
+        """Whether the script can see their values through other tensors, as from state_dict()."""
+        with unintercepted():
+            memories = [self.all[name].untyped_storage() for name in self.moving]
+        # The parameter and `memories` are two users. cuDNN packs many weights in one memory.
+        owners = Counter(each._cdata for each in memories)
+        return any(torch._C._storage_Use_Count(it) > count + 1 for it, count in owners.items())
 
 
 class Buffers(Copies):
     def __init__(self, slots: dict[str, Slot], unstorable: dict[str, Slot]) -> None:
         super().__init__()
-        self.all = slots
+        self.all: dict[str, Slot] = slots
         self._unstorable = {name: (slot, slot.get().clone()) for name, slot in unstorable.items()}
         self._resting = {
             name: _stamp(slot) for name, slot in slots.items() if slot.get().numel() > _SMALL_BUFFER
@@ -68,7 +90,7 @@ class Buffers(Copies):
     def tensors(self, names: Collection[str]) -> list[Tensor]:
         return [self.all[name].get() for name in names]
 
-    def load(self, read: Mapping[str, Floats], names: Collection[str]) -> None:
+    def load(self, read: Mapping[Any, Floats], names: Collection[str]) -> None:
         super().load(read, names)
         self._resting |= {name: _stamp(self.all[name]) for name in names if name in self._resting}
 

@@ -5,13 +5,14 @@ from typing import Any, Literal, Protocol
 
 import torch
 from torch import Tensor, nn
-from torch.nn import functional
 
 from paceline._errors import InvalidArgument
 from paceline._options import Initializer, Normal, Optimizer
 from paceline.torch._intercept import uncompiled
-from paceline.torch._stand_in import Found, StandIn
-from paceline.torch._tables import Tables, signed
+from paceline.torch._lookups import Lookup
+from paceline.torch._pooling import pooled, shaped
+from paceline.torch._stand_in import StandIn
+from paceline.torch._tables import Tables
 
 Bags = Tensor | tuple[Tensor, Tensor] | tuple[Tensor, Tensor | None, Tensor]
 
@@ -71,37 +72,24 @@ class Collection(nn.Module):
     def extra_repr(self) -> str:
         return repr(self.dims)
 
-    def _look_up(self, ids: Mapping[str, Tensor]) -> dict[str, Found]:
-        """In one read, by feature. Features that share a table share its distinct rows."""
-        if unknown := sorted(set(ids) - set(self.features)):
+    def _look_up(self, ids: Mapping[str, Tensor]) -> tuple[list[Lookup], list[Tensor]]:
+        if not ids.keys() <= self.features.keys():
             raise InvalidArgument(
-                f"unknown tables {unknown}: this collection has {list(self.features)}"
+                f"unknown tables {sorted(ids.keys() - self.features.keys())}: this collection has "
+                f"{list(self.features)}"
             )
-        if all(self.features[feature] == feature for feature in ids):
-            return self.weight.look_up(ids, self.padding_idx)
-        by_table: dict[str, list[str]] = {}
-        for feature in ids:
-            by_table.setdefault(self.features[feature], []).append(feature)
-        joined = {
-            table: torch.cat([signed(ids[feature]).reshape(-1) for feature in features])
-            for table, features in by_table.items()
-        }
-        found = {}
-        for table, whole in self.weight.look_up(joined, self.padding_idx).items():
-            parts = whole.places.split([ids[feature].numel() for feature in by_table[table]])
-            for feature, places in zip(by_table[table], parts, strict=True):
-                found[feature] = whole._replace(places=places.view(ids[feature].shape))
-        return {feature: found[feature] for feature in ids}
+        tables = [(self.features[feature], part) for feature, part in ids.items()]
+        return self.weight.look_up(tables, self.padding_idx)
 
     def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
-        super()._save_to_state_dict(destination, prefix, keep_vars)  # type: ignore[no-untyped-call]
+        super()._save_to_state_dict(destination, prefix, keep_vars)
         del destination[prefix + "weight"]
         for table, (ids, rows) in self.weight.tables.contents().items():
             rows = rows.detach()
             self.weight.shared.handed_out[id(rows)] = rows
             destination[f"{prefix}{table}.keys"], destination[f"{prefix}{table}.values"] = ids, rows
 
-    def _load_from_state_dict(  # type: ignore[override]
+    def _load_from_state_dict(
         self, state: Any, prefix: str, metadata: Any, strict: bool, missing: list[str], *rest: Any
     ) -> None:
         others, tables = {**state, prefix + "weight": self.weight}, self.weight.tables
@@ -114,7 +102,7 @@ class Collection(nn.Module):
             elif self.weight.shared.handed_out.get(id(rows)) is not rows:
                 tables.hold(table, ids, rows)
                 tables.loaded = True
-        super()._load_from_state_dict(others, prefix, metadata, strict, missing, *rest)  # type: ignore[no-untyped-call]
+        super()._load_from_state_dict(others, prefix, metadata, strict, missing, *rest)
 
 
 class EmbeddingCollection(Collection):
@@ -130,12 +118,12 @@ class EmbeddingCollection(Collection):
     def forward(self, ids: Mapping[str, Tensor] | KeyedJagged) -> dict[str, Any]:
         """Keyed jagged ids give jagged rows, of the class that their parts have."""
         if isinstance(ids, Mapping):
-            found = self._look_up(ids).items()
-            return {name: functional.embedding(it.places, it.rows) for name, it in found}
+            _, rows = self._look_up(ids)
+            return dict(zip(ids, map(shaped, rows, ids.values()), strict=True))
         parts: Mapping[str, Any] = _own_features(ids, self.features)
-        rows = EmbeddingCollection.forward(self, {name: it.values() for name, it in parts.items()})
+        found = EmbeddingCollection.forward(self, {name: it.values() for name, it in parts.items()})
         return {
-            name: type(part)(values=rows[name], offsets=part.offsets())
+            name: type(part)(values=found[name], offsets=part.offsets())
             for name, part in parts.items()
         }
 
@@ -172,16 +160,10 @@ class EmbeddingBagCollection(Collection):
             }
         found = self._look_up({name: ids for name, (ids, _, _) in inputs.items()})
         return {
-            name: functional.embedding_bag(
-                found[name].places,
-                found[name].rows,
-                offsets,
-                mode=self.mode,
-                per_sample_weights=weights,
-                include_last_offset=has_last and offsets is not None,
-                padding_idx=found[name].padding,
+            name: pooled(rows, lookup, ids, self.mode, offsets, weights, has_last)
+            for (name, (ids, offsets, weights)), lookup, rows in zip(
+                inputs.items(), *found, strict=True
             )
-            for name, (_, offsets, weights) in inputs.items()
         }
 
 

@@ -71,10 +71,10 @@ def written_ids(job: str, tables: Iterable[str]) -> dict[str, Tensor]:
 class _Export:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         try:
-            self._file: Any = safe_open(path, "pt")
+            file: Any = safe_open(path, "pt")
         except SafetensorError as error:
             raise InvalidArgument(f"{path} is not an export: {error}") from error
-        metadata = self._file.metadata() or {}
+        self._file, metadata = file, file.metadata() or {}
         if (version := metadata.get("paceline.format")) != "1":
             raise InvalidArgument(f"{path} is not an export of format 1: its format is {version}")
         self._options = {

@@ -24,15 +24,20 @@ class Gradients:
             dense = any(parameter.grad is not None for parameter in self._dense.values())
         return dense or any(weight.shared.gradients for weight in self._trained)
 
-    def tensors(self) -> list[Tensor]:
-        with unintercepted():
-            found = [each.grad for each in (*self._dense.values(), *self._trained)]
-        return [gradient for gradient in found if gradient is not None]
+    def stamp(self) -> list[Any]:
+        """Changes when a gradient does."""
+        dense = [(id(each), each._version) for each in self._of_parameters().values()]
+        return [*dense, *(weight.shared.gradients.stamp for weight in self._trained)]
+
+    def scale(self, factor: float) -> None:
+        for gradient in self._of_parameters().values():
+            gradient.mul_(factor)
+        for weight in self._trained:
+            weight.shared.gradients.scale(factor)
 
     def updates(self, factor: float) -> dict[str, Any]:
         """In the form that Step.push takes."""
-        with unintercepted():
-            dense = {name: it.grad for name, it in self._dense.items() if it.grad is not None}
+        dense = self._of_parameters()
         sparse = {
             table: part
             for weight in self._trained
@@ -41,7 +46,7 @@ class Gradients:
         tensors = [it if it.layout == torch.strided else it.to_dense() for it in dense.values()]
         arrays = iter(to_host([*tensors, *(rows for _, rows in sparse.values())], factor))
         updates: dict[str, Any] = {name: next(arrays) for name in dense}
-        return updates | {table: (ids.numpy(), next(arrays)) for table, (ids, _) in sparse.items()}
+        return updates | {table: (keys, next(arrays)) for table, (keys, _) in sparse.items()}
 
     def note_push(self) -> None:
         """They stay until the next step, for scripts that log them."""
@@ -79,3 +84,7 @@ class Gradients:
         self._cleared = []
         for weight in self._trained:
             weight.shared.gradients.clear()
+
+    def _of_parameters(self) -> dict[str, Tensor]:
+        with unintercepted():
+            return {name: it.grad for name, it in self._dense.items() if it.grad is not None}

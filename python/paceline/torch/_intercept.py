@@ -58,12 +58,12 @@ def is_metadata(name: str) -> bool:
 
 def unintercepted() -> AbstractContextManager[None]:
     """In this context, subclasses act as the plain tensors that they are made of."""
-    return cast(AbstractContextManager[None], torch._C.DisableTorchFunctionSubclass())
+    return torch._C.DisableTorchFunctionSubclass()
 
 
 def uncompiled(function: Function) -> Function:
     """Keeps torch.compile from tracing what talks to the servers."""
-    return cast(Function, torch.compiler.disable(function))
+    return cast(Function, torch.compiler.disable(function))  # type: ignore[no-untyped-call]
 
 
 def substitute(value: Any, replace: Callable[[Tensor], Any]) -> Any:

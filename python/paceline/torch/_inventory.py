@@ -171,7 +171,7 @@ def fits_float32(buffer: Tensor) -> bool:
 
 
 def _check_storable(name: str, tensor: Tensor) -> None:
-    if isinstance(tensor, nn.parameter.UninitializedTensorMixin):
+    if nn.parameter.is_lazy(tensor):
         raise InvalidArgument(f"{name} has no shape yet: run the model on one batch first")
     if tensor.is_meta:
         raise InvalidArgument(

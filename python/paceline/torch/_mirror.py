@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any
 
 from torch import Tensor, nn
@@ -9,9 +10,11 @@ from torch import Tensor, nn
 import paceline
 from paceline.torch._dense import Buffers, Copies, Parameters
 from paceline.torch._exports import written_ids
+from paceline.torch._forecast import Forecast
 from paceline.torch._intercept import Hook
 from paceline.torch._inventory import Inventory, unwrap
 from paceline.torch._lazy import Outdated
+from paceline.torch._lookups import Keys, Lookup, read_rows
 from paceline.torch._pin import Pin
 
 
@@ -35,14 +38,20 @@ class Mirror:
         self.step: paceline.Step | None = None
         self.ticket: paceline.Ticket | None = None  # Of the latest push.
         self.released = False
-        self._outdated = Outdated(list(inventory.parameters.values()), self.update)
+        self._outdated = Outdated(list(inventory.parameters.values()), self.update_if_outdated)
+        self._forecast = Forecast()
+        self._was_called = False  # Since the latest step began.
+        self._timeout: float | None = None  # Of the loop's waits.
         self._pin: Pin | None = None
         self._frozen = 0
         self._version = -1  # Of the parameters.
         self._hooks: list[Any] = []
         vars(self.model)[_ATTRIBUTE] = _Link(self)
         if follows_calls or self.stand_ins:
-            self.add_hook(self.model.register_forward_pre_hook, self._follow)
+            before = partial(self.model.register_forward_pre_hook, with_kwargs=True)
+            self.add_hook(before, self._before_call)
+            after = partial(self.model.register_forward_hook, always_call=True)
+            self.add_hook(after, lambda *_: self._forecast.end())
         stored = observer.tables()
         for weight in self.stand_ins:
             tables = weight.tables
@@ -54,20 +63,31 @@ class Mirror:
     def is_frozen(self) -> bool:
         return self._frozen > 0
 
+    @property
+    def _is_in_step(self) -> bool:
+        return self.step is not None and not self._frozen
+
     def add_hook(self, register: Callable[[Any], Any], action: Callable[..., None]) -> None:
         self._hooks.append(register(Hook(action)))
 
     def begin(self, step: paceline.Step, timeout: float | None) -> None:
         self.unpin()
-        self.step = step
-        self._load(step, timeout, moving_only=True)
+        self.step, self._timeout = step, timeout
+        # The tower then comes with the rows, and the script gets its batch ready meanwhile.
+        can_wait = self._outdated and self._was_called and self._forecast
+        self._was_called = False
+        if not can_wait:
+            self._load(step, timeout, moving_only=True)
 
     def note_push(self, ticket: paceline.Ticket) -> None:
         self.unpin()
         self.step, self.ticket = None, ticket
         for weight in self.stand_ins:
             weight.forget_whole()
-        self._outdated.set()
+        if self.parameters.have_aliases():
+            self.update(self._timeout)
+        else:
+            self._outdated.set()
 
     def note_write(self) -> None:
         """A snapshot from before it would undo the write here."""
@@ -82,7 +102,9 @@ class Mirror:
         self._load(self._newest(timeout), timeout)
 
     def update_if_outdated(self) -> None:
-        if self._outdated:
+        if self._outdated and self._is_in_step:
+            self._read_in_step({})
+        elif self._outdated:
             self.update()
 
     def refresh(self, timeout: float | None = None) -> None:
@@ -123,10 +145,12 @@ class Mirror:
             hook.remove()
         self.released = True
 
-    def rows(self, ids: Mapping[str, Tensor]) -> paceline.Read:
-        queries = {table: keys.numpy() for table, keys in ids.items()}
-        if self.step is not None and not self._frozen:
-            return self.step.read(queries)
+    def foretold(self, lookup: Lookup, trained: bool) -> Tensor | None:
+        return self._forecast.take(lookup, trained) if lookup.weight.is_remote else None
+
+    def rows(self, queries: Mapping[str, Keys]) -> paceline.Read:
+        if self._is_in_step:
+            return self._read_in_step(queries)
         try:
             return self._pinned().read(queries)
         except paceline.SnapshotLost:
@@ -142,7 +166,21 @@ class Mirror:
         if self.step is None:
             self._pinned()
 
-    def _follow(self, *_: object) -> None:
+    def _before_call(self, _: nn.Module, *arguments: object) -> None:
+        self._was_called = True
+        self._follow()
+        expected = [each for each in self._forecast.begin(arguments) if each.weight.is_remote]
+        if expected:
+            self._forecast.hold(expected, read_rows(expected, self.rows))
+        self.update_if_outdated()
+
+    def _read_in_step(self, rows: Mapping[str, Keys]) -> paceline.Read:
+        assert self.step is not None
+        if self._outdated:
+            return self._load(self.step, self._timeout, moving_only=True, rows=rows)
+        return self.step.read(rows, timeout=self._timeout)
+
+    def _follow(self) -> None:
         """Each call of the model gets the newest version."""
         if self.step is not None or self._frozen:
             return
@@ -186,22 +224,25 @@ class Mirror:
         timeout: float | None,
         moving_only: bool = False,
         keep_changes: bool = True,
-    ) -> None:
+        rows: Mapping[str, Keys] | None = None,
+    ) -> paceline.Read:
         wanted: dict[Copies, list[str]] = {}
+        copies: Copies
         for copies in (self.parameters, self.buffers):
             names = copies.moving if moving_only else copies.all
             untouched = copies is self.parameters and self._outdated
             changed = copies.changed(names) if keep_changes and not untouched else {}
             wanted[copies] = [name for name in names if name not in changed]
-        queries = {name: None for names in wanted.values() for name in names}
-        read: Any = reader.read(queries, timeout=timeout)
+        dense = {name: None for names in wanted.values() for name in names}
+        read = reader.read({**dense, **(rows or {})}, timeout=timeout)
         self._outdated.clear()
         for copies, names in wanted.items():
             copies.load(read, names)
         for weight in self.stand_ins:
-            if not weight.is_edited():
+            if weight.shared.whole is not None and not weight.is_edited():
                 weight.forget_whole()
         self._version = read.version
+        return read
 
 
 _ATTRIBUTE = "_paceline_mirror"

@@ -3,7 +3,8 @@
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
-from typing import Any, NoReturn
+from functools import partial
+from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -13,6 +14,7 @@ from paceline import _convert
 from paceline._errors import Error, InvalidArgument
 from paceline._table import Queries
 from paceline._worker import Reduce
+from paceline.torch._batches import Batches
 from paceline.torch._declare import Declarer
 from paceline.torch._edits import Edits
 from paceline.torch._gradients import Gradients
@@ -21,8 +23,9 @@ from paceline.torch._inventory import shapes_of, take_inventory
 from paceline.torch._mirror import Mirror, mirror_of
 from paceline.torch._schedules import Schedules
 from paceline.torch._tally import Tally
-from paceline.torch._transfer import ids_to_host, to_host
-from paceline.torch._translate import has_state, require_unstepped
+from paceline.torch._transfer import arrays_on_host, to_host
+from paceline.torch._translate import has_state
+from paceline.torch._wrapped import keep_groups_on_load, require_unstepped, take_over
 
 # A loop may be left by an exception, which must not hang on a cluster that is down.
 _SECONDS_TO_UPDATE_AFTER_BREAK = 3.0
@@ -38,7 +41,7 @@ class Optimizer(torch.optim.Optimizer):
     Each parameter and buffer becomes a table under its name in the model, or under that in `names`,
     and starts from the values of the first worker to get here. `reduction` says whether the loss is
     a mean or a sum over the batch. A restarted worker's schedulers go on from where the job's are,
-    unless `schedule` has a new name.
+    unless `schedule` has a new name. `age_aware` and `bf16` are as for Worker.dense.
     """
 
     _step_supports_amp_scaling = True  # GradScaler then calls step() after an overflow too.
@@ -51,6 +54,7 @@ class Optimizer(torch.optim.Optimizer):
         *,
         reduction: Reduce = "mean",
         age_aware: bool = True,
+        bf16: bool = False,
         names: Mapping[str, str] | None = None,
         schedule: str = "",
     ) -> None:
@@ -64,19 +68,21 @@ class Optimizer(torch.optim.Optimizer):
         super().__init__([it for each in inner for it in each.param_groups], inner[0].defaults)
         self.worker = worker
         self.clock = 0  # Of the latest step.
-        self._reduction, self._has_looped, self._loop = reduction, False, object()
-        self._declarer = Declarer(worker, reduction, self._groups.rule_of)
+        self._reduction, self._has_looped = reduction, False
+        self._items = 0  # Of a pass, in the step in hand. They weigh a plain backward.
+        self._loop: paceline.Loop[Any] | None = None
+        self._declarer = Declarer(worker, reduction, bf16, self._groups.rule_of)
         self._declarer.declare(self._inventory)
         observer = paceline.observe(worker.job)
         self._mirror = Mirror(model, self._inventory, observer, worker.job, follows_calls=False)
         self._edits = Edits(self._mirror, worker)
         self._schedules = Schedules([self, *inner], worker, schedule)
-        self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
+        self._tally = Tally(lambda: self._gradients, averages=reduction == "mean")
         self._bind()
         self._groups.show_job_rates(worker.tables())
         for each in inner:
-            _take_over(each)
-        _keep_groups_on_load(self)
+            take_over(each)
+        keep_groups_on_load(self)
         self.register_state_dict_post_hook(lambda _, state: state.update(clock=self._next_clock()))
         self.register_load_state_dict_pre_hook(lambda _, state: self._refuse_going_back(state))
         _latest[worker] = weakref.ref(self)
@@ -95,42 +101,19 @@ class Optimizer(torch.optim.Optimizer):
         catch_up: bool = True,
         trim: bool = True,
         timeout: float | None = None,
-    ) -> Iterator[Any]:
+    ) -> Batches:
         """Yields each batch, with the model's parameters freshly read. See Worker.steps.
 
         A batch that leaves a gradient without calling step() shares its step with the next.
         `prefetch` maps a batch to its ids by table name. When the loop ends, the model holds the
         job's latest parameters.
         """
-        self._prepare_loop(shares_data=isinstance(batches, paceline.Pass))
         ahead = None if prefetch is None else lambda batch: _queries(prefetch(batch))
-        loop: Any = self.worker.steps(
-            batches,
-            micro_batches=micro_batches,
-            prefetch=ahead,
-            catch_up=catch_up,
-            trim=trim,
-            timeout=timeout,
-        )
-        self._loop = loop
-        try:
-            for step, batch in loop:
-                self._begin(step, timeout)
-                if micro_batches is None:
-                    yield from self._until_stepped(batch, loop)
-                else:
-                    yield self._parts(batch)
-                    self._require_stepped()
-                self._mirror.step = None
-        except GeneratorExit:
-            if self._leave(loop) and self.ticket is not None:
-                with suppress(Error):  # The parameters are then updated when they are used.
-                    self._mirror.update(_SECONDS_TO_UPDATE_AFTER_BREAK)
-            raise
-        finally:
-            self._leave(loop)
-        self._mirror.update(timeout)
-        self._schedules.end_epoch(self._mirror.observer)
+        options: Any = {"prefetch": ahead, "catch_up": catch_up, "trim": trim, "timeout": timeout}
+        start: Any = partial(self.worker.steps, batches, micro_batches=micro_batches, **options)
+        in_parts = micro_batches is not None
+        are_items = isinstance(batches, paceline.Pass) and not in_parts
+        return Batches(batches, lambda: self._run(start(), in_parts, are_items, timeout), in_parts)
 
     def backward(
         self, loss: Tensor, examples: int, *, new_examples: bool | None = None, **options: Any
@@ -142,10 +125,8 @@ class Optimizer(torch.optim.Optimizer):
         """
         self._tally.backward(loss, _convert.count("examples", examples), new_examples, **options)
 
-    def step(  # type: ignore[override]
-        self, closure: Callable[[], Any] | None = None, *, cursor: bytes | None = None
-    ) -> Any:
-        """Pushes the gradients and ends the step. After a plain backward, all steps weigh alike."""
+    def step(self, closure: Callable[[], Any] | None = None, *, cursor: bytes | None = None) -> Any:
+        """Pushes the gradients and ends the step."""
         self._require_usable()
         with torch.enable_grad():
             result = None if closure is None else closure()
@@ -186,6 +167,30 @@ class Optimizer(torch.optim.Optimizer):
         """Ends every worker's loops, as for early stopping. See Worker.stop_job."""
         self.worker.stop_job(timeout)
 
+    def _run(
+        self, loop: paceline.Loop[Any], in_parts: bool, are_items: bool, timeout: float | None
+    ) -> Iterator[Any]:
+        self._prepare_loop(loop.shared)
+        self._loop, self._items = loop, 0
+        try:
+            for step, batch in loop:
+                self._begin(step, timeout)
+                if in_parts:
+                    yield self._parts(batch)
+                    self._require_stepped()
+                else:
+                    yield from self._until_stepped(batch, loop, are_items)
+                self._mirror.step = None
+        except GeneratorExit:
+            if self._leave(loop) and self.ticket is not None:
+                with suppress(Error):  # The parameters are then updated when they are used.
+                    self._mirror.update(_SECONDS_TO_UPDATE_AFTER_BREAK)
+            raise
+        finally:
+            self._leave(loop)
+        self._mirror.update(timeout)
+        self._schedules.end_epoch(self._mirror.observer)
+
     def _prepare_loop(self, shares_data: bool) -> None:
         self._require_usable()
         self._follow_groups()
@@ -205,9 +210,13 @@ class Optimizer(torch.optim.Optimizer):
         self.clock = step.clock
         self._mirror.begin(step, timeout)
 
-    def _until_stepped(self, batch: Any, loop: Any) -> Iterator[Any]:
+    def _until_stepped(
+        self, batch: Any, loop: paceline.Loop[Any], are_items: bool
+    ) -> Iterator[Any]:
         """A gradient that is left when the batches run out goes into the next loop's first step."""
+        self._items = 0
         while True:
+            self._items += len(batch) if are_items else 0
             self._tally.begin_batch(batch)
             yield batch
             if self._mirror.step is None or not self._gradients.any():
@@ -229,11 +238,11 @@ class Optimizer(torch.optim.Optimizer):
                 "accumulate over more batches, raise micro_batches"
             )
 
-    def _leave(self, loop: Any) -> bool:
+    def _leave(self, loop: paceline.Loop[Any]) -> bool:
         """False if another loop has begun since."""
         if self._loop is not loop:
             return False
-        self._mirror.step, self._loop = None, object()
+        self._mirror.step = self._loop = None
         loop.close()
         return True
 
@@ -253,7 +262,7 @@ class Optimizer(torch.optim.Optimizer):
         is_scaled = hasattr(self, "found_inf")
         overflowed = bool(getattr(self, "found_inf", False))
         scale = getattr(self, "grad_scale", None)
-        examples = tally.examples or 1
+        examples = tally.examples or self._items or 1
         factor = (examples if self._reduction == "mean" else 1) / float(scale or 1)
         skipped = overflowed or (tally.counted and not tally.examples)
         updates = {} if skipped else self._gradients.updates(factor)
@@ -301,7 +310,7 @@ class Optimizer(torch.optim.Optimizer):
         dense = {name: it for name, it in mirror.parameters.all.items() if groups.has(it)}
         sparse = {table: weight for weight in mirror.stand_ins for table in weight.tables.dims}
         groups.bind(dense | sparse, self.worker.tables())
-        mirror.parameters.moving = dense
+        mirror.parameters.trained = dense
         self._gradients = Gradients(
             dense,
             trained=[weight for weight in mirror.stand_ins if groups.has(weight)],
@@ -341,31 +350,4 @@ class Optimizer(torch.optim.Optimizer):
 
 
 def _queries(ids: Mapping[str, Tensor]) -> Queries:
-    on_host = ids_to_host(list(ids.values()))
-    return {table: keys.numpy() for table, keys in zip(ids, on_host, strict=True)}
-
-
-def _take_over(inner: torch.optim.Optimizer) -> None:
-    def refuse(*_: object) -> NoReturn:
-        raise Error("call step() on the paceline.torch.Optimizer, not on the optimizer in it")
-
-    inner.state.clear()
-    inner.register_step_pre_hook(refuse)
-    _keep_groups_on_load(inner)
-
-
-def _keep_groups_on_load(optimizer: torch.optim.Optimizer) -> None:
-    """Loading makes new groups, but the wrapper and the wrapped must go on sharing theirs."""
-    kept: list[dict[str, Any]] = []
-
-    def before(optimizer: torch.optim.Optimizer, state: Mapping[str, Any]) -> None:
-        require_unstepped(state["state"])
-        kept[:] = optimizer.param_groups
-
-    def after(optimizer: torch.optim.Optimizer) -> None:
-        for group, loaded in zip(kept, optimizer.param_groups, strict=True):
-            group.update(loaded)
-        optimizer.param_groups = list(kept)
-
-    optimizer.register_load_state_dict_pre_hook(before)
-    optimizer.register_load_state_dict_post_hook(after)
+    return dict(zip(ids, arrays_on_host(list(ids.values())), strict=True))

@@ -1,68 +1,79 @@
 """The gradient of the rows that were looked up."""
 
-from collections import defaultdict
-from functools import partial
 from typing import Any, NoReturn
 
+import numpy as np
 import torch
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
+from paceline.torch._lookups import Keys
 
 
 class RowGradients:
     """Collects what backward passes leave, for the tables of one stand-in."""
 
     def __init__(self) -> None:
-        self._parts: dict[str, list[tuple[Tensor, Tensor]]] = defaultdict(list)
+        self._parts: dict[str, list[tuple[Keys, Tensor]]] = {}
         self._joined: Tensor | None = None
+        self._additions = 0
         self.pushed = False
 
     def __bool__(self) -> bool:
         return bool(self._parts)
 
-    def track(self, table: str, ids: Tensor, rows: Tensor, padding: int | None = None) -> Tensor:
-        """Makes `rows` a leaf whose gradient comes here, but for the row at `padding`."""
-        rows.requires_grad_().register_post_accumulate_grad_hook(  # type: ignore[no-untyped-call]
-            partial(self._add, table, ids, padding)
-        )
-        return rows
+    @property
+    def stamp(self) -> tuple[int, int]:
+        """Changes when the gradient does."""
+        return self._additions, 0 if self._joined is None else self._joined._version
+
+    def add(self, table: str, keys: Keys, rows: Tensor, padding: int | None) -> None:
+        rows = rows.detach()
+        if padding is None:  # Autograd may hand the same memory to a parameter's .grad.
+            rows = rows.clone(memory_format=torch.contiguous_format)
+        else:
+            kept = np.flatnonzero(keys != padding)
+            keys, rows = keys[kept], rows.index_select(0, torch.from_numpy(kept).to(rows.device))
+        if self.pushed:
+            self.clear()
+        self._parts.setdefault(table, []).append((keys, rows))
+        self._joined = None
+        self._additions += 1
 
     def clear(self) -> None:
         self._parts.clear()
         self._joined, self.pushed = None, False
 
-    def by_table(self) -> dict[str, tuple[Tensor, Tensor]]:
-        """Distinct ids, so that a norm is PyTorch's, and their gradients."""
+    def scale(self, factor: float) -> None:
+        for _, rows in self.by_table().values():
+            rows.mul_(factor)
+
+    def by_table(self) -> dict[str, tuple[Keys, Tensor]]:
+        """Keys may repeat."""
         for parts in self._parts.values():
             if len(parts) > 1:
-                ids, places = torch.cat([ids for ids, _ in parts]).unique(return_inverse=True)
-                rows = torch.cat([rows for _, rows in parts])
-                total = rows.new_zeros(len(ids), rows.shape[1])
-                parts[:] = [(ids, total.index_add_(0, places.to(rows.device), rows))]
+                keys, rows = zip(*parts, strict=True)
+                parts[:] = [(np.concatenate(keys), torch.cat(rows))]
         return {table: parts[0] for table, parts in self._parts.items()}
 
     def joined(self) -> Tensor | None:
         """All in one tensor, which is what a clip or a GradScaler changes in place."""
         if self._joined is None and self._parts:
-            tables = self.by_table()
-            flat = torch.cat([rows.reshape(-1) for _, rows in tables.values()])
-            views = flat.split([rows.numel() for _, rows in tables.values()])
-            for (table, (ids, rows)), view in zip(tables.items(), views, strict=True):
-                self._parts[table] = [(ids, view.view(rows.shape))]
+            tables = {table: _summed(*part) for table, part in self.by_table().items()}
+            flat = torch.cat([rows.view(-1) for _, rows in tables.values()])
+            views = flat.split_with_sizes([rows.numel() for _, rows in tables.values()])
+            for (table, (keys, rows)), view in zip(tables.items(), views, strict=True):
+                self._parts[table] = [(keys, view.view(rows.shape))]
             # Some norms are undefined for no elements.
             self._joined = _Joined.of(flat if len(flat) else flat.new_zeros(1), self)
         return self._joined
 
-    def _add(self, table: str, ids: Tensor, padding: int | None, leaf: Tensor) -> None:
-        rows, leaf.grad = leaf.grad, None
-        assert rows is not None
-        if padding is not None:
-            ids, rows = (torch.cat([each[:padding], each[padding + 1 :]]) for each in (ids, rows))
-        if self.pushed:
-            self.clear()
-        self._parts[table].append((ids, rows))
-        self._joined = None
+
+def _summed(keys: Keys, rows: Tensor) -> tuple[Keys, Tensor]:
+    """A row for each distinct key, so that a norm is PyTorch's."""
+    distinct, places = torch.unique(torch.from_numpy(keys), return_inverse=True)
+    total = rows.new_zeros(len(distinct), rows.shape[1])
+    return distinct.numpy(), total.index_add_(0, places.to(rows.device), rows)
 
 
 class _Joined(Tensor):
@@ -97,3 +108,21 @@ class _Joined(Tensor):
         )
 
     __setitem__ = __getitem__
+
+    def add_(self, other: Any, **options: Any) -> Tensor:
+        return super().add_(_not_whole(other), **options)
+
+    def __add__(self, other: Any) -> Tensor:
+        return super().__add__(_not_whole(other))
+
+    __iadd__ = add_
+
+
+def _not_whole(addend: Any) -> Any:
+    if isinstance(addend, Tensor) and addend.dim() > 1:
+        raise InvalidArgument(
+            "a table's .grad holds only the rows that were looked up, so a whole table cannot be "
+            "added to it. Use weight_decay, or a term in the loss. For noise, write "
+            "`torch.randn_like(parameter.grad)`"
+        )
+    return addend

@@ -2,9 +2,10 @@
 
 import copy
 import weakref
-from collections.abc import Callable, Mapping
-from typing import Any, NamedTuple
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
@@ -19,9 +20,11 @@ from paceline.torch._intercept import (
     uncompiled,
     unintercepted,
 )
+from paceline.torch._lookups import Keys, Lookup, keys_of, read_rows, tracked
+from paceline.torch._pooling import pooled, shaped, with_gradient_by_frequency
 from paceline.torch._row_gradients import RowGradients
-from paceline.torch._tables import Rows, Tables, signed
-from paceline.torch._transfer import ids_to_host, to_device
+from paceline.torch._tables import Rows, Tables
+from paceline.torch._transfer import Floats, on_host, to_host
 
 # The most weights of a table that is read whole: in each step, and if no worker ever held it.
 MAX_WHOLE_IN_LOSS = 2**24
@@ -29,14 +32,6 @@ MAX_WHOLE = 2**28
 
 _CASTS = frozenset({"bfloat16", "cpu", "cuda", "double", "empty_like", "float", "half", "to"})
 _STATE_MAKERS = frozenset({"full_like", "zeros_like"})  # Adagrad makes its state at once.
-
-
-class Found(NamedTuple):
-    """A table's distinct rows, where each id is among them, and where the padding is."""
-
-    places: Tensor
-    rows: Tensor
-    padding: int | None
 
 
 class Shared:
@@ -74,7 +69,8 @@ class StandIn(nn.Parameter):
 
     @property
     def grad(self) -> Tensor | None:
-        return self.shared.gradients.joined()
+        # torch.compile inspects the weight, and would refuse a gradient of another shape.
+        return None if torch.compiler.is_compiling() else self.shared.gradients.joined()
 
     @grad.setter
     def grad(self, values: Tensor | None) -> None:
@@ -87,23 +83,27 @@ class StandIn(nn.Parameter):
                 "a table's .grad comes from backward(). It can be scaled in place, but not replaced"
             )
 
-    @uncompiled
-    def look_up(self, ids: Mapping[str, Tensor], padding: int | None = None) -> dict[str, Found]:
-        """Reads each distinct id once, and all tables together."""
+    def look_up(
+        self, ids: Sequence[tuple[str, Tensor]], padding: int | None = None
+    ) -> tuple[list[Lookup], list[Tensor]]:
+        """For each table and its ids, a matrix with a row for each id. One read at most."""
+        parts = zip(ids, on_host([part for _, part in ids]), strict=True)
+        lookups = [Lookup(self, table, keys_of(part), padding) for (table, _), part in parts]
         with unintercepted():
-            device, dtype, trained = self.device, self.dtype, self.requires_grad
-        on_host = ids_to_host([signed(part) for part in ids.values()])
-        distinct = [torch.unique(part, return_inverse=True) for part in on_host]
-        keys = {table: part for table, (part, _) in zip(ids, distinct, strict=True)}
-        rows = to_device(list(self._fetch(keys).values()), device, dtype)
-        places = to_device([part for _, part in distinct], device, torch.int64)
-        found = {}
-        for (table, part), place, values in zip(keys.items(), places, rows, strict=True):
-            at = None if padding is None else _place_of(padding, part)
-            if trained and torch.is_grad_enabled():
-                self.shared.gradients.track(table, part, values, at)
-            found[table] = Found(place, values, at)
-        return found
+            trained = self.requires_grad and torch.is_grad_enabled()
+        source = self.tables.source
+        rows: list[Any] = [source and source.foretold(each, trained) for each in lookups]
+        if missing := [at for at, each in enumerate(rows) if each is None]:
+            wanted = [lookups[at] for at in missing]
+            for each in wanted:
+                each.require_in_range()
+            for at, found in zip(missing, read_rows(wanted, self._fetch), strict=True):
+                rows[at] = found
+        return lookups, rows
+
+    @property
+    def is_remote(self) -> bool:
+        return self.shared.whole is None and not self.shared.tables.held
 
     def take_edits(self) -> dict[str, Rows]:
         """The tables that were changed here. They follow the job again afterwards."""
@@ -127,6 +127,9 @@ class StandIn(nn.Parameter):
     def __repr__(self) -> str:  # type: ignore[override]
         return f"<the rows of {', '.join(self.tables.dims)}>"
 
+    def __format__(self, _: str) -> str:
+        return repr(self)
+
     def __deepcopy__(self, memo: dict[int, Any]) -> Any:
         make, arguments = self.__reduce_ex__(0)
         return memo.setdefault(id(self), make(*copy.deepcopy(arguments, memo)))
@@ -140,15 +143,21 @@ class StandIn(nn.Parameter):
 
     @classmethod
     @uncompiled
-    def __torch_function__(  # type: ignore[override]
+    def __torch_function__(
         cls, function: Any, _: Any, args: tuple[Any, ...] = (), kwargs: Any = None
     ) -> Any:
-        name, kwargs = name_of(function), kwargs or {}
-        if is_metadata(name) or name in _STATE_MAKERS:
+        kwargs = kwargs or {}
+        if function is functional.embedding or function is functional.embedding_bag:
+            return _embed(function, *args, **kwargs)
+        if function is torch.autograd.grad:
+            raise InvalidArgument(
+                "autograd.grad cannot give a table's gradient. Call backward(), or ask for the "
+                "gradient of the rows that you look up"
+            )
+        name = name_of(function)
+        if is_metadata(name) or name in _STATE_MAKERS or name == "backward":
             with unintercepted():
                 return function(*args, **kwargs)
-        if function in (functional.embedding, functional.embedding_bag):
-            return _embed(function, *args, **kwargs)
         first = args[0] if args else kwargs.get("tensor")
         if isinstance(first, StandIn):
             result = first._apply_as_first(name, function, args[1:], kwargs)
@@ -171,6 +180,9 @@ class StandIn(nn.Parameter):
             raise InvalidArgument(f"{self} take no {name}: apply it to the rows that you look up")
         if name in ("data", "detach"):
             return self._detached()
+        if name == "copy_" and isinstance(args[0], StandIn) and not self._can_be_whole():
+            self.tables.copy_rows_of(args[0].tables)
+            return self
         if self.tables.source is None and not self.tables.loaded:
             return self._initialize(name, function, args, kwargs)
         if name == "copy_" and self.shared.handed_out.get(id(args[0])) is args[0]:
@@ -203,7 +215,7 @@ class StandIn(nn.Parameter):
             )
             self.tables.hold(table, ids, rows)
         ids, rows = self.tables.held[table]
-        return rows[_place_of(index, ids)]
+        return rows[int(torch.searchsorted(ids, index))]
 
     def _set_data(self, values: Tensor) -> None:
         if isinstance(values, StandIn) and values.shared is self.shared:
@@ -244,20 +256,15 @@ class StandIn(nn.Parameter):
         if tables.source is not None:
             tables.source.follow_once()
         if shared.whole is None:
-            rows = tables.fetch_many(*tables.dims, torch.arange(self._shape()[0]))
+            rows = tables.fetch_many(tables.only, torch.arange(self._shape()[0]))
             shared.whole_as_read = rows.to(self.device, self.dtype)
             shared.whole = shared.whole_as_read.clone()
         return shared.whole
 
-    def _fetch(self, ids: dict[str, Tensor]) -> dict[str, Tensor]:
-        count = self.tables.count
-        if count is not None:
-            ((table, keys),) = ids.items()
-            if len(keys) and not 0 <= keys[0] <= keys[-1] < count:
-                raise IndexError(f"{table} has {count} rows, but got ids {keys[0]} to {keys[-1]}")
-            if self.shared.whole is not None:
-                return {table: self.shared.whole[keys].cpu()}
-        return self.tables.fetch(ids)
+    def _fetch(self, ids: Mapping[str, Keys]) -> Mapping[str, Floats]:
+        if (whole := self.shared.whole) is None:
+            return self.tables.fetch(ids)
+        return {table: to_host([whole[torch.from_numpy(keys)]])[0] for table, keys in ids.items()}
 
 
 def _values_of(weight: Tensor) -> Tensor:
@@ -270,11 +277,10 @@ def _values_of(weight: Tensor) -> Tensor:
             "penalty, use weight_decay or the rows that you look up. Otherwise write "
             "`weight.detach()`, or keep the table dense with convert(model, exclude=[...])"
         )
-    whole = weight._whole().to(weight.device, weight.dtype)
+    whole = weight._whole().to(weight.device, weight.dtype).detach()
     if not trained:
         return whole
-    (table,) = weight.tables.dims
-    return weight.shared.gradients.track(table, torch.arange(len(whole)), whole.detach())
+    return tracked([Lookup(weight, weight.tables.only, np.arange(len(whole)))], [whole])[0]
 
 
 def _embed(function: Callable[..., Tensor], ids: Tensor, weight: Tensor, **options: Any) -> Tensor:
@@ -285,9 +291,15 @@ def _embed(function: Callable[..., Tensor], ids: Tensor, weight: Tensor, **optio
     padding = options.get("padding_idx")
     if padding is not None and padding < 0:
         padding += weight.tables.count or 0
-    (found,) = weight.look_up(dict.fromkeys(weight.tables.dims, ids), padding).values()
-    options.update(padding_idx=found.padding, sparse=False)
-    return function(found.places, found.rows, **options)
+    (lookup,), (rows,) = weight.look_up([(weight.tables.only, ids)], padding)
+    if options.get("scale_grad_by_freq"):
+        rows = with_gradient_by_frequency(rows, lookup)
+    if function is functional.embedding:
+        return shaped(rows, ids)
+    offsets, weights = options["offsets"], options["per_sample_weights"]
+    return pooled(
+        rows, lookup, ids, options["mode"], offsets, weights, options["include_last_offset"]
+    )
 
 
 MAX_NORM_ADVICE = (
@@ -302,8 +314,3 @@ def _rebuild(empty: Tensor, requires_grad: bool, tables: Tables) -> StandIn:
 
 def _is_ids(index: object) -> bool:
     return isinstance(index, Tensor) and index.dtype in (torch.int32, torch.int64)
-
-
-def _place_of(key: int, keys: Tensor) -> int | None:
-    at = int(torch.searchsorted(keys, key))
-    return at if at < len(keys) and keys[at] == key else None

@@ -4,12 +4,15 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
+import numpy as np
 import torch
 from torch import Tensor
 
 import paceline
 from paceline._errors import Error, InvalidArgument
 from paceline._options import Initializer, Optimizer
+from paceline.torch._lookups import Keys, Lookup, keys_of
+from paceline.torch._transfer import Floats
 
 Rows = tuple[Tensor, Tensor]  # Ids and their rows, on the host.
 _PIECE_FLOATS = 2**24
@@ -18,7 +21,9 @@ _PIECE_FLOATS = 2**24
 class Source(Protocol):
     """A running job."""
 
-    def rows(self, ids: Mapping[str, Tensor]) -> paceline.Read: ...
+    def foretold(self, lookup: Lookup, trained: bool) -> Tensor | None: ...
+
+    def rows(self, keys: Mapping[str, Keys]) -> Mapping[Any, Floats]: ...
 
     def written_ids(self, tables: Iterable[str]) -> dict[str, Tensor]: ...
 
@@ -44,10 +49,16 @@ class Tables:
             return vars(self)
         return {**vars(self), "held": self.contents(), "source": None, "loaded": True}
 
+    @property
+    def only(self) -> str:
+        (name,) = self.dims
+        return name
+
     def rename(self, name: str) -> None:
         """A converted embedding's table is named when its model meets a job."""
-        (old,) = self.dims
-        for by_table in (self.dims, self.held, self.inits):
+        old = self.only
+        named: list[dict[str, Any]] = [self.dims, self.held, self.inits]
+        for by_table in named:
             if old in by_table:
                 by_table[name] = by_table.pop(old)
 
@@ -57,10 +68,10 @@ class Tables:
                 f"table '{table}' needs rows of shape {(len(ids), self.dims[table])}, "
                 f"not {tuple(rows.shape)}"
             )
-        ids, order = signed(ids).cpu().sort(stable=True)
+        ids, order = torch.from_numpy(keys_of(ids.cpu())).sort(stable=True)
         self.held[table] = ids, rows.detach().to("cpu", torch.float32)[order]
 
-    def fetch(self, ids: Mapping[str, Tensor]) -> dict[str, Tensor]:
+    def fetch(self, ids: Mapping[str, Keys]) -> dict[str, Floats]:
         if self.source is None and not self.loaded:
             raise Error(
                 "pass the model to paceline.torch.Optimizer, attach or load before running it"
@@ -68,16 +79,14 @@ class Tables:
         remote = {table: keys for table, keys in ids.items() if table not in self.held}
         read: Any = self.source.rows(remote) if self.source and remote else {}
         return {
-            table: torch.from_numpy(read[table])
-            if read and table in remote
-            else self._local(table, keys)
+            table: read[table] if read and table in remote else self._local(table, keys)
             for table, keys in ids.items()
         }
 
     def fetch_many(self, table: str, ids: Tensor) -> Tensor:
         rows = torch.empty(len(ids), self.dims[table])
         for piece in self.pieces(table, len(ids)):
-            rows[piece] = self.fetch({table: ids[piece]})[table]
+            rows[piece] = torch.from_numpy(self.fetch({table: ids[piece].numpy()})[table])
         return rows
 
     def contents(self) -> dict[str, Rows]:
@@ -92,6 +101,16 @@ class Tables:
             for table, dim in self.dims.items()
         }
 
+    def copy_rows_of(self, other: "Tables") -> None:
+        """For the state_dict() of a table that is too large to be one tensor."""
+        if other is self:
+            return
+        if self.source is None:  # The name seeds the initial rows.
+            self.rename(other.only)
+            self.init, self.inits = other.init, dict(other.inits)
+        self.hold(self.only, *other.contents()[other.only])
+        self.loaded = True
+
     def starting_rows(self, table: str) -> Iterator[tuple[Any, Any]]:
         ids, rows = self.held[table]
         for piece in self.pieces(table, len(ids)):
@@ -103,8 +122,8 @@ class Tables:
             return {}
         wanted = {}
         for table, written in self.source.written_ids(self.held).items():
-            ids = torch.cat([written, self.held[table][0]]).unique()
-            wanted[table] = ids, self._local(table, ids)
+            ids = torch.unique(torch.cat([written, self.held[table][0]]))
+            wanted[table] = ids, torch.from_numpy(self._local(table, ids.numpy()))
         self.held = {}
         return {
             table: (ids, rows)
@@ -121,24 +140,15 @@ class Tables:
             )
         return init
 
-    def _local(self, table: str, ids: Tensor) -> Tensor:
-        init = self.initializer(table)
-        rows = torch.from_numpy(paceline.initial_rows(table, self.dims[table], init, ids.numpy()))
-        known, values = self.held.get(table, (ids[:0], rows[:0]))
-        if len(known):
-            places = (torch.searchsorted(known, ids, right=True) - 1).clamp_(min=0)
-            found = known[places] == ids
+    def _local(self, table: str, keys: Keys) -> Floats:
+        rows = paceline.initial_rows(table, self.dims[table], self.initializer(table), keys)
+        if table in self.held and len(self.held[table][0]):
+            known, values = (each.numpy() for each in self.held[table])
+            places = np.searchsorted(known, keys, side="right") - 1
+            found = known[places] == keys
             rows[found] = values[places[found]]
         return rows
 
     def pieces(self, table: str, rows: int) -> Iterator[slice]:
         step = max(_PIECE_FLOATS // self.dims[table], 1)
         return (slice(start, start + step) for start in range(0, rows, step))
-
-
-def signed(ids: Tensor) -> Tensor:
-    if ids.dtype == torch.uint64:
-        return ids.view(torch.int64)
-    if ids.is_floating_point() or ids.is_complex() or ids.dtype == torch.bool:
-        raise InvalidArgument(f"ids must be integers, not {ids.dtype}")
-    return ids.long()

@@ -9,6 +9,7 @@ import torch
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
+from paceline.torch._gradients import Gradients
 
 
 class _Loss(NamedTuple):
@@ -20,7 +21,7 @@ class _Loss(NamedTuple):
 class Tally:
     """Gradients of whole batches add up, as in PyTorch. Those of a batch's parts are averaged."""
 
-    def __init__(self, gradients: Callable[[], list[Tensor]], averages: bool) -> None:
+    def __init__(self, gradients: Callable[[], Gradients], averages: bool) -> None:
         self._gradients, self._averages = gradients, averages
         self._batch: Any = None
         self.clear()
@@ -31,7 +32,7 @@ class Tally:
         self._losses: list[_Loss] = []
         self._averaged = 0  # The examples of this batch's parts.
         self._counts: list[int] = []  # Those of each call for the batch or micro-batch in hand.
-        self._left: list[tuple[Tensor, int]] = []  # The gradients, as the last call left them.
+        self._left: list[Any] = []  # The gradients' stamp after the last call.
 
     def begin_batch(self, batch: Any, is_part: bool = False) -> None:
         self._batch, self._counts = batch, []
@@ -42,7 +43,7 @@ class Tally:
         self, loss: Tensor, examples: int, new_examples: bool | None, **options: Any
     ) -> None:
         gradients = self._gradients()
-        if not gradients:  # As after the model's own zero_grad().
+        if not gradients.any():  # As after the model's own zero_grad().
             self.clear()
         self.counted = True
         if not examples:
@@ -61,7 +62,7 @@ class Tally:
         self._losses.append(_Loss(loss.detach(), _last_factor(loss), weight))
         share = self._counts[-1] / self._averaged if self._averages else 1
         torch.autograd.backward(loss if share == 1 else loss * share, **options)
-        self._left = [(each, each._version) for each in self._gradients()]
+        self._left = gradients.stamp()
 
     def mean_loss(self, scaled: bool) -> float | None:
         total = sum(
@@ -84,18 +85,13 @@ class Tally:
             "new_examples=True"
         )
 
-    def _make_room(self, gradients: list[Tensor], examples: int) -> None:
-        as_left = len(gradients) == len(self._left) and all(
-            now is then and now._version == version
-            for now, (then, version) in zip(gradients, self._left, strict=True)
-        )
-        if self.examples != self._averaged or not as_left:
+    def _make_room(self, gradients: Gradients, examples: int) -> None:
+        if self.examples != self._averaged or gradients.stamp() != self._left:
             raise InvalidArgument(
                 "the parts of a batch are averaged, so the gradient must hold nothing else. Give "
                 "every loss to optimizer.backward(), clip after the last, and step() once a batch"
             )
-        for gradient in gradients:
-            gradient.mul_(self._averaged / (self._averaged + examples))
+        gradients.scale(self._averaged / (self._averaged + examples))
 
 
 def _last_factor(loss: Tensor) -> Tensor | None:

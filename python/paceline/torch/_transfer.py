@@ -1,7 +1,8 @@
 """Moves many tensors between a device and the host in one copy, since each copy waits for it."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from typing import Any
 
 import numpy as np
 import torch
@@ -9,48 +10,48 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 Floats = NDArray[np.float32]
+Kind = tuple[torch.device, torch.dtype]
+
+_HOST_FLOATS = torch.device("cpu"), torch.float32
 
 
+@torch.no_grad()
 def to_host(tensors: Sequence[Tensor], factor: float = 1.0) -> list[Floats]:
     """Float32 copies, multiplied by `factor`."""
-    arrays: dict[int, Floats] = {}
-    for places in _by_kind(tensors).values():
-        with torch.no_grad():
-            flat = torch.cat([tensors[at].reshape(-1) for at in places]).to("cpu", torch.float32)
-        joined, start = (flat if factor == 1 else flat.mul_(factor)).numpy(), 0
-        for at in places:
-            end = start + tensors[at].numel()
-            arrays[at], start = joined[start:end].reshape(tensors[at].shape), end
-    return [arrays[at] for at in range(len(tensors))]
+    arrays = arrays_on_host([it if it.dtype == torch.float32 else it.float() for it in tensors])
+    with np.errstate(over="ignore"):  # The library refuses the infinities that result.
+        return [np.multiply(it, factor, out=np.empty(it.shape, np.float32)) for it in arrays]
 
 
-def ids_to_host(ids: Sequence[Tensor]) -> list[Tensor]:
-    if all(part.is_cpu for part in ids):
-        return list(ids)
-    device = next(part.device for part in ids if not part.is_cpu)
-    flat = torch.cat([part.reshape(-1).to(device) for part in ids]).cpu()
-    parts = flat.split([part.numel() for part in ids])
-    return [part.view(like.shape) for part, like in zip(parts, ids, strict=True)]
+def arrays_on_host(tensors: Sequence[Tensor]) -> list[NDArray[Any]]:
+    """Those that are on the host already are not copied."""
+    return [each.numpy(force=True) for each in on_host(tensors)]
 
 
-def to_device(tensors: Sequence[Tensor], device: torch.device, dtype: torch.dtype) -> list[Tensor]:
-    """Copies nothing if the host's tensors are wanted as they are."""
-    if device.type == "cpu" or not tensors:
-        return [each if each.dtype == dtype else each.to(dtype) for each in tensors]
-    flat = torch.cat([each.reshape(-1) for each in tensors]).to(device, dtype, non_blocking=True)
-    parts = flat.split([each.numel() for each in tensors])
-    return [part.view(like.shape).detach() for part, like in zip(parts, tensors, strict=True)]
+def on_host(tensors: Sequence[Tensor]) -> list[Tensor]:
+    results = list(tensors)
+    away = {at: (it.device, it.dtype) for at, it in enumerate(tensors) if not it.is_cpu}
+    for (_, dtype), places in _places_by_kind(away.items()).items():
+        _move_together(results, places, (torch.device("cpu"), dtype))
+    return results
+
+
+def to_devices(tensors: Sequence[Tensor], kinds: Sequence[Kind]) -> list[Tensor]:
+    """Takes float32 tensors on the host, and copies none that is wanted as it is."""
+    results = list(tensors)
+    others = ((at, kind) for at, kind in enumerate(kinds) if kind != _HOST_FLOATS)
+    for kind, places in _places_by_kind(others).items():
+        _move_together(results, places, kind)
+    return results
 
 
 def shaped_like(arrays: Sequence[Floats], models: Sequence[Tensor]) -> list[Tensor]:
     """Each array with the shape, device and type of its model."""
-    results: dict[int, Tensor] = {}
-    for (device, dtype), places in _by_kind(models).items():
-        tensors = [torch.from_numpy(arrays[at].reshape(models[at].shape)) for at in places]
-        if not dtype.is_floating_point:
-            tensors = [each.round() for each in tensors]
-        results.update(zip(places, to_device(tensors, device, dtype), strict=True))
-    return [results[at] for at in range(len(models))]
+    tensors = [
+        torch.from_numpy((it if model.is_floating_point() else it.round()).reshape(model.shape))
+        for it, model in zip(arrays, models, strict=True)
+    ]
+    return to_devices(tensors, [(model.device, model.dtype) for model in models])
 
 
 def differing(now: Sequence[Tensor], before: Sequence[Tensor]) -> list[int]:
@@ -61,7 +62,7 @@ def differing(now: Sequence[Tensor], before: Sequence[Tensor]) -> list[int]:
         if new.dtype != old.dtype or new.device != old.device:
             old = old.to(new)
         if new.is_cpu or new.shape != old.shape:
-            if not torch.equal(new, old):
+            if not _are_equal(new, old):
                 places.append(at)
         else:
             pending[new.device][at] = (new != old).any()
@@ -71,8 +72,24 @@ def differing(now: Sequence[Tensor], before: Sequence[Tensor]) -> list[int]:
     return places
 
 
-def _by_kind(tensors: Sequence[Tensor]) -> dict[tuple[torch.device, torch.dtype], list[int]]:
+def _move_together(tensors: list[Tensor], places: list[int], kind: Kind) -> None:
+    flat = torch.cat([tensors[at].reshape(-1) for at in places])
+    flat = flat.to(*kind, non_blocking=flat.is_cpu)
+    # Unlike split's, these parts can be changed in place without autograd minding the others.
+    parts = flat.unsafe_split_with_sizes([tensors[at].numel() for at in places])
+    for at, part in zip(places, parts, strict=True):
+        tensors[at] = part.view(tensors[at].shape).detach()
+
+
+def _places_by_kind(kinds: Iterable[tuple[int, Kind]]) -> dict[Kind, list[int]]:
     places = defaultdict(list)
-    for at, tensor in enumerate(tensors):
-        places[tensor.device, tensor.dtype].append(at)
+    for at, kind in kinds:
+        places[kind].append(at)
     return places
+
+
+def _are_equal(new: Tensor, old: Tensor) -> bool:
+    """NumPy compares several times as fast."""
+    if new.shape != old.shape or new.dtype != torch.float32:
+        return torch.equal(new, old)
+    return bool((new.numpy(force=True) == old.numpy()).all())

@@ -24,14 +24,6 @@ _OPTIONS = {rule: {each.name for each in fields(rule)} - {"clip"} for rule in _R
 _OPTIONS[SparseAdam].remove("weight_decay")
 
 
-def require_unstepped(states: Mapping[Any, Mapping[str, Any]]) -> None:
-    if any(it.get("step") or it.get("momentum_buffer") is not None for it in states.values()):
-        raise InvalidArgument(
-            "the optimizer has taken steps, and the servers cannot take over its state: use a new "
-            "one. A job keeps its own state, also in its checkpoints"
-        )
-
-
 def translate(kind: type, group: Group, age_aware: bool) -> Optimizer:
     """The group's formula as it is now."""
     if kind not in _RULES:
@@ -39,7 +31,7 @@ def translate(kind: type, group: Group, age_aware: bool) -> Optimizer:
         raise InvalidArgument(f"the servers run {known}, but not {kind.__name__}")
     if group.get("differentiable"):
         raise InvalidArgument("the servers' optimizers have no option differentiable")
-    rule = (
+    rule: Any = (
         AdamW if kind is torch.optim.Adam and group.get("decoupled_weight_decay") else _RULES[kind]
     )
     options = {name: _plain(group[name]) for name in _OPTIONS[rule] if name in group}
