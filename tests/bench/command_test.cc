@@ -34,6 +34,40 @@ TEST_F(Bench, RunsOnItsOwnClusterAndLeavesAHistory) {
   EXPECT_EQ(json::parse(check.output), report["check"]);
 }
 
+// A clock's pushes take seconds here, far longer than any timeout.
+TEST_F(Bench, FullLinksSlowTheJobAndBreakNothing) {
+  const std::string out = scratch() / "out";
+  const Finished bench = RunToEnd({PacelineProgram(),
+                                   "bench",
+                                   "full-links",
+                                   "--workers",
+                                   "12",
+                                   "--shards",
+                                   "3",
+                                   "--seconds",
+                                   "6",
+                                   "--set",
+                                   "warmup=0",
+                                   "--set",
+                                   "mode=1",
+                                   "--set",
+                                   "table.size=1000000",
+                                   "--set",
+                                   "hosts.mbit=50",
+                                   "--set",
+                                   "hosts.servers=3",
+                                   "--set",
+                                   "hosts.workers=6",
+                                   "--out",
+                                   out});
+  ASSERT_EQ(bench.exit_code, 0) << bench.output;
+  const json report = json::parse(ReadFile(out + "/report.json"));
+  EXPECT_GT(report["steps_per_second"], 0);
+  for (const char* mishap : {"violations", "deaths", "failovers", "rebuilds"}) {
+    EXPECT_EQ(report[mishap], 0) << mishap;
+  }
+}
+
 TEST_F(Bench, NamesALimitThatItsFleetWouldPass) {
   const Finished bench = RunToEnd(
       {"sh", "-c", R"(ulimit -n 512; exec "$0" bench tallowmere-small)", PacelineProgram()});

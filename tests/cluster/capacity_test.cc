@@ -78,6 +78,49 @@ TEST_F(Capacity, AWorkerThatWaitsForNoTicketIsToldOfARefusalOnce) {
   }
 }
 
+// In lockstep nothing is applied before every push has been admitted.
+TEST_F(Capacity, PushesThatRaceCannotPassTheLimitTogether) {
+  constexpr uint64_t kWorkers = 8;
+  constexpr uint64_t kRows = 20'000;  // A third of the limit.
+  Succeed({"mode", "lockstep"});
+  std::vector<Worker> workers;
+  for (uint64_t i = 0; i < kWorkers; ++i) {
+    workers.push_back(connect(job(), fmt::format("w{}", i), 60s));
+  }
+  const Table table = workers[0].sparse("ads", kDim);
+  std::vector<Ticket> tickets;
+  std::vector<uint64_t> keys(kRows);
+  for (Worker& worker : workers) {
+    std::iota(keys.begin(), keys.end(), tickets.size() * kRows);
+    tickets.push_back(worker.begin(60s).push({{table, keys, std::vector<float>(kRows * kDim, 1)}}));
+  }
+  uint64_t saved = 0;
+  for (const Ticket& ticket : tickets) {
+    try {
+      ticket.wait(60s);
+      ++saved;
+    } catch (const PushRefused& refusal) {
+      EXPECT_THAT(refusal.what(), HasSubstr("new rows was refused"));
+    }
+  }
+  EXPECT_GE(saved, 2);
+  EXPECT_LE(saved, 3);
+}
+
+TEST_F(Capacity, APushLargerThanTheShardsMemoryIsRefusedBeforeItIsSent) {
+  Worker worker = connect(job(), "w", 60s);
+  std::vector<uint64_t> keys(100 * kBatch);
+  std::iota(keys.begin(), keys.end(), 0);
+  const std::vector<float> values(keys.size() * kDim, 1);
+  const Table table = worker.sparse("ads", kDim);
+  EXPECT_THAT(
+      [&] {
+        worker.begin(60s).push({{table, keys, values}}).wait(60s);
+      },
+      ThrowsMessage<PushRefused>(HasSubstr("a push of 50 MB to shard 0 was refused")));
+  PushRows(worker, 0);
+}
+
 TEST_F(Capacity, ADenseTableThatCannotFitIsRefused) {
   Worker worker = connect(job(), "w", 60s);
   EXPECT_THAT([&] { worker.dense("tower", 100'000'000); },

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <utility>
+
 #include "protocol/timing/staging.h"
 
 namespace paceline {
@@ -58,10 +60,16 @@ void ReplicaChoice::Tick() {
   for (uint32_t index = 0; index < job_.replicas.size(); ++index) {
     Shard& shard = shards_[index];
     if (shard.avoided == 0 || host_.Now() - shard.pinged < timing::kReplicaPing) continue;
-    shard.pinged = host_.Now();
+    const Time last_pinged = std::exchange(shard.pinged, host_.Now());
     for (size_t seat = 0; seat < job_.replicas[index].size(); ++seat) {
       const Peer replica = job_.replicas[index][seat];
-      if (!Serving(index, seat) || Fit(index, seat) || host_.Backlog(replica) > 0) continue;
+      if (!Serving(index, seat) || Fit(index, seat)) continue;
+      // Its answer may only be queued, or the question behind a slice.
+      const Progress progress = host_.ProgressWith(replica);
+      const bool arrives = progress.receiving && progress.heard > last_pinged;
+      const bool leaves = host_.Backlog(replica) > 0 && progress.stalled < timing::kReplicaPing;
+      if (shard.unanswered_since && (arrives || leaves)) shard.unanswered_since = host_.Now();
+      if (host_.Backlog(replica) > 0) continue;
       Message ping;  // An empty query, with an id that no read has.
       ping.envelope.mutable_read_request()->set_seen_version(job_.ledger.version());
       host_.Send(replica, std::move(ping));

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/timing/replication.h"
 #include "protocol/timing/staging.h"
 #include "protocol/timing/workers.h"
 
@@ -28,7 +29,7 @@ void Complaints::Review(ClientRoster& clients, Stamp placement_epoch, bool serve
     if (!live && !(complains && beat.worker().has_join_replacing())) continue;
     ++workers;
     if (!complains) ++well;
-    if (!complains || beat.placement_epoch() != placement_epoch) continue;
+    if (!HasLasted(*client) || beat.placement_epoch() != placement_epoch) continue;
     for (const uint32_t shard : beat.silent_shards()) {
       Count& count = counts[shard];
       ++count.workers;
@@ -54,6 +55,20 @@ void Complaints::Review(ClientRoster& clients, Stamp placement_epoch, bool serve
     silent_shards_.clear();
     awaits_failover_ = false;
   }
+}
+
+// A full queue drops packets, and TCP then keeps a sound connection silent for a while.
+bool Complaints::HasLasted(const Client& client) const {
+  if (!client.complains_since) return false;
+  Duration round_trip{};
+  for (const auto* shards : {&client.beat.silent_shards(), &client.beat.unread_shards()}) {
+    for (const uint32_t shard : *shards) {
+      for (const ReplicaRoster::Seat& seat : replicas_.seats(shard)) {
+        round_trip = std::max<Duration>(round_trip, seat.beat.round_trip_micros() * 1us);
+      }
+    }
+  }
+  return host_.Now() - *client.complains_since >= timing::StretchedBy(round_trip, 0s);
 }
 
 bool Complaints::MayBeStale() const {

@@ -22,7 +22,7 @@ class Complaints {
   // Whether a new primary for one of them may yet help, so that no worker is to blame.
   bool awaits_failover() const { return awaits_failover_; }
   // Whether the worker cannot reach a shard, though some live worker reaches all.
-  bool IsCutOff(const Client& client) const { return client.complains_since && some_are_well_; }
+  bool IsCutOff(const Client& client) const { return HasLasted(client) && some_are_well_; }
   // Whether complaints may still be about an outage that has ended.
   bool MayBeStale() const;
 
@@ -31,6 +31,7 @@ class Complaints {
   std::string Describe(const Client& client) const;
 
  private:
+  bool HasLasted(const Client& client) const;
   std::string PrimaryName(uint32_t shard) const;
 
   Host& host_;

@@ -140,6 +140,7 @@ void PushTurns::GrantTurns() {
       turns_.Drop(turn->id);
     } else if (HasMemoryFor(turn->bytes)) {
       turns_.Grant(*turn);
+      shortage_.reset();
       Intake::Answer(host_, turn->peer, ask, pb::Receipt::GRANTED);
     } else {
       // Nothing commits before the whole clock is here, and it may be larger than memory.
