@@ -25,6 +25,11 @@ std::string ValueIn(const json& range) {
   return value;
 }
 
+json PutRequest(const std::string& key, const std::string& value) {
+  return {
+      {"request_put", {{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(value)}}}};
+}
+
 // The gateway writes 64-bit numbers as strings, and leaves out those that are zero.
 uint64_t NumberIn(const json& object, const char* field) {
   return std::stoull(object.value(field, "0"));
@@ -160,18 +165,20 @@ std::string EtcdClient::Read(const std::string& key) {
 }
 
 std::string EtcdClient::Swap(const std::string& key, const std::string& expected,
-                             const std::string& desired) {
+                             const std::string& desired,
+                             const std::map<std::string, std::string>& others) {
   const std::string name = absl::Base64Escape(key);
   // No value compares equal to an absent key's.
   const json unchanged =
       expected.empty()
           ? json{{"key", name}, {"target", "CREATE"}, {"create_revision", "0"}}
           : json{{"key", name}, {"target", "VALUE"}, {"value", absl::Base64Escape(expected)}};
-  const json put = {{"request_put", {{"key", name}, {"value", absl::Base64Escape(desired)}}}};
+  json puts = json::array({PutRequest(key, desired)});
+  for (const auto& [other, value] : others) puts.push_back(PutRequest(other, value));
   const json get = {{"request_range", {{"key", name}}}};
-  const json reply = gateway_->Call("kv/txn", {{"compare", json::array({unchanged})},
-                                               {"success", json::array({put})},
-                                               {"failure", json::array({get})}});
+  const json reply = gateway_->Call(
+      "kv/txn",
+      {{"compare", json::array({unchanged})}, {"success", puts}, {"failure", json::array({get})}});
   if (reply.value("succeeded", false)) return desired;
   return ValueIn(reply.at("/responses/0/response_range"_json_pointer));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -46,7 +47,9 @@ class EtcdClient {
   // be linearizable: some releases of etcd may give a stale read after a member was paused.
   // After a throw, the swap may have happened or may yet happen.
   std::string Read(const std::string& key);
-  std::string Swap(const std::string& key, const std::string& expected, const std::string& desired);
+  // The swap writes `others` too, if it happens.
+  std::string Swap(const std::string& key, const std::string& expected, const std::string& desired,
+                   const std::map<std::string, std::string>& others = {});
 
   std::vector<EtcdMember> Members();
   void AddMember(const std::string& peer_url);

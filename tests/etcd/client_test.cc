@@ -5,8 +5,10 @@
 #include <atomic>
 #include <csignal>
 #include <deque>
+#include <future>
 #include <thread>
 
+#include "coordinator/etcd_record.h"
 #include "net/certificates.h"
 #include "support/cluster_test.h"
 
@@ -57,6 +59,44 @@ TEST_F(EtcdTest, SwapsOnlyTheExpectedValueAndTellsWhatIsThere) {
   EXPECT_EQ(etcd.Swap("key", binary, "second"), "second");
   EXPECT_EQ(etcd.Read("key"), "second");
   EXPECT_EQ(etcd.Read("other"), "");
+}
+
+TEST_F(EtcdTest, ACommitDoesNotWriteTheSeatingAgain) {
+  const auto ask = [](auto request) {
+    std::promise<RecordAnswer> answer;
+    request([&](RecordAnswer given) { answer.set_value(std::move(given)); });
+    return answer.get_future().get();
+  };
+  EtcdRecord writer(options_, "job");
+  EtcdRecord reader(options_, "job");
+  EtcdClient etcd(options_);
+  pb::CommitRecord record;
+  std::string value;
+  const auto write = [&] {
+    record.set_write(record.write() + 1);
+    const std::string desired = record.SerializeAsString();
+    EXPECT_EQ(ask(std::bind_front(&EtcdRecord::Swap, &writer, value, desired)), desired);
+    EXPECT_EQ(ask(std::bind_front(&EtcdRecord::Swap, &reader, value, "late")), desired);
+    EXPECT_EQ(ask(std::bind_front(&EtcdRecord::Read, &reader)), desired);
+    value = desired;
+    return etcd.Read("/paceline/job/record").size();
+  };
+  for (int seat = 0; seat < 200; ++seat) {
+    record.mutable_seating()->add_assignments()->mutable_node()->set_name(std::to_string(seat));
+  }
+  record.set_format(1);
+  EXPECT_GT(write(), 1000);
+  record.set_format(2);
+  EXPECT_LT(write(), 100);
+  record.mutable_seating()->mutable_assignments(7)->set_closing(true);
+  write();
+
+  const std::string seating = etcd.Read("/paceline/job/seating");
+  etcd.Swap("/paceline/job/seating", seating, "untouched");
+  write();
+  EXPECT_EQ(etcd.Read("/paceline/job/seating"), "untouched");
+  writer.Stop();
+  reader.Stop();
 }
 
 TEST_F(EtcdTest, ExactlyOneOfSeveralRivalsWins) {

@@ -120,9 +120,11 @@ bool RecordKeeper::ShouldClaim(Time asked) const {
 
 void RecordKeeper::Learn(std::string value) {
   const uint64_t generation_before = record_.generation();
-  if (!record_.ParseFromString(value) || (!value.empty() && record_.format() != kFormat)) {
-    throw Error(fmt::format("the commit record in etcd has format {}, and this release reads {}",
-                            record_.format(), kFormat));
+  if (!record_.ParseFromString(value) ||
+      (!value.empty() && (record_.format() == 0 || record_.format() > kFormat))) {
+    throw Error(
+        fmt::format("the commit record in etcd has format {}, and this release reads 1 to {}",
+                    record_.format(), kFormat));
   }
   value_ = std::move(value);
   if (record_.generation() != generation_before) {

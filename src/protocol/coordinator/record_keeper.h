@@ -16,7 +16,7 @@ using Assignments = google::protobuf::RepeatedPtrField<pb::Assignment>;
 // commits rounds by swapping it.
 class RecordKeeper {
  public:
-  static constexpr uint32_t kFormat = 1;
+  static constexpr uint32_t kFormat = 2;  // In format 1, etcd held the seating inside the record.
 
   // `changed` is called after each answer from etcd.
   RecordKeeper(const CoordinatorConfig& config, CoordinatorHost& host,
