@@ -1,63 +1,41 @@
 #include "checkpoint/restore.h"
 
+#include <deque>
+#include <future>
+
 #include "client/operator.h"
-#include "model/slice_builder.h"
-#include "protocol/ledger/restore.h"
+#include "protocol/client/restore_script.h"
 
 namespace paceline {
 namespace {
 
-constexpr size_t kRoundBytes = size_t{32} << 20;
-
-// Sends rows to the job, a round's worth at a time.
-class Uploads {
- public:
-  Uploads(Operator& job, pb::Command command, Timeout timeout)
-      : job_(job), command_(std::move(command)), timeout_(timeout), slices_(job.shards()) {}
-
-  SliceBuilder& WithRoom() {
-    if (slices_.bytes() >= kRoundBytes) Flush();
-    return slices_;
-  }
-  void Flush() {
-    if (slices_.bytes() > 0) job_.Run(command_, timeout_, slices_.Finish());
-  }
-
- private:
-  Operator& job_;
-  pb::Command command_;
-  Timeout timeout_;
-  SliceBuilder slices_;
-};
+// So that reading, sending, logging and applying overlap.
+constexpr size_t kUploadsInFlight = 3;
 
 }  // namespace
 
-void RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access) {
+void RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, RestoreInto into) {
   Operator job(access.path);
-  checkpoint.Verify();
+  uint64_t bytes = 0;
+  // Damage must show before the job is touched.
+  checkpoint.ForEachSection([&](const Section& section) { bytes += section.bytes(); });
+  const RestoreScript script({checkpoint.id(), checkpoint.ledger(), bytes,
+                              std::bind_front(&Checkpoint::ForEachSection, &checkpoint)},
+                             {.shards = job.shards(), .replace = into == RestoreInto::kAnyJob});
 
-  pb::Command rows;
-  rows.set_author(access.author);
-  rows.mutable_restore()->set_checkpoint(checkpoint.id());
-  pb::Command begin = rows;
-  *begin.mutable_restore()->mutable_begin() = checkpoint.ledger();
-  const std::vector<ArchiveEntry> entries =
-      SlimForRestore(*begin.mutable_restore()->mutable_begin());
-  job.Run(begin, access.timeout);
-
-  // Rows are overwritten, not added, so it does no harm if an earlier try has sent some.
-  Uploads table_rows(job, rows, access.timeout);
-  pb::Command archive = rows;
-  archive.mutable_restore()->set_archive(true);
-  Uploads archive_rows(job, archive, access.timeout);
-  checkpoint.ForEachSection([&](const Section& section) { table_rows.WithRoom().Add(section); },
-                            [&](const Section& section) { archive_rows.WithRoom().Add(section); });
-  archive_rows.Flush();
-  for (const ArchiveEntry& entry : entries) AddRows(entry, archive_rows.WithRoom());
-  archive_rows.Flush();
-  table_rows.Flush();
-  rows.mutable_restore()->set_finish(true);
-  job.Run(rows, access.timeout);
+  const auto run = [&](pb::Command command, std::vector<Payload> upload) {
+    command.set_author(access.author);
+    return job.Run(std::move(command), access.timeout, std::move(upload));
+  };
+  std::deque<std::future<pb::Outcome>> in_flight;
+  const auto settle_all_but = [&](size_t count) {
+    for (; in_flight.size() > count; in_flight.pop_front()) in_flight.front().get();
+  };
+  const auto send = [&](pb::Command command, std::vector<Payload> upload) {
+    settle_all_but(kUploadsInFlight - 1);
+    in_flight.push_back(std::async(std::launch::async, run, std::move(command), std::move(upload)));
+  };
+  script.SendTheRest(run(script.first_command(), {}), {send, [&] { settle_all_but(0); }});
 }
 
 }  // namespace paceline

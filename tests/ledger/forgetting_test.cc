@@ -6,9 +6,9 @@
 
 #include "ledger/rounds.h"
 #include "model/read_plan.h"
+#include "protocol/client/restore_script.h"
 #include "protocol/coordinator/command_screen.h"
 #include "protocol/ledger/pass_queue.h"
-#include "protocol/ledger/restore.h"
 
 namespace paceline {
 namespace {
@@ -210,10 +210,10 @@ TEST_F(Forgetting, ALargeSavedLedgerIsSlimmedWithoutLosingACursor) {
   BeginKeeping(8);
   AskForPass("resident", "epoch", 100);
   for (int i = 0; i < 1000; ++i) Visit(fmt::format("pod-{}", i), "cursor");
-  pb::LedgerState saved = state();
-  const std::vector<ArchiveEntry> entries = SlimForRestore(saved);
+  const RestoreScript script({.id = 1, .ledger = state()}, {});
+  const pb::LedgerState& saved = script.first_command().restore().begin();
   EXPECT_LT(saved.workers_size(), 300);
-  EXPECT_EQ(saved.workers_size() + entries.size(), 1000);
+  EXPECT_EQ(saved.workers_size() + saved.archived_workers(), 1000);
   EXPECT_EQ(CountItems(saved.passes(0).unclaimed()), 100);
 }
 

@@ -299,8 +299,9 @@ void Membership::Leave() {
   beat_();
 }
 
-void Membership::JoinPass(pb::Command::JoinPass pass, uint64_t batch) {
-  if (pass_.Choose(std::move(pass), batch)) PursuePass();
+void Membership::JoinPass(pb::Command::JoinPass pass, uint64_t batch,
+                          std::shared_ptr<const pb::Listing> listing) {
+  if (pass_.Choose(std::move(pass), batch, std::move(listing))) PursuePass();
 }
 
 void Membership::JoinPass(std::string name, uint64_t items, uint64_t batch, uint64_t chunk) {

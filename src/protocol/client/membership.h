@@ -110,7 +110,8 @@ class Membership {
 
   // Makes the following steps draw on a pass, also after a rejoin. TryBegin waits until the ledger
   // has the worker in it. Calling it again with the same name does nothing.
-  void JoinPass(pb::Command::JoinPass pass, uint64_t batch);
+  void JoinPass(pb::Command::JoinPass pass, uint64_t batch,
+                std::shared_ptr<const pb::Listing> listing = nullptr);
   void JoinPass(std::string name, uint64_t items, uint64_t batch, uint64_t chunk);
   void LeavePass() { pass_.Leave(); }
   // Adds up to `items` to the open step's offer. False while it waits for the ledger to give more.

@@ -6,7 +6,8 @@
 
 namespace paceline {
 
-bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch) {
+bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch,
+                       std::shared_ptr<const pb::Listing> listing) {
   std::string choice = pass.SerializeAsString();
   if (choice == choice_ && batch == batch_) return false;
   Leave();
@@ -15,6 +16,7 @@ bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch) {
   if (join_.chunk() == 0) join_.set_chunk(batch);
   join_.set_member(0);
   batch_ = batch;
+  listing_ = std::move(listing);
   return true;
 }
 
@@ -22,21 +24,27 @@ void PassShare::Leave() {
   choice_.clear();
   join_.Clear();
   error_.clear();
-  admitted_ = finished_ = false;
+  admitted_ = listing_wanted_ = false;
+  finished_at_ = new_parts_ = 0;
   finished_earlier_.reset();
   offer_.clear();
 }
 
 bool PassShare::Pursue(bool may_ask) {
-  const bool asked = join_.member() == member_;
+  bool asked = join_.member() == member_;
   if (command_ != 0) {
     const std::optional<pb::Outcome> outcome = commands_.TakeOutcome(command_);
     if (!outcome) return false;
     command_ = 0;
-    if (asked) {
+    listing_wanted_ = asked && outcome->wants_listing();
+    if (listing_wanted_) {
+      asked = false;
+      join_.set_member(0);
+    } else if (asked) {
       error_ = outcome->error();
-      finished_ = outcome->pass_finished();
-      if (finished_ && !admitted_) finished_earlier_ = outcome;
+      finished_at_ = outcome->pass_finished() ? outcome->version() : 0;
+      new_parts_ += outcome->new_parts();
+      if (outcome->pass_finished() && !admitted_) finished_earlier_ = outcome;
       admitted_ = error_.empty();
     }
   }
@@ -45,6 +53,7 @@ bool PassShare::Pursue(bool may_ask) {
   join_.set_want(batch_);
   pb::Command command;
   *command.mutable_join_pass() = join_;
+  if (listing_wanted_) *command.mutable_join_pass()->mutable_listing() = *listing_;
   command_ = commands_.Submit(std::move(command), {});
   return true;
 }
@@ -54,7 +63,10 @@ bool PassShare::Joined() const {
          job_.ledger.worker().pass() == join_.name();
 }
 
-bool PassShare::Done() const { return finished_ || (Joined() && job_.ledger.pass_unsaved() == 0); }
+bool PassShare::Done() const {
+  return finished_at_ > job_.ledger.rolled_back_at() ||
+         (Joined() && job_.ledger.pass_unsaved() == 0);
+}
 
 bool PassShare::OutOfItems() const {
   const pb::LedgerView& view = job_.ledger;

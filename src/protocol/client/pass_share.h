@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,8 +23,9 @@ class PassShare {
   PassShare(const JobView& job, CommandQueue& commands, const MemberId& member)
       : job_(job), commands_(commands), member_(member) {}
 
-  // False if it is the pass already.
-  bool Choose(pb::Command::JoinPass pass, uint64_t batch);
+  // False if it is the pass already. A growing pass has a `listing`, whose hash `pass` gives.
+  bool Choose(pb::Command::JoinPass pass, uint64_t batch,
+              std::shared_ptr<const pb::Listing> listing);
   // Makes the following steps draw on no pass. The first of them gives back any items still held.
   void Leave();
   // Takes the ledger's answer, and asks it if this incarnation has not yet. True if it asked.
@@ -37,6 +39,10 @@ class PassShare {
   bool Done() const;
   // The ledger's answer, if the pass was done before this worker came to it.
   const std::optional<pb::Outcome>& finished_earlier() const { return finished_earlier_; }
+  // Of a growing pass: the parts that the offer draws on, and perhaps others.
+  const auto& parts() const { return job_.ledger.parts(); }
+  // How many this worker's listing added.
+  uint64_t new_parts() const { return new_parts_; }
   // Whether all that is left of the pass is in other workers' hands.
   bool OutOfItems() const;
 
@@ -68,8 +74,11 @@ class PassShare {
   uint64_t command_ = 0;    // Set while the ledger is being asked.
   uint64_t extension_ = 0;  // Likewise, for more items.
   std::string error_;
-  bool admitted_ = false;  // In this incarnation or an earlier one.
-  bool finished_ = false;  // When this incarnation asked.
+  bool admitted_ = false;    // In this incarnation or an earlier one.
+  Version finished_at_ = 0;  // Set if it was when this incarnation asked.
+  std::shared_ptr<const pb::Listing> listing_;
+  bool listing_wanted_ = false;
+  uint64_t new_parts_ = 0;
   std::optional<pb::Outcome> finished_earlier_;
   std::vector<pb::Range> offer_;
 };

@@ -92,6 +92,11 @@ void Session::OnView(Peer from, Message message) {
       answer = true;
     }
   }
+  // A worker sees a rollback all at once, when its cursor and its tables are whole again.
+  if (membership_ && view.ledger().replacing()) {
+    view.clear_ledger();
+    view.clear_outcomes();
+  }
   tables_.Learn(view.ledger());
   view.mutable_ledger()->clear_changed_tables();
   if (TakeIn(std::move(view)) || answer) Beat();

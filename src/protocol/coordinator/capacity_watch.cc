@@ -25,6 +25,14 @@ void CapacityWatch::Review() {
   }
 }
 
+uint64_t CapacityWatch::RoomBytes() const {
+  uint64_t room = UINT64_MAX;
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    room = std::min(room, LimitOf(roster_.RoomOf(shard)));
+  }
+  return room;
+}
+
 uint64_t CapacityWatch::FreeBytes(const Ledger& ledger) const {
   uint64_t free = UINT64_MAX;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {

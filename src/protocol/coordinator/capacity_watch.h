@@ -15,6 +15,8 @@ class CapacityWatch {
 
   void Review();
   const pb::Room& room(uint32_t shard) const { return shards_[shard].room; }
+  // The smallest shard's limit.
+  uint64_t RoomBytes() const;
   // What the fullest shard can still take, once it has made every table in the ledger.
   uint64_t FreeBytes(const Ledger& ledger) const;
 

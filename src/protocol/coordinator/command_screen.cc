@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
+#include "protocol/ledger/pass_parts.h"
+
 namespace paceline {
 namespace {
 
@@ -17,7 +21,8 @@ size_t TextBytesOf(const pb::Command& command) {
   return command.author().size() + command.refusal().size() + command.evict().size() +
          command.set_rate().table().size() + command.declare().name().size() +
          command.load().spec().name().size() + command.join_pass().name().size() +
-         command.join_pass().fingerprint().size();
+         command.join_pass().fingerprint().size() + command.drop().size() +
+         command.alter().name().size();
 }
 
 pb::Outcome OutcomeOf(std::string error) {
@@ -46,10 +51,13 @@ std::optional<pb::Join> CommandScreen::JoinOf(Peer session, const pb::ClientBeat
 }
 
 // A repeatable command always names the latest version that its client has seen. With an old one it
-// may be a late copy of a command whose refusal has been forgotten.
+// may be a late copy of a command whose refusal has been forgotten, or whose table was dropped.
 bool CommandScreen::IsOpen(const pb::Command& command) const {
-  const bool is_late = command.seen_version() < ledger_.state().forgotten_version();
-  return !command.has_barrier() && !(is_late && IsRepeatable(command)) &&
+  const pb::LedgerState& state = ledger_.state();
+  const bool is_late =
+      command.seen_version() < std::max(state.forgotten_version(), state.reshaped_at());
+  const bool must_wait = ledger_.replacing() && !RunsDuringRestore(command);
+  return !command.has_barrier() && !(is_late && IsRepeatable(command)) && !must_wait &&
          ledger_.FindOutcome(command.session(), command.sequence()) == nullptr;
 }
 
@@ -70,7 +78,12 @@ std::optional<pb::Outcome> CommandScreen::AnswerWithoutRound(Role role,
     return OutcomeOf("the command is too old for the job to say whether it ran");
   }
   if (command.has_declare() && ledger_.catalog().contains(TableIdOf(command.declare().name()))) {
-    return OutcomeOf(ledger_.DeclarationError(command.declare()));
+    std::string error = ledger_.DeclarationError(command.declare());
+    // Primaries drop an upload once its table exists, so a command with one can take no round.
+    if (error.empty() && !command.has_upload() && ledger_.LacksShapeOf(command.declare())) {
+      return std::nullopt;
+    }
+    return OutcomeOf(std::move(error));
   }
   return command.has_join_pass() ? AnswerToJoinPass(command.join_pass()) : std::nullopt;
 }
@@ -83,6 +96,28 @@ std::optional<pb::Outcome> CommandScreen::AnswerToJoinPass(
   if (worker == nullptr) return std::nullopt;
   std::optional<pb::Outcome> answer = ledger_.TurnAway(join);
   return answer && answer->pass_finished() && !worker->share().empty() ? std::nullopt : answer;
+}
+
+void ThinCommands(const Ledger& ledger, pb::Manifest& manifest) {
+  auto& commands = *manifest.mutable_commands();
+  if (const auto alone = std::ranges::find_if(commands, Reshapes); alone != commands.end()) {
+    commands.SwapElements(0, static_cast<int>(alone - commands.begin()));
+    return commands.DeleteSubrange(1, commands.size() - 1);
+  }
+  // A whole fleet may bring the same list. The first to run makes the others' needless.
+  std::set<std::string> bringing;
+  int kept = 0;
+  for (int place = 0; place < commands.size(); ++place) {
+    pb::Command& command = commands[place];
+    const pb::Command::JoinPass& join = command.join_pass();
+    if (const pb::PassRecord* pass = ledger.FindPass(join.name())) {
+      command.mutable_join_pass()->clear_recalled();
+      if (HasTakenIn(*pass, join.listing_hash())) command.mutable_join_pass()->clear_listing();
+    }
+    const bool is_large = join.has_listing() || Grows(join.recalled());
+    if (!is_large || bringing.insert(join.name()).second) commands.SwapElements(kept++, place);
+  }
+  commands.DeleteSubrange(kept, commands.size() - kept);
 }
 
 }  // namespace paceline

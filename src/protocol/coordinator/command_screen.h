@@ -35,4 +35,7 @@ class CommandScreen {
   std::set<Peer> barred_;
 };
 
+// Leaves out the commands that must wait for a later round, and what the ledger knows already.
+void ThinCommands(const Ledger& ledger, pb::Manifest& manifest);
+
 }  // namespace paceline

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/ledger/pass_queue.h"
+#include "protocol/ledger/pass_parts.h"
 
 namespace paceline {
 
@@ -19,11 +19,15 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   view.set_live_workers(ledger.live().size());
   view.set_catalog_version(state.catalog_version());
   view.set_stops(state.stops());
+  view.set_rolled_back_at(state.rolled_back_at());
+  view.set_replacing(state.replacing());
+  view.set_reshaped_at(state.reshaped_at());
   if (beat.catalog_version() < state.catalog_version()) {
     for (const uint32_t number : ledger.TablesChangedAfter(beat.catalog_version())) {
       pb::TableRecord& table = *view.add_changed_tables() = state.tables(static_cast<int>(number));
       table.set_number(number);
       table.clear_former_rates();
+      table.clear_former_options();
     }
   }
   if (!beat.has_worker()) return;
@@ -38,6 +42,7 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   const pb::PassRecord* pass = ledger.FindPass(name);
   view.set_pass_unsaved(pass == nullptr ? 1 : pass->items() - pass->saved());
   view.set_pass_unclaimed(pass == nullptr ? 1 : CountItems(pass->unclaimed()));
+  if (pass != nullptr) *view.mutable_parts() = PartsOf(*pass, worker->share());
 }
 
 bool ClocksConcern(const Client& client, const Ledger& ledger) {
@@ -57,7 +62,8 @@ bool ClocksConcern(const Client& client, const Ledger& ledger) {
 
 std::string NewsForAll(const Ledger& ledger) {
   const pb::LedgerState& state = ledger.state();
-  return fmt::format("{} {} {}", state.catalog_version(), ledger.pass_finished_at(), state.stops());
+  return fmt::format("{} {} {} {}", state.catalog_version(), ledger.pass_finished_at(),
+                     state.stops(), state.reshaped_at());
 }
 
 }  // namespace paceline

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "paceline/errors.h"
+#include "protocol/ledger/fault.h"
 #include "protocol/ledger/ledger.h"
 #include "protocol/ledger/pins.h"
 #include "protocol/ledger/settings.h"
@@ -10,6 +11,13 @@ namespace paceline {
 namespace {
 
 constexpr int kOutcomesKept = 4096;
+
+// A new snapshot must not bring back what was dropped or undone.
+pb::PinRequest Narrow(pb::PinRequest request, const pb::LedgerState& state) {
+  const auto& pins = state.pins().pins();
+  if (!pins.empty() && pins.rbegin()->version() < state.reshaped_at()) request.clear_may_be_older();
+  return request;
+}
 
 }  // namespace
 
@@ -25,8 +33,10 @@ void Ledger::ApplyCommands(const pb::Manifest& manifest, RoundEffect& effect) {
     IndexOutcomes();
   }
   free_bytes_ = manifest.has_free_bytes() ? manifest.free_bytes() : UINT64_MAX;
+  room_bytes_ = manifest.has_room_bytes() ? manifest.room_bytes() : UINT64_MAX;
   size_t position = 0;
   for (const pb::Command& command : manifest.commands()) {
+    Insist(!Reshapes(command) || manifest.commands_size() == 1, "a reshaping command is alone");
     outcomes_[{command.session(), command.sequence()}] = outcomes.size();
     pb::Outcome& outcome = *outcomes.Add();
     outcome.set_session(command.session());
@@ -56,16 +66,25 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
     if (command.has_upload()) effect.uploads.push_back(position);
   };
   Refuse(command.refusal());
-  if (restoring() && !command.has_restore() && !command.has_configure()) Refuse(kHalfRestored);
+  if (restoring() && !RunsDuringRestore(command)) Refuse(kHalfRestored);
   switch (command.action_case()) {
     case pb::Command::kDeclare:
       if (declare(command.declare())) take_upload();
       return;
     case pb::Command::kLoad:
+      if (command.load().finish()) NumberOf(command.load().spec().name());  // It may be dropped.
       if (Load(command.load(), command.session(), declare(command.load().spec()))) take_upload();
       return;
     case pb::Command::kAssign:
       return take_upload();
+    case pb::Command::kDrop:
+      Drop(NumberOf(command.drop()));
+      effect.dropped = TableIdOf(command.drop());
+      return note("table", "dropped " + command.drop());
+    case pb::Command::kAlter:
+      effect.altered = Alter(command.alter());
+      return note("table", fmt::format("changed {} to ({})", command.alter().name(),
+                                       Describe(*effect.altered)));
     case pb::Command::kSetMode:
       SetMode(command.set_mode().bound());
       return note("mode", fmt::format("set {} from clock {}",
@@ -95,7 +114,7 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
       return note("checkpoint", "began a checkpoint");
     case pb::Command::kPin:
       NoteTablesChangedBy(effect);
-      return outcome.set_pinned(RunPinRequest(*state_.mutable_pins(), command.pin(),
+      return outcome.set_pinned(RunPinRequest(*state_.mutable_pins(), Narrow(command.pin(), state_),
                                               {command.session(), command.sequence()},
                                               MomentOf(state_)));
     case pb::Command::kStop:
@@ -103,9 +122,15 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
       state_.set_stops(state_.stops() + 1);
       return note("stop", "stopped the workers' loops");
     case pb::Command::kRestore:
-      Restore(command.restore(), effect);
-      take_upload();
-      if (command.restore().has_begin()) note("restore", "began a restore");
+      Restore(command.restore(), outcome, effect);
+      if (!effect.cleared) take_upload();
+      if (command.restore().has_begin()) {
+        note("restore",
+             !command.restore().replace()
+                 ? "began a restore"
+                 : fmt::format("began to roll the job back to a checkpoint of version {}",
+                               command.restore().begin().version()));
+      }
       if (command.restore().finish()) note("restore", "finished a restore");
       return;
     default:
@@ -115,7 +140,8 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
 
 void Ledger::NoteTablesChangedBy(const RoundEffect& effect) {
   const bool trained = effect.scale && effect.scale->share > 0;
-  if (trained || !effect.declared.empty() || !effect.uploads.empty()) {
+  const bool reshaped = state_.reshaped_at() == version();
+  if (trained || reshaped || !effect.declared.empty() || !effect.uploads.empty()) {
     NoteTablesChanged(*state_.mutable_pins(), version());
   }
 }

@@ -1,5 +1,7 @@
 #include "protocol/ledger/describe.h"
 
+#include "protocol/ledger/tables.h"
+
 namespace paceline {
 
 void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
@@ -10,8 +12,14 @@ void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
   status.set_horizon(state.horizon());
   status.set_examples(state.examples());
   *status.mutable_settings() = state.settings();
-  *status.mutable_tables() = state.tables();
-  *status.mutable_passes() = state.passes();
+  for (const pb::TableRecord& table : state.tables()) {
+    if (!IsDropped(table)) *status.add_tables() = table;
+  }
+  for (const pb::PassRecord& pass : state.passes()) {
+    pb::PassRecord& brief = *status.add_passes() = pass;
+    brief.clear_parts();
+    brief.clear_earlier_parts();
+  }
   status.set_unlisted_workers(state.archived_workers());
   status.set_unlisted_passes(state.archived_passes());
   for (const pb::WorkerRecord& record : state.workers()) {

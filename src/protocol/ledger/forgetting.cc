@@ -18,6 +18,16 @@ constexpr int kMarks = 256;
 
 constexpr size_t kKeptPerPasserBy = 16;
 
+constexpr int kPartsKept = 1 << 14;
+
+int CountParts(const pb::LedgerState& state) {
+  int parts = 0;
+  for (const pb::PassRecord& pass : state.passes()) {
+    parts += pass.parts_size() + pass.earlier_parts_size() / 2;
+  }
+  return parts;
+}
+
 // Records go in batches, since each batch indexes the rest again.
 size_t MostFor(size_t kept) { return kept + kept / 4; }
 
@@ -44,15 +54,14 @@ Version Ledger::ForgottenSince(std::string_view name) const {
   return state_.marks().empty() ? 0 : state_.marks(MarkOf(name));
 }
 
-void Ledger::Forget(bool any_went, RoundEffect& effect) {
+void Ledger::Forget(const pb::Manifest& manifest, RoundEffect& effect) {
   if (restoring()) return;  // The checkpoint's older entries would overwrite these.
   const pb::Settings& settings = state_.settings();
   const size_t kept = settings.has_departed_kept() ? settings.departed_kept() : kDepartedKept;
   const size_t gone = state_.workers_size() - live_.size() - parked_.size();
-  if (any_went || gone > MostFor(kept)) {
-    ForgetWorkers(kept, effect);
-  }
+  if (!manifest.departures().empty() || gone > MostFor(kept)) ForgetWorkers(kept, effect);
   if (static_cast<size_t>(state_.passes_size()) > MostFor(kept)) ForgetPasses(kept, effect);
+  if (!manifest.commands().empty() && CountParts(state_) > kPartsKept) ForgetPasses(0, effect);
 }
 
 void Ledger::ForgetWorkers(size_t kept, RoundEffect& effect) {

@@ -28,6 +28,7 @@ pb::WorkerRecord RecordFor(const pb::Join& join) {
   worker.set_member(join.recalled().member());
   worker.set_state(join.recalled().state());
   worker.set_next_clock(join.recalled().next_clock());
+  worker.set_trained_below(join.recalled().trained_below());
   if (join.recalled().has_cursor()) worker.set_cursor(join.recalled().cursor());
   return worker;
 }
@@ -115,7 +116,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest) {
   if (UnderFirstRules()) return effect;
   NoteTablesChangedBy(effect);
   ExpirePins(*state_.mutable_pins(), unix_millis_);
-  Forget(!manifest.departures().empty(), effect);
+  Forget(manifest, effect);
   UpdateDigest(manifest);
   return effect;
 }
@@ -131,6 +132,7 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
     const uint64_t weight = WeightOf(step, state_.shards());
     if (weight > 0 || UnderFirstRules()) worker.set_last_examples(weight);
     if (step.has_cursor()) worker.set_cursor(step.cursor());
+    if (!UnderFirstRules()) worker.set_trained_below(step.clock() + 1);
     state_.set_highest_clock(std::max(state_.highest_clock(), step.clock()));
     state_.set_examples(state_.examples() + step.examples());
     if (step.has_pass()) UsePass(worker, step.pass());
@@ -194,7 +196,10 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
       state_.set_archived_workers(std::max<uint64_t>(state_.archived_workers(), 1) - 1);
     }
     pb::WorkerRecord& worker = *state_.mutable_workers(place);
-    if (worker.state() == pb::WorkerRecord::DEAD) Note("rejoin", join.name() + " rejoined");
+    if (worker.state() == pb::WorkerRecord::DEAD && !worker.rolled_back()) {
+      Note("rejoin", join.name() + " rejoined");
+    }
+    worker.clear_rolled_back();
     worker.set_previous_member(worker.member());
     worker.set_previous_next_clock(worker.next_clock());
     state_.set_last_member(state_.last_member() + 1);

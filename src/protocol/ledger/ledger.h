@@ -31,9 +31,21 @@ inline bool IsRepeatable(const pb::Command& command) {
   return command.has_declare() || command.has_join_pass() || command.has_stop();
 }
 
+// Whether the command may void what is staged for the present tables. It gets a round to itself.
+inline bool Reshapes(const pb::Command& command) {
+  return command.has_drop() || command.has_alter() || command.restore().replace();
+}
+
+inline bool RunsDuringRestore(const pb::Command& command) {
+  return command.has_restore() || command.has_configure() || command.pin().hold() != 0;
+}
+
 // What a committed round asks of a shard's tables, in this order.
 struct RoundEffect {
   std::optional<RoundScale> scale;  // Set if the round holds steps, or moves the clock.
+  std::optional<Clock> cleared;     // Every table goes, and rows age from this clock on.
+  std::optional<TableId> dropped;
+  std::optional<pb::TableSpec> altered;
   std::vector<pb::TableSpec> declared;
   std::optional<std::vector<ArchiveEntry>> archived;  // For WriteArchive.
   std::vector<size_t> uploads;                        // The commands whose uploads count.
@@ -61,6 +73,8 @@ class Ledger {
   const Catalog& catalog() const { return catalog_; }
   // Whether the tables hold only part of a checkpoint. Then nobody may join or read.
   bool restoring() const { return state_.restoring() != 0; }
+  // Whether that is for a rollback. Then workers and readers wait, and are not refused.
+  bool replacing() const { return state_.replacing(); }
   // Whether the minimum is a lockstep clock. Then it is the only clock that anyone may begin.
   bool InLockstep() const { return BoundAt(state_.schedule(), state_.minimum()) == kLockstep; }
 
@@ -73,8 +87,10 @@ class Ledger {
   const pb::WorkerRecord* FindLive(MemberId id) const;
   const pb::WorkerRecord* FindParked(MemberId id) const;
   const pb::WorkerRecord* FindWorker(std::string_view name) const;
-  // Its place in state().tables(), which never changes.
+  // Its place in state().tables(), until it is dropped.
   std::optional<uint32_t> TableNumber(TableId table) const;
+  // Whether a client that has seen only that version means an earlier table of the name.
+  bool ReplacedAfter(TableId table, Version seen) const;
   std::vector<uint32_t> TablesChangedAfter(Version seen) const;
   uint64_t DenseBytesDeclaredAfter(Version seen) const;  // On each shard.
   const pb::PassRecord* FindPass(std::string_view name) const;
@@ -83,15 +99,17 @@ class Ledger {
   // Why no correct worker could have made this step; empty if one could.
   std::string StepError(const pb::Step& step) const;
   bool Admits(const pb::Join& join) const;
-  // The answer, if the pass is finished, is of other data, or must be looked up first.
+  // The answer, if the pass is finished or is of other data, or the request is incomplete.
   std::optional<pb::Outcome> TurnAway(const pb::Command::JoinPass& join) const;
   // A look-up of the name that began before this version may be out of date. 0 if none is needed.
   Version ForgottenSince(std::string_view name) const;
   // Changes whenever a pass is finished.
   Version pass_finished_at() const { return pass_finished_at_; }
   // Why a table cannot be declared; empty if it is new, or the same as before. It may
-  // name any learning rate that the table has had.
+  // name any rate, or value of an option, that the table has had.
   std::string DeclarationError(const pb::TableSpec& spec) const;
+  // Whether declaring this known table again would give it a shape.
+  bool LacksShapeOf(const pb::TableSpec& spec) const;
 
  private:
   bool UnderFirstRules() const { return state_.rules() == kFirstRules; }
@@ -127,11 +145,17 @@ class Ledger {
   void IndexTable(uint32_t number);
   void SetRate(const pb::Command::SetRate& change);
   void SetRateOf(int number, double lr);
+  int NumberOf(const std::string& table) const;
+  void Drop(int number);
+  pb::TableSpec Alter(const pb::TableChange& change);
+  void AdoptShape(const pb::TableSpec& spec);
 
   // In passes.cc.
   const pb::PassRecord* PassOf(const pb::Command::JoinPass& join) const;
   void JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome);
   pb::PassRecord& AddPass(const pb::Command::JoinPass& join);
+  void GrowPass(const pb::Command::JoinPass& join, pb::Outcome& outcome);
+  uint64_t FirstUnsavedItem(const pb::PassRecord& pass) const;
   void UsePass(pb::WorkerRecord& worker, const pb::PassUse& use);
   void NoteIfFinished(pb::PassRecord& pass);
   void LeavePass(pb::WorkerRecord& worker);
@@ -140,7 +164,7 @@ class Ledger {
   void IndexPasses();
 
   // In forgetting.cc.
-  void Forget(bool any_went, RoundEffect& effect);
+  void Forget(const pb::Manifest& manifest, RoundEffect& effect);
   void ForgetWorkers(size_t kept, RoundEffect& effect);
   void ArchiveWorkers(const std::vector<int>& places, RoundEffect& effect);
   void ForgetPasses(size_t kept, RoundEffect& effect);
@@ -148,18 +172,25 @@ class Ledger {
   void Mark(std::string_view name, Version since, RoundEffect& effect);
 
   // In restore.cc.
-  void Restore(const pb::Command::Restore& restore, RoundEffect& effect);
+  void Restore(const pb::Command::Restore& restore, pb::Outcome& outcome, RoundEffect& effect);
   void BeginRestore(const pb::LedgerState& saved, RoundEffect& effect);
+  void BeginRollback(const pb::Command::Restore& restore, RoundEffect& effect);
+  void TakeOver(const pb::LedgerState& saved, RoundEffect& effect);
   void RestoreWorker(pb::WorkerRecord saved);
+  void RestorePosition(const pb::WorkerRecord& saved);
+  void VoidLookups(RoundEffect& effect);
+  void NoteRollback();
 
   pb::LedgerState state_;
   // Of the round being applied.
   int64_t unix_millis_ = 0;
   uint64_t free_bytes_ = 0;
+  uint64_t room_bytes_ = 0;
 
   Catalog catalog_;
   absl::flat_hash_map<TableId, uint32_t> table_numbers_;
   std::set<std::pair<Version, uint32_t>> table_changes_;
+  std::set<uint32_t> vacant_numbers_;
   std::vector<Member> live_;
   std::vector<Member> parked_;
   absl::flat_hash_map<std::string, int> workers_by_name_;

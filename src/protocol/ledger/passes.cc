@@ -3,7 +3,7 @@
 
 #include "model/size_limits.h"
 #include "protocol/ledger/ledger.h"
-#include "protocol/ledger/pass_queue.h"
+#include "protocol/ledger/pass_parts.h"
 
 namespace paceline {
 namespace {
@@ -11,7 +11,11 @@ namespace {
 bool IsFinished(const pb::PassRecord& pass) { return pass.saved() == pass.items(); }
 
 std::string MismatchOf(const pb::PassRecord& pass, const pb::Command::JoinPass& join) {
-  if (pass.items() != join.items()) {
+  if (Grows(pass) != (join.listing_hash() != 0)) {
+    return fmt::format("pass '{}' is over {}, so this one needs another name", join.name(),
+                       Grows(pass) ? "files" : "numbered items");
+  }
+  if (!Grows(pass) && pass.items() != join.items()) {
     return fmt::format("pass '{}' has {} items, not {}", join.name(), pass.items(), join.items());
   }
   if (!IsFinished(pass) &&
@@ -29,6 +33,20 @@ std::string MismatchOf(const pb::PassRecord& pass, const pb::Command::JoinPass& 
       "pass '{}' {} on other data: its fingerprint differs from this one. Give new data a pass "
       "with a new name",
       join.name(), IsFinished(pass) ? "was finished" : "was begun");
+}
+
+bool MayBringParts(const pb::Command::JoinPass& join, const pb::PassRecord* pass) {
+  return join.listing_hash() != 0 && (pass == nullptr || !HasTakenIn(*pass, join.listing_hash()));
+}
+
+pb::PassRecord NewPass(const pb::Command::JoinPass& join) {
+  pb::PassRecord pass;
+  pass.set_name(join.name());
+  pass.set_items(join.items());
+  pass.set_chunk(join.chunk());
+  if (join.has_shuffle()) pass.set_shuffle(join.shuffle());
+  if (join.items() > 0) pass.add_unclaimed()->set_end(join.items());
+  return pass;
 }
 
 // Nobody was in it when it was forgotten, so each item is saved or unclaimed.
@@ -56,15 +74,19 @@ std::optional<pb::Outcome> Ledger::TurnAway(const pb::Command::JoinPass& join) c
     return outcome;
   }
   const pb::PassRecord* pass = PassOf(join);
-  if (pass == nullptr) return std::nullopt;
-  if (!is_known && (pass->name() != join.name() || !IsWhole(*pass))) {
+  const std::string mismatch = pass == nullptr ? "" : MismatchOf(*pass, join);
+  if (!is_known && pass != nullptr && (pass->name() != join.name() || !IsWhole(*pass))) {
     outcome.set_error(fmt::format("the archive's record of pass '{}' is damaged", join.name()));
-  } else if (std::string mismatch = MismatchOf(*pass, join); !mismatch.empty()) {
-    outcome.set_error(std::move(mismatch));
-  } else if (IsFinished(*pass)) {
+  } else if (!mismatch.empty()) {
+    outcome.set_error(mismatch);
+  } else if (MayBringParts(join, pass)) {
+    if (join.has_listing()) return std::nullopt;
+    outcome.set_wants_listing(true);
+  } else if (pass != nullptr && IsFinished(*pass)) {
     outcome.set_pass_finished(true);
     outcome.set_pass_finished_unix_millis(pass->finished_unix_millis());
-    outcome.set_pass_verified(!join.fingerprint().empty() && !pass->fingerprint().empty());
+    outcome.set_pass_verified(Grows(*pass) ||
+                              (!join.fingerprint().empty() && !pass->fingerprint().empty()));
   } else {
     return std::nullopt;
   }
@@ -78,6 +100,9 @@ void Ledger::JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
   if (join.fingerprint().size() > kMaxNameBytes) {
     Refuse(fmt::format("a pass's fingerprint has {} bytes at most", kMaxNameBytes));
   }
+  if (join.listing_hash() != 0 && (join.items() > 0 || join.has_shuffle())) {
+    Refuse("a pass of parts has neither a number of items nor a shuffle");
+  }
   const pb::WorkerRecord* asker = FindLive(join.member());
   // It asks again once it rejoins.
   if (asker == nullptr || asker->session() != outcome.session()) return;
@@ -86,7 +111,9 @@ void Ledger::JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
     // A later command of this round may bring the pass back.
     if (answer->has_absent_at()) return outcome.set_absent_at(version() - 1);
     if (!UnderFirstRules()) outcome.MergeFrom(*answer);
+    if (answer->wants_listing()) return;
   }
+  if (MayBringParts(join, PassOf(join))) GrowPass(join, outcome);
   pb::PassRecord* pass = MutablePass(join.name());
   if (pass == nullptr) pass = &AddPass(join);
   if (pass->fingerprint().empty() && !IsFinished(*pass)) pass->set_fingerprint(join.fingerprint());
@@ -103,15 +130,31 @@ pb::PassRecord& Ledger::AddPass(const pb::Command::JoinPass& join) {
     pass = join.recalled();
     state_.set_archived_passes(std::max<uint64_t>(state_.archived_passes(), 1) - 1);
   } else {
-    pass.set_name(join.name());
-    pass.set_items(join.items());
-    pass.set_chunk(join.chunk());
-    if (join.has_shuffle()) pass.set_shuffle(join.shuffle());
-    if (join.items() > 0) pass.add_unclaimed()->set_end(join.items());
+    pass = NewPass(join);
     NoteIfFinished(pass);
   }
   if (!UnderFirstRules()) pass.set_since_version(version());
   return pass;
+}
+
+void Ledger::GrowPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
+  const pb::PassRecord* before = PassOf(join);
+  pb::PassRecord grown = before != nullptr ? *before : NewPass(join);
+  ShrinkParts(grown, FirstUnsavedItem(grown));
+  outcome.set_new_parts(TakeIn(grown, join.listing_hash(), join.listing()));
+  pb::PassRecord* pass = MutablePass(join.name());
+  if (pass == nullptr) pass = &AddPass(join);
+  grown.set_since_version(pass->since_version());
+  *pass = std::move(grown);
+}
+
+uint64_t Ledger::FirstUnsavedItem(const pb::PassRecord& pass) const {
+  uint64_t first = pass.unclaimed().empty() ? pass.items() : pass.unclaimed(0).begin();
+  for (const Member member : live_) {
+    if (record(member).pass() != pass.name()) continue;
+    for (const pb::Range& range : record(member).share()) first = std::min(first, range.begin());
+  }
+  return first;
 }
 
 void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
@@ -130,6 +173,7 @@ void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
 void Ledger::NoteIfFinished(pb::PassRecord& pass) {
   if (!IsFinished(pass)) return;
   pass_finished_at_ = version();
+  ShrinkParts(pass, pass.items());
   if (!UnderFirstRules()) pass.set_finished_unix_millis(unix_millis_);
 }
 

@@ -1,4 +1,4 @@
-// The ledger's part that declares tables and changes their rates.
+// The ledger's part that declares, changes and drops tables.
 #include "protocol/ledger/tables.h"
 
 #include <fmt/core.h>
@@ -10,8 +10,10 @@
 #include "model/optimizer.h"
 #include "model/row_layout.h"
 #include "model/size_limits.h"
+#include "paceline/errors.h"
 #include "protocol/ledger/ledger.h"
 #include "protocol/ledger/settings.h"
+#include "protocol/ledger/table_changes.h"
 
 namespace paceline {
 namespace {
@@ -62,6 +64,8 @@ std::string Ledger::DeclarationError(const pb::TableSpec& spec) const {
   }
   const pb::TableRecord& table = state_.tables(static_cast<int>(*number));
   pb::TableSpec known = table.spec();
+  if (known.shape().empty() || spec.shape().empty()) *known.mutable_shape() = spec.shape();
+  AllowFormerOptions(table, spec, known);
   if (known.SerializeAsString() == spec.SerializeAsString()) return "";
   if (!UnderFirstRules() && Learns(known.optimizer())) {
     const double lr = spec.optimizer().lr();
@@ -76,13 +80,29 @@ std::string Ledger::DeclarationError(const pb::TableSpec& spec) const {
 bool Ledger::Declare(const pb::TableSpec& spec) {
   CheckSpec(spec);
   Refuse(DeclarationError(spec));
-  if (catalog_.contains(TableIdOf(spec.name()))) return false;
+  if (catalog_.contains(TableIdOf(spec.name()))) {
+    AdoptShape(spec);
+    return false;
+  }
   Reserve(DenseBytesPerShard(spec, state_.shards()), fmt::format("table '{}'", spec.name()));
   pb::TableRecord table;
   *table.mutable_spec() = spec;
   AddRate(table, 0, spec.optimizer().lr());
   AddTable(std::move(table));
   return true;
+}
+
+bool Ledger::LacksShapeOf(const pb::TableSpec& spec) const {
+  return !spec.shape().empty() && catalog_.at(TableIdOf(spec.name())).shape().empty();
+}
+
+// A shape only labels exports, so shards need not hear of it.
+void Ledger::AdoptShape(const pb::TableSpec& spec) {
+  if (!LacksShapeOf(spec)) return;
+  const int number = NumberOf(spec.name());
+  *state_.mutable_tables(number)->mutable_spec()->mutable_shape() = spec.shape();
+  NoteChange(number);
+  IndexTable(number);
 }
 
 // False if the command's rows are not wanted.
@@ -111,16 +131,53 @@ void Ledger::AddTable(pb::TableRecord table) {
     table.set_declared_version(version());
     table.set_changed_version(version());
   }
-  *state_.add_tables() = std::move(table);
+  int number = state_.tables_size();
+  if (vacant_numbers_.empty()) {
+    state_.add_tables();
+  } else {
+    number = static_cast<int>(vacant_numbers_.extract(vacant_numbers_.begin()).value());
+    table_changes_.erase({state_.tables(number).changed_version(), number});
+  }
+  *state_.mutable_tables(number) = std::move(table);
   state_.set_catalog_version(version());
-  IndexTable(state_.tables_size() - 1);
+  IndexTable(number);
+}
+
+int Ledger::NumberOf(const std::string& table) const {
+  const std::optional<uint32_t> number = TableNumber(TableIdOf(table));
+  if (!number) throw InvalidArgument(fmt::format("the job has no table named '{}'", table));
+  return static_cast<int>(*number);
+}
+
+void Ledger::Drop(int number) {
+  pb::TableRecord& table = *state_.mutable_tables(number);
+  catalog_.erase(TableIdOf(table.spec().name()));
+  table_numbers_.erase(TableIdOf(table.spec().name()));
+  table_changes_.erase({table.changed_version(), number});
+  table.Clear();
+  NoteChange(number);
+  IndexTable(number);
+  state_.set_reshaped_at(version());
+}
+
+pb::TableSpec Ledger::Alter(const pb::TableChange& change) {
+  const int number = NumberOf(change.name());
+  ChangeOptions(change, *state_.mutable_tables(number));
+  NoteChange(number);
+  IndexTable(number);
+  state_.set_reshaped_at(version());
+  return state_.tables(number).spec();
 }
 
 void Ledger::IndexTable(uint32_t number) {
   const pb::TableRecord& table = state_.tables(static_cast<int>(number));
+  table_changes_.emplace(table.changed_version(), number);
+  if (IsDropped(table)) {
+    vacant_numbers_.insert(number);
+    return;
+  }
   catalog_[TableIdOf(table.spec().name())] = table.spec();
   table_numbers_[TableIdOf(table.spec().name())] = number;
-  table_changes_.emplace(table.changed_version(), number);
 }
 
 void Ledger::SetRate(const pb::Command::SetRate& change) {
@@ -171,6 +228,14 @@ std::optional<uint32_t> Ledger::TableNumber(TableId table) const {
   return found == table_numbers_.end() ? std::nullopt : std::optional(found->second);
 }
 
+bool Ledger::ReplacedAfter(TableId table, Version seen) const {
+  const std::optional<uint32_t> number = TableNumber(table);
+  if (!number) return true;
+  // The rows of a rollback itself are sent after its beginning.
+  return seen < state_.rolled_back_at() ||
+         seen < state_.tables(static_cast<int>(*number)).declared_version();
+}
+
 std::vector<uint32_t> Ledger::TablesChangedAfter(Version seen) const {
   // The first rules kept no versions, so their tables count as changed at 0.
   const auto first = seen == 0 ? table_changes_.begin() : table_changes_.lower_bound({seen + 1, 0});
@@ -180,9 +245,8 @@ std::vector<uint32_t> Ledger::TablesChangedAfter(Version seen) const {
 
 uint64_t Ledger::DenseBytesDeclaredAfter(Version seen) const {
   uint64_t bytes = 0;
-  for (const pb::TableRecord& table : std::views::reverse(state_.tables())) {
-    if (table.declared_version() <= seen) break;
-    bytes += DenseBytesPerShard(table.spec(), state_.shards());
+  for (const pb::TableRecord& table : state_.tables()) {
+    if (table.declared_version() > seen) bytes += DenseBytesPerShard(table.spec(), state_.shards());
   }
   return bytes;
 }

@@ -8,6 +8,9 @@
 
 namespace paceline {
 
+// Its number is free for another.
+inline bool IsDropped(const pb::TableRecord& table) { return !table.has_spec(); }
+
 // The learning rate of steps at that clock.
 double RateAt(const pb::TableRecord& table, Clock clock);
 // What a dense table takes on each shard, with its optimizer's state. 0 for a sparse one.

@@ -9,6 +9,7 @@
 #include "model/optimizer.h"
 #include "model/table_set.h"
 #include "protocol/ledger/rules.h"
+#include "protocol/ledger/tables.h"
 #include "protocol/wire/shard_set.h"
 
 namespace paceline {
@@ -36,7 +37,9 @@ template <typename Visit>
 void ForEachPushedTable(const pb::LedgerState& state, const pb::Step& step, const Visit& visit) {
   const auto count = static_cast<uint32_t>(state.tables_size());
   const auto visit_known = [&](uint32_t number) {
-    if (number < count) visit(number, state.tables(static_cast<int>(number)));
+    if (number >= count) return;
+    const pb::TableRecord& table = state.tables(static_cast<int>(number));
+    if (!IsDropped(table)) visit(number, table);
   };
   if (step.has_tables()) return ForEachTable(step.tables(), visit_known);
   for (uint32_t number = 0; number < count; ++number) visit_known(number);
@@ -49,12 +52,6 @@ const pb::Tuning& TuningOf(const pb::Step& step, uint32_t number) {
     if (tuning.tables().empty()) of_the_rest = &tuning;
   }
   return *of_the_rest;
-}
-
-double RateAt(const pb::TableRecord& table, Clock clock) {
-  int entry = 0;
-  while (entry + 1 < table.rates_size() && table.rates(entry + 1).from_clock() <= clock) ++entry;
-  return table.rates(entry).lr();
 }
 
 // A round that straddles a change of rate or momentum gets the mean of its steps'.

@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+
+#include "ledger/rounds.h"
+#include "protocol/client/known_tables.h"
+#include "protocol/coordinator/command_screen.h"
+#include "protocol/coordinator/views.h"
+
+namespace paceline {
+namespace {
+
+using testing::HasSubstr;
+
+class TableChanges : public LedgerTest {
+ protected:
+  TableChanges() { Begin(3, {"w"}); }
+
+  static pb::TableSpec Spec(const std::string& name, uint32_t dim, int64_t expire_after = 0) {
+    pb::TableSpec spec;
+    spec.set_name(name);
+    spec.set_dim(dim);
+    spec.set_expire_after(expire_after);
+    return spec;
+  }
+  void Declare(const pb::TableSpec& spec) {
+    *Command().mutable_declare() = spec;
+    Commit();
+  }
+  void Drop(const std::string& name) {
+    Command().set_drop(name);
+    Commit();
+  }
+  void SetExpiry(const std::string& name, int64_t expire_after) {
+    pb::TableChange& change = *Command().mutable_alter();
+    change.set_name(name);
+    change.set_expire_after(expire_after);
+    Commit();
+  }
+  void Tell(KnownTables& client) const {
+    pb::ClientBeat beat;
+    beat.set_catalog_version(client.version());
+    pb::LedgerView view;
+    FillLedgerView(ledger_, beat, view);
+    client.Learn(view);
+  }
+};
+
+TEST_F(TableChanges, DroppedTablesLeaveNothingThatGrows) {
+  for (int day = 0; day < 100; ++day) {
+    Declare(Spec(std::to_string(day), 4));
+    Step("w");
+    Drop(std::to_string(day));
+  }
+  EXPECT_EQ(state().tables_size(), 1);
+  EXPECT_TRUE(Ledger(state()).catalog().empty());
+  Drop("0");
+  EXPECT_THAT(LastOutcome().error(), HasSubstr("no table named '0'"));
+}
+
+TEST_F(TableChanges, AClientFollowsNamesThatSwapNumbersAndKeepsItsOldSpecs) {
+  for (const char* name : {"a", "b", "c"}) Declare(Spec(name, 1));
+  KnownTables client;
+  Tell(client);
+  const pb::TableSpec& first_a = client.catalog().at(TableIdOf("a"));
+  for (const char* name : {"a", "b", "c"}) Drop(name);
+  Declare(Spec("b", 1));
+  Declare(Spec("a", 2));
+  Tell(client);
+  EXPECT_EQ(client.catalog().size(), 2);
+  EXPECT_EQ(client.catalog().at(TableIdOf("a")).dim(), 2);
+  EXPECT_EQ(client.NumberOf(TableIdOf("a")), 1);
+  EXPECT_EQ(client.NumberOf(TableIdOf("b")), 0);
+  EXPECT_EQ(first_a.dim(), 1);
+}
+
+TEST_F(TableChanges, ALateCopyOfADeclarationDoesNotBringADroppedTableBack) {
+  Declare(Spec("a", 1));
+  *Command().mutable_declare() = Spec("a", 1);
+  const pb::Command late = std::exchange(next_, {}).commands(0);
+  Drop("a");
+  EXPECT_FALSE(CommandScreen(ledger_).NeedsRound(Role::kWorker, late));
+}
+
+TEST_F(TableChanges, ALoaderDoesNotFinishATableThatWasDroppedUnderIt) {
+  *Command().mutable_load()->mutable_spec() = Spec("a", 1);
+  Commit();
+  Drop("a");
+  pb::Command::Load& last = *Command().mutable_load();
+  *last.mutable_spec() = Spec("a", 1);
+  last.set_finish(true);
+  Commit();
+  EXPECT_TRUE(ledger_.catalog().empty());
+}
+
+TEST_F(TableChanges, AScriptMayNameAnyValueThatAnOptionHasHad) {
+  Declare(Spec("a", 1, 1000));
+  for (int expire_after = 1; expire_after <= 100; ++expire_after) SetExpiry("a", expire_after);
+  for (const int64_t known : {1000, 99, 100}) {
+    EXPECT_EQ(ledger_.DeclarationError(Spec("a", 1, known)), "");
+  }
+  EXPECT_THAT(ledger_.DeclarationError(Spec("a", 1, 500)), HasSubstr("expire_after=100"));
+  SetExpiry("a", -1);
+  EXPECT_THAT(LastOutcome().error(), HasSubstr("expire_after must be"));
+  EXPECT_EQ(ledger_.catalog().at(TableIdOf("a")).expire_after(), 100);
+}
+
+TEST_F(TableChanges, NoNewSnapshotSharesOneFromBeforeADrop) {
+  Declare(Spec("a", 1));
+  for (int pins = 0; pins < 13; ++pins) {
+    Step("w");
+    Command().mutable_pin();
+    Commit();
+  }
+  Drop("a");
+  Command().mutable_pin()->set_may_be_older(true);
+  Commit();
+  EXPECT_EQ(LastOutcome().pinned(), ledger_.version());
+}
+
+TEST_F(TableChanges, ARollbackThatCannotFitIsRefusedBeforeItChangesAnything) {
+  Declare(Spec("a", 1));
+  pb::Command::Restore& restore = *Command().mutable_restore();
+  restore.set_checkpoint(1);
+  restore.set_replace(true);
+  restore.set_bytes(100 << 20);
+  *restore.mutable_begin() = state();
+  next_.set_room_bytes(10 << 20);
+  Commit();
+  EXPECT_THAT(LastOutcome().error(), HasSubstr("has room for only 10 MB"));
+  EXPECT_EQ(ledger_.live().size(), 1);
+  EXPECT_FALSE(ledger_.restoring());
+}
+
+}  // namespace
+}  // namespace paceline
