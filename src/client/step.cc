@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "client/catalog.h"
+#include "client/quorum_wait.h"
 #include "client/tunings.h"
 #include "client/worker_state.h"
 #include "model/bf16.h"
@@ -89,6 +90,7 @@ Read Step::read(const std::vector<Query>& queries, const ReadOptions& options) {
   // With nobody to overlap with, a stale read would only cost the optimizer its exact result.
   const bool exact = !options.cached && TrainsAlone(worker.driver, tables);
   if (exact) worker.AwaitPushes(deadline);
+  if (!options.cached) AwaitQuorum(worker.driver, tables, deadline);
   Read::State read = exact ? worker.reader.ServeAfresh(tables, step.step, deadline)
                            : worker.reader.Serve(tables, step.step, options.cached, deadline);
   if (std::ranges::any_of(read.values, [](const auto& table) { return !table.second.empty(); })) {
