@@ -14,6 +14,7 @@ import importlib
 import itertools
 import json
 import random
+import signal
 import tempfile
 import tomllib
 from collections.abc import Iterator
@@ -97,6 +98,7 @@ def main() -> None:
         report(line for file in options.files for line in file)
         return
     lines = []
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the race's processes end.
     with tempfile.TemporaryDirectory(dir=options.scratch) as scratch, open(options.out, "a") as out:
         for line in run(options, Path(scratch)):
             print(line, file=out, flush=True)

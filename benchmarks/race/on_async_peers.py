@@ -25,14 +25,12 @@ Push = tuple[Tensor, Tensor, Tensor]  # The tower's gradient, ids, and their row
 Exchange = Callable[[Tensor, Push | None], tuple[Tensor, Tensor]]  # Pushes, then reads.
 
 _SERVERS = 4
-_WARM_UP_CLOCKS = 20
 
 
 class Shard:
     def __init__(self, race: Race, number: int = 0, of: int = 1) -> None:
         weights = parameters_to_vector(make_tower(race).parameters()).detach()
-        self.tower, self.row_rate = weights.tensor_split(of)[number].clone(), race.row_rate
-        self.rate, self.warm_up_steps = race.rate, race.workers * _WARM_UP_CLOCKS
+        self.tower, self.race = weights.tensor_split(of)[number].clone(), race
         self.optimizer = race.tower_optimizer([self.tower], fused=True)
         self.tower.grad = torch.zeros_like(self.tower)
         self.optimizer.step()  # Makes the state, so that processes can share it.
@@ -42,9 +40,8 @@ class Shard:
         self.squares = torch.zeros_like(self.rows)
 
     def update_tower(self, gradient: Tensor) -> None:
-        # Without a warm-up the fleet's first steps, all from one point, kill the tower's units.
-        steps = self.optimizer.state[self.tower]["step"].item() + 1
-        self.optimizer.param_groups[0]["lr"] = self.rate * min(1, steps / self.warm_up_steps)
+        clock = (self.optimizer.state[self.tower]["step"].item() + 1) / self.race.workers - 1
+        self.optimizer.param_groups[0]["lr"] = self.race.rate * self.race.warm_up(clock)
         self.tower.grad = gradient
         self.optimizer.step()
 
@@ -52,7 +49,7 @@ class Shard:
         squares = self.squares.index_select(0, ids).addcmul_(gradients, gradients)
         self.squares.index_copy_(0, ids, squares)
         self.rows.index_add_(
-            0, ids, gradients.div_(squares.sqrt_().add_(1e-10)).mul_(-self.row_rate)
+            0, ids, gradients.div_(squares.sqrt_().add_(1e-10)).mul_(-self.race.row_rate)
         )
 
     def exchange(self, ids: Tensor, push: Push | None = None) -> tuple[Tensor, Tensor]:
@@ -163,8 +160,12 @@ def join_rpc(rank: int, site: Site, race: Race, servers: int) -> None:
     elif rank > servers:
         over_rpc(servers)(torch.arange(servers), None)  # Connects before the clock starts.
         train(rank - servers - 1, site, race, over_rpc(servers), claims_ahead())
-    site.store().wait(["result"])
+    store = site.store()
+    store.wait(["result"])
     rpc.shutdown()
+    store.add("shut down", 1)
+    if rank == 0:  # It holds the rendezvous, which the others need to the last.
+        wait_for(store, "shut down", servers + 1 + race.workers)
 
 
 def run_rpc(site: Site, race: Race) -> None:

@@ -41,6 +41,7 @@ def train(rank: int, site: Site, race: Race, job: Path) -> None:
     store, log, model = site.store(), Log(race, site.scratch), Model(race)
     worker = paceline.connect(job)
     optimizer = pt.Optimizer(race.tower_optimizer(model.tower.parameters()), model, worker)
+    schedule = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: race.warm_up(optimizer.clock))
     on_the_mark(store)
     slow_down(model.tower, race, rank)
     pushed = []
@@ -49,6 +50,7 @@ def train(rank: int, site: Site, race: Race, job: Path) -> None:
         optimizer.zero_grad()
         optimizer.backward(log_loss(model(counts, ids), clicks), len(batch))
         optimizer.step()
+        schedule.step()
         pushed.append((optimizer.ticket, len(batch)))
     store.add("trained", sum(examples for ticket, examples in pushed if was_saved(ticket)))
     store.add("finished", 1)

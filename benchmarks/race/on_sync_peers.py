@@ -83,6 +83,7 @@ def train(rank: int, site: Site, race: Race) -> None:
     tower = DistributedDataParallel(make_tower(race), gradient_as_bucket_view=True)
     rows, optimizers = {"ddp": ddp_rows, "torchrec": torchrec_rows}[race.system](race)
     optimizers.append(race.tower_optimizer(tower.parameters(), fused=True))
+    schedule = torch.optim.lr_scheduler.LambdaLR(optimizers[-1], race.warm_up)
     share = HELD_OUT // race.workers
     held_out = [it[rank * share : (rank + 1) * share] for it in log.held_out()]
 
@@ -102,6 +103,7 @@ def train(rank: int, site: Site, race: Race) -> None:
         for optimizer in optimizers:
             optimizer.step()
             optimizer.zero_grad()
+        schedule.step()
         if clock >= due or clock == clocks - 1:
             dist.barrier()
             seconds += time.monotonic() - start

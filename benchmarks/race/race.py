@@ -38,6 +38,10 @@ class Race:
         if self.examples % (self.workers * self.batch):
             raise ValueError("examples must be a multiple of workers times batch")
 
+    def warm_up(self, clock: float) -> float:
+        """The tower's rate rises over the first twentieth of the pass, in every system."""
+        return min(1.0, 20 * (clock + 1) * self.workers * self.batch / self.examples)
+
     def tower_optimizer(self, parameters: Iterable[torch.Tensor], **options: Any) -> Any:
         kind = {"adagrad": torch.optim.Adagrad, "adam": torch.optim.Adam}[self.optimizer]
         return kind(parameters, lr=self.rate, **options)
@@ -78,11 +82,15 @@ class Site:
         ]
         for process in started:
             process.start()
-        yield
-        for process in started:
-            process.join()
-            if process.exitcode != 0:
-                raise RuntimeError(f"{target.__name__} ended with {process.exitcode}")
+        try:
+            yield
+            for process in started:
+                process.join()
+                if process.exitcode != 0:
+                    raise RuntimeError(f"{target.__name__} ended with {process.exitcode}")
+        finally:
+            for process in started:
+                process.kill()
 
 
 def _on_one_core(target: Callable[..., None], rank: int, site: Site, *args: Any) -> None:
