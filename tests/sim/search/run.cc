@@ -137,6 +137,8 @@ class Run {
       lost_ = faults_.BreakMinority();
     } else if (cluster_.plan().replicas > 1 && cluster_.plan().coordinators > 1 &&
                random_.OneIn(2)) {
+      // A cut could keep out a worker that min_workers rightly waits for.
+      Await("enough workers", [&] { return history().ledger().state().enough_workers(); });
       world_.Count("link left cut");
       has_cut_link_ = true;
       cut_worker_ = faults_.CutOneLink();
