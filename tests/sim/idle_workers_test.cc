@@ -122,6 +122,21 @@ TEST_F(IdleWorker, AtTheEndOfAPassMovesNoClock) {
   EXPECT_EQ(deaths(), 0);
 }
 
+// A laggard skips to a clock that only the others' steps would open, and they have stopped.
+TEST_F(IdleWorker, DoesNotHoldOneThatHasSkippedPastTheWindow) {
+  plan_.bound = kAsync;
+  plan_.settings.set_window(1);
+  Start(3);
+  worker(0).StallFor(500ms);
+  Await("its stall", [&] { return worker(1).begun() > worker(0).begun() + 3; });
+  const Clock idle_from = worker(1).begun() + 2;
+  for (const int i : {1, 2}) worker(i).IdleFor(60s, idle_from);
+  const uint64_t saved = worker(0).saved();
+  Await(
+      "its steps", [&] { return worker(0).saved() > saved + 5; }, 5s);
+  EXPECT_EQ(deaths(), 0);
+}
+
 TEST_F(IdleWorker, TakesOverTheLastItemsThoughItIsParked) {
   plan_.pass_items = 400;
   plan_.settings.set_stuck_timeout(60);

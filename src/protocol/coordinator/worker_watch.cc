@@ -91,11 +91,17 @@ std::vector<bool> WorkerWatch::FindWaitedOn(const std::vector<Worker>& workers) 
   constexpr Clock kNone = std::numeric_limits<Clock>::max();
   Clock lowest_wanted = kNone;
   std::set<std::string_view> passes_with_idlers;
+  const pb::LedgerState& state = ledger_.state();
+  // One that has skipped past the window can go on only after a step of somebody else's.
+  bool window_holds = false;
   const bool lockstep = ledger_.InLockstep();
   for (const auto& [record, client, clock] : workers) {
     // In lockstep, a ticket waits for everyone else's step too.
     if (clients_.WaitsAtGate(*client) || (lockstep && client->tally.waits())) {
-      lowest_wanted = std::min(lowest_wanted, client->beat.worker().wanted_clock());
+      const Clock wanted = client->beat.worker().wanted_clock();
+      lowest_wanted = std::min(lowest_wanted, wanted);
+      window_holds = window_holds || (state.started() && wanted == record->next_clock() &&
+                                      wanted > state.highest_clock() + state.settings().window());
     }
     if (!record->pass().empty() && record->share().empty())
       passes_with_idlers.insert(record->pass());
@@ -104,7 +110,6 @@ std::vector<bool> WorkerWatch::FindWaitedOn(const std::vector<Worker>& workers) 
     const Beat& beat = clients_.Of(ledger_.record(member)).beat.worker();
     if (beat.activity() == Beat::OUT_OF_ITEMS) passes_with_idlers.insert(beat.pass());
   }
-  const pb::LedgerState& state = ledger_.state();
   const int64_t bound = TightestBoundFrom(state.schedule(), state.minimum());
   const bool gate_holds = state.started() && bound != kAsync && lowest_wanted != kNone;
   std::vector<bool> waited_on;
@@ -112,7 +117,8 @@ std::vector<bool> WorkerWatch::FindWaitedOn(const std::vector<Worker>& workers) 
   for (const auto& [record, client, clock] : workers) {
     const bool holds_last_items = !record->share().empty() && !client->tally.waits() &&
                                   passes_with_idlers.contains(record->pass());
-    const bool holds_gate = gate_holds && clock + bound < lowest_wanted && clock <= state.horizon();
+    const bool holds_gate =
+        (window_holds || (gate_holds && clock + bound < lowest_wanted)) && clock <= state.horizon();
     waited_on.push_back(holds_gate || (state.started() && holds_last_items));
   }
   return waited_on;
