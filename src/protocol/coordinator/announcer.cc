@@ -16,8 +16,7 @@ Announcer::Announcer(Host& host, RecordKeeper& keeper, ShardDirector& director, 
       tip_(tip),
       clients_(clients),
       watch_(watch),
-      generation_(keeper.generation()),
-      acknowledged_(tip) {}
+      generation_(keeper.generation()) {}
 
 void Announcer::OnBeat(Client& client) {
   const bool behind = client.beat.placement_epoch() < director_.placement().epoch() ||
@@ -33,8 +32,8 @@ void Announcer::OnBeat(Client& client) {
 // The ledger has forgotten names since the worker's last view, so it must look its own up.
 bool Announcer::JoinsTooLate(const Client& client) const {
   const pb::WorkerBeat& worker = client.beat.worker();
-  return worker.has_join_replacing() && acknowledged_.FindWorker(worker.name()) == nullptr &&
-         client.beat.seen_version() < acknowledged_.ForgottenSince(worker.name());
+  return worker.has_join_replacing() && tip_.FindWorker(worker.name()) == nullptr &&
+         client.beat.seen_version() < tip_.ForgottenSince(worker.name());
 }
 
 std::vector<pb::Outcome> Announcer::OutcomesFor(Client& client) {
@@ -42,7 +41,7 @@ std::vector<pb::Outcome> Announcer::OutcomesFor(Client& client) {
   if (!has_acknowledged_) return outcomes;
   const auto answer = [&](const pb::Command& command, pb::Outcome outcome) {
     outcome.set_sequence(command.sequence());
-    outcome.set_version(acknowledged_.version());
+    outcome.set_version(tip_.version());
     outcomes.push_back(std::move(outcome));
   };
   std::map<uint64_t, Client::Barrier> barriers;
@@ -59,12 +58,10 @@ std::vector<pb::Outcome> Announcer::OutcomesFor(Client& client) {
           !clients_.HasYetToSee(command.barrier().witness(), command.seen_version())) {
         answer(command, {});
       }
-    } else if (const auto* outcome = acknowledged_.FindOutcome(client.peer, command.sequence())) {
+    } else if (const auto* outcome = tip_.FindOutcome(client.peer, command.sequence())) {
       outcomes.push_back(*outcome);
-    } else if (clients_.screen().AnswerWithoutRound(client.role, command)) {
-      // The tip says that no round will take it, but a client may hear only what is acknowledged.
-      auto given = CommandScreen(acknowledged_).AnswerWithoutRound(client.role, command);
-      if (given) answer(command, *std::move(given));
+    } else if (auto given = clients_.screen().AnswerWithoutRound(client.role, command)) {
+      answer(command, *std::move(given));
     }
   }
   client.barriers = std::move(barriers);
@@ -84,7 +81,7 @@ void Announcer::SendView(Client& client) {
     view.mutable_hold()->set_seconds(
         static_cast<float>(ToSeconds(host_.Now() - client.held_since)));
   }
-  if (has_acknowledged_) FillLedgerView(acknowledged_, client.beat, *view.mutable_ledger());
+  if (has_acknowledged_) FillLedgerView(tip_, client.beat, *view.mutable_ledger());
   client.viewed_horizon = view.ledger().horizon();
   client.viewed_median = view.ledger().median();
   for (pb::Outcome& outcome : OutcomesFor(client)) *view.add_outcomes() = std::move(outcome);
@@ -107,9 +104,8 @@ void Announcer::SendViewsToAll() {
 }
 
 void Announcer::Acknowledge(const pb::Manifest& manifest) {
-  acknowledged_.Apply(manifest);
   has_acknowledged_ = true;
-  std::string news = NewsForAll(acknowledged_);
+  std::string news = NewsForAll(tip_);
   if (std::exchange(announced_news_, news) != news) return SendViewsToAll();
   std::vector<MemberId> members;
   for (const pb::Step& step : manifest.steps()) members.push_back(step.member());
@@ -125,7 +121,7 @@ void Announcer::Acknowledge(const pb::Manifest& manifest) {
     const bool in_round =
         worker.member() != 0 && std::ranges::binary_search(members, worker.member());
     const bool concerned = joining || asking || in_round || client.HasYetToHearOfRelease() ||
-                           ClocksConcern(client, acknowledged_);
+                           ClocksConcern(client, tip_);
     if (concerned && HeardLately(client)) SendView(client);
   }
 }

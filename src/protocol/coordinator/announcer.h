@@ -16,17 +16,13 @@ class Announcer {
   Announcer(Host& host, RecordKeeper& keeper, ShardDirector& director, const Ledger& tip,
             ClientRoster& clients, const WorkerWatch& watch);
 
-  // A majority of every shard has applied the round.
+  // The round is committed, and the tip has applied it.
   void Acknowledge(const pb::Manifest& manifest);
   // Answers if there is news, or if the client has had no view for a while.
   void OnBeat(Client& client);
   void SendViewsToAll();
   void AnswerBarriers();
   void set_waiting_for(std::string text) { waiting_for_ = std::move(text); }
-
-  // What clients may see, once this generation has acknowledged a round.
-  const Ledger& acknowledged() const { return acknowledged_; }
-  bool has_acknowledged() const { return has_acknowledged_; }
 
  private:
   std::vector<pb::Outcome> OutcomesFor(Client& client);
@@ -42,8 +38,7 @@ class Announcer {
   const WorkerWatch& watch_;
   const uint64_t generation_;
 
-  Ledger acknowledged_;
-  bool has_acknowledged_ = false;
+  bool has_acknowledged_ = false;  // Until then the tip may be an uncommitted round.
   std::vector<Peer> at_barriers_;
   std::string announced_news_;
   std::string waiting_for_;

@@ -13,7 +13,7 @@ namespace paceline {
 namespace {
 
 // Committed rounds that the replicas have yet to apply. More would only queue up in their memory.
-constexpr size_t kMaxUnacknowledged = 2;
+constexpr Version kMaxUnapplied = 2;
 
 }  // namespace
 
@@ -56,21 +56,6 @@ void Sequencer::OnReplicaBeat(ReplicaRoster::Position at) {
 }
 
 void Sequencer::OnRecordChanged() {
-  if (swapping_ && keeper_.record().round() == sealed_.value().round()) {
-    if (!sealed_->steps().empty()) last_round_ = host_.Now() - sealed_at_;
-    freshness_.OnCommit(tip_, *sealed_);
-    tip_.Apply(*sealed_);
-    notebook_.OnCommit(*sealed_);
-    director_.AnnounceCommit(sealed_->version(), sealed_->round());
-    for (const pb::Departure& departure : sealed_->departures()) {
-      if (!departure.death().empty()) host_.Log("a worker is dead: " + departure.death());
-    }
-    unacknowledged_.push_back(*std::move(sealed_));
-    sealed_.reset();
-    swapping_ = false;
-    has_committed_ = true;
-    clients_.Recount();
-  }
   Advance();
   announcer_.AnswerBarriers();
 }
@@ -114,18 +99,7 @@ void Sequencer::ReviewWorkers() {
 
 void Sequencer::Advance() {
   clients_.RequireReceiptsFrom(director_.receipts_epoch());
-  Acknowledge();
-  // Once the swap is asked for, the round's fate is etcd's to tell.
-  if (sealed_ && !swapping_ && !director_.round().open()) sealed_.reset();
-  if (sealed_ && !swapping_ && director_.round().Prepared()) {
-    swapping_ = true;
-    const pb::Seating& logged =
-        sealed_->has_seating() ? sealed_->seating() : tip_.state().seating();
-    for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-      if (director_.round().PreparedWithNewcomer(shard)) planner_.Promote(shard, logged);
-    }
-    keeper_.Commit(sealed_->version(), sealed_->round());
-  }
+  FollowSealedRound();
 
   SealIfDue();
   CloseWaveIfDue();
@@ -135,7 +109,7 @@ void Sequencer::CloseWaveIfDue() {
   if (clients_.tally().ready_steps > (sealed_ ? sealed_->steps_size() : 0)) return;
   quorum_.OnAllSealed(sealed_ ? sealed_->version() : tip_.version());
   // Its steps may all have gone in earlier rounds.
-  if (quorum_.OnAcknowledged(announcer_.acknowledged().version())) announcer_.SendViewsToAll();
+  if (quorum_.OnAcknowledged(tip_.version())) announcer_.SendViewsToAll();
 }
 
 void Sequencer::SealIfDue() {
@@ -145,7 +119,7 @@ void Sequencer::SealIfDue() {
   } else if (!ready_since_) {
     ready_since_ = host_.Now();
   }
-  if (sealed_ || unacknowledged_.size() >= kMaxUnacknowledged || !director_.Available()) return;
+  if (sealed_ || Unapplied() >= kMaxUnapplied || !director_.Available()) return;
   if (host_.Now() < no_trial_before_) return;
   // Every round costs messages to every replica, however little it holds.
   const Duration shortest_round = kRoundTimePerShard * roster_.shards();
@@ -156,6 +130,54 @@ void Sequencer::SealIfDue() {
                  FromSeconds(watch_.pace_seconds()), last_round_)) {
     Seal();
   }
+}
+
+void Sequencer::FollowSealedRound() {
+  // Once the swap is asked for, the round cannot be abandoned.
+  if (sealed_ && !swapping_ && !director_.round().open()) sealed_.reset();
+  if (sealed_ && !swapping_ && director_.round().Prepared()) {
+    swapping_ = true;
+    const pb::Seating& logged =
+        sealed_->has_seating() ? sealed_->seating() : tip_.state().seating();
+    for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+      if (director_.round().PreparedWithNewcomer(shard)) planner_.Promote(shard, logged);
+    }
+    keeper_.Commit(sealed_->version(), sealed_->round());
+  }
+  if (!sealed_ || !swapping_) return;
+  if (keeper_.record().round() == sealed_->round() || MayCommitAheadOfRecord()) {
+    Commit(std::exchange(sealed_, std::nullopt).value());
+  }
+}
+
+// The record tells a successor of a round that its majority has lost with a disk. No majority can
+// lack one that every replica has logged. Seats move, and generations begin, by the record alone.
+bool Sequencer::MayCommitAheadOfRecord() const {
+  return director_.round().Unanimous() && has_committed_ && keeper_.SeatingIsRecorded() &&
+         keeper_.record().seating().stamp() == tip_.state().seating().stamp() &&
+         keeper_.Silence() < timing::kLongestAheadOfRecord;
+}
+
+// A replica that has yet to apply the round holds a read of it until it has.
+void Sequencer::Commit(const pb::Manifest& manifest) {
+  if (!manifest.steps().empty()) last_round_ = host_.Now() - sealed_at_;
+  freshness_.OnCommit(tip_, manifest);
+  tip_.Apply(manifest);
+  notebook_.OnCommit(manifest);
+  director_.AnnounceCommit(manifest.version(), manifest.round());
+  for (const pb::Departure& departure : manifest.departures()) {
+    if (!departure.death().empty()) host_.Log("a worker is dead: " + departure.death());
+  }
+  swapping_ = false;
+  has_committed_ = true;
+  clients_.Recount();
+  quorum_.OnAcknowledged(manifest.version());
+  announcer_.Acknowledge(manifest);
+}
+
+Version Sequencer::Unapplied() const {
+  if (!has_committed_) return 0;
+  return tip_.version() - std::min(tip_.version(), director_.AppliedEverywhere());
 }
 
 void Sequencer::Seal() {
@@ -227,17 +249,8 @@ void Sequencer::SendInstalmentIfDue() {
   if (!instalment.members().empty()) director_.SendToPrimaries(message);
 }
 
-void Sequencer::Acknowledge() {
-  while (!unacknowledged_.empty() &&
-         unacknowledged_.front().version() <= director_.AppliedEverywhere()) {
-    quorum_.OnAcknowledged(unacknowledged_.front().version());
-    announcer_.Acknowledge(unacknowledged_.front());
-    unacknowledged_.pop_front();
-  }
-}
-
 bool Sequencer::ServersAtFault() const {
-  const bool in_flight = sealed_ || !unacknowledged_.empty();
+  const bool in_flight = sealed_ || Unapplied() > 0;
   return !director_.Available() || !trial_error_.empty() || keeper_.Silence() > kSlowRound ||
          (in_flight && host_.Now() - sealed_at_ > kSlowRound) ||
          watch_.complaints().awaits_failover();
@@ -263,12 +276,12 @@ std::string Sequencer::WaitingFor() const {
 }
 
 void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status) const {
-  const pb::LedgerState& state = announcer_.acknowledged().state();
+  const pb::LedgerState& state = tip_.state();
   status.set_pace_seconds(watch_.pace_seconds());
   status.set_waiting_for(WaitingFor());
   status.set_quorum(quorum_.size());
   if (const auto share = freshness_.share()) status.set_fresh_share(*share);
-  status.set_can_commit(announcer_.has_acknowledged() && !ServersAtFault());
+  status.set_can_commit(has_committed_ && !ServersAtFault());
   if (request.events()) *status.mutable_events() = state.events();
   for (std::string& warning : planner_.Warnings()) status.add_warnings(std::move(warning));
   if (request.brief()) return;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <string>
 
@@ -16,7 +15,7 @@
 namespace paceline {
 
 // The active coordinator, once it has recovered: it turns what clients ask for into rounds, and
-// acknowledges them. A round goes sealed, prepared, committed, applied, acknowledged.
+// acknowledges them. A round goes sealed, prepared, committed, applied.
 class Sequencer {
  public:
   Sequencer(const CoordinatorConfig& config, CoordinatorHost& host, const ReplicaRoster& roster,
@@ -40,6 +39,10 @@ class Sequencer {
 
  private:
   void Advance();
+  void FollowSealedRound();
+  bool MayCommitAheadOfRecord() const;
+  void Commit(const pb::Manifest& manifest);
+  Version Unapplied() const;
   void SealIfDue();
   void CloseWaveIfDue();
   void Seal();
@@ -47,7 +50,6 @@ class Sequencer {
   // False if the round cannot be saved.
   bool Mend(pb::Manifest& manifest, const ManifestTrial::Failure& failure);
   void SendInstalmentIfDue();
-  void Acknowledge();
   void ReviewShards();
   void ReviewWorkers();
   bool ServersAtFault() const;
@@ -65,7 +67,6 @@ class Sequencer {
   bool has_committed_ = false;
   std::optional<pb::Manifest> sealed_;
   bool swapping_ = false;
-  std::deque<pb::Manifest> unacknowledged_;
   RoundId last_round_with_steps_ = 0;
 
   Notebook notebook_;

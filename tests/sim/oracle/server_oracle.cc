@@ -87,10 +87,25 @@ void ServerOracle::OnBeat(const Process& from, const pb::ReplicaBeat& beat) {
 }
 
 void ServerOracle::OnDirective(const pb::Directive& directive) {
+  if (directive.committed_version() > history_.latest()) CommitAheadOfRecord(directive);
   Primary& primary = primaries_[directive.shard()];
   if (directive.stamp() < primary.since) return;
   if (history_.latest() > 0 && primary.seat != directive.primary()) world_.Count("primary changed");
   primary = {directive.stamp(), directive.primary()};
+}
+
+// A successor may hear any majority, in which one replica may have lost its disk.
+void ServerOracle::CommitAheadOfRecord(const pb::Directive& directive) {
+  const Round& round = rounds_.at(directive.committed_round());
+  Require(round.manifest.parent() == history_.at(history_.latest()).round,
+          "P1: round {} does not follow the last commit", round.manifest.round());
+  for (const auto& [seat, name] : HoldersIn(history_.ledger().state().seating())) {
+    Require(round.synced.contains(PeerOfNode(name)),
+            "P7: version {} is committed, but neither recorded nor synced by {}",
+            round.manifest.version(), name);
+  }
+  world_.Count("round committed ahead of the record");
+  history_.Commit(round.manifest);
 }
 
 void ServerOracle::OnBoot(Peer replica, uint32_t shard) {

@@ -47,6 +47,7 @@ class ServerOracle {
   void OnReadReply(const Process& from, const pb::ReadReply& reply);
   void OnBeat(const Process& from, const pb::ReplicaBeat& beat);
   void OnDirective(const pb::Directive& directive);
+  void CommitAheadOfRecord(const pb::Directive& directive);
   Seating HoldersIn(const pb::Seating& seating) const;
   void FollowSeats(const pb::CommitRecord& record, bool commits);
   void RequireSeatsOfLedger() const;
