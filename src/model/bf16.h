@@ -1,4 +1,4 @@
-// The lossy wire form of a slice. Only float32 is ever summed or stored.
+// The lossy form of a slice, for the wire and the log. Only float32 is summed or kept in tables.
 #pragma once
 
 #include <functional>

@@ -26,6 +26,30 @@ TEST_P(Bf16Tables, RoundWhatWorkersSendAndReadButSumInFloat32) {
   EXPECT_THAT(Observe(sparse, key), Each(1001));
 }
 
+class Bf16Deltas : public ClientTest {};
+
+TEST_F(Bf16Deltas, AreRoundedOnceAndReplayedAlikeFromTheLog) {
+  Start(kLockstep, 2);
+  Worker one = Connect("one");
+  Worker other = Connect("other");
+  const Table lossy = one.sparse("lossy", 3, {.bf16 = true});
+  const Table exact = one.sparse("exact", 3);
+  const Keys key = {7};
+  const auto push = [&](Worker& worker, const Floats& row) {
+    return worker.begin().push(
+        {{worker.table("lossy"), key, row}, {worker.table("exact"), key, row}});
+  };
+  push(one, Floats(3, 256));
+  push(other, Floats(3, 1)).wait(kPatient);
+  EXPECT_THAT(Observe(lossy, key), Each(256));
+  EXPECT_THAT(Observe(exact, key), Each(257));
+
+  for (const ServerSpec& server : cluster().job().servers) cluster().Kill(server.name);
+  for (const ServerSpec& server : cluster().job().servers) cluster().Start(server.name);
+  EXPECT_THAT(Observe(lossy, key), Each(256));
+  EXPECT_THAT(Observe(exact, key), Each(257));
+}
+
 INSTANTIATE_TEST_SUITE_P(AloneAndInAHostGroup, Bf16Tables, testing::Values("", "host"));
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "model/bf16.h"
 #include "model/slice.h"
 #include "protocol/ledger/settings.h"
 #include "protocol/timing/staging.h"
@@ -147,14 +148,26 @@ bool Intake::Seal(pb::Manifest manifest, Bytes manifest_bytes, std::function<voi
   host_.Run(
       Lane::kSum,
       [this, has_steps, keep = has_folded_, round, manifest = std::move(manifest),
-       bytes = std::move(manifest_bytes), uploads = std::move(uploads)]() mutable {
+       bytes = std::move(manifest_bytes), uploads = std::move(uploads),
+       bf16 = Bf16Tables()]() mutable {
         Payload delta;
         if (has_steps) delta = sealed_sum_.empty() ? summer_.Finish() : sealed_sum_;
         if (has_steps && keep) sealed_sum_ = delta;
+        delta = NarrowSlice(delta, [&](TableId table) { return bf16->contains(table); });
         *round = MakeRound(std::move(manifest), std::move(bytes), delta, uploads);
       },
       [round, done = std::move(done)] { done(*round); });
   return true;
+}
+
+std::shared_ptr<const std::set<TableId>> Intake::Bf16Tables() {
+  const Version version = ledger_.state().catalog_version();
+  if (std::exchange(catalog_version_, version) == version) return bf16_tables_;
+  std::set<TableId> tables;
+  for (const auto& [id, spec] : ledger_.catalog()) {
+    if (spec.bf16()) tables.insert(id);
+  }
+  return bf16_tables_ = std::make_shared<const std::set<TableId>>(std::move(tables));
 }
 
 void Intake::DropSettled() {

@@ -80,6 +80,7 @@ class Intake {
   bool IsSettled(Key key) const;
   bool IsBeaten(std::optional<TableId> declares) const;
   void Sum(std::span<const Key> keys);
+  std::shared_ptr<const std::set<TableId>> Bf16Tables();
   void DropIf(const std::function<bool(Key, const Staged&)>& which);
   std::set<Key> LastInRank(size_t bytes,
                            const std::function<bool(Key, const Staged&)>& among) const;
@@ -92,6 +93,8 @@ class Intake {
   size_t staged_bytes_ = 0;
   size_t pushed_bytes_ = 0;
   bool waits_for_link_ = false;
+  std::optional<Version> catalog_version_;
+  std::shared_ptr<const std::set<TableId>> bf16_tables_;  // At that version.
 
   Summer summer_;         // Used on the sum lane only.
   Payload sealed_sum_;    // Likewise. A delta with folded slices, in case its round is abandoned.

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "model/bf16.h"
+
 namespace paceline {
 namespace {
 
@@ -17,7 +19,7 @@ std::span<const Bytes> TakeParts(const pb::RoundLayout& layout, std::span<const 
 }  // namespace
 
 Payload Round::Delta() const {
-  return {parts.begin() + 1, parts.begin() + 1 + layout.delta_parts()};
+  return WidenSlice({parts.begin() + 1, parts.begin() + 1 + layout.delta_parts()});
 }
 
 Payload Round::Upload(size_t command) const {

@@ -17,7 +17,7 @@ struct Round {
   RoundId id() const { return manifest.round(); }
   RoundId parent() const { return manifest.parent(); }
   Version version() const { return manifest.version(); }
-  Payload Delta() const;
+  Payload Delta() const;  // In float32, however it was sent and logged.
   Payload Upload(size_t command) const;
 };
 
