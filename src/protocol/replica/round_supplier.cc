@@ -124,7 +124,9 @@ void RoundSupplier::Trim(size_t table_bytes, const pb::Room& room) {
 Version RoundSupplier::NeededFromLog() const {
   Version needed_after = UINT64_MAX;
   for (const auto& [peer, borrower] : borrowers_) {
-    if (borrower.version > 0 && archive_.HasAllAfter(borrower.version)) {
+    const bool keeps_up = !borrower.straggles && tree_.HasAllAfter(borrower.version) &&
+                          host_.Now() - borrower.heard < timing::kGreetingSilence;
+    if (!keeps_up && borrower.version > 0 && archive_.HasAllAfter(borrower.version)) {
       needed_after = std::min(needed_after, borrower.version);
     }
   }
