@@ -50,6 +50,19 @@ TEST_F(Commit, AheadOfTheRecordIsNotDeniedByTwoEmptyDisks) {
   Observe();
 }
 
+TEST_F(Commit, IsRecoveredByAStandbyIfTheHolderIsCutFromItsOnlyCopy) {
+  Start(1);
+  CutPowerAheadOfRecord();
+  job_->replica(1, 0).disk().contents() = {};
+  job_->replica(1, 1).disk().contents() = {};
+  StartServersBut(job_->replica(1, 2));
+  RunFor(1s);
+  job_->network().CutLink(job_->ActiveCoordinator(), job_->replica(1, 2));
+  job_->replica(1, 2).Start();
+  AwaitProgress();
+  Observe();
+}
+
 TEST_F(Commit, WaitsForTheRecordIfOneReplicaHasNotLogged) {
   plan_.coordinators = 1;
   Start(2);

@@ -217,6 +217,17 @@ bool ReplicaRoster::CutOff() const {
   return false;
 }
 
+bool ReplicaRoster::HearsOneCutFromHolder() const {
+  const auto is_cut = [this](const Seat& seat) {
+    const bool hears_holder = seat.beat.promised() >= generation_ &&
+                              seat.beat.has_coordinator_millis_ago() &&
+                              seat.beat.coordinator_millis_ago() * 1ms < timing::kLongestStall;
+    return !hears_holder && IsRecent(seat.heard_directly);
+  };
+  return std::ranges::any_of(
+      seats_, [&](const std::vector<Seat>& shard) { return std::ranges::any_of(shard, is_cut); });
+}
+
 pb::Room ReplicaRoster::RoomOf(uint32_t shard) const {
   pb::Room room;
   for (const Seat& seat : seats_[shard]) {
