@@ -1,6 +1,6 @@
-# Local clusters run Debian's etcd. The package is unpacked, because installing it would start a
-# service that is open to every user of the machine.
-set(PACELINE_ETCD "" CACHE FILEPATH "An etcd binary to bundle instead of Debian's")
+# The etcd that `paceline up` and `paceline host` run.
+set(PACELINE_ETCD "" CACHE FILEPATH "An etcd binary to bundle instead of the distribution's")
+set(unpack_etcd ${CMAKE_CURRENT_LIST_DIR}/unpack_etcd)
 set(unpacked ${PROJECT_BINARY_DIR}/etcd-server)
 set(bundled ${PROJECT_BINARY_DIR}/paceline-etcd)
 
@@ -11,13 +11,19 @@ else()
   file(MAKE_DIRECTORY ${unpacked})
   add_custom_command(
     OUTPUT ${bundled}
-    COMMAND sh -c "rm -f ./*.deb && apt-get -qq download etcd-server && dpkg -x ./*.deb ."
-    COMMAND cp usr/bin/etcd ${bundled}
+    COMMAND ${unpack_etcd} program
+    COMMAND cp --remove-destination usr/bin/etcd ${bundled}
+    DEPENDS ${unpack_etcd}
     WORKING_DIRECTORY ${unpacked}
-    COMMENT "Unpacking etcd"
-    VERBATIM)
-  install(FILES ${unpacked}/usr/share/doc/etcd-server/copyright
-          DESTINATION share/doc/paceline RENAME etcd-copyright)
+    COMMENT "Unpacking etcd")
+  if(SKBUILD)
+    install(CODE "execute_process(COMMAND [[${unpack_etcd}]] notices WORKING_DIRECTORY [[${unpacked}]]
+                                  COMMAND_ERROR_IS_FATAL ANY)")
+    set(notices ${unpacked}/notices)
+  else()
+    set(notices ${unpacked}/usr/share/doc/etcd-server/copyright)
+  endif()
+  install(FILES ${notices} DESTINATION share/doc/paceline RENAME etcd-copyright)
 endif()
 
 add_custom_target(paceline_etcd_binary DEPENDS ${bundled})
