@@ -16,6 +16,6 @@ endfunction()
 
 paceline_program(paceline_node paceline-node node paceline_server paceline_coordinator)
 paceline_program(paceline_lab paceline-lab lab paceline_chaos)
-paceline_program(paceline_cli paceline . paceline_checkpoint paceline_cluster paceline_dashboard
+paceline_program(paceline_cli paceline . paceline_checkpoint paceline_host paceline_dashboard
                  paceline_demo)
 add_dependencies(paceline_cli paceline_node paceline_lab)

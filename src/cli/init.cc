@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/start_options.h"
+#include "job/certify.h"
 #include "job/files.h"
 #include "job/naming.h"
 #include "job/placement.h"
@@ -32,7 +33,8 @@ Job MakeJob(InitOptions options) {
           .credentials = {.job_id = NewJobId(RandomId()),
                           .secret = NewSecret(),
                           .trusted_network = options.trusted_network},
-          .etcd = {.endpoints = options.etcd}};
+          .etcd = {.endpoints = options.etcd},
+          .etcd_on_hosts = options.etcd.empty()};
   if (exists(job.file) || exists(job.secret_file)) {
     throw InvalidArgument(fmt::format("{} already holds a job", folder.string()));
   }
@@ -40,28 +42,39 @@ Job MakeJob(InitOptions options) {
   PlaceNodes(ParseHosts(ReadFile(options.hosts)), layout, job);
   CheckJob(job);
   MakePrivateFolder(folder);
+  if (job.etcd_on_hosts) {
+    job.etcd.tls = CertifyEtcd(job);
+    if (!options.trusted_network) job.credentials.tls = CertifyNodes(job);
+  }
   SaveJob(job);
   return job;
 }
 
 int Init(const InitOptions& options) {
   const Job job = MakeJob(options);
-  std::map<std::string, std::vector<std::string>> units;
-  const auto add = [&](const NodeSpec& node, const char* command) {
-    units[ParseAddress(node.address).host].push_back(
-        fmt::format("paceline-{}@{}", command, node.name));
+  // With an etcd of their own, operators may prefer a systemd unit for each node.
+  const bool as_units = !job.etcd_on_hosts;
+  std::map<std::string, std::vector<std::string>> hosts;
+  const auto add = [&](const NodeSpec& node, const char* kind) {
+    hosts[ParseAddress(node.address).host].push_back(
+        as_units ? fmt::format("paceline-{}@{}", kind, node.name) : node.name);
   };
+  for (const NodeSpec& node : job.etcd_members) add(node, "etcd");
   for (const NodeSpec& node : job.coordinators) add(node, "coordinator");
   for (const NodeSpec& node : job.servers) add(node, "server");
   if (options.json) {
-    PrintJson({{"job", job.file.string()}, {"units", units}});
+    PrintJson({{"job", job.file.string()}, {as_units ? "units" : "nodes", hosts}});
     return 0;
   }
   fmt::print("Wrote {}.\n", job.file.string());
-  if (!options.trusted_network)
+  if (!options.trusted_network && !job.credentials.tls) {
     fmt::print("Next, run `paceline certs --job {}`.\n", options.folder);
-  fmt::print("Each host runs these systemd units:\n");
-  for (const auto& [host, names] : units) fmt::print("  {}: {}\n", host, fmt::join(names, " "));
+  }
+  fmt::print("`paceline credentials FOLDER --host --job {}` writes what each host needs.\n",
+             options.folder);
+  fmt::print("Each host runs `paceline host`, {}:\n",
+             as_units ? "or these systemd units" : "which starts these nodes");
+  for (const auto& [host, names] : hosts) fmt::print("  {}: {}\n", host, fmt::join(names, " "));
   return 0;
 }
 
@@ -71,8 +84,7 @@ const CliCommand kInit("init", "Write a job file for several hosts", [](CLI::App
   app.add_option("--hosts", options->hosts, "A file with one HOST ZONE a line")
       ->required()
       ->check(CLI::ExistingFile);
-  app.add_option("--etcd", options->etcd, "Your etcd members, as https://HOST:PORT,...")
-      ->required()
+  app.add_option("--etcd", options->etcd, "Use your own etcd, as https://HOST:PORT,...")
       ->delimiter(',');
   AddShapeOptions(app, options->shape);
   app.add_option("--first-port", options->layout.first_port,

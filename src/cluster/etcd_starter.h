@@ -14,14 +14,12 @@ class LocalCluster::EtcdStarter {
   explicit EtcdStarter(LocalCluster& cluster) : cluster_(cluster), job_(cluster.job_) {}
 
   void Start(const EtcdMemberSpec& member);
-  static bool HasData(const NodeSpec& member);
 
  private:
   std::vector<const EtcdMemberSpec*> Survivors() const;
   void StartOver(const std::vector<const EtcdMemberSpec*>& survivors);
   void Found(const EtcdMemberSpec& member);
   void Rejoin(const EtcdMemberSpec& member, const std::vector<const EtcdMemberSpec*>& survivors);
-  std::vector<std::string> AddAfresh(const EtcdMemberSpec& member, EtcdClient& etcd) const;
   void Run(const EtcdMemberSpec& member, const std::vector<std::string>& flags);
 
   LocalCluster& cluster_;

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "base/program_names.h"
+#include "cluster/etcd_member.h"
 #include "cluster/etcd_starter.h"
 #include "cluster/limits.h"
 #include "cluster/local_job.h"
@@ -25,24 +26,11 @@ namespace fs = std::filesystem;
 // No node can have these names.
 constexpr std::string_view kSupervisor = "_supervisor";
 constexpr std::string_view kCheckpointer = "_checkpointer";
-// Long enough for a server without a log to write its last snapshot.
-constexpr Duration kStopTimeout = 300s;
 
 // Keeps two commands from making one job, or starting one node, twice.
 struct FolderLock : File {
   explicit FolderLock(const fs::path& folder) : File(folder, O_RDONLY | O_DIRECTORY) { Lock(); }
 };
-
-void StopProcesses(std::span<Process> processes, int signal) {
-  for (const Process& process : processes) {
-    process.Signal(signal);
-    process.Signal(SIGCONT);
-  }
-  const Time deadline = std::chrono::steady_clock::now() + kStopTimeout;
-  for (Process& process : processes) {
-    if (!process.WaitFor(deadline - std::chrono::steady_clock::now())) process.Kill();
-  }
-}
 
 }  // namespace
 
@@ -120,8 +108,8 @@ void LocalCluster::Up(Duration timeout) {
     // An etcd member that has lost its data can only be added by the others.
     for (const bool lost_data_too : {false, true}) {
       for (const LocalNode& node : nodes_) {
-        const bool waits = node.kind == NodeKind::kEtcd && !EtcdStarter::HasData(node) &&
-                           exists(PidFile(job_, node.name));
+        const bool waits =
+            node.kind == NodeKind::kEtcd && !HasEtcdData(node) && exists(PidFile(job_, node.name));
         if ((lost_data_too || !waits) && StartUnlessRunning(node)) started.push_back(&node);
       }
     }

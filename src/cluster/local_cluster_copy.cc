@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/etcd_member.h"
 #include "cluster/local_cluster.h"
 #include "cluster/local_job.h"
 #include "job/files.h"
@@ -75,7 +76,7 @@ void LocalCluster::SeparateFromOriginal() {
   }
   // etcd's data names its members' addresses. The replicas supply what its record held.
   for (const EtcdMemberSpec& member : job_.etcd_members) {
-    remove_all(member.data_dir / "member");
+    RemoveEtcdData(member);
     remove(RunFile(member.name, kStartedBefore));
     remove(PidFile(job_, member.name));
   }

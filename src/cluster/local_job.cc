@@ -3,16 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 #include "cluster/limits.h"
+#include "job/certify.h"
 #include "job/files.h"
 #include "job/home.h"
 #include "job/naming.h"
 #include "job/placement.h"
 #include "job/settings.h"
 #include "net/address.h"
-#include "net/certificates.h"
 #include "protocol/ledger/settings.h"
 
 namespace paceline {
@@ -21,7 +20,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t kControlNodes = 3;  // Of each kind.
-constexpr const char* kEtcdTlsFolder = "etcd-tls";
 
 // Hands out ports on a random loopback address that is this job's alone. Nobody else listens there
 // or connects from there, so the ports stay free while a node is down, with no reservation.
@@ -60,7 +58,7 @@ void AddNodes(const Layout& layout, Job& job) {
   };
   for (uint32_t i = 0; i < kControlNodes; ++i) {
     job.coordinators.push_back(node(CoordinatorName(i), true));
-    job.etcd_members.push_back({node(fmt::format("etcd{}", i), false), ports.Next()});
+    job.etcd_members.push_back({node(EtcdMemberName(i), false), ports.Next()});
   }
   for (uint32_t i = 0; i < layout.shards * replicas; ++i) {
     job.servers.push_back({node(ReplicaName(i / replicas, i % replicas), true), i / replicas});
@@ -70,17 +68,8 @@ void AddNodes(const Layout& layout, Job& job) {
 
 // Mutual TLS closes etcd to the machine's other users.
 void SecureEtcd(Job& job) {
-  std::set<std::string> hosts = {"127.0.0.1"};  // Where members' connections come from.
-  for (const EtcdMemberSpec& member : job.etcd_members) {
-    for (const std::string& address :
-         {member.address, member.ListenAddress(), member.peer_address}) {
-      hosts.insert(ParseAddress(address).host);
-    }
-    job.etcd.endpoints.push_back("https://" + member.address);
-  }
-  const Authority authority(job.file.parent_path() / kEtcdTlsFolder);
-  authority.IssueServer("member", {hosts.begin(), hosts.end()});
-  job.etcd.tls = authority.IssueClient("client");
+  job.etcd.endpoints = job.EtcdMemberUrls();
+  job.etcd.tls = CertifyEtcd(job);
 }
 
 template <typename T>
@@ -165,10 +154,6 @@ void CheckAgrees(const ClusterShape& shape, const Job& job) {
         fmt::format("this job was not made with {0} {1}; `paceline set {0}={1}` changes it",
                     setting.first, setting.second));
   }
-}
-
-TlsFiles EtcdMemberTls(const Job& job) {
-  return TlsFilesIn(job.file.parent_path() / kEtcdTlsFolder, "member");
 }
 
 }  // namespace paceline

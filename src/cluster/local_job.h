@@ -15,7 +15,4 @@ void GiveNewIdentity(Job& job);
 // Throws InvalidArgument if the shape asks for anything that the job was not made with.
 void CheckAgrees(const ClusterShape& shape, const Job& job);
 
-// What the members of a local job's etcd prove themselves with.
-TlsFiles EtcdMemberTls(const Job& job);
-
 }  // namespace paceline

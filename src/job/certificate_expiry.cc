@@ -1,12 +1,15 @@
 #include "job/certificate_expiry.h"
 
+#include <fmt/chrono.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
 #include <algorithm>
 #include <ctime>
+#include <set>
 
-#include "net/openssl.h"
+#include "job/certify.h"
+#include "net/tls.h"
 
 namespace paceline {
 namespace {
@@ -25,22 +28,58 @@ std::optional<time_t> EarliestEnd(const std::filesystem::path& path) {
   return earliest;
 }
 
-}  // namespace
-
-std::vector<CertificateExpiry> CertificateExpiries(const Job& job) {
+std::vector<CertificateExpiry> ExpiriesOf(const std::string& use, const TlsFiles& files) {
   std::vector<CertificateExpiry> expiries;
-  const auto add = [&](const std::string& use, const std::filesystem::path& file) {
+  for (const auto& [name, file] :
+       {std::pair(use, files.certificate), std::pair(use + "_authority", files.ca)}) {
     if (const auto end = EarliestEnd(file)) {
-      expiries.push_back({use, file, std::chrono::sys_seconds(std::chrono::seconds(*end))});
+      expiries.push_back({name, file, std::chrono::sys_seconds(std::chrono::seconds(*end))});
     }
-  };
-  for (const auto& [use, files] :
-       {std::pair("job", job.credentials.tls), std::pair("etcd", job.etcd.tls)}) {
-    if (!files) continue;
-    add(use, files->certificate);
-    add(std::string(use) + "_authority", files->ca);
   }
   return expiries;
+}
+
+bool IsUsable(const TlsFiles& files) {
+  try {
+    const TlsContext loaded(files);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+CertificateWatch::CertificateWatch(const Job& job) {
+  const auto add = [&](const std::string& use, const TlsFiles& files) {
+    watched_.push_back({use, files, FileWatch(files.All()), ExpiriesOf(use, files)});
+  };
+  if (job.credentials.tls) add("job", *job.credentials.tls);
+  if (job.etcd.tls) add("etcd", *job.etcd.tls);
+  if (job.etcd.tls && !job.etcd_members.empty()) add("etcd_member", EtcdMemberTls(job));
+}
+
+std::vector<CertificateExpiry> CertificateWatch::Expiries() {
+  std::vector<CertificateExpiry> all;
+  for (auto& [use, files, watch, expiries] : watched_) {
+    if (watch.Changed() && IsUsable(files)) expiries = ExpiriesOf(use, files);
+    all.insert(all.end(), expiries.begin(), expiries.end());
+  }
+  return all;
+}
+
+std::vector<std::string> CertificateWatch::Warnings() {
+  constexpr std::chrono::days kNotice(30);
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  std::vector<std::string> warnings;
+  std::set<std::filesystem::path> named;
+  for (const CertificateExpiry& expiry : Expiries()) {
+    if (expiry.time > now + kNotice || !named.insert(expiry.file).second) continue;
+    warnings.push_back(fmt::format("the certificate {} {} on {:%Y-%m-%d}", expiry.file.string(),
+                                   expiry.time < now ? "expired" : "expires",
+                                   fmt::gmtime(expiry.time.time_since_epoch().count())));
+  }
+  return warnings;
 }
 
 }  // namespace paceline

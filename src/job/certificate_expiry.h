@@ -4,17 +4,36 @@
 #include <string>
 #include <vector>
 
+#include "base/file_watch.h"
 #include "job/job.h"
 
 namespace paceline {
 
 struct CertificateExpiry {
-  std::string use;  // "job", "job_authority", "etcd" or "etcd_authority".
+  std::string use;  // "job", "etcd" or "etcd_member", or one of them and "_authority".
   std::filesystem::path file;
   std::chrono::sys_seconds time;  // The earliest in the file, which may hold a chain.
 };
 
-// Of those that the job file names and this process can read.
-std::vector<CertificateExpiry> CertificateExpiries(const Job& job);
+// Follows the certificates that the job file names and this process can read. A renewal counts once
+// it can be used, as it does for connections.
+class CertificateWatch {
+ public:
+  explicit CertificateWatch(const Job& job);
+
+  std::vector<CertificateExpiry> Expiries();
+  // A sentence for each that has less than 30 days left.
+  std::vector<std::string> Warnings();
+
+ private:
+  struct Watched {
+    std::string use;
+    TlsFiles files;
+    FileWatch watch;
+    std::vector<CertificateExpiry> expiries;
+  };
+
+  std::vector<Watched> watched_;
+};
 
 }  // namespace paceline

@@ -60,6 +60,11 @@ void CheckNodes(const Job& job) {
     const EtcdMemberSpec& member = job.etcd_members[i];
     const std::string at = fmt::format("etcd.member[{}].", i);
     check(member, "etcd.member", i);
+    if (job.etcd_on_hosts && member.http.empty()) {
+      throw JobMistake(
+          at + "name",
+          member.name + " needs an 'http' address, where the other members' hosts ask about it");
+    }
     CheckAddress(at + "peer_address", member.peer_address, member.name);
     CheckAddress(at + "peer_listen", member.PeerListenAddress(), member.name);
   }
@@ -114,6 +119,13 @@ pb::Node NodeSpec::ToProto() const {
   node.set_address(address);
   node.set_zone(zone);
   return node;
+}
+
+std::vector<std::string> Job::EtcdMemberUrls() const {
+  std::vector<std::string> urls(etcd_members.size());
+  std::ranges::transform(etcd_members, urls.begin(),
+                         [](const NodeSpec& member) { return "https://" + member.address; });
+  return urls;
 }
 
 uint32_t Job::ShardCount() const {

@@ -36,7 +36,7 @@ struct ServerSpec : NodeSpec {
   std::optional<uint32_t> shard;  // None for a spare.
 };
 
-// A member of the etcd that `paceline up` runs.
+// A member of the etcd that `paceline up` or `paceline host` runs.
 struct EtcdMemberSpec : NodeSpec {
   std::string peer_address;
   std::string peer_listen;
@@ -51,6 +51,7 @@ struct Resources {
   uint32_t network_threads = 0;
   uint32_t compute_threads = 0;
   uint64_t memory_bytes = 0;
+  bool shared_cgroup = false;  // With the host's other servers. Not in the job file.
 };
 
 struct Job {
@@ -65,6 +66,8 @@ struct Job {
 
   EtcdOptions etcd;  // Only coordinators need it.
   std::vector<EtcdMemberSpec> etcd_members;
+  bool etcd_on_hosts = false;           // `paceline host` runs the members.
+  std::vector<std::string> etcd_flags;  // Added to their command lines.
   std::vector<NodeSpec> coordinators;
   std::vector<ServerSpec> servers;
 
@@ -75,7 +78,8 @@ struct Job {
   pb::Settings initial_settings;
 
   // Whether `paceline up` runs it, from its folder.
-  bool IsLocal() const { return !etcd_members.empty(); }
+  bool IsLocal() const { return !etcd_members.empty() && !etcd_on_hosts; }
+  std::vector<std::string> EtcdMemberUrls() const;
   uint32_t ShardCount() const;
   std::vector<pb::Node> CoordinatorNodes() const;
   std::vector<std::vector<pb::Node>> ShardNodes() const;  // Each shard's replicas, by seat.

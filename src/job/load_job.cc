@@ -60,12 +60,15 @@ ServerSpec ReadServer(TomlSection& section, const fs::path& folder) {
 void ReadEtcd(TomlSection section, const fs::path& folder, Job& job) {
   job.etcd.endpoints = section.Strings("endpoints");
   job.etcd.tls = ReadTls(section, folder);
+  job.etcd_on_hosts = section.Find<bool>("on_hosts").value_or(false);
+  job.etcd_flags = section.Strings("flags");
   for (TomlSection& entry : section.Sections("member")) {
     EtcdMemberSpec& member = job.etcd_members.emplace_back();
     member.peer_address = entry.Require<std::string>("peer_address");
     member.peer_listen = entry.Find<std::string>("peer_listen").value_or("");
     ReadNode(entry, folder, member);
   }
+  if (job.etcd.endpoints.empty()) job.etcd.endpoints = job.EtcdMemberUrls();
   section.RefuseUnknownKeys();
 }
 

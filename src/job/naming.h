@@ -14,6 +14,7 @@ inline std::string ReplicaName(uint32_t shard, uint32_t seat) {
 }
 inline std::string SpareName(size_t index) { return fmt::format("spare{}", index); }
 inline std::string CoordinatorName(size_t index) { return fmt::format("coordinator{}", index); }
+inline std::string EtcdMemberName(size_t index) { return fmt::format("etcd{}", index); }
 inline std::string NewJobId(uint64_t random) { return fmt::format("{:016x}", random); }
 
 }  // namespace paceline

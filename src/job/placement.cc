@@ -15,6 +15,7 @@ namespace paceline {
 namespace {
 
 constexpr uint32_t kCoordinators = 3;
+constexpr uint32_t kEtcdMembers = 3;
 
 struct Site : HostSpec {
   uint32_t nodes = 0;
@@ -65,6 +66,14 @@ NodeSpec NodeOn(Site& site, const std::string& name, const Layout& layout) {
           .http = ToString({site.host, static_cast<uint16_t>(port + 1)}),
           .zone = site.zone,
           .data_dir = layout.data_dir / name};
+}
+
+void PlaceEtcd(std::vector<Site>& sites, const Layout& layout, Job& job) {
+  for (Site* site : ChooseGroup(sites, sites.size() < kEtcdMembers ? 1 : kEtcdMembers)) {
+    const std::string name = EtcdMemberName(job.etcd_members.size());
+    job.etcd_members.push_back({NodeOn(*site, name, layout), NodeOn(*site, name, layout).address});
+  }
+  job.etcd.endpoints = job.EtcdMemberUrls();
 }
 
 }  // namespace
@@ -120,6 +129,7 @@ void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& j
   for (Site* site : ChooseGroup(sites, layout.spares)) {
     job.servers.push_back({NodeOn(*site, SpareName(spare++), layout)});
   }
+  if (job.etcd_on_hosts) PlaceEtcd(sites, layout, job);
 }
 
 }  // namespace paceline

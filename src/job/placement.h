@@ -29,9 +29,10 @@ struct Layout {
 // Throws InvalidArgument for a count that is out of range.
 void CheckLayout(const Layout& layout);
 
-// Gives the job three coordinators and its servers. Each shard is spread over as many zones as
-// there are, and the hosts get even shares of replicas and of primaries. Throws InvalidArgument if
-// one host, or one of several zones, would hold half of a shard or more.
+// Gives the job three coordinators, its servers, and with `etcd_on_hosts` its etcd. Each shard is
+// spread over as many zones as there are, and the hosts get even shares of replicas and of
+// primaries. Throws InvalidArgument if one host, or one of several zones, would hold half of a
+// shard or more.
 void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& job);
 
 }  // namespace paceline

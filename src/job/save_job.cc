@@ -69,7 +69,12 @@ class JobWriter {
 void PutEtcd(const Job& job, JobWriter& out) {
   if (job.etcd.endpoints.empty()) return;
   out.Heading("[etcd]");
-  out.PutIfSet("endpoints", job.etcd.endpoints);
+  if (job.etcd_on_hosts) {
+    out.Put("on_hosts", true);
+  } else {
+    out.PutIfSet("endpoints", job.etcd.endpoints);
+  }
+  out.PutIfSet("flags", job.etcd_flags);
   out.PutTls("[etcd.tls]", job.etcd.tls);
   for (const EtcdMemberSpec& member : job.etcd_members) {
     out.PutNode("[[etcd.member]]", member);

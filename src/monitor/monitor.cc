@@ -36,8 +36,7 @@ Monitor::Monitor(const Job& job, const NodeSpec& node, const Network& network, P
   if (node.http.empty()) return;
   const Metrics::Labels identity = {
       {"job_id", job.credentials.job_id}, {"node", node.name}, {"zone", node.zone}};
-  // Read once, as the node reads the certificates themselves.
-  const std::vector<CertificateExpiry> expiries = CertificateExpiries(job);
+  const auto certificates = std::make_shared<CertificateWatch>(job);
   const auto serve_metrics = [=, &network](const httplib::Request&, httplib::Response& response) {
     Metrics metrics;
     metrics.Gauge("node_info", "Which node this is", 1, identity);
@@ -45,7 +44,7 @@ Monitor::Monitor(const Job& job, const NodeSpec& node, const Network& network, P
     metrics.Gauge("healthy", "1 if /health says so", health.ok);
     AddNetwork(network.totals(), metrics);
     AddProcess(metrics);
-    for (const CertificateExpiry& expiry : expiries) {
+    for (const CertificateExpiry& expiry : certificates->Expiries()) {
       metrics.Gauge("certificate_expiry_seconds", "The Unix time at which it expires",
                     expiry.time.time_since_epoch().count(), {{"use", expiry.use}});
     }

@@ -39,6 +39,13 @@ void AddWorkers(const pb::Status& status, Metrics& metrics) {
     metrics.Gauge("workers_cut_from", "Workers that cannot reach a node that others can", count,
                   {{"node", node}});
   }
+  metrics.Gauge("workers_kept_out", "Workers that may not join for now",
+                std::ranges::count_if(
+                    workers, [](const auto& worker) { return !worker.kept_out().empty(); }));
+  if (status.has_fresh_share()) {
+    metrics.Gauge("fresh_share", "The share of recent examples that saw a fresh tower",
+                  status.fresh_share());
+  }
   metrics.Gauge("pace_seconds", "The fleet's median step", status.pace_seconds());
 }
 

@@ -43,12 +43,25 @@ class WebServer::Router : public httplib::Server {
   std::string Respond(std::string_view request) {
     MemoryStream stream(request);
     bool closed = false;
-    process_request(stream, /*close_connection=*/true, closed, [](httplib::Request& parsed) {
-      // Either would let a short request cause much work.
+    // Either would let a short request cause much work.
+    const auto simplify = [](httplib::Request& parsed) {
       parsed.ranges.clear();
       parsed.headers.erase("Accept-Encoding");
-    });
+    };
+    Process(stream, /*close_connection=*/true, closed, simplify);
     return std::move(stream.output);
+  }
+
+ private:
+  // Later releases of the library also ask for the addresses of both ends.
+  template <typename Self = Router, typename... Rest>
+  void Process(httplib::Stream& stream, Rest&&... rest) {
+    Self& self = *this;
+    if constexpr (requires { self.process_request(stream, rest...); }) {
+      self.process_request(stream, rest...);
+    } else {
+      self.process_request(stream, "", 0, "", 0, rest...);
+    }
   }
 };
 
@@ -139,8 +152,8 @@ WebServer::WebServer(const Address& address, const Credentials& credentials,
     : router_(std::make_unique<Router>()) {
   CheckMayListen(address, credentials);
   if (UsesHttps(address, credentials)) {
-    tls_ = std::make_unique<TlsContext>(credentials.tls.value());
-    SSL_CTX_set_verify(tls_->get(), SSL_VERIFY_NONE, nullptr);  // Browsers have no certificate.
+    // Browsers have no certificate.
+    tls_ = std::make_unique<TlsContext>(credentials.tls.value(), TlsContext::Peers::kAnyone);
   }
   add_routes(*router_);
   const auto on_accept = [this](Socket socket, const Endpoint& /*from*/, Duration patience) {

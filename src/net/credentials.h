@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "protocol/wire/message.h"
 
@@ -14,6 +15,8 @@ struct TlsFiles {
   std::filesystem::path ca;
   std::filesystem::path certificate;
   std::filesystem::path key;
+
+  std::vector<std::filesystem::path> All() const { return {ca, certificate, key}; }
 };
 
 // What a process needs to be let into a job.

@@ -1,6 +1,7 @@
 #include "net/tls.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -19,21 +20,31 @@ constexpr size_t kReadAheadBytes = size_t{64} << 10;
 constexpr size_t kTurnBytes = size_t{256} << 10;
 constexpr long kMaxCertificateBytes = 16 << 10;
 
-int SendWithoutSignal(BIO* bio, const char* data, int size) {
+int DescriptorOf(BIO* bio) {
+  return static_cast<int>(reinterpret_cast<intptr_t>(BIO_get_data(bio)));
+}
+
+int Send(BIO* bio, const char* data, int size) {
   BIO_clear_retry_flags(bio);
-  const ssize_t sent = send(static_cast<int>(BIO_get_fd(bio, nullptr)), data, size, MSG_NOSIGNAL);
-  if (sent < 0 && errno == EAGAIN) BIO_set_retry_write(bio);
+  const ssize_t sent = send(DescriptorOf(bio), data, size, MSG_NOSIGNAL);
+  if (sent < 0 && BIO_sock_should_retry(-1) == 1) BIO_set_retry_write(bio);
   return static_cast<int>(sent);
 }
 
-// OpenSSL's socket, except that it raises no SIGPIPE in the program that links us.
+int Receive(BIO* bio, char* data, int size) {
+  BIO_clear_retry_flags(bio);
+  const ssize_t received = recv(DescriptorOf(bio), data, size, 0);
+  if (received < 0 && BIO_sock_should_retry(-1) == 1) BIO_set_retry_read(bio);
+  return static_cast<int>(received);
+}
+
+// Unlike OpenSSL's socket, it raises no SIGPIPE in the program that links us.
 BIO_METHOD* NewSocketMethod() {
-  BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOCKET, "socket without SIGPIPE");
-  BIO_meth_set_create(method, BIO_meth_get_create(BIO_s_socket()));
-  BIO_meth_set_destroy(method, BIO_meth_get_destroy(BIO_s_socket()));
-  BIO_meth_set_ctrl(method, BIO_meth_get_ctrl(BIO_s_socket()));
-  BIO_meth_set_read(method, BIO_meth_get_read(BIO_s_socket()));
-  BIO_meth_set_write(method, SendWithoutSignal);
+  BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "socket without SIGPIPE");
+  BIO_meth_set_ctrl(
+      method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+  BIO_meth_set_read(method, Receive);
+  BIO_meth_set_write(method, Send);
   return method;
 }
 
@@ -60,6 +71,24 @@ iovec NextRecord(std::span<const iovec> pieces, std::span<std::byte> spare) {
   return {spare.data(), size};
 }
 
+Owned<SSL_CTX, SSL_CTX_free> NewContext(const TlsFiles& files, TlsContext::Peers peers) {
+  const OpenSslUse use;
+  Owned<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_method()));
+  UseTlsFiles(context.get(), files);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
+  if (peers == TlsContext::Peers::kCertified) {
+    SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  }
+  SSL_CTX_set_max_cert_list(context.get(), kMaxCertificateBytes);
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_RELEASE_BUFFERS |
+                                      SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  SSL_CTX_set_default_read_buffer_len(context.get(), kReadAheadBytes);
+  return context;
+}
+
 }  // namespace
 
 void UseTlsFiles(SSL_CTX* context, const TlsFiles& files) {
@@ -83,30 +112,31 @@ void UseTlsFiles(SSL_CTX* context, const TlsFiles& files) {
                  "use the TLS key " + files.key.string());
 }
 
-TlsContext::TlsContext(const TlsFiles& files) {
-  const OpenSslUse use;
-  context_.reset(SSL_CTX_new(TLS_method()));
-  UseTlsFiles(get(), files);
-  SSL_CTX_set_min_proto_version(get(), TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
-  SSL_CTX_set_verify(get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  SSL_CTX_set_max_cert_list(get(), kMaxCertificateBytes);
-  SSL_CTX_set_num_tickets(get(), 0);
-  // Frames state their length, so a stream that is cut short cannot pass for a whole one.
-  SSL_CTX_set_options(get(), SSL_OP_IGNORE_UNEXPECTED_EOF);
-  SSL_CTX_set_mode(get(), SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_RELEASE_BUFFERS |
-                              SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_read_ahead(get(), 1);
-  SSL_CTX_set_default_read_buffer_len(get(), kReadAheadBytes);
+TlsContext::TlsContext(TlsFiles files, Peers peers)
+    : files_(std::move(files)),
+      peers_(peers),
+      watch_(files_.All()),
+      context_(NewContext(files_, peers_)) {}
+
+Owned<SSL, SSL_free> TlsContext::NewSession() const {
+  const std::scoped_lock lock(mutex_);
+  try {
+    if (watch_.Changed()) context_ = NewContext(files_, peers_);
+  } catch (const Error& error) {
+    spdlog::warn("keeping the earlier TLS certificate: {}", error.what());
+  }
+  return Owned<SSL, SSL_free>(SSL_new(context_.get()));
 }
 
 TlsSession::TlsSession(const TlsContext& context, const Socket& socket, bool dialler) {
   const OpenSslUse use;
-  ssl_.reset(SSL_new(context.get()));
+  ssl_ = context.NewSession();
   static const BIO_METHOD* const kMethod = NewSocketMethod();
   BIO* bio = ssl_ ? BIO_new(kMethod) : nullptr;
   RequireOpenSsl(bio != nullptr, "start TLS");
-  BIO_set_fd(bio, socket.fd(), BIO_NOCLOSE);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the pointer is only a place to keep the number.
+  BIO_set_data(bio, reinterpret_cast<void*>(intptr_t{socket.fd()}));
+  BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
   dialler ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
 }

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "base/file_watch.h"
 #include "net/credentials.h"
 #include "net/openssl.h"
 #include "net/socket.h"
@@ -17,14 +18,22 @@ namespace paceline {
 void UseTlsFiles(SSL_CTX* context, const TlsFiles& files);
 
 // TLS 1.3 in which both ends show a certificate of the job's authority. Host names are not checked:
-// the handshake inside proves which node answered.
+// the handshake inside proves which node answered. Any thread may use it.
 class TlsContext {
  public:
-  explicit TlsContext(const TlsFiles& files);
-  SSL_CTX* get() const { return context_.get(); }
+  enum class Peers : uint8_t { kCertified, kAnyone };
+
+  explicit TlsContext(TlsFiles files, Peers peers = Peers::kCertified);
+
+  // Takes up renewed files first. While those are unusable, the earlier ones stay in force.
+  Owned<SSL, SSL_free> NewSession() const;
 
  private:
-  Owned<SSL_CTX, SSL_CTX_free> context_;
+  const TlsFiles files_;
+  const Peers peers_;
+  mutable std::mutex mutex_;
+  mutable FileWatch watch_;
+  mutable Owned<SSL_CTX, SSL_CTX_free> context_;
 };
 
 // TLS over a socket, which must outlive it. One thread may read while another writes.

@@ -1,6 +1,5 @@
 #include "ops/report.h"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,7 +8,6 @@
 #include <span>
 #include <tuple>
 
-#include "job/certificate_expiry.h"
 #include "process/pid_file.h"
 #include "protocol/ledger/schedule.h"
 #include "protocol/wire/laggard.h"
@@ -59,19 +57,6 @@ NodeSpec SpecOf(const Job& job, const pb::Node& node) {
   const auto spec = std::ranges::find(job.servers, node.name(), &NodeSpec::name);
   if (spec != job.servers.end()) return static_cast<const NodeSpec&>(*spec);
   return {.name = node.name(), .address = node.address(), .zone = node.zone()};
-}
-
-std::vector<std::string> ExpiringCertificates(const Job& job) {
-  constexpr std::chrono::days kNotice(30);
-  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-  std::vector<std::string> warnings;
-  for (const CertificateExpiry& expiry : CertificateExpiries(job)) {
-    if (expiry.time > now + kNotice) continue;
-    warnings.push_back(fmt::format("the certificate {} {} on {:%Y-%m-%d}", expiry.file.string(),
-                                   expiry.time < now ? "expired" : "expires",
-                                   fmt::gmtime(expiry.time.time_since_epoch().count())));
-  }
-  return warnings;
 }
 
 }  // namespace
@@ -142,13 +127,23 @@ std::vector<std::string> Report::CutLinks() const {
   return links;
 }
 
+std::vector<std::string> Report::KeptOut() const {
+  std::vector<std::string> lines;
+  for (const auto& worker : status.workers()) {
+    if (!worker.kept_out().empty())
+      lines.push_back(fmt::format("{:.40}: {}", worker.name(), worker.kept_out()));
+  }
+  return lines;
+}
+
 std::vector<std::string> Report::OtherWarnings() const {
   std::vector<std::string> warnings(status.warnings().begin(), status.warnings().end());
   warnings.insert(warnings.end(), expiring_certificates.begin(), expiring_certificates.end());
   return warnings;
 }
 
-Reporter::Reporter(const std::string& job, Role role) : job_(LoadJob(job)), connection_(job, role) {
+Reporter::Reporter(const std::string& job, Role role)
+    : job_(LoadJob(job)), connection_(job, role), certificates_(job_) {
   if (RoleOf(job_.credentials.secret) != Role::kNode) {  // Its job file does not say where data is.
     for (NodeSpec& node : job_.coordinators) node.data_dir.clear();
     for (NodeSpec& node : job_.servers) node.data_dir.clear();
@@ -161,7 +156,7 @@ Report Reporter::Take() {
     etcd[i] = std::async(std::launch::async, AskEtcd, std::cref(job_), i);
   }
   Report report{.taken = std::chrono::steady_clock::now(),
-                .expiring_certificates = ExpiringCertificates(job_)};
+                .expiring_certificates = certificates_.Warnings()};
   AskCoordinators(report);
   if (!report.status.active() || report.status.schedule().empty()) AskServers(report);
   AddServers(report);

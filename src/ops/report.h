@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/operator.h"
-#include "job/job.h"
+#include "job/certificate_expiry.h"
 
 namespace paceline {
 
@@ -51,6 +51,8 @@ struct Report {
   std::vector<std::string> NearlyFull() const;
   // "WORKER to NODE", for each link that a worker has found cut.
   std::vector<std::string> CutLinks() const;
+  // "WORKER: REASON", for each that may not join for now.
+  std::vector<std::string> KeptOut() const;
   // All other trouble that does not stop the job.
   std::vector<std::string> OtherWarnings() const;
   // Live workers whose steps take much longer than the fleet's, slowest first.
@@ -75,6 +77,7 @@ class Reporter {
 
   Job job_;
   Operator connection_;
+  CertificateWatch certificates_;
 };
 
 }  // namespace paceline

@@ -29,6 +29,7 @@ json WorkerJson(const pb::Status::Worker& worker) {
           {"state", absl::AsciiStrToLower(pb::WorkerRecord::State_Name(worker.state()))},
           {"waited_for", worker.waited_for()},
           {"cut_from", std::vector(worker.cut_from().begin(), worker.cut_from().end())},
+          {"kept_out", worker.kept_out().empty() ? json() : json(worker.kept_out())},
           {"step_seconds", worker.step_seconds()},
           {"steps", worker.totals().steps()},
           {"busy_seconds", worker.totals().busy_seconds()},
@@ -78,6 +79,7 @@ std::vector<std::string> WarningsOf(const Report& report) {
   std::vector<std::string> warnings = report.NearlyFull();
   for (const std::string& link : report.CutLinks())
     warnings.push_back("the link from " + link + " is cut");
+  for (const std::string& line : report.KeptOut()) warnings.push_back("keeping out " + line);
   for (const std::string& warning : report.OtherWarnings()) warnings.push_back(warning);
   return warnings;
 }
@@ -109,6 +111,8 @@ json StatusJson(const Report& report) {
                  {"horizon", known(status.horizon())},
                  {"examples", known(status.examples())},
                  {"pace_seconds", status.pace_seconds()},
+                 {"fresh_share", status.has_fresh_share() ? json(status.fresh_share()) : json()},
+                 {"quorum", status.quorum()},
                  {"can_commit", status.can_commit()},
                  {"waiting_for", status.waiting_for()},
                  {"warnings", WarningsOf(report)},

@@ -70,6 +70,11 @@ std::string WorkerCounts(const Report& report) {
                      if_any(report.status.unlisted_workers(), "gone earlier"));
 }
 
+std::string First(const Names& warnings) {
+  if (warnings.size() < 2) return warnings.empty() ? "" : warnings[0];
+  return fmt::format("{} (and {} more)", warnings[0], warnings.size() - 1);
+}
+
 std::string Parked(const Report& report) {
   Names names;
   for (const auto& worker : report.status.workers()) {
@@ -94,6 +99,7 @@ std::string Progress(const Report& report, const Rates& rates) {
                                  status.median(), report.MaxClock(), status.version()));
   text += Line("Workers", WorkerCounts(report)) + Line("Parked", Parked(report));
   text += Line("Cut links", Few(report.CutLinks(), 2 * kNameWidth));
+  text += Line("Kept out", First(report.KeptOut()));
   if (report.LiveWorkers().empty()) return text;
   text += Line("Spread", Spread(report)) + Line("Laggards", Laggards(report));
   text += Line("Speed", fmt::format("{} examples/s, {:.0f} ms a step, {:.0f} commits/s",
@@ -103,6 +109,13 @@ std::string Progress(const Report& report, const Rates& rates) {
     text += Line("Blocked", fmt::format("{:.1f}% of workers' time", 100 * *rates.blocked_share));
   }
   if (rates.read_age) text += Line("Read age", fmt::format("{:.1f} clocks", *rates.read_age));
+  if (status.has_fresh_share()) {
+    text +=
+        Line("Fresh tower",
+             fmt::format(
+                 "{:.0f}% of examples{}", 100 * status.fresh_share(),
+                 status.quorum() > 0 ? fmt::format(", with a quorum of {}", status.quorum()) : ""));
+  }
   if (rates.loss) text += Line("Loss", fmt::format("{:.5f}", *rates.loss));
   return text;
 }
@@ -155,11 +168,6 @@ std::string Faults(const Report& report) {
   for (const auto& [state, names] : faults)
     text += Line(fmt::format(" {}", NameOf(state)), Few(names));
   return text;
-}
-
-std::string First(const Names& warnings) {
-  if (warnings.size() < 2) return warnings.empty() ? "" : warnings[0];
-  return fmt::format("{} (and {} more)", warnings[0], warnings.size() - 1);
 }
 
 }  // namespace

@@ -23,8 +23,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kSignalledExit = 128;
-
 struct Attachment {
   int input = -1;              // Standard input; /dev/null if negative.
   std::optional<pid_t> group;  // 0 for a new one. None for a new session.
@@ -189,7 +187,7 @@ bool Process::WaitFor(Duration timeout) {
   if (ready <= 0) return false;
   siginfo_t info{};
   if (waitid(P_PIDFD, *descriptor_, &info, WEXITED) == 0) {  // Fails unless it is our child.
-    exit_code_ = info.si_status + (info.si_code == CLD_EXITED ? 0 : kSignalledExit);
+    exit_code_ = info.si_status + (info.si_code == CLD_EXITED ? 0 : kSignalled);
   }
   return true;
 }
@@ -203,6 +201,17 @@ int Process::Wait() {
 void Process::Kill() {
   Signal(SIGKILL);
   Wait();
+}
+
+void StopProcesses(std::span<Process> processes, int signal, Duration patience) {
+  for (const Process& process : processes) {
+    process.Signal(signal);
+    process.Signal(SIGCONT);
+  }
+  const Time deadline = std::chrono::steady_clock::now() + patience;
+  for (Process& process : processes) {
+    if (!process.WaitFor(deadline - std::chrono::steady_clock::now())) process.Kill();
+  }
 }
 
 Finished RunToEnd(std::vector<std::string> arguments) {

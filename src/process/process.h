@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,8 @@ struct Launch {
 // Dropping it leaves the process running. One thread at a time may use it.
 class Process {
  public:
+  static constexpr int kSignalled = 128;
+
   static Process Spawn(const Launch& launch);
   // None if the process that had this Identity() has ended.
   static std::optional<Process> Find(const std::string& identity);
@@ -42,7 +45,7 @@ class Process {
   void Signal(int signal) const;
   // True once it has ended.
   bool WaitFor(Duration timeout);
-  // Returns a child's exit code, or 128 plus the signal that ended it.
+  // Returns a child's exit code, or kSignalled plus the signal that ended it.
   int Wait();
   // SIGKILL, then waits.
   void Kill();
@@ -54,6 +57,10 @@ class Process {
   std::shared_ptr<const int> descriptor_;
   int exit_code_ = -1;
 };
+
+// Signals them all, and kills any that outlast `patience`. The default is long enough for a server
+// without a log to write its last snapshot.
+void StopProcesses(std::span<Process> processes, int signal, Duration patience = 300s);
 
 struct Finished {
   int exit_code = 0;

@@ -26,9 +26,8 @@ uint64_t Memory(const Job& job, const ServerSpec& spec) {
   const uint64_t machine = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   const uint64_t neighbours = ServersOnHost(job, spec);
   const uint64_t group = CgroupMemoryLimit().value_or(machine);
-  // A local cluster's servers share one control group, while a service has its own.
-  return !job.IsLocal() ? std::min(machine / neighbours, group)
-                        : std::min(machine, group) / neighbours;
+  return job.IsLocal() || job.resources.shared_cgroup ? std::min(machine, group) / neighbours
+                                                      : std::min(machine / neighbours, group);
 }
 
 // Where the folder is, or will be once its server has started.

@@ -147,13 +147,17 @@ TEST(Bottleneck, IsTheBusiestLinkOrTheDiskThatAMajorityNeeds) {
   EXPECT_FALSE(BottleneckWith({0.1, 0.1, 0}, {1, 0.1, 0.1}));
 }
 
-TEST(StatusScreen, NamesCutLinksAndWarnings) {
+TEST(StatusScreen, NamesCutLinksWarningsAndFreshness) {
   Report report;
   report.status.add_schedule();
   report.status.add_warnings("shard 0 depends on one host");
   auto& worker = *report.status.add_workers();
   worker.set_name("w3");
   worker.add_cut_from("shard0-a");
+  worker.set_kept_out("it is cut off");
+  report.status.set_fresh_share(0.8);
+  EXPECT_THAT(StatusScreen(report, {}), HasSubstr("Kept out      w3: it is cut off"));
+  EXPECT_THAT(StatusScreen(report, {}), HasSubstr("Fresh tower   80% of examples"));
   EXPECT_THAT(StatusScreen(report, {}), HasSubstr("Cut links     w3 to shard0-a"));
   EXPECT_THAT(StatusScreen(report, {}), HasSubstr("Warning       shard 0 depends on one host"));
 }

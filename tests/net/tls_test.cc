@@ -42,6 +42,18 @@ TEST_F(TlsTest, NamesAnEncryptedKeyAndAsksForNoPassphrase) {
   ExpectRefusal("node.key is encrypted");
 }
 
+TEST_F(TlsTest, TakesUpARenewalOnceItIsWhole) {
+  const TlsContext context(files_);
+  const auto presents = [&](const auto& certificate) {
+    return X509_cmp(SSL_get_certificate(context.NewSession().get()), certificate.get()) == 0;
+  };
+  const auto first = ReadCertificate(files_.certificate);
+  ReplaceKey(EVP_EC_gen("P-256"), nullptr);
+  EXPECT_TRUE(presents(first));
+  Authority(folder_.path()).IssueServer("node", {"localhost"});
+  EXPECT_TRUE(presents(ReadCertificate(files_.certificate)));
+}
+
 TEST_F(TlsTest, NamesItsOwnExpiredCertificate) {
   Reissue(files_.certificate, folder_.path(),
           [](X509* certificate) { X509_gmtime_adj(X509_getm_notAfter(certificate), -60); });

@@ -57,6 +57,7 @@ function showFigures(state) {
     live: whole(count("live")) + (count("parked") > 0 ? ` + ${whole(count("parked"))} parked` : ""),
     spread: state.min_clock === null ? "–" : `${state.min_clock} to ${state.max_clock}`,
     age: recent((sample) => sample.read_age, (age) => `${age.toFixed(1)} clocks`),
+    fresh: state.fresh_share === null ? "–" : percent(state.fresh_share),
   };
   for (const [id, text] of Object.entries(figures)) byId(id).textContent = text;
 }

@@ -1,0 +1,70 @@
+#!/usr/bin/env bash
+# Runs a job's servers on every node of the allocation, and COMMAND once for each task:
+#
+#   sbatch --nodes 8 --ntasks-per-node 4 paceline.sbatch FOLDER COMMAND...
+#
+# FOLDER must be on a file system that all nodes share. It keeps the checkpoints, and a later run
+# goes on from the newest, on any nodes. These variables are optional:
+#
+#   PACELINE_INIT              more options for `paceline init`, such as "--shards 16 --mode 2"
+#   PACELINE_SCRATCH           a folder on each node's own disk (default: TMPDIR, or /tmp)
+#   PACELINE_CHECKPOINT_EVERY  seconds (default: 600)
+#
+#SBATCH --job-name=paceline
+#SBATCH --no-kill
+#SBATCH --signal=B:USR1@300
+set -euo pipefail
+(($# >= 2)) || { echo "usage: sbatch [OPTION]... paceline.sbatch FOLDER COMMAND..." >&2 && exit 2; }
+
+folder=$(realpath -m "$1")
+shift
+checkpoints=$folder/checkpoints
+run=$folder/run-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+data=${PACELINE_SCRATCH:-${TMPDIR:-/tmp}}/paceline-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+nodes=$SLURM_JOB_NUM_NODES
+on_each_node=(srun --overlap --whole --no-kill --kill-on-bad-exit=0 --wait=0 --nodes="$nodes" --ntasks="$nodes" --ntasks-per-node=1)
+
+# Two runs would save different models into one series.
+mkdir -p "$folder"
+exec 9>"$folder/lock"
+flock --nonblock --conflict-exit-code 75 9 || (($? != 75)) || { echo "another run is using $folder" >&2 && exit 1; }
+
+mkdir -p "$run"
+scontrol show hostnames "$SLURM_JOB_NODELIST" >"$run/hosts"
+declare -A options=([--shards]=$nodes [--replicas]=$((nodes < 3 ? 1 : 3)) [--data-dir]=$data
+  [--first-port]=$((10000 + SLURM_JOB_ID % 100 * 200))) # Allocations may share a node.
+read -ra init <<<"${PACELINE_INIT:-}"
+for name in "${!options[@]}"; do
+  [[ " ${init[*]} " == *" $name"[\ =]* ]] || init+=("$name" "${options[$name]}")
+done
+paceline init --job "$run/job" --hosts "$run/hosts" "${init[@]}"
+paceline credentials "$run/workers" --job "$run/job"
+export PACELINE_JOB=$run/job
+
+# shellcheck disable=SC2016  # Each node's shell expands it.
+"${on_each_node[@]}" --output="$run/%N.log" sh -c 'exec paceline host --name "$SLURMD_NODENAME"' &
+servers=$!
+finish() {
+  jobs -pr | xargs -r kill 2>/dev/null || true
+  wait "$servers" || true
+  "${on_each_node[@]}" rm -rf "$data" || true
+}
+trap finish EXIT
+
+if compgen -G "$checkpoints/checkpoint-*[0-9]" >/dev/null; then
+  paceline restore "$checkpoints" --timeout 300
+fi
+paceline set --timeout 300 >/dev/null # Returns once the job is up.
+paceline checkpoint "$checkpoints" --every "${PACELINE_CHECKPOINT_EVERY:-600}" --at-exit &
+saver=$!
+
+PACELINE_JOB=$run/workers srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 "$@" &
+workers=$!
+trap 'echo "The time limit is near: saving" >&2; kill "$workers"' USR1
+status=0
+wait "$workers" || status=$?
+trap '' USR1
+
+kill "$saver"
+wait "$saver"
+exit "$status"

@@ -1,0 +1,1 @@
+paceline_library(host paceline_cluster paceline_monitor)

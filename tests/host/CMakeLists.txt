@@ -1,0 +1,1 @@
+paceline_test(host paceline_host paceline_test_support)

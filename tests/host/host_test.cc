@@ -1,0 +1,86 @@
+// `paceline host` on one machine. tests/deploy has it on several.
+#include <fmt/core.h>
+
+#include <csignal>
+
+#include "cluster/cli_test.h"
+#include "job/certificate_expiry.h"
+#include "job/files.h"
+#include "support/reissue.h"
+
+namespace paceline {
+namespace {
+
+using testing::HasSubstr;
+
+class HostCommand : public CliTest {
+ protected:
+  void SetUp() override {
+    const uint64_t bits = RandomId();
+    WritePrivateFile(scratch() / "hosts",
+                     fmt::format("127.{}.{}.7", 1 + bits % 250, bits / 250 % 250));
+    Succeed({"init", "--hosts", scratch() / "hosts", "--shards", "1", "--replicas", "1",
+             "--data-dir", scratch() / "data"});
+  }
+
+  Process Start() const {
+    return Process::Spawn(
+        {.arguments = {PacelineProgram(), "host", "--job", job()}, .output = scratch() / "log"});
+  }
+
+  bool Logs(const std::string& text) const {
+    return Eventually([&] { return ReadFile(scratch() / "log").find(text) != std::string::npos; });
+  }
+
+  pid_t PidOf(const std::string& node) const {
+    const std::string line = "started " + node + " as process ";
+    EXPECT_TRUE(Logs(line));
+    const std::string log = ReadFile(scratch() / "log");
+    return std::stoi(log.substr(log.rfind(line) + line.size()));
+  }
+};
+
+TEST_F(HostCommand, RestartsWhatDiesAndOutlivesABadEditOfTheJobFile) {
+  Process host = Start();
+  PushOne();
+  const std::filesystem::path file = LoadJob(job()).file;
+  const std::string text = ReadFile(file);
+  WritePrivateFile(file, text + "nonsense");
+  EXPECT_TRUE(Logs("cannot follow the changed job file"));
+  WritePrivateFile(file, text);
+
+  for (const char* node : {"etcd0", "shard0-a"}) kill(PidOf(node), SIGKILL);
+  PushOne();
+  ExpectCount(2);
+  host.Signal(SIGTERM);
+  EXPECT_EQ(host.Wait(), 0) << ReadFile(scratch() / "log");
+  EXPECT_EQ(Paceline({"host", "--check"}).exit_code, 1);
+}
+
+TEST_F(HostCommand, RefusesAStrangersNameAndWorkersCredentials) {
+  ExpectRefusal({"host", "--name", "elsewhere"}, "the job has no node on elsewhere");
+  Succeed({"credentials", scratch() / "workers"});
+  EXPECT_THAT(RunToEnd({PacelineProgram(), "host", "--job", scratch() / "workers"}).output,
+              HasSubstr("only worker credentials"));
+  ExpectRefusal({"credentials", scratch() / "workers", "--host"}, "already holds a job file");
+  ExpectRefusal({"credentials", job(), "--host"}, "already holds a job file");
+}
+
+TEST_F(HostCommand, WarnsOfACertificateUntilAUsableOneReplacesIt) {
+  const TlsFiles files = LoadJob(job()).credentials.tls.value();
+  Reissue(files.certificate, files.ca.parent_path(),
+          [](X509* certificate) { X509_gmtime_adj(X509_getm_notAfter(certificate), 3600); });
+  CertificateWatch watch(LoadJob(job()));
+  EXPECT_THAT(Succeed({"status"}), HasSubstr("node.pem expires on"));
+
+  const std::string old_key = ReadFile(files.key);
+  Succeed({"certs"});
+  const std::string new_key = ReadFile(files.key);
+  WritePrivateFile(files.key, old_key);
+  EXPECT_THAT(watch.Warnings(), testing::ElementsAre(HasSubstr("node.pem expires on")));
+  WritePrivateFile(files.key, new_key);
+  EXPECT_THAT(watch.Warnings(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace paceline
