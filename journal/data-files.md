@@ -75,3 +75,33 @@ never click), unless it is the label's exact opposite. We stop rather than drop 
 
 `--label 0` looked for a header cell "0", and found one in the first row of data. A number now means a position. The
 catch is pandas, which writes `0,1,2` as a header; with two columns that is also a fine row of data, so it counts as a header only from three.
+
+## Libraries, and what they did not save
+
+The reader had 1,108 lines, its temporary file included, and we meant to end below that by handing unpacking to libarchive
+and splitting to libcsv. We missed: it has about 1,400 without the temporary file. The two libraries replace some 40 lines.
+The rest is judgement that no library has (which separator, header, label and decimal mark), and it grew by lists, second
+outcomes, Vowpal Wabbit, weights, free labels and scoring.
+
+| tried | result |
+|---|---|
+| `std::regex` for spreadsheet numbers | 45 lines fewer, and 12 times slower on a million rows with a date and a price (4.9 s against 0.39). Dropped |
+| libcsv for every cell | It copies byte by byte: a file with all cells quoted takes twice as long as before. So it gets only lines that have a quote |
+| libcsv's lenient mode alone | `"Best" shoes` swallows the following cells. A line with a stray quote is tried strictly, then leniently, then as plain text |
+| libarchive for gzip too | Version 3.6 does not check gzip's CRC, so zlib stays in front of it |
+| The shared libarchive | It needs libxml2 and ICU, which the wheel would have to carry. The static one links only the readers that we name |
+
+The old and the new reader give the same digest for a9a and for generated Criteo rows as TSV, CSV and quoted CSV. So a job
+still knows what it has trained, and its keys mean the same. The exceptions are cells with a doubled quote, and `\N`.
+
+## Which label is the click
+
+For two arbitrary values, the rarer is usually the click, but a second day's file could then swap the classes of a trained
+model. The greater value, as in scikit-learn, depends on no data. It is known only once both have come, which at a low click
+rate is long after the first lines, so rows are stored by order of arrival and swapped as they are loaded.
+
+## Scoring as it was trained
+
+`predict` could have taken the column options again. But forgetting `--multi` changes the keys, and gives plausible scores
+from untrained rows. So the model stores its columns in a small table, which travels with checkpoints. Our first version also
+took any file of the right width as headerless, and scored another table's header as a row.

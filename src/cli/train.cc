@@ -5,9 +5,10 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "cli/column_options.h"
 #include "cli/command.h"
 #include "net/credentials.h"
-#include "train/files/file_log.h"
+#include "train/file_log.h"
 #include "train/synthetic_log.h"
 #include "train/training.h"
 
@@ -17,6 +18,7 @@ namespace {
 struct Arguments {
   std::vector<std::string> files;
   ColumnOptions columns;
+  HeldOut held_out;
   uint64_t synthetic = 0;
   // Not the process id, which runs on other machines may have too.
   TrainOptions options{.worker_prefix = fmt::format("train-{:08x}", RandomId() >> 32)};
@@ -34,20 +36,20 @@ const std::map<std::string, ReadPolicy> kReadPolicies{{"fresh", ReadPolicy::kFre
                                                       {"prefetched", ReadPolicy::kPrefetched}};
 
 void DefineData(CLI::App& app, Arguments& arguments) {
-  auto* files = app.add_option("FILE", arguments.files,
-                               "Criteo TSV, CSV with a header, libsvm, libfm or libffm; plain or "
-                               "gzipped. The last fifth of the examples is held out");
-  ColumnOptions& columns = arguments.columns;
-  app.add_option("--label", columns.label,
-                 "The label's column, if not `label` or `click`: its name, or its number from 0");
-  const auto add_columns = [&](const char* name, std::vector<std::string>& into, const char* help) {
-    app.add_option(name, into, help)->allow_extra_args(false)->delimiter(',')->type_name("COLUMN");
-  };
-  add_columns("--ignore", columns.ignore, "Leave a column out");
-  add_columns("--keep", columns.keep, "Train on a column although it looks like a second outcome");
-  add_columns("--multi", columns.multi, "A column holds lists of categories");
-  add_columns("--number", columns.number, "A column holds one amount in each cell");
-  add_columns("--category", columns.category, "A column holds one category in each cell");
+  auto* files = app.add_option("FILE", arguments.files, kDataFileHelp);
+  AddColumnOptions(app, arguments.columns);
+  app.add_option("--positive", arguments.columns.positive,
+                 "The label of a click, if not the greater of the two")
+      ->needs(files);
+  auto* last = app.add_option("--holdout", arguments.held_out.last,
+                              "Score, and do not train on, the last examples: a share or a number")
+                   ->check(CLI::Range(0.0, static_cast<double>(kMostExamples)))
+                   ->capture_default_str()
+                   ->needs(files);
+  app.add_option("--holdout-file", arguments.held_out.files, "Score this file instead")
+      ->allow_extra_args(false)
+      ->needs(files)
+      ->excludes(last);
   app.add_option("--synthetic", arguments.synthetic,
                  "Train on this many examples of the built-in click log instead")
       ->check(CLI::Range(uint64_t{1}, kMostExamples))
@@ -92,7 +94,7 @@ void DefineExperiments(CLI::App& app, Arguments& arguments) {
 
 void PrintJson(const ClickLog& log, const TrainOptions& options, const TrainReport& report) {
   const FleetTotals& totals = report.totals;
-  nlohmann::ordered_json json{{"log_loss", report.held_out.log_loss},
+  nlohmann::ordered_json json{{"log_loss", nullptr},
                               {"auc", nullptr},
                               {"training_examples", log.training_size()},
                               {"held_out_examples", log.held_out().end - log.held_out().begin},
@@ -103,7 +105,8 @@ void PrintJson(const ClickLog& log, const TrainOptions& options, const TrainRepo
                               {"steps", totals.steps},
                               {"dropped_steps", totals.dropped_steps},
                               {"read_age", MeanReadAge({}, totals)}};
-  if (report.held_out.auc) json["auc"] = *report.held_out.auc;
+  if (report.held_out) json["log_loss"] = report.held_out->log_loss;
+  if (report.held_out && report.held_out->auc) json["auc"] = *report.held_out->auc;
   if (options.step_seconds > 0) json["goodput"] = Goodput(options, {}, totals);
   for (const CurvePoint& point : report.curve) {
     json["curve"].push_back(
@@ -117,17 +120,18 @@ void PrintText(const ClickLog& log, const TrainOptions& options, const TrainRepo
   fmt::print("trained   {} examples in {:.1f} s, with {} workers\n", totals.examples,
              totals.seconds, options.workers);
   if (options.step_seconds > 0) fmt::print("goodput   {:.3f}\n", Goodput(options, {}, totals));
+  if (!report.held_out) return;
   fmt::print("held out  {} examples\n", log.held_out().end - log.held_out().begin);
-  fmt::print("log_loss  {:.4f}\n", report.held_out.log_loss);
-  fmt::print("auc       {}\n", report.held_out.auc
-                                   ? fmt::format("{:.4f}", *report.held_out.auc)
+  fmt::print("log_loss  {:.4f}\n", report.held_out->log_loss);
+  fmt::print("auc       {}\n", report.held_out->auc
+                                   ? fmt::format("{:.4f}", *report.held_out->auc)
                                    : "none, since the held-out examples are all of one class");
 }
 
 std::unique_ptr<ClickLog> OpenLog(const Arguments& arguments) {
   if (arguments.synthetic > 0) return std::make_unique<SyntheticLog>(arguments.synthetic);
   if (arguments.files.empty()) throw InvalidArgument("name a data file, or give --synthetic");
-  return std::make_unique<FileLog>(arguments.files, arguments.columns);
+  return std::make_unique<FileLog>(arguments.files, arguments.columns, arguments.held_out);
 }
 
 int Run(const Arguments& arguments) {

@@ -10,14 +10,16 @@ void Batch::Clear() {
   keys_.clear();
 }
 
-void Batch::Add(bool clicked, std::span<const Feature> features) {
+void Batch::Add(bool clicked, std::span<const Feature> features, float weight) {
   for (const Feature& feature : features) {
     const auto [slot, is_new] = slots_.try_emplace(feature.key, keys_.size());
     if (is_new) keys_.push_back(feature.key);
     entries_.push_back({.slot = slot->second, .value = feature.value});
   }
-  examples_.push_back(
-      {.clicked = clicked, .entries_end = entries_.size(), .keys_end = keys_.size()});
+  examples_.push_back({.clicked = clicked,
+                       .weight = weight,
+                       .entries_end = entries_.size(),
+                       .keys_end = keys_.size()});
 }
 
 std::span<const Batch::Entry> Batch::entries(size_t example) const {

@@ -25,10 +25,11 @@ class Batch {
   };
 
   void Clear();
-  void Add(bool clicked, std::span<const Feature> features);
+  void Add(bool clicked, std::span<const Feature> features, float weight = 1);
 
   size_t size() const { return examples_.size(); }
   bool clicked(size_t example) const { return examples_[example].clicked; }
+  float weight(size_t example) const { return examples_[example].weight; }
   std::span<const Entry> entries(size_t example) const;
   std::span<const uint64_t> keys() const { return keys_; }
   std::span<const uint64_t> KeysOfFirst(size_t examples) const;
@@ -36,6 +37,7 @@ class Batch {
  private:
   struct Example {
     bool clicked;
+    float weight;
     size_t entries_end;
     size_t keys_end;
   };

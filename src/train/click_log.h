@@ -4,6 +4,7 @@
 
 #include "paceline/paceline.h"
 #include "train/batch.h"
+#include "train/files/columns.h"
 
 namespace paceline {
 
@@ -18,6 +19,8 @@ class ClickLog {
   // Equal for logs with the same training examples, so that a job can tell what it has trained.
   virtual uint64_t digest() const = 0;
   virtual void Load(Range examples, Batch& into) const = 0;
+  // Those of the table that the training examples came from, if any.
+  virtual std::vector<Column> columns() const { return {}; }
 };
 
 }  // namespace paceline

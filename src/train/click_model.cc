@@ -113,12 +113,16 @@ TableOptions AdagradTable(const LearningOptions& options) {
 void ClickGradient::Reset(const Batch& batch) {
   rows.assign(batch.keys().size() * kRowWidth, 0);
   tower.assign(kTowerSize, 0);
-  loss = 0;
+  loss = weight = 0;
+}
+
+float LogitOf(const Batch& batch, size_t example, const ClickWeights& weights) {
+  return Forward(batch.entries(example), weights).logit;
 }
 
 void ScoreBatch(const Batch& batch, const ClickWeights& weights, Scorer& scorer) {
   for (size_t example = 0; example < batch.size(); ++example) {
-    scorer.Add(Forward(batch.entries(example), weights).logit, batch.clicked(example));
+    scorer.Add(LogitOf(batch, example, weights), batch.clicked(example), batch.weight(example));
   }
 }
 
@@ -128,8 +132,11 @@ void AddGradient(const Batch& batch, size_t begin, size_t end, const ClickWeight
     const Activations activations = Forward(batch.entries(example), weights);
     const bool clicked = batch.clicked(example);
     const float chance = 1 / (1 + std::exp(-activations.logit));
-    sum.loss += LogLoss(activations.logit, clicked);
-    Backward(batch.entries(example), weights, activations, clicked ? chance - 1 : chance, sum);
+    const float weight = batch.weight(example);
+    sum.weight += weight;
+    sum.loss += weight * LogLoss(activations.logit, clicked);
+    Backward(batch.entries(example), weights, activations, weight * (clicked ? chance - 1 : chance),
+             sum);
   }
 }
 
@@ -153,7 +160,8 @@ std::vector<float> InitialTower(const Batch& sample, uint64_t seed) {
   }
   double clicks = 1;
   double others = 1;
-  for (size_t i = 0; i < sample.size(); ++i) ++(sample.clicked(i) ? clicks : others);
+  for (size_t i = 0; i < sample.size(); ++i)
+    (sample.clicked(i) ? clicks : others) += sample.weight(i);
   Tower<float> parts(tower);
   parts.bias =
       static_cast<float>(std::log(clicks / others)) - parts.output.dot(parts.unit_bias.cwiseMax(0));

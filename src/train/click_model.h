@@ -32,11 +32,13 @@ struct ClickGradient {
   std::vector<float> rows;
   std::vector<float> tower;
   double loss = 0;
+  double weight = 0;
 };
 
+float LogitOf(const Batch& batch, size_t example, const ClickWeights& weights);
 void ScoreBatch(const Batch& batch, const ClickWeights& weights, Scorer& scorer);
 
-// Adds the log loss of the examples [begin, end), and its gradient, to `sum`.
+// Adds the weighted log loss of the examples [begin, end), and its gradient, to `sum`.
 void AddGradient(const Batch& batch, size_t begin, size_t end, const ClickWeights& weights,
                  ClickGradient& sum);
 

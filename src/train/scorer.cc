@@ -20,12 +20,12 @@ double LogLoss(double logit, bool clicked) {
 
 Scorer::Scorer() : bins_(kBins) {}
 
-void Scorer::Add(double logit, bool clicked) {
+void Scorer::Add(double logit, bool clicked, double weight) {
   if (!std::isfinite(logit)) throw Error("the model has diverged: try a lower learning rate");
   const double position = (std::clamp(logit / kLogitLimit, -1.0, 1.0) + 1) / 2;
   Bin& bin = bins_[static_cast<size_t>(position * (kBins - 1))];
-  ++(clicked ? bin.clicks : bin.others);
-  loss_ += LogLoss(logit, clicked);
+  (clicked ? bin.clicks : bin.others) += weight;
+  loss_ += weight * LogLoss(logit, clicked);
 }
 
 Scores Scorer::Result() const {
@@ -33,11 +33,9 @@ Scores Scorer::Result() const {
   double others = 0;
   double ordered_pairs = 0;
   for (const Bin& bin : bins_) {
-    const auto bin_clicks = static_cast<double>(bin.clicks);
-    const auto bin_others = static_cast<double>(bin.others);
-    ordered_pairs += bin_clicks * (others + bin_others / 2);
-    clicks += bin_clicks;
-    others += bin_others;
+    ordered_pairs += bin.clicks * (others + bin.others / 2);
+    clicks += bin.clicks;
+    others += bin.others;
   }
   Scores scores{.log_loss = loss_ / (clicks + others)};
   if (clicks > 0 && others > 0) scores.auc = ordered_pairs / (clicks * others);

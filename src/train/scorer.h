@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <optional>
 #include <vector>
 
@@ -19,13 +18,13 @@ class Scorer {
  public:
   Scorer();
 
-  void Add(double logit, bool clicked);
+  void Add(double logit, bool clicked, double weight = 1);
   Scores Result() const;
 
  private:
   struct Bin {
-    uint64_t clicks = 0;
-    uint64_t others = 0;
+    double clicks = 0;
+    double others = 0;
   };
 
   std::vector<Bin> bins_;

@@ -14,6 +14,7 @@ enum class ReadPolicy : uint8_t { kFresh, kCached, kPrefetched };
 struct TrainOptions {
   std::string RowTable() const { return model + ".rows"; }
   std::string TowerTable() const { return model + ".tower"; }
+  std::string ColumnTable() const { return model + ".columns"; }
   std::string AuditTable() const { return model + ".audit"; }
 
   std::string job;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "train/model_columns.h"
+
 namespace paceline {
 namespace {
 
@@ -33,6 +35,7 @@ Trainer::Trainer(const ClickLog& log, const TrainOptions& options, uint32_t inde
                       options.timeout)),
       rows_(worker_.sparse(options.RowTable(), kRowWidth, RowTableOptions(options.learning))),
       tower_(DeclareTower(worker_, log, options)) {
+  if (index == 0) SaveColumns(worker_, options, log.columns());
   if (options.audit) audit_.emplace(options, index, worker_.sparse(options.AuditTable(), 1));
 }
 
@@ -123,7 +126,8 @@ void Trainer::Push(Step& step, size_t examples) {
       {rows_, keys, std::span(gradient_.rows).first(keys.size() * kRowWidth)},
       {tower_, {}, gradient_.tower}};
   if (audit_) updates.push_back(audit_->MarkStep(taken));
-  const double loss = gradient_.loss / static_cast<double>(examples);
+  std::optional<double> loss;
+  if (gradient_.weight > 0) loss = gradient_.loss / gradient_.weight;
   pending_.push_back({step.push(updates, {.examples = examples, .loss = loss}), examples});
 }
 

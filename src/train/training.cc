@@ -34,7 +34,7 @@ TrainReport Train(const ClickLog& log, const TrainOptions& options, double curve
              fmt::format("{:.0f} examples/s", examples / totals.seconds));
   }
   report.totals = fleet.totals();
-  report.held_out = evaluator.ScoreAll();
+  if (log.held_out().end > log.held_out().begin) report.held_out = evaluator.ScoreAll();
   return report;
 }
 

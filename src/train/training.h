@@ -18,7 +18,7 @@ struct CurvePoint {
 
 struct TrainReport {
   FleetTotals totals;
-  Scores held_out;
+  std::optional<Scores> held_out;
   std::vector<CurvePoint> curve;
 };
 

@@ -6,7 +6,7 @@
 
 #include "base/time.h"
 #include "paceline/errors.h"
-#include "train/files/file_log.h"
+#include "train/file_log.h"
 
 int main(int argc, char** argv) try {
   const auto start = paceline::Time::clock::now();

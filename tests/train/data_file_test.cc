@@ -1,74 +1,13 @@
-#include "train/files/data_file.h"
-
-#include <fmt/format.h>
-#include <gmock/gmock.h>
-#include <zlib.h>
-
 #include <algorithm>
-#include <fstream>
 #include <map>
 
 #include "base/hash.h"
-#include "paceline/errors.h"
-#include "process/process.h"
-#include "train/files/file_log.h"
+#include "train/data_file_fixture.h"
+#include "train/file_log.h"
 #include "train/files/line_reader.h"
 
 namespace paceline {
 namespace {
-
-using testing::HasSubstr;
-using Example = std::pair<bool, std::vector<Feature>>;
-
-std::string CriteoLine(int label, std::string_view first_number = "5") {
-  return fmt::format("{}\t{}\t-1{}\t68fd1e64{}\n", label, first_number, std::string(11, '\t'),
-                     std::string(25, '\t'));
-}
-
-class DataFileTest : public testing::Test {
- protected:
-  std::string Write(std::string_view text, const std::string& name = "data") const {
-    std::string path = folder_.path() / name;
-    std::ofstream(path, std::ios::binary) << text;
-    return path;
-  }
-
-  std::string WriteGzipped(const std::string& text) const {
-    std::string path = folder_.path() / "data.gz";
-    gzFile file = gzopen(path.c_str(), "wb");
-    gzputs(file, text.c_str());
-    gzclose(file);
-    return path;
-  }
-
-  static std::vector<Example> ReadPath(const std::string& path, const ColumnOptions& options = {}) {
-    std::vector<Example> examples;
-    ReadDataFile(path, options, [&](const ParsedRow& row, uint64_t) {
-      examples.emplace_back(row.label == 1, row.features);
-    });
-    return examples;
-  }
-
-  std::vector<Example> Parse(std::string_view text, const ColumnOptions& options = {}) const {
-    return ReadPath(Write(text), options);
-  }
-
-  static std::string ErrorOfPath(const std::string& path, const ColumnOptions& options = {}) {
-    try {
-      ReadPath(path, options);
-    } catch (const InvalidArgument& error) {
-      return error.what();
-    }
-    return "no error";
-  }
-
-  std::string ErrorOf(std::string_view text, const ColumnOptions& options = {}) const {
-    return ErrorOfPath(Write(text), options);
-  }
-
- private:
-  TempFolder folder_;
-};
 
 TEST_F(DataFileTest, ReadsLibsvmAndLibffm) {
   const auto libsvm = Parse("+1 3:1 11:0.5 \n-1 qid:4 11:-0.25 # a comment\n-1\n");
@@ -229,13 +168,10 @@ TEST_F(DataFileTest, ALabelGivenByNumberLosesNoRow) {
 }
 
 TEST_F(DataFileTest, AnUnreadableNumberAmongNumbersIsNamedOnce) {
-  const auto parser = RecogniseHeader("label,n,day", "", {});
   std::vector<std::string> doubts;
-  for (const std::string_view line : {"1,<5,2020-01-01", "1,NA,2020-01-02", "0,7,", "0,8*,"}) {
-    ParsedRow row;
-    parser->Parse(line, row);
-    doubts.push_back(row.doubt);
-  }
+  Labels labels("");
+  ReadDataFile(Write("label,n,day\n1,<5,2020-01-01\n1,NA,2020-01-02\n0,7,\n0,8*,\n"), {}, labels,
+               [&](const ParsedRow& row, uint64_t) { doubts.push_back(row.doubt); });
   EXPECT_THAT(doubts,
               testing::ElementsAre("", "", HasSubstr("\"n\" holds numbers, but \"<5\""), ""));
 }
@@ -258,12 +194,14 @@ TEST_F(DataFileTest, ABadLineIsNamedWithItsCause) {
   EXPECT_THAT(ErrorOf("1 3:1\n\n0 4:x\n"), HasSubstr("data:3: expected index:value, but found"));
   EXPECT_THAT(ErrorOf("1 3:1\r\n0 4:nan\r\n"), HasSubstr("data:2: expected index:value"));
   EXPECT_THAT(ErrorOf("1 0:3:1\n0 4:1\n"), HasSubstr("data:2: expected field:index:value"));
-  EXPECT_THAT(ErrorOf("2 3:1\n"), HasSubstr("data:1: the label is \"2\""));
-  EXPECT_THAT(ErrorOf("1 3:1\n0 3:1\n-1 3:1\n"), HasSubstr("data:3: the labels include both"));
+  EXPECT_THAT(ErrorOf("2 3:1\n"), HasSubstr("every label is \"2\""));
+  EXPECT_THAT(ErrorOf("1 3:1\n0 3:1\n-1 3:1\n"),
+              HasSubstr("data:3: the label is \"-1\", but there are two"));
   EXPECT_THAT(ErrorOf(CriteoLine(1) + CriteoLine(0, "x")),
               HasSubstr("data:2: column \"i1\" holds"));
   EXPECT_THAT(ErrorOf("1\t2\n" + CriteoLine(0)), HasSubstr("data:1: expected 40 columns"));
-  EXPECT_THAT(ErrorOf("#N/A" + CriteoLine(0) + CriteoLine(0)), HasSubstr("data:1: the label is"));
+  EXPECT_THAT(ErrorOf("#N/A" + CriteoLine(0) + CriteoLine(0)),
+              HasSubstr("data:2: the label is \"0\", but another is \"#N/A0\""));
   EXPECT_THAT(ErrorOf("label,a\n1,x\n0,y,z\n"), HasSubstr("data:3: expected 2 columns"));
   EXPECT_THAT(ErrorOf("label,a\n,x\n"), HasSubstr("data:2: the label is \"\""));
   EXPECT_THAT(ErrorOf("label,a\n1,\"x\n0,y\n"), HasSubstr("data:2: a quote is never closed"));
@@ -280,16 +218,6 @@ TEST_F(DataFileTest, AnUnusableFileIsRefusedWithItsCause) {
   EXPECT_THAT(ErrorOfPath(Write("y,a\n1,x\n"), {.label = "z"}),
               HasSubstr("no header with the column \"z\""));
   EXPECT_THAT(ErrorOfPath(Write("") + ".absent"), HasSubstr("No such file"));
-}
-
-TEST_F(DataFileTest, GzipIsReadAndItsTruncationNoticed) {
-  std::string text;
-  for (int row = 0; row < 100'000; ++row) text += fmt::format("{} {}:1\r\n", row % 2, row);
-  const std::string path = WriteGzipped(text + "bad\r\n");
-  EXPECT_THAT(ErrorOfPath(path), HasSubstr("data.gz:100001: "));
-  EXPECT_EQ(ReadPath(WriteGzipped(text)), Parse(text));
-  std::filesystem::resize_file(path, std::filesystem::file_size(path) / 2);
-  EXPECT_THAT(ErrorOfPath(path), HasSubstr("cut short"));
 }
 
 TEST_F(DataFileTest, AFileLogLoadsAnyRangeOfItsFilesAndHoldsOutTheLastFifth) {

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -50,6 +51,52 @@ TEST_F(TrainCommandTest, LearnsAFileAndTrainsEachEpochOnlyOnce) {
   EXPECT_EQ(Train({file, "--epochs", "2"})["examples"], 4000);
   EXPECT_EQ(Train({file, "--model", "other"})["examples"], 4000);
   EXPECT_EQ(cluster().Status().examples(), 12'000);
+}
+
+TEST_F(TrainCommandTest, PredictScoresUnlabelledRowsAsTheTrainerReadThem) {
+  StartCluster();
+  EXPECT_THAT(Paceline({"predict", WriteTable(10)}).output, HasSubstr("no model 'click'"));
+  const std::string labelled = scratch() / "labelled.csv";
+  const std::string bare = scratch() / "bare.tsv";
+  const auto is_bought = [](int row) { return row % 7 < 2 || row % 11 == 0; };
+  {
+    std::ofstream all(labelled);
+    std::ofstream last(bare);
+    all << "id,words,result\n";
+    last << "extra\twords\n";
+    for (int row = 0; row < 1000; ++row) {
+      const std::string words = fmt::format("{} w{}", row % 7, row % 3);
+      all << fmt::format("r{},{},{}\n", row, words, is_bought(row) ? "sale" : "no sale");
+      if (row >= 900) last << fmt::format("x\t{}\n", words);
+    }
+  }
+  const nlohmann::json report = Train(
+      {labelled, "--label", "result", "--ignore", "id", "--multi", "words", "--holdout", "100"});
+  EXPECT_EQ(report["examples"], 900);
+  std::istringstream chances(Paceline({"predict", bare}).output);
+  double loss = 0;
+  int row = 900;
+  for (double chance = 0; chances >> chance; ++row)
+    loss -= std::log(is_bought(row) ? chance : 1 - chance);
+  EXPECT_EQ(row, 1000);
+  EXPECT_NEAR(loss / 100, report["log_loss"], 1e-5);
+  EXPECT_THAT(Paceline({"predict", WriteTable(10)}).output, HasSubstr("the model's 3 columns"));
+}
+
+TEST_F(TrainCommandTest, WeightsCountInTrainingAndInScores) {
+  StartCluster();
+  const std::string file = scratch() / "weighted.csv";
+  {
+    std::ofstream out(file);
+    out << "click,slot,w\n";
+    for (int row = 0; row < 2000; ++row) out << (row % 2 == 0 ? "1,top,1\n" : "0,top,4\n");
+  }
+  const double entropy = -0.2 * std::log(0.2) - 0.8 * std::log(0.8);
+  EXPECT_NEAR(Train({file, "--weight", "w"})["log_loss"], entropy, 0.01);
+  EXPECT_NEAR(std::stod(Paceline({"predict", file}).output), 0.2, 0.05);
+  const nlohmann::json all = Train({file, "--weight", "w", "--holdout", "0"});
+  EXPECT_EQ(all["examples"], 2000);
+  EXPECT_TRUE(all["log_loss"].is_null());
 }
 
 TEST_F(TrainCommandTest, AKilledRunGoesOnFromWhatWasSaved) {

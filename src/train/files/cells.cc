@@ -2,87 +2,82 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <csv.h>
 #include <fmt/format.h>
 
-#include <charconv>
-#include <cmath>
+#include <algorithm>
 
 #include "paceline/errors.h"
 
 namespace paceline {
 namespace {
 
-constexpr size_t kNone = std::string_view::npos;
+enum class Quotes : uint8_t { kClosed, kOpen, kStray };
 
-size_t ClosingQuote(std::string_view line, size_t opening) {
-  size_t quote = line.find('"', opening + 1);
-  while (quote != kNone && line.substr(quote).starts_with("\"\"")) {
-    quote = line.find('"', quote + 2);
-  }
-  return quote;
-}
-
-std::string_view Trimmed(std::string_view text) {
-  while (!text.empty() && absl::ascii_isspace(text.front())) text.remove_prefix(1);
-  while (!text.empty() && absl::ascii_isspace(text.back())) text.remove_suffix(1);
-  return text;
+// Ends each cell with a NUL, which no line holds.
+Quotes Unquote(std::string_view line, char separator, unsigned char options, std::string& cells) {
+  const auto on_cell = [](void* cell, size_t size, void* into) {
+    static_cast<std::string*>(into)->append(static_cast<char*>(cell), size).push_back('\0');
+  };
+  cells.clear();
+  csv_parser parser{};
+  csv_init(&parser, options);
+  csv_set_delim(&parser, separator);
+  const bool stray =
+      csv_parse(&parser, line.data(), line.size(), on_cell, nullptr, &cells) < line.size();
+  csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);
+  const bool open = csv_fini(&parser, on_cell, nullptr, &cells) != 0;
+  csv_free(&parser);
+  if (!cells.empty()) cells.pop_back();
+  if (stray) return Quotes::kStray;
+  return open ? Quotes::kOpen : Quotes::kClosed;
 }
 
 }  // namespace
 
-bool SplitCells(std::string_view line, char separator, std::vector<std::string_view>& cells) {
+bool SplitCells(std::string_view line, char separator, Cells& cells, std::string& storage) {
   cells.clear();
-  for (size_t at = 0; at <= line.size(); ++at) {
-    while (at < line.size() && line[at] == ' ' && separator != ' ') ++at;
-    const size_t begin = at;
-    const bool opens_quote = at < line.size() && line[at] == '"';
-    if (opens_quote) at = ClosingQuote(line, at);
-    if (at == kNone) return false;
-    while (at < line.size() && line[at] != separator) ++at;
-    std::string_view cell = Trimmed(line.substr(begin, at - begin));
-    if (opens_quote && cell.ends_with('"')) {
-      cell = Trimmed(cell.substr(1, cell.size() - 2));
-    } else if (opens_quote && cell.find('\n') != kNone) {
-      // Two stray quotes must not swallow the rows between them.
+  if (Has(line, '"')) {
+    Quotes quotes = Unquote(line, separator, CSV_STRICT, storage);
+    if (quotes == Quotes::kOpen) return false;
+    // Two stray quotes must not swallow the rows between them. In one line they are mere text.
+    if (quotes == Quotes::kStray && Has(line, '\n'))
       throw InvalidArgument("a quote is never closed");
-    }
-    cells.push_back(cell);
+    if (quotes == Quotes::kStray) quotes = Unquote(line, separator, 0, storage);
+    if (quotes == Quotes::kClosed) line = storage, separator = '\0';
   }
-  return true;
+  const auto is_padding = [](char c) { return c == ' ' || c == '\t' || c == '\n'; };
+  for (const char* begin = line.begin();;) {
+    const char* const end = std::find(begin, line.end(), separator);
+    std::string_view& cell = cells.emplace_back(std::find_if_not(begin, end, is_padding), end);
+    while (!cell.empty() && is_padding(cell.back())) cell.remove_suffix(1);
+    if (end == line.end()) return true;
+    begin = end + 1;
+  }
 }
 
-std::optional<double> ParseNumber(std::string_view text) {
-  if (text.starts_with('+')) text.remove_prefix(1);
-  const char* const end = text.data() + text.size();
-  // Most cells are a small whole number or a name, and reading a double costs several times as
-  // much.
-  int32_t whole = 0;
-  const auto [rest, failure] = std::from_chars(text.data(), end, whole);
-  if (rest == end && failure == std::errc()) return whole;
-  if (rest != end && absl::ascii_isalpha(*rest) && *rest != 'e' && *rest != 'E')
-    return std::nullopt;
-  double number = 0;
-  const auto [stop, error] = std::from_chars(text.data(), end, number);
-  if (error != std::errc() || stop != end || !std::isfinite(number)) return std::nullopt;
-  return number;
+void SplitList(std::string_view cell, bool any_words, Cells& values) {
+  values.clear();
+  const bool bracketed = cell.starts_with('[') && cell.ends_with(']');
+  if (bracketed) cell = cell.substr(1, cell.size() - 2);
+  const bool marked = std::ranges::any_of(
+      cell, [](char c) { return c == '|' || c == ',' || c == ';' || c == '^'; });
+  const bool spaced = Has(cell, ' ') && (any_words || HasOnly(cell, "0123456789 "));
+  if (!bracketed && !marked && !spaced) return;
+  for (const absl::string_view part : absl::StrSplit(absl::string_view(cell.data(), cell.size()),
+                                                     absl::ByAnyChar(marked ? "|,;^" : " "))) {
+    const size_t begin = part.find_first_not_of(" '\"");
+    if (begin == std::string_view::npos) continue;
+    values.emplace_back(part.data() + begin, part.find_last_not_of(" '\"") + 1 - begin);
+  }
 }
 
-std::optional<int> ParseLabel(std::string_view text) {
-  if (const std::optional<double> number = ParseNumber(text)) {
-    if (*number == 1 || *number == 0 || *number == -1) return static_cast<int>(*number);
-    return std::nullopt;
-  }
+bool IsMissing(std::string_view text) {
+  if (text.size() > 4) return false;
   const std::string word = Lowered(text);
-  if (word == "true" || word == "yes") return 1;
-  if (word == "false" || word == "no") return 0;
-  return std::nullopt;
-}
-
-int RequireLabel(std::string_view text) {
-  if (const std::optional<int> label = ParseLabel(text)) return *label;
-  throw InvalidArgument(fmt::format(
-      "the label is {}, but must be 1 or true for a click, and 0, -1 or false otherwise",
-      Excerpt(text)));
+  return word.empty() || word == "\\n" || word == "na" || word == "n/a" || word == "#n/a" ||
+         word == "nan" || word == "null" || word == "none";
 }
 
 std::string Lowered(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <cstdint>
 #include <functional>
-#include <string>
 
 #include "train/files/row_parser.h"
 
@@ -10,8 +8,9 @@ namespace paceline {
 
 using RowSink = std::function<void(const ParsedRow& row, uint64_t bytes_read)>;
 
-// Streams a file's rows, and tells its format from its first lines. Throws InvalidArgument,
-// starting with the path and the line number.
-void ReadDataFile(const std::string& path, const ColumnOptions& options, const RowSink& sink);
+// Streams a file's rows, and tells its format from its first lines. Returns its columns, if it is a
+// table. Throws InvalidArgument, starting with the path and the line number.
+std::vector<Column> ReadDataFile(const std::string& path, const ColumnOptions& options,
+                                 Labels& labels, const RowSink& sink);
 
 }  // namespace paceline

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <archive.h>
 #include <zlib.h>
 
-#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
@@ -10,30 +10,34 @@
 
 namespace paceline {
 
-// Streams the lines of a plain or gzipped file. Lines may end in LF, CR LF or CR.
-// Errors are InvalidArgument, and leave it to the caller to name the file.
+// Streams the lines of a plain or compressed file, or of each file in a zip or tar archive. Lines
+// may end in LF, CR LF or CR. Errors are InvalidArgument, and do not name the file.
 class LineReader {
  public:
   static constexpr size_t kLongestLine = 16 << 20;
 
   explicit LineReader(const std::string& path);
 
+  // Goes to the next file inside, and gives its name, which is empty unless this is an archive.
+  std::optional<std::string> NextFile();
   // Valid until the next call.
   std::optional<std::string_view> Next();
-  // Of the line last asked for, from 1.
-  uint64_t line_number() const { return line_number_; }
+  // The first bytes of the present file.
+  const std::string& start() const { return start_; }
   // As stored, before any decompression.
   uint64_t bytes_read() const { return bytes_read_; }
 
  private:
+  static la_ssize_t ReadBlock(archive* reader, void* self, const void** block);
+  void Check(la_ssize_t result) const;
   bool Refill();
-  void UnifyLineEnds(size_t from);
 
   std::unique_ptr<gzFile_s, int (*)(gzFile)> file_;
-  std::string buffer_;
+  std::unique_ptr<archive, int (*)(archive*)> archive_;
+  std::string block_, buffer_, start_;
+  std::string failure_;  // Of reading `file_`.
   size_t consumed_ = 0;
-  bool ended_in_return_ = false;
-  uint64_t line_number_ = 0;
+  bool after_return_ = false;
   uint64_t bytes_read_ = 0;
 };
 

@@ -1,49 +1,53 @@
 #pragma once
 
-#include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
-#include <string>
-#include <string_view>
-#include <vector>
 
 #include "train/batch.h"
-#include "train/files/column_options.h"
+#include "train/files/cells.h"
+#include "train/files/columns.h"
+#include "train/files/labels.h"
 
 namespace paceline {
 
+using Lines = std::span<const std::string>;
+
 struct ParsedRow {
-  int label = 0;  // 1, 0 or -1.
+  bool clicked = false;  // As Labels::Sort says.
+  float weight = 1;
   std::vector<Feature> features;
-  std::string
-      doubt;  // Something that the user should hear of, if this row is the first to show it.
+  std::string doubt;  // What the user should hear of, if this row is the first to show it.
 };
 
-// Turns the lines of one format into rows.
+// Turns the lines of one format into rows. Errors are InvalidArgument, and do not name the line.
 class RowParser {
  public:
   enum class Outcome : uint8_t { kRow, kNoRow, kQuoteStillOpen };
 
   virtual ~RowParser() = default;
-  // Shown the first lines before any is parsed, to learn how the file writes its numbers.
-  virtual void Preview(std::span<const std::string_view> /*lines*/) {}
-  // Throws InvalidArgument for a bad line, and leaves it to the caller to say where that is.
-  virtual Outcome Parse(std::string_view line, ParsedRow& row) = 0;
-  // Throws InvalidArgument if the file as a whole shows that its rows may have been misread.
-  virtual void Finish() const {}
+  // `labels` is null when rows are only scored.
+  virtual Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) = 0;
+  // Gives any columns, or throws if the file as a whole shows that they may have been misread.
+  virtual std::vector<Column> Finish(const Labels* /*labels*/) const { return {}; }
 };
 
-// Each returns a parser if `line` looks like the first line of its format, or else null.
+struct TableLayout {
+  char separator = ',';
+  std::vector<Column> columns;
+  bool has_header = false;
+};
 
-// libsvm, libfm and libffm: `label index:value ...` or `label field:index:value ...`.
-std::unique_ptr<RowParser> RecogniseSparse(std::string_view line);
-// No header; a label, 13 numbers and 26 categories.
-std::unique_ptr<RowParser> RecogniseCriteo(std::string_view line, const ColumnOptions& options);
-// A header with the label's column. `next_line` tells a header from a title.
-std::unique_ptr<RowParser> RecogniseHeader(std::string_view line, std::string_view next_line,
-                                           const ColumnOptions& options);
-// Any other table with no header, whose label the options give by its number.
-std::unique_ptr<RowParser> RecogniseBareTable(std::string_view line, const ColumnOptions& options);
+// The first `lines` tell how the table writes its numbers.
+std::unique_ptr<RowParser> MakeTableParser(TableLayout layout, Lines lines);
+
+// Each of these answers if `lines`, or `line`, look like the start of its format.
+std::unique_ptr<RowParser> RecogniseLibsvm(std::string_view line);  // Also libfm and libffm.
+std::unique_ptr<RowParser> RecogniseVowpalWabbit(std::string_view line);
+std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& options);
+std::unique_ptr<RowParser> RecogniseCriteo(Lines lines, const ColumnOptions& options);
+// No header. The label is where the options say, or else at the one end that can be it.
+std::unique_ptr<RowParser> RecogniseBareTable(Lines lines, const ColumnOptions& options);
+// The columns that a model was trained on, perhaps without the label's.
+std::unique_ptr<RowParser> RecogniseTrained(Lines lines, const ColumnOptions& options);
 
 }  // namespace paceline

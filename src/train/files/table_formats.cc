@@ -1,143 +1,195 @@
-// Tells a table's separator and columns from its first line: Criteo's, or any other.
+// Tells a table's separator and columns from its first lines.
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "paceline/errors.h"
-#include "train/files/cells.h"
-#include "train/files/table_parser.h"
+#include "train/files/row_parser.h"
 
 namespace paceline {
 namespace {
 
-using Cells = std::vector<std::string_view>;
 using Kind = Column::Kind;
+using Columns = std::vector<Column>;
+using Row = std::vector<std::string>;  // In lower case.
 
 constexpr std::string_view kSeparators = "\t,;| ";
 constexpr size_t kCriteoNumbers = 13;
-constexpr size_t kCriteoCategories = 26;
+constexpr size_t kCriteoColumns = 40;
 
-std::optional<size_t> PositionOf(const std::string& column, size_t columns) {
-  size_t position = 0;
-  return absl::SimpleAtoi(column, &position) && position < columns ? std::optional(position)
-                                                                   : std::nullopt;
+Row Split(std::string_view line, char separator) {
+  Cells cells;
+  std::string storage;
+  SplitCells(line, separator, cells, storage);
+  Row row(cells.size());
+  std::ranges::transform(cells, row.begin(), Lowered);
+  return row;
 }
 
-Column& FindFeature(std::vector<Column>& columns, const std::string& wanted) {
-  auto found = std::ranges::find(columns, Lowered(wanted), &Column::name);
-  if (found == columns.end()) {
-    const std::optional<size_t> position = PositionOf(wanted, columns.size());
-    if (!position) throw InvalidArgument(fmt::format("there is no column {}", Excerpt(wanted)));
-    found = columns.begin() + static_cast<std::ptrdiff_t>(*position);
-  }
-  if (found->kind == Kind::kLabel) {
-    throw InvalidArgument(fmt::format("column {} is the label", Excerpt(wanted)));
-  }
-  return *found;
+std::optional<size_t> PositionOf(const std::string& column, size_t width) {
+  size_t at = 0;
+  return absl::SimpleAtoi(column, &at) && at < width ? std::optional(at) : std::nullopt;
 }
 
-std::unique_ptr<RowParser> MakeParser(char separator, std::vector<Column> columns, bool has_header,
-                                      const ColumnOptions& options) {
-  for (const std::string& name : options.keep) FindFeature(columns, name).kept = true;
-  for (const std::string& name : options.multi) FindFeature(columns, name).kind = Kind::kMulti;
-  for (const std::string& name : options.number) FindFeature(columns, name).kind = Kind::kNumber;
-  for (const std::string& name : options.category)
-    FindFeature(columns, name).kind = Kind::kCategory;
-  for (const std::string& name : options.ignore) FindFeature(columns, name).kind = Kind::kIgnored;
-  return MakeTableParser(separator, std::move(columns), has_header);
+Column& FindFeature(Columns& columns, const std::string& wanted) {
+  const auto named = std::ranges::find(columns, Lowered(wanted), &Column::name);
+  const std::optional<size_t> at =
+      named == columns.end() ? PositionOf(wanted, columns.size()) : named - columns.begin();
+  if (!at) throw InvalidArgument(fmt::format("there is no column {}", Excerpt(wanted)));
+  if (columns[*at].kind != Kind::kLabel) return columns[*at];
+  throw InvalidArgument(fmt::format("column {} is the label", Excerpt(wanted)));
+}
+
+// Tries each separator, until `describe` fills in the columns of the layout and returns true.
+template <typename Describe>
+std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, Describe describe) {
+  for (const char separator : kSeparators) {
+    TableLayout layout{separator};
+    if (!describe(Split(lines.front(), separator), layout)) continue;
+    for (const std::string& name : options.keep) FindFeature(layout.columns, name).kept = true;
+    for (const auto& [names, kind] : {std::pair(&options.multi, Kind::kMulti),
+                                      {&options.number, Kind::kNumber},
+                                      {&options.category, Kind::kCategory},
+                                      {&options.weight, Kind::kWeight},
+                                      {&options.ignore, Kind::kIgnored}}) {
+      for (const std::string& name : *names) FindFeature(layout.columns, name).kind = kind;
+    }
+    return MakeTableParser(std::move(layout), lines);
+  }
+  return nullptr;
 }
 
 // pandas names the columns of a bare table 0, 1, 2 and so on, perhaps after its index.
-bool IsNumberedHeader(std::span<const std::string_view> cells) {
-  const size_t width = cells.size();
-  if (cells.front().empty()) cells = cells.subspan(1);
-  for (size_t i = 0; i < cells.size(); ++i) {
-    if (cells[i] != std::to_string(i)) return false;
+bool IsNumberedHeader(const Row& row) {
+  for (size_t first = row.size() > 2 && row[0].empty() ? 1 : 0, i = first; i < row.size(); ++i) {
+    if (row[i] != std::to_string(i - first)) return false;
   }
-  return width > 2;
+  return row.size() > 2;
 }
 
-// Columns with no name, such as a data frame's index, are ignored.
-std::vector<Column> ColumnsOf(const Cells& header, const std::string& label) {
-  const std::optional<size_t> position =
-      IsNumberedHeader(header) ? std::nullopt : PositionOf(label, header.size());
-  std::vector<Column> columns;
-  for (const std::string_view cell : header) {
-    Column& column = columns.emplace_back(Column{Lowered(cell)});
-    const bool named = label.empty() ? column.name == "label" || column.name == "click"
-                                     : column.name == Lowered(label);
-    // A row of data must never pass for the header.
-    const bool is_label =
-        position ? position == columns.size() - 1 && !ParseNumber(cell) && !ParseLabel(cell)
-                 : named && (!ParseLabel(cell) || IsNumberedHeader(header));
-    if (is_label) column.kind = Kind::kLabel;
-    if (cell.empty()) column.kind = Kind::kIgnored;
+// What a column holds below the first line, in rows that are as wide as that and no copy of it.
+std::set<std::string> ValuesBelow(Lines lines, char separator, size_t column) {
+  const Row first = Split(lines.front(), separator);
+  std::set<std::string> values;
+  for (const std::string& line : lines.subspan(1)) {
+    const Row row = Split(line, separator);
+    if (row.size() == first.size() && row != first) values.insert(row[column]);
   }
-  while (!columns.empty() && columns.back().name.empty()) columns.pop_back();
-  return columns;
+  return values;
+}
+
+bool AreUsualLabels(const std::set<std::string>& values) {
+  return std::ranges::all_of(values, [](const auto& each) { return UsualLabel(each).has_value(); });
+}
+
+// A row of data must never pass for the header, so this cell must not be one of the two classes.
+bool NamesTheLabel(const std::string& cell, const std::set<std::string>& below) {
+  return !ParseNumber(cell) && !UsualLabel(cell) && !below.empty() && !below.contains(cell) &&
+         (below.size() > 1 || ParseNumber(*below.begin()) || AreUsualLabels(below));
 }
 
 }  // namespace
 
-std::unique_ptr<RowParser> RecogniseCriteo(std::string_view line, const ColumnOptions& options) {
-  if (!options.LabelMayComeFirst()) return nullptr;
-  std::vector<Column> columns{{"label", Kind::kLabel}};
-  for (size_t i = 1; i <= kCriteoNumbers; ++i) {
-    columns.push_back({fmt::format("i{}", i), Kind::kNumber, true});
-  }
-  for (size_t i = 1; i <= kCriteoCategories; ++i) {
-    columns.push_back({fmt::format("c{}", i), Kind::kCategory, true});
-  }
-  Cells cells;
-  for (const char separator : kSeparators) {
-    if (!SplitCells(line, separator, cells)) continue;
-    while (cells.size() > columns.size() && cells.back().empty()) cells.pop_back();
-    if (cells.size() == columns.size() && ParseLabel(cells.front())) {
-      return MakeParser(separator, std::move(columns), false, options);
-    }
-  }
-  return nullptr;
-}
-
-std::unique_ptr<RowParser> RecogniseHeader(std::string_view line, std::string_view next_line,
-                                           const ColumnOptions& options) {
-  const bool by_number = ParseNumber(options.label).has_value();
-  if (!by_number && ParseLabel(options.label)) {
+std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& options) {
+  const std::string label = Lowered(options.label);
+  if (!ParseNumber(label) && UsualLabel(label)) {
     throw InvalidArgument("--label takes a column's name or number, not a value in it");
   }
-  Cells cells;
-  for (const char separator : kSeparators) {
-    if (!SplitCells(line, separator, cells)) continue;
-    std::vector<Column> columns = ColumnsOf(cells, options.label);
+  return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
+    const bool numbered = IsNumberedHeader(row);
+    const std::optional<size_t> at = PositionOf(numbered ? "" : label, row.size());
+    auto& [separator, columns, has_header] = layout;
+    for (size_t i = 0; i < row.size(); ++i) {
+      const std::string& name = row[i];
+      // Columns with no name, such as a data frame's index, are ignored.
+      columns.push_back({name, name.empty() ? Kind::kIgnored : Kind::kAny});
+      const bool named = label.empty() ? name == "label" || name == "click" : name == label;
+      if (at ? at != i : !named) continue;
+      const std::set<std::string> below = ValuesBelow(lines, separator, i);
+      // In a row of data, "click" may be a category, and then the label is at one end.
+      const bool is_data = UsualLabel(name) || below.contains(name) ||
+                           (label.empty() && (below.empty() || !AreUsualLabels(below)) &&
+                            (UsualLabel(row.front()) || UsualLabel(row.back())));
+      if (at ? NamesTheLabel(name, below) : numbered || !is_data) columns[i].kind = Kind::kLabel;
+    }
+    while (!columns.empty() && columns.back().name.empty()) columns.pop_back();
     const auto labels = std::ranges::count(columns, Kind::kLabel, &Column::kind);
-    if (labels == 0 || columns.size() < 2) continue;
-    if (separator == ' ' || by_number) {
-      const size_t width = cells.size();
-      if (!SplitCells(next_line, separator, cells) || cells.size() < columns.size() ||
-          cells.size() > width)
-        continue;
+    if (labels == 0 || columns.size() < 2) return false;
+    if (separator == ' ' || ParseNumber(label)) {  // It may be a title.
+      const size_t next = lines.size() > 1 ? Split(lines[1], separator).size() : 0;
+      if (next < columns.size() || next > row.size()) return false;
     }
-    if (labels > 1) {
+    if (labels > 1)
       throw InvalidArgument("more than one column could be the label: name one with --label");
-    }
-    return MakeParser(separator, std::move(columns), true, options);
-  }
-  return nullptr;
+    return has_header = true;
+  });
 }
 
-std::unique_ptr<RowParser> RecogniseBareTable(std::string_view line, const ColumnOptions& options) {
-  Cells cells;
-  for (const char separator : kSeparators) {
-    if (!SplitCells(line, separator, cells) || cells.size() < 2) continue;
-    const std::optional<size_t> label = PositionOf(options.label, cells.size());
-    if (!label || !ParseLabel(cells[*label])) continue;
-    std::vector<Column> columns(cells.size());
-    for (size_t i = 0; i < columns.size(); ++i) columns[i].name = std::to_string(i);
-    columns[*label].kind = Kind::kLabel;
-    return MakeParser(separator, std::move(columns), false, options);
-  }
-  return nullptr;
+std::unique_ptr<RowParser> RecogniseCriteo(Lines lines, const ColumnOptions& options) {
+  return Recognise(lines, options, [&](Row row, TableLayout& layout) {
+    while (row.size() > kCriteoColumns && row.back().empty()) row.pop_back();
+    layout.columns = {{"label", Kind::kLabel}};
+    for (size_t i = 1; i < kCriteoColumns; ++i) {
+      layout.columns.push_back(
+          i <= kCriteoNumbers
+              ? Column{fmt::format("i{}", i), Kind::kNumber, true}
+              : Column{fmt::format("c{}", i - kCriteoNumbers), Kind::kCategory, true});
+    }
+    return row.size() == kCriteoColumns && UsualLabel(row[0]);
+  });
+}
+
+std::unique_ptr<RowParser> RecogniseBareTable(Lines lines, const ColumnOptions& options) {
+  return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
+    const auto may_be_label = [&](size_t column) {
+      return UsualLabel(row[column]) &&
+             AreUsualLabels(ValuesBelow(lines, layout.separator, column));
+    };
+    if (row.size() < 2) return false;
+    std::optional<size_t> at = PositionOf(options.label, row.size());
+    if (options.label.empty() && may_be_label(0) != may_be_label(row.size() - 1))
+      at = may_be_label(0) ? 0 : row.size() - 1;
+    // Words separated by spaces may be a title, unless the next line has as many.
+    const bool alike = lines.size() == 1 || Split(lines[1], layout.separator).size() == row.size();
+    if (!at || !(alike || (layout.separator != ' ' && UsualLabel(row[*at])))) return false;
+    for (size_t i = 0; i < row.size(); ++i) layout.columns.push_back({std::to_string(i)});
+    layout.columns[*at].kind = Kind::kLabel;
+    return true;
+  });
+}
+
+std::unique_ptr<RowParser> RecogniseTrained(Lines lines, const ColumnOptions& options) {
+  const Columns& trained = options.trained;
+  return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
+    auto& [separator, columns, has_header] = layout;
+    const auto is_named = [&](const Column& each) {
+      return std::ranges::count(row, each.name) > 0;
+    };
+    has_header = IsNumberedHeader(row) || std::ranges::any_of(trained, [&](const Column& each) {
+                   return each.IsFeature() && !ParseNumber(each.name) && is_named(each);
+                 });
+    if (!has_header) {
+      // Width alone tells too little, unless the model's columns had no names either.
+      if (!ParseNumber(trained.back().name) && trained.back().name != "c26") return false;
+      columns = trained;
+      for (const Kind absent : {Kind::kLabel, Kind::kWeight}) {
+        if (columns.size() > row.size())
+          std::erase_if(columns, [&](const Column& each) { return each.kind == absent; });
+      }
+      return columns.size() == row.size() && (row.size() > 1 || !Has(row[0], ','));
+    }
+    for (const std::string& name : row) {
+      const auto known = std::ranges::find(trained, name, &Column::name);
+      columns.push_back(known == trained.end() ? Column{name, Kind::kIgnored} : *known);
+    }
+    for (const Column& column : trained) {
+      if (!column.IsFeature() || is_named(column)) continue;
+      throw InvalidArgument(fmt::format("the model needs the column {}", Excerpt(column.name)));
+    }
+    return true;
+  });
 }
 
 }  // namespace paceline

@@ -1,21 +1,19 @@
-#include "train/files/table_parser.h"
-
+// Reads the rows of a format with one cell a column.
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
-#include <utility>
 
 #include "base/hash.h"
 #include "paceline/errors.h"
-#include "train/files/cells.h"
-#include "train/files/lists.h"
-#include "train/files/outcome_evidence.h"
-#include "train/files/saved_number.h"
+#include "train/files/column_evidence.h"
+#include "train/files/row_parser.h"
 
 namespace paceline {
 namespace {
+
+using Kind = Column::Kind;
 
 // Below 1, since as an id an amount is mostly noise.
 constexpr float kPossibleIdValue = 0.5;
@@ -23,197 +21,166 @@ constexpr float kPossibleIdValue = 0.5;
 // A column, and what its cells have shown so far.
 struct WatchedColumn : Column {
   uint64_t seed = HashOf(name);
-  bool has_numbers = false;
-  std::string odd_cell;  // The first that resembles a number, but is none.
-  bool doubted = false;
+  std::string odd_cell;  // The first that has digits and no letters, but is no number.
+  bool has_numbers = false, doubted = false, read_comma_as_mark = false;
   bool is_set = false;  // In the present row.
-  bool read_comma_as_mark = false;
   CommaEvidence commas;
   OutcomeEvidence outcome;
 };
 
-bool IsUnset(std::string_view cell) {
-  constexpr size_t kLongest = 5;
-  if (cell.size() > kLongest) return false;
-  const std::string word = Lowered(cell);
-  return word.empty() || word == "false" || word == "no" || word == "na" || word == "nan" ||
-         word == "null" || word == "none" || word == "\\n";
-}
-
-// Numbers of about the same size share a key. Past 2 these are the usual buckets for Criteo's data.
-uint64_t BucketKey(const WatchedColumn& column, double number) {
+// Zero is the baseline, which keeps one-hot tables sparse. Numbers of about the same size share a
+// key; past 2 these are the usual buckets for Criteo's data. Nothing says whether a whole number in
+// a column of any kind is an amount or an id, so it counts as both.
+void AddNumber(const WatchedColumn& column, std::string_view cell, double number, ParsedRow& row) {
+  if (number == 0) return;
   const double size = std::abs(number);
   const double bucket = size > 2 ? 5 + std::pow(std::log(size), 2) : 4 * std::log2(size);
-  const auto index = static_cast<int64_t>(std::floor(bucket));
-  return Mix(column.seed + static_cast<uint64_t>(2 * index + (number < 0 ? 1 : 0)));
+  const int64_t index = 2 * static_cast<int64_t>(std::floor(bucket)) + (number < 0 ? 1 : 0);
+  row.features.push_back({Mix(column.seed + static_cast<uint64_t>(index))});
+  if (column.kind != Kind::kAny || size <= 2 || number != std::floor(number)) return;
+  row.features.push_back({size < 0x1p53 ? Mix(column.seed ^ std::bit_cast<uint64_t>(number))
+                                        : HashOf(cell, column.seed),
+                          kPossibleIdValue});
+}
+
+// Not an error, since postal codes and the like are written so.
+void WatchForOddNumbers(WatchedColumn& column, std::string_view cell, bool number, ParsedRow& row) {
+  column.has_numbers = column.has_numbers || number;
+  if (!number && column.odd_cell.empty() && std::ranges::none_of(cell, absl::ascii_isalpha) &&
+      std::ranges::any_of(cell, absl::ascii_isdigit)) {
+    column.odd_cell = cell;
+  }
+  if (!column.has_numbers || column.odd_cell.empty() || column.doubted || !row.doubt.empty())
+    return;
+  column.doubted = true;
+  row.doubt = fmt::format("column {} holds numbers, but {} is not one, and is read as a category",
+                          Excerpt(column.name), Excerpt(column.odd_cell));
 }
 
 class TableParser final : public RowParser {
  public:
-  TableParser(char separator, std::vector<Column> columns, bool has_header)
-      : separator_(separator), has_header_(has_header) {
-    for (Column& column : columns) columns_.push_back({std::move(column)});
-  }
-
-  void Preview(std::span<const std::string_view> lines) override {
+  TableParser(TableLayout layout, Lines lines)
+      : separator_(layout.separator), has_header_(layout.has_header) {
+    for (Column& column : layout.columns) columns_.push_back({std::move(column)});
     const auto for_each_cell = [&](const auto& look) {
-      for (const std::string_view line : lines) {
-        SplitCells(line, separator_, cells_);
-        for (size_t i = 0; i < std::min(cells_.size(), columns_.size()); ++i) {
+      for (const std::string& line : lines) {
+        SplitCells(line, separator_, cells_, storage_);
+        for (size_t i = 0; i < std::min(cells_.size(), columns_.size()); ++i)
           look(columns_[i], cells_[i]);
-        }
       }
     };
-    for_each_cell([](WatchedColumn& column, std::string_view cell) { column.commas.Add(cell); });
-    for_each_cell([this](const WatchedColumn& column, std::string_view cell) {
-      if (!MayHoldNumbers(column) || HoldsCommaLists(column)) return;
-      shows_points_ = shows_points_ || ShowsDecimalMark(cell, '.');
-      shows_commas_ = shows_commas_ || ShowsDecimalMark(cell, ',');
+    for_each_cell([](WatchedColumn& column, std::string_view cell) { NoteCommas(column, cell); });
+    bool points = false;
+    bool commas = false;
+    for_each_cell([&](const WatchedColumn& column, std::string_view cell) {
+      points = points || (MayBeNumber(column, ",") && ShowsDecimalMark(cell, '.'));
+      commas = commas || (MayBeNumber(column, ",") && ShowsDecimalMark(cell, ','));
     });
+    // If in doubt: spreadsheets that separate with semicolons write decimal commas.
+    decimal_mark_ = (points == commas ? separator_ == ';' : commas) ? ',' : '.';
   }
 
-  Outcome Parse(std::string_view line, ParsedRow& row) override {
-    if (!SplitCells(line, separator_, cells_)) return Outcome::kQuoteStillOpen;
-    if (std::ranges::all_of(cells_, &std::string_view::empty)) return Outcome::kNoRow;
+  Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) override {
+    if (!SplitCells(line, separator_, cells_, storage_)) return Outcome::kQuoteStillOpen;
+    // With no label to miss, a row of empty cells is an example, and is owed its score.
+    if (std::ranges::all_of(cells_, &std::string_view::empty) &&
+        (labels != nullptr || cells_.size() != columns_.size())) {
+      return Outcome::kNoRow;
+    }
     while (cells_.size() > columns_.size() && cells_.back().empty()) cells_.pop_back();
     if (cells_.size() != columns_.size()) {
       if (IsComment(line)) return Outcome::kNoRow;
       throw InvalidArgument(fmt::format("expected {} columns separated by {}, but found {}",
                                         columns_.size(), Excerpt({&separator_, 1}), cells_.size()));
     }
-    if (has_header_ && RepeatsHeader()) return Outcome::kNoRow;
-    row.features.clear();
-    for (size_t i = 0; i < columns_.size(); ++i) AddCell(columns_[i], cells_[i], row);
-    for (WatchedColumn& column : columns_) column.outcome.Add(column.is_set, row.label == 1);
+    // The header comes again where files were joined.
+    if (has_header_ && std::ranges::equal(cells_, columns_, {}, Lowered, &Column::name))
+      return Outcome::kNoRow;
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      WatchedColumn& column = columns_[i];
+      const std::string_view cell = cells_[i] == "\\N" ? "" : cells_[i];
+      NoteCommas(column, cell);
+      const auto number =
+          MayBeNumber(column, cell) ? ParseSavedNumber(cell, decimal_mark_) : std::nullopt;
+      if (column.IsFeature()) AddFeatures(column, cell, number, row);
+      if (labels == nullptr) continue;
+      if (column.kind == Kind::kLabel) row.clicked = labels->Sort(cell, number);
+      if (column.kind == Kind::kWeight) row.weight = RequireWeight(cell, number);
+    }
+    for (WatchedColumn& column : columns_) column.outcome.Add(column.is_set, row.clicked);
     return Outcome::kRow;
   }
 
-  void Finish() const override {
+  std::vector<Column> Finish(const Labels* labels) const override {
     for (const WatchedColumn& column : columns_) {
-      const std::string name = Excerpt(column.name);
-      if (column.kind == Kind::kAny && column.read_comma_as_mark) {
-        const CommaEvidence& commas = column.commas;
-        const std::string_view cell = commas.list().empty() ? commas.doubt() : commas.list();
-        if (!cell.empty()) {
-          throw InvalidArgument(fmt::format(
-              "column {0} holds {1}, so its commas may separate values or belong to numbers: "
-              "pass --multi {0} or --number {0}",
-              name, Excerpt(cell)));
-        }
+      if (labels == nullptr) break;
+      if (column.read_comma_as_mark && !column.commas.doubt().empty()) {
+        throw InvalidArgument(fmt::format(
+            "column {0} holds {1}, so its commas may separate values or belong to numbers: "
+            "pass --multi {0} or --number {0}",
+            Excerpt(column.name), Excerpt(column.commas.doubt())));
       }
-      if (!column.kept && column.outcome.IsOutcome()) {
+      if (!column.kept && column.outcome.IsOutcome(labels->Swapped())) {
         throw InvalidArgument(fmt::format(
             "column {0} gives the label away, as a second outcome does: pass --ignore {0}, or "
             "--keep {0} if it is known before the click",
-            name));
+            Excerpt(column.name)));
       }
     }
+    return {columns_.begin(), columns_.end()};
   }
 
  private:
-  using Kind = Column::Kind;
-
-  static bool MayHoldNumbers(const Column& column) {
-    return column.kind == Kind::kAny || column.kind == Kind::kNumber || column.kind == Kind::kLabel;
+  static void NoteCommas(WatchedColumn& column, std::string_view cell) {
+    if (column.kind != Kind::kAny || column.comma_lists || !Has(cell, ',')) return;
+    column.commas.Add(cell);
+    column.comma_lists = column.commas.shows_list();
   }
 
-  static bool HoldsCommaLists(const WatchedColumn& column) {
-    return column.kind == Kind::kAny && !column.commas.list().empty();
+  static bool MayBeNumber(const Column& column, std::string_view cell) {
+    return column.kind != Kind::kIgnored && column.kind != Kind::kCategory &&
+           column.kind != Kind::kMulti && !(column.comma_lists && Has(cell, ','));
   }
 
-  // If in doubt: spreadsheets that separate with semicolons write decimal commas.
-  char DecimalMark() const {
-    return (shows_points_ == shows_commas_ ? separator_ == ';' : shows_commas_) ? ',' : '.';
-  }
-
-  // The header itself, also where files were joined.
-  bool RepeatsHeader() const {
-    return std::ranges::equal(cells_, columns_, [](std::string_view cell, const Column& column) {
-      return cell.size() == column.name.size() && Lowered(cell) == column.name;
-    });
-  }
-
-  void AddCell(WatchedColumn& column, std::string_view cell, ParsedRow& row) {
-    if (column.kind == Kind::kIgnored) return;
-    const bool has_comma = column.kind == Kind::kAny && cell.find(',') != std::string_view::npos;
-    if (has_comma) column.commas.Add(cell);
-    std::optional<double> number;
-    if (MayHoldNumbers(column) && !(has_comma && HoldsCommaLists(column))) {
-      number = ParseSavedNumber(cell, DecimalMark());
+  void AddFeatures(WatchedColumn& column, std::string_view cell, std::optional<double> number,
+                   ParsedRow& row) {
+    const bool any = column.kind == Kind::kAny;
+    const bool missing = !number && IsMissing(cell);
+    column.is_set =
+        number ? *number != 0 : !missing && (cell.size() > 5 || UsualLabel(cell) != 0.0);
+    values_.clear();
+    if (!number && (any || column.kind == Kind::kMulti)) SplitList(cell, !any, values_);
+    // Each value of a list counts as it would alone in the cell.
+    for (const std::string_view value : values_) {
+      const std::optional<double> amount = any ? ParseNumber(value) : std::nullopt;
+      amount ? AddNumber(column, value, *amount, row)
+             : row.features.push_back({HashOf(value, column.seed)});
     }
-    if (column.kind == Kind::kLabel) {
-      row.label = RequireLabel(number == 0.0 ? "0" : number == 1.0 ? "1" : cell);
-      return;
-    }
-    column.is_set = number ? *number != 0 : !IsUnset(cell);
-    if (!number && AddList(column, cell, row)) return;
-    if (column.kind == Kind::kAny) WatchForOddNumbers(column, cell, number.has_value(), row);
+    if (!values_.empty()) return;
+    if (any) WatchForOddNumbers(column, cell, number.has_value(), row);
     if (number) {
-      column.read_comma_as_mark = column.read_comma_as_mark || has_comma;
-      AddNumber(column, cell, *number, row);
-    } else if (column.kind == Kind::kNumber && !cell.empty()) {
+      column.read_comma_as_mark = column.read_comma_as_mark || (any && Has(cell, ','));
+      return AddNumber(column, cell, *number, row);
+    }
+    if (column.kind == Kind::kNumber && !missing) {
       throw InvalidArgument(fmt::format("column {} holds {}, but must hold a number or nothing",
                                         Excerpt(column.name), Excerpt(cell)));
-    } else {
-      row.features.push_back({.key = HashOf(cell, column.seed)});
     }
-  }
-
-  // Each value counts as it would alone in the cell.
-  bool AddList(const WatchedColumn& column, std::string_view cell, ParsedRow& row) {
-    if (column.kind != Kind::kAny && column.kind != Kind::kMulti) return false;
-    SplitList(cell, column.kind == Kind::kMulti, values_);
-    for (const std::string_view value : values_) {
-      const auto number = column.kind == Kind::kAny ? ParseNumber(value) : std::nullopt;
-      if (number) {
-        AddNumber(column, value, *number, row);
-      } else {
-        row.features.push_back({.key = HashOf(value, column.seed)});
-      }
-    }
-    return !values_.empty();
-  }
-
-  // Not an error, since postal codes and the like are written so.
-  static void WatchForOddNumbers(WatchedColumn& column, std::string_view cell, bool is_number,
-                                 ParsedRow& row) {
-    column.has_numbers = column.has_numbers || is_number;
-    if (!is_number && column.odd_cell.empty() && ResemblesNumber(cell)) column.odd_cell = cell;
-    if (!column.has_numbers || column.odd_cell.empty() || column.doubted || !row.doubt.empty())
-      return;
-    column.doubted = true;
-    row.doubt = fmt::format("column {} holds numbers, but {} is not one, and is read as a category",
-                            Excerpt(column.name), Excerpt(column.odd_cell));
-  }
-
-  // Zero is the baseline, which keeps one-hot tables sparse. Nothing says whether a whole number
-  // under a header is an amount or an id, so it counts as both.
-  static void AddNumber(const WatchedColumn& column, std::string_view cell, double number,
-                        ParsedRow& row) {
-    if (number == 0) return;
-    row.features.push_back({.key = BucketKey(column, number)});
-    if (column.kind == Kind::kAny && std::abs(number) > 2 && number == std::floor(number)) {
-      const bool exact = std::abs(number) < 0x1p53;
-      const uint64_t key =
-          exact ? Mix(column.seed ^ std::bit_cast<uint64_t>(number)) : HashOf(cell, column.seed);
-      row.features.push_back({.key = key, .value = kPossibleIdValue});
-    }
+    row.features.push_back({HashOf(column.kind == Kind::kNumber ? "" : cell, column.seed)});
   }
 
   char separator_;
   bool has_header_;
-  bool shows_points_ = false;
-  bool shows_commas_ = false;
+  char decimal_mark_ = '.';
   std::vector<WatchedColumn> columns_;
-  std::vector<std::string_view> cells_;
-  std::vector<std::string_view> values_;
+  Cells cells_, values_;
+  std::string storage_;
 };
 
 }  // namespace
 
-std::unique_ptr<RowParser> MakeTableParser(char separator, std::vector<Column> columns,
-                                           bool has_header) {
-  return std::make_unique<TableParser>(separator, std::move(columns), has_header);
+std::unique_ptr<RowParser> MakeTableParser(TableLayout layout, Lines lines) {
+  return std::make_unique<TableParser>(std::move(layout), lines);
 }
 
 }  // namespace paceline

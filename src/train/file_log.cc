@@ -1,10 +1,11 @@
-#include "train/files/file_log.h"
+#include "train/file_log.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <filesystem>
 
 #include "base/hash.h"
@@ -15,10 +16,12 @@
 namespace paceline {
 namespace {
 
-// A record is 64-bit words: this header, the keys, and then the values unless all of them are 1.
+// A record is 64-bit words: this header, the weight, the keys and the values. A weight of 1 is left
+// out, and so are the values if all are 1.
 struct Header {
   uint32_t features;
-  uint16_t has_values;
+  uint8_t has_values;
+  uint8_t has_weight;
   uint16_t clicked;
 };
 using ValuePair = std::array<float, 2>;
@@ -30,7 +33,9 @@ void Encode(const ParsedRow& row, std::vector<uint64_t>& words) {
   const bool has_values = std::ranges::any_of(features, [](Feature f) { return f.value != 1; });
   words.assign(1, std::bit_cast<uint64_t>(Header{.features = static_cast<uint32_t>(features.size()),
                                                  .has_values = has_values,
-                                                 .clicked = row.label == 1}));
+                                                 .has_weight = row.weight != 1,
+                                                 .clicked = row.clicked}));
+  if (row.weight != 1) words.push_back(std::bit_cast<uint64_t>(double{row.weight}));
   for (const Feature& feature : features) words.push_back(feature.key);
   for (size_t i = 0; has_values && i < features.size(); i += 2) {
     const ValuePair pair{features[i].value, i + 1 < features.size() ? features[i + 1].value : 0};
@@ -38,10 +43,12 @@ void Encode(const ParsedRow& row, std::vector<uint64_t>& words) {
   }
 }
 
-void Decode(std::span<const uint64_t> words, Batch& into) {
+void Decode(std::span<const uint64_t> words, bool classes_swapped, Batch& into) {
   std::vector<Feature> features;
   while (!words.empty()) {
     const auto header = std::bit_cast<Header>(words.front());
+    words = words.subspan(header.has_weight);
+    const double weight = header.has_weight != 0 ? std::bit_cast<double>(words.front()) : 1;
     const std::span<const uint64_t> values = words.subspan(1 + header.features);
     features.resize(header.features);
     for (size_t i = 0; i < features.size(); ++i) {
@@ -49,9 +56,16 @@ void Decode(std::span<const uint64_t> words, Batch& into) {
       if (header.has_values != 0)
         features[i].value = std::bit_cast<ValuePair>(values[i / 2])[i % 2];
     }
-    into.Add(header.clicked != 0, features);
+    into.Add((header.clicked != 0) != classes_swapped, features, static_cast<float>(weight));
     words = values.subspan(header.has_values != 0 ? (features.size() + 1) / 2 : 0);
   }
+}
+
+uint64_t TrainingSize(uint64_t examples, double last) {
+  constexpr double kRounding = 1e-6;  // A fifth of 15 is 3, not a little more.
+  const auto all = static_cast<double>(examples);
+  const double held = last < 1 ? std::ceil(last * all - kRounding) : last;
+  return examples - static_cast<uint64_t>(std::min(held, all));
 }
 
 // 0 for a pipe, or for a file that the reader will refuse.
@@ -71,14 +85,38 @@ uint64_t WordAt(const Spool& spool, uint64_t index) {
 
 }  // namespace
 
-FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& options) {
+FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& options,
+                 const HeldOut& held_out) {
+  Labels labels(options.positive);
+  AppendWord(offsets_, 0);
+  columns_ = Read(paths, options, labels);
+  const uint64_t read = size_;
+  const uint64_t digest = digest_;
+  Read(held_out.files, options, labels);
+  records_.FinishWriting();
+  offsets_.FinishWriting();
+  if (options.scoring) return;
+  labels.Finish();
+  classes_swapped_ = labels.Swapped();
+  training_size_ = held_out.files.empty() ? TrainingSize(read, held_out.last) : read;
+  if (training_size_ == 0) {
+    throw InvalidArgument(
+        fmt::format("all {} examples would be held out: give more, or lower --holdout", read));
+  }
+  // Jobs hold passes under the plain digest for the default part.
+  digest_ =
+      training_size_ == TrainingSize(read, HeldOut().last) ? digest : Mix(digest + training_size_);
+}
+
+std::vector<Column> FileLog::Read(std::span<const std::string> paths, const ColumnOptions& options,
+                                  Labels& labels) {
   uint64_t all_bytes = 1;
   for (const std::string& path : paths) all_bytes += KnownSize(path);
   ProgressBar bar;
   uint64_t earlier_bytes = 0;
-  AppendWord(offsets_, 0);
+  std::vector<Column> columns;
   for (const std::string& path : paths) {
-    ReadDataFile(path, options, [&](const ParsedRow& row, uint64_t bytes_read) {
+    columns = ReadDataFile(path, options, labels, [&](const ParsedRow& row, uint64_t bytes_read) {
       Append(row);
       if (size_ % kRowsPerProgressUpdate != 0) return;
       bar.Show("reading",
@@ -87,9 +125,7 @@ FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& option
     });
     earlier_bytes += KnownSize(path);
   }
-  records_.FinishWriting();
-  offsets_.FinishWriting();
-  if (size_ < 2) throw InvalidArgument("it takes two examples to train on one and hold one out");
+  return columns;
 }
 
 void FileLog::Append(const ParsedRow& row) {
@@ -105,7 +141,7 @@ void FileLog::Load(Range examples, Batch& into) const {
   const uint64_t begin = WordAt(offsets_, examples.begin);
   std::vector<uint64_t> words((WordAt(offsets_, examples.end) - begin) / sizeof(uint64_t));
   records_.ReadAt(begin, std::as_writable_bytes(std::span(words)));
-  Decode(words, into);
+  Decode(words, classes_swapped_, into);
 }
 
 }  // namespace paceline

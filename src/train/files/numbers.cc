@@ -1,12 +1,13 @@
-#include "train/files/saved_number.h"
-
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
+#include <charconv>
+#include <cmath>
 #include <span>
-#include <string>
 
+#include "paceline/errors.h"
 #include "train/files/cells.h"
 
 namespace paceline {
@@ -14,6 +15,8 @@ namespace {
 
 using namespace std::string_view_literals;
 using Signs = std::span<const std::string_view>;
+
+constexpr double kMostWeight = 1e9;
 
 // In UTF-8, and then as the single bytes of Windows-1252.
 constexpr std::array kCurrencies = {"$"sv, "€"sv, "£"sv, "¥"sv, "₹"sv, "\x80"sv, "\xA3"sv};
@@ -104,8 +107,22 @@ std::optional<double> ParseWithMark(std::string_view text, char decimal_mark) {
 
 }  // namespace
 
-std::optional<double> ParseSavedNumber(std::string_view text, char decimal_mark) {
-  if (decimal_mark == ',' && text.find_first_of(".,") != std::string_view::npos) {
+std::optional<double> ParseNumber(std::string_view text) {
+  if (text.starts_with('+')) text.remove_prefix(1);
+  const char* const end = text.data() + text.size();
+  // Most cells are a small whole number or a name, and reading a double costs far more.
+  int32_t whole = 0;
+  const auto [rest, failure] = std::from_chars(text.data(), end, whole);
+  if (rest == end && failure == std::errc()) return whole;
+  if (rest != end && IsLetterOtherThanE(*rest)) return std::nullopt;
+  double number = 0;
+  const auto [stop, error] = std::from_chars(text.data(), end, number);
+  if (error != std::errc() || stop != end || !std::isfinite(number)) return std::nullopt;
+  return number;
+}
+
+std::optional<double> ParseSavedNumber(std::string_view text, char mark) {
+  if (mark == ',' && (Has(text, '.') || Has(text, ','))) {
     if (const std::optional<double> number = ParseWithMark(text, ',')) return number;
   }
   if (const std::optional<double> number = ParseNumber(text)) return number;
@@ -113,13 +130,14 @@ std::optional<double> ParseSavedNumber(std::string_view text, char decimal_mark)
 }
 
 bool ShowsDecimalMark(std::string_view text, char mark) {
-  return text.find(mark) != std::string_view::npos && ParseWithMark(text, mark) &&
+  return Has(text, mark) && ParseWithMark(text, mark) &&
          !ParseWithMark(text, mark == '.' ? ',' : '.');
 }
 
-bool ResemblesNumber(std::string_view text) {
-  return std::ranges::none_of(text, absl::ascii_isalpha) &&
-         std::ranges::any_of(text, absl::ascii_isdigit);
+float RequireWeight(std::string_view text, std::optional<double> number) {
+  if (number && *number >= 0 && *number <= kMostWeight) return static_cast<float>(*number);
+  throw InvalidArgument(
+      fmt::format("the weight is {}, but must be from 0 to {:g}", Excerpt(text), kMostWeight));
 }
 
 }  // namespace paceline

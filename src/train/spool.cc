@@ -1,4 +1,4 @@
-#include "train/files/spool.h"
+#include "train/spool.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

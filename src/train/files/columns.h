@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace paceline {
+
+struct Column {
+  // Models store these numbers.
+  enum class Kind : uint8_t { kIgnored, kLabel, kNumber, kCategory, kMulti, kAny, kWeight };
+
+  std::string name;  // In lower case.
+  Kind kind = Kind::kAny;
+  bool kept = false;         // Known to be no second outcome.
+  bool comma_lists = false;  // Its commas separate values.
+
+  bool IsFeature() const { return kind >= Kind::kNumber && kind <= Kind::kAny; }
+};
+
+// What the user has said of a table's columns, each by its name or by its number from 0.
+struct ColumnOptions {
+  std::string label;     // Empty for the one named "label" or "click".
+  std::string positive;  // The label of a click.
+  std::vector<std::string> weight, ignore, keep, multi, number, category;
+  bool scoring = false;         // Labels are not read.
+  std::vector<Column> trained;  // For scoring: those of the table that the model was trained on.
+
+  bool LabelMayComeFirst() const { return label.empty() || label == "0"; }
+  bool NamesColumns() const {
+    return !(weight.empty() && ignore.empty() && keep.empty() && multi.empty() && number.empty() &&
+             category.empty());
+  }
+};
+
+}  // namespace paceline

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+namespace paceline {
+
+// 1 for 1, true and yes; 0 for 0, false and no; -1 for -1.
+std::optional<double> UsualLabel(std::string_view text);
+
+// Sorts one run's labels into two classes. Unless the user names the clicks', it is the greater
+// value, which is known only once both have come.
+class Labels {
+ public:
+  explicit Labels(std::string_view positive);
+
+  // Whether it is a click, unless Swapped() says otherwise in the end. `number` is the text's.
+  bool Sort(std::string_view text, std::optional<double> number);
+  bool Swapped() const;
+  // The next file may write -1 where this one has 0.
+  void EndFile();
+  // Says which value is a click, unless that is plain, or throws if nothing tells.
+  void Finish() const;
+
+ private:
+  using Value = std::variant<double, std::string>;
+  struct Class {
+    Value value;
+    std::string text;
+    bool clicked;
+  };
+
+  static Value ValueOf(std::string_view text, std::optional<double> number);
+  bool AllUsual() const;
+
+  std::optional<Value> positive_;
+  std::vector<Class> classes_;
+  bool only_usual_ = false;
+};
+
+}  // namespace paceline

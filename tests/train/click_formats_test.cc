@@ -1,0 +1,140 @@
+#include "train/data_file_fixture.h"
+#include "train/file_log.h"
+
+namespace paceline {
+namespace {
+
+using testing::ElementsAre;
+
+class ClickFormatsTest : public DataFileTest {
+ protected:
+  std::vector<float> Weights(std::string_view text, const ColumnOptions& options = {}) const {
+    Batch batch;
+    const FileLog log(std::vector{Write(text)}, options, {.last = 0});
+    log.Load({0, log.training_size()}, batch);
+    std::vector<float> weights(batch.size());
+    for (size_t i = 0; i < batch.size(); ++i)
+      weights[i] = batch.clicked(i) ? batch.weight(i) : -batch.weight(i);
+    return weights;
+  }
+
+  // The features of each row of `text`, for a model that was trained on `trained`.
+  std::vector<std::vector<Feature>> Scored(std::string_view trained, std::string_view text,
+                                           const ColumnOptions& options = {}) const {
+    const ColumnOptions scoring{.scoring = true,
+                                .trained = FileLog(std::vector{Write(trained)}, options).columns()};
+    std::vector<std::vector<Feature>> rows;
+    for (const Example& example : Parse(text, scoring)) rows.push_back(example.second);
+    return rows;
+  }
+};
+
+TEST_F(ClickFormatsTest, VowpalWabbitHasNamespacesScalesAndTags) {
+  const auto rows = Parse("1 'a |user joe age:0.5 |ad:0.5 joe\n\n-1 2 b|user  joe | 3:0.25\n");
+  ASSERT_EQ(rows.size(), 2);
+  const std::vector<Feature>& first = rows[0].second;
+  ASSERT_EQ(first.size(), 3);
+  EXPECT_TRUE(rows[0].first);
+  EXPECT_NE(first[0].key, first[2].key);
+  EXPECT_EQ(first[1].value, 0.5);
+  EXPECT_EQ(first[2].value, 0.5);
+  EXPECT_EQ(rows[1], Example(false, {first[0], Parse("0 3:0.25").at(0).second.at(0)}));
+  EXPECT_EQ(Parse("1 | 3:1 4\n0 | 5\n"), Parse("1 3:1 4:1\n0 5:1\n"));
+  EXPECT_THAT(ErrorOf("1 |a b\n0 |a b:c\n"), HasSubstr("data:2: expected name or name:value"));
+  EXPECT_THAT(ErrorOf("1 1 0.3 |a b\n"), HasSubstr("base prediction"));
+  EXPECT_THAT(ErrorOf("1 |a b\n|a b\n"), HasSubstr("data:2: the label is \"\""));
+}
+
+TEST_F(ClickFormatsTest, EachFormatHasWeights) {
+  const auto expected = ElementsAre(2.5, -1);
+  EXPECT_THAT(Weights("1 2.5 'x |a b:0.5\n0 7|a b\n"), expected);
+  EXPECT_THAT(Weights("1:2.5 3:0.5\n0 3:1\n"), expected);
+  EXPECT_THAT(Weights("w;click;a\n2,5;1;x\n1;0;y\n", {.weight = {"w"}}), expected);
+  EXPECT_EQ(Parse("w,click,a\n2,1,x\n", {.weight = {"w"}}), Parse("click,a\n1,x\n"));
+  EXPECT_THAT(ErrorOf("1:-2 3:1\n"), HasSubstr("data:1: the weight is"));
+  EXPECT_THAT(ErrorOf("click,w\n1,\n", {.weight = {"w"}}), HasSubstr("data:2: the weight is"));
+}
+
+TEST_F(ClickFormatsTest, AnyTwoLabelsWillDoInEitherOrder) {
+  for (const auto& [click, other] : std::vector<std::pair<std::string, std::string>>{
+           {">50K", "<=50K"}, {"2", "1"}, {"10", "9"}, {"Y", "N"}, {"spam", "not_spam"}}) {
+    const std::string rows = fmt::format("x,{}\ny,{}\n", click, other);
+    const std::string reversed = fmt::format("y,{}\nx,{}\n", other, click);
+    EXPECT_THAT(Weights("a,label\n" + rows), ElementsAre(1, -1)) << click;
+    EXPECT_THAT(Weights("a,label\n" + reversed), ElementsAre(-1, 1)) << click;
+    EXPECT_THAT(Weights("a,label\n" + rows, {.positive = other}), ElementsAre(-1, 1)) << click;
+    EXPECT_THAT(Weights(rows, {.label = "1"}), ElementsAre(1, -1)) << click;
+    EXPECT_THAT(Weights("a,b\n" + rows, {.label = "1"}), ElementsAre(1, -1)) << click;
+  }
+  EXPECT_EQ(Parse("click:0 1:1\nclick:1 2:1\n"), Parse("0 1:1\n1 2:1\n"));
+  EXPECT_THAT(ErrorOf("label,a\nx,1\ny,1\nz,1\n"), HasSubstr("data:4: the label is \"z\""));
+  EXPECT_THAT(ErrorOf("label,a\nx,1\ny,1\n", {.positive = "z"}), HasSubstr("--positive"));
+  EXPECT_THAT(Weights("label,a\nx,1\n", {.positive = "z"}), ElementsAre(-1));
+}
+
+TEST_F(ClickFormatsTest, FilesMayDifferInHowTheyWriteNoClickOnly) {
+  const std::string zero = Write("1 1:1\n0 1:1\n", "zero");
+  EXPECT_EQ(FileLog(std::vector{zero, Write("-1 1:1\n1 1:1\n")}, {}).held_out().end, 4);
+  EXPECT_THROW(FileLog(std::vector{zero, Write("2 1:1\n1 1:1\n")}, {}), InvalidArgument);
+}
+
+TEST_F(ClickFormatsTest, ATableWithNoHeaderHasItsLabelAtTheOneEndThatCanBe) {
+  const auto named = Parse("label,1,2\n0,click,0\n1,click,7\n", {.label = "label"});
+  EXPECT_EQ(Parse("0,click,0\n1,click,7\n"), named);
+  EXPECT_EQ(Parse("0|click|0\n1|click|7\n"), named);
+  EXPECT_EQ(Parse("a\t1\nb\t0\n"), Parse("0,label\na,1\nb,0\n"));
+  EXPECT_THAT(ErrorOf("0,a,1\n1,b,1\n"), HasSubstr("--label"));
+}
+
+TEST_F(ClickFormatsTest, ADatabasesNullIsAnEmptyCell) {
+  EXPECT_EQ(Parse(CriteoLine(1, "\\N") + CriteoLine(0, "NULL")),
+            Parse(CriteoLine(1, "") + CriteoLine(0, "")));
+  EXPECT_EQ(Parse("label,a\n1,\\N\n"), Parse("label,a\n1,\n"));
+}
+
+TEST_F(ClickFormatsTest, AQuoteThatOnlyStartsACellIsText) {
+  EXPECT_EQ(Parse("label\ta\tb\n1\t\"Best\" shoes\tx\n"),
+            Parse("label,a,b\n1,\"\"\"Best\"\" shoes\",x\n"));
+}
+
+TEST_F(ClickFormatsTest, AnotherFormatIsNamed) {
+  EXPECT_THAT(ErrorOf(std::string("PAR1\x15\0\n", 7)), HasSubstr("data: this is Parquet"));
+  EXPECT_THAT(ErrorOf("{\"click\": 1, \"a\": 2}\n"), HasSubstr("this is JSON"));
+  EXPECT_EQ(Parse("ORCID,label\nx,1\n").size(), 1);
+}
+
+TEST_F(ClickFormatsTest, TheHeldOutPartCanBeSet) {
+  std::string text;
+  for (int row = 0; row < 15; ++row) text += fmt::format("{} {}:1\n", row % 2, row);
+  const std::vector paths{Write(text)};
+  const FileLog fifth(paths, {});
+  EXPECT_EQ(fifth.training_size(), 12);
+  EXPECT_EQ(FileLog(paths, {}, {.last = 3}).digest(), fifth.digest());
+  EXPECT_EQ(FileLog(paths, {}, {.last = 0.5}).training_size(), 7);
+  const FileLog whole(paths, {}, {.last = 0});
+  EXPECT_NE(whole.digest(), fifth.digest());
+  const FileLog with_file(paths, {}, {.files = {Write("1 1:1\n", "other")}});
+  EXPECT_EQ(with_file.held_out().begin, 15);
+  EXPECT_EQ(with_file.held_out().end, 16);
+  EXPECT_EQ(with_file.digest(), whole.digest());
+  EXPECT_THROW(FileLog(paths, {}, {.last = 15}), InvalidArgument);
+}
+
+TEST_F(ClickFormatsTest, RowsAreScoredWithOrWithoutLabelsAndHeaders) {
+  const std::string trained = "ads\tclick\tn\n4,5,6\t1\t7\n4,5\t0\t\n";
+  const auto rows = Parse(trained);
+  const auto expected = ElementsAre(rows.at(1).second);
+  for (const char* text : {"ads\tclick\tn\n4,5\t?\t\n", "ads;other;n\n4,5;x;\n"})
+    EXPECT_THAT(Scored(trained, text), expected) << text;
+  EXPECT_EQ(Scored(trained, "ads,n\n4,7\n,\n\n").size(), 2);
+  EXPECT_THROW(Scored(trained, "a,b\n4,7\n"), InvalidArgument);
+  EXPECT_EQ(Scored("1,a,7\n0,b,8\n", "a,7\n"), Scored("1,a,7\n0,b,8\n", "0,a,7\n"));
+  EXPECT_THROW(Scored(trained, "ads,m\n4,7\n"), InvalidArgument);
+  const std::string criteo = CriteoLine(1) + CriteoLine(0);
+  EXPECT_EQ(Scored(criteo, CriteoLine(1, "").substr(2)), Scored(criteo, CriteoLine(1, "")));
+  EXPECT_EQ(Scored("1 |a b\n0 |a c\n", "|a b\n'tag |a c\n").size(), 2);
+  EXPECT_THROW(Scored("1 3:1\n0 4:1\n", "3:1 4:1\n"), InvalidArgument);
+}
+
+}  // namespace
+}  // namespace paceline
