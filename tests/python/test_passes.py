@@ -1,0 +1,113 @@
+import contextlib
+import datetime
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+import paceline
+
+
+def run(cluster, shared):
+    with paceline.connect(cluster.job) as worker:
+        return [item for _, items in worker.steps(shared, timeout=60) for item in items]
+
+
+def test_a_fingerprint_tells_a_late_worker_from_new_data(up, capfd):
+    cluster = up()
+    monday, tuesday = (paceline.fingerprint(np.arange(10) + day) for day in range(2))
+    assert len(run(cluster, paceline.Pass("epoch0", 10, 4, fingerprint=monday))) == 10
+    assert run(cluster, paceline.Pass("epoch0", 10, 4, fingerprint=monday)) == []
+    assert "finished" not in capfd.readouterr().err
+    with pytest.raises(ValueError, match="epoch0"):
+        run(cluster, paceline.Pass("epoch0", 10, 4, fingerprint=tuesday))
+
+
+def test_a_finished_pass_says_so_and_when(up, capfd):
+    cluster = up()
+    before = datetime.datetime.now(datetime.timezone.utc).replace(microsecond=0)
+    run(cluster, paceline.Pass("epoch0", 10, 4))
+    assert "finished" not in capfd.readouterr().err
+    assert run(cluster, paceline.Pass("epoch0", 10, 4)) == []
+    when = capfd.readouterr().err.split("pass 'epoch0' was finished earlier, at ")[1][:19]
+    after = datetime.datetime.now(datetime.timezone.utc)
+    assert before <= datetime.datetime.fromisoformat(when + "+00:00") <= after
+
+
+def test_a_worker_that_repeats_its_own_pass_is_told(up, capfd):
+    with up().connect("w") as worker:
+        for expected in (3, 0):
+            assert len(list(worker.steps(paceline.Pass("p", 10, 4, fingerprint="d")))) == expected
+    assert capfd.readouterr().err.count("finished earlier") == 1
+
+
+def test_a_fingerprint_covers_values_shapes_and_files(tmp_path):
+    file = tmp_path / "data"
+    marks = set()
+    for text in ("ab", "ac"):
+        file.write_text(text)
+        marks.add(paceline.fingerprint(file))
+    grid = np.arange(6).reshape(2, 3)
+    marks |= {paceline.fingerprint(array) for array in (grid, grid + 1, grid.ravel(), grid.T, 3)}
+    marks |= {paceline.fingerprint(grid, grid), paceline.fingerprint(["a", "b"])}
+    assert len(marks) == 9
+    assert paceline.fingerprint(grid.T) == paceline.fingerprint(grid.T.copy())
+    with pytest.raises(ValueError, match="Path"):
+        paceline.fingerprint(str(file))
+
+
+def test_a_seed_gives_one_order_whatever_the_batch_and_across_a_restart(up):
+    cluster = up()
+    order = run(cluster, paceline.Pass("a", 500, 64, shuffle=0))
+    assert order != sorted(order) == list(range(500))
+    assert run(cluster, paceline.Pass("b", 500, 64, shuffle=1)) != order
+
+    shared = paceline.Pass("c", 500, 30, shuffle=0)
+    with cluster.connect("first") as worker:
+        step, head = next(worker.steps(shared))
+        step.push()
+    with pytest.raises(ValueError, match="shuffle"):
+        run(cluster, paceline.Pass("c", 500, 30))
+    assert [*head, *run(cluster, shared)] == order
+
+
+def accumulate(worker, source, batches_per_step):
+    """Counts each item, and returns how many each step had."""
+    sizes = []
+    table = worker.sparse("seen", dim=1)
+    loop = worker.steps(source, timeout=60)
+    for step, batch in loop:
+        items = list(batch)
+        with contextlib.suppress(StopIteration):
+            for _ in range(batches_per_step - 1):
+                items.extend(loop.extend())
+        step.push({table: (items, np.ones(len(items)))})
+        sizes.append(len(items))
+    return sizes
+
+
+@pytest.mark.parametrize("mode", ["lockstep", 3])
+def test_a_step_can_take_more_batches(up, mode):
+    cluster = up(mode=mode)
+    with cluster.connect("w") as worker:
+        assert accumulate(worker, np.arange(14).reshape(7, 2), 3) == [6, 6, 2]
+        assert accumulate(worker, paceline.Pass("p", 14, 2), 3) == [6, 6, 2]
+        loop = worker.steps(range(2))
+        next(loop)[0].push()
+        with pytest.raises(ValueError, match="not pushed yet"):
+            loop.extend()
+    assert_array_equal(cluster.observe("seen", range(14)), np.full((14, 1), 2))
+
+
+@pytest.mark.parametrize("mode", ["lockstep", 3])
+def test_workers_that_accumulate_share_a_shuffled_pass_exactly(up, mode):
+    cluster = up(mode=mode, min_workers=3)
+
+    def train(batches_per_step):
+        with cluster.connect(f"w{batches_per_step}") as worker:
+            accumulate(worker, paceline.Pass("p", 1001, 8, shuffle=5), batches_per_step)
+
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(train, (1, 3, 5)))
+    assert_array_equal(cluster.observe("seen", range(1002)).ravel(), [1] * 1001 + [0])

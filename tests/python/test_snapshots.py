@@ -1,0 +1,97 @@
+import contextlib
+import os
+import signal
+import time
+
+import numpy as np
+import pytest
+
+import paceline
+
+KEYS = np.arange(200)
+MOST_VERSIONS = 16
+
+
+def add_one(worker):
+    sparse, dense = worker.sparse("s", 1), worker.dense("d", 5000)
+    worker.begin().push({sparse: (KEYS, np.ones(len(KEYS))), dense: np.ones(5000)}).wait(60)
+
+
+def values_in(reader):
+    read = reader.read({"s": KEYS, "d": None}, timeout=60)
+    return {*read["s"].ravel(), *read["d"]}
+
+
+def test_a_snapshot_holds_one_version_through_training_and_a_failure(up):
+    cluster = up()
+    with cluster.connect("w") as worker:
+        add_one(worker)
+        with paceline.observe(cluster.job).snapshot() as first:
+            add_one(worker)
+            second = paceline.observe(cluster.job).snapshot()
+            cluster.kill_primary()
+            add_one(worker)
+            assert (values_in(first), values_in(second)) == ({1}, {2})
+            assert first.read({"d": None}).version == first.version < second.version
+        assert values_in(paceline.observe(cluster.job)) == {3}
+        with pytest.raises(paceline.Error, match="closed"):
+            values_in(first)
+
+
+def test_a_snapshot_that_no_replica_has_any_more_says_so(up):
+    cluster = up(shards=1, replicas=1, durability="memory")
+    with cluster.connect("w") as worker:
+        add_one(worker)
+        snapshot = paceline.observe(cluster.job).snapshot()
+        add_one(worker)
+    cluster.run("down")
+    up()
+    with pytest.raises(paceline.SnapshotLost, match="snapshot"):
+        values_in(snapshot)
+    assert values_in(paceline.observe(cluster.job).snapshot()) == {2}
+
+
+def test_closing_a_snapshot_frees_its_version(up):
+    cluster = up()
+    observer = paceline.observe(cluster.job)
+    with cluster.connect("w") as worker:
+        held = []
+        for _ in range(MOST_VERSIONS):
+            add_one(worker)
+            held.append(observer.snapshot())
+        add_one(worker)
+        with pytest.raises(ValueError, match="limit"):
+            observer.snapshot()
+        assert observer.snapshot(may_be_older=True).version == held[-1].version
+        held[0].close()
+        assert values_in(observer.snapshot()) == {MOST_VERSIONS + 1}
+
+
+def test_a_dead_clients_snapshots_lapse_and_a_live_ones_last(up):
+    cluster = up(shards=1, mode="async")
+    script = f"""
+import paceline, time
+with paceline.connect() as worker:
+    held = []
+    for _ in range({MOST_VERSIONS - 1}):
+        worker.begin().push({{"d": [1] * 5000}}).wait()
+        held.append(paceline.observe().snapshot())
+print(flush=True)
+time.sleep(300)
+"""
+    with cluster.connect("w") as worker:
+        add_one(worker)
+        observer = paceline.observe(cluster.job)
+        kept = observer.snapshot()
+        with cluster.python("-c", script) as process:
+            process.stdout.readline()
+            os.kill(process.pid, signal.SIGKILL)
+        add_one(worker)
+        with pytest.raises(ValueError, match="limit"):
+            observer.snapshot()
+        another = None
+        while another is None:
+            time.sleep(1)
+            with contextlib.suppress(ValueError):
+                another = observer.snapshot()
+        assert values_in(kept) == {1}
