@@ -68,25 +68,30 @@ class LoadWorker {
   using Batch = std::vector<Rows>;  // One for each table.
 
   WorkerOptions Options() const {
+    if (!scenario_.host_groups) return {.host_group = "off"};
     if (scenario_.workers_per_host == 0) return {};
     return {.host_group = fmt::format("host{}", index_ / scenario_.workers_per_host)};
   }
 
+  // New keys need two, since the next step's may be prefetched.
   std::vector<Batch> MakeKeys() const {
-    std::vector<Batch> batches(scenario_.key_sets, Batch(scenario_.tables.size()));
-    for (uint32_t set = 0; set < batches.size(); ++set) {
-      for (size_t table = 0; table < scenario_.tables.size(); ++table) {
-        if (scenario_.tables[table].dim == 0) continue;
-        batches[set][table].keys = KeySet(scenario_, table, index_, set);
-      }
-    }
+    std::vector<Batch> batches(scenario_.key_sets == 0 ? 2 : scenario_.key_sets,
+                               Batch(scenario_.tables.size()));
+    for (uint32_t set = 0; set < batches.size(); ++set) DrawKeys(set, batches[set]);
     return batches;
+  }
+
+  void DrawKeys(uint32_t set, Batch& batch) const {
+    for (size_t table = 0; table < batch.size(); ++table) {
+      if (scenario_.tables[table].dim > 0)
+        batch[table].keys = KeySet(scenario_, table, index_, set);
+    }
   }
 
   void Prepare(Batch& batch) {
     for (size_t table = 0; table < batch.size(); ++table) {
       Rows& rows = batch[table];
-      if (tables_[table].dim == 0 && &batch != batches_.data()) {
+      if (tables_[table].dim == 0 && batches_.front()[table].owner) {
         rows = batches_.front()[table];
         continue;
       }
@@ -126,8 +131,8 @@ class LoadWorker {
 
   std::string Inspect(const Read& read, uint64_t count) const {
     for (size_t i = 0; scenario_.read_tables && i < tables_.size(); ++i) {
-      std::string problem =
-          SpotCheck(scenario_.tables[i], BatchOf(count)[i].keys, read[tables_[i]], count);
+      std::string problem = SpotCheck(scenario_.tables[i], BatchOf(count)[i].keys, read[tables_[i]],
+                                      count, scenario_.bf16);
       if (!problem.empty()) return problem;
     }
     return {};
@@ -145,6 +150,11 @@ class LoadWorker {
     while ((line_.hanging = line_.hung.load())) std::this_thread::sleep_for(kSwitchboardPoll);
     recorder_.Push(step, UpdatesOf(count), {.examples = examples});
     ++line_.pushed;
+    if (scenario_.key_sets == 0) {
+      Batch& used = batches_[count % batches_.size()];
+      DrawKeys(count + batches_.size(), used);
+      Prepare(used);
+    }
     if (scenario_.closed_loop) recorder_.Settle();
     line_.acknowledged +=
         recorder_.acknowledged() - std::exchange(acknowledged_, recorder_.acknowledged());

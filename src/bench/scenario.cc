@@ -78,6 +78,9 @@ TableLoad ReadTable(TomlSection& section) {
     Read(section, "keys", table.keys, 1, std::min(table.size, kMaxStepFloats / table.dim));
     Read(section, "skew", table.skew, 0, 4);
   }
+  Read(section, "hashed_keys", table.hashed_keys);
+  Read(section, "real_gradients", table.real_gradients);
+  table.real_gradients = table.real_gradients && std::holds_alternative<Add>(table.optimizer);
   section.RefuseUnknownKeys();
   return table;
 }
@@ -188,7 +191,7 @@ void ReadWorkers(TomlSection& top, Scenario& scenario) {
   Read(top, "step_seconds", scenario.step_seconds, 0, kMaxSeconds);
   Read(top, "examples", scenario.examples, 1, 1'000'000'000);
   Read(top, "micro_batches", scenario.micro_batches, 1, 1024);
-  Read(top, "key_sets", scenario.key_sets, 1, 1024);
+  Read(top, "key_sets", scenario.key_sets, 0, 1024);
   Read(top, "marked_shards", scenario.marked_shards, 1, Job::kMaxShards);
   Read(top, "catch_up", scenario.catch_up);
   Read(top, "trim", scenario.trim);
@@ -199,6 +202,7 @@ void ReadWorkers(TomlSection& top, Scenario& scenario) {
   Read(top, "bf16", scenario.bf16);
   Read(top, "prefetch", scenario.prefetch);
   Read(top, "lend", scenario.lend);
+  Read(top, "host_groups", scenario.host_groups);
   Read(top, "ordered_keys", scenario.ordered_keys);
 }
 

@@ -21,6 +21,8 @@ struct TableLoad {
   uint64_t keys = 0;  // Distinct keys in a step.
   double skew = 0;    // Zipf's exponent.
   Optimizer optimizer;
+  bool hashed_keys = true;  // Or else row numbers, scrambled.
+  bool real_gradients = false;
 
   uint64_t StepBytes() const;
 };
@@ -45,7 +47,7 @@ struct Scenario {
   std::optional<HostsOptions> hosts;
   uint32_t workers = 8;
   uint32_t workers_per_process = 25;
-  uint32_t workers_per_host = 0;  // If set, so many make a host group.
+  uint32_t workers_per_host = 0;  // If set, so many make a named host group.
   double warmup = 3;
   double seconds = 10;
   double patience = 120;  // Seconds for the workers to finish, and again for the audit.
@@ -54,8 +56,9 @@ struct Scenario {
   double step_seconds = 0;  // 0 is flat out.
   uint64_t examples = 512;
   uint32_t micro_batches = 16;
-  uint32_t key_sets = 4;
+  uint32_t key_sets = 4;  // 0 for new keys at every step.
   uint32_t marked_shards = Job::kMaxShards;
+  bool host_groups = true;
   bool catch_up = true;
   bool trim = false;
   bool closed_loop = false;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include <cmath>
 #include <map>
 #include <numeric>
 
@@ -21,7 +22,8 @@ SavedSteps CountSavedSteps(const history::History& history, uint32_t key_sets) {
   SavedSteps saved;
   for (const history::Log& log : history) {
     std::vector<uint64_t>& counts = saved.try_emplace(log.header.name(), key_sets).first->second;
-    for (size_t i = 0; i < log.steps.size(); ++i) counts[i % key_sets] += log.steps[i].saved();
+    if (key_sets == 0) counts.resize(std::max(counts.size(), log.steps.size()));
+    for (size_t i = 0; i < log.steps.size(); ++i) counts[i % counts.size()] += log.steps[i].saved();
   }
   return saved;
 }
@@ -68,25 +70,29 @@ class TableAuditor {
     return pushes;
   }
 
-  bool Allows(float multiple, uint64_t pushes) const {
+  bool Allows(float multiple, uint64_t pushes, uint64_t column) const {
     const bool alone = plan_.run.parts == 1;
     if (pushes == 0 && alone) return multiple == 0;
     if (!std::holds_alternative<Add>(load_.optimizer)) return pushes == 0 || multiple < 0;
     const auto exact = static_cast<float>(std::min(pushes, kExactInFloat));
-    return alone && pushes <= kExactInFloat ? multiple == exact : multiple >= exact;
+    const float slack = SlackAt(load_, column, std::max(exact, multiple), plan_.scenario.bf16);
+    return multiple >= exact - slack &&
+           (!alone || pushes > kExactInFloat || multiple <= exact + slack);
   }
 
   void CheckRow(uint64_t key, uint64_t pushes, std::span<const float> row) {
     audit_.values += row.size();
+    const float first = row[0] / PatternAt(load_, key, 0);
     for (size_t column = 0; column < row.size(); ++column) {
-      const float multiple = row[column] * PatternAt(key, column);
+      const float multiple = row[column] / PatternAt(load_, key, column);
       // While other machines push, a dense table's shards can be at different versions.
       const bool even =
-          multiple == row[0] * PatternAt(key, 0) || (load_.dim == 0 && plan_.run.parts > 1);
-      if ((even && Allows(multiple, pushes)) || audit_.wrong++ > 0) continue;
+          std::abs(multiple - first) <= SlackAt(load_, column, first, plan_.scenario.bf16) ||
+          (load_.dim == 0 && plan_.run.parts > 1);
+      if ((even && Allows(multiple, pushes, column)) || audit_.wrong++ > 0) continue;
       audit_.first_wrong =
           fmt::format("table {}, key {}, column {} holds {} after {} saved pushes of {}",
-                      load_.name, key, column, row[column], pushes, PatternAt(key, column));
+                      load_.name, key, column, row[column], pushes, PatternAt(load_, key, column));
     }
   }
 

@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <limits>
 
 namespace paceline::bench {
 namespace {
@@ -22,7 +24,33 @@ uint64_t ZipfRank(double uniform, uint64_t ranks, double skew) {
   return std::min(static_cast<uint64_t>(rank), ranks);
 }
 
+bool IsReal(const TableLoad& table, uint64_t column) {
+  return table.real_gradients && column % 64 != 0;
+}
+
+uint64_t KeyOfRank(const TableLoad& table, uint64_t rank) {
+  constexpr __uint128_t kPrime = (uint64_t{1} << 61) - 1;
+  return table.hashed_keys ? Mix(rank) : static_cast<uint64_t>(rank * kPrime % table.size);
+}
+
 }  // namespace
+
+float PatternAt(const TableLoad& table, uint64_t key, uint64_t column) {
+  constexpr uint32_t kSignAndFraction = 0x807fffff;
+  const auto random = static_cast<uint32_t>(Mix(key * 0x9e3779b97f4a7c15 + column + 1));
+  const auto real =
+      std::bit_cast<float>((random & kSignAndFraction) | std::bit_cast<uint32_t>(1.0F));
+  return IsReal(table, column) ? real : std::copysign(1.0F, real);
+}
+
+// Each addition rounds once. In 16 bits so do the push, the round's sum and the read.
+float SlackAt(const TableLoad& table, uint64_t column, float multiple, bool bf16) {
+  multiple = std::abs(multiple);
+  if (!IsReal(table, column)) return bf16 ? std::floor(multiple / 256) : 0;
+  const float share =
+      (multiple + 4) * std::numeric_limits<float>::epsilon() + (bf16 ? 1.0F / 64 : 0);
+  return multiple * std::min(share, 0.5F);
+}
 
 std::vector<uint64_t> KeySet(const Scenario& scenario, size_t table, uint32_t worker,
                              uint32_t set) {
@@ -37,7 +65,7 @@ std::vector<uint64_t> KeySet(const Scenario& scenario, size_t table, uint32_t wo
     const uint64_t rank = draw < kDrawsPerKey * load.keys
                               ? ZipfRank(UnitInterval(Mix(stream + draw)), load.size, load.skew)
                               : next_hottest++;
-    if (seen.insert(rank).second) keys.push_back(Mix(rank));
+    if (seen.insert(rank).second) keys.push_back(KeyOfRank(load, rank));
   }
   return keys;
 }
@@ -46,17 +74,17 @@ std::vector<float> GradientOf(const TableLoad& table, std::span<const uint64_t> 
   std::vector<float> values;
   values.reserve(table.dim == 0 ? table.size : keys.size() * table.dim);
   if (table.dim == 0) {
-    for (uint64_t i = 0; i < table.size; ++i) values.push_back(PatternAt(0, i));
+    for (uint64_t i = 0; i < table.size; ++i) values.push_back(PatternAt(table, 0, i));
   }
   for (const uint64_t key : keys) {
     for (uint32_t column = 0; column < table.dim; ++column)
-      values.push_back(PatternAt(key, column));
+      values.push_back(PatternAt(table, key, column));
   }
   return values;
 }
 
 std::string SpotCheck(const TableLoad& table, std::span<const uint64_t> keys,
-                      std::span<const float> values, uint64_t salt) {
+                      std::span<const float> values, uint64_t salt, bool bf16) {
   // Optimizers step against the gradient.
   const float direction = std::holds_alternative<Add>(table.optimizer) ? 1 : -1;
   for (int i = 0; i < kRowsToCheck; ++i) {
@@ -65,10 +93,11 @@ std::string SpotCheck(const TableLoad& table, std::span<const uint64_t> keys,
     const uint64_t key = table.dim == 0 ? 0 : keys[row];
     const uint32_t width = std::max(table.dim, 1U);
     const std::span<const float> found = values.subspan(row * width, width);
-    const float multiple = found[0] * PatternAt(key, table.dim == 0 ? row : 0);
+    const float multiple = found[0] / PatternAt(table, key, table.dim == 0 ? row : 0);
     bool sound = multiple * direction >= 0;
     for (uint32_t column = 1; column < width; ++column) {
-      sound = sound && found[column] == multiple * PatternAt(key, column);
+      const float slack = IsReal(table, column) ? SlackAt(table, column, multiple, bf16) : 0;
+      sound = sound && std::abs(found[column] / PatternAt(table, key, column) - multiple) <= slack;
     }
     if (!sound) {
       return fmt::format("no set of pushes gives [{}] at {} of table {}", fmt::join(found, ", "),

@@ -74,5 +74,26 @@ TEST(Workload, ASpotCheckFindsAnotherKeysRow) {
               HasSubstr("at 5 of table ads"));
 }
 
+TEST(Workload, RealGradientsAreCheckedUpToRounding) {
+  const TableLoad table = {.name = "ads", .dim = 16, .real_gradients = true};
+  const std::vector<uint64_t> keys = {5};
+  const std::vector<float> gradient = GradientOf(table, keys);
+  EXPECT_NE(gradient[7], std::round(gradient[7]));
+  std::vector<float> sums(gradient.size());
+  for (int step = 0; step < 1000; ++step) {
+    std::ranges::transform(sums, gradient, sums.begin(), std::plus());
+  }
+  EXPECT_EQ(SpotCheck(table, keys, sums, 0), "");
+  sums[7] += gradient[7];
+  EXPECT_THAT(SpotCheck(table, keys, sums, 0), HasSubstr("at 5 of table ads"));
+}
+
+TEST(Workload, RowNumbersStayDistinctAndInRange) {
+  const Scenario scenario = LoadScenario("small", {"table.hashed_keys=false"});
+  const std::vector<uint64_t> keys = KeySet(scenario, 0, 0, 0);
+  EXPECT_EQ(std::set(keys.begin(), keys.end()).size(), keys.size());
+  EXPECT_LT(std::ranges::max(keys), scenario.tables[0].size);
+}
+
 }  // namespace
 }  // namespace paceline::bench
