@@ -11,7 +11,7 @@ constexpr size_t kMostWatched = 8;
 }  // namespace
 
 void PrimaryWatch::OnNewTerm(uint32_t shard, Peer peer) {
-  primaries_[shard] = {.peer = peer, .succeeds_silent = IsSilent(primaries_[shard])};
+  primaries_[shard] = {.peer = peer, .presumed_silent = IsSilent(primaries_[shard])};
 }
 
 void PrimaryWatch::OnAsked(uint32_t shard) {
@@ -22,11 +22,19 @@ void PrimaryWatch::OnAsked(uint32_t shard) {
 
 void PrimaryWatch::OnAnswer(uint32_t shard) {
   Primary& primary = primaries_[shard];
-  primary.succeeds_silent = false;
+  primary.presumed_silent = false;
   if (!primary.quiet_since) return;
   const Duration took = host_.Now() - *std::exchange(primary.quiet_since, std::nullopt);
   primary.usual = std::max(took, primary.usual / 2);
   if (took >= Slowness()) slowest_answer_ = {took, host_.Now()};
+}
+
+bool PrimaryWatch::OnHearsay(uint32_t shard) {
+  Primary& primary = primaries_[shard];
+  if (primary.quiet_since && host_.Now() - *primary.quiet_since >= timing::kWatchAfter / 2) {
+    primary.presumed_silent = true;
+  }
+  return primary.presumed_silent;
 }
 
 void PrimaryWatch::Tick() {
@@ -47,7 +55,7 @@ void PrimaryWatch::Tick() {
 
 bool PrimaryWatch::PingIsDue(uint32_t shard) const {
   const Primary& primary = primaries_[shard];
-  return (primary.quiet_since || primary.succeeds_silent) &&
+  return (primary.quiet_since || primary.presumed_silent) &&
          host_.Now() - primary.asked >= timing::kFirstProbe && host_.Backlog(primary.peer) == 0;
 }
 
@@ -57,7 +65,7 @@ Duration PrimaryWatch::Slowness() const {
 }
 
 bool PrimaryWatch::IsSilent(const Primary& primary) const {
-  if (primary.succeeds_silent) return true;
+  if (primary.presumed_silent) return true;
   if (!primary.quiet_since) return false;
   const Duration limit = std::max(timing::kPrimarySilence, 3 * std::max(primary.usual, Slowness()));
   return host_.Now() - *primary.quiet_since > limit;

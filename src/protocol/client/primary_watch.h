@@ -16,6 +16,8 @@ class PrimaryWatch {
   void OnNewTerm(uint32_t shard, Peer peer);
   void OnAsked(uint32_t shard);
   void OnAnswer(uint32_t shard);
+  // Another client on the same link finds it silent. True if it has let this one wait too.
+  bool OnHearsay(uint32_t shard);
   void Tick();
 
   bool Owes(uint32_t shard) const { return primaries_[shard].quiet_since.has_value(); }
@@ -27,7 +29,8 @@ class PrimaryWatch {
  private:
   struct Primary {
     Peer peer = 0;
-    bool succeeds_silent = false;  // It has not answered, and nor did the one before it.
+    // It has not answered, and nor did the one before it, or nor does it answer a neighbour.
+    bool presumed_silent = false;
     std::optional<Time> quiet_since;
     Time asked;
     Time moved;

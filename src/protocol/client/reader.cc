@@ -28,12 +28,18 @@ Reader::Reader(Host& host, const JobView& job)
 
 uint64_t Reader::Start(std::vector<Payload> queries, MemberId member, std::optional<Clock> clock,
                        Version at_least, Version pinned) {
+  pb::ReadRequest request;
+  request.set_seen_version(at_least);
+  request.set_member(member);
+  request.set_pinned(pinned);
+  if (clock) request.set_clock(*clock);
+  return Start(std::move(queries), std::move(request));
+}
+
+uint64_t Reader::Start(std::vector<Payload> queries, pb::ReadRequest request) {
   Read& read = reads_[++last_id_];
+  read.request = std::move(request);
   read.request.set_id(last_id_);
-  read.request.set_seen_version(at_least);
-  read.request.set_member(member);
-  read.request.set_pinned(pinned);
-  if (clock) read.request.set_clock(*clock);
   read.started = host_.Now();
   read.asks.resize(job_.shards);
   read.result.replies.resize(job_.shards);
@@ -49,8 +55,8 @@ uint64_t Reader::Start(std::vector<Payload> queries, MemberId member, std::optio
     if (!IsLarge(ask)) SendFirst(read, shard);
   }
   if (read.has_large) {
-    *read.request.mutable_priority() =
-        PriorityAt(job_.ledger, clock.value_or(job_.ledger.minimum()));
+    const Clock clock = read.request.has_clock() ? read.request.clock() : job_.ledger.minimum();
+    *read.request.mutable_priority() = PriorityAt(job_.ledger, clock);
     FillWindow();
   }
   return last_id_;

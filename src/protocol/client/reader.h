@@ -28,6 +28,7 @@ class Reader {
 
   uint64_t Start(std::vector<Payload> queries, MemberId member, std::optional<Clock> clock,
                  Version at_least, Version pinned = 0);
+  uint64_t Start(std::vector<Payload> queries, pb::ReadRequest request);
   std::optional<ReadResult> Take(uint64_t id);
   void Cancel(uint64_t id);
   // Where the answers should arrive. Of a shard's replicas, only the first to answer gets them.

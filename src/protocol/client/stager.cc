@@ -39,6 +39,7 @@ void Stager::Add(Key key, std::vector<Payload> slices, std::optional<pb::TableSp
       next != items_.end() && !IsGroup(key) && next->first.first == key.first) {
     item.priority.set_version(next->second.priority.version());
   }
+  if (IsGroup(key)) RankAfterOtherSums(item);
   item.parts.resize(job_.shards);
   for (uint32_t n = 0; n < slices.size(); ++n) {
     const uint32_t shard = NthShard(job_.session, job_.shards, n);
@@ -52,6 +53,15 @@ void Stager::Add(Key key, std::vector<Payload> slices, std::optional<pb::TableSp
     if (!IsLarge(part)) Send(item, shard, true);
   }
   if (item.has_large) FillWindow();
+}
+
+// A sum may hold the steps that follow those of an earlier one.
+void Stager::RankAfterOtherSums(Item& sum) const {
+  for (const auto& [key, earlier] : items_) {
+    if (!IsGroup(key) || key == sum.key || earlier.rank() < sum.rank()) continue;
+    sum.priority = earlier.priority;
+    sum.priority.set_version(earlier.priority.version() + 1);
+  }
 }
 
 void Stager::Remove(Key key) {
@@ -148,10 +158,23 @@ void Stager::SendPing(uint32_t shard) {
   host_.Send(primaries_[shard].peer, std::move(message));
 }
 
-void Stager::Ping() {
-  for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+bool Stager::AgreesOnSilence(std::span<const uint32_t> shards) {
+  bool agrees = shards.empty();
+  for (const uint32_t shard : shards) {
+    if (shard >= job_.shards) throw InvalidArgument("a steward names an unknown shard");
+    agrees = watch_.OnHearsay(shard) || agrees;
     if (!watch_.Owes(shard)) SendPing(shard);
   }
+  return agrees;
+}
+
+bool Stager::StagesEarlier(Key key) const {
+  return std::ranges::any_of(items_, [&](const auto& entry) {
+    const auto& [other, item] = entry;
+    if (item.unstaged == 0 || IsGroup(other) != IsGroup(key)) return false;
+    return IsGroup(key) ? item.rank() < items_.at(key).rank()
+                        : other.first == key.first && other < key;
+  });
 }
 
 bool Stager::OnReceipt(Peer from, const pb::Receipt& receipt) {
@@ -207,11 +230,7 @@ bool Stager::OnStaged(Item& item, Part& part) {
 
 // The coordinator may have heard of a step that is whole, unless an earlier one is not.
 void Stager::OnRecall(Item& item, uint32_t shard) {
-  const bool unheard_of = std::ranges::any_of(items_, [&](const auto& entry) {
-    const auto& [key, other] = entry;
-    const bool precedes = !IsGroup(key) && key.first == item.key.first && key < item.key;
-    return other.unstaged > 0 && (key == item.key || precedes);
-  });
+  const bool unheard_of = item.unstaged > 0 || StagesEarlier(item.key);
   Part& part = item.parts[shard];
   if (!unheard_of || part.slice.empty() || part.open()) return;
   SendRelease(primaries_[shard].peer, item.key);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "protocol/client/job_view.h"
@@ -43,8 +44,11 @@ class Stager {
   bool Uploading() const { return UnstagedShard() && SilentShards().empty(); }
   // Whether a primary has no memory left for a slice. Only a commit frees it.
   bool WaitsForMemory() const;
-  // Asks every primary for a sign of life.
-  void Ping();
+  // Whether one of the same worker's earlier steps is not staged yet, or for a sum an earlier sum.
+  bool StagesEarlier(Key key) const;
+  // Takes the shards that are silent to this host's steward, and asks them too. True unless they
+  // answer this client.
+  bool AgreesOnSilence(std::span<const uint32_t> shards);
 
  private:
   struct Part {
@@ -83,6 +87,7 @@ class Stager {
   };
 
   bool IsLarge(const Part& part) const { return part.bytes > job_.turn_free_bytes; }
+  void RankAfterOtherSums(Item& sum) const;
   void FillWindow();
   void Send(Item& item, uint32_t shard, bool with_slice);
   void SendRelease(Peer to, Key key);

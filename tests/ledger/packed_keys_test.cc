@@ -1,0 +1,88 @@
+#include "protocol/wire/packed_keys.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "base/hash.h"
+#include "model/read_plan.h"
+#include "model/slice.h"
+#include "model/slice_format.h"
+
+namespace paceline {
+namespace {
+
+constexpr size_t kKeys = 50'000;
+
+pb::TableSpec Spec(const std::string& name, uint32_t dim, uint64_t size = 0) {
+  pb::TableSpec spec;
+  spec.set_name(name);
+  spec.set_dim(dim);
+  spec.set_size(size);
+  return spec;
+}
+
+std::vector<uint64_t> Keys(const std::function<uint64_t(uint64_t)>& key_at) {
+  std::vector<uint64_t> keys;
+  for (uint64_t i = 0; i < kKeys; ++i) keys.push_back(key_at(i));
+  return keys;
+}
+
+// Returns the bytes that packing saves for each key.
+double SavedInRoundTrip(const Payload& slice, size_t keys) {
+  Message message{.payload = slice};
+  PackKeys(message);
+  const size_t saved = SizeOf(slice) - SizeOf(message.payload);
+  UnpackKeys(message);
+  const auto same = [](const Section& one, const Section& other) {
+    return one.header() == other.header() && std::ranges::equal(one.keys, other.keys) &&
+           std::ranges::equal(one.values, other.values);
+  };
+  EXPECT_TRUE(std::ranges::equal(DecodeSlice(message.payload), DecodeSlice(slice), same));
+  return static_cast<double>(saved) / static_cast<double>(keys);
+}
+
+void ExpectBytesAKey(const std::vector<uint64_t>& keys, double bytes) {
+  const pb::TableSpec narrow = Spec("narrow", 1);
+  const pb::TableSpec dense = Spec("dense", 0, 7);
+  const pb::TableSpec wide = Spec("wide", 33);
+  const auto values = std::make_shared<std::vector<float>>();
+  for (size_t i = 0; i < kKeys * wide.dim(); ++i) values->push_back(static_cast<float>(i));
+  const std::span<const float> all = *values;
+  const std::vector<TableRows> rows = {
+      {&narrow, keys, all.first(kKeys)}, {&dense, {}, all.first(7)}, {&wide, keys, all, values}};
+  EXPECT_NEAR(8 - SavedInRoundTrip(SplitIntoSlices(rows, 1)[0], 2 * kKeys), bytes, 0.01);
+  const std::vector<TableKeys> tables = {{&narrow, keys}, {&dense}, {&wide, keys}};
+  EXPECT_NEAR(8 - SavedInRoundTrip(ReadPlan(tables, 1).queries()[0], 2 * kKeys), bytes, 0.01);
+}
+
+TEST(PackedKeys, CostTheBytesInWhichTheyDiffer) {
+  ExpectBytesAKey(Keys([](uint64_t i) { return i * 7919 % 9'000'000; }), 3);
+  ExpectBytesAKey(Keys([](uint64_t i) { return ~(i * 7919 % 9'000'000) - (i % 26 << 56); }), 4);
+  ExpectBytesAKey(Keys(Mix), 8);
+}
+
+TEST(PackedKeys, OneLateOutlierIsKept) {
+  std::vector<uint64_t> keys = Keys([](uint64_t i) { return i; });
+  keys.back() = ~uint64_t{0};
+  const pb::TableSpec spec = Spec("rows", 1);
+  SavedInRoundTrip(ReadPlan(std::array{TableKeys{&spec, keys}}, 1).queries()[0], kKeys);
+}
+
+TEST(PackedKeys, MalformedOnesAreRefused) {
+  const std::vector<uint64_t> keys = Keys([](uint64_t i) { return i; });
+  const pb::TableSpec spec = Spec("rows", 1);
+  Message packed{.payload = ReadPlan(std::array{TableKeys{&spec, keys}}, 1).queries()[0]};
+  PackKeys(packed);
+  const uint32_t part = packed.envelope.packed_parts(0);
+  for (const size_t size : {size_t{3}, packed.payload[part].size() - 1}) {
+    Message cut = packed;
+    cut.payload[part] = cut.payload[part].Slice(0, size);
+    EXPECT_THROW(UnpackKeys(cut), InvalidArgument);
+  }
+  packed.envelope.set_packed_parts(0, packed.payload.size());
+  EXPECT_THROW(UnpackKeys(packed), InvalidArgument);
+}
+
+}  // namespace
+}  // namespace paceline
