@@ -32,6 +32,9 @@ typedef struct paceline_table paceline_table;
 typedef struct paceline_table_list paceline_table_list;
 typedef struct paceline_loader paceline_loader;
 typedef struct paceline_snapshot paceline_snapshot;
+typedef struct paceline_key_list paceline_key_list;
+typedef struct paceline_model paceline_model;
+typedef struct paceline_follower paceline_follower;
 typedef struct paceline_step paceline_step;
 typedef struct paceline_read paceline_read;
 typedef struct paceline_ticket paceline_ticket;
@@ -85,6 +88,7 @@ typedef struct {
   double clip;
   int64_t expire_after;
   paceline_rows initial;
+  uint32_t min_count;
 } paceline_table_options;
 
 typedef struct {
@@ -101,6 +105,8 @@ typedef struct {
   const paceline_option* optimizer_options;
   size_t optimizer_option_count;
   paceline_table_options options;
+  const uint64_t* shape;  // Of a dense table in exports.
+  size_t rank;            // 0 for none.
 } paceline_table_spec;
 
 typedef struct {
@@ -214,6 +220,30 @@ paceline_result paceline_snapshot_version(const paceline_snapshot* snapshot, uin
 paceline_result paceline_snapshot_read(const paceline_snapshot* snapshot,
                                        const paceline_rows* queries, size_t count, double timeout,
                                        paceline_read** read);
+paceline_result paceline_snapshot_keys(const paceline_snapshot* snapshot,
+                                       const paceline_table* table, double timeout,
+                                       paceline_key_list** keys);
+// `*keys` lasts as long as the list.
+paceline_result paceline_key_list_get(const paceline_key_list* list, const uint64_t** keys,
+                                      size_t* count);
+
+// These mirror serving.h.
+paceline_result paceline_load_export(const char* const* paths, size_t count,
+                                     paceline_model** model);
+paceline_result paceline_model_version(const paceline_model* model, uint64_t* version);
+paceline_result paceline_model_table(const paceline_model* model, const char* name,
+                                     paceline_table** table);
+paceline_result paceline_model_tables(const paceline_model* model, paceline_table_list** tables);
+paceline_result paceline_model_read(const paceline_model* model, const paceline_rows* queries,
+                                    size_t count, paceline_read** read);
+paceline_result paceline_model_keys(const paceline_model* model, const paceline_table* table,
+                                    paceline_key_list** keys);
+paceline_result paceline_follow(const char* job, const char* const* tables, size_t table_count,
+                                double interval, double timeout, paceline_follower** follower);
+paceline_result paceline_follower_latest(const paceline_follower* follower, paceline_model** model);
+paceline_result paceline_follower_wait(const paceline_follower* follower, double timeout,
+                                       paceline_model** model);
+paceline_result paceline_follower_staleness(const paceline_follower* follower, double* seconds);
 
 paceline_result paceline_table_shape(const paceline_table* table, uint32_t* dim, uint64_t* size);
 // `values` has room for `dim` floats for each key.

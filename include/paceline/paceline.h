@@ -255,6 +255,8 @@ class PACELINE_API Snapshot {
   uint64_t version() const;
   // Holds exactly that version. Throws SnapshotLost if no replica of some shard has it any more.
   Read read(const std::vector<Query>& queries, Timeout timeout = {}) const;
+  // The keys that have a row, sorted.
+  std::vector<uint64_t> keys(const Table& table, Timeout timeout = {}) const;
 
   struct State;
   explicit Snapshot(std::shared_ptr<const State> state) : state_(std::move(state)) {}

@@ -33,6 +33,7 @@ from paceline._options import (
 )
 from paceline._pass import Pass, fingerprint
 from paceline._read import Read
+from paceline._serving import Follower, Model, follow, load_export
 from paceline._step import Step, Ticket
 from paceline._table import Table
 from paceline._worker import Worker, connect
@@ -45,10 +46,12 @@ __all__ = [
     "AdamW",
     "Constant",
     "Error",
+    "Follower",
     "Initializer",
     "InvalidArgument",
     "Loop",
     "Mean",
+    "Model",
     "Normal",
     "Observer",
     "Optimizer",
@@ -76,7 +79,9 @@ __all__ = [
     "connect",
     "export",
     "fingerprint",
+    "follow",
     "initial_rows",
+    "load_export",
     "local_cluster",
     "observe",
     "restore",

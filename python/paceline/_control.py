@@ -90,9 +90,19 @@ def restore(path: JobPath, job: JobPath | None = None, *, timeout: float | None 
     return _run("restore", job, os.fspath(path), timeout=timeout)
 
 
-def export(path: JobPath, job: JobPath | None = None, *, timeout: float | None = None) -> Report:
-    """Writes one version of a running job's weights as safetensors."""
-    return _run("export", job, os.fspath(path), timeout=timeout)
+def export(
+    path: JobPath,
+    job: JobPath | None = None,
+    *,
+    since: JobPath | None = None,
+    timeout: float | None = None,
+) -> Report:
+    """Writes one version of a running job's weights as safetensors.
+
+    With `since`, it writes only what differs from that export or increment.
+    """
+    earlier = None if since is None else os.fspath(since)
+    return _run("export", job, os.fspath(path), since=earlier, timeout=timeout)
 
 
 def set_mode(

@@ -30,6 +30,8 @@ class TableInfo(Table):
     expire_after: int
     bf16: bool
     lr: float
+    min_count: int
+    shape: tuple[int, ...]
 
 
 def describe_table(
@@ -86,10 +88,7 @@ def load(
         raise
 
 
-def list_tables(
-    function: str, connection: _native.Handle, timeout: float | None
-) -> dict[str, TableInfo]:
-    tables = _native.Handle(function, connection.pointer, _convert.seconds(timeout))
+def list_tables(tables: _native.Handle) -> dict[str, TableInfo]:
     size, spec, lr = ctypes.c_size_t(), _native.TableSpec(), ctypes.c_double()
     _native.call("table_list_size", tables.pointer, ctypes.byref(size))
     infos = {}
@@ -144,4 +143,6 @@ def _info(spec: _native.TableSpec, lr: float) -> TableInfo:
         options.expire_after,
         options.bf16,
         lr,
+        options.min_count,
+        tuple(spec.shape[: spec.rank]),
     )

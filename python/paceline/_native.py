@@ -66,6 +66,7 @@ class TableOptions(ctypes.Structure):
         ("clip", c_double),
         ("expire_after", c_int64),
         ("initial", Rows),
+        ("min_count", c_uint32),
     )
 
 
@@ -82,6 +83,8 @@ class TableSpec(ctypes.Structure):
         ("optimizer_options", ctypes.POINTER(Option)),
         ("optimizer_option_count", c_size_t),
         ("options", TableOptions),
+        ("shape", ctypes.POINTER(c_uint64)),
+        ("rank", c_size_t),
     )
 
 
@@ -158,6 +161,18 @@ _PARAMETERS = {
     "observer_snapshot": (_P, c_bool, c_double, _P),
     "snapshot_version": (_P, _P),
     "snapshot_read": (_P, _P, c_size_t, c_double, _P),
+    "snapshot_keys": (_P, _P, c_double, _P),
+    "key_list_get": (_P, _P, _P),
+    "load_export": (_P, c_size_t, _P),
+    "model_version": (_P, _P),
+    "model_table": (_P, c_char_p, _P),
+    "model_tables": (_P, _P),
+    "model_read": (_P, _P, c_size_t, _P),
+    "model_keys": (_P, _P, _P),
+    "follow": (c_char_p, _P, c_size_t, c_double, c_double, _P),
+    "follower_latest": (_P, _P),
+    "follower_wait": (_P, c_double, _P),
+    "follower_staleness": (_P, _P),
     "initial_rows": (c_char_p, c_uint32, _P, _P, c_size_t, _P),
     "table_list_size": (_P, _P),
     "table_list_get": (_P, c_size_t, _P, _P),

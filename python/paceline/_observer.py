@@ -2,7 +2,10 @@
 
 import ctypes
 import os
-from typing import ClassVar, TypeVar
+from typing import Any, ClassVar, Generic, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
 
 from paceline import _convert, _native
 from paceline._declare import TableInfo, list_tables
@@ -10,26 +13,17 @@ from paceline._errors import Error
 from paceline._read import Read
 from paceline._table import Catalog, Queries, Request, Table
 
-_Self = TypeVar("_Self", bound="_Reader")
+_Held = TypeVar("_Held")
+_Self = TypeVar("_Self", bound="Closable[Any]")
 
 
-class _Reader:
+class Closable(Generic[_Held]):
+    """Lets go of something when it is closed. Calls that are under way keep it until they end."""
+
     _KIND: ClassVar[str]
 
-    def __init__(self, handle: _native.Handle, catalog: Catalog) -> None:
-        self._open: tuple[_native.Handle, Catalog] | None = handle, catalog
-
-    def table(self, name: str, *, timeout: float | None = None) -> Table:
-        """The table of this name. Raises ValueError if nobody has declared it."""
-        _, catalog = self._connection()
-        return catalog.find(name, timeout)
-
-    def read(self, queries: Queries, *, timeout: float | None = None) -> Read:
-        """Reads as Step.read does."""
-        source, catalog = self._connection()
-        request = Request.of_queries(catalog, queries, timeout)
-        arguments = source.pointer, *request.arguments, _convert.seconds(timeout)
-        return Read(_native.Handle(f"{self._KIND}_read", *arguments), request)
+    def __init__(self, held: _Held) -> None:
+        self._open: _Held | None = held
 
     def close(self) -> None:
         self._open = None
@@ -40,10 +34,33 @@ class _Reader:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _connection(self) -> tuple[_native.Handle, Catalog]:
-        if self._open is None:
+    def _held(self) -> _Held:
+        held = self._open
+        if held is None:
             raise Error(f"the {self._KIND} is closed")
-        return self._open
+        return held
+
+
+def keys_in(key_list: _native.Handle) -> NDArray[np.uint64]:
+    address, count = ctypes.c_void_p(), ctypes.c_size_t()
+    _native.call("key_list_get", key_list.pointer, ctypes.byref(address), ctypes.byref(count))
+    keys = np.empty(count.value, np.uint64)
+    ctypes.memmove(keys.ctypes.data, address, keys.nbytes)
+    return keys
+
+
+class _Reader(Closable[tuple[_native.Handle, Catalog]]):
+    def table(self, name: str, *, timeout: float | None = None) -> Table:
+        """The table of this name. Raises ValueError if nobody has declared it."""
+        _, catalog = self._held()
+        return catalog.find(name, timeout)
+
+    def read(self, queries: Queries, *, timeout: float | None = None) -> Read:
+        """Reads as Step.read does."""
+        source, catalog = self._held()
+        request = Request.of_queries(catalog, queries, timeout)
+        arguments = source.pointer, *request.arguments, _convert.seconds(timeout)
+        return Read(_native.Handle(f"{self._KIND}_read", *arguments), request)
 
 
 class Snapshot(_Reader):
@@ -52,10 +69,16 @@ class Snapshot(_Reader):
     _KIND = "snapshot"
 
     def __init__(self, handle: _native.Handle, catalog: Catalog) -> None:
-        super().__init__(handle, catalog)
+        super().__init__((handle, catalog))
         version = ctypes.c_uint64()
         _native.call("snapshot_version", handle.pointer, ctypes.byref(version))
         self.version = version.value
+
+    def keys(self, table: Table | str, *, timeout: float | None = None) -> NDArray[np.uint64]:
+        """The keys that have a row, sorted."""
+        snapshot, catalog = self._held()
+        arguments = catalog.addresses[catalog.find(table, timeout).name], _convert.seconds(timeout)
+        return keys_in(_native.Handle("snapshot_keys", snapshot.pointer, *arguments))
 
     def __repr__(self) -> str:
         return f"<Snapshot of version {self.version}>"
@@ -68,12 +91,14 @@ class Observer(_Reader):
 
     def __init__(self, job: str) -> None:
         handle = _native.Handle("observe", os.fsencode(job))
-        super().__init__(handle, Catalog("observer_table", handle))
+        super().__init__((handle, Catalog("observer_table", handle)))
 
     def tables(self, *, timeout: float | None = None) -> dict[str, TableInfo]:
         """Every table that is ready for use, by name."""
-        observer, _ = self._connection()
-        return list_tables("observer_tables", observer, timeout)
+        observer, _ = self._held()
+        return list_tables(
+            _native.Handle("observer_tables", observer.pointer, _convert.seconds(timeout))
+        )
 
     def snapshot(self, *, may_be_older: bool = False, timeout: float | None = None) -> Snapshot:
         """One version, which holds all that was acknowledged before the call.
@@ -81,7 +106,7 @@ class Observer(_Reader):
         A job keeps few versions at once. When they are all in use this raises ValueError, or with
         `may_be_older` shares the newest. A read raises SnapshotLost if the servers have lost it.
         """
-        observer, catalog = self._connection()
+        observer, catalog = self._held()
         options = bool(may_be_older), _convert.seconds(timeout)
         return Snapshot(_native.Handle("observer_snapshot", observer.pointer, *options), catalog)
 

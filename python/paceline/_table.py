@@ -49,15 +49,14 @@ class Catalog:
         if known is not None and (known is table or name is table):
             return known
         encoded = _convert.text("a table, if not a Table,", name)
-        known = known or self.add(
-            name,
-            _native.Handle(
-                self._look_up, self.connection.pointer, encoded, _convert.seconds(timeout)
-            ),
-        )
+        known = known or self.add(name, self._fetch(encoded, timeout))
         if isinstance(table, Table) and (table.dim, table.size) != (known.dim, known.size):
             raise InvalidArgument(f"this job has {known}, not {table}")
         return known
+
+    def _fetch(self, name: bytes, timeout: float | None) -> _native.Handle:
+        seconds = _convert.seconds(timeout)
+        return _native.Handle(self._look_up, self.connection.pointer, name, seconds)
 
     def rate(self, function: str, asker: _native.Handle, table: Table | str) -> float:
         lr = ctypes.c_double()

@@ -55,6 +55,7 @@ class Worker:
         reduce: Reduce = "sum",
         age_aware: bool = True,
         expire_after: int = 0,
+        min_count: int = 0,
         bf16: bool = False,
         timeout: float | None = None,
     ) -> Table:
@@ -64,12 +65,14 @@ class Worker:
         starting (keys, rows) of any size, or an iterator over such pieces. They count only in the
         declaration that creates the table, and the others wait until all are in.
         reduce="mean" divides a round's sum by a whole clock's examples. If `expire_after` is
-        positive, rows untouched for that many clocks are forgotten. `bf16` is lossy: workers'
-        pushes and reads cross the network with 8 bits of precision.
+        positive, rows untouched for that many clocks are forgotten. A key gets a row once
+        `min_count` steps have pushed to it, and earlier pushes to it are discarded. `bf16` is
+        lossy: workers' pushes and reads cross the network with 8 bits of precision.
         """
         spec = describe_table(name, optimizer, init, reduce, age_aware, bf16)
         spec.dim = _convert.count("dim", dim, bits=32)
         spec.options.expire_after = _convert.count("expire_after", expire_after, bits=63)
+        spec.options.min_count = _convert.count("min_count", min_count, bits=8)
         if isinstance(values, Iterator):
             return self._catalog.add(name, load(self._handle, spec, values, timeout))
         start = Arrays() if values is None else Arrays.of_update(name, spec.dim, values)
@@ -86,11 +89,17 @@ class Worker:
         reduce: Reduce = "sum",
         age_aware: bool = True,
         bf16: bool = False,
+        shape: Iterable[int] = (),
         timeout: float | None = None,
     ) -> Table:
-        """Declares an array of `size` floats. The options are those of sparse."""
+        """Declares an array of `size` floats. The options are those of sparse.
+
+        `shape` is the one that it has in exports. Reads stay flat.
+        """
         spec = describe_table(name, optimizer, init, reduce, age_aware, bf16)
         spec.size = _convert.count("size", size)
+        lengths = [_convert.count("each length of shape", length) for length in shape]
+        spec.shape, spec.rank = (ctypes.c_uint64 * len(lengths))(*lengths), len(lengths)
         start = Arrays() if values is None else Arrays.of_update(name, 0, values)
         return self._catalog.add(name, declare(self._handle, spec, start, timeout))
 
@@ -100,7 +109,9 @@ class Worker:
 
     def tables(self, *, timeout: float | None = None) -> dict[str, TableInfo]:
         """Every table that is ready for use, by name."""
-        return list_tables("worker_tables", self._handle, timeout)
+        return list_tables(
+            _native.Handle("worker_tables", self._handle.pointer, _convert.seconds(timeout))
+        )
 
     def lr(self, table: Table | str) -> float:
         """The table's learning rate at this worker's present or next step. See Step.lr."""

@@ -1,4 +1,4 @@
-// A checkpoint is a folder: a file of image pieces for each shard, and an index that holds the
+// A checkpoint is a folder: files of image pieces for each shard, and an index that holds the
 // ledger and each file's checksum.
 #pragma once
 
@@ -9,10 +9,9 @@
 #include <string>
 
 #include "checkpoint/checkpoint.pb.h"
+#include "checkpoint/shard_files.h"
 #include "checkpoint/writer.h"
-#include "model/slice_format.h"
 #include "protocol/wire/ids.h"
-#include "storage/piece_file.h"
 
 namespace paceline {
 
@@ -22,7 +21,9 @@ class Checkpoint {
   // Reads the index only.
   explicit Checkpoint(std::filesystem::path folder);
   static bool IsAt(const std::filesystem::path& folder);
-  // The id of the job that it was taken of. None if the index cannot be read.
+  // Both give none if the index cannot be read.
+  static std::optional<Checkpoint> TryOpen(const std::filesystem::path& folder);
+  // The id of the job that it was taken of.
   static std::optional<std::string> JobOf(const std::filesystem::path& folder);
 
   const std::filesystem::path& folder() const { return folder_; }
@@ -35,12 +36,12 @@ class Checkpoint {
   uint64_t id() const { return id_; }
   const Catalog& catalog() const { return catalog_; }
 
-  // Bytes on disk.
+  ShardFiles FilesOf(uint32_t shard) const;
+  // Bytes on disk, with those that it shares.
   uint64_t Size() const;
 
   // Visits all rows and their state, shard by shard. It may find damage after it has visited some.
-  using Visitor = std::function<void(const Section&)>;
-  void ForEachSection(const Visitor& visit, const Visitor& visit_archive = nullptr) const;
+  void ForEachSection(const VisitSection& visit, const VisitSection& visit_archive = nullptr) const;
   // Reads every byte.
   void Verify() const;
 
@@ -53,6 +54,5 @@ class Checkpoint {
 
 constexpr const char* kIndexName = "index";
 constexpr const char* kIndexKind = "checkpoint index";
-std::filesystem::path ShardFile(const std::filesystem::path& folder, uint32_t shard);
 
 }  // namespace paceline

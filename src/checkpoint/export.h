@@ -1,21 +1,23 @@
-// An export is one safetensors file of weights: `NAME` for a dense table, and `NAME.keys` with
-// `NAME.values` for a sparse one.
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "checkpoint/checkpoint.h"
 #include "checkpoint/job_access.h"
+#include "exports/export_writer.h"
 
 namespace paceline {
 
-struct Exported {
-  Version version = 0;
-  uint64_t weights = 0;
-};
+// With `since`, which is as for ExportChain::Complete, each writes an increment.
+using Since = std::vector<std::filesystem::path>;
 
-Exported ExportCheckpoint(const Checkpoint& checkpoint, const std::filesystem::path& file);
+Exported ExportCheckpoint(const Checkpoint& checkpoint, const std::filesystem::path& file,
+                          const Since& since = {});
 // Goes through a checkpoint beside the file, since the header must count the rows first.
-Exported ExportJob(const JobAccess& access, const std::filesystem::path& file);
+Exported ExportJob(const JobAccess& access, const std::filesystem::path& file,
+                   const Since& since = {});
+Exported ExportAgain(const ExportChain& chain, const std::filesystem::path& file,
+                     const Since& since = {});
 
 }  // namespace paceline

@@ -44,7 +44,10 @@ Checkpoint AddToSeries(const JobAccess& access, const fs::path& series, size_t k
         fmt::format("{} is a single checkpoint. Name a new folder", series.string()));
   }
   const std::vector<uint64_t> older = NumbersIn(series);
-  Checkpoint newest = TakeCheckpoint(access, PathOf(series, older.empty() ? 1 : older.back() + 1));
+  const uint64_t last = older.empty() ? 0 : older.back();
+  const std::optional<Checkpoint> earlier = Checkpoint::TryOpen(PathOf(series, last));
+  Checkpoint newest =
+      TakeCheckpoint(access, PathOf(series, last + 1), earlier ? &*earlier : nullptr);
   for (size_t i = 0; i + keep <= older.size(); ++i) {
     // Another job's may be all that is left of it, and what this one is about to be restored from.
     const fs::path path = PathOf(series, older[i]);

@@ -1,4 +1,5 @@
-// A series is a folder of numbered checkpoints, of which only the last few are kept.
+// A series is a folder of numbered checkpoints, of which only the last few are kept. Each shares
+// unchanged rows with the one before.
 #pragma once
 
 #include <filesystem>

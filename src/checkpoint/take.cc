@@ -8,6 +8,7 @@
 #include <list>
 #include <stop_token>
 
+#include "base/task_pool.h"
 #include "base/wall_clock.h"
 #include "client/operator.h"
 #include "job/job.h"
@@ -147,7 +148,7 @@ pb::CheckpointIndex PinAndCopy(Operator& job, const JobAccess& access,
   std::vector<ShardCopy> copies;
   for (const pb::Placement::Shard& replicas : placement.shards()) {
     const ShardIndex shard{static_cast<uint32_t>(copies.size()), job.shards()};
-    copies.emplace_back(job, replicas, version, out.OpenShard(shard));
+    copies.emplace_back(job, replicas, version, OpenShardFile(out.draft(), shard));
   }
   pb::CheckpointIndex index;
   index.set_job_id(LoadJob(access.path).credentials.job_id);
@@ -161,14 +162,32 @@ pb::CheckpointIndex PinAndCopy(Operator& job, const JobAccess& access,
   return index;
 }
 
+void ShareWith(const Checkpoint& earlier, const CheckpointWriter& out, pb::CheckpointIndex& index) {
+  const uint32_t shards = earlier.shards();
+  if (std::cmp_not_equal(shards, index.shard_checksums_size())) return;
+  for (uint32_t shard = 0; shard < shards; ++shard) index.add_shared();
+  TaskPool("share", kThreads - 1).ForEach(shards, [&](size_t shard) {
+    const auto at = static_cast<int>(shard);
+    ShardFiles files{
+        out.draft(), {static_cast<uint32_t>(shard), shards}, {index.shard_checksums(at)}};
+    ShareUnchanged(files, earlier.FilesOf(shard));
+    index.set_shard_checksums(at, files.checksums.front());
+    index.mutable_shared(at)->mutable_checksums()->Add(files.checksums.begin() + 1,
+                                                       files.checksums.end());
+  });
+}
+
 }  // namespace
 
-Checkpoint TakeCheckpoint(const JobAccess& access, const std::filesystem::path& folder) {
+Checkpoint TakeCheckpoint(const JobAccess& access, const std::filesystem::path& folder,
+                          const Checkpoint* earlier) {
   Operator job(access.path);
   CheckpointWriter out(folder);
   for (int attempt = 1;; ++attempt) {
     try {
-      return out.Finish(PinAndCopy(job, access, out));
+      pb::CheckpointIndex index = PinAndCopy(job, access, out);
+      if (earlier != nullptr) ShareWith(*earlier, out, index);
+      return out.Finish(index);
     } catch (const ImageLost& lost) {
       if (attempt == kAttempts) throw;
       spdlog::warn("starting the checkpoint again: {}", lost.what());

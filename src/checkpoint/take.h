@@ -9,6 +9,8 @@ namespace paceline {
 
 // Saves one version of a running job, which holds all that was acknowledged before the call.
 // Throws Unavailable if the job cannot commit in time, or no replica of a shard gives its part.
-Checkpoint TakeCheckpoint(const JobAccess& access, const std::filesystem::path& folder);
+// It shares what it can with `earlier`, but never depends on that one's folder.
+Checkpoint TakeCheckpoint(const JobAccess& access, const std::filesystem::path& folder,
+                          const Checkpoint* earlier = nullptr);
 
 }  // namespace paceline

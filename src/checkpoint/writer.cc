@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <regex>
 
 #include "checkpoint/checkpoint.h"
 #include "protocol/wire/message.h"
@@ -17,11 +16,6 @@ fs::path WholePath(const fs::path& folder) {
   if (folder.empty()) throw InvalidArgument("no folder was named for the checkpoint");
   const fs::path whole = fs::weakly_canonical(fs::absolute(folder));
   return whole.has_filename() ? whole : whole.parent_path();
-}
-
-bool IsShardFile(const fs::path& file) {
-  static const std::regex kName(R"(shard-\d{4}(\.partial)?)");
-  return std::regex_match(file.filename().string(), kName);
 }
 
 // The index's draft is made first and removed last, so it marks what a killed writer left.
@@ -70,14 +64,6 @@ CheckpointWriter::~CheckpointWriter() {
   RemoveShardFiles(draft_.path());
   index_.reset();
   if (!InPlace()) fs::remove(draft_.path(), ignored);
-}
-
-std::unique_ptr<PieceWriter> CheckpointWriter::OpenShard(ShardIndex shard) const {
-  return std::make_unique<PieceWriter>(
-      ShardFile(draft_.path(), shard.index),
-      FileHeader{.kind = "checkpoint shard",
-                 .owner = fmt::format("shard {} of {}", shard.index, shard.count),
-                 .version = kCheckpointFormat.version});
 }
 
 Checkpoint CheckpointWriter::Finish(const pb::CheckpointIndex& index) {

@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "checkpoint/checkpoint.pb.h"
-#include "model/sharding.h"
 #include "storage/piece_file.h"
 
 namespace paceline {
@@ -21,8 +20,8 @@ class CheckpointWriter {
   explicit CheckpointWriter(const std::filesystem::path& folder);
   ~CheckpointWriter();
 
-  // Starts the shard's file afresh. Different shards may be written at once.
-  std::unique_ptr<PieceWriter> OpenShard(ShardIndex shard) const;
+  // Where the shards' files go.
+  const std::filesystem::path& draft() const { return draft_.path(); }
   Checkpoint Finish(const pb::CheckpointIndex& index);
 
  private:

@@ -1,6 +1,5 @@
 #include <spdlog/spdlog.h>
 
-#include "checkpoint/export.h"
 #include "checkpoint/restore.h"
 #include "checkpoint/series.h"
 #include "checkpoint/take.h"
@@ -14,7 +13,6 @@ namespace {
 
 struct Options : ActionOptions {
   std::string path;
-  std::string from;
   std::optional<size_t> keep;
   double every = 0;
   bool at_exit = false;
@@ -27,15 +25,16 @@ constexpr size_t kKeptByDefault = 3;
 void Report(const Options& options, std::string_view verb, const Checkpoint& checkpoint) {
   const std::string path = checkpoint.folder();
   const pb::LedgerState& ledger = checkpoint.ledger();
+  const size_t tables = checkpoint.catalog().size();
   if (options.json) {
     return PrintJson({{"path", path},
                       {"version", ledger.version()},
                       {"clock", checkpoint.next_clock()},
-                      {"tables", ledger.tables_size()},
+                      {"tables", tables},
                       {"bytes", checkpoint.Size()}});
   }
   fmt::print("{} {}: version {}, clock {}, {} table{}, {:.1f} MB.\n", verb, path, ledger.version(),
-             checkpoint.next_clock(), ledger.tables_size(), ledger.tables_size() == 1 ? "" : "s",
+             checkpoint.next_clock(), tables, tables == 1 ? "" : "s",
              static_cast<double>(checkpoint.Size()) / 1e6);
 }
 
@@ -76,23 +75,6 @@ int Restore(const Options& options) {
   return 0;
 }
 
-int Export(const Options& options) {
-  if (options.from.empty() && options.job.empty()) {
-    throw InvalidArgument("name a running job with --job, or a checkpoint with --from");
-  }
-  const Exported exported = options.from.empty()
-                                ? ExportJob(options.access(), options.path)
-                                : ExportCheckpoint(OpenCheckpoint(options.from), options.path);
-  if (options.json) {
-    PrintJson(
-        {{"path", options.path}, {"version", exported.version}, {"weights", exported.weights}});
-  } else {
-    fmt::print("Wrote {}: {} weights at version {}.\n", options.path, exported.weights,
-               exported.version);
-  }
-  return 0;
-}
-
 const CliCommand kCheckpoint("checkpoint", "Save one version of a running job", [](CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("out", options->path,
@@ -114,16 +96,6 @@ const CliCommand kRestore("restore", "Load a checkpoint into an empty job", [](C
   app.add_option("in", options->path, "A checkpoint, or a series for its newest")->required();
   options->AddTo(app);
   return [options] { return Restore(*options); };
-});
-
-const CliCommand kExport("export", "Write the weights as safetensors", [](CLI::App& app) {
-  auto options = std::make_shared<Options>();
-  app.add_option("out", options->path, "The file to write")->required();
-  options->AddTo(app);
-  app.get_option("--job")->required(false);
-  app.add_option("--from", options->from, "Read this checkpoint, and not a running job")
-      ->type_name("PATH");
-  return [options] { return Export(*options); };
 });
 
 }  // namespace

@@ -68,8 +68,7 @@ std::vector<TableInfo> ListTables(Driver& driver, Deadline deadline) {
       tables.push_back({TableOf(spec), OptionsOf(spec), RateAt(*session.RecordOf(id), kLastClock)});
     }
   });
-  std::ranges::sort(tables, {},
-                    [](const TableInfo& info) { return std::string_view(info.table.name); });
+  SortByName(tables);
   return tables;
 }
 

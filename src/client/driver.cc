@@ -13,7 +13,6 @@
 namespace paceline {
 namespace {
 
-constexpr Duration kInterruptPeriod = 100ms;
 constexpr Duration kFirstComplaint = 20s;
 constexpr Duration kAskAgain = 1s;
 constexpr uint32_t kStewardDataThreads = 4;  // It carries a whole host's traffic.
@@ -22,13 +21,6 @@ constexpr std::chrono::years kForever{10};
 std::function<bool()>& InterruptCheck() {
   thread_local std::function<bool()> check;
   return check;
-}
-
-// The check may run a signal handler that itself waits, so it is off while it runs.
-bool IsInterrupted() {
-  std::function<bool()> check = std::exchange(InterruptCheck(), {});
-  const absl::Cleanup restore = [&] { InterruptCheck() = std::move(check); };
-  return check && check();
 }
 
 NetworkOptions OptionsFor(const Job& job, Role role, const WorkerOptions& options, Peer session) {
@@ -41,6 +33,13 @@ NetworkOptions OptionsFor(const Job& job, Role role, const WorkerOptions& option
 }
 
 }  // namespace
+
+// The check may run a signal handler that itself waits, so it is off while it runs.
+bool IsInterrupted() {
+  std::function<bool()> check = std::exchange(InterruptCheck(), {});
+  const absl::Cleanup restore = [&] { InterruptCheck() = std::move(check); };
+  return check && check();
+}
 
 void set_interrupt_check(std::function<bool()> check) { InterruptCheck() = std::move(check); }
 

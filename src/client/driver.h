@@ -25,6 +25,10 @@ struct Job;
 using Deadline = std::optional<Time>;
 Deadline DeadlineAfter(Timeout timeout);
 
+// Runs this thread's interrupt check, which every wait must do this often.
+bool IsInterrupted();
+constexpr Duration kInterruptPeriod = 100ms;
+
 // Runs a Session on the real network and clock, and lets callers block on it. It has two threads:
 // one for the coordinators and the tick, and one for the replicas. Every function is thread-safe.
 class Driver final : private NetworkHost<> {

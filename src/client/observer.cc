@@ -1,8 +1,9 @@
+#include <algorithm>
+
 #include "client/catalog.h"
-#include "client/driver.h"
+#include "client/observer_state.h"
 #include "client/read.h"
-#include "paceline/paceline.h"
-#include "protocol/ledger/pins.h"
+#include "client/row_listing.h"
 #include "protocol/ledger/schedule.h"
 
 namespace paceline {
@@ -26,48 +27,48 @@ int64_t PresentBound(Driver& driver) {
 
 }  // namespace
 
-struct Observer::State {
-  struct Renewal {
-    Time due = std::chrono::steady_clock::now() + kPinRenewalInterval;
-    uint64_t command = 0;  // Until it is answered.
-  };
+Observer::State::State(const std::string& job) : driver(job, Role::kWorker) {
+  driver.OnTick(std::bind_front(&State::RenewHolds, this));
+}
 
-  explicit State(const std::string& job) : driver(job, Role::kWorker) {
-    driver.OnTick(std::bind_front(&State::RenewHolds, this));
-  }
-  ~State() { driver.Stop(); }
-
-  // A hold that has lapsed shows in the next read.
-  void RenewHolds(Session& session) {
-    for (auto& [hold, renewal] : holds) {
-      if (renewal.command != 0) {
-        if (session.TakeOutcome(renewal.command)) renewal = {};
-      } else if (std::chrono::steady_clock::now() >= renewal.due) {
-        renewal.command = session.Submit(PinCommand(hold, /*release=*/false));
-      }
+// A hold that has lapsed shows in the next read.
+void Observer::State::RenewHolds(Session& session) {
+  for (auto& [hold, renewal] : holds) {
+    if (renewal.command != 0) {
+      if (session.TakeOutcome(renewal.command)) renewal = {};
+    } else if (std::chrono::steady_clock::now() >= renewal.due) {
+      renewal.command = session.Submit(PinCommand(hold, /*release=*/false));
     }
   }
+}
 
-  Driver driver;
-  std::map<uint64_t, Renewal> holds;  // On pinned versions. The driver's lock guards them.
-};
-
-struct Snapshot::State {
-  ~State() {
-    Driver& driver = observer->driver;
-    driver.With([&](Session&) { observer->holds.erase(hold); });
-    try {
-      driver.Run("to release a snapshot", PinCommand(hold, /*release=*/true),
-                 DeadlineAfter(driver.gave_up() ? 0s : kReleaseTimeout));
-    } catch (const Error&) {
-      return;
-    }
+Snapshot::State::~State() {
+  Driver& driver = observer->driver;
+  driver.With([&](Session&) { observer->holds.erase(hold); });
+  try {
+    driver.Run("to release a snapshot", PinCommand(hold, /*release=*/true),
+               DeadlineAfter(driver.gave_up() ? 0s : kReleaseTimeout));
+  } catch (const Error&) {
+    return;
   }
+}
 
-  std::shared_ptr<Observer::State> observer;
-  uint64_t hold = 0;
-  Version version = 0;
-};
+std::shared_ptr<const Snapshot::State> TakeSnapshot(std::shared_ptr<Observer::State> observer,
+                                                    const pb::PinRequest& request,
+                                                    Deadline deadline) {
+  pb::Command command;
+  *command.mutable_pin() = request;
+  // Made first, so that a hold which comes after the timeout is released too.
+  const auto snapshot = std::make_shared<Snapshot::State>();
+  snapshot->observer = std::move(observer);
+  Driver& driver = snapshot->observer->driver;
+  driver.With([&](Session& session) {
+    snapshot->hold = session.Submit(std::move(command));
+    snapshot->observer->holds[snapshot->hold];
+  });
+  snapshot->version = driver.AwaitOutcome("to take a snapshot", snapshot->hold, deadline).pinned();
+  return snapshot;
+}
 
 Observer observe(const std::string& job) {
   return Observer(std::make_shared<Observer::State>(job));
@@ -90,19 +91,9 @@ Read Observer::read(const std::vector<Query>& queries, Timeout timeout) {
 }
 
 Snapshot Observer::snapshot(const SnapshotOptions& options) {
-  const Deadline deadline = DeadlineAfter(options.timeout);
-  pb::Command command;
-  command.mutable_pin()->set_may_be_older(options.may_be_older);
-  // Made first, so that a hold which comes after the timeout is released too.
-  const auto snapshot = std::make_shared<Snapshot::State>();
-  snapshot->observer = state_;
-  state_->driver.With([&](Session& session) {
-    snapshot->hold = session.Submit(std::move(command));
-    state_->holds[snapshot->hold];
-  });
-  snapshot->version =
-      state_->driver.AwaitOutcome("to take a snapshot", snapshot->hold, deadline).pinned();
-  return Snapshot(snapshot);
+  pb::PinRequest request;
+  request.set_may_be_older(options.may_be_older);
+  return Snapshot(TakeSnapshot(state_, request, DeadlineAfter(options.timeout)));
 }
 
 uint64_t Snapshot::version() const { return state_->version; }
@@ -113,6 +104,20 @@ Read Snapshot::read(const std::vector<Query>& queries, Timeout timeout) const {
                                 PresentBound(driver), DeadlineAfter(timeout), state_->version);
   read.freshness.version = state_->version;  // Also if no shard was asked.
   return Read(std::make_shared<const Read::State>(std::move(read)));
+}
+
+std::vector<uint64_t> Snapshot::keys(const Table& table, Timeout timeout) const {
+  Driver& driver = state_->observer->driver;
+  const Deadline deadline = DeadlineAfter(timeout);
+  std::vector<uint64_t> keys;
+  for (RowListing listing(driver, QueryForKeys(SpecOf(driver, table)), state_->version);
+       !listing.done();) {
+    for (const std::optional<ListedRows>& page : listing.Next(deadline)) {
+      if (page) AppendKeys(*page, keys);
+    }
+  }
+  std::ranges::sort(keys);
+  return keys;
 }
 
 }  // namespace paceline

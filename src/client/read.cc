@@ -41,9 +41,15 @@ uint64_t Read::version() const { return state_->freshness.version; }
 int64_t Read::min_clock() const { return state_->freshness.minimum; }
 
 std::vector<TableKeys> Resolve(Driver& driver, const std::vector<Query>& queries) {
+  return Resolve(
+      queries, [&](const Table& table) -> auto& { return SpecOf(driver, table); });
+}
+
+std::vector<TableKeys> Resolve(const std::vector<Query>& queries,
+                               const std::function<const pb::TableSpec&(const Table&)>& spec_of) {
   std::vector<TableKeys> tables;
   for (const Query& query : queries) {
-    const pb::TableSpec& spec = SpecOf(driver, query.table);
+    const pb::TableSpec& spec = spec_of(query.table);
     if (std::ranges::count(tables, &spec, &TableKeys::spec) > 0) {
       throw InvalidArgument(fmt::format("the read names table '{}' twice", spec.name()));
     }
@@ -53,6 +59,23 @@ std::vector<TableKeys> Resolve(Driver& driver, const std::vector<Query>& queries
     tables.push_back({&spec, query.keys});
   }
   return tables;
+}
+
+ReadResult AwaitRead(Driver& driver, uint64_t id, Deadline deadline) {
+  ReadResult result;
+  driver.Await("for a read", deadline, [&](Session& session) {
+    std::optional<ReadResult> taken = session.TakeRead(id);
+    if (taken) result = std::move(*taken);
+    return taken.has_value();
+  });
+  return result;
+}
+
+void ThrowIfRefused(const ReadResult& result) {
+  for (const std::optional<pb::ReadReply>& reply : result.replies) {
+    if (reply && reply->lost()) throw SnapshotLost(reply->error());
+  }
+  if (!result.error.empty()) throw InvalidArgument(result.error);
 }
 
 PendingRead::PendingRead(Driver& driver, std::span<const TableKeys> tables,
@@ -68,17 +91,12 @@ PendingRead::~PendingRead() {
 }
 
 PendingRead::Answer PendingRead::Wait(Deadline deadline) {
-  driver_.Await("for a read", deadline, [&](Session& session) {
-    if (!id_) return true;
-    std::optional<ReadResult> result = session.TakeRead(*id_);
-    if (result) result_ = std::move(*result);
-    return result.has_value();
-  });
-  if (id_) driver_.EndRead(*std::exchange(id_, std::nullopt));
-  for (const std::optional<pb::ReadReply>& reply : result_.replies) {
-    if (reply && reply->lost()) throw SnapshotLost(reply->error());
+  if (id_) {
+    result_ = AwaitRead(driver_, *id_, deadline);
+    driver_.EndRead(*id_);
+    id_.reset();
   }
-  if (!result_.error.empty()) throw InvalidArgument(result_.error);
+  ThrowIfRefused(result_);
   return {plan_.Assemble(result_.answers), result_.replies};
 }
 

@@ -25,6 +25,11 @@ std::optional<int64_t> PublicBound(int64_t bound);
 
 // Throws InvalidArgument for an unknown table, or one that is named twice.
 std::vector<TableKeys> Resolve(Driver& driver, const std::vector<Query>& queries);
+std::vector<TableKeys> Resolve(const std::vector<Query>& queries,
+                               const std::function<const pb::TableSpec&(const Table&)>& spec_of);
+
+ReadResult AwaitRead(Driver& driver, uint64_t id, Deadline deadline);
+void ThrowIfRefused(const ReadResult& result);
 
 // A read on its way to the shards. Destroying it cancels it.
 class PendingRead {

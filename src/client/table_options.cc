@@ -1,5 +1,6 @@
 #include "client/table_options.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "model/optimizer.h"
@@ -143,6 +144,11 @@ TableOptions OptionsOf(const pb::TableSpec& spec) {
 
 Table TableOf(const pb::TableSpec& spec) {
   return {spec.name(), TableIdOf(spec.name()), spec.dim(), spec.size()};
+}
+
+void SortByName(std::vector<TableInfo>& tables) {
+  std::ranges::sort(tables, {},
+                    [](const TableInfo& info) { return std::string_view(info.table.name); });
 }
 
 }  // namespace paceline

@@ -13,4 +13,6 @@ pb::TableSpec MakeSpec(const Table& shape, const TableOptions& options);
 TableOptions OptionsOf(const pb::TableSpec& spec);
 Table TableOf(const pb::TableSpec& spec);
 
+void SortByName(std::vector<TableInfo>& tables);
+
 }  // namespace paceline

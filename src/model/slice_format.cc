@@ -216,4 +216,12 @@ Payload LayOutSlice(std::span<Draft> drafts) {
   return slice;
 }
 
+Payload CopyOf(const Section& section) {
+  Draft draft{section.header()};
+  Payload slice = LayOutSlice({&draft, 1});
+  std::ranges::copy(section.keys, draft.keys.begin());
+  std::ranges::copy(section.values, draft.values.begin());
+  return slice;
+}
+
 }  // namespace paceline

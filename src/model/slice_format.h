@@ -105,4 +105,7 @@ void AppendRows(SectionHeader header, std::span<const uint64_t> keys, const Byte
 // Allocates a slice, and points each draft at the keys and values that the caller must then fill.
 Payload LayOutSlice(std::span<Draft> drafts);
 
+// A slice of just this section.
+Payload CopyOf(const Section& section);
+
 }  // namespace paceline

@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "base/task_pool.h"
+#include "base/writer_first_mutex.h"
 #include "net/network_host.h"
 #include "protocol/replica/replica_host.h"
-#include "server/writer_first_mutex.h"
 
 namespace paceline {
 

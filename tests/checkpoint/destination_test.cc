@@ -61,7 +61,7 @@ TEST_F(Destination, ASecondCheckpointIsRefused) {
   for (const char* name : {"new", "empty"}) {
     {
       const CheckpointWriter first(scratch() / name);
-      first.OpenShard({0, 2})->Finish();
+      OpenShardFile(first.draft(), {0, 2})->Finish();
       ExpectRefusal({"checkpoint", scratch() / name}, "another process is writing");
     }
     EXPECT_EQ(TakeCheckpoint(AccessTo(job()), scratch() / name).next_clock(), 3);

@@ -95,7 +95,7 @@ TEST_F(LongJob, ACheckpointWhoseLedgerIsLargerThanAnyMessageIsRestored) {
   index.mutable_ledger()->set_last_member(kPods);
   ASSERT_GT(index.ByteSizeLong(), 64 << 20);
   CheckpointWriter writer(scratch() / "large");
-  index.set_shard_checksums(0, writer.OpenShard({})->Finish());
+  index.set_shard_checksums(0, OpenShardFile(writer.draft(), {})->Finish());
   RestoreCheckpoint(writer.Finish(index), AccessTo(job()));
 
   cluster().Kill(cluster().ActiveCoordinator());

@@ -64,7 +64,8 @@ TEST_F(TakeTest, StartsAgainIfItsSourceDiesHalfWay) {
       {"shard0-a", "shard0-b"}, {"shard0-b", "shard0-c"}, {"shard0-c", "shard0-a"}};
   const std::string source = next_seat.at(cluster().Primary(0));
 
-  auto taking = std::async(std::launch::async, TakeCheckpoint, AccessTo(job()), scratch() / "out");
+  auto taking =
+      std::async(std::launch::async, TakeCheckpoint, AccessTo(job()), scratch() / "out", nullptr);
   const auto has_begun = [file = scratch() / "out.partial" / "shard-0000.partial"] {
     std::error_code error;
     return file_size(file, error) > 0 && !error;

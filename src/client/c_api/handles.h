@@ -56,6 +56,9 @@ struct paceline_loader : paceline::c_api::HandleTo<paceline::TableLoader> {
 struct paceline_snapshot : paceline::c_api::HandleTo<paceline::Snapshot> {
   using HandleTo::HandleTo;
 };
+struct paceline_key_list : paceline::c_api::HandleTo<std::vector<uint64_t>> {
+  using HandleTo::HandleTo;
+};
 struct paceline_step : paceline::c_api::HandleTo<paceline::Step> {
   using HandleTo::HandleTo;
   std::vector<paceline_range> ranges;

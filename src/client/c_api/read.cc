@@ -57,3 +57,18 @@ paceline_result paceline_read_values(const paceline_read* read, const paceline_t
     *count = rows.size();
   });
 }
+
+paceline_result paceline_snapshot_keys(const paceline_snapshot* snapshot,
+                                       const paceline_table* table, double timeout,
+                                       paceline_key_list** keys) {
+  return Guard([&] {
+    *keys = new paceline_key_list(snapshot->object.keys(table->object, Seconds(timeout)));
+  });
+}
+
+paceline_result paceline_key_list_get(const paceline_key_list* list, const uint64_t** keys,
+                                      size_t* count) {
+  *keys = list->object.data();
+  *count = list->object.size();
+  return PACELINE_OK;
+}

@@ -25,7 +25,8 @@ paceline_table_options Describe(const pl::TableOptions& options) {
           .bf16 = options.bf16,
           .weight_decay = options.weight_decay,
           .clip = options.clip,
-          .expire_after = options.expire_after};
+          .expire_after = options.expire_after,
+          .min_count = options.min_count};
 }
 
 const pl::NamedOptimizer& OptimizerOf(const pl::TableInfo& info) {
@@ -70,7 +71,9 @@ paceline_result paceline_table_list_get(const paceline_table_list* tables, size_
              .optimizer = OptimizerOf(info).name.c_str(),
              .optimizer_options = tables->optimizer_options[index].data(),
              .optimizer_option_count = tables->optimizer_options[index].size(),
-             .options = Describe(info.options)};
+             .options = Describe(info.options),
+             .shape = info.options.shape.data(),
+             .rank = info.options.shape.size()};
     *lr = info.lr;
   });
 }

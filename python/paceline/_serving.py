@@ -1,0 +1,112 @@
+"""Weights in this process, for predictions. Any number of threads may use these at once."""
+
+import ctypes
+import os
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from paceline import _convert, _native
+from paceline._declare import TableInfo, list_tables
+from paceline._errors import InvalidArgument
+from paceline._observer import Closable, keys_in
+from paceline._read import Read
+from paceline._table import Catalog, Queries, Request, Table
+
+
+class _LocalCatalog(Catalog):
+    def _fetch(self, name: bytes, timeout: float | None) -> _native.Handle:
+        return _native.Handle(self._look_up, self.connection.pointer, name)
+
+
+class Model(Closable[Catalog]):
+    """One whole version of a job's weights. It never changes, and reading it needs no network."""
+
+    _KIND = "model"
+
+    def __init__(self, handle: _native.Handle) -> None:
+        super().__init__(_LocalCatalog("model_table", handle))
+        version = ctypes.c_uint64()
+        _native.call("model_version", handle.pointer, ctypes.byref(version))
+        self.version = version.value
+
+    def table(self, name: str) -> Table:
+        return self._held().find(name)
+
+    def tables(self) -> dict[str, TableInfo]:
+        return list_tables(_native.Handle("model_tables", self._held().connection.pointer))
+
+    def read(self, queries: Queries) -> Read:
+        """Reads as Step.read does. A key without a row gives its initial row, as in the job."""
+        catalog = self._held()
+        request = Request.of_queries(catalog, queries, None)
+        model = catalog.connection.pointer
+        return Read(_native.Handle("model_read", model, *request.arguments), request)
+
+    def keys(self, table: Table | str) -> NDArray[np.uint64]:
+        """The keys that have a row, sorted."""
+        catalog = self._held()
+        address = catalog.addresses[catalog.find(table).name]
+        return keys_in(_native.Handle("model_keys", catalog.connection.pointer, address))
+
+    def __repr__(self) -> str:
+        return f"<Model of version {self.version}>"
+
+
+class Follower(Closable[_native.Handle]):
+    """Keeps a copy of a running job's weights fresh, on a thread of its own."""
+
+    _KIND = "follower"
+
+    def latest(self) -> Model:
+        """The newest version that has arrived, also while the job is away.
+
+        Keep it for one request: as long as it lives, each row that changes is copied first.
+        """
+        follower = self._held()
+        return Model(_native.Handle("follower_latest", follower.pointer))
+
+    def wait(self, timeout: float | None = None) -> Model:
+        """A version that holds all that was acknowledged before the call."""
+        follower = self._held()
+        return Model(_native.Handle("follower_wait", follower.pointer, _convert.seconds(timeout)))
+
+    @property
+    def staleness(self) -> float:
+        """latest() holds all that was acknowledged this many seconds ago."""
+        follower, seconds = self._held(), ctypes.c_double()
+        _native.call("follower_staleness", follower.pointer, ctypes.byref(seconds))
+        return seconds.value
+
+
+def load_export(path: _convert.JobPath, *later: _convert.JobPath) -> Model:
+    """Loads a full export, and then its increments in order.
+
+    Raises ValueError if one is missing, out of order or damaged.
+    """
+    return Model(_native.Handle("load_export", *_texts(map(os.fsencode, (path, *later)))))
+
+
+def follow(
+    job: _convert.JobPath | None = None,
+    *,
+    tables: Iterable[str] | None = None,
+    interval: float = 0.25,
+    timeout: float | None = None,
+) -> Follower:
+    """Copies a job's weights, or only those of `tables`, and looks for news every `interval`.
+
+    It returns once the first version has arrived. Nobody waits for a follower.
+    """
+    names = [_convert.text("a table's name", name) for name in tables or ()]
+    if isinstance(tables, str) or (tables is not None and not names):
+        raise InvalidArgument("tables must be a list of names, or None for all")
+    times = _convert.seconds(interval), _convert.seconds(timeout)
+    path = os.fsencode(_convert.job_path(job))
+    return Follower(_native.Handle("follow", path, *_texts(names), *times))
+
+
+def _texts(texts: Iterable[bytes]) -> tuple[object, int]:
+    listed = list(texts)
+    return (ctypes.c_char_p * len(listed))(*listed), len(listed)

@@ -1,0 +1,95 @@
+#include "client/serving/local_copy.h"
+
+#include <algorithm>
+#include <mutex>
+#include <shared_mutex>
+
+#include "client/row_listing.h"
+
+namespace paceline {
+namespace {
+
+pb::TableSpec WithoutTraining(const pb::TableSpec& spec) {
+  pb::TableSpec bare;
+  bare.set_name(spec.name());
+  bare.set_dim(spec.dim());
+  bare.set_size(spec.size());
+  *bare.mutable_init() = spec.init();
+  bare.set_expire_after(spec.expire_after());
+  return bare;
+}
+
+}  // namespace
+
+LocalCopy::LocalCopy(uint32_t shards) {
+  for (uint32_t index = 0; index < shards; ++index) parts_.emplace_back(ShardIndex{index, shards});
+}
+
+void LocalCopy::Write(uint32_t shard, const ListedRows& rows, const Catalog& catalog) {
+  Part& part = parts_.at(shard);
+  const std::scoped_lock lock(part.mutex);
+  // Only a rollback turns the clock back, and then every table begins again.
+  if (rows.page.clock() < std::exchange(part.clock, rows.page.clock())) part.shard.Clear();
+  for (const TableId table : rows.page.begun()) {
+    part.shard.Drop(table);
+    part.shard.Declare(WithoutTraining(catalog.at(table)));
+    part.tables.insert(table);
+  }
+  part.shard.Assign(rows.slice);
+}
+
+Model LocalCopy::Publish(uint64_t version, int64_t clock, Catalog catalog) {
+  for (Part& part : parts_) {
+    const std::scoped_lock lock(part.mutex);
+    std::erase_if(part.tables, [&](TableId table) {
+      if (!catalog.contains(table)) part.shard.Drop(table);
+      return !catalog.contains(table);
+    });
+    part.shard.Apply({}, {.clock = part.clock});
+    part.shard.Pin(version);
+  }
+  const auto state = std::make_shared<const Model::State>(
+      Model::State{shared_from_this(), version, clock, std::move(catalog)});
+  published_[version] = state;
+  return Model(state);
+}
+
+void LocalCopy::FreeUnused() {
+  if (std::erase_if(published_, [](const auto& each) { return each.second.expired(); }) == 0)
+    return;
+  std::vector<uint64_t> held;
+  for (const auto& [version, state] : published_) held.push_back(version);
+  for (Part& part : parts_) {
+    const std::scoped_lock lock(part.mutex);
+    part.shard.UnpinAllBut(held);
+  }
+}
+
+std::vector<Bytes> LocalCopy::Read(std::span<const TableKeys> tables, uint64_t version) const {
+  const ReadPlan plan(tables, parts_.size());
+  std::vector<Payload> answers(parts_.size());
+  for (size_t i = 0; i < parts_.size(); ++i) {
+    if (plan.queries()[i].empty()) continue;
+    const std::shared_lock lock(parts_[i].mutex);
+    answers[i] = parts_[i].shard.Read(plan.queries()[i], version);
+  }
+  return plan.Assemble(answers);
+}
+
+std::vector<uint64_t> LocalCopy::Keys(const pb::TableSpec& table, uint64_t version) const {
+  std::vector<uint64_t> keys;
+  for (const Part& part : parts_) {
+    pb::ListQuery query = QueryForKeys(table);
+    for (bool more = true; more;) {
+      const std::shared_lock lock(part.mutex);
+      const ListedRows listed = part.shard.List(query, version);
+      AppendKeys(listed, keys);
+      more = listed.page.has_next();
+      *query.mutable_from() = listed.page.next();
+    }
+  }
+  std::ranges::sort(keys);
+  return keys;
+}
+
+}  // namespace paceline

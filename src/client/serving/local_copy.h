@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+#include <span>
+
+#include "base/writer_first_mutex.h"
+#include "model/read_plan.h"
+#include "model/shard.h"
+#include "paceline/serving.h"
+
+namespace paceline {
+
+// A job's weights in this process, in shards as on the servers. Readers see only versions that have
+// been published, so one thread can write the next one at leisure.
+class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
+ public:
+  explicit LocalCopy(uint32_t shards);
+
+  // Different shards may be written at once. `catalog` has the tables that the page begins.
+  void Write(uint32_t shard, const ListedRows& rows, const Catalog& catalog);
+  // Makes a version of what has been written, and drops the tables that are not in `catalog`.
+  Model Publish(uint64_t version, int64_t clock, Catalog catalog);
+  // Of the versions that nobody holds any more.
+  void FreeUnused();
+
+  std::vector<Bytes> Read(std::span<const TableKeys> tables, uint64_t version) const;
+  std::vector<uint64_t> Keys(const pb::TableSpec& table, uint64_t version) const;
+
+ private:
+  struct Part {
+    explicit Part(ShardIndex index) : shard(index, RunInTurn) {}
+
+    mutable WriterFirstMutex mutex;
+    Shard shard;
+    std::set<TableId> tables;
+    int64_t clock = 0;
+  };
+
+  std::deque<Part> parts_;
+  std::map<uint64_t, std::weak_ptr<const Model::State>> published_;
+};
+
+struct Model::State {
+  std::shared_ptr<const LocalCopy> copy;
+  uint64_t version = 0;
+  int64_t clock = 0;
+  Catalog catalog;
+};
+
+}  // namespace paceline

@@ -1,0 +1,75 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "client/read.h"
+#include "client/serving/local_copy.h"
+#include "client/table_options.h"
+#include "exports/export_chain.h"
+
+namespace paceline {
+namespace {
+
+const pb::TableSpec& Find(const Catalog& catalog, std::string_view name) {
+  const auto found = catalog.find(TableIdOf(name));
+  if (found == catalog.end()) {
+    throw InvalidArgument(fmt::format("unknown table '{}': this model has no such table", name));
+  }
+  return found->second;
+}
+
+const pb::TableSpec& Find(const Catalog& catalog, const Table& table) {
+  const pb::TableSpec& spec = Find(catalog, table.name);
+  if (spec.dim() != table.dim || spec.size() != table.size) {
+    throw InvalidArgument(
+        fmt::format("table '{}' has another shape in this model: {}", table.name, Describe(spec)));
+  }
+  return spec;
+}
+
+}  // namespace
+
+uint64_t Model::version() const { return state_->version; }
+
+Table Model::table(std::string_view name) const { return TableOf(Find(state_->catalog, name)); }
+
+std::vector<TableInfo> Model::tables() const {
+  std::vector<TableInfo> tables;
+  for (const auto& [id, spec] : state_->catalog) {
+    tables.push_back({TableOf(spec), OptionsOf(spec), spec.optimizer().lr()});
+  }
+  SortByName(tables);
+  return tables;
+}
+
+Read Model::read(const std::vector<Query>& queries) const {
+  const std::vector<TableKeys> tables = Resolve(
+      queries, [&](const Table& table) -> auto& { return Find(state_->catalog, table); });
+  std::vector<Bytes> values = state_->copy->Read(tables, state_->version);
+  const auto read = std::make_shared<Read::State>(
+      Read::State{.clock = state_->clock,
+                  .bound = kAsync,
+                  .freshness = {.version = state_->version, .minimum = state_->clock}});
+  for (size_t i = 0; i < tables.size(); ++i) {
+    read->values[TableIdOf(tables[i].spec->name())] = std::move(values[i]);
+  }
+  return Read(read);
+}
+
+std::vector<uint64_t> Model::keys(const Table& table) const {
+  return state_->copy->Keys(Find(state_->catalog, table), state_->version);
+}
+
+Model load_export(const std::vector<std::string>& paths) {
+  const ExportChain chain({paths.begin(), paths.end()});
+  const ExportHead& head = chain.head();
+  const auto copy = std::make_shared<LocalCopy>(1);
+  ListedRows start;
+  for (const auto& [id, spec] : head.catalog) start.page.add_begun(id);
+  copy->Write(0, start, head.catalog);
+  chain.ForEachSection(
+      [&](const Section& section) { copy->Write(0, {.slice = CopyOf(section)}, head.catalog); });
+  return copy->Publish(head.mark.version, head.clock, head.catalog);
+}
+
+}  // namespace paceline

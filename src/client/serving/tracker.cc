@@ -1,0 +1,89 @@
+#include "client/serving/tracker.h"
+
+#include <algorithm>
+
+#include "client/row_listing.h"
+#include "protocol/ledger/archive_rows.h"
+
+namespace paceline {
+namespace {
+
+constexpr uint32_t kMostWriters = 4;
+// For each answer. It is longer than any failover, since giving up wastes what has been fetched.
+constexpr Duration kPatience = 30s;
+
+}  // namespace
+
+Tracker::Tracker(const std::string& job, const std::vector<std::string>& tables)
+    : observer_(std::make_shared<Observer::State>(job)),
+      copy_(std::make_shared<LocalCopy>(observer_->driver.config().shards)),
+      writers_("follower", std::min(observer_->driver.config().shards, kMostWriters) - 1) {
+  for (const std::string& name : tables) wanted_.insert(TableIdOf(name));
+}
+
+Version Tracker::NeededVersion() {
+  observer_->driver.Barrier(DeadlineAfter(kPatience));
+  return observer_->driver.With(
+      [](const Session& session) { return session.view().tables_changed(); });
+}
+
+// A client knows only the latest tables. None if those are not the tables of that version.
+std::optional<Catalog> Tracker::CatalogAt(Version version) {
+  return observer_->driver.With([&](const Session& session) -> std::optional<Catalog> {
+    Catalog catalog;
+    for (const auto& [id, spec] : session.catalog()) {
+      if (id == ArchiveTable() || (!wanted_.empty() && !wanted_.contains(id))) continue;
+      const pb::TableRecord& record = *session.RecordOf(id);
+      if (record.loader() != 0) continue;
+      if (record.changed_version() > version) return std::nullopt;
+      catalog[id] = spec;
+    }
+    return catalog;
+  });
+}
+
+std::optional<Model> Tracker::Advance(Duration max_age) {
+  pb::PinRequest request;
+  request.set_max_age_millis(
+      std::chrono::duration_cast<std::chrono::milliseconds>(max_age).count());
+  auto snapshot = TakeSnapshot(observer_, request, DeadlineAfter(kPatience));
+  const Version version = snapshot->version;
+  std::optional<Catalog> catalog = CatalogAt(version);
+  if (!catalog || (held_ && version <= held_->version)) return std::nullopt;
+  Clock minimum = 0;
+  try {
+    minimum = Fetch(*catalog, version);
+  } catch (const SnapshotLost&) {
+    held_ = nullptr;
+    throw;
+  }
+  held_tables_.clear();
+  for (const auto& [id, spec] : *catalog) held_tables_.insert(id);
+  spent_ = std::exchange(held_, std::move(snapshot));
+  return copy_->Publish(version, minimum, *std::move(catalog));
+}
+
+void Tracker::Tidy() {
+  spent_ = nullptr;
+  copy_->FreeUnused();
+}
+
+Clock Tracker::Fetch(const Catalog& catalog, Version version) {
+  pb::ListQuery query;
+  if (held_) query.set_since(held_->version);
+  for (const auto& [id, spec] : catalog) {
+    pb::ListQuery::Table& table = *query.add_tables();
+    table.set_id(id);
+    table.set_whole(!held_tables_.contains(id));
+  }
+  RowListing listing(observer_->driver, std::move(query), version);
+  while (!listing.done()) {
+    const std::vector<std::optional<ListedRows>> pages = listing.Next(DeadlineAfter(kPatience));
+    writers_.ForEach(pages.size(), [&](size_t shard) {
+      if (const auto& page = pages[shard]) copy_->Write(shard, *page, catalog);
+    });
+  }
+  return listing.minimum();
+}
+
+}  // namespace paceline

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "base/task_pool.h"
+#include "client/observer_state.h"
+#include "client/serving/local_copy.h"
+
+namespace paceline {
+
+// Takes a local copy from one snapshot of a job to the next. It keeps the last one open, since that
+// is how the replicas know what has changed. One thread at a time may use it.
+class Tracker {
+ public:
+  // No `tables` means all.
+  Tracker(const std::string& job, const std::vector<std::string>& tables);
+
+  // The version that a copy needs, to hold all that has been acknowledged.
+  Version NeededVersion();
+  // Fetches a snapshot that is no older than this. None if it must be tried again. After an error
+  // it can be, too.
+  std::optional<Model> Advance(Duration max_age);
+  // Frees what is no longer needed, here and on the servers.
+  void Tidy();
+  void Log(std::string_view text) { observer_->driver.Log(text); }
+
+ private:
+  std::optional<Catalog> CatalogAt(Version version);
+  // Returns the minimum clock.
+  Clock Fetch(const Catalog& catalog, Version version);
+
+  std::shared_ptr<Observer::State> observer_;
+  std::set<TableId> wanted_;
+  std::shared_ptr<LocalCopy> copy_;
+  TaskPool writers_;
+  std::shared_ptr<const Snapshot::State> held_;  // Null if the next version must come whole.
+  std::shared_ptr<const Snapshot::State> spent_;
+  std::set<TableId> held_tables_;
+};
+
+}  // namespace paceline
