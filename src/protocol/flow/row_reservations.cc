@@ -66,7 +66,8 @@ bool RowReservations::IsBeingDeclared(std::optional<TableId> table) const {
 void RowReservations::Reserve(Claim claim) {
   // Every worker may bring a table's initial values, and only one declaration gets a round.
   const size_t most = IsBeingDeclared(claim.declares) ? 0 : MostGrowthFrom(claim.slice);
-  if (!claim.declares && Fits(most, claim.limit)) return Accept(claim, most);
+  // Upper bounds get half of the free room, or they alone would force the costly joint measure.
+  if (!claim.declares && Fits(own_bytes_ + 2 * most, claim.limit)) return Accept(claim, most);
   if (most == 0) return Accept(claim, 0);
   const Payload slice = claim.slice;
   served_.MeasureGrowth(slice, [this, claim = std::move(claim)](size_t growth) {
