@@ -111,6 +111,12 @@ void Network::Disconnect(Process& process, Peer peer) {
                 [&process, peer] { process.LoseConnection(peer); });
 }
 
+void Network::OnStopped(const Process& process) {
+  wires_.Drop(process);
+  // Its next life's messages must not pass for the rest of one that was cut short.
+  for (const auto& [peer, other] : processes_) other->OnSegment(process.peer(), 0, false);
+}
+
 void Network::Break(Process& process, Peer peer) {
   Process& other = *processes_.at(peer);
   wires_.Drop(process, other);

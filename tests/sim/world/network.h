@@ -37,7 +37,7 @@ class Network {
   size_t Backlog(const Process& from, Peer to) const;
   // What `from` sees of the messages that it sends.
   Progress Outgoing(const Process& from, Peer to) const;
-  void OnStopped(const Process& process) { wires_.Drop(process); }
+  void OnStopped(const Process& process);
   // Tells `process`, a little later, that its connection to `peer` broke.
   void Disconnect(Process& process, Peer peer);
   // Ends a connection, with what was queued on it.
