@@ -78,9 +78,10 @@ pb::Status Operator::AskCoordinators(const pb::StatusRequest& question, Timeout 
 }
 
 std::map<std::string, pb::Status> Operator::Survey(const std::vector<pb::Node>& nodes,
-                                                   Duration patience) {
+                                                   Duration patience,
+                                                   const pb::StatusRequest& question) {
   Message request;
-  request.envelope.mutable_status_request();
+  *request.envelope.mutable_status_request() = question;
   const Time start = std::chrono::steady_clock::now();
   const auto enough = [&](const Driver::Replies& replies) {
     const Duration waited = std::chrono::steady_clock::now() - start;

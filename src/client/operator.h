@@ -14,7 +14,8 @@ namespace paceline {
 
 class Driver;
 
-// A blocking connection to a job, with the operator's credentials. One thread at a time may use it.
+// A blocking connection to a job, with the operator's credentials. One thread at a time may use it,
+// but for Run.
 // At its timeout a call throws Unavailable, which names what it waits for.
 class Operator {
  public:
@@ -33,7 +34,8 @@ class Operator {
   // Also a status, which has a `move_refusal` if an active coordinator has judged the request.
   pb::Status RequestMove(const pb::MoveRequest& move, Timeout timeout);
   // The status of each of these nodes that answers in time, by name.
-  std::map<std::string, pb::Status> Survey(const std::vector<pb::Node>& nodes, Duration patience);
+  std::map<std::string, pb::Status> Survey(const std::vector<pb::Node>& nodes, Duration patience,
+                                           const pb::StatusRequest& question = {});
 
   // Asks one replica for a piece of an image, again after a loss. The reply holds an `image_piece`.
   Message FetchPiece(const pb::Node& replica, const pb::ImageRequest& request, Timeout timeout);

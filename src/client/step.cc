@@ -1,4 +1,5 @@
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -53,8 +54,12 @@ std::vector<Payload> Split(std::span<const TableRows> rows, Driver& driver) {
   // In a host group it is the sum that is rounded.
   if (driver.shared_memory() != nullptr) return slices;
   if (std::ranges::none_of(rows, &pb::TableSpec::bf16, &TableRows::spec)) return slices;
+  absl::flat_hash_set<TableId> narrow;
+  for (const TableRows& table : rows) {
+    if (table.spec->bf16()) narrow.insert(TableIdOf(table.spec->name()));
+  }
   for (Payload& slice : slices)
-    slice = NarrowSlice(slice, [&](TableId id) { return driver.FindTable(id)->bf16(); });
+    slice = NarrowSlice(slice, [&](TableId id) { return narrow.contains(id); });
   return slices;
 }
 

@@ -31,6 +31,7 @@ void StepReader::Fetch::Add(const pb::TableSpec* spec, std::vector<uint64_t> tab
 void StepReader::Prefetch(std::span<const TableKeys> tables, const OpenStep& step) {
   // In both cases the next step needs every update before it, so these rows would be wasted.
   if (step.bound == kLockstep || TrainsAlone(driver_, tables)) return;
+  FollowTables();
   std::list<Fetch> added(1);
   Fetch& fetch = added.front();
   fetch.request = {step.member, step.clock, /*prefetch=*/true};
@@ -43,7 +44,14 @@ void StepReader::Prefetch(std::span<const TableKeys> tables, const OpenStep& ste
 
 void StepReader::Forget() {
   prefetches_.clear();
-  cache_ = RowCache();
+  cache_.Clear();
+}
+
+// A table that was dropped may be back under the same name.
+void StepReader::FollowTables() {
+  const Version reshaped_at =
+      driver_.With([](const Session& session) { return session.view().reshaped_at(); });
+  if (std::exchange(reshaped_at_, reshaped_at) != reshaped_at) Forget();
 }
 
 void StepReader::NotePush(const OpenStep& step, std::span<const TableRows> updates) {
@@ -52,6 +60,7 @@ void StepReader::NotePush(const OpenStep& step, std::span<const TableRows> updat
 
 Read::State StepReader::Serve(std::span<const TableKeys> tables, const OpenStep& step, bool cached,
                               Deadline deadline) {
+  if (cached || !prefetches_.empty() || cache_.bytes() > 0) FollowTables();
   // Those that this step started are for the next one, and must not hold this one up.
   while (!prefetches_.empty() && prefetches_.front().request.clock < step.clock) {
     try {

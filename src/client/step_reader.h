@@ -24,7 +24,7 @@ class StepReader {
                           Deadline deadline);
   // `step` is the latest that the worker has begun.
   void Prefetch(std::span<const TableKeys> tables, const OpenStep& step);
-  // Gives up all that was fetched. No push may be pending.
+  // Gives up all that was fetched.
   void Forget();
   void NotePush(const OpenStep& step, std::span<const TableRows> updates);
 
@@ -39,12 +39,14 @@ class StepReader {
     void Add(const pb::TableSpec* spec, std::vector<uint64_t> table_keys);
   };
 
+  void FollowTables();
   PendingRead::Answer Finish(Fetch& fetch, bool keep, Deadline deadline);
   Read::State ReadThroughCache(std::span<const TableKeys> tables, const OpenStep& step, bool cached,
                                Deadline deadline);
 
   Driver& driver_;
   RowCache cache_;
+  Version reshaped_at_ = 0;
   std::list<Fetch> prefetches_;
 };
 

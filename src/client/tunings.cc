@@ -18,14 +18,14 @@ struct Setting {
   auto operator<=>(const Setting&) const = default;
 };
 
-using Settings = absl::flat_hash_map<const pb::TableSpec*, Setting>;
+using Settings = absl::flat_hash_map<std::string, Setting>;
 
 Settings SettingsOf(Driver& driver, const std::vector<Tuning>& tunings) {
   Settings settings;
   for (const Tuning& tuning : tunings) {
     const pb::TableSpec& spec = SpecOf(driver, tuning.table);
     CheckTuning(spec, tuning.lr_scale, tuning.momentum);
-    if (!settings.emplace(&spec, Setting{tuning.lr_scale, tuning.momentum}).second) {
+    if (!settings.emplace(spec.name(), Setting{tuning.lr_scale, tuning.momentum}).second) {
       throw InvalidArgument(fmt::format("the push has two tunings for table '{}'", spec.name()));
     }
   }
@@ -38,7 +38,7 @@ void ApplyTunings(Driver& driver, const PushOptions& options, std::span<TableRow
                   StepContents& step) {
   Settings settings = SettingsOf(driver, options.tunings);
   for (TableRows& table : rows) {
-    const Setting& setting = settings[table.spec];
+    const Setting& setting = settings[table.spec->name()];
     table.lr_scale = options.lr_scale * setting.lr_scale;
     CheckTuning(*table.spec, table.lr_scale, setting.momentum);
   }
@@ -49,7 +49,8 @@ void ApplyTunings(Driver& driver, const PushOptions& options, std::span<TableRow
     for (const TableRows& table : rows) {
       const uint32_t number = session.TableNumber(TableIdOf(table.spec->name()));
       AddTable(pushed, number);
-      if (settings[table.spec] != Setting{}) AddTable(groups[settings[table.spec]], number);
+      const Setting& setting = settings[table.spec->name()];
+      if (setting != Setting{}) AddTable(groups[setting], number);
     }
   });
   step.lr_scale = options.lr_scale;

@@ -16,11 +16,11 @@ class ArchiveLookup {
   ArchiveLookup(Reader& reader, uint32_t shards, ArchiveKey key, Version absent_at);
   ArchiveLookup(const ArchiveLookup&) = delete;
   ArchiveLookup& operator=(const ArchiveLookup&) = delete;
-  ~ArchiveLookup() { reader_.Cancel(read_); }
 
   // Call after replies, and now and then. True once it is done.
   bool Advance();
 
+  void Cancel() { reader_.Cancel(read_); }
   Version absent_at() const { return absent_at_; }
   // None if the archive has no record of that name.
   template <typename Record>

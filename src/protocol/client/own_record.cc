@@ -3,13 +3,27 @@
 #include "protocol/ledger/ledger.h"
 
 namespace paceline {
+namespace {
+
+pb::WorkerRecord Ended(pb::WorkerRecord record) {
+  if (HasGone(record)) return record;
+  record.set_state(pb::WorkerRecord::DEAD);
+  record.set_fate_unknown(true);
+  record.clear_pass();
+  record.clear_share();
+  return record;
+}
+
+}  // namespace
 
 bool OwnRecord::Complete(pb::LedgerView& view) {
   if (view.has_worker() || view.forgotten_since() == 0) {
+    if (lookup_) lookup_->Cancel();
     lookup_.reset();
     recollection_.reset();
     return true;
   }
+  rolled_back_ = view.rolled_back_at() > job_.ledger.rolled_back_at();
   if (!recollection_ || recollection_->absent_at() < view.forgotten_since()) {
     const pb::WorkerRecord& last = job_.ledger.worker();
     // Nobody else uses a default name, so the archive can only tell how this worker's last turn
@@ -36,14 +50,17 @@ bool OwnRecord::Advance() {
 }
 
 void OwnRecord::Recollect(Version absent_at, std::optional<pb::WorkerRecord> found) {
-  if (!found && job_.ledger.has_worker()) {
-    found = job_.ledger.worker();
-    if (!HasGone(*found)) {
-      found->set_state(pb::WorkerRecord::DEAD);
-      found->set_fate_unknown(true);
-      found->clear_pass();
-      found->clear_share();
-    }
+  const pb::WorkerRecord& last = job_.ledger.worker();
+  // After a rollback the archive is a checkpoint's. It knows the name's position, but not this
+  // worker's last turn.
+  const bool predates = found && last.session() == job_.session &&
+                        (found->session() == 0 || found->member() < last.member());
+  if (predates || (!found && job_.ledger.has_worker())) {
+    const pb::WorkerRecord position = found.value_or(rolled_back_ ? pb::WorkerRecord() : last);
+    found = Ended(last);
+    found->clear_cursor();
+    if (position.has_cursor()) found->set_cursor(position.cursor());
+    found->set_trained_below(position.trained_below());
   }
   pb::Recollection& recollection = recollection_.emplace();
   recollection.set_absent_at(absent_at);

@@ -29,6 +29,7 @@ class OwnRecord {
   bool default_name_;
   const JobView& job_;
   Reader& reader_;
+  bool rolled_back_ = false;  // Since the last whole view.
   std::optional<ArchiveLookup> lookup_;
   std::optional<pb::Recollection> recollection_;
 };

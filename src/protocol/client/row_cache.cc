@@ -98,6 +98,12 @@ void RowCache::NotePush(MemberId member, Clock clock, std::span<const TableRows>
   Shrink();
 }
 
+void RowCache::Clear() {
+  prefetched_.clear();
+  while (!batches_.empty()) EvictOldestBatch();
+  while (!own_steps_.empty()) ForgetOldestStep();
+}
+
 RowCache::Found RowCache::Find(const TableKeys& table, const Reader& reader, bool any_age) {
   const bool current = FollowMember(reader.member);
   while (!batches_.empty() && !MayServe(batches_.front(), reader)) EvictOldestBatch();

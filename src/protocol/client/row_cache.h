@@ -65,6 +65,8 @@ class RowCache {
               std::span<const std::optional<pb::ReadReply>> replies);
   // The worker must report every step that it pushes.
   void NotePush(MemberId member, Clock clock, std::span<const TableRows> updates);
+  // Gives up every row. Answers to earlier requests must not be inserted afterwards.
+  void Clear();
 
   // Whether rows of the table came from a prefetch since the last push.
   bool HasPrefetched(TableId table) const { return prefetched_.contains(table); }

@@ -205,6 +205,7 @@ void Session::Beat() {
 
 uint64_t Session::Submit(pb::Command command, std::vector<Payload> upload) {
   if (command.has_declare() && catalog().contains(TableIdOf(command.declare().name()))) {
+    command.set_known_table(!upload.empty());
     upload.clear();
   }
   const uint64_t sequence = commands_.Submit(std::move(command), std::move(upload));

@@ -215,6 +215,8 @@ void Sequencer::Complete(pb::Manifest& manifest) {
   manifest.set_parent(tip_.round());
   manifest.set_version(tip_.version() + 1);
   manifest.set_unix_millis(host_.UnixMillis());
+  manifest.set_reshaped_at(tip_.state().reshaped_at());
+  ThinCommands(tip_, manifest);
   for (const pb::Event& note : notebook_.pending()) *manifest.add_notes() = note;
   if (keeper_.record().seating().stamp() != tip_.state().seating().stamp()) {
     *manifest.mutable_seating() = keeper_.record().seating();
@@ -231,6 +233,7 @@ void Sequencer::Complete(pb::Manifest& manifest) {
   };
   if (std::ranges::any_of(manifest.commands(), adds_tables)) {
     manifest.set_free_bytes(capacity_.FreeBytes(tip_));
+    manifest.set_room_bytes(capacity_.RoomBytes());
   }
 }
 

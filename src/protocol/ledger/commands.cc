@@ -69,6 +69,7 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
   if (restoring() && !RunsDuringRestore(command)) Refuse(kHalfRestored);
   switch (command.action_case()) {
     case pb::Command::kDeclare:
+      if (command.known_table()) NumberOf(command.declare().name());  // It may be dropped.
       if (declare(command.declare())) take_upload();
       return;
     case pb::Command::kLoad:
@@ -140,8 +141,8 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
 
 void Ledger::NoteTablesChangedBy(const RoundEffect& effect) {
   const bool trained = effect.scale && effect.scale->share > 0;
-  const bool reshaped = state_.reshaped_at() == version();
-  if (trained || reshaped || !effect.declared.empty() || !effect.uploads.empty()) {
+  const Version described_at = std::max(state_.reshaped_at(), state_.catalog_version());
+  if (trained || described_at == version() || !effect.uploads.empty()) {
     NoteTablesChanged(*state_.mutable_pins(), version());
   }
 }

@@ -43,6 +43,11 @@ bool Intake::Add(Peer from, const pb::Stage& stage, Payload slice) {
   const auto first = staged_.lower_bound({key.first, std::numeric_limits<int64_t>::min()});
   const auto end = staged_.upper_bound({key.first, std::numeric_limits<int64_t>::max()});
   if (std::distance(first, end) >= 2 * kMaxWindow) return false;
+  try {
+    if (stage.seen_version() < reshaped_at_) CheckTables(stage, slice);
+  } catch (const InvalidArgument&) {
+    return false;
+  }
   const size_t bytes = SizeOf(slice);
   staged_bytes_ += bytes;
   pushed_bytes_ += bytes;
@@ -70,8 +75,17 @@ void Intake::Check(Sender from, const pb::Stage& stage, const Payload& slice) co
       (is_upload ? stage.source() : ledger_.FindLive(stage.source())->session()) != from.peer) {
     throw InvalidArgument("the slice names another client as its source");
   }
-  if (slice.empty()) return;
-  if (!is_upload) return CheckGradientShapes(slice, ledger_.catalog(), shard_);
+  if (!slice.empty()) CheckTables(stage, slice);
+}
+
+void Intake::CheckTables(const pb::Stage& stage, const Payload& slice) const {
+  if (stage.seen_version() < reshaped_at_ && !stage.has_declares()) {
+    for (const Section& section : DecodeSlice(slice)) {
+      if (!ledger_.ReplacedAfter(section.table, stage.seen_version())) continue;
+      throw InvalidArgument("one of its tables was dropped or rolled back while it was on its way");
+    }
+  }
+  if (!IsSession(stage.source())) return CheckGradientShapes(slice, ledger_.catalog(), shard_);
   if (!stage.has_declares()) return CheckUploadShapes(slice, ledger_.catalog(), shard_);
   CheckSpec(stage.declares());
   CheckUploadShapes(slice, {{TableIdOf(stage.declares().name()), stage.declares()}}, shard_);
@@ -129,14 +143,17 @@ bool Intake::Seal(pb::Manifest manifest, Bytes manifest_bytes, std::function<voi
   const bool has_steps = !manifest.steps().empty();
   std::ranges::sort(keys);
   if (has_steps && !std::ranges::includes(keys, summed_)) ForgetSum();
-  if (!std::ranges::all_of(keys, [&](Key key) { return staged_.contains(key); })) return false;
+  const auto is_usable = [&](Key key) {
+    return staged_.contains(key) && reshaped_at_ >= manifest.reshaped_at();
+  };
+  if (!std::ranges::all_of(keys, is_usable)) return false;
   std::vector<Payload> uploads;
   for (const pb::Command& command : manifest.commands()) {
     uploads.emplace_back();
     if (!command.has_upload() || !Touches(command.untouched(), shard_.index)) continue;
-    const auto staged = staged_.find({command.session(), command.sequence()});
-    if (staged == staged_.end()) return false;
-    uploads.back() = staged->second.slice;
+    const Key key{command.session(), command.sequence()};
+    if (!is_usable(key)) return false;
+    uploads.back() = staged_.at(key).slice;
   }
 
   if (has_steps) {
@@ -172,8 +189,11 @@ std::shared_ptr<const std::set<TableId>> Intake::Bf16Tables() {
 
 void Intake::DropSettled() {
   const Time expired = host_.Now() - timing::kUploadLifetime;
+  // The next round that names one of these is abandoned. Its sender then has it checked again.
+  const bool reshaped =
+      std::exchange(reshaped_at_, ledger_.state().reshaped_at()) != ledger_.state().reshaped_at();
   DropIf([&](Key key, const Staged& staged) {
-    return IsSettled(key) || IsBeaten(staged.declares) ||
+    return reshaped || IsSettled(key) || IsBeaten(staged.declares) ||
            (IsSession(key.first) && staged.since < expired);
   });
 }

@@ -38,7 +38,7 @@ class Intake {
   bool Holds(StagingKey key) const { return staged_.contains(key); }
   // Throws InvalidArgument. The ledger must be as new as the sender's, and the slice still needed.
   void Check(Sender from, const pb::Stage& stage, const Payload& slice) const;
-  // False if its source has too many here.
+  // False if its source has too many here, or it no longer passes the check.
   bool Add(Peer from, const pb::Stage& stage, Payload slice);
 
   void SumAhead(const pb::Instalment& instalment);
@@ -77,6 +77,7 @@ class Intake {
     uint64_t attempt = 0;  // The last that was answered.
   };
 
+  void CheckTables(const pb::Stage& stage, const Payload& slice) const;
   bool IsSettled(Key key) const;
   bool IsBeaten(std::optional<TableId> declares) const;
   void Sum(std::span<const Key> keys);
@@ -90,6 +91,7 @@ class Intake {
   const Ledger& ledger_;
   Listener listener_;
   std::map<Key, Staged> staged_;
+  Version reshaped_at_ = 0;  // All that is staged fits the tables of this version.
   size_t staged_bytes_ = 0;
   size_t pushed_bytes_ = 0;
   bool waits_for_link_ = false;

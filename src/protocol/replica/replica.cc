@@ -85,7 +85,8 @@ void Replica::OnMessage(Sender from, Message message) {
   if (message.envelope.has_image_request() && from.role != Role::kWorker) {
     return OnImageRequest(from, message.envelope.image_request());
   }
-  if (message.envelope.has_status_request()) return OnStatusRequest(from.peer);
+  if (message.envelope.has_status_request())
+    return OnStatusRequest(from.peer, message.envelope.status_request());
   if (from.role != Role::kNode) throw InvalidArgument("only a node may send this kind of message");
   OnNodeMessage(from.peer, std::move(message));
 }
@@ -288,6 +289,7 @@ void Replica::OnRebuildEnded(const ImageLoader* image, Peer source) {
 
 void Replica::Adopt(const ImageLoader& image) {
   ledger_ = Ledger(image.ledger());
+  intake_.DropSettled();
   archive_.Restart();
   served_.Replace(image.shard(), ledger_);
   Hold(tree_.Restart(ledger_.round(), ledger_.version()));

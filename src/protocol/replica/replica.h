@@ -79,7 +79,7 @@ class Replica {
   void WatchPeers();
   void OnPromiseRequest(Peer from, const pb::Promise& asked);
   void OnLedgerRequest(Peer from, RoundId round);
-  void OnStatusRequest(Peer from);
+  void OnStatusRequest(Peer from, const pb::StatusRequest& request);
   void MeetPeers();
   void Obey(uint64_t generation);
   bool IsStale(RoundId id) const;

@@ -121,16 +121,18 @@ void Replica::OnLedgerRequest(Peer from, RoundId round) {
 }
 
 // For an operator whose job has no active coordinator.
-void Replica::OnStatusRequest(Peer from) {
+void Replica::OnStatusRequest(Peer from, const pb::StatusRequest& request) {
   Message message;
   pb::Status& status = *message.envelope.mutable_status();
-  DescribeLedger(ledger_.state(), status);
   pb::Status::Replica& self = *status.add_replicas();
   *self.mutable_node() = config_.node;
   self.set_shard(config_.shard.index);
   self.set_reachable(true);
   self.set_caught_up(CaughtUp());
   self.set_applied_version(served_.summary().version);
+  if (request.table_sizes())
+    return served_.SendWithSizes(from, std::move(message), ledger_.catalog());
+  DescribeLedger(ledger_.state(), status);
   host_.Send(from, std::move(message));
 }
 

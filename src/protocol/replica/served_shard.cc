@@ -61,6 +61,12 @@ void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger
   const size_t bytes = SizeOf(round->parts);
   Change(ledger, bytes, [this, round = std::move(round), effect = std::move(effect)] {
     if (effect.scale) shard_->Apply(round->Delta(), *effect.scale);
+    if (effect.cleared) {
+      shard_->Clear();
+      shard_->Apply({}, {.clock = *effect.cleared});
+    }
+    if (effect.dropped) shard_->Drop(*effect.dropped);
+    if (effect.altered) shard_->Alter(*effect.altered);
     for (const pb::TableSpec& spec : effect.declared) shard_->Declare(spec);
     WriteArchive(effect.archived, index_, *shard_);
     for (const size_t command : effect.uploads) {
@@ -77,6 +83,7 @@ void ServedShard::Change(const Ledger& ledger, size_t bytes, std::function<void(
   const pb::LedgerState& state = ledger.state();
   Clocks clocks{state.version(), state.minimum(), state.progress(), state.schedule()};
   clocks.restoring = ledger.restoring();
+  clocks.replacing = ledger.replacing();
   clocks.next_clocks.reserve(ledger.live().size());
   for (const Ledger::Member member : ledger.live()) {
     clocks.next_clocks.emplace_back(member.id, ledger.record(member).next_clock());
@@ -136,6 +143,22 @@ void ServedShard::Read(Peer from, Message request) {
       [this, from, request = std::move(request)] { host_.Send(from, Answer(request)); }, nullptr);
 }
 
+void ServedShard::SendWithSizes(Peer to, Message message, const Catalog& catalog) {
+  for (const auto& [id, spec] : catalog)
+    message.envelope.mutable_status()->add_table_sizes()->set_table(id);
+  run_(
+      Lane::kRead,
+      [this, to, message = std::move(message)]() mutable {
+        for (pb::Status::TableSize& size :
+             *message.envelope.mutable_status()->mutable_table_sizes()) {
+          size.set_rows(shard_->RowsOf(size.table()));
+          size.set_bytes(shard_->BytesOf(size.table()));
+        }
+        host_.Send(to, std::move(message));
+      },
+      nullptr);
+}
+
 void ServedShard::MeasureGrowth(Payload slice, std::function<void(size_t)> done) {
   const auto bytes = std::make_shared<size_t>();
   run_(
@@ -149,6 +172,10 @@ Message ServedShard::Answer(const Message& request) const {
   pb::ReadReply& reply = *message.envelope.mutable_read_reply();
   reply.set_id(read.id());
   reply.set_shard(index_.index);
+  if (clocks_.replacing && read.pinned() == 0) {
+    reply.set_unavailable(true);
+    return message;
+  }
   try {
     const std::optional<pb::ListQuery> listing = DecodeListQuery(request.payload);
     if (listing && listing->since() != 0) DescribePin(listing->since(), reply);
@@ -158,7 +185,7 @@ Message ServedShard::Answer(const Message& request) const {
     } else {
       DescribePresent(read, reply);
     }
-    if (clocks_.restoring) throw InvalidArgument(kHalfRestored);
+    if (clocks_.restoring && !clocks_.replacing) throw InvalidArgument(kHalfRestored);
     message.payload = listing ? EncodeListedRows(shard_->List(*listing, read.pinned()))
                               : shard_->Read(request.payload, pinned);
     if (!pinned && read.member() != 0) {  // An observer reads exactly.

@@ -58,6 +58,8 @@ class ServedShard {
   void SetRoom(const pb::Room& room);
 
   void Read(Peer from, Message request);
+  // Adds each table's size to the message's status.
+  void SendWithSizes(Peer to, Message message, const Catalog& catalog);
   void MeasureGrowth(Payload slice, std::function<void(size_t)> done);
   void Refuse(Peer from, const pb::ReadRequest& request);
 
@@ -73,6 +75,7 @@ class ServedShard {
     Schedule schedule;
     std::vector<std::pair<MemberId, Clock>> next_clocks;
     bool restoring = false;
+    bool replacing = false;
     std::vector<pb::Pin> pins;  // Without their holds.
     Version tables_changed = 0;
     uint64_t ledger_digest = 0;

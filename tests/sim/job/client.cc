@@ -25,6 +25,7 @@ void Client::Run(std::function<void()> work, std::function<void()> done) {
 
 void Client::OnMessage(Sender from, Message message) {
   if (message.envelope.has_status()) return;  // Answers a move, outside the session.
+  if (message.envelope.has_image_piece()) return OnImagePiece(from.peer, message);
   if (session_->OnMessage(from, std::move(message))) Wake();
 }
 
@@ -36,13 +37,17 @@ void Client::OnTick() {
 void Client::Wake() {
   std::erase_if(commands_, [&](const auto& command) {
     const std::optional<pb::Outcome> outcome = session_->TakeOutcome(command.first);
-    if (outcome) job_.oracle.OnOutcome(peer(), command.second, *outcome);
-    return outcome.has_value();
+    if (!outcome) return false;
+    job_.oracle.OnOutcome(peer(), command.second, *outcome);
+    OnOutcome(*outcome);
+    return true;
   });
   Advance();
 }
 
-void Client::Submit(const pb::Command& command) { commands_[session_->Submit(command)] = command; }
+void Client::Submit(const pb::Command& command, std::vector<Payload> upload) {
+  commands_[session_->Submit(command, std::move(upload))] = command;
+}
 
 void Client::Declare(const pb::TableSpec& spec, bool upload) {
   pb::Command command;
@@ -62,13 +67,14 @@ Client::PendingRead Client::StartRead(std::vector<std::string> tables, std::opti
   for (const std::string& table : tables) keys.push_back(AllKeysOf(table, session_->catalog()));
   ReadPlan plan(keys, job_.plan.shards);
   const uint64_t id = session_->StartRead(plan.queries(), clock);
-  return {id, std::move(tables), std::move(plan), floor};
+  return {id, std::move(tables), std::move(plan), floor, session_->view().reshaped_at()};
 }
 
 std::optional<Client::Answer> Client::TakeRead(const PendingRead& read) {
   std::optional<ReadResult> result = session_->TakeRead(read.id);
   if (!result) return std::nullopt;
   Answer answer{.result = *std::move(result)};
+  if (!answer.result.error.empty()) return answer;
   const std::vector<Bytes> floats = read.plan.Assemble(answer.result.answers);
   for (size_t i = 0; i < floats.size(); ++i) {
     std::ranges::copy(floats[i].As<float>(), answer.values[read.tables[i]].begin());

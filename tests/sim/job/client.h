@@ -34,6 +34,7 @@ class Client : public Hosted<Host>, private StewardHost {
     std::vector<std::string> tables;
     ReadPlan plan;
     Version floor = 0;
+    Version reshaped_at = 0;
   };
   struct Answer {
     Rows values;
@@ -44,13 +45,16 @@ class Client : public Hosted<Host>, private StewardHost {
 
   // Called after every event, as a blocked call would look again.
   virtual void Advance() = 0;
+  virtual void OnOutcome(const pb::Outcome& /*outcome*/) {}
+  virtual void OnImagePiece(Peer /*from*/, const Message& /*message*/) {}
 
-  void Submit(const pb::Command& command);
+  void Submit(const pb::Command& command, std::vector<Payload> upload = {});
   // With random initial values, if `upload`.
   void Declare(const pb::TableSpec& spec, bool upload);
   bool commands_pending() const { return !commands_.empty(); }
 
   PendingRead StartRead(std::vector<std::string> tables, std::optional<Clock> clock, Version floor);
+  // The answer has no values if one of the tables is gone.
   std::optional<Answer> TakeRead(const PendingRead& read);
 
   const Surroundings& job_;

@@ -81,6 +81,20 @@ Worker& Cluster::StartWorker(const std::string& name, const Habits& habits) {
   return worker;
 }
 
+Restorer& Cluster::StartRestorer(const SavedJob& saved) {
+  Restorer& restorer =
+      restorers_.emplace_back(surroundings_, fmt::format("restorer{}", restorers_.size()), saved);
+  restorer.Start();
+  return restorer;
+}
+
+void Cluster::TakeCheckpoint() {
+  if (!checkpointer_) checkpointer_.emplace(surroundings_, checkpoints_).Start();
+  checkpointer_->Take();
+}
+
+bool Cluster::RestorerRuns() const { return std::ranges::any_of(restorers_, &Process::running); }
+
 std::vector<Process*> Cluster::Servers() {
   std::vector<Process*> servers;
   servers.reserve(coordinators_.size() + replicas_.size());

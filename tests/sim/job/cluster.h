@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "sim/job/checkpoints.h"
 #include "sim/job/operator.h"
 #include "sim/job/worker.h"
 #include "sim/oracle/server_oracle.h"
@@ -19,6 +20,9 @@ class Cluster {
 
   // A process under a name that may be in use already.
   Worker& StartWorker(const std::string& name, const Habits& habits);
+  // It may fail, and otherwise ends up in checkpoints().
+  void TakeCheckpoint();
+  Restorer& StartRestorer(const SavedJob& saved);
 
   // What every server has room for, if there is a limit.
   void SetRoom(std::optional<uint64_t> bytes);
@@ -35,6 +39,8 @@ class Cluster {
   std::deque<ReplicaProcess>& replicas() { return replicas_; }  // And spares.
   std::deque<Worker>& workers() { return workers_; }            // Those that have ended too.
   Operator& admin() { return admin_; }
+  const std::deque<SavedJob>& checkpoints() const { return checkpoints_; }
+  bool RestorerRuns() const;
   std::vector<Process*> Servers();
   std::vector<Worker*> RunningWorkers();
 
@@ -63,6 +69,9 @@ class Cluster {
   std::deque<ReplicaProcess> replicas_;
   std::deque<Worker> workers_;
   Operator admin_;
+  std::optional<Checkpointer> checkpointer_;
+  std::deque<SavedJob> checkpoints_;
+  std::deque<Restorer> restorers_;
 };
 
 }  // namespace paceline::sim

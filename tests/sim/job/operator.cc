@@ -34,6 +34,19 @@ void Operator::Checkpoint() {
   Submit(command);
 }
 
+void Operator::Drop(const std::string& table) {
+  pb::Command command;
+  command.set_drop(table);
+  Submit(command);
+}
+
+void Operator::SetExpiry(int64_t expire_after) {
+  pb::Command command;
+  command.mutable_alter()->set_name(kWeights);
+  command.mutable_alter()->set_expire_after(expire_after);
+  Submit(command);
+}
+
 void Operator::Vacate(const std::string& replica) {
   Message message;
   message.envelope.mutable_status_request()->mutable_move()->add_vacate(replica);

@@ -17,6 +17,9 @@ class Operator : public Client {
   void SetWindow(uint32_t window);
   void Evict(const std::string& worker);
   void Checkpoint();
+  void Drop(const std::string& table);
+  // Of kWeights.
+  void SetExpiry(int64_t expire_after);
   // Asks once for a spare to take the replica's seat.
   void Vacate(const std::string& replica);
   // A new one each time, with initial values.

@@ -39,13 +39,15 @@ void Worker::Advance() {
   SettleTickets();
   const Membership::State state = membership().state();
   const bool refused = !membership().refusal().empty();
-  Require(!refused || job_.plan.room_bytes > 0, "a good push of {} was refused: {}", name(),
-          membership().refusal());
+  Require(!refused || job_.plan.room_bytes > 0 || job_.history.ledger().state().reshaped_at() > 0,
+          "a good push of {} was refused: {}", name(), membership().refusal());
   if (state == Membership::State::kReplaced) world().Count("worker replaced under its name");
   if (state == Membership::State::kReplaced || state == Membership::State::kLeft) {
     Require(tickets_.empty(), "{} ended with a ticket pending", name());
     return Kill();
   }
+  const Version reshaped_at = session_->view().reshaped_at();
+  if (std::exchange(reshaped_at_, reshaped_at) != reshaped_at) cache_.Clear();
   while (TryPhase()) SettleTickets();
 }
 
@@ -68,7 +70,7 @@ void Worker::SettleTickets() {
 bool Worker::TryPhase() {
   switch (phase_) {
     case Phase::kConnecting:
-      if (membership().state() == Membership::State::kJoining) return false;
+      if (membership().member() == 0) return false;
       DeclareTables();
       phase_ = Phase::kDeclaring;
       return true;
@@ -77,7 +79,10 @@ bool Worker::TryPhase() {
       phase_ = Phase::kAtGate;
       return true;
     case Phase::kAtGate:
-      return !TakeBreak() && TryBegin();
+      if (KnownTables() == kTables) return !TakeBreak() && TryBegin();
+      membership().StopWaiting();
+      phase_ = Phase::kConnecting;
+      return true;
     case Phase::kAwaitingQuorum:
       if (!membership().TryReadTower()) return false;
       ReadAfresh();
@@ -111,6 +116,12 @@ void Worker::DeclareTables() {
   Declare(weights, /*upload=*/true);
   Declare(SparseSpec(kMarks), /*upload=*/false);
   Declare(DenseSpec(kStripes), /*upload=*/false);
+}
+
+std::vector<std::string> Worker::KnownTables() const {
+  std::vector<std::string> known = kTables;
+  std::erase_if(known, [&](const auto& name) { return !session_->RecordOf(TableIdOf(name)); });
+  return known;
 }
 
 void Worker::DrawBreak() {
@@ -149,7 +160,7 @@ void Worker::StayAway(Duration time) {
 bool Worker::TryBegin() {
   if (const uint64_t items = job_.plan.pass_items; items > 0) {
     if (membership().pass().Done()) {
-      job_.oracle.OnPassDone(PassName(), items);
+      job_.oracle.OnPassDone(PassName(), items, session_->view().version());
       world().Count("pass finished");
       ++passes_done_;
       if (!std::exchange(stepped_in_pass_, false)) ++passes_sat_out_;
@@ -187,6 +198,7 @@ void Worker::Read() {
 }
 
 void Worker::ReadAfresh() {
+  if (KnownTables() != kTables) return Compute(kMicroBatches);
   if (habits_.host_group != 0 && random().OneIn(2) && StartCopy()) return;
   read_ = StartRead(kTables, step_.clock, job_.oracle.FloorFor(peer()));
   phase_ = Phase::kReading;
@@ -217,10 +229,14 @@ bool Worker::ReadCache() {
 bool Worker::TryFinishRead() {
   const std::optional<Answer> answer = TakeRead(*read_);
   if (!answer) return false;
+  if (answer->values.empty() || KnownTables() != kTables) {
+    Compute(kMicroBatches);
+    return true;
+  }
   job_.oracle.OnStepRead(step_, answer->result);
   read_progress_ = FreshnessOf(answer->result.replies)->progress;
   for (const auto& [table, cells] : answer->values) {
-    if (habits_.cache_percent == 0) break;
+    if (habits_.cache_percent == 0 || read_->reshaped_at != reshaped_at_) break;
     cache_.Insert(AllKeysOf(table, session_->catalog()), cells, {step_.member, step_.clock},
                   answer->result.replies);
   }
@@ -275,6 +291,7 @@ void Worker::Push() {
   PushedStep pushed{.worker = worker_name_, .updates = RandomUpdates()};
   pushed.examples = pushed.updates.empty() ? 0 : random().Between(1, 4);
   pushed.cursor = fmt::format("{}:{}", name(), step_.clock);
+  pushed.seen_version = session_->view().version();
   TakeItems(pushed);
 
   const RowsToPush rows(pushed.updates, session_->catalog());
@@ -297,7 +314,7 @@ void Worker::Push() {
 // sum depends on its order, as a real one does.
 Rows Worker::RandomUpdates() {
   Rows updates;
-  for (const std::string& table : kTables) {
+  for (const std::string& table : KnownTables()) {
     if (random().Percent(habits_.sparse_percent)) continue;
     for (float& cell : updates[table]) {
       if (random().Percent(habits_.sparse_percent)) continue;

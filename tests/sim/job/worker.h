@@ -76,6 +76,7 @@ class Worker : public Client {
   void FindSteward();
   void SettleTickets();
   void DeclareTables();
+  std::vector<std::string> KnownTables() const;
   void DrawBreak();
   bool TakeBreak();
   void StayAway(Duration time);
@@ -112,6 +113,7 @@ class Worker : public Client {
   Version copy_floor_ = 0;
   std::optional<double> read_progress_;
   RowCache cache_;
+  Version reshaped_at_ = 0;
   std::deque<std::shared_ptr<const StepFate>> tickets_;
   uint64_t saved_ = 0;
   uint64_t dropped_ = 0;

@@ -37,8 +37,11 @@ void ClientOracle::OnOutcome(Peer session, const pb::Command& command, const pb:
   if (limited_ && command.has_declare() && !outcome.error().empty()) {
     return refused_tables_.push_back(command.declare().name());
   }
-  const bool may_fail = command.has_evict() || command.has_set_rate();
+  const bool may_fail = command.has_evict() || command.has_set_rate() || command.has_drop() ||
+                        command.has_alter() ||
+                        (command.has_restore() && history_.Overtaken(command.restore()));
   Require(outcome.error().empty() || may_fail, "a good command failed: {}", outcome.error());
+  if (command.has_restore() && !outcome.error().empty()) return;
   // A barrier takes no round, and nor does declaring a table again.
   if (command.has_declare()) {
     Require(history_.at(outcome.version()).model.Has(command.declare().name()),
@@ -51,9 +54,9 @@ void ClientOracle::OnOutcome(Peer session, const pb::Command& command, const pb:
   acknowledged_ = std::max(acknowledged_, outcome.version());
 }
 
-void ClientOracle::OnPassDone(const std::string& pass, uint64_t items) {
-  Require(history_.ItemsSaved(pass) == items, "{} ended with {} of its {} items saved", pass,
-          history_.ItemsSaved(pass), items);
+void ClientOracle::OnPassDone(const std::string& pass, uint64_t items, Version version) {
+  const size_t saved = history_.ItemsSaved(pass, version);
+  Require(saved == items, "{} ended with {} of its {} items saved", pass, saved, items);
 }
 
 void ClientOracle::OnRead(const Rows& values, const ReadResult& result, Version floor) {

@@ -18,7 +18,7 @@ class ClientOracle {
   void OnBegin(const OpenStep& step, const pb::LedgerView& view);
   void OnFate(Peer session, const StepFate& fate);
   void OnOutcome(Peer session, const pb::Command& command, const pb::Outcome& outcome);
-  void OnPassDone(const std::string& pass, uint64_t items);
+  void OnPassDone(const std::string& pass, uint64_t items, Version version);
 
   // Tables whose declarations were refused, which must never exist.
   const std::vector<std::string>& refused_tables() const { return refused_tables_; }

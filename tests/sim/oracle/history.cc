@@ -28,6 +28,9 @@ void History::Commit(const pb::Manifest& manifest) {
     highest_saved_ = std::max(highest_saved_, step.clock());
   }
   for (const pb::Command& command : manifest.commands()) RunCommand(command, state);
+  if (std::ranges::any_of(manifest.commands(), &pb::Command::has_checkpoint)) {
+    checkpoints_[latest()] = {bounds_.rbegin()->second, rates_};
+  }
   for (const pb::Event& note : manifest.notes()) {
     if (note.kind() == "handover") world_.Count("primary handed over");
   }
@@ -88,8 +91,13 @@ void History::SaveStep(const pb::Step& step, PushedStep& pushed, State& state) {
           clock);
   Require(step.bound() == BoundOf(clock), "P4: clock {} of {} has the wrong mode", clock, name);
   for (const uint64_t item : pushed.items) {
-    Require(items_saved_[pushed.pass].insert(item).second, "item {} of {} was trained twice", item,
-            pushed.pass);
+    std::vector<Version>& saves = items_saved_[pushed.pass][item];
+    Require(!IsTrained(saves, latest()), "item {} of {} was trained twice", item, pushed.pass);
+    saves.push_back(latest());
+  }
+  for (const auto& [table, cells] : pushed.updates) {
+    Require(pushed.seen_version >= dropped_at_[table] || cells == Cells{},
+            "clock {} of {} outlived table {}", clock, name, table);
   }
   pushed.saved_at = latest();
   pushed.fleet = step.fleet();
@@ -143,10 +151,48 @@ void History::RunCommand(const pb::Command& command, State& state) {
   } else if (command.has_set_rate() && state.model.Has(kWeights)) {
     Schedule(rates_, outcome.boundary(), command.set_rate().lr());
     world_.Count("rate changed");
+  } else if (command.has_drop() && outcome.error().empty()) {
+    world_.Count("table dropped");
+    state.model.Drop(command.drop());
+    dropped_at_[command.drop()] = latest();
+  } else if (command.has_alter() && outcome.error().empty()) {
+    world_.Count("expiry changed");
+    state.model.SetExpiry(command.alter().name(), command.alter().expire_after());
+  } else if (outcome.restore_began_at() == latest()) {
+    RollBack(command.restore().begin().version(), outcome.boundary(), state);
   } else if (command.has_declare()) {
     if (command.declare().name() == kWeights) rates_.emplace(0, command.declare().optimizer().lr());
     state.model.Declare(command.declare(), uploads_[id]);
   }
+}
+
+void History::RollBack(Version to, Clock boundary, State& state) {
+  world_.Count("rollback begun");
+  Require(state.next_clocks.empty(), "a member outlived a rollback");
+  rollbacks_[latest()] = to;
+  state.model = at(to).model;
+  Schedule(bounds_, boundary, checkpoints_.at(to).bound);
+  rates_ = checkpoints_.at(to).rates;
+}
+
+bool History::Overtaken(const pb::Command::Restore& restore) const {
+  return !restore.has_begin() &&
+         (restore.began_at() != rollbacks_.rbegin()->first || !ledger_.restoring());
+}
+
+bool History::Counts(Version saved_at, Version version) const {
+  const auto next = rollbacks_.upper_bound(version);
+  if (next == rollbacks_.begin() || saved_at > std::prev(next)->first) return saved_at <= version;
+  return Counts(saved_at, std::prev(next)->second);
+}
+
+bool History::IsTrained(const std::vector<Version>& saves, Version version) const {
+  return std::ranges::any_of(saves, [&](Version saved_at) { return Counts(saved_at, version); });
+}
+
+size_t History::ItemsSaved(const std::string& pass, Version version) {
+  return std::ranges::count_if(items_saved_[pass],
+                               [&](const auto& item) { return IsTrained(item.second, version); });
 }
 
 template <typename Value>
@@ -182,7 +228,7 @@ std::string History::CursorOf(const std::string& worker, Version version) const 
   const auto saved = saved_by_name_.find(worker);
   if (saved == saved_by_name_.end()) return "";
   for (const StepId& id : std::views::reverse(saved->second)) {
-    if (steps_.at(id).saved_at <= version) return steps_.at(id).cursor;
+    if (Counts(steps_.at(id).saved_at, version)) return steps_.at(id).cursor;
   }
   return "";
 }

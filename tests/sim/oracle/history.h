@@ -22,6 +22,7 @@ struct PushedStep {
   std::string cursor;
   std::string pass;
   std::vector<uint64_t> items;
+  Version seen_version = 0;
 
   Version saved_at = 0;
   uint32_t fleet = 0;  // That it was weighed in.
@@ -58,7 +59,9 @@ class History {
   PushedStep& step(StepId id) { return steps_.at(id); }
   int64_t BoundOf(Clock clock) const { return std::prev(bounds_.upper_bound(clock))->second; }
   std::string CursorOf(const std::string& worker, Version version) const;
-  size_t ItemsSaved(const std::string& pass) { return items_saved_[pass].size(); }
+  size_t ItemsSaved(const std::string& pass, Version version = UINT64_MAX);
+  // Whether another restorer has finished this one's rollback, or has begun another.
+  bool Overtaken(const pb::Command::Restore& restore) const;
   // 0 if the command has not run.
   Version VersionOfCommand(Peer session, uint64_t sequence) const;
   const Ledger& ledger() const { return ledger_; }
@@ -66,6 +69,15 @@ class History {
  private:
   using CommandId = std::pair<Peer, uint64_t>;
 
+  struct Checkpoint {
+    int64_t bound = 0;
+    std::map<Clock, double> rates;
+  };
+
+  // Whether a step that was saved then is in that version, and not yet to come or undone.
+  bool Counts(Version saved_at, Version version) const;
+  bool IsTrained(const std::vector<Version>& saves, Version version) const;
+  void RollBack(Version to, Clock boundary, State& state);
   void Park(MemberId member);
   void SaveSteps(const pb::Manifest& manifest, State& state);
   void SaveStep(const pb::Step& step, PushedStep& pushed, State& state);
@@ -82,7 +94,10 @@ class History {
   std::map<std::string, std::vector<StepId>> saved_by_name_;
   std::map<CommandId, Cells> uploads_;
   std::map<CommandId, Version> commands_;
-  std::map<std::string, std::set<uint64_t>> items_saved_;
+  std::map<std::string, std::map<uint64_t, std::vector<Version>>> items_saved_;
+  std::map<Version, Checkpoint> checkpoints_;
+  std::map<Version, Version> rollbacks_;  // When each began, and to which version it went.
+  std::map<std::string, Version> dropped_at_;
   std::map<Clock, int64_t> bounds_;
   std::map<Clock, double> rates_;  // Of kWeights.
   std::set<MemberId> parked_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace paceline::sim {
 
@@ -11,6 +12,11 @@ void ReferenceModel::Declare(const pb::TableSpec& spec, const Cells& initial) {
   table.expire_after = spec.expire_after();
   table.pushed_at.fill(now());
   tables_.emplace(spec.name(), table);
+}
+
+void ReferenceModel::SetExpiry(const std::string& name, int64_t expire_after) {
+  Table& table = tables_.at(name);
+  if (std::exchange(table.expire_after, expire_after) != expire_after) table.pushed_at.fill(now());
 }
 
 void ReferenceModel::Apply(const Rows& sum, double rate) {
@@ -55,6 +61,7 @@ double ReferenceModel::Value(const std::string& table, size_t cell) const {
 
 bool ReferenceModel::Matches(const std::string& table, size_t cell, float value) const {
   constexpr double kRounding = 1e-4;
+  if (!Has(table)) return false;
   const bool additive = tables_.at(table).optimizer == pb::Optimizer::ADD;
   return std::abs(value - Value(table, cell)) <= (additive ? 0 : kRounding);
 }

@@ -15,6 +15,8 @@ class ReferenceModel {
  public:
   // Does nothing if the table exists.
   void Declare(const pb::TableSpec& spec, const Cells& initial);
+  void Drop(const std::string& table) { tables_.erase(table); }
+  void SetExpiry(const std::string& name, int64_t expire_after);
   // One optimizer step on a round's sum. Only `kWeights` uses the rate.
   void Apply(const Rows& sum, double rate);
   // Call before Apply with the clocks of the round's steps that are not empty. Only they age rows.

@@ -64,6 +64,8 @@ void ServerOracle::OnReadReply(const Process& from, const pb::ReadReply& reply) 
   if (reply.queued()) return world_.Count("read queued");
   if (reply.unavailable()) return world_.Count("read turned away");
   if (reply.lost()) return world_.Count("snapshot lost");
+  if (reply.error().starts_with("unknown table") && history_.ledger().state().reshaped_at() > 0)
+    return;
   Require(reply.error().empty(), "{} refused a good read: {}", from.name(), reply.error());
   Require(reply.of_snapshot() || reply.version() >= replicas_.at(from.peer()).floor,
           "P7: {} served version {} before it had caught up", from.name(), reply.version());

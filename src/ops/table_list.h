@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "client/operator.h"
+
+namespace paceline {
+
+// Its size in one replica of every shard together.
+struct ListedTable {
+  pb::TableSpec spec;
+  uint64_t rows = 0;  // For a dense table, its floats.
+  uint64_t bytes = 0;
+};
+
+// By name, with all that was acknowledged before the call. Throws Unavailable at the timeout.
+std::vector<ListedTable> ListTablesWithSizes(Operator& job, Duration timeout);
+
+}  // namespace paceline

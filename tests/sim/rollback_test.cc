@@ -1,0 +1,184 @@
+// Taking a running job back to a checkpoint, and dropping its tables.
+#include "sim/story.h"
+
+namespace paceline::sim {
+namespace {
+
+// The oracles compare each value, cursor and item of a pass with the checkpoint's.
+class Rollback : public Story {
+ protected:
+  const SavedJob& SaveAndGoOn() {
+    const size_t before = job_->checkpoints().size();
+    job_->TakeCheckpoint();
+    Await("a checkpoint", [&] { return job_->checkpoints().size() > before; });
+    RunFor(1s);
+    return job_->checkpoints().back();
+  }
+
+  void RollBackTo(const SavedJob& saved) {
+    const Version before = version();
+    const Restorer& restorer = job_->StartRestorer(saved);
+    Await("the rollback", [&] { return !restorer.running(); });
+    EXPECT_GT(ledger().rolled_back_at(), before);
+    EXPECT_FALSE(ledger().replacing());
+  }
+
+  void AwaitForgotten(const std::string& name) {
+    Await(
+        "the ledger to forget", [&] { return !job_->history().ledger().FindWorker(name); }, 30s);
+  }
+};
+
+TEST_F(Rollback, WorkersGoOnFromTheCheckpointInEveryMode) {
+  plan_.pass_items = 10000;
+  plan_.expire_after = 3;
+  plan_.habits.cache_percent = 80;
+  plan_.habits.sparse_percent = 60;
+  Start(3);
+  for (const int64_t bound : {kLockstep, int64_t{3}, kAsync}) {
+    job_->admin().SetMode(bound);
+    RunFor(1s);
+    const SavedJob& saved = SaveAndGoOn();
+    job_->admin().SetMode(1);
+    job_->admin().SetRate(1.0 / 16);
+    RunFor(500ms);
+    const Clock minimum = ledger().minimum();
+    RollBackTo(saved);
+    EXPECT_GE(ledger().minimum(), minimum);
+    EXPECT_EQ(BoundAt(ledger().schedule(), ledger().minimum()), bound);
+    AwaitProgress();
+    Observe();
+  }
+  EXPECT_EQ(deaths(), 0);
+}
+
+TEST_F(Rollback, AReplicaThatWasAwayKeepsNothingThatWasUndone) {
+  Start(2);
+  const SavedJob& saved = SaveAndGoOn();
+  ReplicaProcess& away = job_->Backup(0, 1);
+  away.Kill();
+  RollBackTo(saved);
+  away.Start();
+  RunFor(2s);
+  job_->Primary(0).Kill();
+  AwaitProgress();
+  Observe();
+}
+
+TEST_F(Rollback, WorkersAndReadersWaitForOneThatDiedHalfWayAndAnotherCheckpointMayFollow) {
+  Start(2);
+  const SavedJob& first = SaveAndGoOn();
+  const SavedJob& second = SaveAndGoOn();
+  Restorer& doomed = job_->StartRestorer(second);
+  Await("its beginning", [&] { return ledger().replacing(); });
+  doomed.Kill();
+  job_->admin().Observe();
+  for (Process* server : job_->Servers()) server->CutPower();
+  for (Process* server : job_->Servers()) server->Start();
+  RunFor(5s);
+  EXPECT_FALSE(job_->admin().idle());
+  EXPECT_THAT(worker(0).session().WaitingFor(), testing::HasSubstr("run it again"));
+  EXPECT_TRUE(worker(0).session().view().worker().has_cursor());
+  RollBackTo(first);
+  AwaitProgress();
+  Observe();
+}
+
+TEST_F(Rollback, ARestorerThatWasOvertakenCannotFinishALaterTry) {
+  Start(1);
+  const SavedJob& first = SaveAndGoOn();
+  const SavedJob& second = SaveAndGoOn();
+  Restorer& slow = job_->StartRestorer(first);
+  job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
+    const auto& commands = message.envelope.client_beat().commands();
+    const bool finishes = &from == &slow && !commands.empty() && commands[0].restore().finish();
+    return finishes ? Network::Verdict::kDrop : Network::Verdict::kPass;
+  });
+  RunFor(1s);
+  RollBackTo(second);
+  Restorer& doomed = job_->StartRestorer(first);
+  Await("its beginning", [&] { return ledger().replacing(); });
+  doomed.Kill();
+  Deliver();
+  Await("the first to end", [&] { return !slow.running(); });
+  EXPECT_TRUE(ledger().replacing());
+}
+
+TEST_F(Rollback, ANameThatTheCheckpointHadForgottenGetsItsCursorBack) {
+  plan_.settings.set_departed_kept(0);
+  Start(2);
+  worker(1).Leave();
+  AwaitForgotten("w1");
+  const SavedJob& saved = SaveAndGoOn();
+  job_->StartWorker("w1", plan_.habits);
+  AwaitProgress();
+  RollBackTo(saved);
+  AwaitProgress();
+}
+
+TEST_F(Rollback, AWorkerThatWasForgottenBeforeItGoesOnAfterIt) {
+  plan_.settings.set_departed_kept(0);
+  Start(2);
+  const SavedJob& saved = SaveAndGoOn();
+  worker(1).Pause();
+  AwaitForgotten("w1");
+  RollBackTo(saved);
+  worker(1).Resume();
+  AwaitProgress();
+  EXPECT_TRUE(worker(1).running());
+}
+
+class Dropping : public Story {
+ protected:
+  // In lockstep, so the other worker's step stays staged.
+  void HoldOneStep() {
+    plan_.bound = kLockstep;
+    Start(2);
+    worker(1).HangFrom(0);
+    RunFor(500ms);
+    ASSERT_EQ(worker(0).pending(), 1);
+  }
+
+  void DropAndGoOn(const std::string& table) {
+    job_->admin().Drop(table);
+    Await("the drop", [&] { return job_->admin().idle(); });
+    RunFor(300ms);
+    worker(1).HangFrom(Worker::kNever);
+    AwaitProgress();
+    Observe();
+  }
+};
+
+TEST_F(Dropping, AStagedStepDoesNotReachTheNextTableOfTheName) {
+  HoldOneStep();
+  DropAndGoOn(kMarks);
+  EXPECT_EQ(worker(0).dropped(), 1);
+}
+
+TEST_F(Dropping, AStepThatLeavesTheTableAloneIsSaved) {
+  HoldOneStep();
+  job_->admin().DeclareTable();
+  Await("the table", [&] { return job_->admin().idle(); });
+  DropAndGoOn("table1");
+  EXPECT_EQ(worker(0).dropped() + worker(1).dropped(), 0);
+}
+
+TEST_F(Dropping, APrimaryThatHasNotHeardOfTheDropSumsNothing) {
+  HoldOneStep();
+  job_->admin().Drop(kMarks);
+  job_->network().set_filter([&](const Process&, const Process& to, const Message& message) {
+    const bool news = message.envelope.has_directive() && ledger().reshaped_at() > 0;
+    const bool to_primary = &to == &job_->Primary(0) || &to == &job_->Primary(1);
+    return news && to_primary ? Network::Verdict::kDrop : Network::Verdict::kPass;
+  });
+  Await("the drop", [&] { return ledger().reshaped_at() > 0; });
+  worker(1).Kill();
+  job_->admin().Evict("w1");
+  RunFor(200ms);
+  Deliver();
+  AwaitProgress();
+  Observe();
+}
+
+}  // namespace
+}  // namespace paceline::sim
