@@ -294,6 +294,9 @@ paceline_result paceline_read_describe(const paceline_read* read, paceline_read_
 // does.
 paceline_result paceline_read_values(const paceline_read* read, const paceline_table* table,
                                      float** values, size_t* count);
+// The same for the table of each of `queries`. `values` has room for `count` pointers.
+paceline_result paceline_read_all_values(const paceline_read* read, const paceline_rows* queries,
+                                         size_t count, float** values);
 
 // Gives a paceline_ticket_status.
 paceline_result paceline_ticket_state(const paceline_ticket* ticket, bool peek, int* status);

@@ -21,15 +21,12 @@ def mode_and_bound(bound: int) -> tuple[Mode, int | None]:
 
 
 def _arrays(read: _native.Handle, request: Request) -> dict[str, NDArray[np.float32]]:
-    # A model may have hundreds of tables, so all that can be is done before the loop.
-    address, count = ctypes.c_void_p(), ctypes.c_size_t()
-    pointer, answers = read.pointer, (ctypes.byref(address), ctypes.byref(count))
-    arrays = {}
-    for table, query in request.parts:
-        shape = (table.size,) if query.keys is None else (*query.keys.shape, table.dim)
-        _native.call("read_values", pointer, request.catalog.addresses[table.name], *answers)
-        arrays[table.name] = floats_at(read, address.value, shape)
-    return arrays
+    addresses = (ctypes.c_void_p * len(request.parts))()
+    _native.call("read_all_values", read.pointer, *request.arguments, addresses)
+    return {
+        table.name: floats_at(read, address, (*keys, table.dim) if table.dim else (table.size,))
+        for (table, keys), address in zip(request.parts, addresses, strict=True)
+    }
 
 
 class Read(Mapping[Table | str, NDArray[np.float32]]):

@@ -1,7 +1,7 @@
 """Tables, and the arrays that go to them."""
 
 import ctypes
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -10,10 +10,11 @@ from numpy.typing import ArrayLike, NDArray
 
 from paceline import _convert, _native
 from paceline._errors import InvalidArgument
+from paceline._packed import Packed
 
 # Keyed by Table or by name. A mapping's key type is invariant, so a union would suit no dict.
-Queries = Mapping[Any, ArrayLike | None]
-Updates = Mapping[Any, ArrayLike | tuple[ArrayLike, ArrayLike]]
+Queries = Mapping[Any, ArrayLike | None] | Packed
+Updates = Mapping[Any, ArrayLike | tuple[ArrayLike, ArrayLike]] | Packed
 
 
 @dataclass(frozen=True)
@@ -96,26 +97,36 @@ class Arrays:
             )
         return cls(keys, values)
 
+    def places(self) -> tuple[int, int, int, int]:
+        """The address and the size of the keys, and of the values."""
+        keys = (0, 0) if self.keys is None else (self.keys.ctypes.data, self.keys.size)
+        values = (0, 0) if self.values is None else (self.values.ctypes.data, self.values.size)
+        return *keys, *values
+
     def to_c(self, table: int | None = None) -> _native.Rows:
-        rows = _native.Rows(table)
-        if self.keys is not None:
-            rows.keys, rows.key_count = self.keys.ctypes.data, self.keys.size
-        if self.values is not None:
-            rows.values, rows.value_count = self.values.ctypes.data, self.values.size
-        return rows
+        return _native.Rows(table, *self.places())
 
 
 class Request:
-    """The tables and arrays of one read or push."""
+    """The tables and arrays of one read or push. It keeps alive what its C form points to."""
 
-    def __init__(self, catalog: Catalog, parts: Iterable[tuple[Table, Arrays]]) -> None:
-        self.catalog = catalog
-        self.parts = list(parts)
-        rows = [arrays.to_c(catalog.addresses[table.name]) for table, arrays in self.parts]
-        self.arguments = ((_native.Rows * len(rows))(*rows), len(rows))
+    def __init__(
+        self,
+        catalog: Catalog,
+        tables: list[Table],
+        key_shapes: list[tuple[int, ...]],
+        arrays: Sequence[Arrays | Packed],
+        places: ArrayLike,
+    ) -> None:
+        """`places` has for each table the fields of a paceline_rows but the first."""
+        self.catalog, self.parts = catalog, list(zip(tables, key_shapes, strict=True))
+        self._arrays, self._rows = arrays, np.empty((len(tables), 5), np.uintp)
+        self._rows[:, 0] = np.array([catalog.addresses[it.name] for it in tables], np.uintp)
+        self._rows[:, 1:] = np.reshape(places, (-1, 4))
+        self.arguments = self._rows.ctypes.data, len(tables)
 
     def values(self) -> list[NDArray[np.float32]]:
-        return [part.values for _, part in self.parts if part.values is not None]
+        return [each.values for each in self._arrays if each.values is not None]
 
     @classmethod
     def of_queries(cls, catalog: Catalog, queries: Queries, timeout: float | None) -> "Request":
@@ -134,12 +145,17 @@ class Request:
     def _of(
         cls,
         catalog: Catalog,
-        given: Mapping[Any, Any],
+        given: Mapping[Any, Any] | Packed,
         timeout: float | None,
         convert: Callable[[Table, Any], Arrays],
     ) -> "Request":
+        if isinstance(given, Packed):
+            tables = [catalog.find(table, timeout) for table in given.tables]
+            places = given.places([it.dim for it in tables], [it.size for it in tables])
+            return cls(catalog, tables, [(count,) for count in given.counts], [given], places)
         if not isinstance(given, Mapping):
             raise InvalidArgument(f"expected a dict keyed by table, not {type(given).__name__}")
         tables = [catalog.find(table, timeout) for table in given]
-        parts = zip(tables, given.values(), strict=True)
-        return cls(catalog, ((table, convert(table, part)) for table, part in parts))
+        arrays = list(map(convert, tables, given.values()))
+        shapes = [() if each.keys is None else each.keys.shape for each in arrays]
+        return cls(catalog, tables, shapes, arrays, [each.places() for each in arrays])

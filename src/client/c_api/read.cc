@@ -72,3 +72,12 @@ paceline_result paceline_key_list_get(const paceline_key_list* list, const uint6
   *count = list->object.size();
   return PACELINE_OK;
 }
+
+paceline_result paceline_read_all_values(const paceline_read* read, const paceline_rows* queries,
+                                         size_t count, float** values) {
+  return Guard([&] {
+    for (size_t i = 0; i < count; ++i) {
+      values[i] = read->object.writable(queries[i].table->object).data();
+    }
+  });
+}
