@@ -48,17 +48,20 @@ void Quorum::OnBeat(Client& client) {
 
 void Quorum::OnArrival(Client& client) {
   const Time now = host_.Now();
+  const Beat& beat = client.beat.worker();
   Client::Wave& wave = client.wave;
-  const bool is_timed = wave.started && wave.released + 1 == client.beat.worker().awaits_wave();
-  wave.lap = is_timed ? now - *wave.started : FromSeconds(client.beat.worker().step_seconds());
+  const bool is_timed = wave.started && wave.released + 1 == beat.awaits_wave();
+  wave.lap = is_timed ? now - *wave.started : FromSeconds(beat.step_seconds());
   wave.held = true;
   if (!has_followers_) Review();
   // One that has just missed the last wave can still make the next.
   const bool catches_up =
       is_timed && wave.number < wave_ && !closes_with_ && now - started_ < median_lap_ / 2;
   const bool lags = Lags(wave.lap, median_lap_) && clients_.tally().held + 1 < least_size_;
-  const bool has_company = ledger_.live().size() > 1;
-  if (!active() || (has_company && (catches_up || lags))) return Release(client);
+  // Otherwise it would need a round of its own.
+  const bool can_go_on = beat.wanted_clock() <= ledger_.state().horizon() &&
+                         beat.wait() == Beat::NOTHING && ledger_.live().size() > 1;
+  if (!active() || (can_go_on && (catches_up || lags))) return Release(client);
   if (clients_.tally().held == 0) held_since_ = now;
   clients_.Recount(client);
 }
