@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kMaxCommands = 2048;  // Fewer than the ledger remembers.
 constexpr int64_t kLeastStepsToShareRounds = 16;
+constexpr int64_t kLongestStretch = 3;  // Of the time between rounds.
 
 bool WantsStart(const Ledger& ledger, const ClientRoster& clients) {
   return !ledger.state().started() && ledger.state().enough_workers() &&
@@ -44,14 +45,24 @@ Duration RoundDelay(const pb::Settings& settings, Duration pace) {
                   FromSeconds(settings.max_round_delay()));
 }
 
+// Large sums that overlap are worth older reads, by up to half of what the bound allows.
+Duration SavingDelay(const pb::LedgerState& state, const RoundTimes& times) {
+  const int64_t bound = TightestBoundFrom(state.schedule(), state.minimum());
+  const int64_t stretch = bound == kAsync ? kLongestStretch : std::min(bound, kLongestStretch);
+  return std::min({times.worth_waiting, stretch * times.pace / state.settings().rounds_per_clock(),
+                   FromSeconds(state.settings().max_round_delay())});
+}
+
 // Each round sends two deltas over the links that the steps need, however few steps it holds.
-bool LinksNeedLongerRound(const Ledger& ledger, const Client::Tally& tally, Duration oldest_ready,
-                          Duration last_round) {
+bool LinksNeedLongerRound(const Ledger& ledger, const Client::Tally& tally,
+                          const RoundTimes& times) {
   const int64_t live = std::ssize(ledger.live());
+  if (2 * tally.transferring < live) return false;
+  // A round of a few steps cannot show how much a longer one would save.
   const int64_t rounds = ledger.state().settings().rounds_per_clock();
-  return 2 * tally.transferring >= live &&
-         tally.ready_steps * rounds < std::max(live, kLeastStepsToShareRounds) &&
-         oldest_ready < timing::kCommitsPerLongestRound * last_round;
+  const bool few = tally.ready_steps * rounds < std::max(live, kLeastStepsToShareRounds);
+  return times.oldest_ready < times.worth_waiting ||
+         (few && times.oldest_ready < timing::kCommitsPerLongestRound * times.last_round);
 }
 
 void AddDeparture(const ClientRoster& clients, const Client& client, MemberId member,
@@ -80,7 +91,7 @@ void AddRequests(const ClientRoster& clients, const Client& client, std::set<std
 }  // namespace
 
 bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, const Quorum& quorum,
-                Duration oldest_ready, Duration pace, Duration last_round) {
+                const RoundTimes& times) {
   const Client::Tally& tally = clients.tally();
   if (tally.other_business > 0 || WantsStart(ledger, clients)) return true;
   if (tally.ready_steps == 0) return false;
@@ -94,15 +105,15 @@ bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, const Quorum&
   if (tally.awaiting_commit > 0 || tally.awaiting_memory > 0) return true;
   // Any other round would age the tower that the wave is computing on.
   if (quorum.active() || tally.held > 0) {
-    return quorum.IsDue(oldest_ready) ||
+    return quorum.IsDue(times.oldest_ready) ||
            (tally.needs_gate > 0 && RoundWouldOpenGate(ledger.state(), tally));
   }
+  if (RoundWouldOpenGate(ledger.state(), tally)) return true;
+  if (times.oldest_ready < SavingDelay(ledger.state(), times)) return false;
   // A round that leaves the minimum where it is frees nobody, and the next has to wait for it.
   const bool full = tally.ready_steps >= live && tally.holding_minimum == 0;
-  return full ||
-         (oldest_ready >= RoundDelay(ledger.state().settings(), pace) &&
-          !LinksNeedLongerRound(ledger, tally, oldest_ready, last_round)) ||
-         RoundWouldOpenGate(ledger.state(), tally);
+  return full || (times.oldest_ready >= RoundDelay(ledger.state().settings(), times.pace) &&
+                  !LinksNeedLongerRound(ledger, tally, times));
 }
 
 pb::Manifest DraftManifest(const Ledger& ledger, ClientRoster& clients) {

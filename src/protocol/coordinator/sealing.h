@@ -6,10 +6,15 @@
 
 namespace paceline {
 
-// `oldest_ready` is how long steps have been ready, and `pace` the fleet's step, or 0.
-// `last_round` is how long the last round with steps took to commit.
+struct RoundTimes {
+  Duration oldest_ready{};   // For how long steps have been ready.
+  Duration pace{};           // The fleet's step, or 0.
+  Duration last_round{};     // How long the last round with steps took to commit.
+  Duration worth_waiting{};  // For the bytes that a longer round saves.
+};
+
 bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, const Quorum& quorum,
-                Duration oldest_ready, Duration pace, Duration last_round);
+                const RoundTimes& times);
 
 // Everything that the ledger can take next, without the round's identity.
 pb::Manifest DraftManifest(const Ledger& ledger, ClientRoster& clients);

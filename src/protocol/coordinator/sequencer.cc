@@ -29,6 +29,7 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       notebook_(host),
       capacity_(roster, notebook_),
       director_(host, roster, keeper, capacity_, notebook_, inheritance),
+      savings_(roster, director_.primaries()),
       planner_(host, roster, keeper, notebook_),
       clients_(host, tip_),
       watch_(host, tip_, clients_, roster, director_.primaries()),
@@ -126,8 +127,11 @@ void Sequencer::SealIfDue() {
   if (shortest_round > kShortestPacedRound && host_.Now() - sealed_at_ < shortest_round) return;
   // An inherited round is committed only by committing a round of this generation on top of it.
   if (!has_committed_ || !notebook_.pending().empty() || director_.NewcomerReady() ||
-      RoundIsDue(tip_, clients_, quorum_, ready_since_ ? host_.Now() - *ready_since_ : 0s,
-                 FromSeconds(watch_.pace_seconds()), last_round_)) {
+      RoundIsDue(tip_, clients_, quorum_,
+                 {.oldest_ready = ready_since_ ? host_.Now() - *ready_since_ : 0s,
+                  .pace = FromSeconds(watch_.pace_seconds()),
+                  .last_round = last_round_,
+                  .worth_waiting = savings_.WorthWaiting()})) {
     Seal();
   }
 }
@@ -161,6 +165,7 @@ bool Sequencer::MayCommitAheadOfRecord() const {
 // A replica that has yet to apply the round holds a read of it until it has.
 void Sequencer::Commit(const pb::Manifest& manifest) {
   if (!manifest.steps().empty()) last_round_ = host_.Now() - sealed_at_;
+  savings_.OnCommit(manifest);
   freshness_.OnCommit(tip_, manifest);
   tip_.Apply(manifest);
   notebook_.OnCommit(manifest);

@@ -8,6 +8,7 @@
 #include "protocol/coordinator/freshness_gauge.h"
 #include "protocol/coordinator/manifest_trial.h"
 #include "protocol/coordinator/quorum.h"
+#include "protocol/coordinator/round_savings.h"
 #include "protocol/coordinator/seat_planner.h"
 #include "protocol/coordinator/shard_director.h"
 #include "protocol/coordinator/worker_watch.h"
@@ -72,6 +73,7 @@ class Sequencer {
   Notebook notebook_;
   CapacityWatch capacity_;
   ShardDirector director_;
+  RoundSavings savings_;
   SeatPlanner planner_;
   ClientRoster clients_;
   WorkerWatch watch_;
