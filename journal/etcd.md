@@ -60,3 +60,21 @@ revision, because no value compares equal to it.
 Loopback is open to every user of a machine. Unix sockets in a private folder would do for a local
 cluster, but production needs TLS anyway, and one path is tested better than two. So `up` makes an
 authority for etcd alone. It cannot be the job's: etcd would accept a worker's certificate.
+
+## gRPC after all, and 3.5
+
+On etcd 3.5 with client certificates, each request through the gateway logs a warning: 1.2 GB a day from an idle job. Our own etcd
+had its log level raised, but an operator's may be shared.
+
+| option | verdict |
+|---|---|
+| Tell operators to raise the level | Hides their other warnings, and is no fix |
+| Leave out the `Accept` header, by which etcd knows the gateway | etcd would then take the member's own certificate for the user's. That check exists for a reason |
+| The gRPC library | Dozens of megabytes, and threads of its own, for six calls |
+| **gRPC's framing on nghttp2** | 150 lines, on our own sockets and TLS, so that renewed certificates reach it too |
+
+The gateway's three conditions on an operator's etcd went with it. `net_benchmark --benchmark_filter=EtcdSwap` on 3.5.16, alternating,
+under a load of about 45 on 32 cores: 2.77, 2.84 and 3.73 ms a swap through the gateway (8dea84b), and 2.07, 2.41 and 2.59 ms direct.
+
+Debian 12 has 3.4.23 and conda-forge 3.4.16, both past their end of life. Debian 13's 3.5.16 needs only glibc 2.34, so the build takes it
+from the machine's own mirror. It opens the stored 3.4 folders in place, which 3.6 would not without a stop at 3.5.

@@ -46,7 +46,7 @@ std::vector<std::string> CommandLine(const Job& job, const EtcdMemberSpec& membe
       // The authority is this etcd's alone, and a host may call from an address other than its
       // name's.
       "--experimental-peer-skip-client-san-verification",
-      // It warns of every gateway request that has a client certificate: a gigabyte a day.
+      // On a busy machine it warns of every late heartbeat.
       "--logger=zap", "--log-level=error"};
   for (const char* side : {"--", "--peer-"}) {
     line.insert(line.end(), {fmt::format("{}client-cert-auth", side),

@@ -1,1 +1,2 @@
-paceline_library(etcd paceline_net nlohmann_json::nlohmann_json PkgConfig::httplib)
+pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
+paceline_library(etcd paceline_net PkgConfig::nghttp2)

@@ -1,38 +1,25 @@
 #include "etcd/client.h"
 
-#include <absl/strings/escaping.h>
 #include <fmt/core.h>
-#include <httplib.h>
 
 #include <algorithm>
 #include <future>
-#include <nlohmann/json.hpp>
 
+#include "etcd/api.pb.h"
+#include "etcd/grpc_connection.h"
 #include "net/address.h"
 #include "net/resolver.h"
-#include "net/tls.h"
 
 namespace paceline {
 namespace {
 
-using nlohmann::json;
+namespace api = etcd_api;
+using google::protobuf::MessageLite;
 
 constexpr Duration kLongestTimeout = 2s;
 
-std::string ValueIn(const json& range) {
-  std::string value;
-  absl::Base64Unescape(range.value("/kvs/0/value"_json_pointer, ""), &value);
-  return value;
-}
-
-json PutRequest(const std::string& key, const std::string& value) {
-  return {
-      {"request_put", {{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(value)}}}};
-}
-
-// The gateway writes 64-bit numbers as strings, and leaves out those that are zero.
-uint64_t NumberIn(const json& object, const char* field) {
-  return std::stoull(object.value(field, "0"));
+std::string ValueIn(const api::Got& got) {
+  return got.entries().empty() ? "" : got.entries(0).value();
 }
 
 bool IsAlarm(const std::string& error) { return error.find("alarm:") != std::string::npos; }
@@ -47,51 +34,25 @@ Address AddressOf(const std::string& endpoint, const EtcdOptions& options) {
   return ParseAddress(endpoint.substr(scheme.size()));
 }
 
-// The library's own constructors read neither every IPv6 address nor a certificate's chain.
-std::unique_ptr<httplib::ClientImpl> NewHttpClient(const Address& address,
-                                                   const EtcdOptions& options) {
-  std::unique_ptr<httplib::ClientImpl> client;
-  if (options.tls) {
-    auto secure = std::make_unique<httplib::SSLClient>(address.host, address.port);
-    UseTlsFiles(secure->ssl_context(), *options.tls);
-    secure->set_ca_cert_path(options.tls->ca);  // Or it would trust the system's authorities too.
-    client = std::move(secure);
-  } else {
-    client = std::make_unique<httplib::ClientImpl>(address.host, address.port);
-  }
-  client->set_keep_alive(true);
-  client->set_tcp_nodelay(true);
-  return client;
-}
-
-std::string WhyUnanswered(const httplib::ClientImpl& client, httplib::Error error) {
-  if (error != httplib::Error::SSLServerVerification) {
-    return fmt::format("no answer ({})", httplib::to_string(error));
-  }
-  const auto verdict = dynamic_cast<const httplib::SSLClient&>(client).get_openssl_verify_result();
-  return fmt::format(
-      "its certificate is not valid here: {}",
-      verdict == X509_V_OK ? "it does not name this host" : X509_verify_cert_error_string(verdict));
-}
-
 }  // namespace
 
-class EtcdClient::Gateway {
+class EtcdClient::Connections {
  public:
-  explicit Gateway(EtcdOptions options) : options_(std::move(options)) {
+  explicit Connections(EtcdOptions options) : options_(std::move(options)) {
     if (options_.endpoints.empty()) throw InvalidArgument("the job names no etcd endpoints");
     for (const std::string& endpoint : options_.endpoints) {
-      const Address address = AddressOf(endpoint, options_);
-      members_.push_back({address.host, NewHttpClient(address, options_)});
-      resolver_.Prefetch(address.host);
+      members_.push_back({AddressOf(endpoint, options_)});
+      resolver_.Prefetch(members_.back().address.host);
     }
+    if (options_.tls) tls_.emplace(*options_.tls, TlsContext::Peers::kGrpcServers);
   }
 
   // The timeout follows etcd's pace, or a slow disk would keep every request from being answered.
-  json Call(const std::string& method, const json& request) {
+  template <typename Reply>
+  Reply Call(const std::string& method, const MessageLite& request) {
     const Time start = Time::clock::now();
     try {
-      json reply = CallMember(current_, method, request);
+      auto reply = CallMember<Reply>(current_, method, request);
       stretched_ = std::max(2 * (Time::clock::now() - start), stretched_ * 3 / 4);
       return reply;
     } catch (const Unavailable&) {
@@ -101,47 +62,48 @@ class EtcdClient::Gateway {
     }
   }
 
-  json CallMember(size_t index, const std::string& method, const json& request) {
-    const auto fail = [&](const std::string& reason) {
-      return Unavailable(fmt::format("etcd at {}: {}", options_.endpoints.at(index), reason));
-    };
-    httplib::ClientImpl& member = *members_.at(index).http;
-    if (member.is_socket_open() == 0) {
-      const Resolver::Answer answer = Resolve(members_[index].host);
-      if (!answer.ip) throw fail(answer.error);
-      member.set_hostname_addr_map({{members_[index].host, answer.ip->to_string()}});
-    }
-    const Duration timeout = Timeout();
-    // A handshake needs no quorum, so a paused member is passed over sooner than a slow one.
-    member.set_connection_timeout(timeout / 2);
-    member.set_read_timeout(timeout);
-    member.set_write_timeout(timeout);
-    const httplib::Result result = member.Post("/v3/" + method, request.dump(), "application/json");
-    if (!result) throw fail(WhyUnanswered(member, result.error()));
-    if (result->status == 404) throw fail("it has no JSON gateway: set enable-grpc-gateway");
-    json reply = json::parse(result->body, nullptr, /*allow_exceptions=*/false);
-    if (!reply.is_object()) {
-      throw fail(fmt::format("HTTP {}: {:.200}", result->status,
-                             result->body.substr(0, result->body.find('\n'))));
-    }
-    if (result->status != 200 || !reply.contains("header")) {
-      throw fail(reply.value("message", fmt::format("HTTP {}", result->status)));
-    }
-    return reply;
+  template <typename Reply>
+  Reply CallMember(size_t index, const std::string& method, const MessageLite& request) {
+    const auto [ok, text] = Exchange(members_.at(index), "/etcdserverpb." + method, request);
+    Reply reply;
+    if (ok && reply.ParseFromString(text)) return reply;
+    throw Unavailable(fmt::format("etcd at {}: {}", options_.endpoints[index],
+                                  ok ? "its reply is malformed" : text));
   }
 
  private:
   struct Member {
-    std::string host;
-    std::unique_ptr<httplib::ClientImpl> http;
+    Address address;
+    std::unique_ptr<GrpcConnection> connection;
   };
 
-  Resolver::Answer Resolve(const std::string& host) {
+  GrpcConnection::Reply Exchange(Member& member, const std::string& method,
+                                 const MessageLite& request) {
+    try {
+      if (!member.connection || !member.connection->IsOpen()) {
+        const Endpoint endpoint(Resolve(member.address.host), member.address.port);
+        // A handshake needs no quorum, so a paused member is passed over sooner than a slow one.
+        member.connection =
+            std::make_unique<GrpcConnection>(endpoint, member.address.host, tls_ ? &*tls_ : nullptr,
+                                             Time::clock::now() + Timeout() / 2);
+      }
+      return member.connection->Call(method, request.SerializeAsString(),
+                                     Time::clock::now() + Timeout());
+    } catch (const Error& error) {
+      member.connection.reset();
+      return {false, error.what()};
+    }
+  }
+
+  asio::ip::address Resolve(const std::string& host) {
     const auto promise = std::make_shared<std::promise<Resolver::Answer>>();
-    std::future<Resolver::Answer> answer = promise->get_future();
+    std::future<Resolver::Answer> pending = promise->get_future();
     resolver_.Find(host, [promise](const Resolver::Answer& found) { promise->set_value(found); });
-    if (answer.wait_for(Timeout()) == std::future_status::ready) return answer.get();
-    return {.error = "no name server has answered yet"};
+    if (pending.wait_for(Timeout()) != std::future_status::ready)
+      throw Broken("no name server has answered yet");
+    const Resolver::Answer answer = pending.get();
+    if (!answer.ip) throw Broken(answer.error);
+    return *answer.ip;
   }
 
   Duration Timeout() const {
@@ -149,6 +111,7 @@ class EtcdClient::Gateway {
   }
 
   EtcdOptions options_;
+  std::optional<TlsContext> tls_;
   Resolver resolver_;
   std::vector<Member> members_;
   size_t current_ = 0;
@@ -156,63 +119,75 @@ class EtcdClient::Gateway {
 };
 
 EtcdClient::EtcdClient(EtcdOptions options)
-    : gateway_(std::make_unique<Gateway>(std::move(options))) {}
+    : connections_(std::make_unique<Connections>(std::move(options))) {}
 
 EtcdClient::~EtcdClient() = default;
 
 std::string EtcdClient::Read(const std::string& key) {
-  return ValueIn(gateway_->Call("kv/range", {{"key", absl::Base64Escape(key)}}));
+  api::Get get;
+  get.set_key(key);
+  return ValueIn(connections_->Call<api::Got>("KV/Range", get));
 }
 
 std::string EtcdClient::Swap(const std::string& key, const std::string& expected,
                              const std::string& desired,
                              const std::map<std::string, std::string>& others) {
-  const std::string name = absl::Base64Escape(key);
-  // No value compares equal to an absent key's.
-  const json unchanged =
-      expected.empty()
-          ? json{{"key", name}, {"target", "CREATE"}, {"create_revision", "0"}}
-          : json{{"key", name}, {"target", "VALUE"}, {"value", absl::Base64Escape(expected)}};
-  json puts = json::array({PutRequest(key, desired)});
-  for (const auto& [other, value] : others) puts.push_back(PutRequest(other, value));
-  const json get = {{"request_range", {{"key", name}}}};
-  const json reply = gateway_->Call(
-      "kv/txn",
-      {{"compare", json::array({unchanged})}, {"success", puts}, {"failure", json::array({get})}});
-  if (reply.value("succeeded", false)) return desired;
-  return ValueIn(reply.at("/responses/0/response_range"_json_pointer));
+  api::Transaction swap;
+  api::Transaction::Condition& unchanged = *swap.add_conditions();
+  unchanged.set_key(key);
+  if (expected.empty()) {  // No value compares equal to an absent key's.
+    unchanged.set_subject(api::Transaction::Condition::CREATED);
+    unchanged.set_created(0);
+  } else {
+    unchanged.set_subject(api::Transaction::Condition::VALUE);
+    unchanged.set_value(expected);
+  }
+  const auto put = [&](const std::string& name, const std::string& value) {
+    api::Transaction::Put& operation = *swap.add_then()->mutable_put();
+    operation.set_key(name);
+    operation.set_value(value);
+  };
+  put(key, desired);
+  for (const auto& [other, value] : others) put(other, value);
+  swap.add_otherwise()->mutable_get()->set_key(key);
+  const auto result = connections_->Call<api::TransactionResult>("KV/Txn", swap);
+  if (result.succeeded()) return desired;
+  if (result.results().empty()) throw Unavailable("etcd did not say what the key holds");
+  return ValueIn(result.results(0).got());
 }
 
 std::vector<EtcdMember> EtcdClient::Members() {
-  const json reply = gateway_->Call("cluster/member/list", json::object());
+  const auto list = connections_->Call<api::MemberList>("Cluster/MemberList", api::Empty());
   std::vector<EtcdMember> members;
-  for (const json& member : reply.at("members")) {
-    members.push_back({.id = NumberIn(member, "ID"),
-                       .name = member.value("name", ""),
-                       .peer_urls = member.value("peerURLs", std::vector<std::string>()),
-                       .client_urls = member.value("clientURLs", std::vector<std::string>())});
+  for (const auto& member : list.members()) {
+    members.push_back({.id = member.id(),
+                       .name = member.name(),
+                       .peer_urls = {member.peer_urls().begin(), member.peer_urls().end()}});
   }
   return members;
 }
 
 void EtcdClient::AddMember(const std::string& peer_url) {
-  gateway_->Call("cluster/member/add", {{"peerURLs", json::array({peer_url})}});
+  api::AddMember request;
+  request.add_peer_urls(peer_url);
+  connections_->Call<api::Empty>("Cluster/MemberAdd", request);
 }
 
 void EtcdClient::RemoveMember(uint64_t id) {
-  gateway_->Call("cluster/member/remove", {{"ID", std::to_string(id)}});
+  api::RemoveMember request;
+  request.set_id(id);
+  connections_->Call<api::Empty>("Cluster/MemberRemove", request);
 }
 
 EtcdHealth EtcdClient::Health(size_t index) {
   try {
-    const json status = gateway_->CallMember(index, "maintenance/status", json::object());
-    const uint64_t leader = NumberIn(status, "leader");
-    const auto errors = status.value("errors", std::vector<std::string>());
+    const auto status =
+        connections_->CallMember<api::Status>(index, "Maintenance/Status", api::Empty());
     return {.reachable = true,
-            .has_leader = leader != 0,
-            .is_leader = leader == NumberIn(status.at("header"), "member_id"),
-            .alarmed = std::ranges::any_of(errors, IsAlarm),
-            .cluster = NumberIn(status.at("header"), "cluster_id")};
+            .has_leader = status.leader() != 0,
+            .is_leader = status.leader() == status.header().member(),
+            .alarmed = std::ranges::any_of(status.errors(), IsAlarm),
+            .cluster = status.header().cluster()};
   } catch (const Unavailable&) {
     return {};
   }

@@ -23,7 +23,6 @@ struct EtcdMember {
   uint64_t id = 0;
   std::string name;  // Empty until it has started.
   std::vector<std::string> peer_urls;
-  std::vector<std::string> client_urls;
 };
 
 struct EtcdHealth {
@@ -34,7 +33,7 @@ struct EtcdHealth {
   uint64_t cluster = 0;
 };
 
-// Talks to etcd's JSON gateway, for one thread at a time. Each call blocks for one request to one
+// Talks to etcd, for one thread at a time. Each call blocks for one request to one
 // member. If that fails it throws Unavailable, and the next call goes to the next member.
 class EtcdClient {
  public:
@@ -59,8 +58,8 @@ class EtcdClient {
   EtcdHealth Health(size_t index);
 
  private:
-  class Gateway;
-  std::unique_ptr<Gateway> gateway_;
+  class Connections;
+  std::unique_ptr<Connections> connections_;
 };
 
 }  // namespace paceline

@@ -41,7 +41,7 @@ Holder NewHolder(const std::string& name, const Extensions& extensions, const Ho
   X509_time_adj_ex(X509_getm_notAfter(certificate),
                    issuer == &holder ? kAuthorityValidDays : kValidDays, 0, nullptr);
   X509_set_pubkey(certificate, holder.key.get());
-  // Not the common name: etcd's gateway turns away clients that have one, once etcd has users.
+  // Not the common name, which etcd would take for a user's.
   X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_organizationName,
                              MBSTRING_UTF8, reinterpret_cast<const uint8_t*>(name.c_str()), -1, -1,
                              0);

@@ -71,26 +71,7 @@ iovec NextRecord(std::span<const iovec> pieces, std::span<std::byte> spare) {
   return {spare.data(), size};
 }
 
-Owned<SSL_CTX, SSL_CTX_free> NewContext(const TlsFiles& files, TlsContext::Peers peers) {
-  const OpenSslUse use;
-  Owned<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_method()));
-  UseTlsFiles(context.get(), files);
-  SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
-  if (peers == TlsContext::Peers::kCertified) {
-    SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  }
-  SSL_CTX_set_max_cert_list(context.get(), kMaxCertificateBytes);
-  SSL_CTX_set_num_tickets(context.get(), 0);
-  SSL_CTX_set_mode(context.get(), SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_RELEASE_BUFFERS |
-                                      SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_read_ahead(context.get(), 1);
-  SSL_CTX_set_default_read_buffer_len(context.get(), kReadAheadBytes);
-  return context;
-}
-
-}  // namespace
-
+// Loads the authority, the certificate with its chain, and the key. An error names the file.
 void UseTlsFiles(SSL_CTX* context, const TlsFiles& files) {
   ERR_clear_error();
   RequireOpenSsl(context != nullptr, "set up TLS");
@@ -111,6 +92,29 @@ void UseTlsFiles(SSL_CTX* context, const TlsFiles& files) {
   RequireOpenSsl(SSL_CTX_use_PrivateKey(context, key.get()) == 1,
                  "use the TLS key " + files.key.string());
 }
+
+Owned<SSL_CTX, SSL_CTX_free> NewContext(const TlsFiles& files, TlsContext::Peers peers) {
+  const OpenSslUse use;
+  Owned<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_method()));
+  UseTlsFiles(context.get(), files);
+  const bool grpc = peers == TlsContext::Peers::kGrpcServers;
+  SSL_CTX_set_min_proto_version(context.get(), grpc ? TLS1_2_VERSION : TLS1_3_VERSION);
+  constexpr std::array<uint8_t, 3> kHttp2 = {2, 'h', '2'};
+  if (grpc) SSL_CTX_set_alpn_protos(context.get(), kHttp2.data(), kHttp2.size());
+  SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
+  if (peers != TlsContext::Peers::kAnyone) {
+    SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  }
+  SSL_CTX_set_max_cert_list(context.get(), kMaxCertificateBytes);
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_RELEASE_BUFFERS |
+                                      SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  SSL_CTX_set_default_read_buffer_len(context.get(), kReadAheadBytes);
+  return context;
+}
+
+}  // namespace
 
 TlsContext::TlsContext(TlsFiles files, Peers peers)
     : files_(std::move(files)),
@@ -139,6 +143,15 @@ TlsSession::TlsSession(const TlsContext& context, const Socket& socket, bool dia
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
   dialler ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+}
+
+void TlsSession::ExpectHost(const std::string& host) {
+  const OpenSslUse use;
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl_.get()), host.c_str()) == 1) return;
+  const std::string name = host.ends_with('.') ? host.substr(0, host.size() - 1) : host;
+  RequireOpenSsl(SSL_set1_host(ssl_.get(), name.c_str()) == 1 &&
+                     SSL_set_tlsext_host_name(ssl_.get(), name.c_str()) == 1,
+                 "expect the host " + host);
 }
 
 bool TlsSession::Negotiate() {

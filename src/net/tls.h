@@ -14,14 +14,15 @@
 
 namespace paceline {
 
-// Loads the authority, the certificate with its chain, and the key. An error names the file.
-void UseTlsFiles(SSL_CTX* context, const TlsFiles& files);
-
 // TLS 1.3 in which both ends show a certificate of the job's authority. Host names are not checked:
 // the handshake inside proves which node answered. Any thread may use it.
 class TlsContext {
  public:
-  enum class Peers : uint8_t { kCertified, kAnyone };
+  enum class Peers : uint8_t {
+    kCertified,
+    kAnyone,       // Need no certificate.
+    kGrpcServers,  // Speak HTTP/2, perhaps over TLS 1.2.
+  };
 
   explicit TlsContext(TlsFiles files, Peers peers = Peers::kCertified);
 
@@ -42,6 +43,8 @@ class TlsSession {
  public:
   TlsSession(const TlsContext& context, const Socket& socket, bool dialler);
 
+  // Before negotiating: the peer's certificate must name this host.
+  void ExpectHost(const std::string& host);
   // False while it needs more bytes from the peer.
   bool Negotiate();
   // A value that only the two ends of this session share.

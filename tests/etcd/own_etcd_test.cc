@@ -73,11 +73,42 @@ TEST_F(OwnEtcdTest, MembersThatFormedSeparateClustersAreNamed) {
       [&] { return state_of("etcd0") == "ok" && state_of("etcd2") == "other_cluster"; }));
 }
 
-TEST_F(OwnEtcdTest, AMissingGatewayIsNamed) {
-  LocalCluster cluster = LocalCluster::Create(
-      job(), {}, EtcdWith([](auto&) { return "--enable-grpc-gateway=false"; }));
+TEST_F(OwnEtcdTest, NeedsNoGatewayAndIsNotMadeToLogEachRequest) {
+  LocalCluster cluster =
+      LocalCluster::Create(job(), {}, {.edit = [](const LocalNode& node, Launch& launch) {
+                             launch.arguments.emplace_back("--log-level=info");
+                             if (node.name == "etcd1")
+                               launch.arguments.emplace_back("--enable-grpc-gateway=false");
+                           }});
   StartEtcd(cluster);
-  ExpectOutcome(cluster.job().etcd, "set enable-grpc-gateway");
+  const EtcdOptions& all = cluster.job().etcd;
+  ExpectOutcome({{all.endpoints[1]}, all.tls}, "answered");
+  ExpectOutcome({{all.endpoints[0]}, all.tls}, "answered");
+
+  const auto lines = [&] { return std::ranges::count(ReadFile(cluster.node("etcd0").log), '\n'); };
+  const auto before = lines();
+  EtcdClient etcd({{all.endpoints[0]}, all.tls, 60s});
+  for (int i = 0; i < 300; ++i) etcd.Swap(std::to_string(i), "", "value");
+  EXPECT_LT(lines() - before, 100);
+}
+
+TEST_F(OwnEtcdTest, AMemberMustBeNamedInItsCertificateAndRenewalsAreTakenUp) {
+  LocalCluster cluster = LocalCluster::Create(job());
+  const EtcdOptions& options = cluster.job().etcd;
+  StartEtcd(cluster);
+  ExpectOutcome(options, "answered");
+  const Authority authority(options.tls.value().ca.parent_path());
+  authority.IssueServer("member", {"elsewhere"});
+  ExpectOutcome(options, "IP address mismatch");
+
+  const TlsFiles stranger = Authority(scratch() / "foreign").IssueClient("client");
+  Succeed({"certs"});
+  WritePrivateFile(options.tls.value().certificate, ReadFile(stranger.certificate));
+  WritePrivateFile(options.tls.value().key, ReadFile(stranger.key));
+  EtcdClient etcd({options.endpoints, options.tls, 60s});
+  EXPECT_THROW(etcd.Read("key"), Unavailable);
+  authority.IssueClient("client");
+  EXPECT_EQ(etcd.Read("key"), "");
 }
 
 TEST_F(OwnEtcdTest, AClientCertificateMayComeFromAnIntermediateAuthority) {

@@ -1,10 +1,11 @@
 // Nodes that are known by name, while name servers fail.
 #include <gmock/gmock.h>
-#include <httplib.h>
 #include <sys/mount.h>
 
 #include <asio/ip/udp.hpp>
+#include <fstream>
 
+#include "base/program_names.h"
 #include "etcd/client.h"
 #include "net/io_thread.h"
 #include "net/own_network.h"
@@ -143,22 +144,20 @@ TEST_F(NameServerTest, AnUnknownNameIsTheReasonGiven) {
 
 TEST_F(NameServerTest, EtcdIsRedialledWhileTheNameServerIsSilent) {
   UseOneNameServer();
-  httplib::Server gateway;
-  gateway.set_keep_alive_max_count(1);
-  gateway.Post("/v3/kv/range", [](const httplib::Request&, httplib::Response& response) {
-    response.set_content(R"({"header": {}, "kvs": [{"value": "eWVz"}]})", "application/json");
-  });
-  ASSERT_TRUE(gateway.bind_to_port("127.0.0.1", 2379));
-  const std::jthread serving([&](const std::stop_token& stop) {
-    const std::stop_callback on_stop(stop, [&] { gateway.stop(); });
-    gateway.listen_after_bind();
-  });
-
+  const Launch member{
+      .arguments = {PacelineProgram(kEtcdProgram), "--data-dir", folder_.path() / "etcd",
+                    "--listen-client-urls=http://127.0.0.1:2379",
+                    "--advertise-client-urls=http://127.0.0.1:2379", "--heartbeat-interval=10",
+                    "--election-timeout=100"},
+      .output = folder_.path() / "log"};
   EtcdClient etcd({.endpoints = {"http://etcd.test.:2379"}, .timeout = kTestPatience});
-  EXPECT_EQ(etcd.Read("key"), "yes");
-  name_server_->silent = true;
-  EXPECT_TRUE(Eventually([&] { return etcd.Read("key") == "yes" && name_server_->queries > 2; }));
-  EXPECT_EQ(etcd.Read("key"), "yes");
+  for (int starts = 0; starts < 3; ++starts) {
+    Process process = Process::Spawn(member);
+    EXPECT_TRUE(Eventually([&] { return etcd.Health(0).has_leader; }));
+    EXPECT_EQ(etcd.Swap("key", "", "yes"), "yes");
+    name_server_->silent = true;
+    process.Kill();
+  }
 }
 
 }  // namespace
