@@ -10,21 +10,35 @@ jobs_that_fit() {
 JOBS=${JOBS:-$(jobs_that_fit)}
 export CMAKE_BUILD_PARALLEL_LEVEL=$JOBS PIP_DISABLE_PIP_VERSION_CHECK=1
 
+# runs_on SYSTEM...: each is a distribution or a release, such as debian or bookworm.
+runs_on() {
+  local system
+  for system; do grep -qxE "(ID|VERSION_CODENAME)=$system" /etc/os-release && return; done
+  return 1
+}
+
+# Each release of clang formats and judges C++ differently, so the sources follow Debian 12's.
+has_cpp_linters() {
+  runs_on bookworm || { echo "The C++ linters run only on Debian 12." && return 1; }
+}
+
 # install_packages GROUP...: installs what is missing of .ci/packages-GROUP.txt.
 install_packages() {
-  local group package missing=() as_root=()
+  local group package systems missing=() as_root=()
   for group; do
-    while read -r package; do
+    while read -r package systems; do
+      # shellcheck disable=SC2086  # A list of words.
+      [[ -z $systems ]] || runs_on $systems || continue
       [[ $(dpkg-query -Wf '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
         missing+=("$package")
     done < <(grep -v '^#' ".ci/packages-$group.txt")
   done
   # The build downloads etcd-server, which takes apt's package lists.
-  if ((${#missing[@]} == 0)) && { [[ -e build/paceline-etcd ]] || apt-cache show etcd-server &>/dev/null; }; then
+  if ((${#missing[@]} == 0)) && apt-cache show etcd-server &>/dev/null; then
     return
   fi
   ((EUID == 0)) || as_root=(sudo)
-  echo "Installing from Debian: ${missing[*]:-the package lists}"
+  echo "Installing: ${missing[*]:-the package lists}"
   "${as_root[@]}" apt-get update -qq
   "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
     apt-get install -qq -y --no-install-recommends "${missing[@]}" >/dev/null

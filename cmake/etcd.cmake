@@ -3,6 +3,7 @@ set(PACELINE_ETCD "" CACHE FILEPATH "An etcd binary to bundle instead of the dis
 set(unpack_etcd ${CMAKE_CURRENT_LIST_DIR}/unpack_etcd)
 set(unpacked ${PROJECT_BINARY_DIR}/etcd-server)
 set(bundled ${PROJECT_BINARY_DIR}/paceline-etcd)
+set(wanted ${bundled})
 
 if(PACELINE_ETCD)
   add_custom_command(OUTPUT ${bundled} COMMAND cp ${PACELINE_ETCD} ${bundled}
@@ -16,17 +17,17 @@ else()
     DEPENDS ${unpack_etcd}
     WORKING_DIRECTORY ${unpacked}
     COMMENT "Unpacking etcd")
+  set(notices ${unpacked}/usr/share/doc/etcd-server/copyright)
   if(SKBUILD)
-    install(CODE "execute_process(COMMAND [[${unpack_etcd}]] notices WORKING_DIRECTORY [[${unpacked}]]
-                                  COMMAND_ERROR_IS_FATAL ANY)")
     set(notices ${unpacked}/notices)
-  else()
-    set(notices ${unpacked}/usr/share/doc/etcd-server/copyright)
+    add_custom_command(OUTPUT ${notices} COMMAND ${unpack_etcd} notices DEPENDS ${bundled}
+                       WORKING_DIRECTORY ${unpacked})
+    list(APPEND wanted ${notices})
   endif()
   install(FILES ${notices} DESTINATION share/doc/paceline RENAME etcd-copyright)
 endif()
 
-add_custom_target(paceline_etcd_binary DEPENDS ${bundled})
+add_custom_target(paceline_etcd_binary DEPENDS ${wanted})
 add_dependencies(paceline_cli paceline_etcd_binary)
 # The program looks for it in its own folder.
 install(PROGRAMS ${bundled} TYPE BIN)

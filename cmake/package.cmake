@@ -1,14 +1,9 @@
 # What gets installed: a CMake package for C++ users, or the native half of the Python wheel.
 if(SKBUILD)
-  # Unlike a RUNPATH, an RPATH also finds the bundled libraries' own dependencies.
-  foreach(target paceline_cli paceline_node paceline_lab paceline_shared)
-    set_target_properties(${target} PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
-    target_link_options(${target} PRIVATE LINKER:--disable-new-dtags)
-  endforeach()
   install(TARGETS paceline_shared DESTINATION lib)
   install(CODE "set(programs $<TARGET_FILE:paceline_cli> $<TARGET_FILE:paceline_node>
                              $<TARGET_FILE:paceline_lab>)")
-  install(SCRIPT ${CMAKE_CURRENT_LIST_DIR}/bundle_libraries.cmake)
+  install(SCRIPT ${CMAKE_CURRENT_LIST_DIR}/notices.cmake)
   return()
 endif()
 

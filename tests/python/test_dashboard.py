@@ -1,6 +1,7 @@
 """The dashboard, in a real browser."""
 
 import json
+import platform
 import time
 
 import pytest
@@ -34,6 +35,8 @@ class Page:
 
 @pytest.fixture
 def browser():
+    if platform.freedesktop_os_release()["ID"] == "ubuntu":
+        pytest.skip("Ubuntu has Chromium only as a snap")
     options = webdriver.ChromeOptions()
     # Chromium's sandbox does not start as root, which CI often is.
     for flag in ["headless", "no-sandbox", "no-proxy-server", "disable-background-networking"]:
