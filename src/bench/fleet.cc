@@ -13,13 +13,13 @@
 namespace paceline::bench {
 
 Fleet::Fleet(const Plan& plan, const ShimFolder* shim, const Hosts* hosts)
-    : plan_(plan), shim_(shim), hosts_(hosts), switchboard_(plan.switchboard(), plan.workers()) {
-  for (const uint32_t first : FirstWorkers()) processes_.push_back(Spawn(first));
-}
-
-Fleet::~Fleet() {
-  for (Process& process : processes_) process.Kill();
-}
+    : plan_(plan),
+      shim_(shim),
+      hosts_(hosts),
+      switchboard_(plan.switchboard(), plan.workers()),
+      processes_(FirstWorkers().size(), [this](size_t index) {
+        return Spawn(index * plan_.scenario.workers_per_process);
+      }) {}
 
 uint32_t Fleet::FirstInProcess(uint32_t worker) const {
   return worker - worker % plan_.scenario.workers_per_process;
@@ -112,17 +112,16 @@ std::vector<uint32_t> Fleet::FirstWorkers() const {
   return workers;
 }
 
-Process& Fleet::ProcessOf(uint32_t worker) {
+size_t Fleet::IndexOfProcess(uint32_t worker) const {
   if (worker >= plan_.workers()) {
     throw InvalidArgument(fmt::format("this machine runs only {} workers", plan_.workers()));
   }
-  return processes_[worker / plan_.scenario.workers_per_process];
+  return worker / plan_.scenario.workers_per_process;
 }
 
-void Fleet::Restart(uint32_t worker) {
-  if (ProcessOf(worker).Running()) return;
-  ProcessOf(worker) = Spawn(FirstInProcess(worker));
-}
+Process& Fleet::ProcessOf(uint32_t worker) { return processes_.at(IndexOfProcess(worker)); }
+
+void Fleet::Restart(uint32_t worker) { processes_.Restart(IndexOfProcess(worker)); }
 
 void Fleet::SetHung(uint32_t worker, bool hung) { switchboard_.lines()[worker].hung = hung; }
 

@@ -6,6 +6,7 @@
 #include "bench/plan.h"
 #include "bench/switchboard.h"
 #include "faults/injector.h"
+#include "process/process_fleet.h"
 
 namespace paceline::bench {
 
@@ -14,7 +15,6 @@ class Fleet final : public WorkerProcesses {
  public:
   // Starts the processes. Their workers join, and then wait for Go.
   Fleet(const Plan& plan, const ShimFolder* shim, const Hosts* hosts);
-  ~Fleet() override;
 
   void WaitUntilJoined(Duration timeout);
   void Go(double start_at);
@@ -35,6 +35,7 @@ class Fleet final : public WorkerProcesses {
   Process Spawn(uint32_t first) const;
   void Await(uint32_t worker, const std::function<bool()>& done, Time deadline,
              const char* failure);
+  size_t IndexOfProcess(uint32_t worker) const;
   uint32_t FirstInProcess(uint32_t worker) const;
   std::filesystem::path LogOf(uint32_t first) const;
   std::string DescribeExit(uint32_t first);
@@ -43,7 +44,7 @@ class Fleet final : public WorkerProcesses {
   const ShimFolder* shim_;
   const Hosts* hosts_;
   Switchboard switchboard_;
-  std::vector<Process> processes_;
+  ProcessFleet processes_;
 };
 
 }  // namespace paceline::bench

@@ -8,8 +8,8 @@
 
 #include "bench/figures.h"
 #include "bench/monitor.h"
-#include "bench/sums.h"
 #include "check/checker.h"
+#include "check/sums.h"
 #include "faults/injector.h"
 
 namespace paceline::bench {

@@ -8,6 +8,8 @@
 #include <memory>
 #include <span>
 
+#include "process/shared_memory.h"
+
 namespace paceline::bench {
 
 // Memory that a benchmark shares with its worker processes, to steer and watch them for free.
@@ -31,7 +33,9 @@ class Switchboard {
   };
 
   // Makes the file, full of zeros, if it is not there.
-  Switchboard(const std::filesystem::path& file, size_t workers);
+  Switchboard(const std::filesystem::path& file, size_t workers)
+      : workers_(workers),
+        memory_(std::static_pointer_cast<Line>(MapShared(workers * sizeof(Line), file))) {}
 
   std::span<Line> lines() const { return {memory_.get(), workers_}; }
 

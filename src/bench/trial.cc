@@ -177,7 +177,7 @@ Findings Trial::Finish() {
     Observer observer = observe(plan_.job);
     history::RecordAudit(observer, plan_.run, patience());
     Judge();
-    findings_.sums = AuditSums(observer, plan_, findings_.history, patience());
+    findings_.sums = AuditSums(observer, PatternsOf(plan_), findings_.history, patience());
   } catch (const Unavailable& error) {
     NoteProblem(fmt::format("the final audit could not be made: {}", error.what()));
     Judge();

@@ -107,6 +107,24 @@ std::string SpotCheck(const TableLoad& table, std::span<const uint64_t> keys,
   return {};
 }
 
+PatternRun PatternsOf(const Plan& plan) {
+  const Scenario& scenario = plan.scenario;
+  PatternRun run{.key_sets = scenario.key_sets, .alone = plan.run.parts == 1};
+  for (uint32_t i = 0; i < plan.workers(); ++i)
+    run.workers[NameOfWorker(plan.first_worker() + i)] = plan.first_worker() + i;
+  for (size_t i = 0; i < scenario.tables.size(); ++i) {
+    const TableLoad& table = scenario.tables[i];
+    run.tables.push_back(
+        {.name = NameOfTable(table, plan.run.name),
+         .additive = std::holds_alternative<Add>(table.optimizer),
+         .pattern = [&](uint64_t key, uint64_t column) { return PatternAt(table, key, column); },
+         .slack = [&](uint64_t column,
+                      float multiple) { return SlackAt(table, column, multiple, scenario.bf16); },
+         .keys = std::bind_front(KeySet, std::cref(scenario), i)});
+  }
+  return run;
+}
+
 std::string NameOfTable(const TableLoad& table, const std::string& run) {
   return fmt::format("{}-{}", table.name, run);
 }

@@ -12,7 +12,8 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "bench/scenario.h"
+#include "bench/plan.h"
+#include "check/sums.h"
 
 namespace paceline::bench {
 
@@ -28,6 +29,9 @@ std::vector<float> GradientOf(const TableLoad& table, std::span<const uint64_t> 
 // Looks at a few rows, chosen by `salt`. Says what is wrong, or returns nothing.
 std::string SpotCheck(const TableLoad& table, std::span<const uint64_t> keys,
                       std::span<const float> values, uint64_t salt, bool bf16 = false);
+
+// For the final audit. It refers to `plan`.
+PatternRun PatternsOf(const Plan& plan);
 
 std::string NameOfTable(const TableLoad& table, const std::string& run);
 std::string NameOfWorker(uint32_t worker);

@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "base/cores.h"
+#include "check/step_audit.h"
 #include "client/operator.h"
 #include "cluster/local_cluster.h"
-#include "train/audit.h"
 #include "train/evaluator.h"
 #include "train/progress_bar.h"
 #include "train/synthetic_log.h"
@@ -61,7 +61,9 @@ class Tour {
     Say("Reading back the count of every step and every example");
     report_.new_primary = cluster_.Primary(0);
     report_.totals = fleet_.totals();
-    report_.miscounted_examples = MiscountedExamples(training_, log_.training_size());
+    report_.miscounted_examples =
+        MiscountedExamples(training_.job, training_.AuditTable(), log_.training_size(),
+                           training_.epochs, training_.timeout);
     return report_;
   }
 

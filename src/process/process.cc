@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -128,14 +129,26 @@ Process::Process(pid_t pid, int descriptor)
       }) {}
 
 Process Process::Spawn(const Launch& launch) {
-  const pid_t pid =
-      StartProcess(launch, {.group = launch.owned ? std::optional(OwnedGroup()) : std::nullopt});
-  const int descriptor = OpenPid(pid);
+  return Adopt(
+      StartProcess(launch, {.group = launch.owned ? std::optional(OwnedGroup()) : std::nullopt}));
+}
+
+Process Process::Fork(const std::function<int()>& body) {
+  const pid_t parent = getpid();
+  const pid_t pid = fork();
+  if (pid < 0) ThrowErrno("cannot start a process");
+  if (pid > 0) return Adopt(pid);
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  _exit(getppid() == parent ? body() : EXIT_FAILURE);
+}
+
+Process Process::Adopt(pid_t child) {
+  const int descriptor = OpenPid(child);
   if (descriptor < 0) {
-    const absl::Cleanup abandon = [pid] { kill(pid, SIGKILL); };
-    ThrowErrno("cannot keep track of " + launch.arguments[0]);
+    const absl::Cleanup abandon = [child] { kill(child, SIGKILL); };
+    ThrowErrno("cannot keep track of a new process");
   }
-  return {pid, descriptor};
+  return {child, descriptor};
 }
 
 std::optional<Process> Process::Find(const std::string& identity) {

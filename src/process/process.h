@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -32,6 +33,9 @@ class Process {
   static constexpr int kSignalled = 128;
 
   static Process Spawn(const Launch& launch);
+  // Runs `body` in a copy of this process, which must have no connection open yet. The copy exits
+  // with what that returns, or when the calling thread ends.
+  static Process Fork(const std::function<int()>& body);
   // None if the process that had this Identity() has ended.
   static std::optional<Process> Find(const std::string& identity);
 
@@ -52,6 +56,7 @@ class Process {
 
  private:
   Process(pid_t pid, int descriptor);
+  static Process Adopt(pid_t child);
 
   pid_t pid_;
   std::shared_ptr<const int> descriptor_;

@@ -1,5 +1,5 @@
 find_package(Eigen3 REQUIRED)
-paceline_library(train paceline_client paceline_laggards ZLIB::ZLIB)
+paceline_library(train paceline_check paceline_laggards paceline_process ZLIB::ZLIB)
 target_link_libraries(paceline_train PRIVATE Eigen3::Eigen nlohmann_json::nlohmann_json)
 
 # Linked statically: the shared libarchive needs libxml2 and ICU, for formats that are not read here.

@@ -2,18 +2,14 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
-#include <system_error>
 #include <thread>
 
+#include "process/shared_memory.h"
 #include "train/trainer.h"
 
 namespace paceline {
@@ -22,15 +18,6 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 
 Time Now() { return std::chrono::steady_clock::now(); }
-
-// Memory that forked children see too.
-template <typename T>
-std::shared_ptr<T> MakeSharedWithChildren() {
-  void* memory =
-      mmap(nullptr, sizeof(T), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
-  return {new (memory) T, [](T* object) { munmap(object, sizeof(T)); }};
-}
 
 }  // namespace
 
@@ -56,31 +43,18 @@ double Goodput(const TrainOptions& options, const FleetTotals& from, const Fleet
          SlowSpells(options.spells, options.workers).IdealWork(from.seconds, to.seconds);
 }
 
-Fleet::Children::~Children() {
-  for (const pid_t pid : pids) kill(pid, SIGKILL);
-  for (const pid_t pid : pids) waitpid(pid, nullptr, 0);
-}
-
 Fleet::Fleet(const ClickLog& log, const TrainOptions& options)
-    : shared_(MakeSharedWithChildren<Shared>()) {
-  const pid_t parent = getpid();
-  for (uint32_t index = 0; index < options.workers; ++index) {
-    const pid_t pid = fork();
-    if (pid < 0) throw std::system_error(errno, std::generic_category(), "cannot start a worker");
-    if (pid == 0) {
-      prctl(PR_SET_PDEATHSIG, SIGKILL);
-      if (getppid() != parent) _exit(EXIT_FAILURE);
-      RunWorker(log, options, index);
-    }
-    children_.pids.push_back(pid);
-  }
-  while (Running() && shared_->joined < children_.pids.size()) {
+    : shared_(std::static_pointer_cast<Shared>(MapShared(sizeof(Shared)))),
+      processes_(options.workers, [&](size_t index) {
+        return Process::Fork([&] { return RunWorker(log, options, index); });
+      }) {
+  while (Running() && shared_->joined < processes_.running()) {
     std::this_thread::sleep_for(kPollInterval);
   }
   shared_->start = Now();
 }
 
-void Fleet::RunWorker(const ClickLog& log, const TrainOptions& options, uint32_t index) {
+int Fleet::RunWorker(const ClickLog& log, const TrainOptions& options, uint32_t index) {
   try {
     Trainer trainer(log, options, index, shared_->counters);
     ++shared_->joined;
@@ -94,25 +68,22 @@ void Fleet::RunWorker(const ClickLog& log, const TrainOptions& options, uint32_t
       fmt::format_to_n(shared_->error.begin(), shared_->error.size() - 1, "{}", error.what());
       shared_->error_written = true;
     }
-    _exit(EXIT_FAILURE);
+    return EXIT_FAILURE;
   }
-  _exit(EXIT_SUCCESS);
+  return EXIT_SUCCESS;
 }
 
 bool Fleet::Running() {
-  std::erase_if(children_.pids, [](pid_t pid) {
-    int status = 0;
-    if (waitpid(pid, &status, WNOHANG) == 0) return false;
-    if (WIFSIGNALED(status) && WTERMSIG(status) != SIGINT) {
-      spdlog::warn("worker process {} ended with signal {}", pid, WTERMSIG(status));
-    }
-    return true;
-  });
+  for (const auto& [index, code] : processes_.TakeExits()) {
+    const int signal = code - Process::kSignalled;
+    if (signal > 0 && signal != SIGINT)
+      spdlog::warn("worker process {} ended with signal {}", processes_.at(index).pid(), signal);
+  }
   if (shared_->error_written) throw Error(shared_->error.data());
-  if (children_.pids.empty() && shared_->end.load() == Time()) {
+  if (processes_.running() == 0 && shared_->end.load() == Time()) {
     throw Error("every worker was killed before the pass ended");
   }
-  return !children_.pids.empty();
+  return processes_.running() > 0;
 }
 
 FleetTotals Fleet::totals() const {

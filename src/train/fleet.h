@@ -1,11 +1,9 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <cstdint>
 #include <memory>
-#include <vector>
 
+#include "process/process_fleet.h"
 #include "train/click_log.h"
 #include "train/train_options.h"
 
@@ -40,16 +38,11 @@ class Fleet {
 
  private:
   struct Shared;
-  // Ends those that are left, also if the fleet's constructor throws.
-  struct Children {
-    ~Children();
-    std::vector<pid_t> pids;
-  };
 
-  [[noreturn]] void RunWorker(const ClickLog& log, const TrainOptions& options, uint32_t index);
+  int RunWorker(const ClickLog& log, const TrainOptions& options, uint32_t index);
 
   std::shared_ptr<Shared> shared_;
-  Children children_;
+  ProcessFleet processes_;
 };
 
 }  // namespace paceline

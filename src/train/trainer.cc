@@ -36,7 +36,7 @@ Trainer::Trainer(const ClickLog& log, const TrainOptions& options, uint32_t inde
       rows_(worker_.sparse(options.RowTable(), kRowWidth, RowTableOptions(options.learning))),
       tower_(DeclareTower(worker_, log, options)) {
   if (index == 0) SaveColumns(worker_, options, log.columns());
-  if (options.audit) audit_.emplace(options, index, worker_.sparse(options.AuditTable(), 1));
+  if (options.audit) audit_.emplace(index, worker_.sparse(options.AuditTable(), 1));
 }
 
 // The name stands for the data, so a second run goes on from wherever the first one stopped.
@@ -72,7 +72,7 @@ void Trainer::Finish() {
     // The pass has handed that step's examples to another worker; it is counted below.
   }
   CountSettledSteps();
-  if (audit_) counters_.miscounted_steps += audit_->MiscountedSteps();
+  if (audit_) counters_.miscounted_steps += audit_->MiscountedSteps(options_.job, options_.timeout);
 }
 
 void Trainer::TrainStep(Step& step) {

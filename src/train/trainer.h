@@ -6,9 +6,9 @@
 #include <optional>
 
 #include "base/time.h"
+#include "check/step_audit.h"
 #include "laggards/padded_work.h"
 #include "paceline/paceline.h"
-#include "train/audit.h"
 #include "train/click_log.h"
 #include "train/click_model.h"
 #include "train/train_options.h"

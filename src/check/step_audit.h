@@ -4,29 +4,28 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "paceline/paceline.h"
-#include "train/train_options.h"
 
 namespace paceline {
 
 // One worker's part of the audit.
 class StepAudit {
  public:
-  StepAudit(const TrainOptions& options, uint32_t worker, Table table);
+  StepAudit(uint32_t worker, Table table);
 
   // What the worker's next push must include. Valid until the next call.
   Update MarkStep(std::span<const Range> examples);
   // Call once for each marked step, in order.
   void RecordFate(bool saved) { expected_.push_back(saved ? 1 : 0); }
   // Steps that were saved but do not count exactly once, or were dropped but count.
-  uint64_t MiscountedSteps() const;
+  uint64_t MiscountedSteps(const std::string& job, Timeout timeout) const;
 
  private:
   uint64_t KeyOfStep(uint64_t step) const;
 
-  const TrainOptions& options_;
   uint32_t worker_;
   Table table_;
   uint64_t marked_ = 0;
@@ -35,7 +34,8 @@ class StepAudit {
   std::vector<float> expected_;
 };
 
-// How many of the first `examples` were not trained exactly once an epoch.
-uint64_t MiscountedExamples(const TrainOptions& options, uint64_t examples);
+// How many of the first `examples` were not trained exactly `epochs` times.
+uint64_t MiscountedExamples(const std::string& job, const std::string& table, uint64_t examples,
+                            uint32_t epochs, Timeout timeout);
 
 }  // namespace paceline
