@@ -44,6 +44,7 @@ export PACELINE_JOB=$run/job
 # shellcheck disable=SC2016  # Each node's shell expands it.
 "${on_each_node[@]}" --output="$run/%N.log" sh -c 'exec paceline host --name "$SLURMD_NODENAME"' &
 servers=$!
+# shellcheck disable=SC2317  # The trap calls it.
 finish() {
   jobs -pr | xargs -r kill 2>/dev/null || true
   wait "$servers" || true

@@ -6,30 +6,18 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <asio/io_context.hpp>
 #include <asio/ip/host_name.hpp>
 #include <asio/ip/tcp.hpp>
 #include <cstring>
 
 #include "job/files.h"
 #include "net/address.h"
+#include "net/resolver.h"
 
 namespace paceline {
 namespace {
 
 using Ip = asio::ip::address;
-
-// IPv4 first.
-std::vector<Ip> Resolve(const std::string& host) {
-  asio::io_context context;
-  asio::error_code unknown;
-  std::vector<Ip> ips;
-  for (const auto& entry : asio::ip::tcp::resolver(context).resolve(host, "0", {}, unknown)) {
-    ips.push_back(entry.endpoint().address());
-  }
-  std::ranges::stable_partition(ips, &Ip::is_v4);
-  return ips;
-}
 
 std::vector<Ip> InterfaceAddresses() {
   ifaddrs* list = nullptr;
@@ -50,28 +38,25 @@ std::vector<Ip> InterfaceAddresses() {
 std::optional<std::string> Widened(const std::string& text) {
   const Address address = ParseAddress(text);
   if (IsLoopback(address.host)) return std::nullopt;  // Then it was meant.
-  for (const Ip& ip : Resolve(address.host)) {
-    if (ip.is_loopback()) return ToString({ip.is_v4() ? "0.0.0.0" : "::", address.port});
-  }
-  return std::nullopt;
+  const std::optional<Ip> ip = Resolver::LookUp(address.host).ip;
+  if (!ip || !ip->is_loopback()) return std::nullopt;
+  return ToString({ip->is_v4() ? "0.0.0.0" : "::", address.port});
 }
 
 }  // namespace
 
 bool IsThisMachine(const std::string& host) {
   if (host == asio::ip::host_name()) return true;
-  const std::vector<Ip> own = InterfaceAddresses();
-  return std::ranges::any_of(Resolve(host), [&](const Ip& ip) {
-    return ip.is_loopback() || std::ranges::find(own, ip) != own.end();
-  });
+  const std::optional<Ip> ip = Resolver::LookUp(host).ip;
+  return ip && (ip->is_loopback() || std::ranges::count(InterfaceAddresses(), *ip) > 0);
 }
 
 std::string NumericListenAddress(const std::string& address) {
   if (const auto everywhere = Widened(address)) return *everywhere;
   const auto [host, port] = ParseAddress(address);
-  const std::vector<Ip> ips = Resolve(host);
-  if (ips.empty()) throw Unavailable(fmt::format("cannot resolve {}", host));
-  return ToString({ips[0].to_string(), port});
+  const auto [ip, error] = Resolver::LookUp(host);
+  if (!ip) throw Unavailable(fmt::format("cannot resolve {}: {}", host, error));
+  return ToString({ip->to_string(), port});
 }
 
 void ListenBeyondOwnName(const Credentials& credentials, NodeSpec& node) {
