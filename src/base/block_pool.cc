@@ -15,6 +15,7 @@ constexpr size_t kHugePage = size_t{2} << 20;
 constexpr size_t kSlabBytes = size_t{64} << 20;
 constexpr size_t kMinSlabBlock = 8 * kPage;  // From here on, every class is of whole pages.
 constexpr size_t kMaxIdleBytes = size_t{512} << 20;
+constexpr size_t kReleasedAtOnce = size_t{16} << 20;
 
 std::align_val_t Alignment(size_t capacity) {
   return std::align_val_t{capacity >= kPage ? kPage : 64};
@@ -37,6 +38,8 @@ std::shared_ptr<std::byte> BlockPool::Take(size_t size) {
 }
 
 std::byte* BlockPool::Pop(SizeClass& blocks, size_t capacity) {
+  // New memory takes the place of a surplus, so keeping one never raises the peak.
+  if (blocks.idle_bytes == 0) ReleaseSurplus(capacity);
   {
     const std::scoped_lock lock(blocks.mutex);
     if (!blocks.idle.empty()) {
@@ -51,28 +54,42 @@ std::byte* BlockPool::Pop(SizeClass& blocks, size_t capacity) {
 }
 
 void BlockPool::Push(SizeClass& blocks, std::byte* block, size_t capacity) {
+  size_t idle_before = 0;
   {
     const std::scoped_lock lock(blocks.mutex);
     blocks.idle.push_back(block);
     blocks.idle_bytes += capacity;
-    idle_bytes_ += capacity;
+    idle_before = idle_bytes_.fetch_add(capacity);
   }
-  while (idle_bytes_ > kMaxIdleBytes) ReleaseOne();
+  if (idle_before + capacity <= kMaxIdleBytes) return;
+  const Time now = Time::clock::now();
+  if (idle_before <= kMaxIdleBytes) surplus_since_ = now;
+  if (now - surplus_since_.load() >= surplus_lifetime_) ReleaseSurplus(kReleasedAtOnce);
+}
+
+void BlockPool::ReleaseSurplus(size_t bytes) {
+  for (size_t released = 0; released < bytes && idle_bytes_ > kMaxIdleBytes;) {
+    released += ReleaseOne();
+  }
 }
 
 // From the class with most to spare, or one burst's leftovers would crowd out every other size.
-void BlockPool::ReleaseOne() {
+size_t BlockPool::ReleaseOne() {
   SizeClass& blocks = *std::ranges::max_element(
       classes_, {}, [](const SizeClass& candidate) { return candidate.idle_bytes.load(); });
   const std::scoped_lock lock(blocks.mutex);
-  if (blocks.idle.empty()) return;
+  if (blocks.idle.empty()) return 0;
   const size_t capacity = blocks.idle_bytes / blocks.idle.size();
   std::byte* block = TakeLast(blocks.idle);
   blocks.idle_bytes -= capacity;
   idle_bytes_ -= capacity;
-  if (capacity < kMinSlabBlock) return operator delete(block, Alignment(capacity));
-  madvise(block, capacity, MADV_DONTNEED);
-  blocks.unbacked.push_back(block);
+  if (capacity < kMinSlabBlock) {
+    operator delete(block, Alignment(capacity));
+  } else {
+    madvise(block, capacity, MADV_DONTNEED);
+    blocks.unbacked.push_back(block);
+  }
+  return capacity;
 }
 
 std::byte* BlockPool::CutFromSlab(size_t capacity) {

@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "base/time.h"
+
 namespace paceline {
 
 // The memory behind buffers, in eight size classes to each doubling, so that rounding up wastes an
@@ -15,6 +17,10 @@ namespace paceline {
 // cache, and lets a disk take a direct write in one piece.
 class BlockPool {
  public:
+  // Idle memory beyond a limit is given back once it has lasted this long. A round frees all its
+  // slices at once, and the next needs as many.
+  explicit BlockPool(Duration surplus_lifetime = 5s) : surplus_lifetime_(surplus_lifetime) {}
+
   // `size` must be 64 or more. The pool must outlive the block.
   std::shared_ptr<std::byte> Take(size_t size);
 
@@ -28,11 +34,14 @@ class BlockPool {
 
   std::byte* Pop(SizeClass& blocks, size_t capacity);
   void Push(SizeClass& blocks, std::byte* block, size_t capacity);
-  void ReleaseOne();
+  void ReleaseSurplus(size_t bytes);
+  size_t ReleaseOne();
   std::byte* CutFromSlab(size_t capacity);
 
   std::array<SizeClass, size_t{64} * 8> classes_;
   std::atomic<size_t> idle_bytes_ = 0;
+  const Duration surplus_lifetime_;
+  std::atomic<Time> surplus_since_;
   std::mutex slab_mutex_;
   std::span<std::byte> slab_;  // What is left of the latest.
 };

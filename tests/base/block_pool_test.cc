@@ -14,7 +14,7 @@ bool Kept(BlockPool& pool, size_t size) {
 }
 
 TEST(BlockPool, ABurstOfOneSizeDoesNotCrowdOutAnother) {
-  static BlockPool& pool = *new BlockPool;
+  static BlockPool& pool = *new BlockPool(/*surplus_lifetime=*/0s);
   std::vector<std::shared_ptr<std::byte>> burst(700);
   for (auto& block : burst) block = pool.Take(size_t{1} << 20);
   burst.clear();
@@ -22,9 +22,17 @@ TEST(BlockPool, ABurstOfOneSizeDoesNotCrowdOutAnother) {
 }
 
 TEST(BlockPool, ReleasesMoreThanItMayKeep) {
-  static BlockPool& pool = *new BlockPool;
+  static BlockPool& pool = *new BlockPool(/*surplus_lifetime=*/0s);
   EXPECT_TRUE(Kept(pool, size_t{500} << 20));
   EXPECT_FALSE(Kept(pool, size_t{600} << 20));
+}
+
+TEST(BlockPool, KeepsASurplusUntilOtherMemoryIsNeeded) {
+  static BlockPool& pool = *new BlockPool(/*surplus_lifetime=*/1h);
+  constexpr size_t kSurplus = size_t{600} << 20;
+  EXPECT_TRUE(Kept(pool, kSurplus));
+  const auto other = pool.Take(size_t{1} << 20);
+  EXPECT_EQ(*pool.Take(kSurplus), std::byte{0});
 }
 
 }  // namespace
