@@ -42,6 +42,8 @@ void LocalCluster::EtcdStarter::StartOver(const std::vector<const EtcdMemberSpec
 void LocalCluster::EtcdStarter::Found(const EtcdMemberSpec& member) {
   WritePrivateFile(cluster_.RunFile(member.name, kStartedBefore), "");
   Run(member, FoundingFlags(job_, job_.credentials.job_id));
+  // Founders that start together wait a second for each other's answer, before they make any data.
+  PollUntil([&] { return HasEtcdData(member) || !cluster_.Pid(member.name); }, 1s);
 }
 
 std::vector<const EtcdMemberSpec*> LocalCluster::EtcdStarter::Survivors() const {
