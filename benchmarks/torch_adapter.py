@@ -2,7 +2,7 @@
 
     python benchmarks/torch_adapter.py [--tables 1 26 240] [--kinds local collection convert]
 
-One worker trains on a default cluster. `local` is plain PyTorch with sparse embeddings, for comparison.
+One worker trains on a default cluster. `local` is plain PyTorch with sparse embeddings.
 The script's CPU time leaves out all waiting, and the library's own threads.
 """
 
@@ -30,7 +30,9 @@ class Model(nn.Module):
         self.tables = (
             pt.EmbeddingCollection(dict.fromkeys(self.names, DIM))
             if self.collection
-            else nn.ModuleDict({it: nn.Embedding(ROWS // tables, DIM, sparse=True) for it in self.names})
+            else nn.ModuleDict(
+                {it: nn.Embedding(ROWS // tables, DIM, sparse=True) for it in self.names}
+            )
         )
 
     def forward(self, ids: Tensor) -> Tensor:

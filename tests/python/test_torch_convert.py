@@ -167,7 +167,7 @@ def test_a_table_on_the_meta_device_may_be_larger_than_any_worker(worker, tmp_pa
     plain = nn.Sequential(nn.Embedding(4, 8, padding_idx=0), copy.deepcopy(model[1]))
     plain[0].weight.data = model[0](torch.arange(4)).detach()
     train(plain, torch.optim.Adagrad(plain.parameters(), 0.1))
-    train(model, optimizer)
+    train(torch.compile(model, backend="aot_eager"), optimizer)
     assert_close(model(IDS), plain(IDS))
     with pytest.raises(ValueError, match="too many to read in each step"):
         model[0].weight.square()

@@ -276,6 +276,19 @@ def weight_averaging(model, optimizer):
 
 
 @script
+def recomputing_statistics_after_training(model, optimizer):
+    epoch(model, optimizer)
+    swa_utils.update_bn(BATCHES, model)
+
+
+@script
+def skipping_the_last_batch(model, optimizer):
+    for index, _ in enumerate(steps(model, optimizer)):
+        if index == len(BATCHES) - 1:
+            optimizer.zero_grad()
+
+
+@script
 def watching_weights_through_an_alias(model, optimizer):
     bias = model.top.bias.detach()
     return [bias.item() for _ in stepped(model, optimizer)]
@@ -403,6 +416,10 @@ def replacing_a_layer(model, optimizer):
     epoch(model, optimizer)
 
 
+def exporting(model, optimizer):
+    torch.export.export(model, (BATCHES[0],))
+
+
 def noise_on_every_gradient(model, optimizer):
     for _ in steps(model, optimizer):
         for parameter in model.parameters():
@@ -417,6 +434,7 @@ def noise_on_every_gradient(model, optimizer):
         (decaying_weights_before_the_step, "optimizer.editing"),
         (asking_autograd_for_a_tables_gradient, "rows that you look up"),
         (replacing_a_layer, "lacked at first"),
+        (exporting, "torch.load"),
         (noise_on_every_gradient, "only the rows that were looked up"),
     ],
 )

@@ -112,3 +112,44 @@ def test_two_tables_of_one_name_are_refused(worker):
         pt.Optimizer(sgd(model), model, worker)
     model[1] = model[0]
     pt.Optimizer(sgd(model), model, worker)
+
+
+@pytest.mark.parametrize("load_first", [False, True])
+def test_a_saved_optimizer_state_is_good_only_for_its_own_job(worker, load_first):
+    def start(worker, state=None):
+        model = tower()
+        inner = torch.optim.Adam(model.parameters())
+        if state and load_first:
+            inner.load_state_dict(state)
+        optimizer = pt.Optimizer(inner, model, worker)
+        if state and not load_first:
+            optimizer.load_state_dict(state)
+        return model, optimizer
+
+    model, optimizer = start(worker)
+    train(model, optimizer)
+    state = optimizer.state_dict()
+    train(model, optimizer)
+    with pytest.raises(ValueError, match=r"paceline\.restore"):
+        optimizer.load_state_dict(state)
+    train(*start(worker, optimizer.state_dict()))
+    with (
+        paceline.local_cluster(replicas=1, spares=0) as job,
+        paceline.connect(job) as other,
+        pytest.raises(ValueError, match=r"paceline\.restore"),
+    ):
+        start(other, state)
+
+
+@pytest.mark.parametrize("table", [Table, lambda: nn.Embedding(4, 4)])
+def test_a_model_may_stay_in_a_lone_ddp_wrapper(worker, table):
+    torch.distributed.init_process_group(
+        "gloo", store=torch.distributed.HashStore(), rank=0, world_size=1
+    )
+    try:
+        model = pt.convert(nn.Sequential(table(), nn.Linear(4, 1)))
+        wrapped = nn.parallel.DistributedDataParallel(model)
+        optimizer = pt.Optimizer(sgd(wrapped), wrapped, worker)
+        train(wrapped, optimizer)
+    finally:
+        torch.distributed.destroy_process_group()

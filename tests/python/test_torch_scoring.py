@@ -2,12 +2,13 @@
 
 import contextlib
 import copy
+import time
 
 import pytest
 import torch
 from torch import nn
 from torch.testing import assert_close
-from torch_support import IDS, Table, lockstep_job, lone_worker, sgd, train  # noqa: F401
+from torch_support import IDS, Table, in_threads, lockstep_job, lone_worker, sgd, train  # noqa: F401
 
 import paceline
 import paceline.torch as pt
@@ -103,25 +104,44 @@ def test_one_rank_stops_all(pair):
     assert other.model().tolist() == [2, 2]
 
 
-def test_an_export_fills_a_collection_and_its_unseen_rows(worker, tmp_path):
-    def make(**options):
-        return nn.Sequential(Table(**options), nn.BatchNorm1d(4), nn.Linear(4, 1))
+def test_threads_share_a_scorer(worker):
+    trainer, model = Trainer(worker), Pair()
+    pt.attach(model, worker.job)
+    _, *scores = in_threads(lambda: trainer.train(30), *[lambda: [model() for _ in range(30)]] * 3)
+    assert all(bias == row for each in scores for bias, row in each)
 
-    model, fresh, ids = make(init=paceline.Uniform(-0.1, 0.3, seed=7)), make(), torch.arange(-9, 9)
-    train(model, pt.Optimizer(sgd(model), model, worker))
-    paceline.export(tmp_path / "model", worker.job)
-    pt.load(fresh, tmp_path / "model")
-    assert_close(fresh.eval()(ids), model.eval()(ids))
 
-    grown = make().append(nn.Linear(1, 1))
-    for fill in (
-        lambda **it: pt.load(grown, tmp_path / "model", **it),
-        lambda **it: pt.attach(grown, worker.job, **it),
-    ):
-        with pytest.raises(ValueError, match=r"no tables for \['3.weight', '3.bias'\]"):
-            fill()
-        fill(strict=False)
-    with pytest.raises(ValueError, match="not an export"):
-        pt.load(fresh, __file__)
-    with pytest.raises(ValueError, match="does not fit"):
-        pt.load(nn.Sequential(Table(), nn.BatchNorm1d(5)), tmp_path / "model")
+def test_each_call_of_a_follower_sees_one_version_while_threads_share_it(worker):
+    trainer, model = Trainer(worker), Pair(between=lambda: time.sleep(0.002))
+
+    def serve():
+        seen = [model().tolist()]
+        while seen[-1] != [40, 40]:
+            seen.append(model().tolist())
+        return seen
+
+    with pt.follow(model, worker.job) as follower:
+        with follower.snapshot():
+            trainer.train(2)
+            assert model().tolist() == [0, 0]
+        follower.refresh()
+        assert model().tolist() == [2, 2]
+        _, *served = in_threads(lambda: trainer.train(38), serve, serve, serve)
+        for seen in served:
+            assert seen == sorted(seen)
+            assert all(bias == row for bias, row in seen)
+        with pytest.raises(paceline.Error, match=r"follower\.snapshot"):
+            model.table(IDS[0])
+    with pytest.raises(paceline.Error, match="closed"):
+        model()
+
+
+def test_a_follower_serves_on_when_its_job_is_gone():
+    model, fresh = (nn.Sequential(Table(), nn.BatchNorm1d(4)) for _ in range(2))
+    with paceline.local_cluster(replicas=1, spares=0, durability="memory") as job:
+        with paceline.connect(job) as worker:
+            train(model, pt.Optimizer(sgd(model), model, worker))
+        expected, follower = model.eval()(torch.arange(9)), pt.follow(fresh, job)
+    with follower, torch.inference_mode():
+        assert_close(fresh.eval()(torch.arange(9)), expected)
+        assert follower.staleness > 0

@@ -51,6 +51,8 @@ def assert_alike(worker, model, script=train, make_optimizer=sgd, **conversion):
     actual = script(ours, pt.Optimizer(make_optimizer(ours), ours, worker))
     assert_close(actual, expected, atol=1e-5, rtol=1e-5)
     assert_close(ours.state_dict(), theirs.state_dict(), atol=1e-5, rtol=1e-5)
+    pt.attach(ours, worker.job)  # The job has it all, too.
+    assert_close(ours.state_dict(), theirs.state_dict(), atol=1e-5, rtol=1e-5)
 
 
 def in_threads(*functions):

@@ -3,15 +3,18 @@
 from paceline.torch._convert import convert
 from paceline.torch._embeddings import EmbeddingBagCollection, EmbeddingCollection
 from paceline.torch._exports import load
+from paceline.torch._following import Follower, follow
 from paceline.torch._optimizer import Optimizer
 from paceline.torch._scoring import Scorer, attach
 
 __all__ = [
     "EmbeddingBagCollection",
     "EmbeddingCollection",
+    "Follower",
     "Optimizer",
     "Scorer",
     "attach",
     "convert",
+    "follow",
     "load",
 ]

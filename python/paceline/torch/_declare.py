@@ -12,7 +12,7 @@ from paceline._options import Optimizer
 from paceline._worker import Reduce
 from paceline.torch._inventory import Converted, Inventory
 from paceline.torch._stand_in import StandIn
-from paceline.torch._tables import Tables
+from paceline.torch._tables import Tables, pieces
 from paceline.torch._transfer import to_host
 from paceline.torch._translate import momentum_of, rate_of, tuned
 
@@ -53,7 +53,7 @@ class Declarer:
 
     def _dense(self, name: str, tensor: Tensor, **options: Any) -> None:
         values = None if name in self._stored else to_host([tensor])[0]
-        self._worker.dense(name, tensor.numel(), values=values, **options)
+        self._worker.dense(name, tensor.numel(), shape=tensor.shape, values=values, **options)
 
     def _converted(self, name: str, converted: Converted) -> None:
         weight, conversion = converted.weight, converted.conversion
@@ -63,7 +63,7 @@ class Declarer:
         count, dim = weight.shape
         tables = Tables({name: dim}, paceline.Constant(), count, conversion.optimizer)
         tables.options = conversion.options
-        return self._sparse(name, weight, tables, _own_rows(name, tables, weight))
+        return self._sparse(name, weight, tables, _own_rows(weight))
 
     def _sparse(self, name: str, weight: Tensor, tables: Tables, rows: Any) -> None:
         rule = tables.optimizer or self._rule(name, weight)
@@ -88,17 +88,17 @@ class Declarer:
         return tuned(rule, rate_of(declared), momentum_of(declared)) if trained else None
 
 
-def _own_rows(name: str, tables: Tables, weight: Tensor) -> Iterator[tuple[Any, Any]]:
+def _own_rows(weight: Tensor) -> Iterator[tuple[Any, Any]]:
     values = weight.detach()
-    for piece in tables.pieces(name, len(values)):
+    for piece in pieces(*values.shape):
         rows = values[piece].to("cpu", torch.float32)
         yield torch.arange(piece.start, piece.start + len(rows)).numpy(), rows.numpy()
 
 
-def _given_rows(name: str, tables: Tables, pieces: Any) -> Iterator[tuple[Any, Any]]:
+def _given_rows(name: str, tables: Tables, given: Any) -> Iterator[tuple[Any, Any]]:
     if name in tables.held:
         yield from tables.starting_rows(name)
-    for ids, rows in pieces or ():
+    for ids, rows in given or ():
         ids = torch.as_tensor(ids).cpu()
         if len(ids) and not 0 <= ids.min() <= ids.max() < (tables.count or 0):
             raise InvalidArgument(f"the values of {name} have ids beyond its {tables.count} rows")

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from functools import partial
 from typing import Any
 
-from torch import nn
+from torch import Tensor, nn
 
 import paceline
 from paceline._errors import InvalidArgument
@@ -26,6 +26,8 @@ class Edits:
         self._editing = 0
         self._loading: nn.Module | None = None  # The module whose load_state_dict() was called.
         self._loaded_while_frozen = False
+        if mirror.buffers.all:
+            mirror.add_hook(mirror.model.register_forward_hook, lambda *_: self.save_buffers())
         for module in mirror.model.modules():
             before = partial(self._before_load, module)
             mirror.add_hook(module._register_load_state_dict_pre_hook, before)
@@ -54,6 +56,17 @@ class Edits:
         if self._edited() and self._job_is_new():
             self._write()
         self.refuse()
+
+    def save_buffers(self, timeout: float | None = None) -> None:
+        """Statistics that no step has pushed, as after an overflow or update_bn()."""
+        mirror = self._mirror
+        if mirror.step is not None or mirror.ticket is None or mirror.is_frozen:
+            return
+        if changed := mirror.buffers.changed(mirror.buffers.moving):
+            mirror.buffers.require_storable(changed)
+            self._worker.assign(_on_host(changed), timeout=timeout)
+            mirror.buffers.mark_synced(changed)
+            mirror.note_write()
 
     def refuse(self, moving_only: bool = False) -> None:
         if edited := self._edited(moving_only):
@@ -85,8 +98,7 @@ class Edits:
         parameters = mirror.changed_parameters()
         buffers = mirror.buffers.changed(mirror.buffers.all)
         mirror.buffers.require_storable(buffers)
-        dense = parameters | buffers
-        values: dict[str, Any] = dict(zip(dense, to_host(list(dense.values())), strict=True))
+        values = _on_host(parameters | buffers)
         for weight in mirror.stand_ins:
             edits = weight.take_edits().items()
             values |= {table: (ids.numpy(), rows.numpy()) for table, (ids, rows) in edits}
@@ -110,3 +122,7 @@ class Edits:
 
     def _job_is_new(self) -> bool:
         return self._mirror.observer.read({}).clock == 0
+
+
+def _on_host(tensors: dict[str, Tensor]) -> dict[str, Any]:
+    return dict(zip(tensors, to_host(list(tensors.values())), strict=True))

@@ -9,10 +9,11 @@ from torch import Tensor, nn
 from paceline._errors import InvalidArgument
 from paceline._options import Initializer, Normal, Optimizer
 from paceline.torch._intercept import uncompiled
-from paceline.torch._lookups import Lookup
+from paceline.torch._lookups import pack_ids
 from paceline.torch._pooling import pooled, shaped
 from paceline.torch._stand_in import StandIn
 from paceline.torch._tables import Tables
+from paceline.torch._tracing import is_traced, traced_rows
 
 Bags = Tensor | tuple[Tensor, Tensor] | tuple[Tensor, Tensor | None, Tensor]
 
@@ -68,18 +69,26 @@ class Collection(nn.Module):
         device = torch.get_default_device()
         empty = torch.empty(0, device="cpu" if device.type == "meta" else device)
         self.weight = StandIn.take_over(nn.Parameter(empty), tables)
+        self._tables = tables  # For torch.export, which puts a fake tensor in the weight's place.
 
     def extra_repr(self) -> str:
         return repr(self.dims)
 
-    def _look_up(self, ids: Mapping[str, Tensor]) -> tuple[list[Lookup], list[Tensor]]:
-        if not ids.keys() <= self.features.keys():
+    def _look_up(self, ids: Mapping[str, Tensor]) -> list[Tensor]:
+        """For each feature, a matrix with a row for each id."""
+        if unknown := [feature for feature in ids if feature not in self.features]:
             raise InvalidArgument(
-                f"unknown tables {sorted(ids.keys() - self.features.keys())}: this collection has "
-                f"{list(self.features)}"
+                f"unknown tables {unknown}: this collection has {list(self.features)}"
             )
-        tables = [(self.features[feature], part) for feature, part in ids.items()]
-        return self.weight.look_up(tables, self.padding_idx)
+        tables = [self.features[feature] for feature in ids]
+        if is_traced(self._tables):
+            parts = zip(tables, ids.values(), strict=True)
+            return [traced_rows(self._tables, *part, self.weight) for part in parts]
+        return self._read(tables, list(ids.values()))
+
+    @uncompiled
+    def _read(self, tables: list[str], ids: list[Tensor]) -> list[Tensor]:
+        return self.weight.look_up(pack_ids(tables, ids), self.padding_idx)
 
     def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
         super()._save_to_state_dict(destination, prefix, keep_vars)
@@ -114,11 +123,10 @@ class EmbeddingCollection(Collection):
     by default as their parameter group says. `options` such as expire_after are Worker.sparse's.
     """
 
-    @uncompiled
     def forward(self, ids: Mapping[str, Tensor] | KeyedJagged) -> dict[str, Any]:
         """Keyed jagged ids give jagged rows, of the class that their parts have."""
         if isinstance(ids, Mapping):
-            _, rows = self._look_up(ids)
+            rows = self._look_up(ids)
             return dict(zip(ids, map(shaped, rows, ids.values()), strict=True))
         parts: Mapping[str, Any] = _own_features(ids, self.features)
         found = EmbeddingCollection.forward(self, {name: it.values() for name, it in parts.items()})
@@ -142,7 +150,6 @@ class EmbeddingBagCollection(Collection):
         super().__init__(dims, **options)
         self.mode, self.include_last_offset = mode, include_last_offset
 
-    @uncompiled
     def forward(self, bags: Mapping[str, Bags] | KeyedJagged) -> dict[str, Tensor]:
         """Each table takes ids with a bag to a row, (ids, offsets) or (ids, offsets, weights)."""
         inputs: dict[str, Any]
@@ -160,10 +167,8 @@ class EmbeddingBagCollection(Collection):
             }
         found = self._look_up({name: ids for name, (ids, _, _) in inputs.items()})
         return {
-            name: pooled(rows, lookup, ids, self.mode, offsets, weights, has_last)
-            for (name, (ids, offsets, weights)), lookup, rows in zip(
-                inputs.items(), *found, strict=True
-            )
+            name: pooled(rows, ids, self.padding_idx, self.mode, offsets, weights, has_last)
+            for (name, (ids, offsets, weights)), rows in zip(inputs.items(), found, strict=True)
         }
 
 

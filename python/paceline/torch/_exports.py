@@ -1,25 +1,20 @@
-"""Reads exported models."""
+"""Fills a model from an export."""
 
 import os
-import re
-import tempfile
-from collections.abc import Iterable, Mapping
-from pathlib import Path
-from typing import Any
+from collections.abc import Mapping
 
+import numpy as np
 import torch
-from safetensors import SafetensorError, safe_open
-from torch import Tensor, nn
+from torch import nn
 
 import paceline
 from paceline._errors import InvalidArgument
-from paceline._options import Constant, Initializer, Normal, Uniform
-from paceline.torch._inventory import Shape, take_inventory
-from paceline.torch._stand_in import StandIn
-from paceline.torch._tables import Tables
-
-_TABLE = "paceline.table."
-_INIT = re.compile(r"\b(Constant|Normal|Uniform)\((.*?)\)")
+from paceline._packed import Packed
+from paceline.torch._dense import Buffers, Parameters
+from paceline.torch._inventory import take_inventory
+from paceline.torch._stand_in import MAX_WHOLE, StandIn
+from paceline.torch._tables import Tables, pieces
+from paceline.torch._tracing import make_traceable
 
 
 def load(
@@ -29,83 +24,45 @@ def load(
     strict: bool = True,
     names: Mapping[str, str] | None = None,
 ) -> None:
-    """Fills a fresh model, converted or not, from an export. It then predicts with no cluster.
+    """Fills a fresh model, converted or not, from an export and any later increments, in order.
 
-    If not `strict`, parameters and buffers that the export lacks keep their values. `names` maps
-    the model's names to the export's, where they differ.
+    It then predicts with no cluster, and passes torch.export. If not `strict`, parameters and
+    buffers that the export lacks keep their values. `names` maps the model's names to the export's,
+    where they differ.
     """
-    if later:
-        raise InvalidArgument("each export holds a whole model: load the latest alone")
-    export = _Export(path)
-    inventory = take_inventory(model, export.shapes, names or {})
-    inventory.require_stored(export.shapes, str(path), strict)
-    weights = [*inventory.collections, *(each.weight for each in inventory.converted.values())]
-    if any(isinstance(each, StandIn) and each.tables.source for each in weights):
-        raise InvalidArgument("this model is connected to a job: load into a fresh one")
-    dense = inventory.parameters | {name: slot.get() for name, slot in inventory.buffers.items()}
-    with torch.no_grad():
-        for name, tensor in dense.items():
-            values = export.tensor(name).view(tensor.shape)
-            tensor.copy_(values if tensor.is_floating_point() else values.round())
+    with paceline.load_export(path, *later) as export:
+        stored = export.tables()
+        inventory = take_inventory(model, stored, names or {})
+        inventory.require_stored(stored, str(path), strict)
+        if any(isinstance(it, StandIn) and it.tables.source for it in model.parameters()):
+            raise InvalidArgument("this model is connected to a job: load into a fresh one")
+        for copies in (Parameters(inventory.parameters), Buffers(inventory.buffers, {})):
+            copies.load(export.read(Packed.dense(copies.all)), copies.all)
         for name, converted in inventory.converted.items():
-            if isinstance(converted.weight, StandIn):
-                export.fill(converted.stand_in(name).tables)
-                converted.weight.forget_whole()
+            weight = converted.weight
+            if isinstance(weight, StandIn) and weight.numel() > MAX_WHOLE:
+                _hold(export, converted.stand_in(name).tables)
             else:
-                count, dim = converted.weight.shape
-                tables = export.fill(Tables({name: dim}, None))
-                converted.weight.copy_(tables.fetch_many(name, torch.arange(count)))
-    for weight in inventory.collections:
-        export.fill(weight.tables)
+                _fill(export, name, weight.give_back() if isinstance(weight, StandIn) else weight)
+        for weight in inventory.collections:
+            _hold(export, weight.tables)
+    make_traceable(model)
 
 
-def written_ids(job: str, tables: Iterable[str]) -> dict[str, Tensor]:
-    """Only an export lists a table's rows."""
-    with tempfile.TemporaryDirectory() as folder:
-        path = Path(folder, "model.safetensors")
-        paceline.export(path, job)
-        export = _Export(path)
-        return {table: export.tensor(f"{table}.keys").sort().values for table in tables}
+@torch.no_grad()
+def _fill(export: paceline.Model, table: str, weight: torch.Tensor) -> None:
+    for piece in pieces(*weight.shape):
+        rows = export.read({table: np.arange(piece.start, piece.stop)})[table]
+        weight[piece] = torch.from_numpy(rows)
 
 
-class _Export:
-    def __init__(self, path: str | os.PathLike[str]) -> None:
-        try:
-            file: Any = safe_open(path, "pt")
-        except SafetensorError as error:
-            raise InvalidArgument(f"{path} is not an export: {error}") from error
-        self._file, metadata = file, file.metadata() or {}
-        if (version := metadata.get("paceline.format")) != "1":
-            raise InvalidArgument(f"{path} is not an export of format 1: its format is {version}")
-        self._options = {
-            key.removeprefix(_TABLE): text
-            for key, text in metadata.items()
-            if key.startswith(_TABLE)
-        }
-        self.shapes = {table: self._shape(table, text) for table, text in self._options.items()}
-
-    def tensor(self, name: str) -> Tensor:
-        tensor: Tensor = self._file.get_tensor(name)
-        return tensor
-
-    def fill(self, tables: Tables) -> Tables:
-        for table in tables.dims:
-            tables.hold(table, self.tensor(f"{table}.keys"), self.tensor(f"{table}.values"))
-            tables.inits[table] = _initializer(self._options[table])
-        tables.loaded = True
-        return tables
-
-    def _shape(self, table: str, options: str) -> Shape:
-        if options.startswith("sparse"):
-            return Shape(self._file.get_slice(f"{table}.values").get_shape()[1], 0)
-        return Shape(0, self._file.get_slice(table).get_shape()[0])
-
-
-def _initializer(options: str) -> Initializer:
-    """From a table's description, which has it as in Normal(0.01, seed=3)."""
-    ((kind, arguments),) = _INIT.findall(options)
-    numbers = [each.rpartition("=") for each in arguments.split(", ")]
-    named: Any = {name: (int if name == "seed" else float)(it) for name, _, it in numbers if name}
-    make: Any = {"Constant": Constant, "Normal": Normal, "Uniform": Uniform}[kind]
-    init: Initializer = make(*(float(it) for name, _, it in numbers if not name), **named)
-    return init
+def _hold(export: paceline.Model, tables: Tables) -> None:
+    stored = export.tables()
+    for table, dim in tables.dims.items():
+        keys = np.sort(export.keys(table).view(np.int64))
+        rows = torch.empty(len(keys), dim)
+        for piece in pieces(len(keys), dim):
+            rows[piece] = torch.from_numpy(export.read({table: keys[piece]})[table])
+        tables.held[table] = torch.from_numpy(keys), rows
+        tables.inits[table] = stored[table].init
+    tables.loaded = True

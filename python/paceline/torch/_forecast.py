@@ -6,6 +6,8 @@ a lookup takes its rows only if it has the very same ids.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from itertools import takewhile
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,7 +15,8 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from paceline.torch._lookups import Keys, Lookup
+from paceline._packed import Keys, Packed
+from paceline.torch._lookups import Lookup
 from paceline.torch._transfer import arrays_on_host
 
 _ID_TYPES = frozenset(
@@ -29,59 +32,54 @@ class _Cut(NamedTuple):
     modulus: int | None = None  # As for hashing into a table.
     offsets: Keys | None = None  # One a column, as for fields that share a table.
 
-    def apply(self, array: NDArray[Any]) -> Keys | None:
-        if array.ndim < max(len(self.part), 1):
-            return None
-        keys = array[self.part].astype(np.int64, order="C")
+    def apply(self, array: NDArray[Any]) -> NDArray[Any]:
+        """Raises IndexError or ValueError if the input has another form."""
+        ids = array[self.part]
         if self.modulus:
-            keys %= self.modulus
-        if self.offsets is not None:
-            if self.offsets.shape != keys.shape[1:]:
-                return None
-            keys += self.offsets
-        return keys.ravel()
+            ids = ids.astype(np.int64) % self.modulus
+        return ids if self.offsets is None else ids.astype(np.int64) + self.offsets
 
 
 class Forecast:
     def __init__(self) -> None:
-        self._cuts: list[tuple[Lookup, _Cut]] = []
+        self._learnt: list[tuple[Lookup, list[_Cut]]] = []
+        self._sources: list[int] = []  # The inputs that those use.
         self._inputs: list[Tensor] | None = None  # Of the call in progress.
         self._made: list[Lookup] = []
-        self._ready: dict[str, list[tuple[Lookup, Tensor]]] = {}
+        self._ready: dict[int, list[tuple[Lookup, list[Tensor]]]] = {}  # By the weight's id.
         self._missed = False
         self._wrong_calls = 0
 
     def __bool__(self) -> bool:
-        return bool(self._cuts)
+        return bool(self._learnt)
 
     def begin(self, arguments: Any) -> list[Lookup]:
         """The lookups that a call with these arguments is expected to make."""
         inputs = self._inputs = list(_tensors_in(arguments))
-        self._made, self._missed = [], False
-        used = list({cut.source for _, cut in self._cuts if cut.source < len(inputs)})
+        self._made, self._ready, self._missed = [], {}, False
+        used = [at for at in self._sources if at < len(inputs)]
         arrays = dict(zip(used, arrays_on_host([inputs[at] for at in used]), strict=True))
+        expected = []
         with np.errstate(invalid="ignore"):
-            expected = [
-                Lookup(like.weight, like.table, keys, like.padding)
-                for like, cut in self._cuts
-                if cut.source in arrays and (keys := cut.apply(arrays[cut.source])) is not None
-            ]
+            for (weight, ids, padding), cuts in self._learnt:
+                with suppress(LookupError, ValueError):
+                    parts = [cut.apply(arrays[cut.source]) for cut in cuts]
+                    expected.append(Lookup(weight, Packed.of(ids.tables, parts), padding))
         return [each for each in expected if each.is_in_range()]
 
-    def hold(self, lookups: Sequence[Lookup], rows: Sequence[Tensor]) -> None:
-        self._ready = {}
+    def hold(self, lookups: Sequence[Lookup], rows: Sequence[list[Tensor]]) -> None:
         for each in zip(lookups, rows, strict=True):
-            self._ready.setdefault(each[0].table, []).append(each)
+            self._ready.setdefault(id(each[0].weight), []).append(each)
 
-    def take(self, lookup: Lookup, trained: bool) -> Tensor | None:
-        if self._inputs is None:
+    def take(self, lookup: Lookup, trained: bool) -> list[Tensor] | None:
+        if self._inputs is None or not lookup.ids.tables:
             return None
         self._made.append(lookup)
-        ready = self._ready.get(lookup.table, [])
+        ready = self._ready.get(id(lookup.weight), [])
         for at, (expected, rows) in enumerate(ready):
-            if _are_alike(expected, lookup) and (rows.requires_grad or not trained):
+            if _are_alike(expected, lookup) and (rows[0].requires_grad or not trained):
                 del ready[at]
-                return rows if trained else rows.detach()
+                return rows if trained == rows[0].requires_grad else [it.detach() for it in rows]
         self._missed = True
         return None
 
@@ -95,14 +93,19 @@ class Forecast:
         self._made, self._ready = [], {}
 
     def _learn(self, inputs: list[NDArray[Any]]) -> None:
+        self._learnt = []
         with np.errstate(invalid="ignore"):
-            cuts = [(each, _explain(each, inputs)) for each in self._made]
-        self._cuts = [(lookup, cut) for lookup, cut in cuts if cut is not None]
+            for lookup in self._made:
+                count, parts = lookup.weight.tables.count, lookup.ids.split()
+                cuts = list(takewhile(bool, (_explain(keys, count, inputs) for keys in parts)))
+                if len(cuts) == len(parts):
+                    self._learnt.append((lookup, cuts))
+        self._sources = list({cut.source for _, cuts in self._learnt for cut in cuts})
 
 
 def _are_alike(one: Lookup, other: Lookup) -> bool:
-    same_use = one.weight is other.weight and one.padding == other.padding
-    return same_use and one.keys.tobytes() == other.keys.tobytes()
+    same_form = one.padding == other.padding and one.ids[:2] == other.ids[:2]
+    return same_form and one.ids.keys.tobytes() == other.ids.keys.tobytes()
 
 
 def _tensors_in(value: Any) -> Iterator[Tensor]:
@@ -118,20 +121,19 @@ def _tensors_in(value: Any) -> Iterator[Tensor]:
         yield from _tensors_in([getattr(value, name, None) for name in value.__dataclass_fields__])
 
 
-def _explain(lookup: Lookup, inputs: list[NDArray[Any]]) -> _Cut | None:
-    for cut in _candidates(lookup, inputs) if len(lookup.keys) else ():
-        keys = cut.apply(inputs[cut.source])
-        if keys is not None and np.array_equal(keys, lookup.keys):
+def _explain(keys: Keys, count: int | None, inputs: list[NDArray[Any]]) -> Any:
+    """The cut that gives these keys of a table of `count` rows, or None."""
+    for cut in _candidates(keys, count, inputs) if len(keys) else ():
+        if np.array_equal(cut.apply(inputs[cut.source]).astype(np.int64).ravel(), keys):
             return cut
     return None
 
 
-def _candidates(lookup: Lookup, inputs: list[NDArray[Any]]) -> Iterator[_Cut]:
+def _candidates(keys: Keys, count: int | None, inputs: list[NDArray[Any]]) -> Iterator[_Cut]:
     """The plainest first."""
-    keys = lookup.keys
     large = [(at, each) for at, each in enumerate(inputs) if each.ndim and each.size >= len(keys)]
     whole = [(at, each) for at, each in large if each.size == len(keys)]
-    for modulus in dict.fromkeys([None, lookup.weight.tables.count]):
+    for modulus in dict.fromkeys([None, count]):
         yield from (_Cut(at, (), modulus) for at, _ in whole)
         for at, array in large:
             yield from (_Cut(at, index, modulus) for index in _slices(array, keys, modulus))

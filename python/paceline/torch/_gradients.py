@@ -1,14 +1,21 @@
 """The gradients of the parameters and rows that an optimizer trains."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any
 
 import torch
 from torch import Tensor
 
+from paceline._packed import Packed
 from paceline.torch._intercept import unintercepted
+from paceline.torch._row_gradients import Part
 from paceline.torch._stand_in import StandIn
-from paceline.torch._transfer import to_host
+from paceline.torch._transfer import joined_on_host
+
+
+def pack(parts: Sequence[Part], factors: Sequence[float]) -> Packed:
+    """A push of each part times its factor."""
+    values = joined_on_host([part.values for part in parts], factors)
+    return Packed.join([part.ids for part in parts])._replace(values=values)
 
 
 class Gradients:
@@ -24,29 +31,16 @@ class Gradients:
             dense = any(parameter.grad is not None for parameter in self._dense.values())
         return dense or any(weight.shared.gradients for weight in self._trained)
 
-    def stamp(self) -> list[Any]:
-        """Changes when a gradient does."""
-        dense = [(id(each), each._version) for each in self._of_parameters().values()]
-        return [*dense, *(weight.shared.gradients.stamp for weight in self._trained)]
+    def tensors(self) -> list[Tensor]:
+        rows = [part.values for it in self._trained for part in it.shared.gradients.parts]
+        return [*self._of_parameters().values(), *rows]
 
-    def scale(self, factor: float) -> None:
-        for gradient in self._of_parameters().values():
-            gradient.mul_(factor)
-        for weight in self._trained:
-            weight.shared.gradients.scale(factor)
-
-    def updates(self, factor: float) -> dict[str, Any]:
-        """In the form that Step.push takes."""
-        dense = self._of_parameters()
-        sparse = {
-            table: part
-            for weight in self._trained
-            for table, part in weight.shared.gradients.by_table().items()
-        }
-        tensors = [it if it.layout == torch.strided else it.to_dense() for it in dense.values()]
-        arrays = iter(to_host([*tensors, *(rows for _, rows in sparse.values())], factor))
-        updates: dict[str, Any] = {name: next(arrays) for name in dense}
-        return updates | {table: (keys, next(arrays)) for table, (keys, _) in sparse.items()}
+    def parts(self) -> list[Part]:
+        dense = [
+            Part(Packed((name,), (0,)), it if it.layout == torch.strided else it.to_dense())
+            for name, it in self._of_parameters().items()
+        ]
+        return dense + [part for it in self._trained for part in it.shared.gradients.parts]
 
     def note_push(self) -> None:
         """They stay until the next step, for scripts that log them."""

@@ -69,12 +69,9 @@ class Groups:
     def has(self, weight: Tensor) -> bool:
         return id(weight) in self._group_of
 
-    def negate_maximized(self, updates: Mapping[str, Any]) -> None:
-        if any(group.options.get("maximize") for group in self._groups):
-            for name, update in updates.items():
-                if self._tables[name].group.options.get("maximize"):
-                    values = update[1] if isinstance(update, tuple) else update
-                    values *= -1
+    def sign_of(self, table: str) -> int:
+        """The servers only minimise."""
+        return -1 if self._tables[table].group.options.get("maximize") else 1
 
     def rules(self) -> list[Optimizer]:
         return [group.first for group in self._groups]

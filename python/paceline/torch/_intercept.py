@@ -7,6 +7,8 @@ from typing import Any, TypeVar, cast
 import torch
 from torch import Tensor
 
+from paceline._errors import Error
+
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 # These say nothing of a tensor's values.
@@ -66,6 +68,20 @@ def uncompiled(function: Function) -> Function:
     return cast(Function, torch.compiler.disable(function))  # type: ignore[no-untyped-call]
 
 
+def is_tracing() -> bool:
+    """Under torch.compile, it is false again in an uncompiled function."""
+    jit: Any = torch.jit
+    return torch.compiler.is_compiling() or bool(jit.is_tracing())
+
+
+def refuse_tracing() -> None:
+    if is_tracing():
+        raise Error(
+            "a trace would keep only the rows of its example. Write paceline.export(path), fill a "
+            "fresh model with paceline.torch.load, and trace or export that one"
+        )
+
+
 def substitute(value: Any, replace: Callable[[Tensor], Any]) -> Any:
     """A call's arguments, with each tensor replaced."""
     if isinstance(value, Tensor):
@@ -80,7 +96,7 @@ def substitute(value: Any, replace: Callable[[Tensor], Any]) -> Any:
 class Hook:
     """A module's hook that does nothing in a copy of the module, which is not connected."""
 
-    def __init__(self, action: Callable[..., None] | None = None) -> None:
+    def __init__(self, action: Callable[..., object] | None = None) -> None:
         self._action = action
 
     @uncompiled

@@ -18,17 +18,6 @@ from paceline.torch._tables import Tables
 _EXACT_INTEGERS = 2**24  # In float32.
 
 
-class Shape(NamedTuple):
-    """A stored table's shape, as in paceline.Table."""
-
-    dim: int
-    size: int
-
-
-def shapes_of(tables: Mapping[str, TableInfo]) -> dict[str, Shape]:
-    return {name: Shape(table.dim, table.size) for name, table in tables.items()}
-
-
 class Slot(NamedTuple):
     """Where a buffer is. Modules may put a new tensor there."""
 
@@ -68,21 +57,27 @@ class Inventory:
     def stand_ins(self) -> list[StandIn]:
         return [*self.collections, *(each.stand_in(name) for name, each in self.converted.items())]
 
-    def require_stored(self, stored: Mapping[str, Shape], holder: str, strict: bool) -> None:
+    def tables(self) -> list[str]:
+        return [*self.parameters, *self.buffers, *self.converted, *self._dims()]
+
+    def _dims(self) -> dict[str, int]:
+        return {name: dim for each in self.collections for name, dim in each.tables.dims.items()}
+
+    def require_stored(self, stored: Mapping[str, TableInfo], holder: str, strict: bool) -> None:
         """If not `strict`, parameters and buffers that are not stored are left out."""
         if not strict:
             self.parameters = {name: it for name, it in self.parameters.items() if name in stored}
             self.buffers = {name: it for name, it in self.buffers.items() if name in stored}
-        dims = {name: dim for each in self.collections for name, dim in each.tables.dims.items()}
-        names = *self.parameters, *self.buffers, *self.converted, *dims
-        if missing := [name for name in names if name not in stored]:
+        if missing := [name for name in self.tables() if name not in stored]:
             raise InvalidArgument(
                 f"{holder} has no tables for {missing}. With strict=False, parameters and buffers "
                 "that it lacks keep their present values"
             )
-        for name, dim in dims.items():
+        for name, dim in self._dims().items():
             if stored[name].dim != dim:
-                raise InvalidArgument(f"table '{name}' is of {stored[name]}, but not of dim {dim}")
+                raise InvalidArgument(
+                    f"table '{name}' has {_form(stored[name])}, not rows of {dim}"
+                )
 
 
 def unwrap(model: nn.Module) -> nn.Module:
@@ -97,12 +92,12 @@ def unwrap(model: nn.Module) -> nn.Module:
 
 
 def take_inventory(
-    model: nn.Module, stored: Mapping[str, Shape], names: Mapping[str, str]
+    model: nn.Module, stored: Mapping[str, TableInfo], names: Mapping[str, str]
 ) -> Inventory:
     """Changes nothing. `stored` are the tables that exist, and `names` the user's own matches."""
     found = _walk(unwrap(model))
     own_names = [table for weight in found.collections for table in weight.tables.dims]
-    sizes = {name: -dim or size for name, (dim, size) in stored.items() if name not in own_names}
+    sizes = {name: -it.dim or it.size for name, it in stored.items() if name not in own_names}
     weights = found.parameters | {name: each.weight for name, each in found.converted.items()}
     wanted = {name: {slot.get().numel()} for name, slot in found.buffers.items()}
     for name, weight in weights.items():
@@ -111,8 +106,12 @@ def take_inventory(
     _refuse_repeats([*tables.values(), *own_names])
 
     for name, table in tables.items():
-        if table in sizes and sizes[table] not in wanted[name]:
-            raise InvalidArgument(f"{name} does not fit table '{table}', of {stored[table]}")
+        if table not in sizes:
+            continue
+        kept = stored[table].shape  # Release 0.1.0 kept none.
+        is_reshaped = name in weights and len(kept) > 1 and kept != weights[name].shape
+        if is_reshaped or sizes[table] not in wanted[name]:
+            raise InvalidArgument(f"{name} does not fit table '{table}', of {_form(stored[table])}")
 
     named = Inventory(unstorable=found.unstorable, collections=found.collections)
     named.buffers = {tables[name]: slot for name, slot in found.buffers.items()}
@@ -125,6 +124,10 @@ def take_inventory(
         else:
             named.parameters[table] = weight
     return named
+
+
+def _form(table: TableInfo) -> str:
+    return f"rows of {table.dim}" if table.dim else f"shape {table.shape or (table.size,)}"
 
 
 def _walk(model: nn.Module) -> Inventory:

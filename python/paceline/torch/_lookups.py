@@ -1,79 +1,76 @@
 """Turns the rows that were read into tensors whose gradients go back to their tables."""
 
 from collections.abc import Callable, Mapping, Sequence
+from itertools import islice
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
-from paceline.torch._intercept import unintercepted
-from paceline.torch._transfer import Floats, to_devices
+from paceline._packed import Packed
+from paceline.torch._intercept import refuse_tracing, unintercepted
+from paceline.torch._transfer import Floats, Kind, arrays_on_host, to_devices
 
 if TYPE_CHECKING:
     from paceline.torch._stand_in import StandIn
 
-Keys = NDArray[np.int64]
-
 
 class Lookup(NamedTuple):
-    """A row for each key. Repeats stay, since the library reads them once and sums them."""
+    """One call of a module. Repeated ids stay, since the library reads them once and sums them."""
 
     weight: "StandIn"
-    table: str
-    keys: Keys  # Flat, and not shared with the script.
-    padding: int | None = None  # The key that gets no gradient.
+    ids: Packed
+    padding: int | None = None  # The id that gets no gradient.
 
     def is_in_range(self) -> bool:
-        count = self.weight.shared.tables.count
-        return count is None or not len(self.keys) or self.keys.view(np.uint64).max() < count
+        count, keys = self.weight.shared.tables.count, self.ids.keys
+        return count is None or not len(keys) or keys.view(np.uint64).max() < count
 
     def require_in_range(self) -> None:
         if not self.is_in_range():
             raise IndexError(
-                f"{self.table} has {self.weight.tables.count} rows, but got ids "
-                f"{self.keys.min()} to {self.keys.max()}"
+                f"{self.ids.tables[0]} has {self.weight.tables.count} rows, but got ids "
+                f"{self.ids.keys.min()} to {self.ids.keys.max()}"
             )
 
 
-def keys_of(ids: Tensor) -> Keys:
-    """`ids` are on the host. A negative id is the same 64 bits."""
-    if ids.is_floating_point() or ids.is_complex() or ids.dtype == torch.bool:
-        raise InvalidArgument(f"ids must be integers, not {ids.dtype}")
-    return ids.numpy().astype(np.int64, order="C").ravel()
+def pack_ids(tables: Sequence[str], ids: Sequence[Tensor]) -> Packed:
+    refuse_tracing()
+    for dtype in {each.dtype for each in ids}:
+        if dtype.is_floating_point or dtype.is_complex or dtype == torch.bool:
+            raise InvalidArgument(f"ids must be integers, not {dtype}")
+    return Packed.of(tables, arrays_on_host(ids))
 
 
 def read_rows(
-    lookups: Sequence[Lookup], read: Callable[[dict[str, Keys]], Mapping[Any, Floats]]
-) -> list[Tensor]:
-    """Calls `read` once. Each result has the device and the type of its weight."""
-    keys: dict[str, Keys] = {}
-    starts = []
-    for _, table, own, _ in lookups:
-        earlier = keys.get(table)
-        starts.append(0 if earlier is None else len(earlier))
-        keys[table] = own if earlier is None else np.concatenate([earlier, own])
-    tables = read(keys)
-    rows = [
-        torch.from_numpy(tables[each.table][start : start + len(each.keys)])
-        for each, start in zip(lookups, starts, strict=True)
-    ]
+    lookups: Sequence[Lookup], read: Callable[[Packed], Mapping[Any, Floats]]
+) -> list[list[Tensor]]:
+    """For each lookup, a matrix for each of its tables. It calls `read` once."""
+    wanted = Packed.join([each.ids for each in lookups])
+    found, used, rows = read(wanted.merged()), dict.fromkeys(wanted.tables, 0), []
+    for table, count in zip(wanted.tables, wanted.counts, strict=True):
+        start = used[table]
+        used[table] = end = start + count
+        rows.append(torch.from_numpy(found[table][start:end]))
+    kinds: list[Kind] = []
     with unintercepted():
-        kinds = [(each.weight.device, each.weight.dtype) for each in lookups]
-    return tracked(lookups, to_devices(rows, kinds))
+        for weight, ids, _ in lookups:
+            kinds += [(weight.device, weight.dtype)] * len(ids.tables)
+    moved = iter(to_devices(rows, kinds))
+    return tracked(lookups, [list(islice(moved, len(each.ids.tables))) for each in lookups])
 
 
-def tracked(lookups: Sequence[Lookup], rows: list[Tensor]) -> list[Tensor]:
+def tracked(lookups: Sequence[Lookup], rows: list[list[Tensor]]) -> list[list[Tensor]]:
     with unintercepted():
-        trained = [at for at, each in enumerate(lookups) if each.weight.requires_grad]
+        trained = [at for at, each in enumerate(lookups) if each.weight.requires_grad and rows[at]]
         if trained and torch.is_grad_enabled():
             chosen = [lookups[at] for at in trained]
-            weights = (each.weight for each in chosen)
-            results = _Track.apply(chosen, [rows[at] for at in trained], *weights)
-            for at, result in zip(trained, results, strict=True):
-                rows[at] = result
+            joined = [each for at in trained for each in rows[at]]
+            results = iter(_Track.apply(chosen, joined, *(each.weight for each in chosen)))
+            for at in trained:
+                rows[at] = list(islice(results, len(rows[at])))
     return rows
 
 
@@ -88,9 +85,9 @@ class _Track(torch.autograd.Function):
 
     @staticmethod
     def backward(context: Any, *gradients: Tensor | None) -> Any:
-        parts = zip(context.lookups, gradients, context.next_functions, strict=True)
-        for (weight, table, keys, padding), gradient, (leaf, _) in parts:
-            # backward(inputs=...) may leave a weight out.
-            if gradient is not None and torch._C._will_engine_execute_node(leaf):
-                weight.shared.gradients.add(table, keys, gradient, padding)
+        rest = iter(gradients)
+        for lookup, (leaf, _) in zip(context.lookups, context.next_functions, strict=True):
+            own = list(islice(rest, len(lookup.ids.tables)))
+            if torch._C._will_engine_execute_node(leaf):  # Not if backward(inputs=) lacks it.
+                lookup.weight.shared.gradients.add(lookup.ids, own, lookup.padding)
         return (None,) * len(context.needs_input_grad)

@@ -1,21 +1,25 @@
 """Keeps a model at one version of its job, tower and rows alike."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
 
+import numpy as np
 from torch import Tensor, nn
 
 import paceline
+from paceline._packed import Keys, Packed
 from paceline.torch._dense import Buffers, Copies, Parameters
-from paceline.torch._exports import written_ids
 from paceline.torch._forecast import Forecast
-from paceline.torch._intercept import Hook
+from paceline.torch._intercept import Hook, refuse_tracing
 from paceline.torch._inventory import Inventory, unwrap
 from paceline.torch._lazy import Outdated
-from paceline.torch._lookups import Keys, Lookup, read_rows
+from paceline.torch._link import relink
+from paceline.torch._lookups import Lookup, read_rows
 from paceline.torch._pin import Pin
+
+_NO_ROWS = Packed()
 
 
 class Mirror:
@@ -26,12 +30,10 @@ class Mirror:
         model: nn.Module,
         inventory: Inventory,
         observer: paceline.Observer,
-        job: str,
         follows_calls: bool,
     ) -> None:
-        self.model, self.observer, self._job = unwrap(model), observer, job
-        if (earlier := mirror_of(self.model)) is not None:
-            earlier.release()
+        self.model, self.observer = unwrap(model), observer
+        relink(model, self)
         self.parameters = Parameters(inventory.parameters)
         self.buffers = Buffers(inventory.buffers, inventory.unstorable)
         self.stand_ins = inventory.stand_ins()
@@ -46,7 +48,6 @@ class Mirror:
         self._frozen = 0
         self._version = -1  # Of the parameters.
         self._hooks: list[Any] = []
-        vars(self.model)[_ATTRIBUTE] = _Link(self)
         if follows_calls or self.stand_ins:
             before = partial(self.model.register_forward_pre_hook, with_kwargs=True)
             self.add_hook(before, self._before_call)
@@ -54,9 +55,7 @@ class Mirror:
             self.add_hook(after, lambda *_: self._forecast.end())
         stored = observer.tables()
         for weight in self.stand_ins:
-            tables = weight.tables
-            tables.source, tables.held = self, {}
-            tables.inits = {name: stored[name].init for name in tables.dims}
+            weight.tables.connect(self, stored)
         self.refresh()
 
     @property
@@ -67,7 +66,7 @@ class Mirror:
     def _is_in_step(self) -> bool:
         return self.step is not None and not self._frozen
 
-    def add_hook(self, register: Callable[[Any], Any], action: Callable[..., None]) -> None:
+    def add_hook(self, register: Callable[[Any], Any], action: Callable[..., object]) -> None:
         self._hooks.append(register(Hook(action)))
 
     def begin(self, step: paceline.Step, timeout: float | None) -> None:
@@ -103,7 +102,7 @@ class Mirror:
 
     def update_if_outdated(self) -> None:
         if self._outdated and self._is_in_step:
-            self._read_in_step({})
+            self._read_in_step(_NO_ROWS)
         elif self._outdated:
             self.update()
 
@@ -145,10 +144,10 @@ class Mirror:
             hook.remove()
         self.released = True
 
-    def foretold(self, lookup: Lookup, trained: bool) -> Tensor | None:
-        return self._forecast.take(lookup, trained) if lookup.weight.is_remote else None
+    def foretold(self, lookup: Lookup, trained: bool) -> list[Tensor] | None:
+        return self._forecast.take(lookup, trained)
 
-    def rows(self, queries: Mapping[str, Keys]) -> paceline.Read:
+    def rows(self, queries: Packed) -> paceline.Read:
         if self._is_in_step:
             return self._read_in_step(queries)
         try:
@@ -158,15 +157,20 @@ class Mirror:
                 raise
             return self._repin(kept=False).read(queries)
 
-    def written_ids(self, tables: Iterable[str]) -> dict[str, Tensor]:
+    def written_ids(self, tables: Iterable[str]) -> dict[str, Keys]:
         self.follow_once()
-        return written_ids(self._job, tables)
+        if self._pin is not None:
+            return {table: self._pin.keys(table) for table in tables}
+        with self.observer.snapshot(may_be_older=True) as snapshot:
+            return {table: snapshot.keys(table).view(np.int64) for table in tables}
 
     def follow_once(self) -> None:
         if self.step is None:
             self._pinned()
 
     def _before_call(self, _: nn.Module, *arguments: object) -> None:
+        if self.stand_ins:
+            refuse_tracing()
         self._was_called = True
         self._follow()
         expected = [each for each in self._forecast.begin(arguments) if each.weight.is_remote]
@@ -174,7 +178,7 @@ class Mirror:
             self._forecast.hold(expected, read_rows(expected, self.rows))
         self.update_if_outdated()
 
-    def _read_in_step(self, rows: Mapping[str, Keys]) -> paceline.Read:
+    def _read_in_step(self, rows: Packed) -> paceline.Read:
         assert self.step is not None
         if self._outdated:
             return self._load(self.step, self._timeout, moving_only=True, rows=rows)
@@ -224,7 +228,7 @@ class Mirror:
         timeout: float | None,
         moving_only: bool = False,
         keep_changes: bool = True,
-        rows: Mapping[str, Keys] | None = None,
+        rows: Packed = _NO_ROWS,
     ) -> paceline.Read:
         wanted: dict[Copies, list[str]] = {}
         copies: Copies
@@ -233,8 +237,8 @@ class Mirror:
             untouched = copies is self.parameters and self._outdated
             changed = copies.changed(names) if keep_changes and not untouched else {}
             wanted[copies] = [name for name in names if name not in changed]
-        dense = {name: None for names in wanted.values() for name in names}
-        read = reader.read({**dense, **(rows or {})}, timeout=timeout)
+        queries = Packed.join([*map(Packed.dense, wanted.values()), rows])
+        read = reader.read(queries, timeout=timeout)
         self._outdated.clear()
         for copies, names in wanted.items():
             copies.load(read, names)
@@ -243,21 +247,3 @@ class Mirror:
                 weight.forget_whole()
         self._version = read.version
         return read
-
-
-_ATTRIBUTE = "_paceline_mirror"
-
-
-class _Link:
-    """A copy of the model has none."""
-
-    def __init__(self, mirror: Mirror | None = None) -> None:
-        self.mirror = mirror
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _Link, ()
-
-
-def mirror_of(model: nn.Module) -> Mirror | None:
-    link: _Link = vars(unwrap(model)).get(_ATTRIBUTE, _Link())
-    return link.mirror

@@ -12,20 +12,23 @@ from torch import Tensor, nn
 import paceline
 from paceline import _convert
 from paceline._errors import Error, InvalidArgument
+from paceline._packed import Packed
 from paceline._table import Queries
 from paceline._worker import Reduce
 from paceline.torch._batches import Batches
 from paceline.torch._declare import Declarer
 from paceline.torch._edits import Edits
-from paceline.torch._gradients import Gradients
+from paceline.torch._gradients import Gradients, pack
 from paceline.torch._groups import Groups
-from paceline.torch._inventory import shapes_of, take_inventory
-from paceline.torch._mirror import Mirror, mirror_of
+from paceline.torch._inventory import take_inventory
+from paceline.torch._link import keeper_of
+from paceline.torch._mirror import Mirror
+from paceline.torch._row_gradients import Part
 from paceline.torch._schedules import Schedules
 from paceline.torch._tally import Tally
-from paceline.torch._transfer import arrays_on_host, to_host
+from paceline.torch._transfer import arrays_on_host
 from paceline.torch._translate import has_state
-from paceline.torch._wrapped import keep_groups_on_load, require_unstepped, take_over
+from paceline.torch._wrapped import guard_state, require_unstepped, take_clock, take_over
 
 # A loop may be left by an exception, which must not hang on a cluster that is down.
 _SECONDS_TO_UPDATE_AFTER_BREAK = 3.0
@@ -62,9 +65,11 @@ class Optimizer(torch.optim.Optimizer):
         for each in inner:
             require_unstepped(each.state)
         self._inner, self._groups = inner, Groups(inner, age_aware)
-        self._inventory = take_inventory(model, shapes_of(worker.tables()), names or {})
+        self._inventory = take_inventory(model, worker.tables(), names or {})
         self._groups.check(self._inventory, model)
         self._require_first_of(worker, model)
+        self._observer = paceline.observe(worker.job)
+        self._require_state_of(max(take_clock(each.param_groups) for each in inner), since=0)
         super().__init__([it for each in inner for it in each.param_groups], inner[0].defaults)
         self.worker = worker
         self.clock = 0  # Of the latest step.
@@ -73,18 +78,16 @@ class Optimizer(torch.optim.Optimizer):
         self._loop: paceline.Loop[Any] | None = None
         self._declarer = Declarer(worker, reduction, bf16, self._groups.rule_of)
         self._declarer.declare(self._inventory)
-        observer = paceline.observe(worker.job)
-        self._mirror = Mirror(model, self._inventory, observer, worker.job, follows_calls=False)
+        self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         self._edits = Edits(self._mirror, worker)
         self._schedules = Schedules([self, *inner], worker, schedule)
-        self._tally = Tally(lambda: self._gradients, averages=reduction == "mean")
+        self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
         self._bind()
         self._groups.show_job_rates(worker.tables())
         for each in inner:
             take_over(each)
-        keep_groups_on_load(self)
-        self.register_state_dict_post_hook(lambda _, state: state.update(clock=self._next_clock()))
-        self.register_load_state_dict_pre_hook(lambda _, state: self._refuse_going_back(state))
+        for each in (self, *inner):
+            guard_state(each, self._next_clock, self._require_state_of)
         _latest[worker] = weakref.ref(self)
 
     @property
@@ -184,12 +187,14 @@ class Optimizer(torch.optim.Optimizer):
         except GeneratorExit:
             if self._leave(loop) and self.ticket is not None:
                 with suppress(Error):  # The parameters are then updated when they are used.
+                    self._edits.save_buffers(_SECONDS_TO_UPDATE_AFTER_BREAK)
                     self._mirror.update(_SECONDS_TO_UPDATE_AFTER_BREAK)
             raise
         finally:
             self._leave(loop)
+        self._edits.save_buffers(timeout)
         self._mirror.update(timeout)
-        self._schedules.end_epoch(self._mirror.observer)
+        self._schedules.end_epoch(self._observer)
 
     def _prepare_loop(self, shares_data: bool) -> None:
         self._require_usable()
@@ -265,17 +270,18 @@ class Optimizer(torch.optim.Optimizer):
         examples = tally.examples or self._items or 1
         factor = (examples if self._reduction == "mean" else 1) / float(scale or 1)
         skipped = overflowed or (tally.counted and not tally.examples)
-        updates = {} if skipped else self._gradients.updates(factor)
-        lr_scale, momentum = self._groups.tunings(updates)
-        if not updates:
+        parts = [] if skipped else self._gradients.parts()
+        lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
+        if not parts:
             ticket = step.push(cursor=cursor)
         else:
-            self._groups.negate_maximized(updates)
+            factors = [factor * self._groups.sign_of(part.ids.tables[0]) for part in parts]
             changed = buffers.changed(buffers.moving)
             buffers.require_storable(changed)
-            updates |= zip(changed, to_host(list(changed.values()), examples), strict=True)
+            means = changed | self._schedules.records()
+            parts += (Part(Packed.dense([name]), values) for name, values in means.items())
             ticket = step.push(
-                updates | self._schedules.updates(examples),
+                pack(parts, factors + [examples] * len(means)),
                 examples=examples,
                 cursor=cursor,
                 lr_scale=lr_scale,
@@ -328,7 +334,7 @@ class Optimizer(torch.optim.Optimizer):
 
     def _require_first_of(self, worker: paceline.Worker, model: nn.Module) -> None:
         earlier = _latest[worker]() if worker in _latest else None
-        if earlier is None or earlier._mirror is not mirror_of(model) or earlier.ticket is None:
+        if earlier is None or earlier._mirror is not keeper_of(model) or earlier.ticket is None:
             return
         shared = any(map(earlier._groups.has, filter(self._groups.has, model.parameters())))
         if shared and any(map(has_state, self._groups.rules())):
@@ -340,12 +346,14 @@ class Optimizer(torch.optim.Optimizer):
     def _next_clock(self) -> int:
         return 0 if self.ticket is None else self.clock + 1
 
-    def _refuse_going_back(self, state: Mapping[str, Any]) -> None:
-        is_older = state.get("clock", 0) < self._next_clock()
-        if is_older and any(map(has_state, self._groups.rules())):
+    def _require_state_of(self, clock: int, since: int) -> None:
+        """A state_dict() of `clock` is being loaded, and this worker has trained until `since`."""
+        is_elsewhere = clock < since or (clock and not self._observer.read({}).clock)
+        if is_elsewhere and any(map(has_state, self._groups.rules())):
             raise InvalidArgument(
-                "the optimizer's state is on the servers, and state_dict() has only its groups. To "
-                "go back to an earlier state, use paceline.checkpoint and paceline.restore"
+                "an optimizer's state is on its job's servers, and state_dict() has only its "
+                "groups. To go back to it, or on from it in a new job, use paceline.checkpoint and "
+                "paceline.restore. To start with no state, load only the model"
             )
 
 

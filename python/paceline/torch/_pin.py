@@ -2,9 +2,13 @@
 
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import numpy as np
 
 import paceline
-from paceline._table import Queries
+from paceline._packed import Keys, Packed
 
 # The servers keep a copy of each row that changes under a snapshot.
 _IDLE_SECONDS = 10.0
@@ -27,18 +31,27 @@ class Pin:
             self._last_use = time.monotonic()
             return not self._released.is_set()
 
-    def read(self, queries: Queries, *, timeout: float | None = None) -> paceline.Read:
-        with self._lock:
-            try:
-                return self._snapshot.read(queries, timeout=timeout)
-            finally:
-                self._last_use = time.monotonic()
+    def read(self, queries: Packed, *, timeout: float | None = None) -> paceline.Read:
+        with self._reading():
+            return self._snapshot.read(queries, timeout=timeout)
+
+    def keys(self, table: str) -> Keys:
+        with self._reading():
+            return self._snapshot.keys(table).view(np.int64)
 
     def release(self, if_idle_for: float = 0) -> None:
         with self._lock:
             if time.monotonic() - self._last_use >= if_idle_for:
                 self._released.set()
                 self._snapshot.close()
+
+    @contextmanager
+    def _reading(self) -> Iterator[None]:
+        with self._lock:
+            try:
+                yield
+            finally:
+                self._last_use = time.monotonic()
 
     def _release_when_idle(self) -> None:
         while not self._released.wait(_IDLE_SECONDS / 2):

@@ -5,7 +5,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from paceline.torch._lookups import Lookup
+from paceline._packed import Keys
 
 
 def shaped(rows: Tensor, ids: Tensor) -> Tensor:
@@ -14,36 +14,43 @@ def shaped(rows: Tensor, ids: Tensor) -> Tensor:
 
 def pooled(
     rows: Tensor,
-    lookup: Lookup,
     ids: Tensor,
+    padding: int | None,
     mode: str,
     offsets: Tensor | None,
     weights: Tensor | None,
     include_last_offset: bool,
 ) -> Tensor:
-    """As functional.embedding_bag."""
-    is_plain = offsets is None and weights is None and lookup.padding is None
-    if is_plain and mode in ("sum", "mean") and ids.dim() == 2 and ids.shape[1]:
-        # Several times as fast, above all in the backward pass.
-        if ids.shape[1] == 1:
-            return rows
-        return shaped(rows, ids).sum(1) if mode == "sum" else shaped(rows, ids).mean(1)
-    places, padding = np.arange(len(rows)), None
-    if lookup.padding is not None and len(padded := np.flatnonzero(lookup.keys == lookup.padding)):
-        places[padded] = padding = int(padded[0])
-    return functional.embedding_bag(
-        torch.from_numpy(places).view(ids.shape).to(rows.device),
-        rows,
-        offsets,
-        mode=mode,
-        per_sample_weights=weights,
-        include_last_offset=include_last_offset and offsets is not None,
-        padding_idx=padding,
-    )
+    """As functional.embedding_bag, whose padding_idx would tie an export to one batch size."""
+
+    def pool(rows: Tensor, mode: str) -> Tensor:
+        is_plain = offsets is None and weights is None and mode in ("sum", "mean")
+        if is_plain and ids.dim() == 2 and ids.shape[1]:  # Several times as fast.
+            if ids.shape[1] == 1:
+                return rows
+            return shaped(rows, ids).sum(1) if mode == "sum" else shaped(rows, ids).mean(1)
+        return functional.embedding_bag(
+            torch.arange(rows.shape[0], device=rows.device).view(ids.shape),
+            rows,
+            offsets,
+            mode=mode,
+            per_sample_weights=weights,
+            include_last_offset=include_last_offset and offsets is not None,
+        )
+
+    if padding is None:
+        return pool(rows, mode)
+    kept = (ids.long() != padding).reshape(-1, 1).to(rows.device)
+    if mode == "max":
+        highest = pool(rows.where(kept, -torch.inf), mode)
+        return highest.where(highest != -torch.inf, 0)
+    if mode == "mean" and weights is None:
+        return pool(rows * kept, "sum") / pool(kept.to(rows.dtype), "sum").clamp(min=1)
+    return pool(rows * kept, mode)
 
 
-def with_gradient_by_frequency(rows: Tensor, lookup: Lookup) -> Tensor:
+def with_gradient_by_frequency(rows: Tensor, keys: Keys) -> Tensor:
     """For scale_grad_by_freq."""
-    _, places, counts = np.unique(lookup.keys, return_inverse=True, return_counts=True)
+    _, places, counts = np.unique(keys, return_inverse=True, return_counts=True)
     share = torch.from_numpy(1 / counts[places, None]).to(rows)
     return rows.detach() + (rows - rows.detach()) * share

@@ -1,76 +1,88 @@
 """The gradient of the rows that were looked up."""
 
-from typing import Any, NoReturn
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 import torch
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
-from paceline.torch._lookups import Keys
+from paceline._packed import Keys, Packed
+
+
+class Part(NamedTuple):
+    """Of a push."""
+
+    ids: Packed  # They may repeat.
+    values: Tensor
 
 
 class RowGradients:
     """Collects what backward passes leave, for the tables of one stand-in."""
 
-    def __init__(self) -> None:
-        self._parts: dict[str, list[tuple[Keys, Tensor]]] = {}
-        self._joined: Tensor | None = None
-        self._additions = 0
+    def __init__(self, dims: Mapping[str, int]) -> None:
+        self.parts: list[Part] = []
         self.pushed = False
+        self._dims = dims
+        self._joined: Tensor | None = None
 
     def __bool__(self) -> bool:
-        return bool(self._parts)
+        return bool(self.parts)
 
-    @property
-    def stamp(self) -> tuple[int, int]:
-        """Changes when the gradient does."""
-        return self._additions, 0 if self._joined is None else self._joined._version
-
-    def add(self, table: str, keys: Keys, rows: Tensor, padding: int | None) -> None:
-        rows = rows.detach()
-        if padding is None:  # Autograd may hand the same memory to a parameter's .grad.
-            rows = rows.clone(memory_format=torch.contiguous_format)
-        else:
-            kept = np.flatnonzero(keys != padding)
-            keys, rows = keys[kept], rows.index_select(0, torch.from_numpy(kept).to(rows.device))
+    @torch.no_grad()
+    def add(self, ids: Packed, gradients: Sequence[Any], padding: int | None) -> None:
+        """Copies them, since autograd may hand the same memory to a parameter's .grad."""
+        if padding is not None or any(each is None for each in gradients):
+            used = [
+                (table, *_without(padding, keys, rows))
+                for table, keys, rows in zip(ids.tables, ids.split(), gradients, strict=True)
+                if rows is not None
+            ]
+            if not used:
+                return
+            tables, keys, gradients = zip(*used, strict=True)
+            ids = Packed.of(tables, keys)
         if self.pushed:
             self.clear()
-        self._parts.setdefault(table, []).append((keys, rows))
+        self.parts.append(Part(ids, _flat(gradients)))
         self._joined = None
-        self._additions += 1
 
     def clear(self) -> None:
-        self._parts.clear()
-        self._joined, self.pushed = None, False
-
-    def scale(self, factor: float) -> None:
-        for _, rows in self.by_table().values():
-            rows.mul_(factor)
-
-    def by_table(self) -> dict[str, tuple[Keys, Tensor]]:
-        """Keys may repeat."""
-        for parts in self._parts.values():
-            if len(parts) > 1:
-                keys, rows = zip(*parts, strict=True)
-                parts[:] = [(np.concatenate(keys), torch.cat(rows))]
-        return {table: parts[0] for table, parts in self._parts.items()}
+        self.parts, self._joined, self.pushed = [], None, False
 
     def joined(self) -> Tensor | None:
-        """All in one tensor, which is what a clip or a GradScaler changes in place."""
-        if self._joined is None and self._parts:
-            tables = {table: _summed(*part) for table, part in self.by_table().items()}
-            flat = torch.cat([rows.view(-1) for _, rows in tables.values()])
-            views = flat.split_with_sizes([rows.numel() for _, rows in tables.values()])
-            for (table, (keys, rows)), view in zip(tables.items(), views, strict=True):
-                self._parts[table] = [(keys, view.view(rows.shape))]
+        """In one tensor, which a clip or a GradScaler changes in place. Its norm is PyTorch's."""
+        if self._joined is None and self.parts:
+            keys = Packed.join([part.ids for part in self.parts]).by_table()
+            rows: dict[str, list[Tensor]] = {table: [] for table in keys}
+            for ids, values in self.parts:
+                dims = [self._dims[table] for table in ids.tables]
+                pieces = values.split_with_sizes(np.multiply(ids.counts, dims).tolist())
+                for table, dim, piece in zip(ids.tables, dims, pieces, strict=True):
+                    rows[table].append(piece.view(-1, dim))
+            sums = [_summed(keys[table], torch.cat(rows[table])) for table in keys]
+            flat = _flat([total for _, total in sums])
+            self.parts = [Part(Packed.of(list(keys), [distinct for distinct, _ in sums]), flat)]
             # Some norms are undefined for no elements.
             self._joined = _Joined.of(flat if len(flat) else flat.new_zeros(1), self)
         return self._joined
 
 
+def _flat(matrices: Sequence[Tensor]) -> Tensor:
+    if len({each.shape[1] for each in matrices}) > 1:
+        matrices = [each.reshape(-1) for each in matrices]
+    return torch.cat(list(matrices)).reshape(-1)
+
+
+def _without(padding: int | None, keys: Keys, rows: Tensor) -> tuple[Keys, Tensor]:
+    if padding is None:
+        return keys, rows
+    kept = np.flatnonzero(keys != padding)
+    return keys[kept], rows.index_select(0, torch.from_numpy(kept).to(rows.device))
+
+
 def _summed(keys: Keys, rows: Tensor) -> tuple[Keys, Tensor]:
-    """A row for each distinct key, so that a norm is PyTorch's."""
     distinct, places = torch.unique(torch.from_numpy(keys), return_inverse=True)
     total = rows.new_zeros(len(distinct), rows.shape[1])
     return distinct.numpy(), total.index_add_(0, places.to(rows.device), rows)

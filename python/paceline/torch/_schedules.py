@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from torch import Tensor
 from torch.optim.lr_scheduler import LRScheduler, OneCycleLR, ReduceLROnPlateau
 
 import paceline
@@ -118,9 +119,10 @@ class Schedules:
             each.begin()
         self._next_clock = step.clock + 1
 
-    def updates(self, examples: int) -> dict[str, Floats]:
+    def records(self) -> dict[str, Tensor]:
+        """For the step in hand to push."""
         return {
-            each.table: each.record(each.at_begin + each.pace) * examples
+            each.table: torch.from_numpy(each.record(each.at_begin + each.pace))
             for each in self._followed
             if each.at_begin is not None
         }

@@ -1,13 +1,15 @@
 """Scores against a running job."""
 
-from collections.abc import Mapping
-from contextlib import AbstractContextManager
+import threading
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from functools import partial
 
 from torch import nn
 
 import paceline
 from paceline import _convert
-from paceline.torch._inventory import shapes_of, take_inventory
+from paceline.torch._inventory import take_inventory
 from paceline.torch._mirror import Mirror
 
 
@@ -15,15 +17,23 @@ class Scorer:
     """What attach gives. The model stays attached without it."""
 
     def __init__(self, mirror: Mirror) -> None:
-        self._mirror = mirror
+        self._mirror, self._lock = mirror, threading.RLock()
+        # Threads take turns, since a call may overwrite the parameters.
+        before = partial(mirror.model.register_forward_pre_hook, prepend=True)
+        mirror.add_hook(before, lambda *_: self._lock.acquire())
+        after = partial(mirror.model.register_forward_hook, always_call=True)
+        mirror.add_hook(after, lambda *_: self._lock.release())
 
     def refresh(self, timeout: float | None = None) -> None:
         """Loads the newest version. Calling the model itself does so too."""
-        self._mirror.refresh(timeout)
+        with self._lock:
+            self._mirror.refresh(timeout)
 
-    def snapshot(self, timeout: float | None = None) -> AbstractContextManager[None]:
+    @contextmanager
+    def snapshot(self, timeout: float | None = None) -> Iterator[None]:
         """Keeps the model at one version until the block ends, which also spares reads."""
-        return self._mirror.frozen(timeout)
+        with self._lock, self._mirror.frozen(timeout):
+            yield
 
 
 def attach(
@@ -39,7 +49,7 @@ def attach(
     as for connect, and `strict` and `names` are as for load.
     """
     observer = paceline.observe(job)
-    stored = shapes_of(observer.tables())
+    stored = observer.tables()
     inventory = take_inventory(model, stored, names or {})
     inventory.require_stored(stored, "the job", strict)
-    return Scorer(Mirror(model, inventory, observer, _convert.job_path(job), follows_calls=True))
+    return Scorer(Mirror(model, inventory, observer, follows_calls=True))

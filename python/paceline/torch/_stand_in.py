@@ -2,7 +2,7 @@
 
 import copy
 import weakref
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -11,26 +11,31 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from paceline._errors import InvalidArgument
+from paceline._packed import Packed
 from paceline.torch._init_recorder import InitRecorder
 from paceline.torch._intercept import (
     SHAPE_QUERIES,
     is_metadata,
+    is_tracing,
     name_of,
     substitute,
     uncompiled,
     unintercepted,
 )
-from paceline.torch._lookups import Keys, Lookup, keys_of, read_rows, tracked
+from paceline.torch._lookups import Lookup, pack_ids, read_rows, tracked
 from paceline.torch._pooling import pooled, shaped, with_gradient_by_frequency
 from paceline.torch._row_gradients import RowGradients
 from paceline.torch._tables import Rows, Tables
-from paceline.torch._transfer import Floats, on_host, to_host
+from paceline.torch._transfer import Floats, to_host
 
 # The most weights of a table that is read whole: in each step, and if no worker ever held it.
 MAX_WHOLE_IN_LOSS = 2**24
 MAX_WHOLE = 2**28
 
 _CASTS = frozenset({"bfloat16", "cpu", "cuda", "double", "empty_like", "float", "half", "to"})
+_LAYOUT_QUERIES = frozenset(
+    {"data_ptr", "is_conj", "is_inference", "is_neg", "storage_offset", "stride", "untyped_storage"}
+)
 _STATE_MAKERS = frozenset({"full_like", "zeros_like"})  # Adagrad makes its state at once.
 
 
@@ -39,7 +44,7 @@ class Shared:
 
     def __init__(self, tables: Tables, was_whole: bool) -> None:
         self.tables, self.was_whole = tables, was_whole
-        self.gradients = RowGradients()
+        self.gradients = RowGradients(tables.dims)
         self.whole: Tensor | None = None  # A converted table, read whole. The user may change it.
         self.whole_as_read: Tensor | None = None
         self.handed_out: weakref.WeakValueDictionary[int, Tensor] = weakref.WeakValueDictionary()
@@ -63,6 +68,15 @@ class StandIn(nn.Parameter):
         weight.shared = Shared(tables, was_whole)
         return weight
 
+    def give_back(self) -> Tensor:
+        """The reverse of take_over, but that the values are undefined."""
+        weight: Tensor = self
+        with unintercepted():
+            self.data = self.new_empty(self._shape())
+        del self.shared
+        weight.__class__ = nn.Parameter
+        return weight
+
     @property
     def tables(self) -> Tables:
         return self.shared.tables
@@ -83,23 +97,16 @@ class StandIn(nn.Parameter):
                 "a table's .grad comes from backward(). It can be scaled in place, but not replaced"
             )
 
-    def look_up(
-        self, ids: Sequence[tuple[str, Tensor]], padding: int | None = None
-    ) -> tuple[list[Lookup], list[Tensor]]:
-        """For each table and its ids, a matrix with a row for each id. One read at most."""
-        parts = zip(ids, on_host([part for _, part in ids]), strict=True)
-        lookups = [Lookup(self, table, keys_of(part), padding) for (table, _), part in parts]
-        with unintercepted():
-            trained = self.requires_grad and torch.is_grad_enabled()
-        source = self.tables.source
-        rows: list[Any] = [source and source.foretold(each, trained) for each in lookups]
-        if missing := [at for at, each in enumerate(rows) if each is None]:
-            wanted = [lookups[at] for at in missing]
-            for each in wanted:
-                each.require_in_range()
-            for at, found in zip(missing, read_rows(wanted, self._fetch), strict=True):
-                rows[at] = found
-        return lookups, rows
+    def look_up(self, ids: Packed, padding: int | None) -> list[Tensor]:
+        """For each table, a matrix with a row for each id. It takes one read at most."""
+        lookup, source = Lookup(self, ids, padding), self.shared.tables.source
+        if source is not None and self.is_remote:
+            with unintercepted():
+                trained = self.requires_grad and torch.is_grad_enabled()
+            if rows := source.foretold(lookup, trained):
+                return rows
+        lookup.require_in_range()
+        return read_rows([lookup], self._fetch)[0]
 
     @property
     def is_remote(self) -> bool:
@@ -155,7 +162,7 @@ class StandIn(nn.Parameter):
                 "gradient of the rows that you look up"
             )
         name = name_of(function)
-        if is_metadata(name) or name in _STATE_MAKERS or name == "backward":
+        if is_metadata(name) or name in _STATE_MAKERS or name == "backward" or is_tracing():
             with unintercepted():
                 return function(*args, **kwargs)
         first = args[0] if args else kwargs.get("tensor")
@@ -168,7 +175,7 @@ class StandIn(nn.Parameter):
 
     def _apply_as_first(self, name: str, function: Any, args: Any, kwargs: Any) -> Any:
         """What needs no whole table, or must not be given a differentiable one."""
-        if name in SHAPE_QUERIES:
+        if name in SHAPE_QUERIES or name in _LAYOUT_QUERIES:
             return function(torch.empty(self._shape(), device="meta"), *args, **kwargs)
         if name in _CASTS:
             with unintercepted():
@@ -261,10 +268,10 @@ class StandIn(nn.Parameter):
             shared.whole = shared.whole_as_read.clone()
         return shared.whole
 
-    def _fetch(self, ids: Mapping[str, Keys]) -> Mapping[str, Floats]:
+    def _fetch(self, ids: Packed) -> Mapping[Any, Floats]:
         if (whole := self.shared.whole) is None:
             return self.tables.fetch(ids)
-        return {table: to_host([whole[torch.from_numpy(keys)]])[0] for table, keys in ids.items()}
+        return {self.tables.only: to_host([whole[torch.from_numpy(ids.keys)]])[0]}
 
 
 def _values_of(weight: Tensor) -> Tensor:
@@ -280,7 +287,8 @@ def _values_of(weight: Tensor) -> Tensor:
     whole = weight._whole().to(weight.device, weight.dtype).detach()
     if not trained:
         return whole
-    return tracked([Lookup(weight, weight.tables.only, np.arange(len(whole)))], [whole])[0]
+    ids = Packed.of([weight.tables.only], [np.arange(len(whole))])
+    return tracked([Lookup(weight, ids)], [[whole]])[0][0]
 
 
 def _embed(function: Callable[..., Tensor], ids: Tensor, weight: Tensor, **options: Any) -> Tensor:
@@ -291,15 +299,15 @@ def _embed(function: Callable[..., Tensor], ids: Tensor, weight: Tensor, **optio
     padding = options.get("padding_idx")
     if padding is not None and padding < 0:
         padding += weight.tables.count or 0
-    (lookup,), (rows,) = weight.look_up([(weight.tables.only, ids)], padding)
+    packed = pack_ids([weight.tables.only], [ids])
+    (rows,) = weight.look_up(packed, padding)
     if options.get("scale_grad_by_freq"):
-        rows = with_gradient_by_frequency(rows, lookup)
+        rows = with_gradient_by_frequency(rows, packed.keys)
     if function is functional.embedding:
         return shaped(rows, ids)
     offsets, weights = options["offsets"], options["per_sample_weights"]
-    return pooled(
-        rows, lookup, ids, options["mode"], offsets, weights, options["include_last_offset"]
-    )
+    has_last = options["include_last_offset"]
+    return pooled(rows, ids, padding, options["mode"], offsets, weights, has_last)
 
 
 MAX_NORM_ADVICE = (

@@ -11,7 +11,8 @@ from torch import Tensor
 import paceline
 from paceline._errors import Error, InvalidArgument
 from paceline._options import Initializer, Optimizer
-from paceline.torch._lookups import Keys, Lookup, keys_of
+from paceline._packed import Keys, Packed
+from paceline.torch._lookups import Lookup, pack_ids
 from paceline.torch._transfer import Floats
 
 Rows = tuple[Tensor, Tensor]  # Ids and their rows, on the host.
@@ -21,11 +22,11 @@ _PIECE_FLOATS = 2**24
 class Source(Protocol):
     """A running job."""
 
-    def foretold(self, lookup: Lookup, trained: bool) -> Tensor | None: ...
+    def foretold(self, lookup: Lookup, trained: bool) -> list[Tensor] | None: ...
 
-    def rows(self, keys: Mapping[str, Keys]) -> Mapping[Any, Floats]: ...
+    def rows(self, ids: Packed) -> Mapping[Any, Floats]: ...
 
-    def written_ids(self, tables: Iterable[str]) -> dict[str, Tensor]: ...
+    def written_ids(self, tables: Iterable[str]) -> dict[str, Keys]: ...
 
     def follow_once(self) -> None: ...
 
@@ -62,38 +63,43 @@ class Tables:
             if old in by_table:
                 by_table[name] = by_table.pop(old)
 
+    def connect(self, source: Source, stored: Mapping[str, paceline.TableInfo]) -> None:
+        self.source, self.held = source, {}
+        self.inits = {name: stored[name].init for name in self.dims}
+
     def hold(self, table: str, ids: Tensor, rows: Tensor) -> None:
         if rows.shape != (len(ids), self.dims[table]):
             raise InvalidArgument(
                 f"table '{table}' needs rows of shape {(len(ids), self.dims[table])}, "
                 f"not {tuple(rows.shape)}"
             )
-        ids, order = torch.from_numpy(keys_of(ids.cpu())).sort(stable=True)
+        ids, order = torch.from_numpy(pack_ids([table], [ids]).keys).sort(stable=True)
         self.held[table] = ids, rows.detach().to("cpu", torch.float32)[order]
 
-    def fetch(self, ids: Mapping[str, Keys]) -> dict[str, Floats]:
+    def fetch(self, ids: Packed) -> Mapping[Any, Floats]:
         if self.source is None and not self.loaded:
             raise Error(
                 "pass the model to paceline.torch.Optimizer, attach or load before running it"
             )
-        remote = {table: keys for table, keys in ids.items() if table not in self.held}
-        read: Any = self.source.rows(remote) if self.source and remote else {}
+        if self.source is not None and not self.held:
+            return self.source.rows(ids)
         return {
-            table: read[table] if read and table in remote else self._local(table, keys)
-            for table, keys in ids.items()
+            table: self.source.rows(Packed.of([table], [keys]))[table]
+            if self.source and table not in self.held
+            else self._local(table, keys)
+            for table, keys in ids.by_table().items()
         }
 
     def fetch_many(self, table: str, ids: Tensor) -> Tensor:
         rows = torch.empty(len(ids), self.dims[table])
-        for piece in self.pieces(table, len(ids)):
-            rows[piece] = torch.from_numpy(self.fetch({table: ids[piece].numpy()})[table])
+        for piece in pieces(*rows.shape):
+            rows[piece] = torch.from_numpy(self.fetch(pack_ids([table], [ids[piece]]))[table])
         return rows
 
     def contents(self) -> dict[str, Rows]:
         """Every row that may differ from its initial value."""
         remote = [table for table in self.dims if table not in self.held]
-        written = self.source.written_ids(remote) if self.source and remote else {}
-        found = {table: (ids, self.fetch_many(table, ids)) for table, ids in written.items()}
+        found = {it: (ids, self.fetch_many(it, ids)) for it, ids in self._written(remote).items()}
         return {
             table: self.held.get(table)
             or found.get(table)
@@ -113,7 +119,7 @@ class Tables:
 
     def starting_rows(self, table: str) -> Iterator[tuple[Any, Any]]:
         ids, rows = self.held[table]
-        for piece in self.pieces(table, len(ids)):
+        for piece in pieces(*rows.shape):
             yield ids[piece].numpy(), rows[piece].numpy()
 
     def take_edits(self) -> dict[str, Rows]:
@@ -121,7 +127,7 @@ class Tables:
         if not self.held or self.source is None:
             return {}
         wanted = {}
-        for table, written in self.source.written_ids(self.held).items():
+        for table, written in self._written(list(self.held)).items():
             ids = torch.unique(torch.cat([written, self.held[table][0]]))
             wanted[table] = ids, torch.from_numpy(self._local(table, ids.numpy()))
         self.held = {}
@@ -140,6 +146,10 @@ class Tables:
             )
         return init
 
+    def _written(self, tables: list[str]) -> dict[str, Tensor]:
+        keys = self.source.written_ids(tables) if self.source and tables else {}
+        return {table: torch.from_numpy(np.sort(each)) for table, each in keys.items()}
+
     def _local(self, table: str, keys: Keys) -> Floats:
         rows = paceline.initial_rows(table, self.dims[table], self.initializer(table), keys)
         if table in self.held and len(self.held[table][0]):
@@ -149,6 +159,8 @@ class Tables:
             rows[found] = values[places[found]]
         return rows
 
-    def pieces(self, table: str, rows: int) -> Iterator[slice]:
-        step = max(_PIECE_FLOATS // self.dims[table], 1)
-        return (slice(start, start + step) for start in range(0, rows, step))
+
+def pieces(rows: int, dim: int) -> Iterator[slice]:
+    """Of a size that one read or upload may have."""
+    step = max(_PIECE_FLOATS // dim, 1)
+    return (slice(start, min(start + step, rows)) for start in range(0, rows, step))

@@ -9,7 +9,6 @@ import torch
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
-from paceline.torch._gradients import Gradients
 
 
 class _Loss(NamedTuple):
@@ -21,7 +20,7 @@ class _Loss(NamedTuple):
 class Tally:
     """Gradients of whole batches add up, as in PyTorch. Those of a batch's parts are averaged."""
 
-    def __init__(self, gradients: Callable[[], Gradients], averages: bool) -> None:
+    def __init__(self, gradients: Callable[[], list[Tensor]], averages: bool) -> None:
         self._gradients, self._averages = gradients, averages
         self._batch: Any = None
         self.clear()
@@ -32,7 +31,7 @@ class Tally:
         self._losses: list[_Loss] = []
         self._averaged = 0  # The examples of this batch's parts.
         self._counts: list[int] = []  # Those of each call for the batch or micro-batch in hand.
-        self._left: list[Any] = []  # The gradients' stamp after the last call.
+        self._left: list[tuple[int, int]] = []  # The gradients, as the last call left them.
 
     def begin_batch(self, batch: Any, is_part: bool = False) -> None:
         self._batch, self._counts = batch, []
@@ -43,7 +42,7 @@ class Tally:
         self, loss: Tensor, examples: int, new_examples: bool | None, **options: Any
     ) -> None:
         gradients = self._gradients()
-        if not gradients.any():  # As after the model's own zero_grad().
+        if not gradients:  # As after the model's own zero_grad().
             self.clear()
         self.counted = True
         if not examples:
@@ -62,7 +61,7 @@ class Tally:
         self._losses.append(_Loss(loss.detach(), _last_factor(loss), weight))
         share = self._counts[-1] / self._averaged if self._averages else 1
         torch.autograd.backward(loss if share == 1 else loss * share, **options)
-        self._left = gradients.stamp()
+        self._left = _stamps(self._gradients())
 
     def mean_loss(self, scaled: bool) -> float | None:
         total = sum(
@@ -85,13 +84,18 @@ class Tally:
             "new_examples=True"
         )
 
-    def _make_room(self, gradients: Gradients, examples: int) -> None:
-        if self.examples != self._averaged or gradients.stamp() != self._left:
+    def _make_room(self, gradients: list[Tensor], examples: int) -> None:
+        if self.examples != self._averaged or _stamps(gradients) != self._left:
             raise InvalidArgument(
                 "the parts of a batch are averaged, so the gradient must hold nothing else. Give "
                 "every loss to optimizer.backward(), clip after the last, and step() once a batch"
             )
-        gradients.scale(self._averaged / (self._averaged + examples))
+        for gradient in gradients:
+            gradient.mul_(self._averaged / (self._averaged + examples))
+
+
+def _stamps(tensors: list[Tensor]) -> list[tuple[int, int]]:
+    return [(id(each), each._version) for each in tensors]
 
 
 def _last_factor(loss: Tensor) -> Tensor | None:

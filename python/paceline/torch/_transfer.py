@@ -15,12 +15,20 @@ Kind = tuple[torch.device, torch.dtype]
 _HOST_FLOATS = torch.device("cpu"), torch.float32
 
 
-@torch.no_grad()
-def to_host(tensors: Sequence[Tensor], factor: float = 1.0) -> list[Floats]:
-    """Float32 copies, multiplied by `factor`."""
-    arrays = arrays_on_host([it if it.dtype == torch.float32 else it.float() for it in tensors])
+def to_host(tensors: Sequence[Tensor]) -> list[Floats]:
+    """As float32. Those that are so already, and on the host, are not copied."""
+    return arrays_on_host([it if it.dtype == torch.float32 else it.float() for it in tensors])
+
+
+def joined_on_host(tensors: Sequence[Tensor], factors: Sequence[float]) -> Floats:
+    """Each times its factor, in one new array."""
+    arrays = to_host(tensors)
+    joined, start = np.empty(sum(each.size for each in arrays), np.float32), 0
     with np.errstate(over="ignore"):  # The library refuses the infinities that result.
-        return [np.multiply(it, factor, out=np.empty(it.shape, np.float32)) for it in arrays]
+        for array, factor in zip(arrays, factors, strict=True):
+            np.multiply(array, factor, out=joined[start : start + array.size].reshape(array.shape))
+            start += array.size
+    return joined
 
 
 def arrays_on_host(tensors: Sequence[Tensor]) -> list[NDArray[Any]]:

@@ -1,0 +1,78 @@
+"""Looks up rows that are in this process with operations that torch.export can record."""
+
+import json
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+import paceline
+from paceline._options import Constant, Normal, Uniform
+from paceline.torch._intercept import is_tracing
+from paceline.torch._pooling import pooled, shaped
+from paceline.torch._stand_in import StandIn
+from paceline.torch._tables import Tables
+
+_INITIALIZERS = {kind.__name__: kind for kind in (Normal, Uniform)}
+
+
+def is_traced(tables: Tables) -> bool:
+    return is_tracing() and tables.source is None and tables.loaded
+
+
+def traced_rows(tables: Tables, table: str, ids: Tensor, weight: Tensor) -> Tensor:
+    """A matrix with a row for each id, of the device and type of `weight`."""
+    keys, init, dim = ids.reshape(-1).long().cpu(), tables.initializer(table), tables.dims[table]
+    if isinstance(init, Constant):
+        rows = torch.full((keys.shape[0], dim), init.value, dtype=torch.float32)
+    else:
+        rows = _initial_rows(keys, table, dim, _describe(init))
+    known, values = tables.held[table]
+    if len(known):
+        places = torch.searchsorted(known, keys.contiguous(), right=True) - 1
+        rows = torch.where((known[places] == keys)[:, None], values[places], rows)
+    return rows.to(weight.device, weight.dtype)
+
+
+def make_traceable(model: nn.Module) -> None:
+    """For the embeddings that are too large to be one tensor."""
+    for module in model.modules():
+        weight = module._parameters.get("weight")
+        is_plain = type(module).forward in (nn.Embedding.forward, nn.EmbeddingBag.forward)
+        if is_plain and isinstance(weight, StandIn):
+            vars(module)["forward"] = _Forward(module, weight.tables).forward
+
+
+class _Forward:
+    """Keeps the tables, since torch.export puts a fake tensor in the weight's place."""
+
+    def __init__(self, module: Any, tables: Tables) -> None:
+        self._module, self._tables = module, tables
+
+    def forward(self, input: Tensor, offsets: Any = None, per_sample_weights: Any = None) -> Any:
+        module, tables = self._module, self._tables
+        is_bag = isinstance(module, nn.EmbeddingBag)
+        if not is_traced(tables):
+            return type(module).forward(module, input, *[offsets, per_sample_weights] * is_bag)
+        rows = traced_rows(tables, tables.only, input, module.weight)
+        if not is_bag:
+            return shaped(rows, input)
+        bags = offsets, per_sample_weights, module.include_last_offset
+        return pooled(rows, input, module.padding_idx, module.mode, *bags)
+
+
+@torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
+def _describe(init: paceline.Initializer) -> str:
+    return json.dumps([type(init).__name__, vars(init)])
+
+
+@torch.library.custom_op("paceline::initial_rows", mutates_args=())
+def _initial_rows(keys: Tensor, table: str, dim: int, init: str) -> Tensor:
+    kind, options = json.loads(init)
+    rows = paceline.initial_rows(table, dim, _INITIALIZERS[kind](**options), keys.numpy())
+    return torch.from_numpy(rows)
+
+
+@_initial_rows.register_fake
+def _(keys: Tensor, table: str, dim: int, init: str) -> Tensor:
+    return keys.new_empty((keys.shape[0], dim), dtype=torch.float32)

@@ -1,0 +1,97 @@
+"""A model that is loaded from exports predicts as the trainer's did."""
+
+import io
+
+import pytest
+import torch
+from safetensors.torch import load_file
+from torch import nn
+from torch.testing import assert_close
+from torch_support import IDS, Table, lockstep_job, lone_worker, loop, sgd, train  # noqa: F401
+
+import paceline
+import paceline.torch as pt
+
+HUGE = 10**11
+SOME_UNSEEN = torch.arange(12).view(6, 2)
+
+
+class Bags(pt.EmbeddingBagCollection):
+    def __init__(self):
+        super().__init__({"rows": 4}, padding_idx=1, init=paceline.Constant(0.5))
+
+    def forward(self, ids):
+        return super().forward({"rows": ids})["rows"]
+
+
+TABLES = {
+    "collection": lambda: Table(init=paceline.Uniform(-0.1, 0.3, seed=2**63)),
+    "bags": Bags,
+    "converted": lambda: nn.EmbeddingBag(12, 4),
+    "meta": lambda: nn.Embedding(12, 4, device="meta"),
+    "huge": lambda: nn.Embedding(HUGE, 4, device="meta"),
+    "huge bags": lambda: nn.EmbeddingBag(HUGE, 4, padding_idx=1, device="meta"),
+}
+
+
+def make(table="collection"):
+    return pt.convert(nn.Sequential(TABLES[table](), nn.Linear(4, 2), nn.BatchNorm1d(2)))
+
+
+def train_on(ids, model, optimizer):
+    for _ in loop(optimizer, range(3)):
+        optimizer.zero_grad()
+        model.train()(ids).sin().mean().backward()
+        optimizer.step()
+
+
+@pytest.mark.parametrize("table", TABLES)
+def test_a_loaded_model_passes_torch_export(worker, tmp_path, table):
+    model, fresh = make(table), make(table)
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    train_on(SOME_UNSEEN[:2], model, optimizer)
+    paceline.export(tmp_path / "base", worker.job)
+    train_on(SOME_UNSEEN[1:4], model, optimizer)
+    paceline.export(tmp_path / "more", worker.job, since=tmp_path / "base")
+    assert load_file(tmp_path / "base")["1.weight"].shape == (2, 4)
+
+    pt.load(fresh, tmp_path / "base", tmp_path / "more")
+    expected = model.eval()(SOME_UNSEEN)
+    assert_close(fresh.eval()(SOME_UNSEEN), expected)
+    any_batch = [{0: torch.export.Dim.AUTO}]
+    for strict in (False, True):
+        file, example = io.BytesIO(), (SOME_UNSEEN[:3],)
+        program = torch.export.export(fresh, example, dynamic_shapes=any_batch, strict=strict)
+        torch.export.save(program, file)
+        assert_close(torch.export.load(file).module()(SOME_UNSEEN), expected)
+
+
+@pytest.mark.parametrize("table", ["collection", "meta", "huge"])
+def test_a_loaded_model_starts_a_new_job(worker, tmp_path, table):
+    model, fresh = make(table), make(table)
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    train_on(SOME_UNSEEN[:2], model, optimizer)
+    paceline.export(tmp_path / "model", worker.job)
+    train_on(SOME_UNSEEN[1:4], model, optimizer)
+    pt.load(fresh, tmp_path / "model")
+    with paceline.local_cluster(replicas=1, spares=0) as job, paceline.connect(job) as other:
+        train_on(SOME_UNSEEN[1:4], fresh, pt.Optimizer(sgd(fresh), fresh, other))
+        assert_close(fresh.eval()(SOME_UNSEEN), model.eval()(SOME_UNSEEN))
+
+
+def test_an_export_that_does_not_fit_is_refused(worker, tmp_path):
+    model, path = nn.Sequential(Table(), nn.Linear(4, 1)), tmp_path / "model"
+    train(model, pt.Optimizer(sgd(model), model, worker))
+    paceline.export(path, worker.job)
+    for fill, source in ((pt.load, path), (pt.attach, worker.job), (pt.follow, worker.job)):
+        grown = nn.Sequential(Table(), nn.Linear(4, 1), nn.Linear(1, 1))
+        with pytest.raises(ValueError, match=r"no tables for \['2.weight', '2.bias'\]"):
+            fill(grown, source)
+        fill(grown, source, strict=False)
+        assert_close(grown(IDS), grown[2](model(IDS)))
+    with pytest.raises(ValueError, match="connected to a job"):
+        pt.load(model, path)
+    with pytest.raises(ValueError, match="does not fit"):
+        pt.load(nn.Sequential(Table(), nn.Linear(4, 2)), path)
+    with pytest.raises(ValueError, match="does not fit"):
+        pt.load(nn.Sequential(Table(), nn.Linear(1, 4, bias=False)), path)
