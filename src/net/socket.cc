@@ -17,6 +17,9 @@ namespace {
 // Later retransmissions are ever further apart, so a new connection notices a healed partition
 // sooner than this one would. A full queue can swallow a few tries in much less time.
 constexpr int kMaxIgnoredTries = 3;
+// Linux has this option since 6.15, and keeps to 200 ms before that.
+constexpr int kTcpRtoMinUs = 45;
+constexpr Duration kShortestRetransmission = 20ms;
 
 void Require(bool succeeded) {
   if (!succeeded) throw Broken(DescribeSocketError(errno));
@@ -53,6 +56,8 @@ Socket Socket::Open(const Endpoint& endpoint) {
   socket.Set(IPPROTO_TCP, TCP_NODELAY, 1);
   // A heartbeat that is lost twice is tried again as soon as the first time.
   socket.Set(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  // A fleet's burst loses some last packets, and a whole clock waits for each.
+  socket.Set(IPPROTO_TCP, kTcpRtoMinUs, kShortestRetransmission / 1us);
   // On a dialled socket too, or its port would be barred to a node that restarts there.
   socket.Set(SOL_SOCKET, SO_REUSEADDR, 1);
   // Ends idle connections with machines that have vanished.
