@@ -47,7 +47,6 @@ EtcdKeeper::EtcdKeeper(const Job& job, const EtcdMemberSpec& member)
     : member_(member),
       job_(job),
       standing_(StandingOnDisk()),
-      server_(job.credentials, member, [this] { return standing(); }),
       thread_(std::bind_front(&EtcdKeeper::Keep, this)) {}
 
 void EtcdKeeper::Update(const Job& job) {
@@ -74,6 +73,8 @@ void EtcdKeeper::Keep(const std::stop_token& stop) {
 }
 
 void EtcdKeeper::Tend(const Job& job) {
+  // Tried again and again, since a new pod's name takes a while to resolve.
+  if (!server_) server_.emplace(job.credentials, member_, [this] { return standing(); });
   if (process_ && !process_->Running()) {
     spdlog::warn("{} ended with code {}", member_.name, process_->Wait());
     process_.reset();

@@ -41,7 +41,7 @@ class EtcdKeeper {
   RestartPace pace_;
   int failed_starts_ = 0;  // From its data, since it last had a leader.
   std::string last_said_;
-  StandingServer server_;
+  std::optional<StandingServer> server_;
   std::jthread thread_;
 };
 
