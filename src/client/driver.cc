@@ -24,10 +24,11 @@ std::function<bool()>& InterruptCheck() {
 }
 
 NetworkOptions OptionsFor(const Job& job, Role role, const WorkerOptions& options, Peer session) {
+  const bool named_group = !options.host_group.empty() && options.host_group != HostGroup::kOff;
   return {.credentials = job.credentials,
           .role = role,
           .self = session,
-          .data_threads = options.host_group.empty() ? 1 : kStewardDataThreads,
+          .data_threads = named_group ? kStewardDataThreads : 1,
           .control_nodes = job.CoordinatorNodes(),
           .tick = Session::kTick};
 }
@@ -79,22 +80,24 @@ Driver::Driver(const Job& job, Role role, std::string worker_name, const WorkerO
   network().Start({std::bind_front(&Driver::OnMessage, this), on_disconnect, on_tick,
                    std::bind_front(&Driver::Log, this),
                    std::bind_front(&Driver::TakePlaces, this)});
+  absl::Cleanup stop = [this] { Stop(); };
   if (host_group_) host_group_->Start();
+  std::move(stop).Cancel();
 }
 
 std::unique_ptr<HostGroup> Driver::MakeHostGroup(const Job& job, const std::string& name) {
-  if (name.empty()) return nullptr;
+  if (config_.worker_name.empty() || name == HostGroup::kOff) return nullptr;
   const auto with_session = [this](const std::function<void(Session&)>& use) {
     const std::scoped_lock lock(mutex_);
     if (stopped_) return;
     use(session_);
     PollWaiters();
   };
-  return std::make_unique<HostGroup>(job.credentials.job_id, name, config_.session, with_session);
+  return std::make_unique<HostGroup>(job, name, config_.session, with_session);
 }
 
-BufferSource* Driver::shared_memory() const {
-  return host_group_ ? host_group_->shared_memory() : nullptr;
+BufferSource* Driver::SharedMemoryFor(Load load) const {
+  return host_group_ && host_group_->Shares(load) ? host_group_->shared_memory() : nullptr;
 }
 
 void Driver::Send(Peer to, Message message) {

@@ -20,6 +20,7 @@ namespace paceline {
 
 class HostGroup;
 struct Job;
+struct Load;
 
 // The end of a call's timeout, shared by all of the call's waits.
 using Deadline = std::optional<Time>;
@@ -86,8 +87,8 @@ class Driver final : private NetworkHost<> {
   // To standard error: standard output belongs to the user's program.
   void Log(std::string_view text) override;
 
-  // Where a step's slices must lie for neighbours to see them. Null outside a host group.
-  BufferSource* shared_memory() const;
+  // Where such a load must lie for neighbours to see it. Null if it is not to go through a group.
+  BufferSource* SharedMemoryFor(Load load) const;
   HostGroup* host_group() const { return host_group_.get(); }
 
   const SessionConfig& config() const { return config_; }

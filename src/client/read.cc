@@ -1,12 +1,10 @@
 #include "client/read.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "client/catalog.h"
-#include "client/neighbours/host_group.h"
 
 namespace paceline {
 
@@ -109,7 +107,12 @@ Freshness FreshnessOfView(Driver& driver) {
 Read::State ReadAfresh(Driver& driver, std::span<const TableKeys> tables,
                        std::optional<Clock> clock, int64_t bound, Deadline deadline,
                        Version pinned) {
-  PendingRead::Answer answer = PendingRead(driver, tables, clock, pinned).Wait(deadline);
+  return StateOf(driver, tables, PendingRead(driver, tables, clock, pinned).Wait(deadline), clock,
+                 bound);
+}
+
+Read::State StateOf(Driver& driver, std::span<const TableKeys> tables, PendingRead::Answer answer,
+                    std::optional<Clock> clock, int64_t bound) {
   const std::optional<Freshness> freshness = FreshnessOf(answer.replies);
   Read::State read{.bound = bound, .freshness = freshness ? *freshness : FreshnessOfView(driver)};
   read.clock = clock.value_or(read.freshness.minimum);
@@ -121,47 +124,6 @@ Read::State ReadAfresh(Driver& driver, std::span<const TableKeys> tables,
   for (size_t i = 0; i < tables.size(); ++i) {
     read.values[TableIdOf(tables[i].spec->name())] = std::move(answer.values[i]);
   }
-  return read;
-}
-
-Read::State ReadWithNeighbours(Driver& driver, std::span<const TableKeys> tables,
-                               const OpenStep& step, Deadline deadline) {
-  const auto read_alone = [&](std::span<const TableKeys> some) {
-    return ReadAfresh(driver, some, step.clock, step.bound, deadline);
-  };
-  if (driver.shared_memory() == nullptr) return read_alone(tables);
-  std::vector<TableKeys> dense;
-  std::vector<TableKeys> sparse;
-  for (const TableKeys& table : tables) (table.spec->dim() == 0 ? dense : sparse).push_back(table);
-  const std::optional<uint64_t> id =
-      driver.With([&](Session& session) { return session.neighbour().StartCopy(dense); });
-  if (!id) return read_alone(tables);
-  const absl::Cleanup cancel = [&] {
-    driver.With([&](Session& session) { session.neighbour().CancelCopy(*id); });
-  };
-
-  Read::State read = read_alone(sparse);
-  std::optional<SharedCopy> copy;
-  driver.Await("for a read", deadline, [&](Session& session) {
-    copy = session.neighbour().TakeCopy(*id);
-    return copy.has_value();
-  });
-  std::optional<Freshness> freshness = copy->freshness;
-  if (copy->tables.size() == dense.size()) {
-    for (size_t i = 0; i < dense.size(); ++i) {
-      const TableId table = TableIdOf(dense[i].spec->name());
-      const Bytes& values = read.values[table] = std::move(copy->tables[i]);
-      read.shared[table] =
-          std::make_unique<SharedValues>(values, driver.host_group()->PlaceOf(values.data()));
-    }
-  } else {
-    Read::State rest = read_alone(dense);
-    read.values.merge(rest.values);
-    freshness = rest.freshness;
-  }
-  const auto has_keys = [](const TableKeys& table) { return !table.keys.empty(); };
-  if (std::ranges::any_of(sparse, has_keys)) Include(freshness, read.freshness);
-  read.freshness = *freshness;
   return read;
 }
 

@@ -61,9 +61,9 @@ Read::State ReadAfresh(Driver& driver, std::span<const TableKeys> tables,
                        std::optional<Clock> clock, int64_t bound, Deadline deadline,
                        Version pinned = 0);
 
-// The same for a worker, but its host's steward supplies the dense tables if it can.
-Read::State ReadWithNeighbours(Driver& driver, std::span<const TableKeys> tables,
-                               const OpenStep& step, Deadline deadline);
+// The same, from an answer that is in hand.
+Read::State StateOf(Driver& driver, std::span<const TableKeys> tables, PendingRead::Answer answer,
+                    std::optional<Clock> clock, int64_t bound);
 
 // What a read that asked no shard reports.
 Freshness FreshnessOfView(Driver& driver);

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "client/catalog.h"
+#include "client/neighbours/host_group.h"
 #include "client/quorum_wait.h"
 #include "client/tunings.h"
 #include "client/worker_state.h"
@@ -48,11 +49,24 @@ void CheckOptions(const PushOptions& options) {
   }
 }
 
-std::vector<Payload> Split(std::span<const TableRows> rows, Driver& driver) {
-  const BufferScope scope(driver.shared_memory());
+// Null unless a steward is to sum the rows.
+BufferSource* SharedMemoryFor(std::span<const TableRows> rows, Driver& driver) {
+  Load load;
+  for (const TableRows& table : rows) load.Add(*table.spec, table.keys.size());
+  BufferSource* shared = driver.SharedMemoryFor(load);
+  const auto offers = [](Session& session) { return session.neighbour().OffersSteps(); };
+  return shared != nullptr && driver.With(offers) ? shared : nullptr;
+}
+
+std::vector<Payload> Split(std::span<TableRows> rows, Driver& driver) {
+  BufferSource* shared = SharedMemoryFor(rows, driver);
+  for (TableRows& table : rows) {
+    if (shared != nullptr && !shared->Holds(table.values.data())) table.owner.reset();
+  }
+  const BufferScope scope(shared);
   std::vector<Payload> slices = SplitIntoSlices(rows, driver.config().shards);
   // In a host group it is the sum that is rounded.
-  if (driver.shared_memory() != nullptr) return slices;
+  if (shared != nullptr) return slices;
   if (std::ranges::none_of(rows, &pb::TableSpec::bf16, &TableRows::spec)) return slices;
   absl::flat_hash_set<TableId> narrow;
   for (const TableRows& table : rows) {
@@ -154,10 +168,8 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
   std::vector<TableRows> rows;
   rows.reserve(updates.size());
   for (const Update& update : updates) {
-    rows.push_back({&SpecOf(worker.driver, update.table), update.keys, update.values});
-    // Neighbours can sum only what lies in shared memory.
-    const BufferSource* shared = worker.driver.shared_memory();
-    if (shared == nullptr || shared->Holds(update.values.data())) rows.back().owner = update.owner;
+    rows.push_back(
+        {&SpecOf(worker.driver, update.table), update.keys, update.values, update.owner});
   }
   StepContents contents{.examples = options.examples,
                         .cursor = options.cursor,

@@ -37,7 +37,7 @@ void StepReader::Prefetch(std::span<const TableKeys> tables, const OpenStep& ste
   fetch.request = {step.member, step.clock, /*prefetch=*/true};
   for (const TableKeys& table : tables)
     fetch.Add(table.spec, {table.keys.begin(), table.keys.end()});
-  fetch.read.emplace(driver_, fetch.tables, step.clock);
+  fetch.read.emplace(driver_, fetch.tables, step.member, step.clock);
   prefetches_.splice(prefetches_.end(), added);
   if (prefetches_.size() > kMaxPrefetches) prefetches_.pop_front();
 }
@@ -116,7 +116,7 @@ Read::State StepReader::ReadThroughCache(std::span<const TableKeys> tables, cons
     incomplete.push_back(std::move(found));
   }
 
-  fetch.read.emplace(driver_, fetch.tables, step.clock);
+  fetch.read.emplace(driver_, fetch.tables, step.member, step.clock);
   const PendingRead::Answer answer = Finish(fetch, /*keep=*/cached, deadline);
   for (size_t i = 0; i < incomplete.size(); ++i) {
     FillMissing(incomplete[i], answer.values[i].As<float>());

@@ -3,7 +3,7 @@
 #include <list>
 #include <vector>
 
-#include "client/read.h"
+#include "client/neighbours/group_read.h"
 #include "protocol/client/membership.h"
 #include "protocol/client/row_cache.h"
 
@@ -34,7 +34,7 @@ class StepReader {
     RowCache::Request request;
     std::vector<std::vector<uint64_t>> keys;
     std::vector<TableKeys> tables;
-    std::optional<PendingRead> read;
+    std::optional<GroupRead> read;
 
     void Add(const pb::TableSpec* spec, std::vector<uint64_t> table_keys);
   };

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "client/catalog.h"
+#include "client/neighbours/host_group.h"
 #include "client/worker_state.h"
 #include "model/routing.h"
 #include "model/size_limits.h"
@@ -189,7 +190,14 @@ std::shared_ptr<float> Worker::allocate(size_t floats) const {
   }
   // Once a steward has closed, its memory is no longer kept for the neighbours that still read it.
   state_->With([](Membership&) {});
-  const BufferScope scope(state_->driver.shared_memory());
+  // If only dense tables are shared, other gradients are better off in ordinary memory.
+  const bool fits_dense_table = state_->driver.With([&](const Session& session) {
+    return std::ranges::any_of(session.catalog(),
+                               [&](const auto& table) { return table.second.size() == floats; });
+  });
+  const size_t bytes = floats * sizeof(float);
+  const BufferScope scope(state_->driver.SharedMemoryFor(fits_dense_table ? Load{.dense = bytes}
+                                                                          : Load{.rows = bytes}));
   return std::reinterpret_pointer_cast<float>(Buffer(floats * sizeof(float)).memory());
 }
 

@@ -9,6 +9,8 @@
 #include "server/room.h"
 #include "server/spare.h"
 
+#include "protocol/wire/packed_keys.h"
+
 namespace paceline {
 namespace {
 
@@ -106,6 +108,7 @@ void Server::Stop() {
 }
 
 void Server::OnMessage(Sender from, Message message) {
+  UnpackKeys(message);
   if (!replica_->Screen(from, message)) return;
   // A coordinator's message arrives on the control thread, which must not stop to read rows.
   const auto reads =

@@ -1,6 +1,7 @@
 #include <future>
 #include <numeric>
 
+#include "base/hash.h"
 #include "client/client_test.h"
 
 namespace paceline {
@@ -48,6 +49,72 @@ TEST_F(HostGroupTest, LockstepIsExactAndSendsFewerBytes) {
   for (int i = 0; i < kWorkers; ++i) workers.push_back(std::async(std::launch::async, train, i));
   for (std::future<void>& worker : workers) worker.get();
   EXPECT_LT(PushedBytes(), kWorkers * kSteps * kFloats * sizeof(float));
+}
+
+// Keys repeat within a read and between reads, and each row says which key it belongs to.
+TEST_F(HostGroupTest, SharedAndPrefetchedRowsAreEachWorkersOwn) {
+  constexpr int kWorkers = 4;
+  constexpr size_t kDim = 3;
+  constexpr size_t kRows = 30'000;
+  const auto rows_of = [](const Keys& keys) {
+    Floats rows;
+    for (const uint64_t key : keys) rows.insert(rows.end(), kDim, static_cast<float>(key));
+    return rows;
+  };
+  Start(kAsync);
+  Keys all(kRows);
+  std::iota(all.begin(), all.end(), 0);
+  Worker first = Join("first", "host");
+  first.begin(kPatient).push({{first.sparse("rows", kDim), all, rows_of(all)}}).wait(kPatient);
+  first.close(kPatient);
+  const auto train = [&](int index) {
+    Worker worker = Join("w" + std::to_string(index), "host");
+    const Table table = worker.table("rows");
+    const Table unread = worker.sparse("unread", 1);
+    const auto keys_at = [&](uint64_t count) {
+      Keys keys(10'000 + 1000 * index);
+      for (size_t i = 0; i < keys.size(); ++i) keys[i] = Mix(count << 32 | i * (index + 1)) % kRows;
+      return keys;
+    };
+    for (uint64_t count = 0; count < 30; ++count) {
+      Step step = worker.begin(kPatient);
+      const Keys keys = keys_at(count);
+      EXPECT_EQ(Copy(step.read({{unread, {}}, {table, keys}})[table]), rows_of(keys));
+      if (index == 0) worker.prefetch({{table, keys_at(count + 1)}});
+      step.push({});
+    }
+    worker.close(kPatient);
+  };
+  std::vector<std::future<void>> workers;
+  workers.reserve(kWorkers);
+  for (int i = 0; i < kWorkers; ++i) workers.push_back(std::async(std::launch::async, train, i));
+  for (std::future<void>& worker : workers) worker.get();
+}
+
+TEST_F(HostGroupTest, LargeDenseTablesAreSharedUnlessGroupsAreOff) {
+  constexpr size_t kLarge = 3'000'000;
+  constexpr int kSteps = 8;
+  constexpr size_t kBytesAlone = size_t{2} * kSteps * kLarge * sizeof(float);
+  Start(kLockstep);
+  for (const std::string group : {"off", ""}) {
+    std::array workers = {Join("a", group), Join("b", group)};
+    const Table dense = workers[0].dense("dense", kLarge);
+    workers[1].table("dense");
+    const uint64_t before = PushedBytes();
+    const auto train = [&](Worker* worker) {
+      const Floats ones(kLarge, 1);
+      for (int i = 0; i < kSteps; ++i) worker->begin(kPatient).push({{dense, {}, ones}});
+      worker->close(kPatient);
+    };
+    std::future<void> other = std::async(std::launch::async, train, &workers[1]);
+    train(workers.data());
+    other.get();
+    if (group == "off") {
+      EXPECT_TRUE(Eventually([&] { return PushedBytes() - before >= kBytesAlone; }));
+    } else {
+      EXPECT_LT(PushedBytes() - before, kBytesAlone - kLarge);
+    }
+  }
 }
 
 TEST_F(HostGroupTest, AllocatedRowsInOrderAreLentAndSummed) {

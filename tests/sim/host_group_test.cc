@@ -13,6 +13,33 @@ class HostGroups : public Story {
     const uint64_t before = grouped();
     Await("a step saved in a group", [&] { return grouped() > before; });
   }
+  uint64_t Saved() {
+    uint64_t saved = 0;
+    for (const Worker& each : job_->workers()) saved += each.saved();
+    return saved;
+  }
+  // Runs for so long, and returns how many slices were sent that were one worker's own.
+  int LoneSlicesDuring(Duration duration) {
+    int slices = 0;
+    job_->network().set_filter([&](const Process&, const Process&, const Message& message) {
+      const pb::Stage& stage = message.envelope.stage();
+      if (stage.source() != 0 && !message.payload.empty() && !IsGroup(KeyOf(stage))) ++slices;
+      return Network::Verdict::kPass;
+    });
+    RunFor(duration);
+    Deliver();
+    return slices;
+  }
+  // Flat out on one machine, whose link takes far longer for a sum than a steward may be silent.
+  void StartBehindAFullLink(int workers) {
+    plan_.turn_free_bytes = 0;
+    plan_.habits.step_time = 10ms;
+    plan_.habits.read_percent = 0;
+    Start(workers);
+    for (const Worker& each : job_->workers()) job_->network().ShareMachine(each, worker(0));
+    job_->network().set_bandwidth(worker(0), {.bytes_per_second = 600});
+    RunFor(20s);
+  }
   void AwaitSteps(const Worker& saver, Duration limit) {
     const uint64_t goal = saver.saved() + saver.pending() + 2;
     Await(
@@ -20,14 +47,12 @@ class HostGroups : public Story {
   }
 };
 
-TEST_F(HostGroups, SumEveryClockOfLockstep) {
+TEST_F(HostGroups, SumEveryClockOfLockstepOnAFullLink) {
   plan_.bound = kLockstep;
-  Start(4);
-  AwaitGroup();
-  const uint64_t saved = worker(0).saved();
-  const uint64_t before = grouped();
-  RunFor(5s);
-  EXPECT_GT(grouped() - before, 3 * (worker(0).saved() - saved));
+  StartBehindAFullLink(4);
+  const uint64_t before = Saved();
+  EXPECT_EQ(LoneSlicesDuring(10s), 0);
+  EXPECT_GT(Saved() - before, 40);  // The link carries about 15 steps alone.
   Observe();
 }
 
@@ -64,7 +89,73 @@ TEST_F(HostGroups, BreakUpAGroupThatOneWorkerNeverNames) {
   EXPECT_EQ(deaths(), 0);
 }
 
-TEST_F(HostGroups, SendTheirOwnSlicesWhenThePrimaryWithTheSumIsLost) {
+TEST_F(HostGroups, StayTogetherOnAFullLink) {
+  StartBehindAFullLink(8);
+  const uint64_t before = Saved();
+  EXPECT_EQ(LoneSlicesDuring(30s), 0);
+  EXPECT_GT(Saved() - before, 300);  // The link carries about 45 steps alone.
+}
+
+TEST_F(HostGroups, SendANewPrimaryTheSums) {
+  StartBehindAFullLink(8);
+  const uint64_t before = Saved();
+  job_->Primary(0).Pause();
+  EXPECT_EQ(LoneSlicesDuring(10s), 0);
+  EXPECT_GT(Saved() - before, 50);
+  EXPECT_EQ(deaths(), 0);
+}
+
+// The steward, and another.
+class OneOfAGroup : public HostGroups, public testing::WithParamInterface<int> {
+ protected:
+  void ExpectTheOthersToRegroup() {
+    const uint64_t before = Saved();
+    EXPECT_EQ(LoneSlicesDuring(20s), 0);
+    EXPECT_GT(Saved() - before, 100);
+    EXPECT_LE(deaths(), 1);
+  }
+};
+
+TEST_P(OneOfAGroup, IsKilledOnAFullLink) {
+  StartBehindAFullLink(8);
+  worker(GetParam()).Kill();
+  ExpectTheOthersToRegroup();
+}
+
+TEST_P(OneOfAGroup, IsPausedOnAFullLink) {
+  StartBehindAFullLink(8);
+  worker(GetParam()).Pause();
+  ExpectTheOthersToRegroup();
+}
+
+INSTANTIATE_TEST_SUITE_P(Workers, OneOfAGroup, testing::Values(0, 3));
+
+TEST_F(HostGroups, GoAloneWhileSumsSaveNothing) {
+  plan_.bound = kAsync;
+  Start(2);
+  worker(1).HangFrom(0);
+  RunFor(10s);
+  const uint64_t saved = worker(0).saved();
+  const uint64_t before = grouped();
+  RunFor(30s);
+  EXPECT_LT(grouped() - before, (worker(0).saved() - saved) / 4);
+}
+
+TEST_F(HostGroups, StageAgainWhenThePrimaryAndTheStewardAreLost) {
+  plan_.bound = kLockstep;
+  Start(3);
+  AwaitGroup();
+  Lose(pb::Envelope::kSeal);
+  RunFor(300ms);
+  worker(0).Kill();
+  job_->Primary(0).Kill();
+  Deliver();
+  AwaitProgress();
+  Observe();
+  EXPECT_EQ(world_.counted("step dropped"), 0);
+}
+
+TEST_F(HostGroups, LoseNothingWithThePrimaryThatHasTheSum) {
   plan_.bound = kLockstep;
   Start(3);
   AwaitGroup();

@@ -76,7 +76,7 @@ class Snapshots : public Story {
     RunFor(2s);
   }
 
-  std::map<int, const Process*> stewards_;
+  Stewards stewards_;
   std::optional<ClientOracle> oracle_;
   std::optional<Surroundings> surroundings_;
   std::optional<Scorer> scorer_;

@@ -1,6 +1,7 @@
 #include "client/neighbours/arena.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <bit>
@@ -36,6 +37,12 @@ std::optional<ArenaPlace> ArenaView::PlaceOf(const void* address) const {
 }
 
 Arena::Arena() {
+  // Past the first limit the process would get a signal, and the second is better spent otherwise.
+  for (const auto resource : {RLIMIT_FSIZE, RLIMIT_AS}) {
+    if (rlimit limit{}; getrlimit(resource, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) {
+      throw Error("a host group needs no limit on file size or address space (ulimit -f, -v)");
+    }
+  }
   Descriptor file(memfd_create("paceline", MFD_CLOEXEC));
   if (!file || ftruncate(file.fd(), kArenaBytes) != 0) Fail();
   memory_ = Map(file, PROT_READ | PROT_WRITE);

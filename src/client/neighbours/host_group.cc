@@ -6,13 +6,40 @@
 
 #include <algorithm>
 
+#include "base/cores.h"
+#include "job/job.h"
+#include "net/address.h"
+#include "net/socket.h"
+
 namespace paceline {
 namespace {
 
-constexpr int kFormat = 1;
+constexpr int kFormat = 2;
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
-constexpr size_t kStewardThreads = 12;
+constexpr uint32_t kMostStewardThreads = 12;
+constexpr size_t kMostMembers = 32;
+constexpr Duration kQuickRetry = 5ms;
 constexpr Duration kRetry = 100ms;
+
+Load FewestBytes(const Job& job, bool named) {
+  if (named) return {1, 1};
+  const bool has_links = std::ranges::any_of(job.servers, [](const ServerSpec& server) {
+    return !IsLoopback(ParseAddress(server.address).host);
+  });
+  // Uniting rows costs more than loopback does.
+  return has_links ? Load{64 << 10, 64 << 10} : Load{8 << 20, SIZE_MAX};
+}
+
+Descriptor NewSocket() { return Descriptor(socket(AF_UNIX, SOCK_SEQPACKET | kSocketFlags, 0)); }
+
+// Calls `bind` or `connect` with an abstract name, which goes with its last holder.
+template <typename Call>
+bool AtName(Call call, const Descriptor& socket, const std::string& name) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  std::ranges::copy(name, &address.sun_path[1]);
+  return call(socket.fd(), reinterpret_cast<const sockaddr*>(&address),
+              offsetof(sockaddr_un, sun_path) + 1 + name.size()) == 0;
+}
 
 // Anybody can bind or dial an abstract socket.
 bool IsSameUser(const Descriptor& socket) {
@@ -24,32 +51,68 @@ bool IsSameUser(const Descriptor& socket) {
 
 }  // namespace
 
-HostGroup::Link::Link(IoThread& thread, std::shared_ptr<Channel> opened)
-    : channel(std::move(opened)), readiness(thread, channel->fd()) {}
+HostGroup::Link::Link(IoThread& thread, Descriptor socket, const HostGroup& group, size_t rank)
+    : channel(std::make_shared<Channel>(std::move(socket), group.self_, group.arena_)),
+      readiness(thread, channel->fd()),
+      rank(rank) {}
 
-HostGroup::HostGroup(std::string_view job_id, std::string_view name, Peer self,
-                     WithSession with_session)
-    : address_(
-          fmt::format("paceline-{}-{}-{:016x}", kFormat, geteuid(), HashOf(name, HashOf(job_id)))),
+HostGroup::Post::Post(IoThread& thread, Descriptor socket)
+    : listener(std::move(socket)), arrivals(thread, listener.fd()) {}
+
+HostGroup::HostGroup(const Job& job, std::string_view name, Peer self, WithSession with_session)
+    : named_(!name.empty()),
+      fewest_(FewestBytes(job, named_)),
       self_(self),
-      with_session_(std::move(with_session)) {}
+      with_session_(std::move(with_session)),
+      address_(fmt::format("paceline-{}-{}-{:016x}", kFormat, geteuid(),
+                           HashOf(name, HashOf(job.credentials.job_id)))) {}
 
+// If few loads can gain, it waits for one.
 void HostGroup::Start() {
-  thread_->Post([this] { FindSteward(); });
+  if (fewest_.rows != SIZE_MAX) Join();
+}
+
+bool HostGroup::Shares(Load load) {
+  const bool gains =
+      load.dense + load.rows >= fewest_.rows || load.dense >= std::max(fewest_.dense, load.rows);
+  return gains && (joined_ || Join());
+}
+
+bool HostGroup::Join() {
+  const std::scoped_lock lock(joining_);
+  if (!std::exchange(may_join_, false)) return joined_;
+  try {
+    arena_ = std::make_shared<Arena>();
+    seat_ = NewSocket();
+    size_t seat = 0;
+    for (; !AtName(bind, seat_, fmt::format("{}-seat{}", address_, seat)); ++seat) {
+      if (errno != EADDRINUSE)
+        throw Error("cannot join the host group: " + DescribeSocketError(errno));
+    }
+    address_ += fmt::format("-group{}", seat / kMostMembers);
+  } catch (const Error&) {
+    if (named_) throw;
+    return false;
+  }
+  thread_.emplace();
+  SeekStewards(1);
   thread_->Start("pl-neighbours");
+  return joined_ = true;
 }
 
 void HostGroup::Stop() {
+  const std::scoped_lock joining(joining_);
+  may_join_ = false;
   if (!thread_) return;
   thread_->Stop();
-  pool_.reset();
+  if (pool_) pool_->Stop();
   // The session may still hold what a steward has borrowed, but will not read it again.
   for (const Link& link : links_) {
-    if (listener_) shutdown(link.channel->fd(), SHUT_RDWR);
+    if (posts_.contains(link.rank)) shutdown(link.channel->fd(), SHUT_RDWR);
   }
-  arrivals_.reset();
-  listener_ = Descriptor();
+  posts_.clear();
   links_.clear();
+  seat_ = Descriptor();
   {
     const std::scoped_lock lock(mutex_);
     channels_.clear();
@@ -57,34 +120,38 @@ void HostGroup::Stop() {
   thread_.reset();
 }
 
-void HostGroup::FindSteward() {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  std::ranges::copy(address_, &address.sun_path[1]);
-  const auto* name = reinterpret_cast<const sockaddr*>(&address);
-  const socklen_t size = offsetof(sockaddr_un, sun_path) + 1 + address_.size();
-  Descriptor socket(::socket(AF_UNIX, SOCK_SEQPACKET | kSocketFlags, 0));
-  if (bind(socket.fd(), name, size) == 0 && listen(socket.fd(), SOMAXCONN) == 0) {
-    listener_ = std::move(socket);
-    arrivals_.emplace(*thread_, listener_.fd());
-    pool_.emplace("pl-steward", kStewardThreads);
-    with_session_([&](Session& session) { session.neighbour().OnSteward(self_); });
-    return Accept();
-  }
-  if (::connect(socket.fd(), name, size) == 0 && Open(std::move(socket))) return;
-  thread_->After(kRetry, [this] { FindSteward(); });
+void HostGroup::SeekStewards(size_t ranks) {
+  thread_->Post([this, ranks] {
+    while (ranks_ < ranks) FindSteward(ranks_++);
+  });
 }
 
-void HostGroup::Accept() {
-  while (Descriptor socket{accept4(listener_.fd(), nullptr, nullptr, kSocketFlags)}) {
-    Open(std::move(socket));
+void HostGroup::FindSteward(size_t rank) {
+  const std::string name = fmt::format("{}-steward{}", address_, rank);
+  Descriptor socket = NewSocket();
+  if (AtName(bind, socket, name) && listen(socket.fd(), SOMAXCONN) == 0) {
+    posts_.try_emplace(rank, *thread_, std::move(socket));
+    if (!pool_) pool_.emplace("pl-steward", std::min(kMostStewardThreads, UsableCores()));
+    return Accept(rank);
   }
-  if (errno != EAGAIN) return thread_->After(kRetry, [this] { Accept(); });
-  arrivals_->WhenReadable([this] { Accept(); });
+  const bool connected = AtName(::connect, socket, name);
+  const bool is_changing = !connected && errno == ECONNREFUSED;
+  if (connected && Open(std::move(socket), rank)) return;
+  thread_->After(is_changing ? kQuickRetry : kRetry, [this, rank] { FindSteward(rank); });
 }
 
-bool HostGroup::Open(Descriptor socket) {
+void HostGroup::Accept(size_t rank) {
+  Post& post = posts_.at(rank);
+  while (Descriptor socket{accept4(post.listener.fd(), nullptr, nullptr, kSocketFlags)}) {
+    Open(std::move(socket), rank);
+  }
+  if (errno != EAGAIN) return thread_->After(kRetry, [this, rank] { Accept(rank); });
+  post.arrivals.WhenReadable([this, rank] { Accept(rank); });
+}
+
+bool HostGroup::Open(Descriptor socket, size_t rank) {
   if (!IsSameUser(socket)) return false;
-  links_.emplace_front(*thread_, std::make_shared<Channel>(std::move(socket), self_, arena_));
+  links_.emplace_front(*thread_, std::move(socket), *this, rank);
   Serve(links_.begin());
   return true;
 }
@@ -95,28 +162,40 @@ void HostGroup::Serve(std::list<Link>::iterator link) {
     while (true) {
       const bool stranger = channel->neighbour() == 0;
       std::optional<Message> message = channel->Receive();
-      if (stranger && channel->neighbour() != 0) Greet(channel);
+      if (stranger && channel->neighbour() != 0) Greet(*link);
       if (!message) return link->readiness.WhenReadable([this, link] { Serve(link); });
       Deliver(channel->neighbour(), *std::move(message));
     }
   } catch (const Error&) {
-    links_.erase(link);
+    Part(link);
   }
-  if (const Peer gone = channel->neighbour(); gone != 0) {
-    with_session_([&](Session& session) { session.OnDisconnect(gone); });
+}
+
+// A steward serves itself only while it has company.
+void HostGroup::Greet(const Link& link) {
+  {
+    const std::scoped_lock lock(mutex_);
+    channels_[link.channel->neighbour()] = link.channel;
+  }
+  const Peer steward = posts_.contains(link.rank) ? self_ : link.channel->neighbour();
+  with_session_([&](Session& session) { session.neighbour().OnSteward(steward, link.rank); });
+}
+
+void HostGroup::Part(std::list<Link>::iterator link) {
+  const size_t rank = link->rank;
+  const Peer gone = link->channel->neighbour();
+  links_.erase(link);
+  if (gone != 0) {
+    with_session_([&](Session& session) {
+      session.OnDisconnect(gone);
+      if (std::ranges::count(links_, rank, &Link::rank) == 0)
+        session.neighbour().OnSteward(0, rank);
+    });
     const std::scoped_lock lock(mutex_);
     channels_.erase(gone);
   }
-  if (!listener_) thread_->After(kRetry, [this] { FindSteward(); });
-}
-
-void HostGroup::Greet(const std::shared_ptr<Channel>& channel) {
-  {
-    const std::scoped_lock lock(mutex_);
-    channels_[channel->neighbour()] = channel;
-  }
-  if (listener_) return;
-  with_session_([&](Session& session) { session.neighbour().OnSteward(channel->neighbour()); });
+  if (posts_.contains(rank)) return;
+  thread_->After(kQuickRetry, [this, rank] { FindSteward(rank); });
 }
 
 void HostGroup::Deliver(Peer from, Message message) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <map>
@@ -14,18 +15,37 @@
 
 namespace paceline {
 
-// Connects one user's workers on this machine that give the same name. Whichever binds that name's
-// abstract socket is their steward, until it ends; the others connect to it.
+struct Job;
+
+// The bytes of a read or a push.
+struct Load {
+  size_t dense = 0;
+  size_t rows = 0;
+
+  void Add(const pb::TableSpec& spec, size_t keys) {
+    dense += spec.size() * sizeof(float);
+    rows += keys * spec.dim() * sizeof(float);
+  }
+};
+
+// Connects one user's workers of a job on this machine, in groups of a limited size. Whichever
+// binds a group's abstract socket is its steward, until it ends; the others connect to it.
 class HostGroup final : public StewardHost {
  public:
   // Calls its argument under the session's lock.
   using WithSession = std::function<void(const std::function<void(Session&)>&)>;
+  static constexpr std::string_view kOff = "off";
 
-  HostGroup(std::string_view job_id, std::string_view name, Peer self, WithSession with_session);
+  // Without a name, it shares only loads that are large enough to gain.
+  HostGroup(const Job& job, std::string_view name, Peer self, WithSession with_session);
   ~HostGroup() override { Stop(); }
 
+  // Throws Error if a named group cannot be joined. Any other is then done without.
   void Start();
   void Stop();
+
+  // Whether such a load goes through the group. If so, this joins it. Not under the session's lock.
+  bool Shares(Load load);
 
   // To a neighbour, or to this worker itself. The payload must come from shared_memory().
   void Send(Peer to, Message message);
@@ -35,36 +55,55 @@ class HostGroup final : public StewardHost {
 
   void Run(std::function<void()> work, std::function<void()> done) override;
   void Schedule(Duration delay, std::function<void()> event) override;
+  void SeekStewards(size_t ranks) override;
   Parallel parallel() override { return std::bind_front(&TaskPool::ForEach, &*pool_); }
+  // Once the group has been joined.
   BufferSource* shared_memory() override { return arena_.get(); }
 
  private:
   struct Link {
+    Link(IoThread& thread, Descriptor socket, const HostGroup& group, size_t rank);
+
     std::shared_ptr<Channel> channel;
     Readiness readiness;
-    Link(IoThread& thread, std::shared_ptr<Channel> opened);
+    size_t rank;
+  };
+  // Where this worker is the steward.
+  struct Post {
+    Post(IoThread& thread, Descriptor socket);
+
+    Descriptor listener;
+    Readiness arrivals;
   };
 
-  void FindSteward();
-  void Accept();
-  bool Open(Descriptor socket);
+  bool Join();
+  void FindSteward(size_t rank);
+  void Accept(size_t rank);
+  bool Open(Descriptor socket, size_t rank);
   void Serve(std::list<Link>::iterator link);
-  void Greet(const std::shared_ptr<Channel>& channel);
+  void Greet(const Link& link);
+  void Part(std::list<Link>::iterator link);
   void Deliver(Peer from, Message message);
 
-  const std::string address_;
+  const bool named_;
+  const Load fewest_;
   const Peer self_;
   const WithSession with_session_;
-  const std::shared_ptr<Arena> arena_ = std::make_shared<Arena>();
+  std::string address_;
+
+  std::mutex joining_;
+  bool may_join_ = true;
+  std::atomic<bool> joined_ = false;
+  Descriptor seat_;
+  std::shared_ptr<Arena> arena_;
 
   std::mutex mutex_;
   std::map<Peer, std::shared_ptr<Channel>> channels_;
 
-  std::optional<IoThread> thread_{std::in_place};
+  std::optional<IoThread> thread_;
+  size_t ranks_ = 0;
   std::list<Link> links_;
-  // Only a steward has these.
-  Descriptor listener_;
-  std::optional<Readiness> arrivals_;
+  std::map<size_t, Post> posts_;  // By rank.
   std::optional<TaskPool> pool_;
 };
 

@@ -6,6 +6,7 @@
 #include "model/listing.h"
 #include "protocol/flow/rank.h"
 #include "protocol/timing/staging.h"
+#include "protocol/wire/packed_keys.h"
 
 namespace paceline {
 namespace {
@@ -134,6 +135,7 @@ void Reader::Send(Read& read, uint32_t shard, size_t seat) {
   ask.moved = host_.Now();
   Message message{.payload = ask.query};
   pb::ReadRequest& request = *message.envelope.mutable_read_request() = read.request;
+  if (!DecodeListQuery(ask.query)) PackKeys(message);
   message.urgent = SizeOf(ask.query) <= kSmallPayloadBytes;
   if (IsLarge(ask)) {
     request.set_answer_bytes(ask.bytes);
@@ -285,7 +287,7 @@ void Reader::Tick() {
 
 bool Reader::Downloading() const {
   const auto quiet = [](const Ask& ask) { return ask.open() && ask.quiet; };
-  return std::ranges::any_of(reads_, [&](const auto& entry) {
+  return !job_.replicas.empty() && std::ranges::any_of(reads_, [&](const auto& entry) {
     return entry.second.unanswered > 0 && std::ranges::none_of(entry.second.asks, quiet);
   });
 }

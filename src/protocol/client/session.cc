@@ -9,6 +9,10 @@
 
 namespace paceline {
 
+Session::Steward::Steward(Session& session, StewardHost& steward_host)
+    : sums(session.host_, steward_host, session.job_, session.catalog(), session.stager_),
+      copies(session.host_, steward_host, session.job_, session.reader_) {}
+
 Session::Session(SessionConfig config, Host& host, StewardHost* steward_host)
     : host_(host),
       job_{.session = config.session,
@@ -17,12 +21,9 @@ Session::Session(SessionConfig config, Host& host, StewardHost* steward_host)
       stager_(host, job_),
       reader_(host, job_),
       commands_(job_, stager_, reader_),
-      neighbour_(host, job_, stager_, [this] { Beat(); }),
+      neighbour_(host, steward_host, job_, stager_, [this] { Beat(); }),
       started_(host.Now()) {
-  if (steward_host != nullptr) {
-    steward_.emplace(Steward{{host, *steward_host, job_, catalog(), stager_},
-                             {host, *steward_host, job_, reader_}});
-  }
+  if (steward_host != nullptr) steward_.emplace(*this, *steward_host);
   for (const pb::Node& coordinator : config.coordinators) {
     host_.Introduce(coordinator);
     coordinators_.push_back(PeerOfNode(coordinator.name()));
@@ -48,6 +49,7 @@ bool Session::OnMessage(Sender from, Message message) {
     case pb::Envelope::kReceipt:
       if (!stager_.OnReceipt(from.peer, message.envelope.receipt())) return false;
       commands_.OnReceipts();
+      neighbour_.OnReceipts();
       if (steward_) steward_->sums.Review();
       Beat();
       return true;
@@ -55,13 +57,13 @@ bool Session::OnMessage(Sender from, Message message) {
       steward().sums.OnOffer(from.peer, std::move(message));
       return false;
     case pb::Envelope::kSummed:
-      neighbour_.OnSummed(message.envelope.summed());
+      neighbour_.OnSummed(from.peer, message.envelope.summed());
       return false;
     case pb::Envelope::kCopyRequest:
-      steward().copies.OnRequest(from.peer, message.envelope.copy_request());
+      steward().copies.OnRequest(from.peer, std::move(message));
       return false;
     case pb::Envelope::kCopyReply:
-      neighbour_.OnCopy(std::move(message));
+      neighbour_.OnCopy(from.peer, std::move(message));
       return true;
     default:
       throw InvalidArgument("a client cannot take this kind of message");
@@ -146,6 +148,7 @@ void Session::OnPlacement(pb::Placement placement) {
   stager_.OnPlacement();
   reader_.OnPlacement();
   neighbour_.OnPlacement();
+  if (steward_) steward_->sums.Review();
 }
 
 void Session::OnDisconnect(Peer peer) {
@@ -153,7 +156,9 @@ void Session::OnDisconnect(Peer peer) {
   stager_.OnDisconnect(peer);
   reader_.OnDisconnect(peer);
   neighbour_.OnDisconnect(peer);
-  if (steward_) steward_->sums.OnDisconnect(peer);
+  if (!steward_) return;
+  steward_->sums.OnDisconnect(peer);
+  steward_->copies.OnDisconnect(peer);
 }
 
 void Session::Tick() {

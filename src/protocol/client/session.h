@@ -71,6 +71,8 @@ class Session {
 
  private:
   struct Steward {
+    Steward(Session& session, StewardHost& steward_host);
+
     SumSteward sums;
     CopySteward copies;
   };

@@ -4,6 +4,7 @@
 
 #include "model/slice_format.h"
 #include "protocol/timing/staging.h"
+#include "protocol/wire/packed_keys.h"
 
 namespace paceline {
 namespace {
@@ -124,6 +125,7 @@ void Stager::Send(Item& item, uint32_t shard, bool with_slice) {
   if (item.declares) *stage.mutable_declares() = *item.declares;
   if (with_slice) {
     message.payload = part.slice;
+    PackKeys(message);
     part.slice_attempt = attempts_;
     part.lacks_memory = false;
   }
@@ -187,8 +189,7 @@ bool Stager::OnReceipt(Peer from, const pb::Receipt& receipt) {
   if (is_current) watch_.OnAnswer(shard);
   const bool recalled = receipt.result() == pb::Receipt::RECALLED;
   if (found == items_.end() || primary == primaries_.end()) {
-    // A steward forgets a sum once it is staged, and its workers may count on it.
-    const bool unwanted = receipt.result() == pb::Receipt::GRANTED || (recalled && !IsGroup(key));
+    const bool unwanted = receipt.result() == pb::Receipt::GRANTED || recalled;
     if (unwanted && found == items_.end()) SendRelease(from, key);
     return false;
   }

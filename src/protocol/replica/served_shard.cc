@@ -202,10 +202,13 @@ void ServedShard::DescribePresent(const pb::ReadRequest& read, pb::ReadReply& re
   reply.set_version(clocks_.version);
   reply.set_minimum(clocks_.minimum);
   reply.set_progress(clocks_.progress);
-  const auto own =
-      std::ranges::lower_bound(clocks_.next_clocks, std::pair(read.member(), Clock{0}));
-  if (own != clocks_.next_clocks.end() && own->first == read.member()) {
-    reply.set_own_next_clock(own->second);
+  const auto next_clock_of = [&](MemberId member) -> Clock {
+    const auto found = std::ranges::lower_bound(clocks_.next_clocks, std::pair(member, Clock{0}));
+    return found != clocks_.next_clocks.end() && found->first == member ? found->second : -1;
+  };
+  if (const Clock own = next_clock_of(read.member()); own >= 0) reply.set_own_next_clock(own);
+  for (const MemberId member : read.neighbours()) {
+    reply.add_neighbours_next_clocks(next_clock_of(member));
   }
   const auto bound = BoundAt(clocks_.schedule, read.has_clock() ? read.clock() : clocks_.minimum);
   if (bound) reply.set_bound(*bound);

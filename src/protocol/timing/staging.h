@@ -60,20 +60,4 @@ inline constexpr Duration kShardSilence = 1s;
 
 static_assert(2 * kReplicaPing < kShardSilence, "one lost ping must not blame a shard");
 
-// ---- Host groups
-
-// For how long a steward gathers its neighbours' steps.
-inline constexpr Duration kShortestSumWindow = 2ms;
-inline constexpr Duration kLongestSumWindow = 100ms;
-inline constexpr Duration kOfferExpectedFor = 500ms;
-// How often a steward says that its transfer is making progress.
-inline constexpr Duration kStewardNotice = 100ms;
-inline constexpr Duration kStewardSilence = 3 * kStewardNotice;
-// Added for summing or assembling, which give no notices.
-inline constexpr Duration kStewardTimePerByte = 10ns;
-// With no progress for this long, its neighbours have long gone alone.
-inline constexpr Duration kStewardGivesUp = 15s;
-
-static_assert(kLongestSumWindow + kStewardNotice < kStewardSilence, "a first notice is in time");
-
 }  // namespace paceline::timing

@@ -12,6 +12,9 @@
 
 namespace paceline::sim {
 
+// By host group and rank.
+using Stewards = std::map<std::pair<int, size_t>, const Process*>;
+
 // What all clients of one job share.
 struct Surroundings {
   World& world;
@@ -20,7 +23,7 @@ struct Surroundings {
   ClientOracle& oracle;
   const Plan& plan;
   std::vector<pb::Node> coordinators;
-  std::map<int, const Process*>& stewards;  // By host group.
+  Stewards& stewards;
 };
 
 // A program with a real session, which shows the oracle all that it is told. It runs only once.
@@ -59,6 +62,7 @@ class Client : public Hosted<Host>, private StewardHost {
 
   const Surroundings& job_;
   std::optional<Session> session_;
+  size_t steward_ranks_ = 1;
 
  private:
   void Boot() override;
@@ -70,6 +74,7 @@ class Client : public Hosted<Host>, private StewardHost {
   void Schedule(Duration delay, std::function<void()> event) override {
     After(delay, std::move(event));
   }
+  void SeekStewards(size_t ranks) override { steward_ranks_ = std::max(steward_ranks_, ranks); }
   void Wake();
 
   std::string worker_name_;

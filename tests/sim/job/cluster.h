@@ -63,7 +63,7 @@ class Cluster {
   ServerOracle server_oracle_;
   ClientOracle client_oracle_;
   Etcd etcd_;
-  std::map<int, const Process*> stewards_;
+  Stewards stewards_;
   Surroundings surroundings_;
   std::deque<CoordinatorProcess> coordinators_;
   std::deque<ReplicaProcess> replicas_;

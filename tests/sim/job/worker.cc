@@ -1,5 +1,7 @@
 #include "sim/job/worker.h"
 
+#include "model/joint_read.h"
+
 #include <algorithm>
 
 namespace paceline::sim {
@@ -24,18 +26,20 @@ void Worker::Leave() {
   membership().Leave();
 }
 
-// As with a socket's name, the first to come is the steward for as long as it runs.
-void Worker::FindSteward() {
-  if (habits_.host_group == 0) return;
-  const Process*& steward = job_.stewards[habits_.host_group];
-  if (steward == nullptr || !steward->running()) steward = this;
-  if (std::exchange(steward_, steward->peer()) == steward->peer()) return;
-  Meet(steward_);
-  session_->neighbour().OnSteward(steward_);
+// As with a socket's name, the first to come is a rank's steward for as long as it runs.
+void Worker::FindStewards() {
+  for (size_t rank = 0; habits_.host_group != 0 && rank < steward_ranks_; ++rank) {
+    const Process*& steward = job_.stewards[{habits_.host_group, rank}];
+    if (steward == nullptr || !steward->running()) steward = this;
+    if (std::exchange(stewards_.at(rank), steward->peer()) == steward->peer()) continue;
+    if (rank > 0) world().Count("steward stood in");
+    Meet(steward->peer());
+    session_->neighbour().OnSteward(steward->peer(), rank);
+  }
 }
 
 void Worker::Advance() {
-  FindSteward();
+  FindStewards();
   SettleTickets();
   const Membership::State state = membership().state();
   const bool refused = !membership().refusal().empty();
@@ -246,7 +250,10 @@ bool Worker::TryFinishRead() {
 
 bool Worker::StartCopy() {
   copy_floor_ = job_.oracle.FloorFor(peer());
-  copy_ = session_->neighbour().StartCopy(std::array{AllKeysOf(kStripes, session_->catalog())});
+  copied_ = {AllKeysOf(random().OneOf({kStripes, kMarks}), session_->catalog())};
+  TableKeys& table = copied_.front();
+  if (!table.keys.empty()) table.keys = table.keys.subspan(random().Between(0, 3), kCells / 2);
+  copy_ = session_->neighbour().StartCopy(copied_, step_.member, step_.clock);
   if (copy_) phase_ = Phase::kCopying;
   return copy_.has_value();
 }
@@ -254,10 +261,12 @@ bool Worker::StartCopy() {
 bool Worker::TryFinishCopy() {
   const std::optional<SharedCopy> copy = session_->neighbour().TakeCopy(copy_.value());
   if (!copy) return false;
-  if (!copy->tables.empty()) {
-    job_.oracle.OnSharedCopy(step_, *copy, copy_floor_);
-    read_progress_ = copy->freshness.progress;
-    world().Count("read served by a steward");
+  if (!copy->parts.empty()) {
+    const Bytes values = PickValues(copied_, copy->parts).front();
+    job_.oracle.OnSharedCopy(step_, copied_.front(), values.As<float>(), *copy, copy_floor_);
+    read_progress_ = FreshnessOf(copy->replies)->progress;
+    world().Count(copied_.front().keys.empty() ? "read served by a steward"
+                                               : "rows served by a steward");
   }
   Compute(kMicroBatches);
   return true;

@@ -73,7 +73,7 @@ class Worker : public Client {
   void Advance() override;
   // Returns false if the phase has to wait.
   bool TryPhase();
-  void FindSteward();
+  void FindStewards();
   void SettleTickets();
   void DeclareTables();
   std::vector<std::string> KnownTables() const;
@@ -107,9 +107,10 @@ class Worker : public Client {
   Phase phase_ = Phase::kConnecting;
   OpenStep step_{.clock = -1};
   bool trimmed_ = false;
-  Peer steward_ = 0;
+  std::array<Peer, kStewardRanks> stewards_{};
   std::optional<PendingRead> read_;
   std::optional<uint64_t> copy_;
+  std::vector<TableKeys> copied_;
   Version copy_floor_ = 0;
   std::optional<double> read_progress_;
   RowCache cache_;

@@ -76,37 +76,44 @@ void ClientOracle::OnRead(const Rows& values, const ReadResult& result, Version 
   }
 }
 
+void ClientOracle::CheckStepReply(const OpenStep& step, const pb::ReadReply& reply) {
+  if (step.bound != kAsync) {
+    history_.RequireComplete(reply.version(), step.clock - step.bound, "P2: a read");
+  }
+  const auto& next_clocks = history_.at(reply.version()).next_clocks;
+  const auto own = next_clocks.find(step.member);
+  const bool live = own != next_clocks.end();
+  Require(live == reply.has_own_next_clock() && (!live || own->second == reply.own_next_clock()),
+          "P2: a reply is wrong about which steps of member {} it holds", step.member);
+}
+
 void ClientOracle::OnStepRead(const OpenStep& step, const ReadResult& result) {
   for (const auto& reply : result.replies) {
     if (!reply) continue;
-    if (step.bound != kAsync) {
-      history_.RequireComplete(reply->version(), step.clock - step.bound, "P2: a read");
-    }
-    const auto& next_clocks = history_.at(reply->version()).next_clocks;
-    const auto own = next_clocks.find(step.member);
-    const bool live = own != next_clocks.end();
-    Require(
-        live == reply->has_own_next_clock() && (!live || own->second == reply->own_next_clock()),
-        "P2: a reply is wrong about which steps of member {} it holds", step.member);
-    Require(reply->has_bound() ? reply->bound() == step.bound : !live,
+    CheckStepReply(step, *reply);
+    Require(reply->has_bound() ? reply->bound() == step.bound : !reply->has_own_next_clock(),
             "P4: shard {} reports another mode for clock {}", reply->shard(), step.clock);
   }
 }
 
-void ClientOracle::OnSharedCopy(const OpenStep& step, const SharedCopy& copy, Version floor) {
-  const Version reported = copy.freshness.version;
-  Require(reported >= floor, "P2: a shared copy lacks what was acknowledged at version {}", floor);
-  if (step.bound != kAsync) {
-    history_.RequireComplete(reported, step.clock - step.bound, "P2: a shared copy");
+void ClientOracle::OnSharedCopy(const OpenStep& step, const TableKeys& table,
+                                std::span<const float> values, const SharedCopy& copy,
+                                Version floor) {
+  std::map<uint32_t, Version> versions;
+  for (const auto& reply : copy.replies) {
+    Require(reply->version() >= floor,
+            "P2: a shared copy lacks what was acknowledged at version {}", floor);
+    CheckStepReply(step, *reply);
+    versions[reply->shard()] = reply->version();
   }
-  for (size_t cell = 0; cell < kCells; ++cell) {
-    const float value = copy.tables.at(0).As<float>()[cell];
-    Version version = reported;
-    while (version <= history_.latest() &&
-           !history_.at(version).model.Matches(kStripes, cell, value)) {
-      ++version;
-    }
-    Require(version <= history_.latest(), "P1: a shared copy gave {} for cell {}", value, cell);
+  const std::string& name = table.spec->name();
+  const size_t first =
+      table.keys.empty() ? 0 : std::ranges::find(kKeys, table.keys[0]) - kKeys.begin();
+  for (size_t cell = first; cell < first + values.size(); ++cell) {
+    const Version version =
+        versions.at(ShardOfCell(name, cell, history_.ledger().state().shards()));
+    Require(history_.at(version).model.Matches(name, cell, values[cell - first]),
+            "P1: a shared copy gave {} for cell {} of {}", values[cell - first], cell, name);
   }
 }
 

@@ -30,11 +30,13 @@ class ClientOracle {
   void OnRead(const Rows& values, const ReadResult& result, Version floor);
   // The further rules for a read inside a step.
   void OnStepRead(const OpenStep& step, const ReadResult& result);
-  void OnSharedCopy(const OpenStep& step, const SharedCopy& copy, Version floor);
+  void OnSharedCopy(const OpenStep& step, const TableKeys& table, std::span<const float> values,
+                    const SharedCopy& copy, Version floor);
   void OnCachedValue(Peer session, const OpenStep& step, const std::string& table, size_t cell,
                      float value, Version reported);
 
  private:
+  void CheckStepReply(const OpenStep& step, const pb::ReadReply& reply);
   bool CouldBeCached(Peer session, const std::string& table, size_t cell, float value,
                      Version version);
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/wire/packed_keys.h"
+
 namespace paceline::sim {
 namespace {
 
@@ -77,6 +79,7 @@ void ReplicaProcess::Halt() {
 
 void ReplicaProcess::OnMessage(Sender from, Message message) {
   if (replica_) {
+    UnpackKeys(message);
     if (replica_->Screen(from, message)) replica_->OnMessage(from, std::move(message));
   } else if (message.envelope.has_assignment()) {
     disk_.contents().shard = message.envelope.assignment().shard();

@@ -2,130 +2,86 @@
 
 #include <algorithm>
 
-#include "protocol/timing/staging.h"
+#include "model/joint_read.h"
 
 namespace paceline {
-namespace {
 
-// A steward that is often late then costs its neighbours a tenth of their time at most.
-constexpr int kShunnedWaits = 10;
+Neighbour::Neighbour(Host& host, StewardHost* steward_host, const JobView& job, Stager& stager,
+                     std::function<void()> beat)
+    : host_(host),
+      steward_host_(steward_host),
+      job_(job),
+      stager_(stager),
+      stewards_(host, steward_host),
+      offers_(host, job, stager, stewards_, std::move(beat)) {}
 
-}  // namespace
-
-Neighbour::Neighbour(Host& host, const JobView& job, Stager& stager, std::function<void()> beat)
-    : host_(host), job_(job), stager_(stager), beat_(std::move(beat)) {}
-
-bool Neighbour::StewardIsWell() const {
-  return steward_ != 0 && !steward_owes_ && host_.Now() >= shun_until_;
-}
-
-Neighbour::Wait Neighbour::WaitFor(size_t bytes) const {
-  return {host_.Now(),
-          timing::kStewardSilence + timing::kStewardTimePerByte * static_cast<int64_t>(bytes)};
+bool Neighbour::IsShared(const std::vector<Payload>& slices) const {
+  const BufferSource* memory = steward_host_->shared_memory();
+  const auto is_shared = [&](const Bytes& part) { return !memory || memory->Holds(part.data()); };
+  return !std::ranges::all_of(slices, &Payload::empty) &&
+         std::ranges::all_of(
+             slices, [&](const Payload& slice) { return std::ranges::all_of(slice, is_shared); });
 }
 
 void Neighbour::Add(Key key, std::vector<Payload> slices) {
-  if (!StewardIsWell() || std::ranges::all_of(slices, &Payload::empty)) {
-    return stager_.Add(key, std::move(slices));
-  }
-  Message message;
-  pb::Offer& offer = *message.envelope.mutable_offer();
-  offer.set_member(key.first);
-  offer.set_clock(key.second);
-  offer.set_seen_version(job_.ledger.version());
-  for (const Payload& slice : slices) {
-    offer.add_parts(slice.size());
-    message.payload.insert(message.payload.end(), slice.begin(), slice.end());
-  }
-  offered_[key] = {std::move(slices), WaitFor(SizeOf(message.payload))};
-  host_.Send(steward_, std::move(message));
+  const bool is_shared = offers_.Open() && IsShared(slices);
+  offers_.Add(key, std::move(slices), is_shared);
 }
 
 void Neighbour::Remove(Key key) {
-  offered_.erase(key);
+  offers_.Remove(key);
   stager_.Remove(key);
 }
 
 bool Neighbour::Staged(Key key) const {
-  return offered_.contains(key) ? GroupOf(key) != nullptr : stager_.Staged(key);
+  return offers_.Holds(key) ? GroupOf(key) != nullptr : stager_.Staged(key);
 }
 
 std::string Neighbour::Refusal(Key key) const {
-  return offered_.contains(key) ? "" : stager_.Refusal(key);
-}
-
-const pb::Group* Neighbour::GroupOf(Key key) const {
-  const auto found = offered_.find(key);
-  return found != offered_.end() && found->second.summed ? &found->second.summed->group() : nullptr;
+  return offers_.Holds(key) ? "" : stager_.Refusal(key);
 }
 
 bool Neighbour::Transferring() const {
-  return std::ranges::any_of(offered_, [](const auto& step) { return !step.second.summed; }) ||
+  return offers_.Transferring() ||
          std::ranges::any_of(copies_, [](const auto& copy) { return !copy.second.answer; });
 }
 
-// The group may be sealed already. If so, the ledger settles the step, and takes no second copy.
-void Neighbour::StageAlone(const std::function<bool(Key, const Offered&)>& which) {
-  for (auto next = offered_.begin(); next != offered_.end();) {
-    auto& [key, offered] = *next;
-    const bool alone = which(key, offered);
-    if (alone) stager_.Add(key, std::move(offered.slices));
-    next = alone ? offered_.erase(next) : std::next(next);
-  }
-}
-
-void Neighbour::OnSummed(const pb::Summed& summed) {
-  steward_owes_ = false;
-  const auto found = offered_.find({summed.member(), summed.clock()});
-  if (found == offered_.end() || found->second.summed) return;
-  found->second.wait.since = host_.Now();
-  if (summed.pending()) return;
-  found->second.summed = summed;
-  OnPlacement();
-  if (offered_.contains({summed.member(), summed.clock()})) beat_();
-}
-
-// A beat vouches for receipts under its placement, and nobody stages a sum a second time.
-void Neighbour::OnPlacement() {
-  StageAlone([&](Key, const Offered& offered) {
-    return offered.summed && (!offered.summed->has_group() ||
-                              offered.summed->placement_epoch() < job_.placement.epoch());
-  });
-}
-
-void Neighbour::OnHold(const pb::View::Hold& hold) {
-  const auto held = offered_.find({job_.ledger.worker().member(), hold.clock()});
-  if (held == offered_.end() || FromSeconds(hold.seconds()) < held->second.wait.patience / 2)
-    return;
-  // The later groups are likely to lack the same neighbour.
-  StageAlone([&](Key key, const Offered&) { return key.second >= hold.clock(); });
-}
-
-std::optional<uint64_t> Neighbour::StartCopy(std::span<const TableKeys> tables) {
-  if (tables.empty() || !StewardIsWell()) return std::nullopt;
+std::optional<uint64_t> Neighbour::StartCopy(std::span<const TableKeys> tables, MemberId member,
+                                             Clock clock) {
+  const Peer steward = stewards_.Best();
+  const bool of_rows = tables.front().spec->dim() > 0;
+  if (steward == 0 || (of_rows && host_.Now() < rows_rest_until_)) return std::nullopt;
   Message message;
   pb::CopyRequest& request = *message.envelope.mutable_copy_request();
   request.set_id(++last_copy_);
   request.set_seen_version(job_.ledger.version());
+  request.set_member(member);
+  request.set_clock(clock);
+  const BufferScope scope(steward_host_->shared_memory());
   size_t floats = 0;
   for (const TableKeys& table : tables) {
-    *request.add_tables() = *table.spec;
-    floats += table.spec->size();
+    *request.add_tables() = ShapeOf(*table.spec);
+    floats += FloatsOf(table);
+    if (!of_rows) continue;
+    const Buffer keys(table.keys.size_bytes());
+    std::ranges::copy(table.keys, keys.As<uint64_t>().begin());
+    message.payload.push_back(keys.Share());
   }
-  copies_[last_copy_] = {WaitFor(floats * sizeof(float))};
-  host_.Send(steward_, std::move(message));
+  copies_[last_copy_] = {stewards_.WaitFor(steward, floats * sizeof(float))};
+  host_.Send(steward, std::move(message));
   return last_copy_;
 }
 
-void Neighbour::OnCopy(Message message) {
-  steward_owes_ = false;
+void Neighbour::OnCopy(Peer from, Message message) {
+  stewards_.OnHeard(from);
   const pb::CopyReply& reply = message.envelope.copy_reply();
   const auto found = copies_.find(reply.id());
   if (found == copies_.end()) return;
   found->second.wait.since = host_.Now();
   if (reply.pending()) return;
+  if (reply.rest_seconds() > 0) rows_rest_until_ = host_.Now() + FromSeconds(reply.rest_seconds());
   found->second.answer = {std::move(message.payload),
-                          {reply.version(), reply.minimum(), reply.progress()}};
+                          {reply.replies().begin(), reply.replies().end()}};
 }
 
 std::optional<SharedCopy> Neighbour::TakeCopy(uint64_t id) {
@@ -133,42 +89,40 @@ std::optional<SharedCopy> Neighbour::TakeCopy(uint64_t id) {
   return std::move(copies_.extract(id).mapped().answer);
 }
 
-void Neighbour::OnSteward(Peer steward) {
-  steward_ = steward;
-  steward_owes_ = false;
-  shun_until_ = {};
+void Neighbour::OnSteward(Peer steward, size_t rank) {
+  stewards_.OnFound(rank, steward);
+  offers_.Dispatch();
+}
+
+void Neighbour::OnSummed(Peer from, const pb::Summed& summed) {
+  stewards_.OnHeard(from);
+  offers_.OnSummed(from, summed);
 }
 
 void Neighbour::OnDisconnect(Peer peer) {
-  if (peer != steward_) return;
-  steward_ = 0;
-  StopWaiting();
+  stewards_.OnGone(peer);
+  StopWaitingFor(peer);
 }
 
-void Neighbour::StopWaiting() {
-  StageAlone([](Key, const Offered& offered) { return !offered.summed; });
+void Neighbour::StopWaitingFor(Peer steward) {
+  offers_.OnStewardLost(steward);
   for (auto& [id, copy] : copies_) {
-    if (!copy.answer) copy.answer = SharedCopy{};
+    if (!copy.answer && copy.wait.steward == steward) copy.answer = SharedCopy{};
   }
 }
 
 void Neighbour::Tick() {
-  const Time now = host_.Now();
-  Duration wasted{};
-  const auto judge = [&](const Wait& wait) {
-    if (now - wait.since > wait.patience) wasted = std::max(wasted, wait.patience);
-  };
-  for (const auto& [key, offered] : offered_) {
-    if (!offered.summed) judge(offered.wait);
-  }
+  stewards_.Tick();
+  std::optional<StewardList::Wait> overdue = offers_.FindOverdue();
   for (const auto& [id, copy] : copies_) {
-    if (!copy.answer) judge(copy.wait);
+    if (!copy.answer && stewards_.HasRunOut(copy.wait)) overdue = copy.wait;
   }
-  if (wasted == 0s) return;
-  host_.Log("the host group's steward is late, so this worker goes alone for a while");
-  steward_owes_ = true;
-  shun_until_ = now + kShunnedWaits * wasted;
-  StopWaiting();
+  if (overdue) {
+    host_.Log("the host group's steward is late, so this worker does without it for a while");
+    stewards_.OnLate(*overdue);
+    StopWaitingFor(overdue->steward);
+  }
+  offers_.Dispatch();
 }
 
 }  // namespace paceline

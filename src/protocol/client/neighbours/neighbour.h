@@ -6,81 +6,73 @@
 #include <span>
 #include <vector>
 
-#include "model/table_spec.h"
-#include "protocol/client/row_cache.h"
-#include "protocol/client/stager.h"
+#include "model/read_plan.h"
+#include "protocol/client/neighbours/offers.h"
 
 namespace paceline {
 
-// Dense tables, as the steward read them.
+// Tables, as the steward read them.
 struct SharedCopy {
-  std::vector<Bytes> tables;  // None if the worker must read them itself.
-  Freshness freshness;
+  Payload parts;  // For PickValues. None if the worker must read them itself.
+  std::vector<std::optional<pb::ReadReply>> replies;
 };
 
-// Takes a worker's steps and dense reads to the steward of its host. It keeps each step's slices,
-// and stages them itself if there is no steward, or if anybody keeps it waiting.
+// Takes a worker's steps and reads to the steward of its host. If there is none, or if it keeps the
+// worker waiting, they go alone.
 class Neighbour {
  public:
   using Key = Stager::Key;
 
   // `beat` sends the session's heartbeat at once.
-  Neighbour(Host& host, const JobView& job, Stager& stager, std::function<void()> beat);
+  Neighbour(Host& host, StewardHost* steward_host, const JobView& job, Stager& stager,
+            std::function<void()> beat);
 
+  // Whether a step would now go to a steward, if it lay in shared memory.
+  bool OffersSteps() const { return offers_.Open(); }
   // As a Stager's, for steps.
   void Add(Key key, std::vector<Payload> slices);
   void Remove(Key key);
   bool Staged(Key key) const;
   std::string Refusal(Key key) const;
   // Null unless the step is staged as part of a sum.
-  const pb::Group* GroupOf(Key key) const;
+  const pb::Group* GroupOf(Key key) const { return offers_.GroupOf(key); }
   // Whether a step or a copy is with a steward that is making progress.
   bool Transferring() const;
 
-  // None if there is no steward to ask.
-  std::optional<uint64_t> StartCopy(std::span<const TableKeys> tables);
+  // The tables are all dense, or all sparse with some keys. None if there is no steward to ask.
+  std::optional<uint64_t> StartCopy(std::span<const TableKeys> tables, MemberId member,
+                                    Clock clock);
   std::optional<SharedCopy> TakeCopy(uint64_t id);
   void CancelCopy(uint64_t id) { copies_.erase(id); }
 
-  void OnSteward(Peer steward);
-  void OnSummed(const pb::Summed& summed);
-  void OnCopy(Message message);
-  void OnHold(const pb::View::Hold& hold);
-  void OnPlacement();
+  // A steward of 0 is given nothing more.
+  void OnSteward(Peer steward, size_t rank = 0);
+  void OnSummed(Peer from, const pb::Summed& summed);
+  void OnCopy(Peer from, Message message);
+  void OnReceipts() { offers_.Dispatch(); }
+  void OnHold(const pb::View::Hold& hold) { offers_.OnHold(hold); }
+  void OnPlacement() { offers_.OnPlacement(); }
   void OnDisconnect(Peer peer);
   void Tick();
 
  private:
-  struct Wait {
-    Time since;
-    Duration patience;
-  };
-  struct Offered {
-    std::vector<Payload> slices;
-    Wait wait;
-    std::optional<pb::Summed> summed;
-  };
   struct Copy {
-    Wait wait;
+    StewardList::Wait wait;
     std::optional<SharedCopy> answer;
   };
 
-  bool StewardIsWell() const;
-  Wait WaitFor(size_t bytes) const;
-  void StageAlone(const std::function<bool(Key, const Offered&)>& which);
-  void StopWaiting();
+  bool IsShared(const std::vector<Payload>& slices) const;
+  void StopWaitingFor(Peer steward);
 
   Host& host_;
+  StewardHost* steward_host_;
   const JobView& job_;
   Stager& stager_;
-  std::function<void()> beat_;
-
-  Peer steward_ = 0;
-  bool steward_owes_ = false;  // A wait ran out, and it has not been heard since.
-  Time shun_until_;
-  std::map<Key, Offered> offered_;
+  StewardList stewards_;
+  Offers offers_;
   std::map<uint64_t, Copy> copies_;
   uint64_t last_copy_ = 0;
+  Time rows_rest_until_;
 };
 
 }  // namespace paceline

@@ -1,18 +1,19 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "model/table_spec.h"
-#include "protocol/client/neighbours/steward_host.h"
+#include "protocol/client/neighbours/gathering.h"
 #include "protocol/client/stager.h"
 
 namespace paceline {
 
-// Sums the steps that a host's workers offer within a short window, stages the sum, and tells them
-// its group. There its part ends, so from then on nobody depends on it.
+// Sums the steps that a host's workers offer, keeps the sum staged, and tells them its group.
 class SumSteward {
  public:
   SumSteward(Host& host, StewardHost& steward_host, const JobView& job, const Catalog& catalog,
@@ -20,45 +21,53 @@ class SumSteward {
 
   void OnOffer(Peer from, Message message);
   void OnDisconnect(Peer peer);
-  // Call when a receipt completes an item, and on each tick.
+  // Call when a receipt completes an item, when the placement changes, and on each tick.
   void Review();
 
  private:
-  struct Offerer {
-    Stager::Key last;
-    Time expected_until;
-  };
+  using OfferId = std::pair<Stager::Key, uint32_t>;  // With its attempt.
   struct Step {
     Peer from;
-    Stager::Key key;
+    OfferId id;
+    Version seen_version = 0;
+    std::vector<Payload> slices;  // Until it is in a batch.
   };
   struct Batch {
-    std::vector<Step> steps;
-    std::vector<std::vector<Payload>> slices;  // By shard.
-    Version seen_version = 0;
-    std::set<TableId> bf16;
-    std::set<TableId> counted;  // For admission.
-    std::vector<Payload> sums;
-    size_t unsummed = 0;
-    Time moved;  // When its neighbours were last told of progress.
-
-    pb::Group group() const;
+    pb::Group group;
+    std::vector<Step> steps;  // Those that still need it.
+    size_t offered_bytes = 0;
+    size_t sum_bytes = 0;
+    Time since;  // When it was closed, or last announced.
+    bool is_summed = false;
+    std::optional<Stamp> announced;  // Under this placement.
   };
+  struct Offerer {
+    std::set<OfferId> seen;  // The latest.
+    std::optional<Time> gone;
+  };
+  using Batches = std::list<std::shared_ptr<Batch>>;
 
-  Duration Window(size_t bytes) const;
-  bool AllHaveOffered() const;
+  bool IsNew(Peer from, OfferId id);
+  void Accept(Peer from, OfferId id, Message message);
+  void Remove(const std::function<bool(const Step&)>& which, bool breaks_group);
   void Close();
-  void Answer(const Batch& batch, bool staged);
-  void Tell(const Batch& batch, pb::Summed summed);
+  void Sum(const std::shared_ptr<Batch>& batch, std::vector<std::vector<Payload>> by_shard,
+           Version seen_version);
+  void Announce(Batch& batch);
+  Batches::iterator Drop(Batches::iterator batch);
+  void SendNotices();
+  void Tell(const std::vector<Step>& steps, pb::Summed summed);
 
   Host& host_;
   StewardHost& steward_host_;
   const JobView& job_;
   const Catalog& catalog_;
   Stager& stager_;
+  Gathering gathering_;
   std::map<Peer, Offerer> offerers_;
-  std::shared_ptr<Batch> open_;
-  std::vector<std::shared_ptr<Batch>> staging_;
+  std::vector<Step> open_;
+  Batches batches_;  // Oldest first.
+  Time noticed_;
 };
 
 }  // namespace paceline

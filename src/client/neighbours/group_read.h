@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "client/read.h"
+#include "protocol/client/membership.h"
+
+namespace paceline {
+
+// A worker's read. Its host's steward supplies the dense tables and the sparse rows where that
+// gains, and the shards the rest. Destroying it cancels it.
+class GroupRead {
+ public:
+  // The keys must outlive it.
+  GroupRead(Driver& driver, std::span<const TableKeys> tables, MemberId member, Clock clock);
+  GroupRead(const GroupRead&) = delete;
+  GroupRead& operator=(const GroupRead&) = delete;
+  ~GroupRead();
+
+  // Can be called again after Unavailable or Interrupted. The replies are in no order.
+  PendingRead::Answer Wait(Deadline deadline);
+  // After Wait: whether neighbours read the same memory.
+  bool IsShared(size_t table) const;
+
+ private:
+  struct Part {
+    std::vector<TableKeys> tables;
+    std::vector<size_t> indices;   // Among the caller's tables.
+    std::optional<uint64_t> copy;  // While the steward has it.
+    std::optional<PendingRead> read;
+    std::optional<PendingRead::Answer> answer;
+
+    void Add(const TableKeys& table, size_t index);
+  };
+
+  void TryToShare(std::span<const TableKeys> tables, Part& part, MemberId member);
+  void Finish(Part& part, Deadline deadline);
+
+  Driver& driver_;
+  const Clock clock_;
+  const size_t tables_;
+  Part dense_;
+  Part rows_;
+  Part alone_;
+};
+
+// Reads every row afresh.
+Read::State ReadWithNeighbours(Driver& driver, std::span<const TableKeys> tables,
+                               const OpenStep& step, Deadline deadline);
+
+}  // namespace paceline

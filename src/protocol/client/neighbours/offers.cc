@@ -1,0 +1,159 @@
+#include "protocol/client/neighbours/offers.h"
+
+#include <algorithm>
+
+namespace paceline {
+
+Offers::Offers(Host& host, const JobView& job, Stager& stager, StewardList& stewards,
+               std::function<void()> beat)
+    : host_(host), job_(job), stager_(stager), stewards_(stewards), beat_(std::move(beat)) {}
+
+bool Offers::Open() const {
+  return host_.Now() >= rest_until_ && (stewards_.Best() != 0 || stewards_.Seeking());
+}
+
+void Offers::Add(Key key, std::vector<Payload> slices, bool is_shared) {
+  steps_[key] = {std::move(slices), is_shared ? 0 : kOffersOfOneStep};
+  Dispatch();
+}
+
+// A step takes another way than the one before it only once that one is staged. Or else it could
+// fill a primary's memory, and hold up its group, while the earlier step waits.
+void Offers::Dispatch() {
+  Peer busy_steward = 0;
+  for (auto next = steps_.begin(); next != steps_.end();) {
+    auto& [key, step] = *next;
+    if (step.wait.steward != 0 || step.summed) {
+      if (!step.summed) busy_steward = step.wait.steward;
+      ++next;
+    } else if (step.offers == kOffersOfOneStep || !Open()) {
+      if (busy_steward != 0) return;
+      stager_.Add(key, std::move(step.slices));
+      next = steps_.erase(next);
+    } else {
+      const Peer steward = stewards_.Best();
+      if (steward == 0 || stager_.StagesEarlier(key)) return;
+      if (busy_steward != 0 && busy_steward != steward) return;
+      Offer(key, step, steward);
+    }
+  }
+}
+
+Message Offers::OfferOf(Key key, const Step& step) const {
+  Message message;
+  pb::Offer& offer = *message.envelope.mutable_offer();
+  offer.set_member(key.first);
+  offer.set_clock(key.second);
+  offer.set_seen_version(job_.ledger.version());
+  offer.set_attempt(step.offers - 1);
+  return message;
+}
+
+void Offers::Offer(Key key, Step& step, Peer steward) {
+  ++step.offers;
+  Message message = OfferOf(key, step);
+  for (const Payload& slice : step.slices) {
+    message.envelope.mutable_offer()->add_parts(slice.size());
+    message.payload.insert(message.payload.end(), slice.begin(), slice.end());
+  }
+  step.wait = stewards_.WaitFor(steward, SizeOf(message.payload));
+  host_.Send(steward, std::move(message));
+}
+
+void Offers::End(Key key, Step& step, pb::Offer::End end) {
+  step.summed.reset();
+  step.announced = false;
+  if (step.wait.steward == 0) return;
+  Message message = OfferOf(key, step);
+  message.envelope.mutable_offer()->set_end(end);
+  host_.Send(std::exchange(step.wait.steward, 0), std::move(message));
+}
+
+void Offers::Remove(Key key) {
+  auto node = steps_.extract(key);
+  if (node.empty()) return;
+  End(key, node.mapped(), node.mapped().announced ? pb::Offer::SETTLED : pb::Offer::WITHDRAWN);
+}
+
+// The later steps go too, or their groups would wait for this one. A group may be sealed already.
+// If so, the ledger settles the step, and takes no second copy.
+void Offers::Regroup(Steps::iterator first) {
+  for (; first != steps_.end(); ++first) End(first->first, first->second, pb::Offer::WITHDRAWN);
+  Dispatch();
+}
+
+const pb::Group* Offers::GroupOf(Key key) const {
+  const auto found = steps_.find(key);
+  return found != steps_.end() && found->second.summed ? &found->second.summed->group() : nullptr;
+}
+
+bool Offers::Transferring() const {
+  return std::ranges::any_of(steps_, [](const auto& step) { return !step.second.summed; });
+}
+
+void Offers::OnSummed(Peer from, const pb::Summed& summed) {
+  const auto found = steps_.find({summed.member(), summed.clock()});
+  if (found == steps_.end()) return;
+  Step& step = found->second;
+  if (step.wait.steward != from || summed.attempt() + 1 != step.offers) return;
+  // A steward that no coordinator reaches may wait for a primary that is none.
+  const bool is_current = summed.placement_epoch() >= job_.placement.epoch();
+  if (summed.pending()) {
+    // Going alone helps only if this worker reaches a primary that the steward does not.
+    if (is_current && stager_.AgreesOnSilence({summed.silent_shards().data(),
+                                               static_cast<size_t>(summed.silent_shards_size())}))
+      step.wait.since = host_.Now();
+    return;
+  }
+  if (!summed.has_group()) {
+    if (!summed.disbanded()) step.offers = kOffersOfOneStep;
+    step.wait.steward = 0;
+    return Regroup(found);
+  }
+  step.wait.since = host_.Now();
+  step.announced = true;
+  if (summed.rest_seconds() > 0) rest_until_ = host_.Now() + FromSeconds(summed.rest_seconds());
+  if (!is_current) return;
+  step.summed = summed;
+  Dispatch();
+  beat_();
+}
+
+// A beat vouches for receipts under its placement, so the steward must have them anew.
+void Offers::OnPlacement() {
+  for (auto next = steps_.begin(); next != steps_.end(); ++next) {
+    Step& step = next->second;
+    if (!step.summed || step.summed->placement_epoch() >= job_.placement.epoch()) continue;
+    if (step.wait.steward == 0) return Regroup(next);
+    step.summed.reset();
+    step.wait.since = host_.Now();
+  }
+}
+
+void Offers::OnHold(const pb::View::Hold& hold) {
+  const auto held = steps_.find({job_.ledger.worker().member(), hold.clock()});
+  if (held == steps_.end() || !held->second.summed) return;
+  // The hold may be about the step's last group.
+  const Duration time =
+      std::min(FromSeconds(hold.seconds()), host_.Now() - held->second.wait.since);
+  if (time >= held->second.wait.patience / 2) Regroup(held);
+}
+
+// A sum that is staged needs its steward only for a new primary.
+void Offers::OnStewardLost(Peer steward) {
+  for (auto next = steps_.begin(); next != steps_.end(); ++next) {
+    Step& step = next->second;
+    if (step.wait.steward != steward) continue;
+    if (!step.summed) return Regroup(next);
+    step.wait.steward = 0;
+  }
+}
+
+std::optional<StewardList::Wait> Offers::FindOverdue() const {
+  for (const auto& [key, step] : steps_) {
+    if (step.wait.steward != 0 && !step.summed && stewards_.HasRunOut(step.wait)) return step.wait;
+  }
+  return std::nullopt;
+}
+
+}  // namespace paceline
