@@ -91,12 +91,13 @@ uint32_t PinnedRows::List(const Listing& listing, uint32_t position, Drafts& dra
   const auto* since = static_cast<const PinnedRows*>(listing.since);
   const bool stamped = table_.layout().clock_stamp != 0;
   const uint32_t width = listing.keys_only ? 0 : dim_ + (stamped ? 1 : 0);
-  const size_t rows = since != nullptr ? since->saved_.size() : table_.rows() + saved_.size();
+  const size_t rows = since != nullptr ? listing.changes : table_.rows() + saved_.size();
   const size_t bytes = (rows + 1) * std::max(width * sizeof(float), kLeastRowBytes);
   const auto end = static_cast<uint32_t>(std::min<size_t>(
       position + std::max<size_t>(RowMap::kPositions * kPartBytes / bytes, 1), RowMap::kPositions));
   const std::vector<uint64_t> candidates =
-      since != nullptr ? since->saved_.KeysBetween(position, end) : KeysBetween(position, end);
+      since != nullptr ? since->saved_.KeysBetween(position, end, listing.changes)
+                       : KeysBetween(position, end);
 
   std::vector<uint64_t> keys;
   const Buffer values(std::max<size_t>(candidates.size() * width, 1) * sizeof(float));

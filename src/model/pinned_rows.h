@@ -13,6 +13,7 @@ class PinnedRows final : public PinnedTable {
   void PlanAnswer(const Section& query, Drafts& answer) const override;
   void FillAnswer(std::span<const uint64_t> keys, int64_t clock, float* values) const override;
   uint32_t List(const Listing& listing, uint32_t position, Drafts& drafts) const override;
+  size_t preserved_rows() const override { return saved_.size(); }
   size_t bytes() const override { return saved_.bytes(); }
 
  private:

@@ -19,6 +19,17 @@ void PinnedShard::Inherit(std::shared_ptr<const StoredTable> table) {
   inherited_[id] = std::move(table);
 }
 
+void PinnedShard::NoteEarlier(uint64_t version, const PinnedShard& earlier) {
+  for (const auto& [id, table] : earlier.changed_) {
+    changes_since_[{version, id}] = table->preserved_rows();
+  }
+}
+
+std::optional<size_t> PinnedShard::ChangesSince(uint64_t version, TableId table) const {
+  const auto found = changes_since_.find({version, table});
+  return found == changes_since_.end() ? std::nullopt : std::optional(found->second);
+}
+
 const StoredTable* PinnedShard::Inherited(TableId table) const {
   const auto found = inherited_.find(table);
   return found == inherited_.end() ? nullptr : found->second.get();

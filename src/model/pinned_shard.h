@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "absl/container/flat_hash_map.h"
@@ -24,6 +25,11 @@ class PinnedShard {
   // Keeps a table that the shard gives up.
   void Inherit(std::shared_ptr<const StoredTable> table);
 
+  // Notes what an earlier pin has preserved so far, which is what has changed between the two.
+  void NoteEarlier(uint64_t version, const PinnedShard& earlier);
+  // How many rows of the earlier pin's those are. None if the table has not changed.
+  std::optional<size_t> ChangesSince(uint64_t version, TableId table) const;
+
   // Both are null if there is none.
   const StoredTable* Inherited(TableId table) const;
   const PinnedTable* Changed(TableId table) const;
@@ -34,6 +40,7 @@ class PinnedShard {
   size_t bytes_ = 0;
   absl::flat_hash_map<TableId, std::shared_ptr<const StoredTable>> inherited_;
   absl::flat_hash_map<TableId, std::unique_ptr<PinnedTable>> changed_;
+  absl::flat_hash_map<std::pair<uint64_t, TableId>, size_t> changes_since_;
 };
 
 }  // namespace paceline

@@ -136,11 +136,12 @@ void RowMap::Erase(Slot slot) {
   pages_.RemoveLast();
 }
 
-std::vector<uint64_t> RowMap::KeysBetween(uint32_t begin, uint32_t end) const {
+std::vector<uint64_t> RowMap::KeysBetween(uint32_t begin, uint32_t end, size_t below_slot) const {
   std::vector<uint64_t> keys;
   if (begin >= end) return keys;
   for (size_t stripe = StripeOf(begin); stripe <= StripeOf(end - 1); ++stripe) {
-    const std::vector<Slot> slots = stripes_[stripe].Slots();
+    std::vector<Slot> slots = stripes_[stripe].Slots();
+    std::erase_if(slots, [&](Slot slot) { return slot >= below_slot; });
     for (size_t i = 0; i < slots.size(); ++i) {
       if (i + kPrefetchRows < slots.size()) __builtin_prefetch(&Key(slots[i + kPrefetchRows]));
       const uint32_t position = PositionOf(HashOfKey(Key(slots[i])));

@@ -36,7 +36,8 @@ class RowMap {
   // Each key has a position by its hash, so maps with the same keys can be listed in the same
   // parts.
   static constexpr uint32_t kPositions = 1 << 16;
-  std::vector<uint64_t> KeysBetween(uint32_t begin, uint32_t end) const;
+  std::vector<uint64_t> KeysBetween(uint32_t begin, uint32_t end,
+                                    size_t below_slot = kNoSlot) const;
 
   // The rows as they are now, at no copy. Later writes do not show in them.
   std::shared_ptr<const FrozenRows> Freeze() const;

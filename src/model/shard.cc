@@ -166,8 +166,7 @@ void Shard::Sweep() {
   }
 }
 
-uint64_t Shard::Overwrite(const Payload& slice) {
-  const Sections sections = DecodeSlice(slice);
+uint64_t Shard::Overwrite(std::span<const Section> sections) {
   for (const Section& section : sections) EntryFor(section, SectionUse::kUpload);
   uint64_t fingerprint = 0;
   for (const Section& section : sections) {
@@ -186,10 +185,17 @@ uint64_t Shard::Overwrite(const Payload& slice) {
 }
 
 void Shard::Assign(const Payload& slice) {
-  if (!slice.empty()) digest_ = Mix(digest_ + Overwrite(slice));
+  if (!slice.empty()) digest_ = Mix(digest_ + Overwrite(DecodeSlice(slice)));
 }
 
-void Shard::Pin(uint64_t version) { pins_.try_emplace(version, clock_, tables_added_); }
+void Shard::Assign(const Section& section) { digest_ = Mix(digest_ + Overwrite({&section, 1})); }
+
+void Shard::Pin(uint64_t version) {
+  const auto [pin, is_new] = pins_.try_emplace(version, clock_, tables_added_);
+  for (auto earlier = pins_.begin(); is_new && earlier != pin; ++earlier) {
+    pin->second.NoteEarlier(earlier->first, earlier->second);
+  }
+}
 
 void Shard::UnpinAllBut(std::span<const uint64_t> versions) {
   std::erase_if(pins_,

@@ -47,6 +47,7 @@ class Shard {
   // Overwrites rows with a slice that passed CheckUploadShapes. Weights alone leave the state as it
   // is.
   void Assign(const Payload& slice);
+  void Assign(const Section& section);
 
   // Answers a ReadPlan's query. Throws InvalidArgument if it is malformed or names no known table.
   // A `version` must be pinned.
@@ -95,7 +96,7 @@ class Shard {
   void Add(std::shared_ptr<StoredTable> table);
   static double ShareOf(const Entry& entry, const RoundScale& scale);
   static void CountPush(Entry& entry, const RoundScale& scale);
-  uint64_t Overwrite(const Payload& slice);
+  uint64_t Overwrite(std::span<const Section> sections);
   void BeforeChange(const Entry& entry, std::span<const uint64_t> keys);
   void AfterChange(Entry& entry);
   void Sweep();

@@ -42,7 +42,7 @@ ShardImage Shard::Freeze() const {
 void Shard::Load(const Payload& piece) {
   const std::optional<pb::ImageHead> head = DecodeImageHead(piece);
   if (!head) {
-    Overwrite(piece);
+    Overwrite(DecodeSlice(piece));
     return;
   }
   if (head->shard() != index_.index || head->shards() != index_.count) {

@@ -97,14 +97,16 @@ ListedRows Shard::List(const pb::ListQuery& query, uint64_t version) const {
     const StoredTable& table = TableFor(&pin, asked.id());
     const bool whole =
         asked.whole() || since == nullptr || FindPinned(*since, asked.id()) != &table;
-    const PinnedTable* before = whole ? nullptr : since->Changed(asked.id());
+    const std::optional<size_t> changes = pin.ChangesSince(query.since(), asked.id());
+    const PinnedTable* before = whole || !changes ? nullptr : since->Changed(asked.id());
     if (whole && position == 0) listed.page.add_begun(asked.id());
     if (whole || before != nullptr) {
       const PinnedTable* changed = pin.Changed(asked.id());
       const std::unique_ptr<PinnedTable> unchanged = changed == nullptr ? table.Pin() : nullptr;
       const size_t first = drafts.size();
       position = (changed != nullptr ? *changed : *unchanged)
-                     .List({pin.clock(), before, query.keys_only()}, position, drafts);
+                     .List({pin.clock(), before, changes.value_or(0), query.keys_only()}, position,
+                           drafts);
       bytes += position != 0 ? kPartBytes : SizeOfRows(std::span(drafts).subspan(first));
     } else {
       position = 0;

@@ -37,12 +37,14 @@ class PinnedTable : public TableReader {
   struct Listing {
     int64_t clock = 0;
     const PinnedTable* since = nullptr;  // An earlier pin of the table, to list only changes.
+    size_t changes = 0;                  // How many rows it had preserved when this was pinned.
     bool keys_only = false;
   };
 
   // Appends about a part's worth of rows, from a position that is 0 at first and means the same on
   // every replica. Returns the next position, or 0 at the end.
   virtual uint32_t List(const Listing& listing, uint32_t position, Drafts& drafts) const = 0;
+  virtual size_t preserved_rows() const { return 0; }
   // Call before these rows change or go.
   virtual void Preserve(std::span<const uint64_t> /*keys*/, int64_t /*clock*/) {}
 };

@@ -9,6 +9,9 @@
 namespace paceline {
 namespace {
 
+// A read waits for this many rows to be written, at most.
+constexpr size_t kRowsPerLock = 512;
+
 pb::TableSpec WithoutTraining(const pb::TableSpec& spec) {
   pb::TableSpec bare;
   bare.set_name(spec.name());
@@ -25,17 +28,29 @@ LocalCopy::LocalCopy(uint32_t shards) {
   for (uint32_t index = 0; index < shards; ++index) parts_.emplace_back(ShardIndex{index, shards});
 }
 
-void LocalCopy::Write(uint32_t shard, const ListedRows& rows, const Catalog& catalog) {
+void LocalCopy::StartPage(uint32_t shard, const pb::ListPage& page, const Catalog& catalog) {
   Part& part = parts_.at(shard);
   const std::scoped_lock lock(part.mutex);
   // Only a rollback turns the clock back, and then every table begins again.
-  if (rows.page.clock() < std::exchange(part.clock, rows.page.clock())) part.shard.Clear();
-  for (const TableId table : rows.page.begun()) {
+  if (page.clock() < std::exchange(part.clock, page.clock())) part.shard.Clear();
+  for (const TableId table : page.begun()) {
     part.shard.Drop(table);
     part.shard.Declare(WithoutTraining(catalog.at(table)));
     part.tables.insert(table);
   }
-  part.shard.Assign(rows.slice);
+}
+
+void LocalCopy::Write(uint32_t shard, const Section& section) {
+  Part& part = parts_.at(shard);
+  const size_t most_rows = section.kind == SectionKind::kDense ? section.rows : kRowsPerLock;
+  for (size_t done = 0; done < section.rows; done += most_rows) {
+    Section some = section;
+    some.rows = std::min(most_rows, section.rows - done);
+    some.keys = section.keys.subspan(done, some.key_count());
+    some.values = section.values.subspan(done * section.width, some.value_count());
+    const std::scoped_lock lock(part.mutex);
+    part.shard.Assign(some);
+  }
 }
 
 Model LocalCopy::Publish(uint64_t version, int64_t clock, Catalog catalog) {

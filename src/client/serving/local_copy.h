@@ -20,7 +20,8 @@ class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
   explicit LocalCopy(uint32_t shards);
 
   // Different shards may be written at once. `catalog` has the tables that the page begins.
-  void Write(uint32_t shard, const ListedRows& rows, const Catalog& catalog);
+  void StartPage(uint32_t shard, const pb::ListPage& page, const Catalog& catalog);
+  void Write(uint32_t shard, const Section& section);
   // Makes a version of what has been written, and drops the tables that are not in `catalog`.
   Model Publish(uint64_t version, int64_t clock, Catalog catalog);
   // Of the versions that nobody holds any more.

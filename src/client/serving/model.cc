@@ -64,11 +64,10 @@ Model load_export(const std::vector<std::string>& paths) {
   const ExportChain chain({paths.begin(), paths.end()});
   const ExportHead& head = chain.head();
   const auto copy = std::make_shared<LocalCopy>(1);
-  ListedRows start;
-  for (const auto& [id, spec] : head.catalog) start.page.add_begun(id);
-  copy->Write(0, start, head.catalog);
-  chain.ForEachSection(
-      [&](const Section& section) { copy->Write(0, {.slice = CopyOf(section)}, head.catalog); });
+  pb::ListPage page;
+  for (const auto& [id, spec] : head.catalog) page.add_begun(id);
+  copy->StartPage(0, page, head.catalog);
+  chain.ForEachSection([&](const Section& section) { copy->Write(0, section); });
   return copy->Publish(head.mark.version, head.clock, head.catalog);
 }
 

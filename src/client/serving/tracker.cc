@@ -80,7 +80,10 @@ Clock Tracker::Fetch(const Catalog& catalog, Version version) {
   while (!listing.done()) {
     const std::vector<std::optional<ListedRows>> pages = listing.Next(DeadlineAfter(kPatience));
     writers_.ForEach(pages.size(), [&](size_t shard) {
-      if (const auto& page = pages[shard]) copy_->Write(shard, *page, catalog);
+      const std::optional<ListedRows>& listed = pages[shard];
+      if (!listed) return;
+      copy_->StartPage(shard, listed->page, catalog);
+      for (const Section& section : DecodeSlice(listed->slice)) copy_->Write(shard, section);
     });
   }
   return listing.minimum();

@@ -1,0 +1,166 @@
+"""A follower holds one whole version, and keeps up with whatever happens to the job."""
+
+import threading
+import time
+
+import numpy as np
+import pytest
+
+import paceline
+
+KEYS = np.arange(40_000)
+
+
+def assert_mirrors(follower, job):
+    model = follower.wait(60)
+    observer = paceline.observe(job)
+    assert model.tables().keys() == observer.tables().keys()
+    with observer.snapshot() as snapshot:
+        for name, table in model.tables().items():
+            keys = KEYS if table.dim else None
+            np.testing.assert_array_equal(
+                model.read({name: keys})[name], snapshot.read({name: keys})[name], name
+            )
+            if table.dim:
+                np.testing.assert_array_equal(model.keys(name), snapshot.keys(name), name)
+
+
+def test_every_read_is_one_whole_version_through_a_failover(up):
+    cluster = up(shards=3, mode="async")
+    done = threading.Event()
+
+    def train(worker):
+        rows = np.ones((len(KEYS), 32), np.float32)
+        while not done.is_set():
+            worker.begin().push({"rows": (KEYS, rows), "tower": np.ones(1000)}).wait(60)
+
+    with cluster.connect("worker") as worker:
+        worker.sparse("rows", 32)
+        worker.dense("tower", 1000)
+        thread = threading.Thread(target=train, args=(worker,))
+        thread.start()
+        try:
+            with paceline.follow(cluster.job, interval=0.02, timeout=60) as follower:
+                first, seen = follower.latest(), []
+                while len(set(seen)) < 30:
+                    read = follower.latest().read({"rows": KEYS, "tower": None})
+                    (steps,) = np.unique(np.append(read["rows"][:, ::31], read["tower"]))
+                    if steps not in seen and len(set(seen)) == 10:
+                        cluster.kill_primary()
+                    seen.append(steps)
+                assert seen == sorted(seen)
+                done.set()
+                thread.join()
+                assert_mirrors(follower, cluster.job)
+            # A version outlives both its successors and its follower.
+            (steps,) = np.unique(first.read({"rows": KEYS})["rows"])
+            assert steps <= seen[0]
+        finally:
+            done.set()
+            thread.join()
+
+
+def test_it_follows_expiry_admission_new_tables_and_a_restart(up):
+    cluster = up(shards=2)
+    random = np.random.default_rng(0)
+    with paceline.follow(cluster.job, timeout=60) as follower:
+        assert follower.latest().tables() == {}
+        with cluster.connect("worker") as worker:
+            options = {"optimizer": paceline.Adam(), "init": paceline.Normal(1)}
+            worker.sparse("rows", 3, expire_after=4, min_count=2, **options)
+            for step in range(30):
+                keys = random.integers(0, 300, 100)
+                worker.begin().push({"rows": (keys, random.random((100, 3)))}).wait(60)
+                if step == 10:
+                    worker.dense("late", 5, **options)
+                    worker.sparse("loaded", 1, values=iter([([1], [1]), ([2], [2])]))
+                if step % 7 < 3:
+                    assert_mirrors(follower, cluster.job)
+        paceline.set_lr(0.5, cluster.job)
+        with paceline.follow(cluster.job, tables=["late", "absent"], timeout=60) as other:
+            assert list(other.latest().tables()) == ["late"]
+
+        version = follower.wait(60).version
+        cluster.run("down")
+        with pytest.raises(paceline.Unavailable):
+            follower.wait(0.3)
+        assert follower.staleness >= 0.3
+        assert follower.latest().version == version
+        cluster.run("up")
+        with cluster.connect("worker") as worker:
+            worker.assign({"rows": ([1000], [[1, 2, 3]])})
+        assert_mirrors(follower, cluster.job)
+
+
+def test_followers_share_versions_and_leave_an_idle_job_alone(up):
+    cluster = up(shards=1, mode="async")
+    with cluster.connect("worker") as worker:
+        worker.dense("steps", 1)
+        followers = [paceline.follow(cluster.job, timeout=60) for _ in range(24)]
+        steps, end = 0, time.monotonic() + 1
+        while time.monotonic() < end:
+            worker.begin().push({"steps": [1]}).wait(60)
+            paceline.observe(cluster.job).snapshot().close()
+            steps += 1
+    assert [each.wait(60).read({"steps": None})["steps"] for each in followers] == [steps] * 24
+    versions = [-2, -1]
+    while versions[-1] != versions[-2]:  # Until the last snapshots have been released.
+        assert len(versions) < 20
+        time.sleep(0.6)
+        versions.append(cluster.status()["version"])
+
+
+def test_bad_arguments_are_refused(up):
+    job = up(shards=1).job
+    for options in (
+        {"interval": 0},
+        {"interval": float("nan")},
+        {"tables": "rows"},
+        {"tables": []},
+    ):
+        with pytest.raises(paceline.InvalidArgument):
+            paceline.follow(job, **options)
+    follower = paceline.follow(job, timeout=60)
+    follower.close()
+    with pytest.raises(paceline.Error, match="closed"):
+        follower.latest()
+
+
+def test_followers_and_increments_stay_right_through_a_drop_and_a_change(up, tmp_path):
+    cluster = up(shards=2)
+    chain = [tmp_path / "base"]
+
+    def check():
+        assert_mirrors(follower, cluster.job)
+        chain.append(tmp_path / f"increment{len(chain)}")
+        paceline.export(chain[-1], cluster.job, since=chain[-2])
+        loaded, followed = paceline.load_export(*chain), follower.latest()
+        assert loaded.tables() == followed.tables()
+        queries = {name: KEYS if table.dim else None for name, table in loaded.tables().items()}
+        np.testing.assert_equal(dict(loaded.read(queries)), dict(followed.read(queries)))
+
+    def train(keys, dim=2, **options):
+        with cluster.connect("worker") as worker:
+            worker.sparse("rows", dim, **options)
+            for key in keys:
+                worker.begin().push({"rows": ([key], np.ones((1, dim)))}).wait(60)
+
+    train(range(5))
+    paceline.export(chain[0], cluster.job)
+    with paceline.follow(cluster.job, interval=3600, timeout=60) as follower:
+        before = follower.latest()
+        cluster.run("table", "drop", "rows")
+        train([7], init=paceline.Constant(3))  # Only the server can tell that it is another.
+        check()
+        cluster.run("table", "set", "rows", "expire_after=2")
+        train(range(10, 12), init=paceline.Constant(3), expire_after=2)
+        check()
+        train(range(12, 14), init=paceline.Constant(3), expire_after=2)
+        cluster.run("table", "set", "rows", "expire_after=0")
+        check()
+        assert follower.latest().keys("rows").tolist() == [11, 12, 13]
+        cluster.run("table", "drop", "rows")
+        check()
+        train([1], dim=5)
+        check()
+        assert before.keys("rows").tolist() == [0, 1, 2, 3, 4]
