@@ -39,19 +39,18 @@ void Offers::Dispatch() {
   }
 }
 
-Message Offers::OfferOf(Key key, const Step& step) const {
+Message Offers::OfferOf(Key key, uint32_t attempt) const {
   Message message;
   pb::Offer& offer = *message.envelope.mutable_offer();
   offer.set_member(key.first);
   offer.set_clock(key.second);
   offer.set_seen_version(job_.ledger.version());
-  offer.set_attempt(step.offers - 1);
+  offer.set_attempt(attempt);
   return message;
 }
 
 void Offers::Offer(Key key, Step& step, Peer steward) {
-  ++step.offers;
-  Message message = OfferOf(key, step);
+  Message message = OfferOf(key, step.offers++);
   for (const Payload& slice : step.slices) {
     message.envelope.mutable_offer()->add_parts(slice.size());
     message.payload.insert(message.payload.end(), slice.begin(), slice.end());
@@ -64,7 +63,7 @@ void Offers::End(Key key, Step& step, pb::Offer::End end) {
   step.summed.reset();
   step.announced = false;
   if (step.wait.steward == 0) return;
-  Message message = OfferOf(key, step);
+  Message message = OfferOf(key, step.offers - 1);
   message.envelope.mutable_offer()->set_end(end);
   host_.Send(std::exchange(step.wait.steward, 0), std::move(message));
 }
@@ -91,11 +90,24 @@ bool Offers::Transferring() const {
   return std::ranges::any_of(steps_, [](const auto& step) { return !step.second.summed; });
 }
 
+// The steward has missed the end of an offer, and would stage its sum again for each new primary.
+void Offers::Disown(Peer steward, Key key, uint32_t attempt) {
+  const pb::WorkerRecord& worker = job_.ledger.worker();
+  const bool is_saved = worker.member() == key.first && key.second < worker.next_clock();
+  Message message = OfferOf(key, attempt);
+  message.envelope.mutable_offer()->set_end(is_saved ? pb::Offer::SETTLED : pb::Offer::WITHDRAWN);
+  host_.Send(steward, std::move(message));
+}
+
 void Offers::OnSummed(Peer from, const pb::Summed& summed) {
-  const auto found = steps_.find({summed.member(), summed.clock()});
-  if (found == steps_.end()) return;
+  const Key key{summed.member(), summed.clock()};
+  const auto found = steps_.find(key);
+  if (found == steps_.end() || found->second.wait.steward != from ||
+      summed.attempt() + 1 != found->second.offers) {
+    if (summed.pending() || summed.has_group()) Disown(from, key, summed.attempt());
+    return;
+  }
   Step& step = found->second;
-  if (step.wait.steward != from || summed.attempt() + 1 != step.offers) return;
   // A steward that no coordinator reaches may wait for a primary that is none.
   const bool is_current = summed.placement_epoch() >= job_.placement.epoch();
   if (summed.pending()) {

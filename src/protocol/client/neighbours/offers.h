@@ -49,7 +49,8 @@ class Offers {
   };
   using Steps = std::map<Key, Step>;
 
-  Message OfferOf(Key key, const Step& step) const;
+  Message OfferOf(Key key, uint32_t attempt) const;
+  void Disown(Peer steward, Key key, uint32_t attempt);
   void Offer(Key key, Step& step, Peer steward);
   void End(Key key, Step& step, pb::Offer::End end);
   void Regroup(Steps::iterator first);

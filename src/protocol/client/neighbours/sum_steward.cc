@@ -65,6 +65,13 @@ void SumSteward::Accept(Peer from, OfferId id, Message message) {
   for (int shard = 0; shard < offer.parts_size(); part += offer.parts(shard++)) {
     keyed_bytes += KeyedBytes(step.slices.emplace_back(part, part + offer.parts(shard)));
   }
+  // Batches are staged in order, so none may hold a step that has to wait for this one.
+  const auto overtook = [&](const Step& other) {
+    return other.id.first.first == id.first.first && other.id.first > id.first;
+  };
+  for (auto next = batches_.begin(); next != batches_.end();) {
+    next = std::ranges::any_of((*next)->steps, overtook) ? Disband(next) : std::next(next);
+  }
   open_.push_back(std::move(step));
   gathering_.Add(from, offer.clock(), keyed_bytes, /*again=*/offer.attempt() > 0);
 }
@@ -75,12 +82,7 @@ void SumSteward::Remove(const std::function<bool(const Step&)>& which, bool brea
   for (auto next = batches_.begin(); next != batches_.end();) {
     Batch& batch = **next;
     const bool broken = std::erase_if(batch.steps, which) > 0 && (breaks_group || !batch.announced);
-    if (broken) {
-      pb::Summed summed;
-      summed.set_disbanded(true);
-      Tell(batch.steps, std::move(summed));
-    }
-    next = broken || batch.steps.empty() ? Drop(next) : std::next(next);
+    next = broken || batch.steps.empty() ? Disband(next) : std::next(next);
   }
 }
 
@@ -105,9 +107,8 @@ void SumSteward::Close() {
   batch->group.set_attempt(attempt);
   batch->group.set_size(batch->steps.size());
   std::vector<std::vector<Payload>> by_shard(job_.shards);
-  Version seen_version = 0;
   for (Step& step : batch->steps) {
-    seen_version = std::max(seen_version, step.seen_version);
+    batch->seen_version = std::max(batch->seen_version, step.seen_version);
     std::vector<Payload> slices = std::exchange(step.slices, {});
     for (uint32_t shard = 0; shard < job_.shards; ++shard) {
       batch->offered_bytes += SizeOf(slices[shard]);
@@ -115,11 +116,11 @@ void SumSteward::Close() {
     }
   }
   batches_.push_back(batch);
-  Sum(batch, std::move(by_shard), seen_version);
+  Sum(batch, std::move(by_shard));
 }
 
 void SumSteward::Sum(const std::shared_ptr<Batch>& batch,
-                     std::vector<std::vector<Payload>> by_shard, Version seen_version) {
+                     std::vector<std::vector<Payload>> by_shard) {
   struct Work {
     std::vector<std::vector<Payload>> by_shard;
     std::set<TableId> counted;
@@ -132,12 +133,12 @@ void SumSteward::Sum(const std::shared_ptr<Batch>& batch,
   for (const auto& [id, spec] : catalog_) {
     if (spec.bf16()) work->bf16.insert(id);
   }
-  const auto stage = [this, work, seen_version, wanted = std::weak_ptr(batch)] {
+  const auto stage = [this, work, wanted = std::weak_ptr(batch)] {
     const std::shared_ptr<Batch> batch = wanted.lock();
     if (--work->unsummed > 0 || !batch) return;
     for (const Payload& sum : work->sums) batch->sum_bytes += SizeOf(sum);
-    batch->is_summed = true;
-    stager_.Add(KeyOf(batch->group), std::move(work->sums), {}, seen_version);
+    batch->sums = std::move(work->sums);
+    Review();
   };
   for (uint32_t index = 0; index < job_.shards; ++index) {
     const auto sum = [work, shard = ShardIndex{index, job_.shards},
@@ -162,10 +163,15 @@ void SumSteward::Review() {
   for (auto next = batches_.begin(); next != batches_.end();) {
     Batch& batch = **next;
     const Stager::Key key = KeyOf(batch.group);
+    if (!batch.sums.empty()) {
+      stager_.Add(key, std::exchange(batch.sums, {}), {}, batch.seen_version);
+      batch.is_with_stager = true;
+    }
+    if (!batch.is_with_stager) break;
     // After a refusal each worker sends its own slices, and so learns whether they were the cause.
-    const bool refused = batch.is_summed && !stager_.Refusal(key).empty();
+    const bool refused = !stager_.Refusal(key).empty();
     if (refused) Tell(batch.steps, {});
-    earlier_staged = earlier_staged && batch.is_summed && stager_.Staged(key);
+    earlier_staged = earlier_staged && stager_.Staged(key);
     if (earlier_staged && batch.announced != job_.placement.epoch()) Announce(batch);
     const bool forgotten = earlier_staged && now - batch.since > timing::kStewardForgets;
     next = refused || forgotten ? Drop(next) : std::next(next);
@@ -189,6 +195,13 @@ void SumSteward::Announce(Batch& batch) {
   summed.set_placement_epoch(job_.placement.epoch());
   summed.set_rest_seconds(gathering_.RestSeconds());
   Tell(batch.steps, std::move(summed));
+}
+
+SumSteward::Batches::iterator SumSteward::Disband(Batches::iterator batch) {
+  pb::Summed summed;
+  summed.set_disbanded(true);
+  Tell((*batch)->steps, std::move(summed));
+  return Drop(batch);
 }
 
 SumSteward::Batches::iterator SumSteward::Drop(Batches::iterator batch) {

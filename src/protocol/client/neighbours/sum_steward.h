@@ -38,7 +38,9 @@ class SumSteward {
     size_t offered_bytes = 0;
     size_t sum_bytes = 0;
     Time since;  // When it was closed, or last announced.
-    bool is_summed = false;
+    Version seen_version = 0;
+    std::vector<Payload> sums;  // From when they are done until the stager has them.
+    bool is_with_stager = false;
     std::optional<Stamp> announced;  // Under this placement.
   };
   struct Offerer {
@@ -51,9 +53,9 @@ class SumSteward {
   void Accept(Peer from, OfferId id, Message message);
   void Remove(const std::function<bool(const Step&)>& which, bool breaks_group);
   void Close();
-  void Sum(const std::shared_ptr<Batch>& batch, std::vector<std::vector<Payload>> by_shard,
-           Version seen_version);
+  void Sum(const std::shared_ptr<Batch>& batch, std::vector<std::vector<Payload>> by_shard);
   void Announce(Batch& batch);
+  Batches::iterator Disband(Batches::iterator batch);
   Batches::iterator Drop(Batches::iterator batch);
   void SendNotices();
   void Tell(const std::vector<Step>& steps, pb::Summed summed);
