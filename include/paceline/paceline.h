@@ -181,6 +181,12 @@ class PACELINE_API TableLoader {
   std::shared_ptr<State> state_;
 };
 
+// What a rollback changes for a worker, besides its cursor.
+struct Position {
+  uint64_t rolled_back_at = 0;  // The version of the job's latest rollback, or 0.
+  int64_t trained_below = 0;    // One past the clock of the name's last step that still counts.
+};
+
 class PACELINE_API Worker {
  public:
   Worker(Worker&&) noexcept;
@@ -237,6 +243,7 @@ class PACELINE_API Worker {
   // The cursor of this name's last saved step. Under torchrun, a worker with no name and no cursor
   // throws InvalidArgument, since it could never find the cursor of an earlier run.
   std::optional<std::string> cursor() const;
+  Position position() const;
   // Waits for every step, then releases the clock. Throws StepDropped for a drop not yet seen.
   void close(Timeout timeout = {});
   // Like close(), but logs instead of throwing, and disconnects at the timeout, by default 10 s.

@@ -1,12 +1,24 @@
 """The client of Paceline, a sharded and replicated parameter server."""
 
-from paceline._control import checkpoint, export, local_cluster, restore, set_lr, set_mode, status
+from paceline._control import (
+    checkpoint,
+    drop_table,
+    export,
+    list_tables,
+    local_cluster,
+    restore,
+    set_lr,
+    set_mode,
+    set_table,
+    status,
+)
 from paceline._declare import TableInfo, initial_rows
 from paceline._errors import (
     Error,
     InvalidArgument,
     PushRefused,
     Replaced,
+    RolledBack,
     SnapshotLost,
     StepDropped,
     Stopped,
@@ -60,6 +72,7 @@ __all__ = [
     "RMSprop",
     "Read",
     "Replaced",
+    "RolledBack",
     "RowWiseAdagrad",
     "Snapshot",
     "SnapshotLost",
@@ -77,15 +90,18 @@ __all__ = [
     "__version__",
     "checkpoint",
     "connect",
+    "drop_table",
     "export",
     "fingerprint",
     "follow",
     "initial_rows",
+    "list_tables",
     "load_export",
     "local_cluster",
     "observe",
     "restore",
     "set_lr",
     "set_mode",
+    "set_table",
     "status",
 ]

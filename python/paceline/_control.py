@@ -85,9 +85,36 @@ def checkpoint(
     return _run("checkpoint", job, os.fspath(path), keep=keep, timeout=timeout)
 
 
-def restore(path: JobPath, job: JobPath | None = None, *, timeout: float | None = None) -> Report:
-    """Loads a checkpoint, or the newest of a series, into an empty job."""
-    return _run("restore", job, os.fspath(path), timeout=timeout)
+def restore(
+    path: JobPath,
+    job: JobPath | None = None,
+    *,
+    replace: bool = False,
+    timeout: float | None = None,
+) -> Report:
+    """Loads a checkpoint, or the newest of a series, into an empty job.
+
+    With `replace` the job may be in use: it goes back to the checkpoint while its workers wait.
+    """
+    return _run("restore", job, os.fspath(path), replace=replace, timeout=timeout)
+
+
+def list_tables(job: JobPath | None = None, *, timeout: float | None = None) -> list[Report]:
+    """Each table's name, rows, bytes and options."""
+    return list(_run("table list", job, timeout=timeout)["tables"])
+
+
+def drop_table(name: str, job: JobPath | None = None, *, timeout: float | None = None) -> Report:
+    """Removes a table for good. Its name can then be declared afresh."""
+    return _run("table drop", job, name, timeout=timeout)
+
+
+def set_table(
+    name: str, job: JobPath | None = None, *, timeout: float | None = None, **options: float | None
+) -> Report:
+    """Changes a table's `expire_after`, `min_count` or `clip`. None turns one off."""
+    changes = (f"{option}={value}" for option, value in options.items())
+    return _run("table set", job, name, *changes, timeout=timeout)
 
 
 def export(
@@ -131,7 +158,7 @@ def set_lr(
 
 
 def _run(command: str, job: JobPath | None, *arguments: str, **options: object) -> Report:
-    words = [command, *_flags(job=_convert.job_path(job), json=True, **options)]
+    words = [*command.split(), *_flags(job=_convert.job_path(job), json=True, **options)]
     words += ["--", *arguments] if arguments else []
     for word in words:
         _convert.text(f"an argument of {command}", word)

@@ -43,6 +43,12 @@ class Stopped(Error):
     __module__ = "paceline"
 
 
+class RolledBack(Error):
+    """The job was rolled back, and a loop cannot go back with it: begin one at worker.cursor."""
+
+    __module__ = "paceline"
+
+
 class SnapshotLost(Error):
     """The servers no longer have a snapshot's version. A new snapshot can be taken."""
 

@@ -12,7 +12,8 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from paceline._errors import InvalidArgument, StepDropped, Stopped
+from paceline._errors import InvalidArgument, RolledBack, StepDropped, Stopped
+from paceline._rewind import Rewinder
 from paceline._step import Step, Ticket
 
 Batch = TypeVar("Batch")
@@ -143,35 +144,60 @@ class BatchLoop(Loop[Any]):
         self,
         steps: Steps,
         batches: Iterable[Any],
+        rewinder: Rewinder,
         micro_batches: int | None,
         prefetch: Callable[[Any], None] | None,
         timeout: float | None,
     ) -> None:
         super().__init__(steps, micro_batches, timeout)
         self._source, self._prefetch = iter(batches), prefetch
+        self._rewinder = rewinder
         self._queue: deque[_Queued] = deque()
         self._unsettled: deque[_Used] = deque()
 
     def __next__(self) -> tuple[Step, Any]:
         self._steps.finish_step()
-        while not self._has_batch():
-            if not self._unsettled:
-                self.close()
-                raise StopIteration
-            self._wait_for_oldest()
-        step = next(self._steps, None)
-        if step is None:
-            self._give_up_the_rest()
-            raise StopIteration
+        step = self._begin()
+        while not self._has_batch():  # A rollback has taken it to the end.
+            step = self._begin()
         used = _Used(step)
-        # Drops are all known after a rejoin, so their batches go before any later one.
-        self._settle()
         self._unsettled.append(used)
         if self._prefetch is not None:
             used.step._after_read = partial(self._look_ahead, self._prefetch, used.batches)
         if self._micro_batches is None:
             return used.step, self._hand_out(used)
         return used.step, self._trim(used, self._micro_batches)
+
+    def _begin(self) -> Step:
+        self._follow_rollback()
+        while not self._has_batch():
+            if not self._unsettled:
+                self.close()
+                raise StopIteration
+            self._wait_for_oldest()
+            self._follow_rollback()
+        step = next(self._steps, None)
+        if step is None:
+            self._give_up_the_rest()
+            raise StopIteration
+        # Drops are all known after a rejoin, so their batches go before any later one.
+        self._settle()
+        self._follow_rollback()
+        return step
+
+    def _follow_rollback(self) -> None:
+        if not self._rewinder.is_due():
+            return
+        self._settle()
+        try:
+            source = self._rewinder.rewind()
+        except RolledBack:
+            self.close()
+            raise
+        if source is not None:
+            self._source = source
+            while self._queue:
+                self._queue.pop().acknowledge_drop()
 
     def _another_batch(self, step: Step) -> Any:
         if not self._has_batch():
@@ -229,7 +255,9 @@ class BatchLoop(Loop[Any]):
             if state == "pending":
                 break
             used = self._unsettled.popleft()
-            if state == "dropped" and used.batches:
+            if state == "saved":
+                self._rewinder.note_saved(used.step, len(used.batches))
+            elif used.batches:
                 again += (_Queued(batch, retry=True) for batch in used.batches)
                 again[-1].completes = ticket
         self._queue.extendleft(reversed(again))

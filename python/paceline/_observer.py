@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from paceline import _convert, _native
 from paceline._declare import TableInfo, list_tables
-from paceline._errors import Error
+from paceline._errors import Error, InvalidArgument
 from paceline._read import Read
 from paceline._table import Catalog, Queries, Request, Table
 
@@ -53,14 +53,19 @@ class _Reader(Closable[tuple[_native.Handle, Catalog]]):
     def table(self, name: str, *, timeout: float | None = None) -> Table:
         """The table of this name. Raises ValueError if nobody has declared it."""
         _, catalog = self._held()
-        return catalog.find(name, timeout)
+        return catalog.look_up(name, timeout)
 
     def read(self, queries: Queries, *, timeout: float | None = None) -> Read:
         """Reads as Step.read does."""
         source, catalog = self._held()
         request = Request.of_queries(catalog, queries, timeout)
         arguments = source.pointer, *request.arguments, _convert.seconds(timeout)
-        return Read(_native.Handle(f"{self._KIND}_read", *arguments), request)
+        try:
+            return Read(_native.Handle(f"{self._KIND}_read", *arguments), request)
+        except InvalidArgument:
+            if not catalog.refresh([table for table, _ in request.parts], timeout):
+                raise
+        return self.read(queries, timeout=timeout)
 
 
 class Snapshot(_Reader):

@@ -55,6 +55,7 @@ class Step:
         self.clock = clock.value
         self.mode, self.bound = mode_and_bound(bound.value)
         self.ticket: Ticket | None = None
+        self._has_cursor = False
         self._after_read: Callable[[], None] | None = None
 
     def read(self, queries: Queries, *, cached: bool = False, timeout: float | None = None) -> Read:
@@ -132,6 +133,7 @@ class Step:
         else:
             with _loans.lend(request.values()) as options.loan:
                 handle = _native.Handle("step_push_tuned", *arguments)
+        self._has_cursor = cursor is not None
         self.ticket = Ticket(self._catalog.connection, handle)
         return self.ticket
 

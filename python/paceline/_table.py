@@ -39,18 +39,26 @@ class Catalog:
         dim, size = ctypes.c_uint32(), ctypes.c_uint64()
         _native.call("table_shape", handle.pointer, ctypes.byref(dim), ctypes.byref(size))
         table = Table(name, dim.value, size.value)
-        if name not in self._tables:
+        if self._tables.get(name) != table:
             self._handles.append(handle)
             self.addresses[name] = handle.pointer.value
-        return self._tables.setdefault(name, table)
+            self._tables[name] = table
+        return self._tables[name]
+
+    def look_up(self, name: str, timeout: float | None = None) -> Table:
+        """Asks the library, since a table may have been dropped and declared in another shape."""
+        return self.add(name, self._fetch(_convert.text("a table, if not a Table,", name), timeout))
+
+    def refresh(self, tables: list[Table], timeout: float | None) -> bool:
+        """Whether one of them has another shape by now."""
+        return [self.look_up(table.name, timeout) for table in tables] != tables
 
     def find(self, table: Table | str, timeout: float | None = None) -> Table:
         name = table.name if isinstance(table, Table) else table
         known = self._tables.get(name) if isinstance(name, str) else None
-        if known is not None and (known is table or name is table):
+        if known is not None and (known is table or name is table or known == table):
             return known
-        encoded = _convert.text("a table, if not a Table,", name)
-        known = known or self.add(name, self._fetch(encoded, timeout))
+        known = self.look_up(name, timeout)
         if isinstance(table, Table) and (table.dim, table.size) != (known.dim, known.size):
             raise InvalidArgument(f"this job has {known}, not {table}")
         return known

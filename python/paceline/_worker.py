@@ -20,6 +20,7 @@ from paceline._loops import BatchLoop, Loop, PassLoop, Steps
 from paceline._memory import floats_at
 from paceline._options import Initializer, Optimizer
 from paceline._pass import Pass, describe_pass
+from paceline._rewind import Rewinder, position_of
 from paceline._step import Step
 from paceline._table import Arrays, Catalog, Queries, Request, Table, Updates
 
@@ -105,7 +106,7 @@ class Worker:
 
     def table(self, name: str, *, timeout: float | None = None) -> Table:
         """A table that somebody has declared."""
-        return self._catalog.find(name, timeout)
+        return self._catalog.look_up(name, timeout)
 
     def tables(self, *, timeout: float | None = None) -> dict[str, TableInfo]:
         """Every table that is ready for use, by name."""
@@ -218,7 +219,8 @@ class Worker:
             steps = steps_from("worker_next_in_pass", *shared)
             return PassLoop(steps, batches.batch, micro_batches, timeout)
         fetch = None if prefetch is None else lambda batch: self.prefetch(prefetch(batch))
-        return BatchLoop(steps_from("worker_next_redoable"), batches, micro_batches, fetch, timeout)
+        steps, rewinder = steps_from("worker_next_redoable"), Rewinder(self._handle, batches)
+        return BatchLoop(steps, batches, rewinder, micro_batches, fetch, timeout)
 
     @contextlib.contextmanager
     def paused(self, timeout: float | None = None) -> Iterator[None]:
@@ -284,6 +286,11 @@ class Worker:
             "worker_cursor", self._handle.pointer, ctypes.byref(address), ctypes.byref(size)
         )
         return ctypes.string_at(address, size.value) if address else None
+
+    @property
+    def rolled_back_at(self) -> int:
+        """The version of the job's latest rollback, or 0. Each one also takes `cursor` back."""
+        return position_of(self._handle)[0]
 
     def close(self, timeout: float | None = None) -> None:
         """Waits for every step, then releases the clock.

@@ -16,6 +16,7 @@ struct Options : ActionOptions {
   std::optional<size_t> keep;
   double every = 0;
   bool at_exit = false;
+  bool replace = false;
 
   JobAccess access() const { return {job, FromSeconds(timeout), Author()}; }
 };
@@ -70,8 +71,15 @@ int Save(const Options& options) {
 
 int Restore(const Options& options) {
   const Checkpoint checkpoint = OpenCheckpoint(options.path);
-  RestoreCheckpoint(checkpoint, options.access());
+  RestoreCheckpoint(checkpoint, options.access(),
+                    options.replace ? RestoreInto::kAnyJob : RestoreInto::kEmptyJob);
   Report(options, "Restored", checkpoint);
+  for (const pb::PassRecord& pass : checkpoint.ledger().passes()) {
+    if (!options.replace || options.json || pass.saved() == pass.items()) continue;
+    fmt::print(
+        "Pass '{}' has {} items left. Workers that had gone past it take them when restarted.\n",
+        pass.name(), pass.items() - pass.saved());
+  }
   return 0;
 }
 
@@ -91,12 +99,15 @@ const CliCommand kCheckpoint("checkpoint", "Save one version of a running job", 
   return [options] { return Save(*options); };
 });
 
-const CliCommand kRestore("restore", "Load a checkpoint into an empty job", [](CLI::App& app) {
-  auto options = std::make_shared<Options>();
-  app.add_option("in", options->path, "A checkpoint, or a series for its newest")->required();
-  options->AddTo(app);
-  return [options] { return Restore(*options); };
-});
+const CliCommand kRestore(
+    "restore", "Load a checkpoint, or roll a job back to it", [](CLI::App& app) {
+      auto options = std::make_shared<Options>();
+      app.add_option("in", options->path, "A checkpoint, or a series for its newest")->required();
+      app.add_flag("--replace", options->replace,
+                   "Undo all that the job has learned since. Its workers wait, and go on");
+      options->AddTo(app);
+      return [options] { return Restore(*options); };
+    });
 
 }  // namespace
 }  // namespace paceline

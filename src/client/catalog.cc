@@ -27,8 +27,8 @@ void AwaitWhole(Driver& driver, std::string_view name, Deadline deadline) {
 }
 
 [[noreturn]] void ThrowUnknown(std::string_view name) {
-  throw InvalidArgument(
-      fmt::format("unknown table '{}': nobody has declared it in this job", name));
+  throw InvalidArgument(fmt::format(
+      "unknown table '{}': nobody has declared it in this job, or it was dropped", name));
 }
 
 }  // namespace
@@ -72,6 +72,12 @@ std::vector<TableInfo> ListTables(Driver& driver, Deadline deadline) {
   return tables;
 }
 
+const pb::TableRecord& RecordOf(const Session& session, std::string_view name) {
+  const pb::TableRecord* record = session.RecordOf(TableIdOf(name));
+  if (record == nullptr) ThrowUnknown(name);
+  return *record;
+}
+
 Table LookUpTable(Driver& driver, std::string_view name, Deadline deadline) {
   if (driver.FindTable(TableIdOf(name)) == nullptr) {
     driver.Barrier(deadline);
@@ -96,8 +102,9 @@ const pb::TableSpec& SpecOf(Driver& driver, const Table& table) {
 }
 
 double RateOf(Driver& driver, const Table& table, Clock clock) {
-  const TableId id = TableIdOf(SpecOf(driver, table).name());
-  return driver.With([&](const Session& session) { return RateAt(*session.RecordOf(id), clock); });
+  const std::string& name = SpecOf(driver, table).name();
+  return driver.With(
+      [&](const Session& session) { return RateAt(RecordOf(session, name), clock); });
 }
 
 std::vector<float> initial_rows(std::string_view table, uint32_t dim, const Initializer& init,

@@ -16,6 +16,9 @@ void DeclareTable(Driver& driver, const TableRows& start, Deadline deadline);
 
 std::vector<TableInfo> ListTables(Driver& driver, Deadline deadline);
 
+// Under the driver's lock. Throws InvalidArgument if the table has been dropped.
+const pb::TableRecord& RecordOf(const Session& session, std::string_view name);
+
 // These throw InvalidArgument if the job has no such table. The first waits while it is loaded.
 Table LookUpTable(Driver& driver, std::string_view name, Deadline deadline);
 const pb::TableSpec& SpecOf(Driver& driver, const Table& table);

@@ -10,6 +10,8 @@ namespace paceline {
 namespace {
 
 constexpr const char* kStopped = "a worker has stopped the job: no step begins until clear_stop()";
+constexpr const char* kRolledBack =
+    "the job was rolled back to a checkpoint, with this worker's cursor and every pass";
 
 StepKind KindOf(const StepOptions& options) {
   if (!options.catch_up) return pb::WorkerBeat::EVERY_CLOCK;
@@ -47,6 +49,9 @@ bool TryToBegin(Worker::State& worker, Session& session, const Pass* pass, Step:
   if (!membership.refusal().empty() && worker.told_refused != membership.member()) {
     worker.ThrowRefused(membership.member(), membership.refusal());
   }
+  const Version rollback = session.view().rolled_back_at();
+  if (std::exchange(worker.told_rollback, rollback) != rollback && worker.latest)
+    worker.driver.Log(kRolledBack);
   if (std::exchange(worker.open, false)) membership.AbandonStep();
   if (membership.stopped()) {
     if (!std::exchange(worker.told_stopped, true)) worker.driver.Log(kStopped);
@@ -138,6 +143,12 @@ void Worker::stop_job(Timeout timeout) {
       state_->With([](Membership& membership) { return membership.StopCommand(); });
   command.set_author(name());
   state_->driver.Run("to stop the job", std::move(command), DeadlineAfter(timeout));
+}
+
+Position Worker::position() const {
+  return state_->driver.With([](const Session& session) {
+    return Position{session.view().rolled_back_at(), session.view().worker().trained_below()};
+  });
 }
 
 bool Worker::stopped() const {

@@ -224,6 +224,10 @@ void Ticket::wait(Timeout timeout) const {
     if (!fate.refusal.empty()) worker.ThrowRefused(fate.step.member, fate.refusal);
     return session.membership().state() == Membership::State::kReplaced;
   });
+  if (fate.rolled_back) {
+    throw StepDropped(fmt::format("the step at clock {} was dropped: the job was rolled back first",
+                                  fate.step.clock));
+  }
   throw StepDropped(fmt::format("the step at clock {} was dropped: worker '{}' was {} first",
                                 fate.step.clock, worker.driver.config().worker_name,
                                 replaced ? "replaced" : "declared dead"));

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "client/catalog.h"
+
 namespace paceline {
 namespace {
 
@@ -116,8 +118,7 @@ void TableLoad::Finish(Deadline deadline) {
 }
 
 pb::TableRecord TableLoad::Record() const {
-  return driver_.With(
-      [&](const Session& session) { return *session.RecordOf(TableIdOf(spec_.name())); });
+  return driver_.With([&](const Session& session) { return RecordOf(session, spec_.name()); });
 }
 
 bool TableLoad::AwaitProgress(const pb::TableRecord& seen, Deadline deadline) {
@@ -126,8 +127,8 @@ bool TableLoad::AwaitProgress(const pb::TableRecord& seen, Deadline deadline) {
   bool moved = false;
   driver_.Await(fmt::format("for another worker to load table '{}'", spec_.name()), deadline,
                 [&](const Session& session) {
-                  moved = session.RecordOf(TableIdOf(spec_.name()))->changed_version() !=
-                          seen.changed_version();
+                  moved =
+                      RecordOf(session, spec_.name()).changed_version() != seen.changed_version();
                   return moved || std::chrono::steady_clock::now() >= stalled_at;
                 });
   return moved;

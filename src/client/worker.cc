@@ -88,7 +88,7 @@ void Worker::State::SettlePushes() {
   for (; !pending.empty(); pending.pop_front()) {
     const StepFate& fate = *pending.front()->fate;
     if (fate.state == StepFate::State::kPending) return;
-    if (fate.state != StepFate::State::kDropped) continue;
+    if (fate.state != StepFate::State::kDropped || fate.rolled_back) continue;
     driver.Log(fmt::format(
         "the step at clock {} was dropped: {}", fate.step.clock,
         fate.refusal.empty() ? "the worker was declared dead or replaced first" : fate.refusal));

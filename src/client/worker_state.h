@@ -65,6 +65,7 @@ struct Worker::State {
   bool told_replaced = false;
   bool told_stopped = false;
   MemberId told_refused = 0;
+  Version told_rollback = 0;
 };
 
 struct Ticket::State {

@@ -121,6 +121,15 @@ paceline_result paceline_worker_cursor(paceline_worker* worker, const char** cur
   });
 }
 
+paceline_result paceline_worker_position(paceline_worker* worker, uint64_t* rolled_back_at,
+                                         int64_t* trained_below) {
+  return Guard([&] {
+    const paceline::Position position = worker->object.position();
+    *rolled_back_at = position.rolled_back_at;
+    *trained_below = position.trained_below;
+  });
+}
+
 paceline_result paceline_worker_close(paceline_worker* worker, double timeout) {
   return Guard([&] { worker->object.close(Seconds(timeout)); });
 }

@@ -108,6 +108,7 @@ void Membership::Settle(Clock saved_below, std::optional<Fate> the_rest) {
     if (!saved) CountDrop();
     if (!saved && refusal_.empty()) refusal_ = neighbour_.Refusal(oldest.key());
     oldest.fate->refusal = refusal_;
+    oldest.fate->rolled_back = job_.ledger.worker().rolled_back();
     neighbour_.Remove(oldest.key());
   }
 }
@@ -231,6 +232,7 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
     CountDrop();
     fate->state = Fate::kDropped;
     fate->refusal = refusal_;
+    fate->rolled_back = job_.ledger.worker().rolled_back();
     return fate;
   }
 

@@ -43,7 +43,8 @@ struct StepFate {
   enum class State : uint8_t { kPending, kSaved, kDropped, kUnknown };
   OpenStep step;
   State state = State::kPending;  // kUnknown if the name was taken over twice, or forgotten.
-  std::string refusal;  // If it was dropped because a shard refused it or an earlier step.
+  std::string refusal;       // If it was dropped because a shard refused it or an earlier step.
+  bool rolled_back = false;  // It was dropped by a rollback, which would have undone it anyway.
 };
 
 // One worker's place in the job: joining, the gate, its unsaved steps, parking, rejoining and

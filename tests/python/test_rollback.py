@@ -1,0 +1,147 @@
+"""Taking a running job back to a checkpoint."""
+
+import itertools
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import paceline
+
+
+def count(step, table, items, **options):
+    return step.push({table: (items, np.ones(len(items)))}, examples=len(items), **options)
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+@pytest.mark.parametrize("mode", ["lockstep", 3, "async"])
+def test_a_fleet_waits_and_then_trains_each_item_of_its_pass_once(up, tmp_path, mode):
+    cluster, items = up(mode=mode), 60_000
+    poisoning, rolled_back, poisoned = threading.Event(), threading.Event(), []
+
+    def work(number):
+        group = "host" if number < 2 else "off"
+        with cluster.connect(f"w{number}" if number else None, host_group=group) as worker:
+            seen, poison = worker.sparse("seen", dim=1), worker.dense("poison", size=1)
+            clocks, versions = [], []
+            for step, batch in worker.steps(paceline.Pass("day", items=items, batch=100)):
+                clean = worker.rolled_back_at > 0
+                read = step.read({poison: None}, cached=number == 3)
+                assert not (clean and read[poison].any())
+                is_bad = poisoning.is_set() and not clean
+                step.push({seen: (batch, np.ones(len(batch))), poison: [float(is_bad)]})
+                poisoned.append(is_bad)
+                clocks.append(step.clock)
+                versions.append(read.version if number < 3 else 0)
+                time.sleep(0 if rolled_back.is_set() else 0.1)
+            assert clocks == sorted(set(clocks))
+            assert versions == sorted(versions)
+
+    with ThreadPoolExecutor(4) as pool:
+        fleet = [pool.submit(work, number) for number in range(4)]
+        wait_until(lambda: len(poisoned) > 20)
+        paceline.checkpoint(tmp_path / "good", cluster.job)
+        poisoning.set()
+        wait_until(lambda: sum(poisoned) > 20)
+        assert cluster.observe("poison") > 0
+        paceline.restore(tmp_path / "good", cluster.job, replace=True)
+        rolled_back.set()
+        for worker in fleet:
+            worker.result()
+    assert cluster.observe("poison") == 0
+    assert (cluster.observe("seen", np.arange(items)) == 1).all()
+
+
+def test_a_loop_over_a_sequence_goes_back_and_forward_with_the_job(up, tmp_path):
+    cluster = up()
+    actions = {
+        3: lambda: paceline.checkpoint(tmp_path / "early", cluster.job),
+        6: lambda: paceline.checkpoint(tmp_path / "late", cluster.job),
+        8: lambda: paceline.restore(tmp_path / "early", cluster.job, replace=True),
+        11: lambda: paceline.restore(tmp_path / "late", cluster.job, replace=True),
+    }
+    with cluster.connect("w") as worker:
+        seen = worker.sparse("seen", dim=1)
+        for turn, (step, item) in enumerate(worker.steps(range(20))):
+            count(step, seen, [item], cursor=b"%d" % (item + 1)).wait()
+            before = worker.rolled_back_at
+            actions.get(turn, dict)()
+            wait_until(lambda: turn not in (8, 11) or worker.rolled_back_at > before)  # noqa: B023
+    assert (cluster.observe("seen", np.arange(20)) == 1).all()
+
+
+def test_a_stream_with_cursors_is_told_to_begin_again(up, tmp_path):
+    cluster = up()
+    with cluster.connect(None) as worker:
+        seen = worker.sparse("seen", dim=1)
+        loop = worker.steps(itertools.count())
+        for step, item in itertools.islice(loop, 8):
+            count(step, seen, [item], cursor=b"%d" % (item + 1)).wait()
+            if item == 4:
+                paceline.checkpoint(tmp_path / "saved", cluster.job)
+        step, item = next(loop)
+        paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+        with pytest.raises(paceline.StepDropped, match="rolled back"):
+            count(step, seen, [item]).wait()
+        with pytest.raises(paceline.RolledBack, match="cursor"):
+            next(loop)
+        assert worker.cursor == b"5"
+        for step, item in worker.steps(range(int(worker.cursor), 10)):
+            count(step, seen, [item])
+    assert (cluster.observe("seen", np.arange(10)) == 1).all()
+
+
+def test_training_after_it_equals_training_that_never_went_wrong(up, tmp_path):
+    cluster, keys = up(mode="lockstep"), np.arange(64)
+
+    def train(worker, turns):
+        rows = worker.sparse("rows", dim=4, optimizer=paceline.Adam(lr=0.1), expire_after=5)
+        for turn in turns:
+            step, some = worker.begin(), keys[turn % 7 :: 3 + turn % 11]
+            step.push({rows: (some, step.read({rows: some})[rows] + 1)}).wait()
+        return cluster.observe("rows", keys)
+
+    with cluster.connect("w") as worker:
+        train(worker, range(10))
+        paceline.checkpoint(tmp_path / "saved", cluster.job)
+        expected = train(worker, range(10, 20))
+        cluster.run("lr", 5)
+        cluster.run("mode", "async")
+        worker.dense("later", size=1)
+        bad = train(worker, range(50, 90))
+        with paceline.observe(cluster.job).snapshot() as before:
+            paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+            assert (before.read({"rows": keys})["rows"] == bad).all()
+        assert list(worker.tables()) == ["rows"]
+        cluster.kill_primary()
+        assert (train(worker, range(10, 20)) == expected).all()
+    cluster.run("down")
+    cluster.run("up")
+    assert (cluster.observe("rows", keys) == expected).all()
+
+
+def test_a_damaged_checkpoint_leaves_the_job_alone_and_an_open_pass_is_named(up, tmp_path):
+    cluster = up()
+    with cluster.connect("w") as worker:
+        seen = worker.sparse("seen", dim=1)
+        for step, items in worker.steps(paceline.Pass("monday", items=10, batch=2)):
+            count(step, seen, items).wait()
+            if 2 in items:
+                paceline.checkpoint(tmp_path / "saved", cluster.job)
+    subprocess.run(["cp", "-r", tmp_path / "saved", tmp_path / "torn"], check=True)
+    (tmp_path / "torn" / "shard-0001").write_bytes(b"")
+    with pytest.raises(paceline.InvalidArgument, match="shard-0001"):
+        paceline.restore(tmp_path / "torn", cluster.job, replace=True)
+    with pytest.raises(paceline.InvalidArgument, match="--replace"):
+        paceline.restore(tmp_path / "saved", cluster.job)
+    assert cluster.observe("seen", np.arange(10)).sum() == 10
+    assert "'monday' has 6 items left" in cluster.run("restore", tmp_path / "saved", "--replace")
