@@ -134,7 +134,8 @@ void Intake::ForgetSum() {
   DropIf([](Key, const Staged& staged) { return staged.slice.empty(); });
 }
 
-bool Intake::Seal(pb::Manifest manifest, Bytes manifest_bytes, std::function<void(RoundPtr)> done) {
+bool Intake::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
+                  std::function<void(RoundPtr)> done) {
   std::vector<Key> keys;
   for (const pb::Step& step : manifest.steps()) {
     if (Touches(step.untouched(), shard_.index)) keys.push_back(KeyOf(step));
@@ -164,7 +165,7 @@ bool Intake::Seal(pb::Manifest manifest, Bytes manifest_bytes, std::function<voi
   const auto round = std::make_shared<RoundPtr>();
   host_.Run(
       Lane::kSum,
-      [this, has_steps, keep = has_folded_, round, manifest = std::move(manifest),
+      [this, has_steps, keep = has_folded_, round, manifest = pb::Manifest(manifest),
        bytes = std::move(manifest_bytes), uploads = std::move(uploads),
        bf16 = Bf16Tables()]() mutable {
         Payload delta;

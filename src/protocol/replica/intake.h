@@ -43,7 +43,7 @@ class Intake {
 
   void SumAhead(const pb::Instalment& instalment);
   // False if a slice of the manifest is not here. Otherwise `done` gets the round, later.
-  bool Seal(pb::Manifest manifest, Bytes manifest_bytes, std::function<void(RoundPtr)> done);
+  bool Seal(const pb::Manifest& manifest, Bytes manifest_bytes, std::function<void(RoundPtr)> done);
   void ForgetSum();
   // Call when the ledger has changed, and now and then.
   void DropSettled();

@@ -80,7 +80,10 @@ bool Replica::Screen(Sender from, Message& message) const {
 
 void Replica::OnMessage(Sender from, Message message) {
   if (message.envelope.has_stage() || message.envelope.has_read_request()) {
-    return desk_.OnRequest(from, std::move(message));
+    const bool brings_slice = message.envelope.has_stage() && !message.payload.empty();
+    desk_.OnRequest(from, std::move(message));
+    if (brings_slice) TrySeal();
+    return;
   }
   if (message.envelope.has_image_request() && from.role != Role::kWorker) {
     return OnImageRequest(from, message.envelope.image_request());
@@ -132,7 +135,8 @@ void Replica::OnCoordinatorMessage(Peer from, const Message& message) {
       if (!IsPrimary() && watch_.HearsAny() && !watch_.Hears(peers_.front())) CatchUp();
       return;
     case pb::Envelope::kInstalment:
-      return intake_.SumAhead(envelope.instalment());
+      if (!held_seal_) intake_.SumAhead(envelope.instalment());
+      return;
     case pb::Envelope::kSeal:
       return OnSeal(message);
     default:
@@ -149,6 +153,7 @@ void Replica::Tick() {
   archive_.TrimLog(supplier_.NeededFromLog(), room_);
   intake_.DropSettled();
   desk_.Tick();
+  TrySeal();
 }
 
 void Replica::OnImageRequest(Sender from, const pb::ImageRequest& request) {
@@ -165,13 +170,25 @@ void Replica::OnSeal(const Message& message) {
   // Sums depend on their order, so one boot of one replica makes a round's only delta.
   if (message.envelope.seal().boot() != config_.boot || id <= sealing_ || IsStale(id)) return;
   sealing_ = id;
-  const bool complete = intake_.Seal(std::move(manifest), bytes, [this](const RoundPtr& round) {
+  held_seal_ = {std::move(manifest), bytes, host_.Now()};
+  TrySeal();
+}
+
+// A small step's slices may come just after the seal that names it.
+void Replica::TrySeal() {
+  if (!held_seal_) return;
+  const RoundId id = held_seal_->manifest.round();
+  const auto on_summed = [this](const RoundPtr& round) {
     if (IsStale(round->id())) return;
     supplier_.Broadcast(round);
     highest_seen_ = round->id();
     Hold(tree_.Add(round));
-  });
-  if (complete) return;
+  };
+  if (IsStale(id) || intake_.Seal(held_seal_->manifest, held_seal_->bytes, on_summed)) {
+    return held_seal_.reset();
+  }
+  if (host_.Now() - held_seal_->since < timing::kLongestHeldSeal) return;
+  held_seal_.reset();
   missing_ = id;
   heartbeat_.Beat();
 }
@@ -240,6 +257,7 @@ void Replica::OnApplied() {
   if (loading_) return;
   heartbeat_.Beat();
   desk_.RetryParked();
+  TrySeal();
   if (!rebuilder_.running()) archive_.SnapshotIfDue(room_);
 }
 

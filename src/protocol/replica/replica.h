@@ -53,12 +53,19 @@ class Replica {
     size_t bytes = 0;
   };
 
+  struct HeldSeal {
+    pb::Manifest manifest;
+    Bytes bytes;
+    Time since;
+  };
+
   // replica.cc: the life of a round.
   void LoadFromDisk(Disk& disk);
   void OnNodeMessage(Peer from, Message message);
   void OnCoordinatorMessage(Peer from, const Message& message);
   void OnImageRequest(Sender from, const pb::ImageRequest& request);
   void OnSeal(const Message& message);
+  void TrySeal();
   void OnRounds(Peer from, const Message& message);
   void Hold(const std::vector<RoundPtr>& rounds);
   void Commit(RoundId id);
@@ -102,6 +109,7 @@ class Replica {
   RoundId highest_seen_ = 0;
   RoundId committed_ = 0;
   RoundId sealing_ = 0;
+  std::optional<HeldSeal> held_seal_;
   RoundId missing_ = 0;
   RoundSummary received_;
   RoundSummary logged_;

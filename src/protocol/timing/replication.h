@@ -53,6 +53,11 @@ inline constexpr Duration kRepeatDirective = 60ms;
 // ---- Rounds
 
 inline constexpr Duration kRepeatSeal = kReplicaBeatGap + 20ms;
+// A small step may be called ready for this long while its slices are still on their way, and a
+// primary holds a seal for longer than that before it reports one missing.
+inline constexpr Duration kLongestEarlyReady = 50ms;
+inline constexpr Duration kLongestHeldSeal = 2 * kLongestEarlyReady;
+static_assert(kLongestHeldSeal + kReplicaTick < kReplicaSilence);
 // No byte of a summed round has reached the backups that lack it.
 inline constexpr Duration kDeltaSilence = kReplicaSilence;
 // A primary may be this much slower than its neighbours, or than earlier rounds, on top of a
