@@ -21,11 +21,6 @@ class PeerWatch {
   void OnPulse(Peer from, const pb::Pulse& pulse);
 
   bool Hears(Peer peer) const;
-  bool HeardLately(Peer peer) const {
-    const auto found = heard_.find(peer);
-    return found != heard_.end() &&
-           found->second.pulsed > host_.Now() - 2 * timing::kReplicaSilence;
-  }
   bool HearsAny() const;
   Duration round_trip() const { return round_trip_.at(host_.Now()); }
   // Whether data was on its way to or from a peer at the last tick.

@@ -180,7 +180,7 @@ void Replica::TrySeal() {
   const RoundId id = held_seal_->manifest.round();
   const auto on_summed = [this](const RoundPtr& round) {
     if (IsStale(round->id())) return;
-    supplier_.Broadcast(round, HasReserve());
+    supplier_.Broadcast(round);
     highest_seen_ = round->id();
     Hold(tree_.Add(round));
   };
@@ -270,26 +270,8 @@ bool Replica::Overloaded() const {
          MostQueuedBytes(config_, room_);
 }
 
-// While all three are well, the last backup gets no rounds, and only an image now and then.
-bool Replica::HasReserve() const {
-  return directive_.committed_version() > 10 && peers_.size() == 2 &&
-         std::ranges::all_of(peers_, [this](Peer peer) { return watch_.HeardLately(peer); });
-}
-
-bool Replica::IsReserve() const {
-  const auto last = static_cast<int>((directive_.primary() + 2) % 3);
-  return HasReserve() && directive_.replicas(last).name() == config_.node.name();
-}
-
 void Replica::CatchUp() {
   if (rebuilder_.running()) return rebuilder_.Tick();
-  if (IsReserve()) {
-    far_behind_ = true;
-    if (refreshed_ == Time()) refreshed_ = host_.Now() - 5s * config_.shard.index;
-    if (host_.Now() - refreshed_ < 30s) return;
-    refreshed_ = host_.Now();
-    return rebuilder_.Start(peers_.back());
-  }
   if (distrusts_tables_) {
     if (const auto source = fetcher_.NextSource()) rebuilder_.Start(*source);
   } else if (!Lacking()) {
@@ -302,7 +284,7 @@ void Replica::CatchUp() {
 }
 
 void Replica::Fetch() {
-  if (Lacking() && !rebuilder_.running() && !IsReserve()) fetcher_.Fetch(highest_seen_);
+  if (Lacking() && !rebuilder_.running()) fetcher_.Fetch(highest_seen_);
 }
 
 void Replica::OnNothingMissing() {

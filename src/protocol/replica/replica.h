@@ -75,8 +75,6 @@ class Replica {
   void OnNothingMissing();
   void OnRebuildEnded(const ImageLoader* image, Peer source);
   void Adopt(const ImageLoader& image);
-  bool HasReserve() const;
-  bool IsReserve() const;
   bool Lacking() const;
   bool Overloaded() const;
   static RoundSummary Summarize(const Round& round);
@@ -116,7 +114,6 @@ class Replica {
   RoundSummary received_;
   RoundSummary logged_;
   Time ticked_;
-  Time refreshed_;
   Duration link_time_{};
 
   Ledger ledger_;  // At the tree's root. The served tables follow a little behind.

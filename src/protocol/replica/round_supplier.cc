@@ -14,11 +14,10 @@ constexpr size_t kMostFreedAtOnce = size_t{64} << 20;
 
 }  // namespace
 
-void RoundSupplier::Broadcast(const RoundPtr& round, bool skips_last) {
+void RoundSupplier::Broadcast(const RoundPtr& round) {
   pb::Rounds header;
   header.set_committed_round(tree_.root());
   for (const Peer peer : peers_) {
-    if (skips_last && peer == peers_.back()) continue;
     Borrower& borrower = borrowers_[peer];
     // Once it misses one round, the next are of no use to it.
     if (host_.Backlog(peer) >= std::min(config_.max_backlog_bytes, most_kept_bytes_)) {

@@ -17,7 +17,7 @@ class RoundSupplier {
                 const std::vector<Peer>& peers)
       : config_(config), host_(host), tree_(tree), archive_(archive), peers_(peers) {}
 
-  void Broadcast(const RoundPtr& round, bool skips_last);
+  void Broadcast(const RoundPtr& round);
   void OnFetch(Peer from, const pb::Fetch& fetch);
   // The peer has applied this version.
   void OnPulse(Peer peer, Version version);
