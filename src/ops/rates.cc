@@ -12,8 +12,9 @@ namespace {
 
 // Something that takes this share of the time sets the pace.
 constexpr double kMostOfTheTime = 0.5;
-// Busy links and disks do not matter while workers wait for less than this share of theirs.
+// While workers wait for less than this share of theirs, a link or disk must be all but full.
 constexpr double kNoticeableWait = 0.2;
+constexpr double kNearlyAlways = 0.75;
 
 std::optional<double> Ratio(double part, double whole) {
   return whole > 0 ? std::optional(part / whole) : std::nullopt;
@@ -57,7 +58,8 @@ struct Usage {
   auto operator<=>(const Usage&) const = default;
 };
 
-std::optional<Bottleneck> BusiestResource(const Report& earlier, const Report& later) {
+std::optional<Bottleneck> BusiestResource(const Report& earlier, const Report& later,
+                                          double least_share) {
   std::map<std::string_view, const pb::Status::Replica*> before;
   for (const auto& replica : earlier.status.replicas()) before[replica.node().name()] = &replica;
   const double seconds = ToSeconds(later.taken - earlier.taken);
@@ -83,7 +85,7 @@ std::optional<Bottleneck> BusiestResource(const Report& earlier, const Report& l
     std::ranges::sort(usages);
     disk = std::max(disk, usages[usages.size() / 2]);
   }
-  if (std::max(link.share, disk.share) < kMostOfTheTime) return std::nullopt;
+  if (std::max(link.share, disk.share) < least_share) return std::nullopt;
   const bool links = link.share > disk.share;
   const Usage& worst = links ? link : disk;
   const char* cause = links ? "links" : "disks";
@@ -103,7 +105,7 @@ std::optional<Bottleneck> FindBottleneck(const Report& earlier, const Report& la
   }
   const bool waiting = reported ? growth.blocked_seconds() >= kNoticeableWait * SecondsIn(growth)
                                 : !later.LiveWorkers().empty();
-  return waiting ? BusiestResource(earlier, later) : std::nullopt;
+  return BusiestResource(earlier, later, waiting ? kMostOfTheTime : kNearlyAlways);
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ class FolderDisk final : public Disk {
   void Append(Version version, const Payload& record) override { log_.Append(version, record); }
   void DropThrough(Version version) override { log_.DropThrough(version); }
   void ReadLog(const std::function<void(Payload)>& visit) override { log_.Recover(visit); }
-  void ScanLog(Version after, const std::function<bool(Payload)>& visit) {
+  void ScanLog(Version after, const std::function<bool(Payload)>& visit) override {
     log_.Scan(after, visit);
   }
   void WriteSnapshot(const ShardImage& image) override;

@@ -91,7 +91,7 @@ void Sequencer::ReviewShards() {
 
 void Sequencer::ReviewWorkers() {
   watch_.set_placement_epoch(director_.placement().epoch());
-  watch_.Review(ServersAtFault(), roster_.last_heard());
+  watch_.Review(HasFault() || RoundOutlasts(sealed_at_, kSlowRound), roster_.last_heard());
   for (const uint32_t shard : watch_.complaints().silent_shards()) director_.OnComplaints(shard);
   clients_.DropSilent();
   quorum_.Review();
@@ -257,11 +257,13 @@ void Sequencer::SendInstalmentIfDue() {
   if (!instalment.members().empty()) director_.SendToPrimaries(message);
 }
 
-bool Sequencer::ServersAtFault() const {
-  const bool in_flight = sealed_ || Unapplied() > 0;
+bool Sequencer::HasFault() const {
   return !director_.Available() || !trial_error_.empty() || keeper_.Silence() > kSlowRound ||
-         (in_flight && host_.Now() - sealed_at_ > kSlowRound) ||
          watch_.complaints().awaits_failover();
+}
+
+bool Sequencer::RoundOutlasts(Time since, Duration limit) const {
+  return (sealed_ || Unapplied() > 0) && host_.Now() - since > limit;
 }
 
 bool Sequencer::Stranded() const {
@@ -289,7 +291,11 @@ void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status)
   status.set_waiting_for(WaitingFor());
   status.set_quorum(quorum_.size());
   if (const auto share = freshness_.share()) status.set_fresh_share(*share);
-  status.set_can_commit(has_committed_ && !ServersAtFault());
+  // A round on a full link is slow, but it moves.
+  const Time moved_at = std::max(sealed_at_, director_.round().moved_at());
+  status.set_can_commit(has_committed_ && !HasFault() && !RoundOutlasts(moved_at, kStuckRound));
+  if (!status.can_commit() && status.waiting_for().empty())
+    status.set_waiting_for("the replicas to finish a round");
   if (request.events()) *status.mutable_events() = state.events();
   for (std::string& warning : planner_.Warnings()) status.add_warnings(std::move(warning));
   if (request.brief()) return;

@@ -53,7 +53,9 @@ class Sequencer {
   void SendInstalmentIfDue();
   void ReviewShards();
   void ReviewWorkers();
-  bool ServersAtFault() const;
+  bool HasFault() const;
+  // Whether a round is in flight, and `limit` has passed since that time.
+  bool RoundOutlasts(Time since, Duration limit) const;
   std::string WaitingFor() const;
 
   const CoordinatorConfig& config_;

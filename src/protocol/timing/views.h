@@ -39,6 +39,8 @@ constexpr Duration kShortestPacedRound = 10ms;    // Below this, the tick is too
 constexpr Duration kWorkerReviewInterval = 40ms;  // Scaled.
 // Past this, it is the servers that the job waits for, and no worker is blamed.
 constexpr Duration kSlowRound = 500ms;
+// A round that has not moved for this long is reported as a job that cannot commit.
+constexpr Duration kStuckRound = 10 * kSlowRound;
 // After the ledger has failed on a round that no client is to blame for.
 constexpr Duration kFailedTrialPause = 1s;
 
