@@ -42,6 +42,16 @@ void StepReader::Prefetch(std::span<const TableKeys> tables, const OpenStep& ste
   if (prefetches_.size() > kMaxPrefetches) prefetches_.pop_front();
 }
 
+bool StepReader::Prefetches(std::span<const TableKeys> tables) const {
+  return std::ranges::any_of(tables, [&](const TableKeys& table) {
+    const auto has_table = [&](const Fetch& fetch) {
+      return std::ranges::count(fetch.tables, table.spec, &TableKeys::spec) > 0;
+    };
+    return cache_.HasPrefetched(TableIdOf(table.spec->name())) ||
+           std::ranges::any_of(prefetches_, has_table);
+  });
+}
+
 void StepReader::Forget() {
   prefetches_.clear();
   cache_.Clear();

@@ -24,6 +24,8 @@ class StepReader {
                           Deadline deadline);
   // `step` is the latest that the worker has begun.
   void Prefetch(std::span<const TableKeys> tables, const OpenStep& step);
+  // Whether a prefetch has been started for any of the tables since the last read.
+  bool Prefetches(std::span<const TableKeys> tables) const;
   // Gives up all that was fetched.
   void Forget();
   void NotePush(const OpenStep& step, std::span<const TableRows> updates);

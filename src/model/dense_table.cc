@@ -49,6 +49,13 @@ DenseTable::DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parall
   });
 }
 
+std::unique_ptr<DenseTable> DenseTable::Copy() const {
+  std::unique_ptr<DenseTable> copy(new DenseTable(spec(), stripe_));
+  copy->planes_ = planes_;
+  copy->set_progress(progress());
+  return copy;
+}
+
 uint64_t DenseTable::Apply(std::span<const Section> delta, const TableUpdate& update,
                            const Parallel& parallel) {
   const UpdateRule rule = update.rule(update.share);

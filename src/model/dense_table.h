@@ -12,6 +12,8 @@ namespace paceline {
 class DenseTable final : public StoredTable {
  public:
   DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parallel& parallel);
+  // It shares the pages.
+  std::unique_ptr<DenseTable> Copy() const;
 
   uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
                  const Parallel& parallel) override;
@@ -24,6 +26,8 @@ class DenseTable final : public StoredTable {
 
  private:
   class Pinned;
+
+  DenseTable(const pb::TableSpec& spec, Stripe stripe) : StoredTable(spec), stripe_(stripe) {}
 
   uint64_t ApplyToPage(const Section& sum, const UpdateRule& rule);
   Draft SharePage(const std::vector<Page>& pages, uint32_t plane, uint32_t page) const;

@@ -19,9 +19,10 @@ struct TableScale {
 struct RoundScale {
   std::map<TableId, TableScale> tables;  // Those that the round trains, on any shard.
   double clock_examples = 1;             // The divisor for tables that reduce by mean.
-  double share = 0;   // The round's part of one clock of the fleet. 1 in lockstep; 0 if no pushes.
-  double age = 0;     // Mean clocks of updates that the steps' reads missed. 0 in lockstep.
-  int64_t clock = 0;  // Counts the clocks of training, for expiry.
+  double share = 0;  // The round's part of one clock of the fleet. 1 in lockstep; 0 if no pushes.
+  double age = 0;    // Mean clocks of updates that the steps' reads missed. 0 in lockstep.
+  std::optional<double> dense_age;  // If the dense tables were read later than the rows.
+  int64_t clock = 0;                // Counts the clocks of training, for expiry.
   double progress = 0;  // The job's, with this round. 0 if every table counts as pushed.
 };
 

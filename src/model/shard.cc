@@ -22,8 +22,9 @@ TableRound RoundOf(const StoredTable& table, double share, const RoundScale& sca
   const auto found = scale.tables.find(table.id());
   const TableScale asked = found != scale.tables.end() ? found->second : TableScale{options.lr()};
   const double clocks = static_cast<double>(table.progress()) / kProgressPerClock;
+  const double age = table.spec().dim() == 0 ? scale.dense_age.value_or(scale.age) : scale.age;
   return {.spec = table.spec(),
-          .lr = options.age_aware() ? asked.lr * AgeDamping(scale.age, share, clocks) : asked.lr,
+          .lr = options.age_aware() ? asked.lr * AgeDamping(age, share, clocks) : asked.lr,
           .momentum = asked.momentum,
           .share = share,
           .clocks = clocks,
@@ -139,6 +140,15 @@ void Shard::Apply(const Payload& delta, const RoundScale& scale) {
     AfterChange(*job.entry);
   }
   Sweep();
+}
+
+Shard Shard::CopyDenseTables() const {
+  Shard copy(index_, parallel_);
+  for (const auto& [id, entry] : tables_) {
+    const auto* dense = dynamic_cast<const DenseTable*>(entry.table.get());
+    if (dense != nullptr) copy.tables_[id] = {.table = dense->Copy(), .last_push = entry.last_push};
+  }
+  return copy;
 }
 
 void Shard::BeforeChange(const Entry& entry, std::span<const uint64_t> keys) {

@@ -7,13 +7,13 @@
 
 namespace paceline {
 
-// The share of recent examples whose step had read all but a quarter of a clock of the updates
+// The share of recent examples whose step had read all but a third of a clock of the updates
 // before its round. Where a step read a tower, that is what counts.
 class FreshnessGauge {
  public:
   // `ledger` has yet to apply the round.
   void OnCommit(const Ledger& ledger, const pb::Manifest& manifest) {
-    constexpr double kOldestFresh = 0.25;
+    constexpr double kOldestFresh = 1.0 / 3;
     constexpr double kClocksRemembered = 20;
     const double kept = 1 - 1 / (kClocksRemembered *
                                  static_cast<double>(std::max<size_t>(ledger.live().size(), 1)));

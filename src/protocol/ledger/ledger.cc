@@ -285,8 +285,8 @@ std::string Ledger::StepError(const pb::Step& step) const {
   }
   if (step.cursor().size() > kMaxCursorBytes) return "its cursor is too long";
   if (step.untouched().size() > state_.shards() / 8 + 1) return "it names unknown shards";
-  if (!std::isfinite(step.read_progress()) || !std::isfinite(step.lr_scale()) ||
-      step.lr_scale() < 0) {
+  if (!std::isfinite(step.read_progress()) || !std::isfinite(step.tower_progress()) ||
+      !std::isfinite(step.lr_scale()) || step.lr_scale() < 0) {
     return "its scale is not a finite, positive number";
   }
   return TuningsError(step);

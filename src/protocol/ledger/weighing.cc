@@ -111,6 +111,7 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
   StepsByLikeness steps;
   double total = 0;
   double aged = 0;
+  double towers_aged = 0;
   double absent = 0;
   for (const pb::Step& step : manifest.steps()) {
     const auto weight = static_cast<double>(WeightOf(step, state.shards()));
@@ -121,7 +122,11 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
     alike.scaled_weight += weight * (step.has_lr_scale() ? step.lr_scale() : 1);
     absent += weight * std::max(step.fleet() - live, 0.0);
     if (step.has_read_progress()) {
-      aged += weight * std::clamp(state.progress() - step.read_progress(), 0.0, state.progress());
+      const auto age_of = [&](double read) {
+        return std::clamp(state.progress() - read, 0.0, state.progress());
+      };
+      aged += weight * age_of(step.read_progress());
+      towers_aged += weight * age_of(std::max(step.read_progress(), step.tower_progress()));
     }
   }
 
@@ -133,6 +138,7 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
   scale.clock_examples = std::max(clock_weight, total / state.settings().window());
   scale.share = total / scale.clock_examples;
   scale.age = lockstep ? 0 : aged / total;
+  if (!lockstep && towers_aged < aged) scale.dense_age = towers_aged / total;
   if (state.rules() != kFirstRules) scale.progress = state.progress() + scale.share;
   return scale;
 }

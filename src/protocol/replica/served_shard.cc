@@ -136,6 +136,11 @@ void ServedShard::Freeze(const Ledger& ledger, std::function<void(Image)> done) 
       [image, done = std::move(done)] { done(std::move(*image)); });
 }
 
+void ServedShard::Inspect(std::function<void(const Shard&)> work, std::function<void()> done) {
+  run_(
+      Lane::kApply, [this, work = std::move(work)] { work(*shard_); }, std::move(done));
+}
+
 void ServedShard::Read(Peer from, Message request) {
   ++reads_;
   run_(

@@ -53,6 +53,8 @@ class ServedShard {
   void Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger);
   void Replace(std::shared_ptr<Shard> shard, const Ledger& ledger);
   void Freeze(const Ledger& ledger, std::function<void(Image)> done);
+  // Shows `work` the tables at the last version that was queued, on a lane.
+  void Inspect(std::function<void(const Shard&)> work, std::function<void()> done);
 
   // Snapshots give way before they exhaust the replica's memory.
   void SetRoom(const pb::Room& room);
