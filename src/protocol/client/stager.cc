@@ -33,7 +33,7 @@ void Stager::Add(Key key, std::vector<Payload> slices, std::optional<pb::TableSp
   Item& item = items_[key];
   item.key = key;
   item.declares = std::move(declares);
-  item.seen_version = std::max(seen_version, job_.ledger.version());
+  item.seen_version = seen_version != 0 ? seen_version : job_.ledger.version();
   item.priority = PriorityAt(job_.ledger, IsSession(key.first) ? 0 : ClockOf(key));
   // A step that comes back from a steward must still rank before its worker's later ones.
   if (const auto next = items_.upper_bound(key);

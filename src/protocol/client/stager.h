@@ -21,7 +21,7 @@ class Stager {
 
   Stager(Host& host, const JobView& job);
 
-  // `seen_version` counts if it is newer than this client's own.
+  // `seen_version` is when the slices were made, if not just now.
   void Add(Key key, std::vector<Payload> slices, std::optional<pb::TableSpec> declares = {},
            Version seen_version = 0);
   void Remove(Key key);

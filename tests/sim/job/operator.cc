@@ -28,12 +28,6 @@ void Operator::Evict(const std::string& worker) {
   Submit(command);
 }
 
-void Operator::Checkpoint() {
-  pb::Command command;
-  command.mutable_checkpoint();
-  Submit(command);
-}
-
 void Operator::Drop(const std::string& table) {
   pb::Command command;
   command.set_drop(table);

@@ -16,7 +16,6 @@ class Operator : public Client {
   void SetRate(double rate);
   void SetWindow(uint32_t window);
   void Evict(const std::string& worker);
-  void Checkpoint();
   void Drop(const std::string& table);
   // Of kWeights.
   void SetExpiry(int64_t expire_after);

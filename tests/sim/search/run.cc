@@ -63,9 +63,10 @@ class Run {
 
   // Things that users do, which are no faults.
   void Act() {
+    FinishRollback();
     Operator& admin = cluster_.admin();
     Worker& worker = random_.Among(cluster_.workers());
-    switch (random_.Below(14)) {
+    switch (random_.Below(16)) {
       case 0:
         return admin.SetRate(1.0 / random_.OneOf({16, 32, 128}));
       case 1:
@@ -73,7 +74,7 @@ class Run {
       case 2:
         return DeclareTables();
       case 3:
-        return random_.OneIn(2) ? admin.Checkpoint() : admin.Evict(worker.worker_name());
+        return random_.OneIn(2) ? cluster_.TakeCheckpoint() : admin.Evict(worker.worker_name());
       case 4:
         return worker.After(0s, [&worker] { worker.Leave(); });
       case 5:
@@ -86,9 +87,30 @@ class Run {
       case 9:
       case 10:
         return admin.Vacate(random_.Among(cluster_.replicas()).name());
+      case 11:
+        return cluster_.checkpoints().empty() ? cluster_.TakeCheckpoint() : RollBack();
+      case 12:
+        if (random_.OneIn(2)) return admin.SetExpiry(random_.OneOf<int64_t>({0, 1, 5}));
+        // Ballast could take the room of a table that the workers need.
+        if (cluster_.plan().room_bytes == 0)
+          admin.Drop(random_.OneOf<std::string>({kMarks, kStripes, "table1"}));
+        return;
       default:
         if (!cluster_.plan().age_aware) admin.SetMode(RandomBound(random_));
     }
+  }
+
+  // Two may overlap, and either may die.
+  void RollBack() {
+    const auto& saved = cluster_.checkpoints();
+    Restorer& restorer = cluster_.StartRestorer(saved[random_.Below(saved.size())]);
+    if (random_.OneIn(3)) restorer.After(random_.Skewed(300ms), [&restorer] { restorer.Kill(); });
+  }
+
+  void FinishRollback() {
+    if (!history().ledger().replacing() || cluster_.RestorerRuns()) return;
+    world_.Count("rollback left half done");
+    RollBack();
   }
 
   // Several at once, which race for the last room. The workers' own tables come first.
@@ -232,7 +254,11 @@ class Run {
     Clock minimum = 0;
     do {
       minimum = ledger.minimum();
-      if (world_.RunUntil(done, kPatience)) return;
+      const auto tended = [&] {
+        FinishRollback();
+        return done();
+      };
+      if (world_.RunUntil(tended, kPatience)) return;
     } while (walking_from(minimum));
     Require(false, "no progress: waited for {}; the operator sees: {}", what,
             cluster_.admin().session().WaitingFor());

@@ -13,7 +13,8 @@ bool Offers::Open() const {
 }
 
 void Offers::Add(Key key, std::vector<Payload> slices, bool is_shared) {
-  steps_[key] = {std::move(slices), is_shared ? 0 : kOffersOfOneStep};
+  steps_[key] = {std::move(slices), is_shared ? 0 : kOffersOfOneStep, job_.ledger.version(),
+                 job_.ledger.reshaped_at()};
   Dispatch();
 }
 
@@ -28,7 +29,7 @@ void Offers::Dispatch() {
       ++next;
     } else if (step.offers == kOffersOfOneStep || !Open()) {
       if (busy_steward != 0) return;
-      stager_.Add(key, std::move(step.slices));
+      stager_.Add(key, std::move(step.slices), {}, step.seen_version);
       next = steps_.erase(next);
     } else {
       const Peer steward = stewards_.Best();
@@ -44,13 +45,14 @@ Message Offers::OfferOf(Key key, uint32_t attempt) const {
   pb::Offer& offer = *message.envelope.mutable_offer();
   offer.set_member(key.first);
   offer.set_clock(key.second);
-  offer.set_seen_version(job_.ledger.version());
   offer.set_attempt(attempt);
   return message;
 }
 
 void Offers::Offer(Key key, Step& step, Peer steward) {
   Message message = OfferOf(key, step.offers++);
+  message.envelope.mutable_offer()->set_seen_version(step.seen_version);
+  message.envelope.mutable_offer()->set_reshaped_at(step.reshaped_at);
   for (const Payload& slice : step.slices) {
     message.envelope.mutable_offer()->add_parts(slice.size());
     message.payload.insert(message.payload.end(), slice.begin(), slice.end());

@@ -43,6 +43,8 @@ class Offers {
   struct Step {
     std::vector<Payload> slices;
     uint32_t offers = 0;
+    Version seen_version = 0;  // When it was pushed, which says what tables it means.
+    Version reshaped_at = 0;
     StewardList::Wait wait;  // Names no steward unless an offer stands.
     std::optional<pb::Summed> summed;
     bool announced = false;  // It has had a `summed` since it was offered.

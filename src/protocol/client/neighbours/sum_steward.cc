@@ -59,7 +59,7 @@ void SumSteward::Accept(Peer from, OfferId id, Message message) {
           message.payload.size()) {
     throw InvalidArgument("an offer does not have a slice for each shard");
   }
-  Step step{from, id, offer.seen_version()};
+  Step step{from, id, offer.seen_version(), offer.reshaped_at()};
   size_t keyed_bytes = 0;
   auto part = message.payload.begin();
   for (int shard = 0; shard < offer.parts_size(); part += offer.parts(shard++)) {
@@ -95,6 +95,10 @@ void SumSteward::OnDisconnect(Peer peer) {
 }
 
 void SumSteward::Close() {
+  // One name may stand for two tables in these, even of different shapes. Each goes alone.
+  if (std::ranges::adjacent_find(open_, std::not_equal_to(), &Step::reshaped_at) != open_.end()) {
+    Tell(std::exchange(open_, {}), {});
+  }
   if (open_.empty()) return gathering_.OnAbandoned();
   const auto batch = std::make_shared<Batch>();
   batch->steps = std::exchange(open_, {});

@@ -30,6 +30,7 @@ class SumSteward {
     Peer from;
     OfferId id;
     Version seen_version = 0;
+    Version reshaped_at = 0;
     std::vector<Payload> slices;  // Until it is in a batch.
   };
   struct Batch {
