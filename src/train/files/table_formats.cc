@@ -84,10 +84,23 @@ bool AreUsualLabels(const std::set<std::string>& values) {
   return std::ranges::all_of(values, [](const auto& each) { return UsualLabel(each).has_value(); });
 }
 
-// A row of data must never pass for the header, so this cell must not be one of the two classes.
-bool NamesTheLabel(const std::string& cell, const std::set<std::string>& below) {
-  return !ParseNumber(cell) && !UsualLabel(cell) && !below.empty() && !below.contains(cell) &&
-         (below.size() > 1 || ParseNumber(*below.begin()) || AreUsualLabels(below));
+// Whether `row` is a header with the label in that column. A row of data must never pass for one.
+bool HeadsTheLabel(Lines lines, char separator, const Row& row, size_t column,
+                   const std::string& label) {
+  const std::string& name = row[column];
+  const bool named = label.empty() ? name == "label" || name == "click" : name == label;
+  if (IsNumberedHeader(row)) return named;
+  const std::optional<size_t> at = PositionOf(label, row.size());
+  if (at ? at != column : !named) return false;
+  const std::set<std::string> below = ValuesBelow(lines, separator, column);
+  if (UsualLabel(name) || below.contains(name)) return false;
+  if (!below.empty() && AreUsualLabels(below)) return !at || !ParseNumber(name);
+  // With just one word below it, the cell may be the other class.
+  if (at)
+    return !ParseNumber(name) && !below.empty() &&
+           (below.size() > 1 || ParseNumber(*below.begin()));
+  // "click" may be a category, in a row that has its label at one end.
+  return !label.empty() || !(UsualLabel(row.front()) || UsualLabel(row.back()));
 }
 
 }  // namespace
@@ -98,21 +111,11 @@ std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& opt
     throw InvalidArgument("--label takes a column's name or number, not a value in it");
   }
   return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
-    const bool numbered = IsNumberedHeader(row);
-    const std::optional<size_t> at = PositionOf(numbered ? "" : label, row.size());
     auto& [separator, columns, has_header] = layout;
     for (size_t i = 0; i < row.size(); ++i) {
-      const std::string& name = row[i];
       // Columns with no name, such as a data frame's index, are ignored.
-      columns.push_back({name, name.empty() ? Kind::kIgnored : Kind::kAny});
-      const bool named = label.empty() ? name == "label" || name == "click" : name == label;
-      if (at ? at != i : !named) continue;
-      const std::set<std::string> below = ValuesBelow(lines, separator, i);
-      // In a row of data, "click" may be a category, and then the label is at one end.
-      const bool is_data = UsualLabel(name) || below.contains(name) ||
-                           (label.empty() && (below.empty() || !AreUsualLabels(below)) &&
-                            (UsualLabel(row.front()) || UsualLabel(row.back())));
-      if (at ? NamesTheLabel(name, below) : numbered || !is_data) columns[i].kind = Kind::kLabel;
+      columns.push_back({row[i], row[i].empty() ? Kind::kIgnored : Kind::kAny});
+      if (HeadsTheLabel(lines, separator, row, i, label)) columns[i].kind = Kind::kLabel;
     }
     while (!columns.empty() && columns.back().name.empty()) columns.pop_back();
     const auto labels = std::ranges::count(columns, Kind::kLabel, &Column::kind);
