@@ -35,6 +35,7 @@ typedef struct paceline_snapshot paceline_snapshot;
 typedef struct paceline_key_list paceline_key_list;
 typedef struct paceline_model paceline_model;
 typedef struct paceline_follower paceline_follower;
+typedef struct paceline_listing paceline_listing;
 typedef struct paceline_step paceline_step;
 typedef struct paceline_read paceline_read;
 typedef struct paceline_ticket paceline_ticket;
@@ -118,7 +119,16 @@ typedef struct {
   const char* fingerprint;
   size_t fingerprint_size;  // 0 for none.
   const uint64_t* shuffle;  // Null for none.
+  uint64_t ahead;
+  const paceline_listing* listing;  // Null unless the pass grows.
 } paceline_pass_options;
+
+typedef struct {
+  const char* name;
+  uint64_t items;
+  const char* fingerprint;  // Null for none.
+  uint64_t first;
+} paceline_part;
 
 typedef struct {
   uint64_t begin, end;
@@ -154,7 +164,7 @@ void paceline_set_interrupt_check(bool (*check)(void));
 // Freeing a worker leaves the job, as destroying a paceline::Worker does.
 void paceline_free(void* handle);
 
-// `name` is null for a new, disposable one. `host_group` is empty for none.
+// `name` is null for a new, disposable one. `host_group` is empty for the default, or "off".
 paceline_result paceline_connect(const char* job, const char* name, const char* host_group,
                                  double timeout, paceline_worker** worker);
 // `*name` lasts as long as the worker.
@@ -264,6 +274,9 @@ paceline_result paceline_loader_add(paceline_loader* loader, const paceline_rows
 paceline_result paceline_loader_finish(paceline_loader* loader, double timeout,
                                        paceline_table** table);
 
+paceline_result paceline_listing_create(const paceline_part* parts, size_t count,
+                                        paceline_listing** listing);
+
 paceline_result paceline_step_info(const paceline_step* step, int64_t* clock, int64_t* bound);
 paceline_result paceline_step_lr(const paceline_step* step, const paceline_table* table,
                                  double* lr);
@@ -275,6 +288,10 @@ paceline_result paceline_step_items(paceline_step* step, const paceline_range** 
                                     size_t* count);
 paceline_result paceline_step_take(paceline_step* step, uint64_t items,
                                    const paceline_range** ranges, size_t* count);
+paceline_result paceline_step_upcoming(paceline_step* step, uint64_t items,
+                                       const paceline_range** ranges, size_t* count);
+// The part's texts last until the step's next call.
+paceline_result paceline_step_part_at(paceline_step* step, uint64_t item, paceline_part* part);
 paceline_result paceline_step_extend(paceline_step* step, uint64_t items, double timeout);
 paceline_result paceline_step_mark_retry(paceline_step* step);
 paceline_result paceline_step_end_loop(paceline_step* step);

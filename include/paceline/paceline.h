@@ -107,6 +107,27 @@ struct PushOptions {
   std::vector<Tuning> tunings = {};
 };
 
+// Part of a growing pass, such as a file. The pass takes in each name once, and refuses it later
+// with other items or another fingerprint.
+struct Part {
+  std::string name;
+  uint64_t items = 0;
+  std::string fingerprint = {};
+  uint64_t first = 0;  // Only from the job: the number of its first item.
+};
+
+// All the parts that a worker sees. The new ones are appended to the pass, in this order.
+class PACELINE_API Listing {
+ public:
+  explicit Listing(const std::vector<Part>& parts);
+
+  struct State;
+  const State& state() const { return *state_; }
+
+ private:
+  std::shared_ptr<const State> state_;
+};
+
 // The items [begin, end) of a pass.
 struct Range {
   uint64_t begin = 0;
@@ -128,6 +149,11 @@ class PACELINE_API Step {
   // but a step that never calls take() uses all of them.
   std::vector<Range> items() const;
   std::vector<Range> take(uint64_t count);
+  // Up to `count` of the items that this worker holds after those taken, to load them ahead. Later
+  // steps offer them in this order, unless the worker lags or dies.
+  std::vector<Range> upcoming(uint64_t count) const;
+  // In a growing pass, the part that holds an offered or upcoming item.
+  Part part_at(uint64_t item) const;
   // Puts up to `count` more of the pass's items on offer, for a step that accumulates batches.
   void extend(uint64_t count, Timeout timeout = {});
   // Says that this step redoes a dropped one, so that the fleet waits for it however slow it is.
@@ -162,6 +188,10 @@ struct Pass {
   // Identifies the data. The job remembers a finished pass, and refuses its name with other data.
   std::string fingerprint = {};
   std::optional<uint64_t> shuffle = {};  // A seed for the order of the items.
+  uint64_t ahead = 0;                    // Items to hold beyond each step's, for Step::upcoming.
+  // Makes it a growing pass, with no `items` or `shuffle`. A listing with new parts reopens it.
+  // After a rollback, next() gives none once, so that the caller can list the parts again.
+  std::optional<Listing> listing = {};
 };
 
 // Sends a new sparse table's starting rows in pieces. Nobody can use the table until all are in.
@@ -297,8 +327,8 @@ class PACELINE_API Observer {
 };
 
 struct WorkerOptions {
-  // One user's workers on one machine that give the same name here read dense tables once for all,
-  // and sum their pushes before the network. Every promise still holds.
+  // One user's workers on one machine share large reads, and sum large pushes before the network.
+  // "off" turns that off. Any other name makes a separate group, which shares small ones too.
   std::string host_group;
   // No later process will use the name, so the job forgets it, and its cursor, once it has gone.
   bool disposable_name = false;

@@ -24,6 +24,7 @@ from paceline._errors import (
     Stopped,
     Unavailable,
 )
+from paceline._files.options import FilePass
 from paceline._loops import Loop, Steps
 from paceline._native import VERSION as __version__
 from paceline._observer import Observer, Snapshot, observe
@@ -58,6 +59,7 @@ __all__ = [
     "AdamW",
     "Constant",
     "Error",
+    "FilePass",
     "Follower",
     "Initializer",
     "InvalidArgument",

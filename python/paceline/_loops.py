@@ -9,9 +9,6 @@ from functools import partial
 from itertools import islice
 from typing import Any, Generic, TypeVar
 
-import numpy as np
-from numpy.typing import NDArray
-
 from paceline._errors import InvalidArgument, RolledBack, StepDropped, Stopped
 from paceline._rewind import Rewinder
 from paceline._step import Step, Ticket
@@ -83,39 +80,6 @@ class Loop(Iterator[tuple[Step, Batch]], Generic[Batch]):
 
     @abstractmethod
     def _another_batch(self, step: Step) -> Batch: ...
-
-
-class PassLoop(Loop[Any]):
-    """Steps with their items. The ledger knows which are saved, so nothing is tracked here."""
-
-    shared = True
-
-    def __init__(
-        self, steps: Steps, batch: int, micro_batches: int | None, timeout: float | None
-    ) -> None:
-        super().__init__(steps, micro_batches, timeout)
-        self._batch = batch
-
-    def __next__(self) -> tuple[Step, Any]:
-        while True:
-            step = next(self._steps)
-            first = step._take(self._batch)
-            if first.size:
-                return step, first if self._micro_batches is None else self._trim(step, first)
-
-    def _another_batch(self, step: Step) -> NDArray[np.int64]:
-        step._extend(self._batch, self._timeout)
-        items = step._take(self._batch)
-        if not items.size:
-            raise StopIteration
-        return items
-
-    def _trim(self, step: Step, items: NDArray[np.int64]) -> Iterator[NDArray[np.int64]]:
-        while items.size:
-            yield items
-            if step.out_of_time():
-                return
-            items = step._take(self._batch)
 
 
 @dataclass

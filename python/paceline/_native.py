@@ -97,6 +97,17 @@ class PassOptions(ctypes.Structure):
         ("fingerprint", c_char_p),
         ("fingerprint_size", c_size_t),
         ("shuffle", ctypes.POINTER(c_uint64)),
+        ("ahead", c_uint64),
+        ("listing", c_void_p),
+    )
+
+
+class Part(ctypes.Structure):
+    _fields_ = (
+        ("name", c_char_p),
+        ("items", c_uint64),
+        ("fingerprint", c_char_p),
+        ("first", c_uint64),
     )
 
 
@@ -186,6 +197,9 @@ _PARAMETERS = {
     "step_read": (_P, _P, c_size_t, c_bool, c_double, _P),
     "step_out_of_time": (_P, _P),
     "step_take": (_P, c_uint64, _P, _P),
+    "step_upcoming": (_P, c_uint64, _P, _P),
+    "step_part_at": (_P, c_uint64, _P),
+    "listing_create": (_P, c_size_t, _P),
     "step_extend": (_P, c_uint64, c_double),
     "step_mark_retry": (_P,),
     "step_end_loop": (_P,),

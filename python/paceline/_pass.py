@@ -3,6 +3,7 @@
 import ctypes
 import hashlib
 import os
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -26,6 +27,7 @@ class Pass:
 
     The job remembers a finished pass. `fingerprint` identifies the data, so that using the name
     again for other data is an error. With a seed as `shuffle`, the items come in that seed's order.
+    A pass can be the `batch_sampler` of a DataLoader that is given to steps().
     """
 
     name: str
@@ -35,9 +37,24 @@ class Pass:
     fingerprint: str | bytes | None = field(default=None, kw_only=True)
     shuffle: int | None = field(default=None, kw_only=True)
 
+    def __iter__(self) -> Iterator[list[int]]:
+        raise InvalidArgument(
+            "only steps() can hand out a pass: loop over steps(the_pass), or over "
+            "steps(DataLoader(dataset, batch_sampler=the_pass))"
+        )
 
-def describe_pass(shared: Pass, micro_batches: int) -> NativePass:
-    options = _native.PassOptions()
+
+def check_seed(shuffle: int | None) -> None:
+    if isinstance(shuffle, bool):
+        raise InvalidArgument(f"shuffle takes a seed or None, not {shuffle}")
+    if shuffle is not None:
+        _convert.count("shuffle", shuffle)
+
+
+def describe_pass(shared: Pass, per_step: int, ahead: int) -> NativePass:
+    """A step takes `per_step` batches, and the worker holds `ahead` more."""
+    batch = _convert.count("batch", shared.batch, bits=32)
+    options = _native.PassOptions(ahead=ahead * batch)
     if (mark := shared.fingerprint) is not None:
         if not isinstance(mark, str | bytes) or not mark:
             raise InvalidArgument(
@@ -46,14 +63,13 @@ def describe_pass(shared: Pass, micro_batches: int) -> NativePass:
             )
         encoded = mark.encode() if isinstance(mark, str) else mark
         options.fingerprint, options.fingerprint_size = encoded, len(encoded)
-    if isinstance(shared.shuffle, bool):
-        raise InvalidArgument(f"shuffle takes a seed or None, not {shared.shuffle}")
+    check_seed(shared.shuffle)
     if shared.shuffle is not None:
-        options.shuffle = ctypes.pointer(ctypes.c_uint64(_convert.count("shuffle", shared.shuffle)))
+        options.shuffle = ctypes.pointer(ctypes.c_uint64(shared.shuffle))
     shape = _native.Pass(
         _convert.text("a pass's name", shared.name),
         _convert.count("items", shared.items, bits=63),
-        _convert.count("batch", shared.batch, bits=32) * micro_batches,
+        batch * per_step,
         _convert.count("chunk", shared.chunk),
     )
     return shape, options

@@ -148,16 +148,24 @@ class Step:
             _native.call("step_end_loop", self._handle.pointer)
 
     def _take(self, limit: int) -> NDArray[np.int64]:
+        return self._ranges("step_take", limit)
+
+    def _upcoming(self, limit: int) -> NDArray[np.int64]:
+        return self._ranges("step_upcoming", limit)
+
+    def _ranges(self, function: str, limit: int) -> NDArray[np.int64]:
+        """A row of (begin, end) for each range of items."""
         ranges, count = ctypes.c_void_p(), ctypes.c_size_t()
         _native.call(
-            "step_take", self._handle.pointer, limit, ctypes.byref(ranges), ctypes.byref(count)
+            function, self._handle.pointer, limit, ctypes.byref(ranges), ctypes.byref(count)
         )
-        # A shuffled pass has a range for each item, so there is no loop over them.
         bounds = np.frombuffer(ctypes.string_at(ranges, count.value * _RANGE_BYTES), np.int64)
-        begins, ends = bounds[::2], bounds[1::2]
-        sizes = ends - begins
-        items: NDArray[np.int64] = np.repeat(ends - sizes.cumsum(), sizes)
-        return items + np.arange(items.size, dtype=np.int64)
+        return bounds.reshape(-1, 2)
+
+    def _part_at(self, item: int) -> _native.Part:
+        part = _native.Part()
+        _native.call("step_part_at", self._handle.pointer, item, ctypes.byref(part))
+        return part
 
     def __repr__(self) -> str:
         return f"<Step at clock {self.clock}, {self.mode}>"

@@ -7,6 +7,7 @@ import math
 import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from typing import Any, TypeVar, overload
 
 import numpy as np
@@ -16,10 +17,14 @@ from paceline import _convert, _loans, _native
 from paceline._declare import Reduce as Reduce
 from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables, load
 from paceline._errors import InvalidArgument
-from paceline._loops import BatchLoop, Loop, PassLoop, Steps
+from paceline._files.feed import FileFeed
+from paceline._files.options import FilePass
+from paceline._loader_feed import LoaderFeed, sampler_role
+from paceline._loops import BatchLoop, Loop, Steps
 from paceline._memory import floats_at
 from paceline._options import Initializer, Optimizer
-from paceline._pass import Pass, describe_pass
+from paceline._pass import Pass
+from paceline._pass_loop import Feed, ItemFeed, PassLoop
 from paceline._rewind import Rewinder, position_of
 from paceline._step import Step
 from paceline._table import Arrays, Catalog, Queries, Request, Table, Updates
@@ -148,6 +153,7 @@ class Worker:
         self,
         batches: Pass,
         *,
+        prefetch: Callable[[NDArray[np.int64]], Queries] | None = None,
         catch_up: bool = True,
         trim: bool = True,
         timeout: float | None = None,
@@ -167,9 +173,9 @@ class Worker:
     @overload
     def steps(
         self,
-        batches: Iterable[Any] | Pass,
+        batches: Iterable[Any] | FilePass,
         *,
-        micro_batches: int | None,
+        micro_batches: int | None = None,
         prefetch: Callable[[Any], Queries] | None = None,
         catch_up: bool = True,
         trim: bool = True,
@@ -178,7 +184,7 @@ class Worker:
 
     def steps(
         self,
-        batches: Iterable[Any] | Pass | None = None,
+        batches: Iterable[Any] | FilePass | None = None,
         *,
         micro_batches: int | None = None,
         prefetch: Callable[[Any], Queries] | None = None,
@@ -189,7 +195,8 @@ class Worker:
         """The training loop, in which a laggard skips to the fleet's clock if `catch_up`.
 
         With `batches` it yields (step, batch), hands out again any batch whose step was dropped,
-        and ends once all are saved. A Pass gives arrays of item numbers as its batches.
+        and ends once all are saved. A Pass gives arrays of item numbers as its batches, and a
+        FilePass examples. A DataLoader whose batch_sampler is a Pass gives what it loads.
 
         With `micro_batches`, each step comes with an iterator over up to that many batches, which
         stops early when the step is out of time. The rest are left for the next step.
@@ -201,26 +208,34 @@ class Worker:
             batches is None or not _convert.count("micro_batches", micro_batches, 32)
         ):
             raise InvalidArgument("micro_batches must be 1 or more, and needs batches")
-        if prefetch is not None and (batches is None or isinstance(batches, Pass)):
-            raise InvalidArgument("prefetch needs an iterable of batches to look ahead in")
+        if prefetch is not None and batches is None:
+            raise InvalidArgument("prefetch needs batches to look ahead in")
         options = bool(catch_up), bool(trim), _convert.seconds(timeout)
 
-        def steps_from(function: str, *source: object) -> Steps:
-            def begin() -> Step | None:
-                handle = _native.Handle(function, self._handle.pointer, *source, *options)
-                return Step(self._catalog, handle) if handle else None
+        def begin(function: str, *source: object) -> Step | None:
+            handle = _native.Handle(function, self._handle.pointer, *source, *options)
+            return Step(self._catalog, handle) if handle else None
 
-            return Steps(begin)
+        def begin_in_pass(shape: _native.Pass, more: _native.PassOptions) -> Step | None:
+            return begin("worker_next_in_pass", ctypes.byref(shape), ctypes.byref(more))
 
         if batches is None:
-            return steps_from("worker_next", None)
-        if isinstance(batches, Pass):
-            shared = map(ctypes.byref, describe_pass(batches, micro_batches or 1))
-            steps = steps_from("worker_next_in_pass", *shared)
-            return PassLoop(steps, batches.batch, micro_batches, timeout)
+            return Steps(partial(begin, "worker_next", None))
         fetch = None if prefetch is None else lambda batch: self.prefetch(prefetch(batch))
-        steps, rewinder = steps_from("worker_next_redoable"), Rewinder(self._handle, batches)
-        return BatchLoop(steps, batches, rewinder, micro_batches, fetch, timeout)
+        per_step = micro_batches or 1
+        ahead = 0 if prefetch is None else per_step
+        feed: Feed
+        if isinstance(batches, FilePass):
+            feed = FileFeed(batches, self, per_step, timeout)
+        elif isinstance(batches, Pass):
+            feed = ItemFeed(batches, per_step, ahead)
+        elif role := sampler_role(batches):
+            feed = LoaderFeed(batches, role, per_step, ahead)
+        else:
+            steps = Steps(partial(begin, "worker_next_redoable"))
+            rewinder = Rewinder(self._handle, batches)
+            return BatchLoop(steps, batches, rewinder, micro_batches, fetch, timeout)
+        return PassLoop(feed, begin_in_pass, micro_batches, fetch, timeout)
 
     @contextlib.contextmanager
     def paused(self, timeout: float | None = None) -> Iterator[None]:
@@ -324,8 +339,9 @@ def connect(
 
     `job` is a local cluster's folder or a job file, by default $PACELINE_JOB. The default name is a
     new one each time, so give a name if a restarted worker must find its cursor.
-    Workers on one machine that give the same `host_group` read dense tables once for all, and sum
-    their pushes before the network.
+    Workers on one machine share large reads, and sum large pushes before the network. A
+    `host_group` of "off" turns that off. Any other makes a separate group that shares small ones
+    too.
     """
     return Worker(_convert.job_path(job), name, host_group, timeout)
 

@@ -25,6 +25,8 @@ pb::Command::JoinPass Describe(const Pass& pass) {
   join.set_chunk(pass.chunk);
   join.set_fingerprint(pass.fingerprint);
   if (pass.shuffle) join.set_shuffle(*pass.shuffle);
+  if (pass.listing) join.set_listing_hash(pass.listing->state().hash);
+  join.set_want(pass.ahead);
   return join;
 }
 
@@ -61,7 +63,8 @@ bool TryToBegin(Worker::State& worker, Session& session, const Pass* pass, Step:
   if (pass == nullptr) {
     membership.LeavePass();
   } else {
-    membership.JoinPass(Describe(*pass), pass->batch);
+    membership.JoinPass(Describe(*pass), pass->batch,
+                        pass->listing ? pass->listing->state().parts : nullptr);
     const PassShare& share = membership.pass();
     if (!share.error().empty()) throw InvalidArgument(share.error());
     if (share.Done()) {
@@ -113,6 +116,9 @@ Step Worker::next(const StepOptions& options) {
 std::optional<Step> Worker::next(const Pass& pass, const StepOptions& options) {
   CheckName("a pass", pass.name);
   if (pass.batch == 0) throw InvalidArgument("a pass needs a batch of 1 item or more");
+  if (pass.listing && (pass.items > 0 || pass.shuffle)) {
+    throw InvalidArgument("a pass with a listing takes neither items nor shuffle");
+  }
   if (pass.fingerprint.size() > kMaxNameBytes) {
     throw InvalidArgument(fmt::format("a fingerprint has {} bytes at most, not {}: give a hash",
                                       kMaxNameBytes, pass.fingerprint.size()));

@@ -19,18 +19,6 @@ namespace {
 
 constexpr uint64_t kMaxStepExamples = uint64_t{1} << 40;
 
-std::vector<Range> ItemsOf(const Step::State& step, uint64_t skip, uint64_t count) {
-  std::vector<Range> items;
-  for (const pb::Range& range : PeekItems(step.offer, skip, count)) {
-    if (!step.shuffle) items.push_back({range.begin(), range.end()});
-    for (uint64_t position = range.begin(); step.shuffle && position < range.end(); ++position) {
-      const uint64_t item = step.shuffle->ItemAt(position);
-      items.push_back({item, item + 1});
-    }
-  }
-  return items;
-}
-
 void CheckOptions(const PushOptions& options) {
   if (options.cursor && options.cursor->size() > kMaxCursorBytes) {
     throw InvalidArgument(fmt::format("a cursor of {} bytes is over the limit of {}",
@@ -124,30 +112,6 @@ Read Step::read(const std::vector<Query>& queries, const ReadOptions& options) {
 bool Step::out_of_time() {
   return state_->With(
       [&](Membership& membership) { return state_->options.trim && membership.OutOfTime(); });
-}
-
-std::vector<Range> Step::items() const { return ItemsOf(*state_, 0, CountItems(state_->offer)); }
-
-std::vector<Range> Step::take(uint64_t count) {
-  state_->With([](Membership&) {});
-  const uint64_t skip = state_->taken.value_or(0);
-  count = std::min(count, CountItems(state_->offer) - skip);
-  state_->taken = skip + count;
-  return ItemsOf(*state_, skip, count);
-}
-
-void Step::extend(uint64_t count, Timeout timeout) {
-  State& step = *state_;
-  Worker::State& worker = *step.worker;
-  if (!step.in_pass) throw InvalidArgument("only a step of a pass has items to extend");
-  step.With([](Membership&) {});
-  const absl::Cleanup stop_waiting = [&] { worker.StopWaiting(); };
-  worker.driver.Await("for more items of the pass", DeadlineAfter(timeout), [&](Session& session) {
-    Membership& membership = worker.Usable(session);
-    if (!membership.TryExtendOffer(count)) return false;
-    step.CopyOffer(membership);
-    return true;
-  });
 }
 
 void Step::mark_retry() {

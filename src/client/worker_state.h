@@ -73,6 +73,11 @@ struct Ticket::State {
   std::shared_ptr<Pushed> pushed;
 };
 
+struct Listing::State {
+  std::shared_ptr<const pb::Listing> parts;
+  uint64_t hash = 0;  // Never 0.
+};
+
 struct Step::State {
   ~State();
 

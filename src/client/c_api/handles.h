@@ -59,9 +59,13 @@ struct paceline_snapshot : paceline::c_api::HandleTo<paceline::Snapshot> {
 struct paceline_key_list : paceline::c_api::HandleTo<std::vector<uint64_t>> {
   using HandleTo::HandleTo;
 };
+struct paceline_listing : paceline::c_api::HandleTo<paceline::Listing> {
+  using HandleTo::HandleTo;
+};
 struct paceline_step : paceline::c_api::HandleTo<paceline::Step> {
   using HandleTo::HandleTo;
   std::vector<paceline_range> ranges;
+  paceline::Part part;
 };
 struct paceline_read : paceline::c_api::HandleTo<paceline::Read> {
   using HandleTo::HandleTo;

@@ -69,6 +69,18 @@ paceline_result paceline_step_take(paceline_step* step, uint64_t items,
   return Guard([&] { Lend(step->object.take(items), *step, ranges, count); });
 }
 
+paceline_result paceline_step_upcoming(paceline_step* step, uint64_t items,
+                                       const paceline_range** ranges, size_t* count) {
+  return Guard([&] { Lend(step->object.upcoming(items), *step, ranges, count); });
+}
+
+paceline_result paceline_step_part_at(paceline_step* step, uint64_t item, paceline_part* part) {
+  return Guard([&] {
+    const pl::Part& found = step->part = step->object.part_at(item);
+    *part = {found.name.c_str(), found.items, found.fingerprint.c_str(), found.first};
+  });
+}
+
 paceline_result paceline_step_extend(paceline_step* step, uint64_t items, double timeout) {
   return Guard([&] { step->object.extend(items, Seconds(timeout)); });
 }

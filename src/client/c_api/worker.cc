@@ -58,9 +58,22 @@ paceline_result paceline_worker_next_in_pass(paceline_worker* worker, const pace
       whole.fingerprint.assign(options->fingerprint, options->fingerprint_size);
     }
     if (options->shuffle != nullptr) whole.shuffle = *options->shuffle;
+    whole.ahead = options->ahead;
+    if (options->listing != nullptr) whole.listing = options->listing->object;
     const std::optional<pl::Step> next =
         worker->object.next(whole, {catch_up, trim, Seconds(timeout)});
     *step = next ? new paceline_step(*next) : nullptr;
+  });
+}
+
+paceline_result paceline_listing_create(const paceline_part* parts, size_t count,
+                                        paceline_listing** listing) {
+  return Guard([&] {
+    std::vector<pl::Part> all;
+    for (const paceline_part& part : std::span(parts, count)) {
+      all.push_back({part.name, part.items, part.fingerprint == nullptr ? "" : part.fingerprint});
+    }
+    *listing = new paceline_listing(pl::Listing(all));
   });
 }
 

@@ -5,6 +5,18 @@
 #include "protocol/ledger/pass_queue.h"
 
 namespace paceline {
+namespace {
+
+// More than this is worth sharing out again at the end of a pass.
+constexpr uint64_t kMostBatchesLeftOver = 8;
+
+uint64_t ItemsIn(const std::vector<pb::Range>& ranges) {
+  uint64_t items = 0;
+  for (const pb::Range& range : ranges) items += range.end() - range.begin();
+  return items;
+}
+
+}  // namespace
 
 bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch,
                        std::shared_ptr<const pb::Listing> listing) {
@@ -16,7 +28,9 @@ bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch,
   if (join_.chunk() == 0) join_.set_chunk(batch);
   join_.set_member(0);
   batch_ = batch;
+  ahead_ = join_.want();
   listing_ = std::move(listing);
+  listed_after_ = job_.ledger.rolled_back_at();
   return true;
 }
 
@@ -28,6 +42,7 @@ void PassShare::Leave() {
   finished_at_ = new_parts_ = 0;
   finished_earlier_.reset();
   offer_.clear();
+  held_.clear();
 }
 
 bool PassShare::Pursue(bool may_ask) {
@@ -48,7 +63,7 @@ bool PassShare::Pursue(bool may_ask) {
       admitted_ = error_.empty();
     }
   }
-  if (!chosen() || asked || !may_ask) return false;
+  if (!chosen() || asked || !may_ask || ListingIsOutdated()) return false;
   join_.set_member(member_);
   join_.set_want(batch_);
   pb::Command command;
@@ -63,8 +78,13 @@ bool PassShare::Joined() const {
          job_.ledger.worker().pass() == join_.name();
 }
 
+// It may name the very data that the rollback was to undo.
+bool PassShare::ListingIsOutdated() const {
+  return chosen() && listing_ != nullptr && job_.ledger.rolled_back_at() != listed_after_;
+}
+
 bool PassShare::Done() const {
-  return finished_at_ > job_.ledger.rolled_back_at() ||
+  return ListingIsOutdated() || finished_at_ > job_.ledger.rolled_back_at() ||
          (Joined() && job_.ledger.pass_unsaved() == 0);
 }
 
@@ -77,14 +97,22 @@ bool PassShare::OutOfItems() const {
 
 bool PassShare::PrepareOffer(const Unsaved& unsaved) {
   offer_.clear();
+  held_.clear();
   if (!chosen()) return true;
   if (!Joined() || unsaved.releases || AwaitsExtension()) return false;
   const Ranges& share = job_.ledger.worker().share();
   const uint64_t free = CountItems(share) - unsaved.items_used;
   const bool more_to_come = job_.ledger.pass_unclaimed() > 0;
   if (unsaved.steps > 0 && free < (more_to_come ? batch_ : 1)) return false;
-  offer_ = PeekItems(share, unsaved.items_used, batch_);
+  Offer(batch_, unsaved);
   return true;
+}
+
+void PassShare::Offer(uint64_t items, const Unsaved& unsaved) {
+  const Ranges& share = job_.ledger.worker().share();
+  offer_ = PeekItems(share, unsaved.items_used, items);
+  held_ = PeekItems(share, unsaved.items_used, UINT64_MAX);
+  parts_ = job_.ledger.parts();
 }
 
 bool PassShare::AwaitsExtension() {
@@ -107,15 +135,11 @@ bool PassShare::TryExtendOffer(uint64_t items, const Unsaved& unsaved, bool may_
     extension_ = commands_.Submit(std::move(command), {});
     return false;
   }
-  offer_ = PeekItems(share, unsaved.items_used, offered);
+  Offer(offered, unsaved);
   return true;
 }
 
-uint64_t PassShare::OfferedItems() const {
-  uint64_t items = 0;
-  for (const pb::Range& range : offer_) items += range.end() - range.begin();
-  return items;
-}
+uint64_t PassShare::OfferedItems() const { return ItemsIn(offer_); }
 
 std::optional<pb::WorkerBeat::StepKind> PassShare::StepKind() const {
   if (!chosen()) return std::nullopt;
@@ -134,9 +158,15 @@ void PassShare::FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_ste
   if (!Joined()) return;
   pb::PassUse& use = *step.mutable_pass();
   use.set_used(items_used);
+  const uint64_t unclaimed = job_.ledger.pass_unclaimed();
+  const uint64_t workers = std::max<uint64_t>(job_.ledger.live_workers(), 1);
   // The share must last until this step's commit is seen.
-  use.set_want(std::max(batch_, items_used) * (step.bound() == kLockstep ? 1 : unsaved_steps + 2));
-  use.set_release(lagging && items_used > 0 && job_.ledger.pass_unclaimed() == 0);
+  use.set_want(std::max(batch_, items_used) * (step.bound() == kLockstep ? 1 : unsaved_steps + 2) +
+               std::min(ahead_, unclaimed / (2 * workers)));
+  // It may have claimed ahead before the others came.
+  const bool hoards =
+      ahead_ > 0 && workers > 1 && ItemsIn(held_) > kMostBatchesLeftOver * batch_ + items_used;
+  use.set_release((lagging || hoards) && items_used > 0 && unclaimed == 0);
 }
 
 }  // namespace paceline

@@ -1,0 +1,1 @@
+"""A pass over Parquet and text files."""

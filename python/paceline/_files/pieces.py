@@ -1,0 +1,104 @@
+"""Turns a file's items into examples, and decodes pieces ahead of their use."""
+
+import bisect
+import hashlib
+import itertools
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any
+from weakref import WeakKeyDictionary
+
+import numpy as np
+from numpy.typing import NDArray
+
+from paceline._files.formats import DataFile
+from paceline._files.listing import check_unchanged
+
+
+@dataclass(frozen=True)
+class Stretch:
+    """The items [begin, end) of one piece."""
+
+    name: bytes
+    file: DataFile
+    piece: int
+    begin: int
+    end: int
+
+    @property
+    def key(self) -> tuple[bytes, int]:
+        return self.name, self.piece
+
+    def examples_before(self, item: int, examples: int) -> int:
+        """Of the piece's `examples`, how many lie before `item`."""
+        return -(-item * examples // self.file.sizes[self.piece])
+
+    def item_of(self, example: int, examples: int) -> int:
+        return example * self.file.sizes[self.piece] // examples
+
+
+class Pieces:
+    def __init__(self, seed: int | None) -> None:
+        self._seed = seed
+        self._layouts = WeakKeyDictionary[DataFile, tuple[list[int], list[int]]]()
+        self._decoded: dict[tuple[bytes, int], Future[Any]] = {}
+        self._thread: ThreadPoolExecutor | None = None
+
+    def stretches(self, name: bytes, file: DataFile, begin: int, end: int) -> Iterator[Stretch]:
+        """Cuts the file's items [begin, end) where its pieces end."""
+        order, starts = self._layout(name, file)
+        while begin < end:
+            place = bisect.bisect_right(starts, begin) - 1
+            stop = min(end, starts[place + 1])
+            yield Stretch(name, file, order[place], begin - starts[place], stop - starts[place])
+            begin = stop
+
+    def examples(self, stretch: Stretch) -> Any:
+        """All those of its piece."""
+        try:
+            return self._start(stretch).result()
+        except Exception:
+            del self._decoded[stretch.key]
+            raise
+
+    def keep_only(self, stretches: Iterable[Stretch]) -> None:
+        """Starts decoding these pieces, and forgets the others."""
+        kept = {stretch.key: self._start(stretch) for stretch in stretches}
+        for key in self._decoded.keys() - kept.keys():
+            self._decoded.pop(key).cancel()
+
+    def close(self) -> None:
+        self.keep_only(())
+        if self._thread is not None:
+            self._thread.shutdown()
+        self._thread = None
+
+    def _start(self, stretch: Stretch) -> Future[Any]:
+        if stretch.key not in self._decoded:
+            self._thread = self._thread or ThreadPoolExecutor(1, "paceline-files")
+            self._decoded[stretch.key] = self._thread.submit(self._decode, stretch)
+        return self._decoded[stretch.key]
+
+    def _decode(self, stretch: Stretch) -> Any:
+        try:
+            examples = stretch.file.read(stretch.piece)
+        finally:
+            check_unchanged(stretch.file)
+        if self._seed is None or len(examples) == 0:
+            return examples
+        return stretch.file.pick(examples, self._permutation(len(examples), *stretch.key))
+
+    def _layout(self, name: bytes, file: DataFile) -> tuple[list[int], list[int]]:
+        """The pieces in the order of their items, and where each starts."""
+        if file not in self._layouts:
+            order = list(range(len(file.sizes)))
+            if self._seed is not None and file.reads_in_any_order:
+                order = self._permutation(len(order), name, -1).tolist()
+            self._layouts[file] = order, [0, *itertools.accumulate(file.sizes[i] for i in order)]
+        return self._layouts[file]
+
+    def _permutation(self, count: int, name: bytes, piece: int) -> NDArray[np.int64]:
+        # Of NumPy's generators, only RandomState gives the same numbers in every release.
+        digest = hashlib.sha256(b"%d %d %s" % (self._seed or 0, piece, name)).digest()
+        return np.random.RandomState(np.frombuffer(digest, "<u4")).permutation(count)

@@ -1,0 +1,79 @@
+"""A pass as the sampler of a PyTorch DataLoader, whose workers load batches ahead of the steps."""
+
+import copy
+from collections import deque
+from collections.abc import Iterator
+from typing import Any
+
+from paceline._pass import Pass
+from paceline._pass_loop import ItemFeed, Items
+from paceline._step import Step
+
+
+def sampler_role(loader: object) -> str | None:
+    """The attribute in which a DataLoader has a Pass, if it has."""
+    role = "sampler" if getattr(loader, "batch_sampler", None) is None else "batch_sampler"
+    return role if isinstance(getattr(loader, role, None), Pass) else None
+
+
+class _Sampler(Iterator[list[int]]):
+    """A DataLoader asks for batches long before it needs them, and stops for good if it gets none.
+
+    So when the next batch is not known yet, it gets item 0 alone, and that result is thrown away.
+    """
+
+    def __init__(self) -> None:
+        self.waiting: deque[Items] = deque()
+        self.given: deque[bytes] = deque()
+
+    def __next__(self) -> list[int]:
+        if not self.waiting:
+            self.given.append(b"")
+            return [0]
+        items = self.waiting.popleft()
+        self.given.append(items.tobytes())
+        indices: list[int] = items.tolist()
+        return indices
+
+
+class LoaderFeed(ItemFeed):
+    def __init__(self, loader: Any, role: str, per_step: int, ahead: int) -> None:
+        self._depth = max(ahead, loader.num_workers * (loader.prefetch_factor or 0))
+        super().__init__(getattr(loader, role), per_step, self._depth)
+        self._sampler, self._loader = _Sampler(), copy.copy(loader)
+        vars(self._loader).update({role: self._sampler}, in_order=True, persistent_workers=False)
+        self._results: Iterator[Any] | None = None
+        self._loaded: dict[bytes, Any] = {}
+
+    def take(self, step: Step) -> Any | None:
+        if (items := super().take(step)) is None:
+            return None
+        return self._load([items, *super().upcoming(step, self._depth)], 1)[0]
+
+    def upcoming(self, step: Step, count: int) -> list[Any]:
+        return self._load(super().upcoming(step, max(count, self._depth)), count)
+
+    def close(self) -> None:
+        self._results = None
+        self._sampler.given.clear()
+
+    def _load(self, batches: list[Items], count: int) -> list[Any]:
+        """The first `count` batches. The others are started, and all else is forgotten."""
+        wanted = {items.tobytes(): items for items in batches}
+        sampler = self._sampler
+        loaded = self._loaded = {key: data for key, data in self._loaded.items() if key in wanted}
+        sampler.waiting = deque(
+            items for key, items in wanted.items() if key not in loaded and key not in sampler.given
+        )
+        needed = list(wanted)[:count]
+        try:
+            while any(key not in loaded for key in needed):
+                if self._results is None:
+                    self._results = iter(self._loader)
+                data = next(self._results)
+                if (key := sampler.given.popleft()) in wanted:
+                    loaded[key] = data
+        except BaseException:
+            self.close()
+            raise
+        return [loaded[key] for key in needed]

@@ -1,0 +1,137 @@
+"""The loop over a pass. The ledger knows which items are saved, so nothing is tracked here."""
+
+import weakref
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from paceline import _native
+from paceline._loops import Loop, Steps
+from paceline._pass import Pass, describe_pass
+from paceline._step import Step
+
+Items = NDArray[np.int64]
+# Begins a step of the described pass, or gives None once that is done.
+Begin = Callable[[_native.Pass, _native.PassOptions], Step | None]
+
+
+class Feed(ABC):
+    """Joins a pass, and turns its items into batches."""
+
+    @abstractmethod
+    def next_step(self, begin: Begin) -> Step | None: ...
+
+    @abstractmethod
+    def take(self, step: Step) -> Any | None:
+        """The step's next batch, or None if it offers no more."""
+
+    @abstractmethod
+    def extend(self, step: Step, timeout: float | None) -> None:
+        """Has the step offer one more batch."""
+
+    @abstractmethod
+    def upcoming(self, step: Step, count: int) -> list[Any]:
+        """The batches that will be taken next, unless the worker loses its share."""
+
+    def close(self) -> None:
+        """Ends any threads and processes."""
+        return
+
+
+class ItemFeed(Feed):
+    """Its batches are arrays of item numbers. The worker holds `ahead` more than a step takes."""
+
+    def __init__(self, shared: Pass, per_step: int, ahead: int) -> None:
+        self._batch, self._described = shared.batch, describe_pass(shared, per_step, ahead)
+
+    def next_step(self, begin: Begin) -> Step | None:
+        return begin(*self._described)
+
+    def take(self, step: Step) -> Items | None:
+        items = _numbers(step._take(self._batch))
+        return items if items.size else None
+
+    def extend(self, step: Step, timeout: float | None) -> None:
+        step._extend(self._batch, timeout)
+
+    def upcoming(self, step: Step, count: int) -> list[Items]:
+        items = _numbers(step._upcoming(count * self._batch))
+        whole = items.size // self._batch  # A short one may yet be filled up.
+        return list(items[: whole * self._batch].reshape(whole, self._batch))
+
+
+class PassLoop(Loop[Any]):
+    shared = True
+
+    def __init__(
+        self,
+        feed: Feed,
+        begin: Begin,
+        micro_batches: int | None,
+        prefetch: Callable[[Any], None] | None,
+        timeout: float | None,
+    ) -> None:
+        super().__init__(Steps(partial(feed.next_step, begin)), micro_batches, timeout)
+        self._feed, self._prefetch, self._taken = feed, prefetch, 0
+
+    def __next__(self) -> tuple[Step, Any]:
+        for step in self._steps:
+            self._taken = 0
+            if (first := self._take(step)) is None:
+                continue
+            if self._prefetch is not None:
+                step._after_read = partial(_look_ahead, weakref.ref(self))
+            return step, first if self._micro_batches is None else self._trim(step, first)
+        self._feed.close()
+        raise StopIteration
+
+    def close(self) -> None:
+        super().close()
+        self._feed.close()
+
+    def _take(self, step: Step) -> Any | None:
+        try:
+            batch = self._feed.take(step)
+        except BaseException:
+            self._steps.close()  # Or going on would push the step, with items that nobody saw.
+            raise
+        self._taken += 1
+        return batch
+
+    def _another_batch(self, step: Step) -> Any:
+        self._feed.extend(step, self._timeout)
+        if (batch := self._take(step)) is None:
+            raise StopIteration
+        return batch
+
+    def _trim(self, step: Step, first: Any) -> Iterator[Any]:
+        yield first
+        while self._taken < (self._micro_batches or 1) and not step.out_of_time():
+            if (batch := self._take(step)) is None:
+                return
+            yield batch
+
+
+def _look_ahead(loop: "weakref.ref[PassLoop]") -> None:
+    """Prefetches the batches that the next step gets if this one takes all that it may.
+
+    The reference is weak, since a loop that is left by `break` must end with its last use.
+    """
+    if (self := loop()) is None or self._prefetch is None:
+        return
+    per_step = self._micro_batches or 1
+    first = max(per_step - self._taken, 0)
+    for batch in self._feed.upcoming(self._steps.open_step(), first + per_step)[first:]:
+        self._prefetch(batch)
+
+
+def _numbers(ranges: NDArray[np.int64]) -> Items:
+    """A shuffled pass has a range for each item, so there is no loop over them."""
+    lengths = ranges[:, 1] - ranges[:, 0]
+    firsts = ranges[:, 0] - (lengths.cumsum() - lengths)
+    numbers: Items = np.repeat(firsts, lengths) + np.arange(lengths.sum())
+    return numbers

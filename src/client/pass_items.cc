@@ -1,0 +1,85 @@
+// The part of a step that hands out the items of a pass.
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "client/worker_state.h"
+
+namespace paceline {
+namespace {
+
+std::vector<Range> ItemsOf(const Step::State& step, const Ranges& positions, uint64_t skip,
+                           uint64_t count) {
+  std::vector<Range> items;
+  for (const pb::Range& range : PeekItems(positions, skip, count)) {
+    if (!step.shuffle) items.push_back({range.begin(), range.end()});
+    for (uint64_t position = range.begin(); step.shuffle && position < range.end(); ++position) {
+      const uint64_t item = step.shuffle->ItemAt(position);
+      items.push_back({item, item + 1});
+    }
+  }
+  return items;
+}
+
+}  // namespace
+
+Listing::Listing(const std::vector<Part>& parts) {
+  const auto listing = std::make_shared<pb::Listing>();
+  for (const Part& part : parts) {
+    CheckName("a part of a pass", part.name);
+    pb::Part& added = *listing->add_parts();
+    added.set_name(part.name);
+    added.set_items(part.items);
+    added.set_fingerprint(part.fingerprint);
+  }
+  state_ = std::make_shared<const State>(State{listing, HashOf(listing->SerializeAsString()) | 1});
+}
+
+std::vector<Range> Step::items() const {
+  return ItemsOf(*state_, state_->offer, 0, CountItems(state_->offer));
+}
+
+std::vector<Range> Step::take(uint64_t count) {
+  state_->With([](Membership&) {});
+  const uint64_t skip = state_->taken.value_or(0);
+  count = std::min(count, CountItems(state_->offer) - skip);
+  state_->taken = skip + count;
+  return ItemsOf(*state_, state_->offer, skip, count);
+}
+
+void Step::extend(uint64_t count, Timeout timeout) {
+  State& step = *state_;
+  Worker::State& worker = *step.worker;
+  if (!step.in_pass) throw InvalidArgument("only a step of a pass has items to extend");
+  step.With([](Membership&) {});
+  const absl::Cleanup stop_waiting = [&] { worker.StopWaiting(); };
+  worker.driver.Await("for more items of the pass", DeadlineAfter(timeout), [&](Session& session) {
+    Membership& membership = worker.Usable(session);
+    if (!membership.TryExtendOffer(count)) return false;
+    step.CopyOffer(membership);
+    return true;
+  });
+}
+
+std::vector<Range> Step::upcoming(uint64_t count) const {
+  const Ranges held = state_->With([](Membership& membership) {
+    return Ranges(membership.pass().held().begin(), membership.pass().held().end());
+  });
+  return ItemsOf(*state_, held, state_->taken.value_or(0), count);
+}
+
+Part Step::part_at(uint64_t item) const {
+  return state_->With([&](Membership& membership) {
+    const auto& parts = membership.pass().parts();
+    const auto part = std::partition_point(parts.begin(), parts.end(), [&](const pb::Part& each) {
+      return each.first() + each.items() <= item;
+    });
+    if (part == parts.end() || part->first() > item) {
+      throw InvalidArgument(fmt::format("item {} is in no part that this worker draws on", item));
+    }
+    return Part{part->name(), part->items(), part->fingerprint(), part->first()};
+  });
+}
+
+}  // namespace paceline
