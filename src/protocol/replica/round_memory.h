@@ -28,7 +28,7 @@ inline size_t UsuallyKeptBytes(const ReplicaConfig& config, size_t table_bytes,
 // them, and as much again while it saves them.
 inline size_t MostKeptBytes(const ReplicaConfig& config, size_t table_bytes, const pb::Room& room) {
   const size_t unused = room.memory() - std::min(room.memory(), table_bytes);
-  return std::min(std::max(4 * config.max_recent_bytes, 2 * table_bytes),
+  return std::min(std::max(config.max_recent_bytes, 2 * table_bytes),
                   EighthOfMemory(room) + unused / 2);
 }
 
