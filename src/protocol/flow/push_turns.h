@@ -26,6 +26,7 @@ class PushTurns {
   // Call when the ledger or the served tables have moved on.
   void OnProgress();
   void Tick();
+  void set_yielding(bool yielding) { turns_.set_yielding(yielding); }
 
  private:
   using Turn = TurnQueue::Turn;

@@ -16,6 +16,7 @@ class ReadTurns {
   void OnRequest(Peer from, Message message);
   void OnEnd(Peer from, const pb::ReadRequest& request);
   void Tick();
+  void set_yielding(bool yielding) { turns_.set_yielding(yielding); }
 
  private:
   void GrantTurns();

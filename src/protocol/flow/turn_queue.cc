@@ -29,6 +29,9 @@ TurnQueue::Turn& TurnQueue::Add(Turn turn) {
 TurnQueue::Turn* TurnQueue::Next() {
   if (waiting_.empty()) return nullptr;
   Turn* first = waiting_.begin()->second;
+  if (yielding_ && granted_.transfers > 0 && !window_.HasBytesFor(granted_, first->bytes)) {
+    return nullptr;
+  }
   return window_.Admits(granted_, first->bytes) ? first : nullptr;
 }
 

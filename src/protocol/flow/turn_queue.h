@@ -56,6 +56,9 @@ class TurnQueue {
   // Call it on each tick. It takes turns away from peers whose bytes have stopped.
   void Review();
 
+  // While a delta shares the link, one turn is enough to keep it full.
+  void set_yielding(bool yielding) { yielding_ = yielding; }
+
   const std::map<TurnRank, Turn*>& waiting() const { return waiting_; }
   InFlight granted() const { return granted_; }
   // Of every turn that is past waiting.
@@ -74,6 +77,7 @@ class TurnQueue {
   std::vector<Turn*> holders_;  // The granted ones, in the order of their grants.
   InFlight granted_;
   size_t reserved_bytes_ = 0;
+  bool yielding_ = false;
 };
 
 }  // namespace paceline

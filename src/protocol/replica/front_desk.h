@@ -22,6 +22,11 @@ class FrontDesk {
   // Call when the ledger or the served tables have moved on.
   void RetryParked();
   void Tick();
+  // Deltas come first, since they free memory and open the gate.
+  void YieldToDeltas(bool in_transit) {
+    pushes_.set_yielding(in_transit);
+    reads_.set_yielding(in_transit);
+  }
 
  private:
   struct Request {

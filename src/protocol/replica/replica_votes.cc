@@ -55,6 +55,7 @@ void Replica::WatchPeers() {
   pulse.set_deaf(!heartbeat_.HearsActive() && !watch_.HearsAny());
   pulse.set_have_version(ledger_.version());
   watch_.Tick(std::move(pulse));
+  desk_.YieldToDeltas(watch_.in_transit());
   const Duration tick = std::min(host_.Now() - std::exchange(ticked_, host_.Now()), 2 * kTick);
   if (watch_.in_transit() || intake_.WaitsForLink()) link_time_ += tick;
 }
