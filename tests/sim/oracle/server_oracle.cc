@@ -98,8 +98,8 @@ void ServerOracle::OnBeat(const Process& from, const pb::ReplicaBeat& beat) {
 
 void ServerOracle::OnDirective(const pb::Directive& directive) {
   if (directive.committed_version() > history_.latest()) {
- CommitAheadOfRecord(rounds_.at(directive.committed_round()));
- }
+    CommitAheadOfRecord(rounds_.at(directive.committed_round()));
+  }
   Primary& primary = primaries_[directive.shard()];
   if (directive.stamp() < primary.since) return;
   if (history_.latest() > 0 && primary.seat != directive.primary()) world_.Count("primary changed");
