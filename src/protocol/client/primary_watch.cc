@@ -71,6 +71,11 @@ bool PrimaryWatch::IsSilent(const Primary& primary) const {
   return host_.Now() - *primary.quiet_since > limit;
 }
 
+bool PrimaryWatch::IsSilent(Peer peer) const {
+  const auto primary = std::ranges::find(primaries_, peer, &Primary::peer);
+  return primary != primaries_.end() && IsSilent(*primary);
+}
+
 std::vector<uint32_t> PrimaryWatch::Silent() const {
   std::vector<uint32_t> silent;
   for (uint32_t shard = 0; shard < primaries_.size(); ++shard) {

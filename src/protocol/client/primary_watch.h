@@ -24,6 +24,7 @@ class PrimaryWatch {
   bool PingIsDue(uint32_t shard) const;
   // When bytes were last seen on their way to it or from it.
   Time moved(uint32_t shard) const { return primaries_[shard].moved; }
+  bool IsSilent(Peer peer) const;
   std::vector<uint32_t> Silent() const;
 
  private:

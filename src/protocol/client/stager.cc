@@ -180,6 +180,11 @@ bool Stager::StagesEarlier(Key key) const {
 }
 
 bool Stager::OnReceipt(Peer from, const pb::Receipt& receipt) {
+  const bool complained = watch_.IsSilent(from);
+  return TakeReceipt(from, receipt) || (complained && !watch_.IsSilent(from));
+}
+
+bool Stager::TakeReceipt(Peer from, const pb::Receipt& receipt) {
   const Key key{receipt.source(), receipt.index()};
   const auto found = items_.find(key);
   const auto primary = std::ranges::find(primaries_, from, &Primary::peer);

@@ -30,7 +30,8 @@ class Stager {
   // Why a primary refused a slice; empty if none did.
   const std::string& Refusal(Key key) const { return items_.at(key).refusal; }
 
-  // True if it completed or refused an item, or if a primary has just run out of memory.
+  // True if it completed or refused an item, or if a primary has just run out of memory or ended
+  // its silence.
   bool OnReceipt(Peer from, const pb::Receipt& receipt);
   void OnPlacement();
   void OnDisconnect(Peer peer);
@@ -92,6 +93,7 @@ class Stager {
   void Send(Item& item, uint32_t shard, bool with_slice);
   void SendRelease(Peer to, Key key);
   void SendPing(uint32_t shard);
+  bool TakeReceipt(Peer from, const pb::Receipt& receipt);
   bool OnStaged(Item& item, Part& part);
   void OnRecall(Item& item, uint32_t shard);
   bool Probe(Item& item, uint32_t shard);

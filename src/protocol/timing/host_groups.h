@@ -10,8 +10,9 @@ namespace paceline::timing {
 // A steward waits for more of its workers for half of a transfer's time, within these.
 inline constexpr Duration kShortestGathering = 1ms;
 inline constexpr Duration kLongestGathering = 2s;
-// The steps of a group that has broken up come back within this.
-inline constexpr Duration kRegroupWindow = 20ms;
+// The steps of a group that has broken up are offered again after this, and all within the window.
+inline constexpr Duration kRegroupPause = 5ms;
+inline constexpr Duration kRegroupWindow = 4 * kRegroupPause;
 // If batches save too little, workers go alone for so many times as long as it took to find out.
 inline constexpr int kRestPerTrial = 16;
 inline constexpr Duration kLongestRest = 10s;

@@ -13,7 +13,7 @@ Neighbour::Neighbour(Host& host, StewardHost* steward_host, const JobView& job, 
       job_(job),
       stager_(stager),
       stewards_(host, steward_host),
-      offers_(host, job, stager, stewards_, std::move(beat)) {}
+      offers_(host, steward_host, job, stager, stewards_, std::move(beat)) {}
 
 bool Neighbour::IsShared(const std::vector<Payload>& slices) const {
   const BufferSource* memory = steward_host_->shared_memory();

@@ -2,11 +2,18 @@
 
 #include <algorithm>
 
+#include "protocol/timing/host_groups.h"
+
 namespace paceline {
 
-Offers::Offers(Host& host, const JobView& job, Stager& stager, StewardList& stewards,
-               std::function<void()> beat)
-    : host_(host), job_(job), stager_(stager), stewards_(stewards), beat_(std::move(beat)) {}
+Offers::Offers(Host& host, StewardHost* steward_host, const JobView& job, Stager& stager,
+               StewardList& stewards, std::function<void()> beat)
+    : host_(host),
+      steward_host_(steward_host),
+      job_(job),
+      stager_(stager),
+      stewards_(stewards),
+      beat_(std::move(beat)) {}
 
 bool Offers::Open() const {
   return host_.Now() >= rest_until_ && (stewards_.Best() != 0 || stewards_.Seeking());
@@ -33,7 +40,7 @@ void Offers::Dispatch() {
       next = steps_.erase(next);
     } else {
       const Peer steward = stewards_.Best();
-      if (steward == 0 || stager_.StagesEarlier(key)) return;
+      if (steward == 0 || host_.Now() < paused_until_ || stager_.StagesEarlier(key)) return;
       if (busy_steward != 0 && busy_steward != steward) return;
       Offer(key, step, steward);
     }
@@ -80,6 +87,9 @@ void Offers::Remove(Key key) {
 // If so, the ledger settles the step, and takes no second copy.
 void Offers::Regroup(Steps::iterator first) {
   for (; first != steps_.end(); ++first) End(first->first, first->second, pb::Offer::WITHDRAWN);
+  // Its earlier steps' groups may be breaking up too, and each offer in vain uses up an attempt.
+  paused_until_ = host_.Now() + timing::kRegroupPause;
+  steward_host_->Schedule(timing::kRegroupPause, [this] { Dispatch(); });
   Dispatch();
 }
 

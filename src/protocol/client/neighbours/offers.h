@@ -17,8 +17,8 @@ class Offers {
   using Key = Stager::Key;
 
   // `beat` sends the session's heartbeat at once.
-  Offers(Host& host, const JobView& job, Stager& stager, StewardList& stewards,
-         std::function<void()> beat);
+  Offers(Host& host, StewardHost* steward_host, const JobView& job, Stager& stager,
+         StewardList& stewards, std::function<void()> beat);
 
   // Whether a steward would be offered a step now.
   bool Open() const;
@@ -58,12 +58,14 @@ class Offers {
   void Regroup(Steps::iterator first);
 
   Host& host_;
+  StewardHost* steward_host_;
   const JobView& job_;
   Stager& stager_;
   StewardList& stewards_;
   std::function<void()> beat_;
   Steps steps_;
   Time rest_until_;
+  Time paused_until_;
 };
 
 }  // namespace paceline

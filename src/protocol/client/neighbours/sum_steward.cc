@@ -205,6 +205,13 @@ SumSteward::Batches::iterator SumSteward::Disband(Batches::iterator batch) {
   pb::Summed summed;
   summed.set_disbanded(true);
   Tell((*batch)->steps, std::move(summed));
+  // Its workers will withdraw their later steps, but one that has stopped would spoil a group
+  // again.
+  std::erase_if(open_, [&](const Step& later) {
+    return std::ranges::any_of((*batch)->steps, [&](const Step& step) {
+      return step.from == later.from && step.id.first < later.id.first;
+    });
+  });
   return Drop(batch);
 }
 
