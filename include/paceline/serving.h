@@ -58,7 +58,7 @@ struct FollowOptions {
   Timeout timeout = {};                          // For the first version.
 };
 
-// Returns once the first version has arrived.
+// Returns once it has a first version, and has caught up with what was trained meanwhile.
 PACELINE_API Follower follow(const std::string& job, const FollowOptions& options = {});
 
 }  // namespace paceline

@@ -97,7 +97,7 @@ def follow(
 ) -> Follower:
     """Copies a job's weights, or only those of `tables`, and looks for news every `interval`.
 
-    It returns once the first version has arrived. Nobody waits for a follower.
+    It returns once it has caught up with the job. Nobody waits for a follower.
     """
     names = [_convert.text("a table's name", name) for name in tables or ()]
     if isinstance(tables, str) or (tables is not None and not names):

@@ -133,6 +133,45 @@ TEST(Admission, MillionsOfKeysTakeBoundedMemoryAndNoneIsLate) {
   }
 }
 
+// Logs and checkpoints hold these, so a later release must read them alike.
+TEST(Admission, StoredRepeatsAndSketchesKeepTheirMeaning) {
+  const auto spec = Admitting(4);
+  const TableId id = TableIdOf("t");
+  constexpr uint64_t kOne = 0x3f800000;
+  constexpr uint64_t kThree = 0x40400000;
+  constexpr uint64_t kHigh = uint64_t{1} << 32;
+  const std::vector<uint64_t> delta = {0x01534c50 + 2 * kHigh,
+                                       id,
+                                       kHigh,
+                                       1 + kHigh,
+                                       0,  // A row.
+                                       id,
+                                       4 + kHigh,
+                                       1 + kHigh,
+                                       0,  // Its repeats.
+                                       7,
+                                       kOne,
+                                       7,
+                                       kThree};
+  ShardedModel model(1, {spec});
+  model.shards().front().Apply({Bytes(nullptr, delta.data(), delta.size() * 8)}, {.share = 1});
+  EXPECT_THAT(model.Read(spec, {7}), ElementsAre(1));
+
+  CountSketch sketch(id, {1, 3});
+  for (uint64_t key = 0; key < 1000; ++key) {
+    if (ShardOfKey(id, key, 3) == 1) sketch.Raise(key, key % 250);
+  }
+  std::vector<PieceMaker> pieces;
+  sketch.Freeze({.kind = SectionKind::kSketch, .width = kSketchBlockFloats}, pieces);
+  uint64_t digest = 0;
+  for (const PieceMaker& make : pieces) {
+    const Payload piece = make();
+    const Section blocks = DecodeSlice(piece).front();
+    digest = HashOf(blocks.ShareValues().text(), digest + blocks.keys.back());
+  }
+  EXPECT_EQ(digest, 13848344989259561714U);
+}
+
 TEST(Admission, NeedsASparseTableAndASmallCount) {
   EXPECT_THAT([] { CheckSpec(Admitting(256)); }, Refuses("min_count must be from 0 to 255"));
   pb::TableSpec dense = DenseSpec("t", 4);

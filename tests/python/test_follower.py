@@ -92,6 +92,18 @@ def test_it_follows_expiry_admission_new_tables_and_a_restart(up):
         assert_mirrors(follower, cluster.job)
 
 
+def test_it_starts_again_once_the_replicas_have_lost_its_snapshot(up, capfd):
+    cluster = up(shards=2, durability="memory")
+    with cluster.connect("worker") as worker:
+        worker.sparse("rows", 1, values=([1, 2], [1, 2]))
+        follower = paceline.follow(cluster.job, interval=3600, timeout=60)
+        worker.begin().push({"rows": ([2, 3], [1, 1])})
+    cluster.run("down")
+    cluster.run("up")
+    assert_mirrors(follower, cluster.job)
+    assert "is lost" in capfd.readouterr().err
+
+
 def test_followers_share_versions_and_leave_an_idle_job_alone(up):
     cluster = up(shards=1, mode="async")
     with cluster.connect("worker") as worker:
@@ -126,7 +138,7 @@ def test_bad_arguments_are_refused(up):
         follower.latest()
 
 
-def test_followers_and_increments_stay_right_through_a_drop_and_a_change(up, tmp_path):
+def test_followers_and_increments_stay_right_through_drops_changes_and_rollbacks(up, tmp_path):
     cluster = up(shards=2)
     chain = [tmp_path / "base"]
 
@@ -156,11 +168,18 @@ def test_followers_and_increments_stay_right_through_a_drop_and_a_change(up, tmp
         train(range(10, 12), init=paceline.Constant(3), expire_after=2)
         check()
         train(range(12, 14), init=paceline.Constant(3), expire_after=2)
+        cluster.run("checkpoint", tmp_path / "saved")
         cluster.run("table", "set", "rows", "expire_after=0")
         check()
         assert follower.latest().keys("rows").tolist() == [11, 12, 13]
         cluster.run("table", "drop", "rows")
         check()
-        train([1], dim=5)
+        train(range(20), dim=5)
         check()
+        for _ in range(2):  # The clock by which rows expire goes back too.
+            paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+            check()
+            assert follower.latest().keys("rows").tolist() == [11, 12, 13]
+            train(range(20, 30), init=paceline.Constant(3), expire_after=2)
+            check()
         assert before.keys("rows").tolist() == [0, 1, 2, 3, 4]

@@ -11,6 +11,8 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
+import paceline
+
 FORMATS = Path(__file__).parents[1] / "formats"
 sys.path.append(str(FORMATS))
 
@@ -118,3 +120,38 @@ def test_a_checkpoint_is_restored(stored, up):
 def test_a_checkpoint_is_exported(stored):
     story.run("", "export", stored / "again.safetensors", "--from", stored / "checkpoint")
     assert_same_tensors(stored / "again.safetensors", stored / "model.safetensors")
+
+
+def test_an_export_is_loaded_with_its_initial_rows_and_takes_increments(stored, up):
+    job = up(shards=1).job
+    story.run(job, "restore", stored / "checkpoint")
+    chain = [stored / "model.safetensors"]
+    keys = np.append(story.KEYS, story.UNWRITTEN)
+    for increment in ("one", "two"):
+        model, observer = paceline.load_export(*chain), paceline.observe(job)
+        queries = {name: keys if table.dim else None for name, table in observer.tables().items()}
+        np.testing.assert_equal(dict(model.read(queries)), dict(observer.read(queries)))
+        with paceline.connect(job, name=increment) as worker:
+            story.train(worker, [1])
+        paceline.export(stored / increment, job, since=chain[-1])
+        chain.append(stored / increment)
+
+
+@pytest.mark.parametrize("archive", sorted(FORMATS.glob("layers-*.tar.xz")), ids=lambda it: it.name)
+def test_shared_checkpoints_and_increments_open(archive, up, tmp_path):
+    """See tests/formats/record_layers.py."""
+    subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
+    assert list(tmp_path.glob("series/*/shard-0001.2"))
+    cluster = up(shards=3)
+    cluster.run("restore", tmp_path / "series")
+    steady = story.numbers(1, 2000, 2) + (np.arange(2000) < 3)[:, None]
+    loaded = paceline.load_export(*(tmp_path / f"day{day}" for day in range(3)))
+    for model in (loaded, paceline.observe(cluster.job).snapshot()):
+        read = model.read({"steady": np.arange(2000), "tower": None})
+        np.testing.assert_array_equal(read["steady"], steady)
+        np.testing.assert_array_equal(read["tower"], [3] * 6)
+        assert model.keys("expiring").tolist() == [1, 2]
+        assert model.keys("rare").tolist() == [0]
+    with cluster.connect("worker") as worker:
+        worker.begin().push({"rare": ([0, 1, 2], [1, 1, 1])}).wait(60)
+    assert cluster.observe("rare", [0, 1, 2]).ravel().tolist() == [2, 1, 0]

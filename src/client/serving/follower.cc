@@ -13,6 +13,8 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr Seconds kLongestInterval = std::chrono::hours(1);
+constexpr Duration kFreshEnough = 750ms;
+constexpr int kMostCatchUps = 4;
 constexpr Duration kPauseAfterError = 250ms;
 
 Time Now() { return std::chrono::steady_clock::now(); }
@@ -140,7 +142,16 @@ Follower follow(const std::string& job, const FollowOptions& options) {
                                       kLongestInterval.count(), options.interval.count()));
   }
   Follower follower(std::make_shared<Follower::State>(job, options));
+  const Deadline deadline = DeadlineAfter(options.timeout);
   follower.wait(options.timeout);
+  // A large first copy is seconds old when it is whole, and what it has missed takes a while too.
+  for (int i = 0; i < kMostCatchUps && follower.staleness() > kFreshEnough; ++i) {
+    try {
+      follower.wait(deadline ? Timeout(std::max(*deadline - Now(), Duration{})) : std::nullopt);
+    } catch (const Unavailable&) {
+      break;
+    }
+  }
   return follower;
 }
 

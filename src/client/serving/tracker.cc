@@ -21,6 +21,15 @@ Tracker::Tracker(const std::string& job, const std::vector<std::string>& tables)
   for (const std::string& name : tables) wanted_.insert(TableIdOf(name));
 }
 
+// After a wait that was cut short, a driver would not wait to release the snapshots.
+Tracker::~Tracker() {
+  try {
+    if (observer_->driver.gave_up()) observer_->driver.Barrier(DeadlineAfter(1s));
+  } catch (const Error&) {
+    return;
+  }
+}
+
 Version Tracker::NeededVersion() {
   observer_->driver.Barrier(DeadlineAfter(kPatience));
   return observer_->driver.With(
@@ -49,7 +58,7 @@ std::optional<Model> Tracker::Advance(Duration max_age) {
   auto snapshot = TakeSnapshot(observer_, request, DeadlineAfter(kPatience));
   const Version version = snapshot->version;
   std::optional<Catalog> catalog = CatalogAt(version);
-  if (!catalog || (held_ && version <= held_->version)) return std::nullopt;
+  if (!catalog || version <= published_) return std::nullopt;
   Clock minimum = 0;
   try {
     minimum = Fetch(*catalog, version);
@@ -57,6 +66,7 @@ std::optional<Model> Tracker::Advance(Duration max_age) {
     held_ = nullptr;
     throw;
   }
+  published_ = version;
   held_tables_.clear();
   for (const auto& [id, spec] : *catalog) held_tables_.insert(id);
   spent_ = std::exchange(held_, std::move(snapshot));

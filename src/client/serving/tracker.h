@@ -16,6 +16,7 @@ class Tracker {
  public:
   // No `tables` means all.
   Tracker(const std::string& job, const std::vector<std::string>& tables);
+  ~Tracker();
 
   // The version that a copy needs, to hold all that has been acknowledged.
   Version NeededVersion();
@@ -38,6 +39,7 @@ class Tracker {
   std::shared_ptr<const Snapshot::State> held_;  // Null if the next version must come whole.
   std::shared_ptr<const Snapshot::State> spent_;
   std::set<TableId> held_tables_;
+  Version published_ = 0;
 };
 
 }  // namespace paceline
