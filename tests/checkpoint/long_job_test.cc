@@ -9,6 +9,7 @@
 #include "checkpoint/writer.h"
 #include "client/operator.h"
 #include "protocol/ledger/settings.h"
+#include "storage/folder_disk.h"
 
 namespace paceline {
 namespace {
@@ -34,6 +35,25 @@ class LongJob : public CheckpointTest {
   }
   static Pass Day(int day, const std::string& fingerprint = "data") {
     return {.name = fmt::format("day {}", day), .items = 4, .batch = 2, .fingerprint = fingerprint};
+  }
+
+  // Release 0.1.0 kept every name that the job had seen.
+  static constexpr int kOvergrownPods = 17000;
+  static void Overgrow(pb::LedgerState& ledger) {
+    for (int pod = 0; pod < kOvergrownPods; ++pod) {
+      pb::WorkerRecord& worker = *ledger.add_workers();
+      worker.set_name(fmt::format("pod-{}", pod));
+      worker.set_member(pod + 1);
+      worker.set_state(pb::WorkerRecord::LEFT);
+      worker.set_cursor(CursorOf(pod));
+    }
+    ledger.set_last_member(kOvergrownPods);
+    ASSERT_GT(ledger.ByteSizeLong(), 64 << 20);
+  }
+  void ExpectCursorsThroughAFailover() {
+    cluster().Kill(cluster().ActiveCoordinator());
+    for (const int pod : {0, kOvergrownPods / 2, kOvergrownPods - 1})
+      EXPECT_EQ(Pod(job(), pod).cursor(), CursorOf(pod));
   }
 
   // Returns how many items it trained.
@@ -80,27 +100,31 @@ TEST_F(LongJob, ForgottenCursorsAndPassesSurviveARestartAndARestoreOnOtherShards
   }
 }
 
-// Release 0.1.0 saved every name that the job had seen.
 TEST_F(LongJob, ACheckpointWhoseLedgerIsLargerThanAnyMessageIsRestored) {
-  constexpr int kPods = 17000;
   StartCluster({.shards = 1});
   pb::CheckpointIndex index = TakeCheckpoint(AccessTo(job()), scratch() / "empty").index();
-  for (int pod = 0; pod < kPods; ++pod) {
-    pb::WorkerRecord& worker = *index.mutable_ledger()->add_workers();
-    worker.set_name(fmt::format("pod-{}", pod));
-    worker.set_member(pod + 1);
-    worker.set_state(pb::WorkerRecord::LEFT);
-    worker.set_cursor(CursorOf(pod));
-  }
-  index.mutable_ledger()->set_last_member(kPods);
-  ASSERT_GT(index.ByteSizeLong(), 64 << 20);
+  Overgrow(*index.mutable_ledger());
   CheckpointWriter writer(scratch() / "large");
   index.set_shard_checksums(0, OpenShardFile(writer.draft(), {})->Finish());
   RestoreCheckpoint(writer.Finish(index), AccessTo(job()));
+  ExpectCursorsThroughAFailover();
+}
 
-  cluster().Kill(cluster().ActiveCoordinator());
-  for (const int pod : {0, kPods / 2, kPods - 1})
-    EXPECT_EQ(Pod(job(), pod).cursor(), CursorOf(pod));
+TEST_F(LongJob, AJobWhoseLedgerIsLargerThanAnyMessageStartsAgain) {
+  StartCluster({.shards = 1, .replicas = 1, .durability = Durability::kMemory});
+  cluster().Down();
+  {
+    const Job& spec = cluster().job();
+    FolderDisk disk(spec.servers.at(0).data_dir, spec.credentials.job_id, {});
+    std::vector<Payload> pieces;
+    ASSERT_TRUE(disk.ReadSnapshot([&](Payload piece) { pieces.push_back(std::move(piece)); }));
+    auto header = Parse<pb::ImageHeader>(pieces[0][0]);
+    Overgrow(*header.mutable_ledger());
+    pieces[0] = {Serialize(header)};
+    disk.WriteSnapshot({pieces.size(), [&](size_t i) { return pieces[i]; }});
+  }
+  cluster().Up();
+  ExpectCursorsThroughAFailover();
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 """Taking a running job back to a checkpoint."""
 
+import copy
 import itertools
 import subprocess
 import threading
@@ -8,8 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+import torch
+from torch import nn
 
 import paceline
+import paceline.torch as pt
 
 
 def count(step, table, items, **options):
@@ -145,3 +149,30 @@ def test_a_damaged_checkpoint_leaves_the_job_alone_and_an_open_pass_is_named(up,
         paceline.restore(tmp_path / "saved", cluster.job)
     assert cluster.observe("seen", np.arange(10)).sum() == 10
     assert "'monday' has 6 items left" in cluster.run("restore", tmp_path / "saved", "--replace")
+
+
+def test_a_pytorch_loop_ends_as_if_the_bad_steps_had_never_been(up, tmp_path):
+    cluster = up(mode="lockstep")
+    torch.manual_seed(0)
+    plain = nn.Sequential(nn.Embedding(8, 3), nn.BatchNorm1d(3), nn.Linear(3, 1))
+    model, batches = pt.convert(copy.deepcopy(plain)), list(torch.randint(8, (12, 6)))
+    reference = torch.optim.Adagrad(plain.parameters(), 0.1, initial_accumulator_value=0.1)
+    for ids in batches:
+        reference.zero_grad()
+        (plain(ids) - ids[:, None]).square().mean().backward()
+        reference.step()
+
+    with cluster.connect("w") as worker:
+        adagrad = torch.optim.Adagrad(model.parameters(), 0.1, initial_accumulator_value=0.1)
+        optimizer = pt.Optimizer(adagrad, model, worker)
+        for turn, ids in enumerate(optimizer.steps(batches)):
+            if turn == 4:
+                paceline.checkpoint(tmp_path / "saved", cluster.job)
+            if turn == 8:
+                paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+            labels = ids[:, None] + (100 if 4 <= turn <= 8 else 0)
+            optimizer.zero_grad()
+            (model(ids) - labels).square().mean().backward()
+            optimizer.step()
+    ids = torch.arange(8)
+    torch.testing.assert_close(model.eval()(ids), plain.eval()(ids), atol=1e-4, rtol=0)

@@ -84,6 +84,19 @@ TEST_F(Rollback, WorkersAndReadersWaitForOneThatDiedHalfWayAndAnotherCheckpointM
   Observe();
 }
 
+TEST_F(Rollback, AReadThatWaitedLongIsAnsweredAsSoonAsItEnds) {
+  Start(1);
+  const SavedJob& saved = SaveAndGoOn();
+  Restorer& doomed = job_->StartRestorer(saved);
+  Await("its beginning", [&] { return ledger().replacing(); });
+  doomed.Kill();
+  job_->admin().Observe();
+  RunFor(10s);
+  RollBackTo(saved);
+  Await(
+      "the read", [&] { return job_->admin().idle(); }, 50ms);
+}
+
 TEST_F(Rollback, ARestorerThatWasOvertakenCannotFinishALaterTry) {
   Start(1);
   const SavedJob& first = SaveAndGoOn();

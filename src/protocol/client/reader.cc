@@ -266,7 +266,20 @@ void Reader::OnDisconnect(Peer peer) {
   }
 }
 
+// Reads are turned away while a rollback lasts, so their next retry may be far off.
+void Reader::FollowRollback() {
+  const Version rolled_back_at = job_.ledger.rolled_back_at();
+  if (std::exchange(rolled_back_at_, rolled_back_at) == rolled_back_at) return;
+  for (auto& [id, read] : reads_) {
+    read.request.set_seen_version(std::max(read.request.seen_version(), rolled_back_at));
+    for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+      if (read.asks[shard].open()) SendFirst(read, shard);
+    }
+  }
+}
+
 void Reader::Tick() {
+  FollowRollback();
   const Time now = host_.Now();
   choice_.Tick();
   for (auto& [id, read] : reads_) {

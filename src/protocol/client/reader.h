@@ -75,6 +75,7 @@ class Reader {
 
   bool IsLarge(const Ask& ask) const { return ask.bytes > job_.turn_free_bytes; }
   void FillWindow();
+  void FollowRollback();
   Time HedgeTime(const Read& read, uint32_t shard) const;
   void Watch(Ask& ask, Peer replica);
   void Send(Read& read, uint32_t shard, size_t seat);
@@ -92,6 +93,7 @@ class Reader {
   std::vector<uint32_t> served_before_;  // Each shard's serving bits in the last placement.
   std::map<uint64_t, Read> reads_;
   uint64_t generation_ = 0;  // Of the last placement.
+  Version rolled_back_at_ = 0;
   uint64_t last_id_ = 0;
   Duration usual_ = timing::kUnknownReadTime;  // A slowly falling maximum of small reads' times.
 };
