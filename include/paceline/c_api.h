@@ -282,6 +282,9 @@ paceline_result paceline_step_lr(const paceline_step* step, const paceline_table
                                  double* lr);
 paceline_result paceline_step_read(paceline_step* step, const paceline_rows* queries, size_t count,
                                    bool cached, double timeout, paceline_read** read);
+// See ReadOptions::preview in paceline.h.
+paceline_result paceline_step_preview(paceline_step* step, const paceline_rows* queries,
+                                      size_t count, double timeout, paceline_read** read);
 paceline_result paceline_step_out_of_time(paceline_step* step, bool* out_of_time);
 // The ranges last until the next of these two calls for this step.
 paceline_result paceline_step_items(paceline_step* step, const paceline_range** ranges,

@@ -53,6 +53,9 @@ struct Update {
 struct ReadOptions {
   bool cached = false;  // Accept rows from earlier reads, while the mode's bound allows them.
   Timeout timeout;
+  // For computing gradients only: dense tables under an optimizer may come as they will be once the
+  // steps that are still uploading have committed, if they do. See docs/modes.md.
+  bool preview = false;
 };
 
 class PACELINE_API Read {

@@ -195,6 +195,7 @@ _PARAMETERS = {
     "step_info": (_P, _P, _P),
     "step_lr": (_P, _P, _P),
     "step_read": (_P, _P, c_size_t, c_bool, c_double, _P),
+    "step_preview": (_P, _P, c_size_t, c_double, _P),
     "step_out_of_time": (_P, _P),
     "step_take": (_P, c_uint64, _P, _P),
     "step_upcoming": (_P, c_uint64, _P, _P),

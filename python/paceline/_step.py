@@ -58,16 +58,27 @@ class Step:
         self._has_cursor = False
         self._after_read: Callable[[], None] | None = None
 
-    def read(self, queries: Queries, *, cached: bool = False, timeout: float | None = None) -> Read:
+    def read(
+        self,
+        queries: Queries,
+        *,
+        cached: bool = False,
+        preview: bool = False,
+        timeout: float | None = None,
+    ) -> Read:
         """Reads {sparse_table: keys, dense_table: None}. Keys come in any order, and may repeat.
 
         With `cached`, rows from earlier cached reads are used while the mode's bound allows.
+        With `preview`, dense tables under an optimizer may come as they will be once the steps that
+        are still uploading have committed. Use such values only to compute gradients.
         """
         request = Request.of_queries(self._catalog, queries, timeout)
         seconds = _convert.seconds(timeout)
-        handle = _native.Handle(
-            "step_read", self._handle.pointer, *request.arguments, bool(cached), seconds
-        )
+        arguments = self._handle.pointer, *request.arguments
+        if preview and not cached:
+            handle = _native.Handle("step_preview", *arguments, seconds)
+        else:
+            handle = _native.Handle("step_read", *arguments, bool(cached), seconds)
         after, self._after_read = self._after_read, None
         if after is not None:
             after()

@@ -7,7 +7,7 @@
 
 #include "client/catalog.h"
 #include "client/neighbours/host_group.h"
-#include "client/quorum_wait.h"
+#include "client/tower_reads.h"
 #include "client/tunings.h"
 #include "client/worker_state.h"
 #include "model/bf16.h"
@@ -97,14 +97,17 @@ Read Step::read(const std::vector<Query>& queries, const ReadOptions& options) {
   // With nobody to overlap with, a stale read would only cost the optimizer its exact result.
   const bool exact = !options.cached && TrainsAlone(worker.driver, tables);
   if (exact) worker.AwaitPushes(deadline);
-  if (!options.cached) AwaitQuorum(worker.driver, tables, deadline);
+  const Time started = std::chrono::steady_clock::now();
   Read::State read = exact ? worker.reader.ServeAfresh(tables, step.step, deadline)
-                           : worker.reader.Serve(tables, step.step, options.cached, deadline);
+                           : ReadWithFreshTowers(worker.driver, worker.reader, tables, step.step,
+                                                 options, deadline);
   if (std::ranges::any_of(read.values, [](const auto& table) { return !table.second.empty(); })) {
     const double progress = read.freshness.progress;
     step.read_progress = std::min(step.read_progress.value_or(progress), progress);
-    step.With(
-        [&](Membership& membership) { membership.CountRead(read.clock, read.freshness.minimum); });
+    step.With([&](Membership& membership) {
+      membership.CountRead(read.clock, read.freshness.minimum,
+                           std::chrono::steady_clock::now() - started);
+    });
   }
   return Read(std::make_shared<const Read::State>(std::move(read)));
 }
@@ -144,6 +147,7 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
   try {
     ApplyTunings(worker.driver, options, rows, contents);
     contents.slices = Split(rows, worker.driver);
+    AddHints(worker.driver, rows, contents);
   } catch (const InvalidArgument& error) {
     throw InvalidArgument(fmt::format("worker '{}' at clock {}: {}",
                                       worker.driver.config().worker_name, step.step.clock,

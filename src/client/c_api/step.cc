@@ -55,6 +55,14 @@ paceline_result paceline_step_read(paceline_step* step, const paceline_rows* que
   });
 }
 
+paceline_result paceline_step_preview(paceline_step* step, const paceline_rows* queries,
+                                      size_t count, double timeout, paceline_read** read) {
+  return Guard([&] {
+    *read = new paceline_read(
+        step->object.read(Queries(queries, count), {.timeout = Seconds(timeout), .preview = true}));
+  });
+}
+
 paceline_result paceline_step_out_of_time(paceline_step* step, bool* out_of_time) {
   return Guard([&] { *out_of_time = step->object.out_of_time(); });
 }

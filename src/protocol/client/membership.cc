@@ -37,6 +37,8 @@ void Membership::OnView(const pb::View::Fleet& fleet) {
     cleared_stops_ = stops_at_begin_ = job_.ledger.stops();
   }
   wave_.OnView(fleet);
+  previews_.OnView(fleet);
+  if (Staging()) previews_.OnUploading();
   if (fleet.size() > 0) fleet_.Note(fleet.size(), fleet.front());
   if (fleet.park() && MayPark() && !std::exchange(parking_, true)) beat_();
 }
@@ -150,6 +152,8 @@ std::optional<OpenStep> Membership::TryBegin(StepKind kind) {
   }
   EndWait();
   asked_to_stop_ = false;
+  wave_.OnBegin();
+  if (bound == kLockstep) previews_.OnLockstepClock();
   open_ = {.member = member_, .clock = next_clock_, .bound = bound};
   kind_ = pass_.StepKind().value_or(kind);
   if (steps_to_redo_ > 0) {
@@ -166,12 +170,13 @@ std::optional<OpenStep> Membership::TryBegin(StepKind kind) {
 bool Membership::TryReadTower(bool has_time) {
   const Time now = host_.Now();
   const bool waits = wave_.Waits();
+  if (Staging()) previews_.OnUploading();
   if (!wave_.TryRead(now, has_time && state_ == State::kLive,
                      FromSeconds(timer_.cycle_seconds()))) {
     if (!waits) timer_.Suspend(now);
     return false;
   }
-  if (waits) totals_.set_blocked_seconds(totals_.blocked_seconds() + ToSeconds(timer_.Resume(now)));
+  if (waits) awaited_quorum_ += timer_.Resume(now);
   return true;
 }
 
@@ -217,7 +222,8 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   open_.reset();
   const bool counts = state_ == State::kLive && !parking_;
   const Duration busy = timer_.End(host_.Now(), pass_.PartOfBatch(contents.items_used), counts);
-  totals_.set_busy_seconds(totals_.busy_seconds() + ToSeconds(busy));
+  const Duration computing = std::max(busy - std::exchange(reading_, {}), Duration{});
+  totals_.set_busy_seconds(totals_.busy_seconds() + ToSeconds(computing));
   // The others take over what a worker skips of a pass, so it has nothing to make up for.
   if (pass_.chosen()) own_clock_ = fate->step.clock;
   const uint32_t fleet = fleet_.SizeFrom(own_clock_++);
@@ -252,7 +258,12 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   pass_.FillStep(step, contents.items_used, unsaved_.size(),
                  IsLaggard(timer_.whole_step_seconds(), job_.pace_seconds));
   const int64_t next_bound = BoundAt(job_.ledger.schedule(), next_clock_).value_or(step.bound());
-  wave_.OnPush(totals_.steps(), IsBounded(step.bound()) && IsBounded(next_bound));
+  const bool bounded = IsBounded(step.bound()) && IsBounded(next_bound);
+  wave_.FillStep(step);
+  wave_.OnPush(totals_.steps(), bounded);
+  if (!bounded) contents.hints.clear();
+  previews_.OnPush(step, std::move(contents.hints),
+                   contents.mostly_rows && wave_.asked_for_preview());
   unsaved_.push_back({std::move(step), fate});
   neighbour_.Add(unsaved_.back().key(), std::move(contents.slices));
   if (!Staging()) beat_();
@@ -339,7 +350,9 @@ PassShare::Unsaved Membership::UnsavedInPass() const {
   return total;
 }
 
-void Membership::CountRead(Clock clock, Clock minimum) {
+void Membership::CountRead(Clock clock, Clock minimum, Duration took) {
+  totals_.set_blocked_seconds(totals_.blocked_seconds() + ToSeconds(took));
+  reading_ += std::max(took - std::exchange(awaited_quorum_, {}), Duration{});
   timer_.OnRead(host_.Now());
   totals_.set_reads(totals_.reads() + 1);
   totals_.set_read_age(totals_.read_age() +
@@ -370,6 +383,7 @@ void Membership::FillBeat(pb::WorkerBeat& beat) const {
   beat.set_cycle_seconds(timer_.cycle_seconds());
   beat.set_wanted_clock(next_clock_);
   wave_.FillBeat(beat);
+  previews_.FillBeat(beat);
   beat.set_step_seconds(timer_.whole_step_seconds());
   for (const Unsaved& unsaved : unsaved_) {
     if (!neighbour_.Staged(unsaved.key())) return beat.set_staging(true);

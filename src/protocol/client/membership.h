@@ -11,6 +11,7 @@
 #include "protocol/client/fleet_history.h"
 #include "protocol/client/neighbours/neighbour.h"
 #include "protocol/client/pass_share.h"
+#include "protocol/client/previews.h"
 #include "protocol/client/step_timer.h"
 #include "protocol/client/wave_seat.h"
 #include "protocol/host.h"
@@ -36,6 +37,8 @@ struct StepContents {
   bool catch_up = false;
   std::optional<std::string> tables;  // See Step.tables.
   uint64_t items_used = 0;            // From the front of the offer.
+  bool mostly_rows = false;
+  std::vector<Payload> hints;  // The towers' part of each slice, if Membership::WantsHints.
 };
 
 // What became of a push. The state machine updates it in place.
@@ -75,6 +78,11 @@ class Membership {
   // until it is true. It is false while the read should wait for a quorum's round, which it
   // does not if the caller has no time.
   bool TryReadTower(bool has_time = true);
+  void OnTowerRead(double progress, bool asked_for_preview) {
+    wave_.OnTowerRead(progress, asked_for_preview);
+  }
+  bool WantsHints() const { return wave_.asked_for_preview() && previews_.wanted(); }
+  Previews& previews() { return previews_; }
   // The open step's batch was dropped before, so the fleet waits for it however long it takes.
   void MarkRetry();
   // Whether the open step should end now. Call it between micro-batches.
@@ -120,8 +128,8 @@ class Membership {
   // Ask whether it is done before TryBegin.
   const PassShare& pass() const { return pass_; }
 
-  // A read at `clock` was served with this minimum.
-  void CountRead(Clock clock, Clock minimum);
+  // A read at `clock` was served with this minimum. The time that it `took` counts as blocked.
+  void CountRead(Clock clock, Clock minimum, Duration took);
 
   // For the session.
   void OnView(const pb::View::Fleet& fleet = {});
@@ -175,12 +183,15 @@ class Membership {
   bool asked_to_stop_ = false;
 
   WaveSeat wave_;
+  Previews previews_{host_, job_};
   FleetHistory fleet_;
   Clock own_clock_ = 0;  // Its next clock, had it never skipped one.
 
   pb::WorkerBeat::Wait wait_ = pb::WorkerBeat::NOTHING;
   Time waiting_since_;
   StepTimer timer_;
+  Duration awaited_quorum_{};  // Since the last read. The timer leaves it out.
+  Duration reading_{};         // The rest of the time in the open step's reads.
   pb::WorkerTotals totals_;
 };
 

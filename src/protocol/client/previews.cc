@@ -6,7 +6,7 @@ namespace paceline {
 
 void Previews::OnPush(const pb::Step& step, std::vector<Payload> hints, bool suits) {
   suits_ = suits;
-  last_upload_ = std::exchange(upload_, {});
+  last_upload_ += (std::exchange(upload_, {}) - last_upload_) / 4;
   pushed_ = host_.Now();
   hint_.reset();
   owe_receipts_.clear();
@@ -45,7 +45,7 @@ void Previews::FillBeat(pb::WorkerBeat& beat) const {
 
 bool Previews::StartRead(const std::vector<Payload>& queries) {
   read_.reset();
-  if (wave_ == 0) return false;
+  if (wave_ == 0 || !owe_receipts_.empty()) return false;
   read_ = {.owed_by = std::vector<Peer>(job_.shards),
            .slices = std::vector<Payload>(job_.shards),
            .deadline = host_.Now() + longest_wait_};

@@ -30,12 +30,14 @@ class Previews {
   void OnPush(const pb::Step& step, std::vector<Payload> hints, bool suits);
   // Call whenever the last step is seen to be still on its way.
   void OnUploading() { upload_ = host_.Now() - pushed_; }
+  void OnLockstepClock() { hint_.reset(); }
   void OnView(const pb::View::Fleet& fleet);
   // True if the coordinator should hear that every primary has the hint.
   bool OnMessage(Peer from, Message message);
   void FillBeat(pb::WorkerBeat& beat) const;
 
-  // False if the present wave has no preview. It replaces any earlier read.
+  // False if the present wave has no preview, or a primary has not answered the hint. It replaces
+  // any earlier read.
   bool StartRead(const std::vector<Payload>& queries);
   std::optional<Answer> TakeRead();
 

@@ -53,6 +53,9 @@ bool Session::OnMessage(Sender from, Message message) {
       if (steward_) steward_->sums.Review();
       Beat();
       return true;
+    case pb::Envelope::kPreview:
+      if (membership_ && membership_->previews().OnMessage(from.peer, std::move(message))) Beat();
+      return true;
     case pb::Envelope::kOffer:
       steward().sums.OnOffer(from.peer, std::move(message));
       return false;
@@ -200,6 +203,7 @@ void Session::Beat() {
   for (const uint32_t shard : stager_.SilentShards()) beat.add_silent_shards(shard);
   for (const uint32_t shard : reader_.SilentShards()) beat.add_unread_shards(shard);
   beat.set_transferring(stager_.Uploading() || reader_.Downloading() || neighbour_.Transferring());
+  beat.set_reading(reader_.UnansweredShard().has_value());
   beat.set_waits_for_memory(stager_.WaitsForMemory());
   commands_.FillBeat(beat);
   if (membership_) membership_->FillBeat(*beat.mutable_worker());

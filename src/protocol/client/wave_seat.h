@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <utility>
 
 #include "protocol/timing/workers.h"
 #include "protocol/wire/control.pb.h"
@@ -13,9 +12,24 @@ namespace paceline {
 // it waits until the coordinator releases the worker, or until a deadline.
 class WaveSeat {
  public:
+  void OnBegin() {
+    read_tower_ = asked_for_preview_ = false;
+    tower_progress_.reset();
+  }
+
+  void OnTowerRead(double progress, bool asked_for_preview) {
+    tower_progress_ = std::min(tower_progress_.value_or(progress), progress);
+    asked_for_preview_ = asked_for_preview_ || asked_for_preview;
+  }
+  bool asked_for_preview() const { return asked_for_preview_; }
+
+  void FillStep(pb::Step& step) const {
+    if (tower_progress_ > step.read_progress()) step.set_tower_progress(*tower_progress_);
+  }
+
   // `steps` counts the worker's pushes. `bounded` is whether this step and the next have a bound.
   void OnPush(uint64_t steps, bool bounded) {
-    follows_ = std::exchange(read_tower_, false) && bounded;
+    follows_ = read_tower_ && bounded;
     awaited_ = follows_ ? steps : 0;
     waiting_since_.reset();
   }
@@ -46,7 +60,11 @@ class WaveSeat {
   }
 
  private:
-  bool read_tower_ = false;  // In the open step.
+  // Of the open step.
+  bool read_tower_ = false;
+  bool asked_for_preview_ = false;
+  std::optional<double> tower_progress_;
+
   bool follows_ = false;
   uint64_t awaited_ = 0;
   std::optional<Time> waiting_since_;

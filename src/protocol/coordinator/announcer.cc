@@ -9,13 +9,14 @@
 namespace paceline {
 
 Announcer::Announcer(Host& host, RecordKeeper& keeper, ShardDirector& director, const Ledger& tip,
-                     ClientRoster& clients, const WorkerWatch& watch)
+                     ClientRoster& clients, const WorkerWatch& watch, const Quorum& quorum)
     : host_(host),
       keeper_(keeper),
       director_(director),
       tip_(tip),
       clients_(clients),
       watch_(watch),
+      quorum_(quorum),
       generation_(keeper.generation()) {}
 
 void Announcer::OnBeat(Client& client) {
@@ -76,6 +77,7 @@ void Announcer::SendView(Client& client) {
   view.set_generation(generation_);
   view.set_waiting_for(waiting_for_);
   watch_.FillView(client, view);
+  if (client.beat.has_worker()) quorum_.FillView(client, *view.mutable_fleet());
   if (client.held_from) {
     view.mutable_hold()->set_clock(*client.held_from);
     view.mutable_hold()->set_seconds(

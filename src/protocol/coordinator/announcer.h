@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/coordinator/client_roster.h"
+#include "protocol/coordinator/quorum.h"
 #include "protocol/coordinator/shard_director.h"
 #include "protocol/coordinator/worker_watch.h"
 
@@ -14,7 +15,7 @@ class Announcer {
  public:
   // `tip` is the ledger that the next round builds on.
   Announcer(Host& host, RecordKeeper& keeper, ShardDirector& director, const Ledger& tip,
-            ClientRoster& clients, const WorkerWatch& watch);
+            ClientRoster& clients, const WorkerWatch& watch, const Quorum& quorum);
 
   // The round is committed, and the tip has applied it.
   void Acknowledge(const pb::Manifest& manifest);
@@ -36,6 +37,7 @@ class Announcer {
   const Ledger& tip_;
   ClientRoster& clients_;
   const WorkerWatch& watch_;
+  const Quorum& quorum_;
   const uint64_t generation_;
 
   bool has_acknowledged_ = false;  // Until then the tip may be an uncommitted round.

@@ -230,6 +230,7 @@ void ClientRoster::TakeStock(Client& client) {
       .awaiting_commit = steps > 0 && awaits_commit ? 1 : 0,
       .awaiting_memory = client.beat.waits_for_memory() ? 1 : 0,
       .transferring = record && client.beat.transferring() ? 1 : 0,
+      .staging = record && worker.staging() ? 1 : 0,
       .held = record && client.wave.held ? 1 : 0,
       .needs_gate = WaitsAtGate(client) && !client.AwaitsWave() ? 1 : 0,
       .other_business = other_business ? 1 : 0};
@@ -245,6 +246,7 @@ void ClientRoster::Retally(Client& client, Client::Tally tally) {
   tally_.awaiting_commit += tally.awaiting_commit - client.tally.awaiting_commit;
   tally_.awaiting_memory += tally.awaiting_memory - client.tally.awaiting_memory;
   tally_.transferring += tally.transferring - client.tally.transferring;
+  tally_.staging += tally.staging - client.tally.staging;
   tally_.held += tally.held - client.tally.held;
   tally_.needs_gate += tally.needs_gate - client.tally.needs_gate;
   tally_.other_business += tally.other_business - client.tally.other_business;

@@ -69,7 +69,6 @@ struct Client {
     uint64_t number = 0;  // Of the wave in which its lap started.
     std::optional<Time> started;
     Duration lap{};  // From a release until its next step was ready.
-    Duration longest_wait{};
   } wave;
   bool AwaitsWave() const { return beat.worker().awaits_wave() > wave.released; }
   bool HasYetToHearOfRelease() const { return beat.worker().awaits_wave() > 0 && !AwaitsWave(); }
@@ -84,6 +83,7 @@ struct Client {
     int awaiting_commit = 0;  // Blocked until its own ready steps are saved.
     int awaiting_memory = 0;
     int transferring = 0;
+    int staging = 0;
     int held = 0;
     int needs_gate = 0;      // At the gate, and not waiting for a quorum anyway.
     int other_business = 0;  // A join, a leave, a death or a command.

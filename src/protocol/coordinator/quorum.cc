@@ -15,6 +15,10 @@ using Beat = pb::WorkerBeat;
 
 // Beyond the least quorum, 4% more fresh workers are worth a wave that is 1% longer.
 constexpr double kWorthOfFreshness = 0.25;
+// The part of a step's time that its upload and its commit must take.
+constexpr double kCostToPreview = 0.25;
+// A worker that is not waiting sees its upload end late, or not at all.
+constexpr double kCostToKeepPreviewing = kCostToPreview / 4;
 
 bool Lags(Duration lap, Duration median) {
   return IsLaggard(static_cast<float>(ToSeconds(lap)), static_cast<float>(ToSeconds(median)));
@@ -43,7 +47,7 @@ void Quorum::OnBeat(Client& client) {
     wave.started = host_.Now();
   }
   if (wave.held && !client.AwaitsWave()) return Release(client);  // Its own deadline has passed.
-  if (client.AwaitsWave() && !wave.held && !beat.staging()) OnArrival(client);
+  if (client.AwaitsWave() && !wave.held && (!beat.staging() || beat.hinted())) OnArrival(client);
 }
 
 void Quorum::OnArrival(Client& client) {
@@ -108,9 +112,28 @@ void Quorum::Review() {
     size_ = size;
     usual_wait_ = laps[size - 1];
   }
+}
+
+// Previews leave the rows a clock old, so they must save much.
+void Quorum::ChooseWhetherToPreview() {
+  std::vector<double> costs;
   for (const Ledger::Member member : ledger_.live()) {
-    clients_.Of(ledger_.record(member)).wave.longest_wait = 2 * (Patience() + commit_);
+    const Beat& beat = clients_.Of(ledger_.record(member)).beat.worker();
+    if (!beat.has_upload_seconds() || !std::isfinite(beat.upload_seconds())) continue;
+    costs.push_back((beat.upload_seconds() + ToSeconds(commit_)) /
+                    std::max<double>(beat.step_seconds(), ToSeconds(1us)));
   }
+  wants_hints_ =
+      size_ > 1 && 2 * costs.size() > ledger_.live().size() &&
+      LowerMedian(std::move(costs)) > (wants_hints_ ? kCostToKeepPreviewing : kCostToPreview);
+}
+
+void Quorum::FillView(const Client& client, pb::View::Fleet& fleet) const {
+  fleet.set_released(client.wave.released);
+  if (!active()) return;
+  fleet.set_longest_wait(static_cast<float>(ToSeconds(2 * (Patience() + commit_))));
+  fleet.set_wants_hints(wants_hints_);
+  fleet.set_previewed_wave(previewed_wave_);
 }
 
 Duration Quorum::Patience() const { return std::max(median_lap_, timing::kShortestRoundDelay); }
@@ -126,12 +149,28 @@ bool Quorum::IsMet() const {
 bool Quorum::IsDue(Duration oldest_ready) const {
   // The wave's round may have been abandoned.
   if (closes_with_) return *closes_with_ > ledger_.version();
-  return IsMet() || oldest_ready > 2 * Patience();
+  return IsMet() || PreviewedStepsAreIn() || oldest_ready > 2 * Patience();
+}
+
+// Their round should be over before the next wave needs the links.
+bool Quorum::PreviewedStepsAreIn() const {
+  return owes_round_ &&
+         (clients_.tally().staging == 0 || host_.Now() - started_ > Patience() * 3 / 4);
+}
+
+bool Quorum::TryPreview() {
+  if (!wants_hints_ || !active() || closes_with_ || !IsMet()) return false;
+  owes_round_ = true;
+  StartWave();
+  // Any number will do that no earlier coordinator has used.
+  previewed_wave_ = started_.time_since_epoch().count();
+  return true;
 }
 
 void Quorum::OnAllSealed(Version version) {
   // While most wait at the gate, the wave has not begun.
   if (2 * clients_.tally().needs_gate > size_) started_ = host_.Now();
+  if (PreviewedStepsAreIn()) owes_round_ = false;
   if (closes_with_ || !IsMet()) return;
   closes_with_ = version;
   closed_ = host_.Now();
@@ -139,15 +178,21 @@ void Quorum::OnAllSealed(Version version) {
 
 bool Quorum::OnAcknowledged(Version version) {
   if (!closes_with_ || version < *closes_with_) return false;
-  started_ = host_.Now();
-  commit_ += (std::min(started_ - closed_, 2 * commit_ + Patience()) - commit_) / 4;
+  commit_ += (std::min(host_.Now() - closed_, 2 * commit_ + Patience()) - commit_) / 4;
   closes_with_.reset();
+  previewed_wave_ = 0;
+  StartWave();
+  return true;
+}
+
+void Quorum::StartWave() {
+  started_ = host_.Now();
   ++wave_;
   Review();
+  ChooseWhetherToPreview();
   for (const auto& client : clients_.all()) {
     if (client->wave.held) Release(*client);
   }
-  return true;
 }
 
 }  // namespace paceline

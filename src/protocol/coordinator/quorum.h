@@ -29,9 +29,15 @@ class Quorum {
   void OnAllSealed(Version version);
   // True if it has released the wave.
   bool OnAcknowledged(Version version);
+  // True if it has released the wave to read previews, ahead of its round.
+  bool TryPreview();
+  void FillView(const Client& client, pb::View::Fleet& fleet) const;
 
  private:
   bool IsMet() const;
+  bool PreviewedStepsAreIn() const;
+  void ChooseWhetherToPreview();
+  void StartWave();
   void OnArrival(Client& client);
   void Release(Client& client);
   std::vector<Duration> LapsOfExpected() const;
@@ -47,12 +53,15 @@ class Quorum {
   Duration median_lap_{};
   Duration commit_{};
   bool has_followers_ = false;
+  bool wants_hints_ = false;
 
   uint64_t wave_ = 0;
   Time started_;
   Time held_since_;
   std::optional<Version> closes_with_;
   Time closed_;
+  uint64_t previewed_wave_ = 0;
+  bool owes_round_ = false;  // To the steps that the preview was made of.
 };
 
 }  // namespace paceline

@@ -34,7 +34,7 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       clients_(host, tip_),
       watch_(host, tip_, clients_, roster, director_.primaries()),
       quorum_(host, tip_, clients_),
-      announcer_(host, keeper, director_, tip_, clients_, watch_),
+      announcer_(host, keeper, director_, tip_, clients_, watch_, quorum_),
       unavailable_at_(host.Now()) {
   notebook_.Note("coordinator",
                  fmt::format("{} is active, in generation {}", config.name, keeper.generation()));
@@ -102,6 +102,7 @@ void Sequencer::Advance() {
   clients_.RequireReceiptsFrom(director_.receipts_epoch());
   FollowSealedRound();
 
+  if (quorum_.TryPreview()) announcer_.SendViewsToAll();
   SealIfDue();
   CloseWaveIfDue();
 }

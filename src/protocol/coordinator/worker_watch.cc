@@ -130,7 +130,8 @@ void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, Duration elaps
   const Beat& beat = worker.beat();
   const bool is_new = client.judged_as != worker.record->member();
   const bool moves_bytes =
-      (client.beat.transferring() || beat.staging()) && !client.complains_since;
+      (client.beat.transferring() || client.beat.reading() || beat.staging()) &&
+      !client.complains_since;
   const bool excused = servers_at_fault_ || moves_bytes;
 
   if (is_new || !waited_on) {
@@ -279,8 +280,6 @@ void WorkerWatch::FillView(const Client& client, pb::View& view) const {
   fleet_.FillView(*view.mutable_fleet());
   view.mutable_fleet()->set_park(client.asked_to_park &&
                                  client.judged_as == client.beat.worker().member());
-  view.mutable_fleet()->set_released(client.wave.released);
-  view.mutable_fleet()->set_longest_wait(static_cast<float>(ToSeconds(client.wave.longest_wait)));
   if (!client.kept_out || clients_.WorkerOf(client) != nullptr) return;
   view.set_waiting_for("this worker is kept out for now: " + WhyKeptOut(client));
 }

@@ -67,6 +67,7 @@ bool Replica::Screen(Sender from, Message& message) const {
   if (message.envelope.has_rounds()) {
     CheckRoundDigests(message.envelope.rounds().rounds(), message.payload);
   }
+  if (message.envelope.preview().has_hint()) CheckSliceContents(message.payload, config_.shard);
   if (!message.envelope.has_stage() || message.payload.empty()) return true;
   try {
     message.payload = WidenSlice(message.payload);
@@ -84,6 +85,9 @@ void Replica::OnMessage(Sender from, Message message) {
     desk_.OnRequest(from, std::move(message));
     if (brings_slice) TrySeal();
     return;
+  }
+  if (message.envelope.has_preview()) {
+    return previewer_.OnMessage(from, std::move(message), CaughtUp());
   }
   if (message.envelope.has_image_request() && from.role != Role::kWorker) {
     return OnImageRequest(from, message.envelope.image_request());
@@ -153,6 +157,7 @@ void Replica::Tick() {
   archive_.TrimLog(supplier_.NeededFromLog(), room_);
   intake_.DropSettled();
   desk_.Tick();
+  previewer_.DropSettled();
   TrySeal();
 }
 

@@ -10,6 +10,7 @@
 #include "protocol/replica/image_shelf.h"
 #include "protocol/replica/intake.h"
 #include "protocol/replica/peer_watch.h"
+#include "protocol/replica/previewer.h"
 #include "protocol/replica/rebuilder.h"
 #include "protocol/replica/replica_host.h"
 #include "protocol/replica/round_fetcher.h"
@@ -121,6 +122,7 @@ class Replica {
   ServedShard served_;
   Intake intake_;
   FrontDesk desk_;
+  Previewer previewer_{config_, host_, ledger_, served_};
   ImageShelf shelf_;
   Archive archive_;
   PeerWatch watch_;

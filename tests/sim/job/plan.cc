@@ -19,6 +19,7 @@ Plan RandomPlan(Random& random) {
   plan.host_groups = random.OneOf({0, 0, 1, 2});
   plan.habits.step_time = random.OneOf<Duration>({30ms, 100ms, 100ms, 300ms});
   plan.habits.trains_tower = random.OneIn(2);
+  plan.habits.previews = plan.habits.step_time <= 100ms;
 
   plan.settings.set_min_workers(random.OneOf<uint32_t>({1, 1, 2}));
   plan.settings.set_window(random.OneOf<uint32_t>({1, 2, 4, 8}));
@@ -50,7 +51,8 @@ Habits RandomHabits(const Plan& plan, Random& random) {
           .redoes = random.OneIn(2),
           .idle_percent = random.OneOf<uint64_t>({0, 0, 10}),
           .pause_percent = random.OneOf<uint64_t>({0, 0, 0, 5}),
-          .trains_tower = plan.habits.trains_tower && !random.OneIn(10)};
+          .trains_tower = plan.habits.trains_tower && !random.OneIn(10),
+          .previews = plan.habits.previews};
 }
 
 }  // namespace paceline::sim

@@ -89,8 +89,10 @@ bool Worker::TryPhase() {
       return true;
     case Phase::kAwaitingQuorum:
       if (!membership().TryReadTower()) return false;
-      ReadAfresh();
+      ReadTower();
       return true;
+    case Phase::kPreviewing:
+      return TryFinishPreview();
     case Phase::kReading:
       return TryFinishRead();
     case Phase::kCopying:
@@ -199,6 +201,35 @@ void Worker::Read() {
   if (random().Percent(habits_.cache_percent) && ReadCache()) return Compute(kMicroBatches);
   if (!habits_.trains_tower) return ReadAfresh();
   phase_ = Phase::kAwaitingQuorum;
+}
+
+void Worker::ReadTower() {
+  if (!habits_.previews || KnownTables() != kTables) return ReadAfresh();
+  Previews& previews = membership().previews();
+  preview_.emplace(std::array{AllKeysOf(kStripes, session_->catalog())}, job_.plan.shards);
+  preview_floor_ = job_.oracle.FloorFor(peer());
+  if (previews.in_use() && previews.StartRead(preview_->queries())) {
+    phase_ = Phase::kPreviewing;
+    return;
+  }
+  membership().OnTowerRead(0, /*asked_for_preview=*/true);
+  ReadAfresh();
+}
+
+bool Worker::TryFinishPreview() {
+  const std::optional<Previews::Answer> answer = membership().previews().TakeRead();
+  if (!answer) return false;
+  membership().OnTowerRead(answer->freshness.progress, /*asked_for_preview=*/true);
+  if (answer->slices.empty()) {
+    ReadAfresh();
+    return true;
+  }
+  const Bytes values = preview_.value().Assemble(answer->slices).at(0);
+  job_.oracle.OnPreview(step_, values.As<float>(), answer->freshness.version, preview_floor_);
+  read_progress_ = answer->freshness.progress;
+  world().Count("preview read");
+  Compute(kMicroBatches);
+  return true;
 }
 
 void Worker::ReadAfresh() {
@@ -310,6 +341,11 @@ void Worker::Push() {
                         .read_progress = read_progress_,
                         .catch_up = habits_.catches_up,
                         .items_used = pushed.items.size()};
+  contents.mostly_rows = habits_.previews;
+  const auto tower = std::ranges::find(rows.tables(), 0U, [](auto& it) { return it.spec->dim(); });
+  if (membership().WantsHints() && tower != rows.tables().end()) {
+    contents.hints = SplitIntoSlices({&*tower, 1}, job_.plan.shards);
+  }
   cache_.NotePush(step_.member, step_.clock, rows.tables());
   job_.history.NotePush({step_.member, step_.clock}, std::move(pushed));
   tickets_.push_back(membership().Push(std::move(contents)));

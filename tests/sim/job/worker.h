@@ -56,6 +56,7 @@ class Worker : public Client {
     kAtGate,
     kAway,
     kAwaitingQuorum,
+    kPreviewing,
     kReading,
     kCopying,
     kComputing,
@@ -83,6 +84,8 @@ class Worker : public Client {
   bool TryBegin();
   Duration TakeStall();
   void Read();
+  void ReadTower();
+  bool TryFinishPreview();
   void ReadAfresh();
   bool ReadCache();
   bool TryFinishRead();
@@ -112,6 +115,8 @@ class Worker : public Client {
   std::optional<uint64_t> copy_;
   std::vector<TableKeys> copied_;
   Version copy_floor_ = 0;
+  std::optional<ReadPlan> preview_;
+  Version preview_floor_ = 0;
   std::optional<double> read_progress_;
   RowCache cache_;
   Version reshaped_at_ = 0;

@@ -1,0 +1,84 @@
+"""Under a bound, most workers compute on the newest tower."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import paceline
+
+WORKERS = 4
+COUNTING = {"optimizer": paceline.SGD(lr=1), "age_aware": False, "init": paceline.Constant(0)}
+
+
+def run_all(work):
+    with ThreadPoolExecutor(WORKERS) as pool:
+        return list(pool.map(work, range(WORKERS)))
+
+
+def steps_missed(cluster, tower_options):
+    """For each step, how many of the fleet's steps of earlier clocks its read lacked."""
+
+    def work(rank):
+        missed = []
+        with cluster.connect(f"w{rank}") as worker:
+            tower = worker.dense("tower", size=1, **tower_options)
+            for _ in range(30):
+                step = worker.begin(timeout=60)
+                missed.append(step.clock * WORKERS - abs(step.read({tower: None})[tower][0]))
+                time.sleep(0.1)
+                step.push({tower: [1]})
+        return missed
+
+    return np.array(run_all(work))[:, 5:]
+
+
+def test_a_quorum_of_each_clock_is_in_the_next_clocks_tower(up):
+    cluster = up(min_workers=WORKERS)
+    assert np.mean(steps_missed(cluster, COUNTING) <= 1) > 0.7
+    assert cluster.observe("tower")[0] == -30 * WORKERS
+
+
+@pytest.mark.parametrize("reason", ["no optimizer", "no quorum"])
+def test_other_reads_do_not_wait(up, reason):
+    cluster = up(min_workers=WORKERS)
+    if reason == "no quorum":
+        cluster.run("set", "quorum=0")
+    assert np.median(steps_missed(cluster, COUNTING if reason == "no quorum" else {})) > 1
+
+
+def test_a_read_does_not_spend_its_timeout_on_a_quorum(up):
+    cluster = up(min_workers=2)
+    with cluster.connect("quick") as quick, cluster.connect("stalled") as stalled:
+        tower = quick.dense("tower", size=1, **COUNTING)
+        stalled.begin(timeout=60)
+        step = quick.begin(timeout=60)
+        step.read({tower: None})
+        time.sleep(3)  # So it would wait for as long.
+        step.push({tower: [1]})
+        assert quick.begin(timeout=60).read({tower: None}, timeout=2)[tower][0] in (0, -1)
+
+
+@pytest.mark.parametrize(("mode", "preview"), [("3", True), ("3", False), ("lockstep", True)])
+def test_only_previews_run_ahead_of_the_committed_tower(up, mode, preview):
+    cluster, steps = up(min_workers=WORKERS, mode=mode), 40
+    keys = np.arange(20_000)
+    gradient = np.ones((len(keys), 64), np.float32)
+
+    def work(rank):
+        ahead = 0
+        with cluster.connect(f"w{rank}") as worker:
+            tower = worker.dense("tower", size=1000, **COUNTING)
+            rows = worker.sparse("rows", dim=64, **COUNTING)
+            for _ in range(steps):
+                step = worker.begin(timeout=60)
+                seen = -step.read({tower: None, rows: keys[:8]}, preview=preview)[tower]
+                committed = -step.read({tower: None})[tower]
+                ahead += bool((seen > committed).any())
+                assert seen.min() >= (step.clock - 3) * WORKERS
+                step.push({tower: np.ones(1000), rows: (keys, gradient)})
+        return ahead
+
+    assert (sum(run_all(work)) > 0) == (preview and mode != "lockstep")
+    assert (cluster.observe("tower") == -steps * WORKERS).all()
