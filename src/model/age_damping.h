@@ -22,4 +22,23 @@ inline double AgeDamping(double age, double share, double clocks) {
   return lasting / (1 + youth / (1 + clocks));
 }
 
+// A further factor for sparse tables. In their first clocks the hottest rows all take full steps in
+// one direction, and with old gradients they overshoot so far that a tower's units die.
+inline double YoungRowsDamping(double age, double clocks) {
+  constexpr double kDampingPerSquaredAge = 10;
+  constexpr double kYoungClocks = 20;
+  constexpr double kOldestCounted = 1.5;
+  age = std::clamp(age, 0.0, kOldestCounted);
+  const double maturity = 1 + (clocks / kYoungClocks) * (clocks / kYoungClocks);
+  return 1 / (1 + kDampingPerSquaredAge * age * age / maturity);
+}
+
+// An old gradient feeds the swings that momentum would otherwise damp. So Adam lets a gradient move
+// the weights as far at once as ever, but spreads the rest over 1 + lead times as many clocks.
+inline double MomentumLead(double age) {
+  constexpr double kLeadPerAge = 2;
+  constexpr double kOldestLed = 1.5;
+  return kLeadPerAge * std::clamp(age, 0.0, kOldestLed);
+}
+
 }  // namespace paceline

@@ -22,14 +22,20 @@ TableRound RoundOf(const StoredTable& table, double share, const RoundScale& sca
   const auto found = scale.tables.find(table.id());
   const TableScale asked = found != scale.tables.end() ? found->second : TableScale{options.lr()};
   const double clocks = static_cast<double>(table.progress()) / kProgressPerClock;
-  const double age = table.spec().dim() == 0 ? scale.dense_age.value_or(scale.age) : scale.age;
+  const bool dense = table.spec().dim() == 0;
+  const double read_age = dense ? scale.dense_age.value_or(scale.age) : scale.age;
+  const double age = options.age_aware() ? read_age : 0;
+  // Rounds of release 0.1.0 have no `progress`, and must replay as they ran.
+  const double new_age = scale.progress > 0 ? age : 0;
   return {.spec = table.spec(),
-          .lr = options.age_aware() ? asked.lr * AgeDamping(age, share, clocks) : asked.lr,
+          .lr = asked.lr * AgeDamping(age, share, clocks) *
+                (dense ? 1 : YoungRowsDamping(new_age, clocks)),
           .momentum = asked.momentum,
           .share = share,
           .clocks = clocks,
           .examples = asked.examples,
-          .clock_examples = scale.clock_examples};
+          .clock_examples = scale.clock_examples,
+          .lead = dense ? MomentumLead(new_age) : 0};
 }
 
 }  // namespace

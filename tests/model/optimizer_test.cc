@@ -194,6 +194,39 @@ TEST(AgeDamping, SparesFreshGradientsAndFadesAsTheTableIsTrained) {
   EXPECT_NEAR(AgeDamping(11, 1, 1e9), 0.5, 1e-6);
 }
 
+// How far a weight ends from the bottom of a steep bowl, if each gradient is `delay` clocks old.
+float MissAfterAdam(bool age_aware, size_t delay) {
+  constexpr float kSteepness = 250;  // With this rate and eps, plain Adam is stable only if fresh.
+  auto spec = Trained(DenseSpec("t", 1), pb::Optimizer::ADAM);
+  spec.clear_init();
+  spec.mutable_optimizer()->set_age_aware(age_aware);
+  spec.mutable_optimizer()->set_eps(1000);
+  ShardedModel model(1, {spec});
+  Floats weights(delay + 1, 0);
+  for (int clock = 1; clock <= 1000; ++clock) {
+    model.Push({{&spec, {}, Floats{kSteepness * (weights[weights.size() - 1 - delay] - 1e-3F)}}});
+    model.Commit({.tables = {{TableIdOf("t"), {10}}},
+                  .share = 1,
+                  .age = static_cast<double>(delay),
+                  .progress = static_cast<double>(clock)});
+    weights.push_back(model.Read(spec).front());
+  }
+  return std::abs(weights.back() - 1e-3F);
+}
+
+TEST(Optimizer, AgeAwareAdamSettlesWhereOldGradientsMakePlainAdamSwing) {
+  EXPECT_LT(MissAfterAdam(false, 0), 1e-6);
+  EXPECT_GT(MissAfterAdam(false, 1), 1e-2);
+  EXPECT_LT(MissAfterAdam(true, 1), 1e-6);
+}
+
+TEST(AgeDamping, IsHarderOnYoungRowsUnlessTheyAreNearlyFresh) {
+  EXPECT_EQ(YoungRowsDamping(0, 1), 1);
+  EXPECT_GT(YoungRowsDamping(0.25, 1), 0.6);
+  EXPECT_LT(YoungRowsDamping(1, 1), 0.1);
+  EXPECT_GT(YoungRowsDamping(1, 1000), 0.99);
+}
+
 TEST(Optimizer, FtrlDoesNotJumpWhenTheRateChanges) {
   const auto spec = Trained(DenseSpec("t", 1), pb::Optimizer::FTRL);
   ShardedModel model(1, {spec});

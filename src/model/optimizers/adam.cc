@@ -5,21 +5,23 @@ namespace {
 
 struct Adam {
   void operator()(float sum, float& w, float& m, float& v) const {
-    Average(sum, w, m, v);
-    Move(w, m, v);
+    const float ahead = Average(sum, w, m, v);
+    Move(w, ahead, v);
   }
 
   // AMSGrad.
   void operator()(float sum, float& w, float& m, float& v, float& highest_v) const {
-    Average(sum, w, m, v);
+    const float ahead = Average(sum, w, m, v);
     highest_v = std::max(highest_v, v);
-    Move(w, m, highest_v);
+    Move(w, ahead, highest_v);
   }
 
-  void Average(float sum, float w, float& m, float& v) const {
+  // Returns the direction to move in.
+  float Average(float sum, float w, float& m, float& v) const {
     const float g = Clamp(gradient(sum, w), kMaxSquarable);
     m = Saturate(keep_m * m + gain_m * g);
     v = Saturate(keep_v * v + gain_v * g * g + gain_vm * m * m);
+    return lead == 0 ? m : Saturate(m + lead * g);
   }
 
   void Move(float& w, float m, float v) const {
@@ -35,6 +37,7 @@ struct Adam {
   float keep_w;
   float lr;  // With the share and the bias corrections.
   float eps;
+  float lead;
 };
 
 OptimizerState State(const pb::Optimizer& options) {
@@ -46,7 +49,8 @@ OptimizerState State(const pb::Optimizer& options) {
 RuleForShare Prepare(const TableRound& round) {
   const pb::Optimizer& options = round.spec.optimizer();
   const bool decoupled = options.kind() == pb::Optimizer::ADAMW;
-  const Forgetting of_m(round.momentum.value_or(options.beta1()));
+  const double beta1 = round.momentum.value_or(options.beta1());
+  const Forgetting of_m(round.lead == 0 ? beta1 : 1 - (1 - beta1) / (1 + round.lead));
   const Forgetting of_v(options.beta2());
   const double correction_m = of_m.After(std::max(round.clocks, round.share));
   const double root_correction_v = std::sqrt(of_v.After(std::max(round.clocks, round.share)));
@@ -67,7 +71,8 @@ RuleForShare Prepare(const TableRound& round) {
         .gain_vm = ToFloat(decay_v * std::max(1 - share, 0.0) / (correction_m * correction_m)),
         .keep_w = ToFloat(1 - decay * share),
         .lr = ToFloat(round.lr * share * root_correction_v / correction_m),
-        .eps = eps};
+        .eps = eps,
+        .lead = ToFloat(round.lead * decay_m / (share * share))};
     return amsgrad ? RuleOf<3>(adam) : RuleOf<2>(adam);
   };
 }
