@@ -203,6 +203,8 @@ TEST_F(Forgetting, ALateCopyOfARefusedDeclarationGetsNoRound) {
     Round();
   }
   EXPECT_FALSE(CommandScreen(ledger_).NeedsRound(Role::kOperator, refused));
+  // Its client may only be behind, and will ask again.
+  EXPECT_FALSE(CommandScreen(ledger_).AnswerWithoutRound(Role::kOperator, refused));
 }
 
 TEST_F(Forgetting, ALargeSavedLedgerIsSlimmedWithoutLosingACursor) {

@@ -93,6 +93,7 @@ TEST_F(Forgetting, ALookUpThatAnotherProcessOvertakesIsMadeAgain) {
   RunFor(200ms);
   StartAndAwait("w1").Leave();
   AwaitForgotten("w1");
+  RunFor(200ms);  // So that no view shows the other process.
   Deliver();
   job_->network().ReleaseHeld();
   Await("its first step", [&] { return slow.saved() > 0; });

@@ -176,6 +176,31 @@ TEST_F(Dropping, AStepThatLeavesTheTableAloneIsSaved) {
   EXPECT_EQ(worker(0).dropped() + worker(1).dropped(), 0);
 }
 
+TEST_F(Dropping, AStewardSumsNoStepFromBeforeItWithOneFromAfter) {
+  plan_.bound = kLockstep;
+  plan_.habits.host_group = 1;
+  Start(2);
+  Quiesce();
+  Lose(pb::Envelope::kView, nullptr, &worker(1));
+  job_->admin().Drop(kMarks);
+  Await("the drop", [&] { return job_->admin().idle(); });
+  job_->StartWorker("declarer", {});
+  Await("the new table",
+        [&] { return worker(0).session().RecordOf(TableIdOf(kMarks)) != nullptr; });
+  job_->network().set_filter([&](const Process&, const Process& to, const Message& message) {
+    if (message.envelope.has_offer()) return Network::Verdict::kHold;
+    const bool tells = message.envelope.has_view() && &to == &worker(1);
+    return tells ? Network::Verdict::kDrop : Network::Verdict::kPass;
+  });
+  LetWorkersGoOn();
+  Await("both steps", [&] { return worker(0).pending() > 0 && worker(1).pending() > 0; });
+  Deliver();
+  job_->network().ReleaseHeld();
+  AwaitProgress();
+  EXPECT_EQ(worker(1).dropped(), 1);
+  Observe();
+}
+
 TEST_F(Dropping, APrimaryThatHasNotHeardOfTheDropSumsNothing) {
   HoldOneStep();
   job_->admin().Drop(kMarks);
