@@ -15,7 +15,8 @@ void SliceBuilder::Add(const Section& section) {
     case SectionKind::kCounts:
       for (size_t row = 0; row < section.rows; ++row) {
         const uint64_t key = section.keys[row];
-        Gather(ShardOfKey(section.table, key, shards_.size()), section, key, section.Row(row));
+        Gather(ShardOfKey(section.table, key, shards_.size()), section.header(), key,
+               section.Row(row));
       }
       return;
     case SectionKind::kSketch:
@@ -41,7 +42,7 @@ void SliceBuilder::AddBlocks(const Section& section) {
     const auto places = std::bit_cast<PlaceRange>(section.keys[row]);
     for (uint32_t shard = ShardOfPlace(places.first, shards_.size());
          shard <= ShardOfPlace(places.last, shards_.size()); ++shard) {
-      Gather(shard, section, section.keys[row], section.Row(row));
+      Gather(shard, section.header(), section.keys[row], section.Row(row));
     }
   }
 }

@@ -4,7 +4,9 @@ import re
 import pytest
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/python.md", "docs/data.md", "docs/pytorch.md"])
+@pytest.mark.parametrize(
+    "page", ["README.md", "docs/python.md", "docs/data.md", "docs/pytorch.md", "docs/serving.md"]
+)
 def test_a_guides_listings_run_in_order(up, repository, tmp_path, page):
     text = (repository / page).read_text()
     listings = re.findall(r"^```python\n(.*?)^```$", text, re.MULTILINE | re.DOTALL)

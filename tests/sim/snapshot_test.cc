@@ -47,6 +47,7 @@ class Snapshots : public Story {
     Session& session = scorer_->session();
     const std::vector<std::string> names = {kMarks, kStripes, kWeights};
     std::vector<TableKeys> tables;
+    tables.reserve(names.size());
     for (const std::string& name : names) tables.push_back(AllKeysOf(name, session.catalog()));
     const ReadPlan plan(tables, plan_.shards);
     const uint64_t id =

@@ -73,6 +73,7 @@ void LocalCopy::FreeUnused() {
   if (std::erase_if(published_, [](const auto& each) { return each.second.expired(); }) == 0)
     return;
   std::vector<uint64_t> held;
+  held.reserve(published_.size());
   for (const auto& [version, state] : published_) held.push_back(version);
   for (Part& part : parts_) {
     const std::scoped_lock lock(part.mutex);

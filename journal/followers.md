@@ -1,0 +1,35 @@
+# Snapshots and followers
+
+## One version on every shard
+
+Each shard answers a read from one version, but two shards may differ. Validation and serving need one version for all.
+
+A snapshot is a command in a round, so every replica meets it at the same version. From then on a replica copies a row's weights before it first
+changes. The frozen images that checkpoints use were no fit: they have no index to read by key, and they copy optimizer state too.
+Holds are in the ledger, with a lease that counts only while rounds commit, so they outlive failovers and not their clients.
+
+## Learning what has changed
+
+| Option | Verdict |
+|---|---|
+| Send the follower each round's delta, as to a backup | It would need optimizer state and a replica's CPU, and bytes grow with rounds, not with distinct rows |
+| A version in each row | Every look scans the table, and every stored format changes |
+| A log of changed keys on the replicas | More state to bound, and the values still need a snapshot |
+| **Ask what an open snapshot has had to copy** | Chosen, and the only one built. Those are exactly the changed rows, and with no follower it costs nothing |
+
+So a follower holds its last snapshot, takes the next, and asks for the rows that the first has copied, as the second shows them. It stores them
+in the servers' own `Shard`, whose snapshots give its readers one whole version while the next is written.
+
+- **Pages are ranges of a hash, not of slots.** Replicas order their rows differently, so paging by slot would tie a listing to one replica. By hash,
+  a listing is an ordinary read, with its failover and flow control.
+- **Expired rows need no tombstones.** Each row brings its stamp, and the follower lets it expire by the same clock.
+- **Rows that change during a fetch** were at first sent twice, since the old snapshot goes on copying. Skipping rows with equal values looked right and
+  is not: a fetch that fails half way leaves newer values behind, and a row may return to its old one. The new snapshot now notes how many rows
+  the old one had copied, and the listing stops there.
+- **An idle job stays idle.** Taking a snapshot is a round, so followers would keep each other busy. They first ask, without a round, when a table last changed.
+
+## Measurements
+
+`benchmarks/follower.py`, with 612 million weights and 2.2 million rows pushed a second, on an idle 32-core machine. At first `follow` returned as soon as
+its first copy was whole. Two runs then gave a lag of 2.8 and 0.8 s at p99, after first copies of 4.4 and 2.5 s, and a third did not end in
+time on a host that had stalled. A copy is as old as it took to make, and the next fetch has all of that time's rows to bring. So `follow` now returns once it has caught up.
