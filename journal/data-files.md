@@ -91,8 +91,9 @@ outcomes, Vowpal Wabbit, weights, free labels and scoring.
 | libarchive for gzip too | Version 3.6 does not check gzip's CRC, so zlib stays in front of it |
 | The shared libarchive | It needs libxml2 and ICU, which the wheel would have to carry. The static one links only the readers that we name |
 
-The old and the new reader give the same digest for a9a and for generated Criteo rows as TSV, CSV and quoted CSV. So a job
+The old and the new reader give the same digest for a9a, and for Criteo rows as TSV, CSV and quoted CSV. So a job
 still knows what it has trained, and its keys mean the same. The exceptions are cells with a doubled quote, and `\N`.
+Tables take longer: a million Criteo rows went from 0.9 s to 1.1 s, and as CSV with a header from 1.7 s to 2.4 s.
 
 ## Which label is the click
 

@@ -27,8 +27,14 @@ evenly over its bytes, so any range of items stands for a definite range of line
 items that hold a batch, which keeps batches whole. The same rule lets a piece be shuffled. For compressed text a piece is
 what a block of compressed bytes completes.
 
-The price is that claims ignore the ends of pieces, so two workers may decode the same one. A claim is four pieces long to
-keep that near a quarter, and shrinks towards the end of the data as in any pass.
+The price is that claims ignore the ends of pieces, so two workers may decode the same one. A claim is four pieces long, and
+shrinks towards the end of the data as in any pass. Four workers went over 4 million rows in 8 files, in shuffled batches of 2,048:
+
+| files | pieces | decoded | short batches, of about 1,955 | the loop's own CPU for a step |
+|---|---|---|---|---|
+| Parquet | 80 | 103 | 4 | 0.4 to 0.5 ms |
+| Text | 56 | 86 | 2 | 0.6 ms |
+| gzip | 112 | 160, besides those passed on the way | 4 | 0.6 to 0.7 ms |
 
 ## What names a file
 

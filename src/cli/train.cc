@@ -142,6 +142,9 @@ int Run(const Arguments& arguments) {
   // A job that is down should cost neither a read of the data nor the whole timeout.
   observe(options.job).read({}, std::min(*options.timeout, kFirstAnswerTimeout));
   const std::unique_ptr<ClickLog> log = OpenLog(arguments);
+  if (arguments.curve_seconds > 0 && log->held_out().begin == log->held_out().end) {
+    throw InvalidArgument("--curve needs held-out examples");
+  }
   options.batch = arguments.batch.value_or(DefaultBatch(log->training_size(), options.workers));
   const TrainReport report = Train(*log, options, arguments.curve_seconds);
   if (report.totals.examples == 0) {

@@ -87,6 +87,10 @@ uint64_t WordAt(const Spool& spool, uint64_t index) {
 
 FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& options,
                  const HeldOut& held_out) {
+  if (!(held_out.last >= 0) || (held_out.last > 1 && held_out.last != std::floor(held_out.last))) {
+    throw InvalidArgument(
+        fmt::format("--holdout takes a share below 1 or a whole number, not {}", held_out.last));
+  }
   Labels labels(options.positive);
   AppendWord(offsets_, 0);
   columns_ = Read(paths, options, labels);
@@ -106,6 +110,7 @@ FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& option
   // Jobs hold passes under the plain digest for the default part.
   digest_ =
       training_size_ == TrainingSize(read, HeldOut().last) ? digest : Mix(digest + training_size_);
+  if (classes_swapped_) digest_ = ~digest_;
 }
 
 std::vector<Column> FileLog::Read(std::span<const std::string> paths, const ColumnOptions& options,

@@ -1,3 +1,5 @@
+#include <cmath>
+
 #include "train/data_file_fixture.h"
 #include "train/file_log.h"
 
@@ -117,7 +119,8 @@ TEST_F(ClickFormatsTest, TheHeldOutPartCanBeSet) {
   EXPECT_EQ(with_file.held_out().begin, 15);
   EXPECT_EQ(with_file.held_out().end, 16);
   EXPECT_EQ(with_file.digest(), whole.digest());
-  EXPECT_THROW(FileLog(paths, {}, {.last = 15}), InvalidArgument);
+  for (const double last : {15.0, 1.5, std::nan("")})
+    EXPECT_THROW(FileLog(paths, {}, {.last = last}), InvalidArgument);
 }
 
 TEST_F(ClickFormatsTest, RowsAreScoredWithOrWithoutLabelsAndHeaders) {

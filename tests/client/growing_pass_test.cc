@@ -1,0 +1,72 @@
+#include "client/client_test.h"
+
+namespace paceline {
+namespace {
+
+using Rows = std::vector<std::string>;
+
+class GrowingPassTest : public ClientTest {
+ protected:
+  static Pass PassOver(const std::vector<Part>& parts) {
+    return {.name = "files", .batch = 2, .listing = Listing(parts)};
+  }
+
+  // Each item as its part's name and its place there.
+  static Rows Train(Worker& worker, const Pass& pass, size_t most = SIZE_MAX) {
+    Rows rows;
+    while (rows.size() < most) {
+      std::optional<Step> step = worker.next(pass, {.timeout = kPatient});
+      if (!step) break;
+      for (const Range& range : step->items()) {
+        for (uint64_t item = range.begin; item < range.end; ++item) {
+          const Part part = step->part_at(item);
+          rows.push_back(part.name + std::to_string(item - part.first));
+        }
+      }
+      step->push().wait(kPatient);
+    }
+    return rows;
+  }
+};
+
+TEST_F(GrowingPassTest, TakesInEachPartOnce) {
+  Start(3);
+  Worker worker = Connect("w");
+  EXPECT_EQ(Train(worker, PassOver({{"b", 3}, {"empty", 0}, {"c", 1}})),
+            (Rows{"b0", "b1", "b2", "c0"}));
+  EXPECT_EQ(Train(worker, PassOver({{"a", 1}, {"b", 3}})), Rows{"a0"});
+  EXPECT_THAT([&] { Train(worker, PassOver({{"b", 4}})); }, Fails<InvalidArgument>("'b' has"));
+}
+
+TEST_F(GrowingPassTest, AListingFromBeforeARollbackIsNotSentAgain) {
+  Start(3);
+  Worker worker = Connect("w");
+  Train(worker, PassOver({{"a", 2}}));
+  const std::string saved = scratch() / "saved";
+  ASSERT_EQ(Paceline({"checkpoint", saved}).exit_code, 0);
+  const Pass with_bad = PassOver({{"a", 2}, {"bad", 100}});
+  Train(worker, with_bad, 2);
+  ASSERT_EQ(Paceline({"restore", saved, "--replace"}).exit_code, 0);
+  ASSERT_TRUE(Eventually([&] { return worker.position().rolled_back_at > 0; }));
+  EXPECT_EQ(Train(worker, with_bad), Rows{});
+  EXPECT_EQ(Train(worker, PassOver({{"a", 2}, {"c", 1}})), Rows{"c0"});
+}
+
+TEST_F(GrowingPassTest, AWorkerThatHoldsAheadKnowsItsNextItemsInLockstep) {
+  Start(0);
+  Worker worker = Connect("w");
+  const Pass pass{.name = "p", .items = 100, .batch = 1, .shuffle = 7, .ahead = 3};
+  worker.next(pass)->push();
+  std::optional<Step> step = worker.next(pass);
+  step->take(1);
+  const std::vector<Range> foretold = step->upcoming(10);
+  ASSERT_EQ(foretold.size(), 3);
+  for (const Range& range : foretold) {
+    step->push();
+    step = worker.next(pass);
+    EXPECT_EQ(step->items().at(0).begin, range.begin);
+  }
+}
+
+}  // namespace
+}  // namespace paceline
