@@ -89,7 +89,6 @@ typedef struct {
   double clip;
   int64_t expire_after;
   paceline_rows initial;
-  uint32_t min_count;
 } paceline_table_options;
 
 typedef struct {
@@ -108,6 +107,7 @@ typedef struct {
   paceline_table_options options;
   const uint64_t* shape;  // Of a dense table in exports.
   size_t rank;            // 0 for none.
+  uint32_t min_count;
 } paceline_table_spec;
 
 typedef struct {

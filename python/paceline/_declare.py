@@ -143,6 +143,6 @@ def _info(spec: _native.TableSpec, lr: float) -> TableInfo:
         options.expire_after,
         options.bf16,
         lr,
-        options.min_count,
+        spec.min_count,
         tuple(spec.shape[: spec.rank]),
     )

@@ -66,7 +66,6 @@ class TableOptions(ctypes.Structure):
         ("clip", c_double),
         ("expire_after", c_int64),
         ("initial", Rows),
-        ("min_count", c_uint32),
     )
 
 
@@ -85,6 +84,7 @@ class TableSpec(ctypes.Structure):
         ("options", TableOptions),
         ("shape", ctypes.POINTER(c_uint64)),
         ("rank", c_size_t),
+        ("min_count", c_uint32),
     )
 
 

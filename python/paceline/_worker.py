@@ -78,7 +78,7 @@ class Worker:
         spec = describe_table(name, optimizer, init, reduce, age_aware, bf16)
         spec.dim = _convert.count("dim", dim, bits=32)
         spec.options.expire_after = _convert.count("expire_after", expire_after, bits=63)
-        spec.options.min_count = _convert.count("min_count", min_count, bits=8)
+        spec.min_count = _convert.count("min_count", min_count, bits=8)
         if isinstance(values, Iterator):
             return self._catalog.add(name, load(self._handle, spec, values, timeout))
         start = Arrays() if values is None else Arrays.of_update(name, spec.dim, values)

@@ -51,13 +51,13 @@ pl::TableOptions Convert(const paceline_table_options& in) {
           .age_aware = in.age_aware,
           .expire_after = in.expire_after,
           .bf16 = in.bf16,
-          .min_count = in.min_count,
           .initial_keys = {in.initial.keys, in.initial.key_count},
           .initial_values = {in.initial.values, in.initial.value_count}};
 }
 
 pl::TableOptions Convert(const paceline_table_spec& in) {
   pl::TableOptions options = Convert(in.options);
+  options.min_count = in.min_count;
   options.shape.assign(in.shape, in.shape + in.rank);
   if (in.optimizer == nullptr) return options;
   pl::NamedOptimizer named{in.optimizer};

@@ -25,8 +25,7 @@ paceline_table_options Describe(const pl::TableOptions& options) {
           .bf16 = options.bf16,
           .weight_decay = options.weight_decay,
           .clip = options.clip,
-          .expire_after = options.expire_after,
-          .min_count = options.min_count};
+          .expire_after = options.expire_after};
 }
 
 const pl::NamedOptimizer& OptimizerOf(const pl::TableInfo& info) {
@@ -73,7 +72,8 @@ paceline_result paceline_table_list_get(const paceline_table_list* tables, size_
              .optimizer_option_count = tables->optimizer_options[index].size(),
              .options = Describe(info.options),
              .shape = info.options.shape.data(),
-             .rank = info.options.shape.size()};
+             .rank = info.options.shape.size(),
+             .min_count = info.options.min_count};
     *lr = info.lr;
   });
 }
