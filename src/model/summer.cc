@@ -42,6 +42,14 @@ Summer::Summer(Summer&&) noexcept = default;
 Summer& Summer::operator=(Summer&&) noexcept = default;
 Summer::~Summer() = default;
 
+Summer::Sum* Summer::Touch(const SectionHeader& section) {
+  std::unique_ptr<Sum>& sum = sums_[{section.table, section.first}];
+  if (!sum) sum = std::make_unique<Sum>();
+  sum->place = {section.table, section.first};
+  if (!std::exchange(sum->touched, true)) touched_.push_back(sum.get());
+  return sum.get();
+}
+
 void Summer::Add(std::span<const Payload> slices, const std::set<TableId>& counted) {
   struct Job {
     Sum* sum;
@@ -55,12 +63,9 @@ void Summer::Add(std::span<const Payload> slices, const std::set<TableId>& count
       const bool has_rows = section.kind != SectionKind::kRepeats;
       const bool counts = counted.contains(section.table);
       if (!has_rows && !counts) continue;
-      std::unique_ptr<Sum>& sum = sums_[{section.table, section.first}];
-      if (!sum) sum = std::make_unique<Sum>();
-      sum->place = {section.table, section.first};
-      if (!std::exchange(sum->touched, true)) touched_.push_back(sum.get());
+      Sum* sum = Touch(section);
       if (sum->queued.empty() && sum->to_count.empty()) {
-        jobs.push_back({sum.get(), section.kind == SectionKind::kDense});
+        jobs.push_back({sum, section.kind == SectionKind::kDense});
       }
       if (has_rows) sum->queued.push_back(section);
       if (counts) sum->to_count.emplace_back(section, slices_);
@@ -81,6 +86,12 @@ void Summer::Add(std::span<const Payload> slices, const std::set<TableId>& count
     for (const auto& [section, slice] : job.sum->to_count) job.sum->counter.Add(section, slice);
     job.sum->to_count.clear();
   });
+}
+
+size_t Summer::bytes() const {
+  size_t bytes = 0;
+  for (const Sum* sum : touched_) bytes += sum->dense.bytes() + sum->sparse.bytes();
+  return bytes;
 }
 
 Payload Summer::Finish() {

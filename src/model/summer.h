@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
+#include "model/slice_format.h"
 #include "model/table_spec.h"
 
 namespace paceline {
@@ -29,9 +30,13 @@ class Summer {
   void Add(std::span<const Payload> slices, const std::set<TableId>& counted = {});
   // Returns the sum as a slice that names no row twice, and starts again from nothing.
   Payload Finish();
+  // Of the sum's keys and values so far.
+  size_t bytes() const;
 
  private:
   struct Sum;
+
+  Sum* Touch(const SectionHeader& section);
 
   Parallel parallel_;
   // By table and first float. They outlive a round, to size the next one's index.

@@ -119,6 +119,12 @@ void SparseSum::AddTo(size_t bucket, std::span<const Section> sections) {
   }
 }
 
+size_t SparseSum::bytes() const {
+  size_t bytes = 0;
+  for (const BucketSum& bucket : buckets_) bytes += bucket.bytes();
+  return bytes;
+}
+
 void SparseSum::Finish(Drafts& drafts) {
   for (BucketSum& bucket : buckets_) bucket.Finish(drafts);
   last_round_bytes_ = std::exchange(bytes_, 0);

@@ -18,6 +18,7 @@ class DenseSum {
   void Add(std::span<const Section> sections);
   // Appends the sum, if there is one, and starts again.
   void Finish(Drafts& drafts);
+  size_t bytes() const { return sum_.size(); }
 
  private:
   SectionHeader header_;
@@ -33,6 +34,9 @@ class BucketSum {
   void Add(const SectionHeader& header, std::span<const uint64_t> keys, const float* const* rows);
   // Appends the sum, if there is one, and starts again.
   void Finish(Drafts& drafts);
+  size_t bytes() const {
+    return numbering_ ? numbering_->keys().size() * (sizeof(uint64_t) + row_bytes()) : 0;
+  }
 
  private:
   void MakeRoom(size_t old_rows, size_t rows);
@@ -51,6 +55,7 @@ class SparseSum {
   void Add(std::span<const Section> sections, const Parallel& parallel);
   // Appends the sum, if there is one, and starts again.
   void Finish(Drafts& drafts);
+  size_t bytes() const;
 
  private:
   static constexpr size_t kMostBuckets = 4;

@@ -103,6 +103,26 @@ TEST_F(Turns, ALockstepClockMayBeLargerThanMemory) {
   EXPECT_EQ(deaths(), 0);
 }
 
+TEST_F(Turns, ARoundOnAFullLinkMayBeLargerThanMemory) {
+  plan_.shards = 1;
+  plan_.bound = kAsync;
+  plan_.limits.staging_bytes = 1;
+  plan_.habits.read_percent = 0;
+  Start(8);
+  job_->network().set_bandwidth(job_->Backup(0, 1), {.bytes_per_second = kSliceBytes});
+  job_->network().set_bandwidth(job_->Backup(0, 2), {.bytes_per_second = kSliceBytes});
+  RunFor(5s);
+  const uint64_t saved = Saved();
+  const Version before = version();
+  RunFor(20s);
+  EXPECT_GT(Saved() - saved, 4 * (version() - before));
+  job_->Primary(0).Kill();
+  job_->network().set_bandwidth(job_->Backup(0, 1), {});
+  job_->network().set_bandwidth(job_->Backup(0, 2), {});
+  AwaitProgress();
+  Observe();
+}
+
 // Each primary has room for one slice, and workers start at different shards.
 TEST_F(Turns, PrimariesThatHoldPartsOfDifferentStepsDoNotDeadlock) {
   plan_.shards = 3;

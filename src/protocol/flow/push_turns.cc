@@ -7,6 +7,8 @@
 namespace paceline {
 namespace {
 
+constexpr size_t kSlicesInSmallSum = 2;
+
 using State = TurnQueue::Turn::State;
 
 }  // namespace
@@ -24,7 +26,8 @@ PushTurns::PushTurns(const ReplicaConfig& config, ReplicaHost& host, const Ledge
       rows_(host, served) {
   intake_.Listen({.on_drop = [this](StagingKey key) { rows_.ReleaseAt(key, ledger_.version()); },
                   .on_fold = [this](StagingKey key) { rows_.KeepOnlyKeys(key); },
-                  .on_freed = [this] { GrantTurns(); }});
+                  .lacks_memory = [this] { return shortage_.has_value(); },
+                  .on_room = [this] { GrantTurns(); }});
 }
 
 void PushTurns::OnArrival(const pb::Stage& stage) {
@@ -140,11 +143,19 @@ void PushTurns::GrantTurns() {
       turns_.Drop(turn->id);
     } else if (HasMemoryFor(turn->bytes)) {
       turns_.Grant(*turn);
+      largest_slice_ = std::max(largest_slice_, turn->bytes);
       shortage_.reset();
       Intake::Answer(host_, turn->peer, ask, pb::Receipt::GRANTED);
     } else {
       // Nothing commits before the whole clock is here, and it may be larger than memory.
-      if (ledger_.InLockstep() && intake_.Fold(turn->bytes)) break;
+      if (ledger_.InLockstep() && intake_.SumUnnamed(turn->bytes)) {
+        intake_.Fold(SIZE_MAX);
+        break;
+      }
+      // Or else every round would be as small as memory, and its delta would cost the link as much.
+      if (!intake_.RoundsFail()) {
+        intake_.Fold(std::max(staging_bytes_ / 2, kSlicesInSmallSum * largest_slice_));
+      }
       if (shortage_ && shortage_->held_bytes == HeldBytes()) return;
       if (!shortage_) Intake::Answer(host_, turn->peer, ask, pb::Receipt::FULL);
       shortage_ = {host_.Now(), host_.Now(), HeldBytes()};

@@ -56,6 +56,7 @@ class PushTurns {
   TurnQueue turns_;
   RowReservations rows_;
   std::optional<Shortage> shortage_;
+  size_t largest_slice_ = 0;
 };
 
 }  // namespace paceline

@@ -16,7 +16,7 @@ std::optional<TableId> DeclaredBy(const pb::Stage& stage) {
 }
 
 Intake::Intake(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger)
-    : shard_(config.shard), host_(host), ledger_(ledger), summer_(config.shard, config.parallel) {}
+    : shard_(config.shard), host_(host), ledger_(ledger), sum_(config, host, ledger) {}
 
 void Intake::Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Result result,
                     const std::string& error) {
@@ -92,46 +92,36 @@ void Intake::CheckTables(const pb::Stage& stage, const Payload& slice) const {
 }
 
 void Intake::SumAhead(const pb::Instalment& instalment) {
-  if (instalment.after_round() < last_summed_) return;
-  std::vector<Key> keys;
+  if (instalment.after_round() < std::max(last_summed_, named_after_)) return;
+  if (std::exchange(named_after_, instalment.after_round()) != instalment.after_round())
+    named_.clear();
   for (int i = 0; i < std::min(instalment.members_size(), instalment.clocks_size()); ++i) {
-    keys.emplace_back(instalment.members(i), instalment.clocks(i));
+    named_.emplace_back(instalment.members(i), instalment.clocks(i));
   }
-  Sum(keys);
+  SumNamed();
+}
+
+// An instalment can pass the seal of the round before it, whose sum it would spoil.
+void Intake::SumNamed() {
+  if (named_after_ < last_summed_) named_.clear();
+  if (named_after_ <= std::max(last_sealed_, ledger_.round())) Sum(std::exchange(named_, {}));
+  if (listener_.lacks_memory()) listener_.on_room();
 }
 
 void Intake::Sum(std::span<const Key> keys) {
-  std::vector<Payload> slices;
-  for (const Key& key : keys) {
+  sum_.Add(keys, [&](Key key) {
     const auto staged = staged_.find(key);
-    if (staged != staged_.end() && summed_.insert(key).second)
-      slices.push_back(staged->second.slice);
-  }
-  if (slices.empty()) return;
-  // A sealed sum may be added too, and it can hold any table.
-  std::set<TableId> counted =
-      has_folded_ ? CountedTables(ledger_.catalog()) : CountedTables(slices, ledger_.catalog());
-  host_.Run(
-      Lane::kSum,
-      [this, slices = std::move(slices), counted = std::move(counted)]() mutable {
-        if (!sealed_sum_.empty()) slices.push_back(std::exchange(sealed_sum_, {}));
-        summer_.Add(std::exchange(slices, {}), counted);
-      },
-      nullptr);
+    return staged == staged_.end() ? nullptr : &staged->second.slice;
+  });
 }
 
 void Intake::ForgetSum() {
-  if (summed_.empty()) return;
-  summed_.clear();
-  host_.Run(
-      Lane::kSum,
-      [this] {
-        sealed_sum_.clear();
-        summer_.Finish();
-      },
-      nullptr);
-  if (!std::exchange(has_folded_, false)) return;
-  DropIf([](Key, const Staged& staged) { return staged.slice.empty(); });
+  sum_.RestrictTo({});
+  DropLost();
+}
+
+void Intake::DropLost() {
+  DropIf([&](Key key, const Staged& staged) { return staged.slice.empty() && !sum_.Holds(key); });
 }
 
 bool Intake::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
@@ -143,7 +133,10 @@ bool Intake::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
   // Instalments are only hints. The delta must be the sum of exactly the manifest's steps.
   const bool has_steps = !manifest.steps().empty();
   std::ranges::sort(keys);
-  if (has_steps && !std::ranges::includes(keys, summed_)) ForgetSum();
+  if (std::exchange(last_sealed_, manifest.round()) > manifest.parent())
+    retried_ = manifest.round();
+  if (has_steps) sum_.RestrictTo(keys);
+  DropLost();
   const auto is_usable = [&](Key key) {
     return staged_.contains(key) && reshaped_at_ >= manifest.reshaped_at();
   };
@@ -157,24 +150,25 @@ bool Intake::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
     uploads.back() = staged_.at(key).slice;
   }
 
-  if (has_steps) {
-    Sum(keys);
-    if (!has_folded_) summed_.clear();
-    last_summed_ = manifest.round();
-  }
   const auto round = std::make_shared<RoundPtr>();
-  host_.Run(
-      Lane::kSum,
-      [this, has_steps, keep = has_folded_, round, manifest = pb::Manifest(manifest),
-       bytes = std::move(manifest_bytes), uploads = std::move(uploads),
-       bf16 = Bf16Tables()]() mutable {
-        Payload delta;
-        if (has_steps) delta = sealed_sum_.empty() ? summer_.Finish() : sealed_sum_;
-        if (has_steps && keep) sealed_sum_ = delta;
-        delta = NarrowSlice(delta, [&](TableId table) { return bf16->contains(table); });
-        *round = MakeRound(std::move(manifest), std::move(bytes), delta, uploads);
-      },
-      [round, done = std::move(done)] { done(*round); });
+  auto make = [round, manifest, bytes = std::move(manifest_bytes), uploads = std::move(uploads),
+               bf16 = Bf16Tables()](const Payload& sum) mutable {
+    const Payload delta = NarrowSlice(sum, [&](TableId table) { return bf16->contains(table); });
+    *round = MakeRound(std::move(manifest), std::move(bytes), delta, uploads);
+  };
+  const auto deliver = [round, done = std::move(done)] { done(*round); };
+  if (!has_steps) {
+    host_.Run(
+        Lane::kSum, [make = std::move(make)]() mutable { make({}); }, deliver);
+    SumNamed();
+    return true;
+  }
+  Sum(keys);
+  last_summed_ = manifest.round();
+  const auto is_folded = [&](Key key) { return staged_.at(key).slice.empty(); };
+  sum_.Finish(listener_.lacks_memory() || std::ranges::any_of(keys, is_folded), std::move(make),
+              deliver);
+  SumNamed();
   return true;
 }
 
@@ -204,42 +198,49 @@ void Intake::DropIf(const std::function<bool(Key, const Staged&)>& which) {
   std::erase_if(staged_, [&](const auto& entry) {
     const auto& [key, staged] = entry;
     if (!which(key, staged)) return false;
-    spoils_sum = spoils_sum || summed_.contains(key);
+    spoils_sum = spoils_sum || sum_.Holds(key);
+    sum_.Spoil(key);
     staged_bytes_ -= SizeOf(staged.slice);
     listener_.on_drop(key);
     return true;
   });
-  if (spoils_sum) ForgetSum();
+  if (spoils_sum) DropLost();
 }
 
-bool Intake::Fold(size_t bytes) {
-  if (folding_) return true;
+bool Intake::SumUnnamed(size_t bytes) {
   // The coordinator has named the summed ones, so they are the surest to be in the round.
   std::vector<Key> keys;
-  size_t folded = 0;
+  size_t found = 0;
   for (const bool summed : {true, false}) {
     for (const auto& [key, staged] : staged_) {
-      if (IsSession(key.first) || staged.slice.empty() || summed_.contains(key) != summed) continue;
-      if (!summed && folded >= bytes) break;
+      if (IsSession(key.first) || staged.slice.empty() || sum_.Holds(key) != summed) continue;
+      if (found >= bytes) break;
       keys.push_back(key);
-      folded += SizeOf(staged.slice);
+      found += SizeOf(staged.slice);
     }
   }
-  if (keys.empty()) return false;
   Sum(keys);
-  for (const Key& key : keys) {
-    staged_.at(key).slice.clear();
-    listener_.on_fold(key);
+  return !keys.empty();
+}
+
+void Intake::Fold(size_t most_bytes) {
+  if (folding_) return;
+  std::vector<Key> keys;
+  for (const auto& [key, staged] : staged_) {
+    if (!staged.slice.empty() && sum_.Holds(key)) keys.push_back(key);
   }
-  has_folded_ = folding_ = true;
-  host_.Run(
-      Lane::kSum, [] {},
-      [this, folded] {
-        folding_ = false;
-        staged_bytes_ -= folded;
-        listener_.on_freed();
-      });
-  return true;
+  if (keys.empty()) return;
+  folding_ = true;
+  sum_.Measure([this, most_bytes, keys = std::move(keys)](size_t bytes) {
+    folding_ = false;
+    if (bytes > most_bytes) return;
+    for (const Key& key : keys) {
+      if (!sum_.Holds(key)) continue;
+      staged_bytes_ -= SizeOf(std::exchange(staged_.at(key).slice, {}));
+      listener_.on_fold(key);
+    }
+    listener_.on_room();
+  });
 }
 
 std::set<Intake::Key> Intake::LastInRank(

@@ -6,11 +6,11 @@
 #include <set>
 #include <vector>
 
-#include "model/summer.h"
 #include "protocol/flow/rank.h"
 #include "protocol/ledger/ledger.h"
 #include "protocol/replica/replica_host.h"
 #include "protocol/replica/round.h"
+#include "protocol/replica/running_sum.h"
 #include "protocol/wire/staging_key.h"
 
 namespace paceline {
@@ -25,7 +25,8 @@ class Intake {
   struct Listener {
     std::function<void(StagingKey)> on_drop;
     std::function<void(StagingKey)> on_fold;
-    std::function<void()> on_freed;  // The memory of folded slices is free.
+    std::function<bool()> lacks_memory;
+    std::function<void()> on_room;  // Slices have been folded, or more can be.
   };
 
   Intake(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger);
@@ -48,9 +49,12 @@ class Intake {
   // Call when the ledger has changed, and now and then.
   void DropSettled();
 
-  // Keeps about this many bytes of steps only in the sum. They are lost unless the next round holds
-  // them all, as a round in lockstep does. False if no memory is about to be freed.
-  bool Fold(size_t bytes);
+  // Sums about this many bytes of steps that the coordinator has yet to name. False if there is
+  // nothing to fold then.
+  bool SumUnnamed(size_t bytes);
+  // Soon keeps summed steps only in their sum, unless that has more than `most_bytes`. They are
+  // lost if the next round does not hold them all.
+  void Fold(size_t most_bytes);
   // Asks the senders of this many bytes that rank after `waiter` to release them.
   void Recall(const TurnRank& waiter, size_t bytes);
   void Release(Peer from, const pb::Stage& stage);
@@ -59,6 +63,8 @@ class Intake {
   // Drops the last in rank. A round that names one is abandoned, and its worker sends it again.
   void Evict(size_t bytes);
   bool AwaitsCommit() const { return last_summed_ > ledger_.round(); }
+  // Then the next round may hold any part of the last one's steps.
+  bool RoundsFail() const { return retried_ > ledger_.round(); }
 
   size_t staged_bytes() const { return staged_bytes_; }
   size_t pushed_bytes() const { return pushed_bytes_; }
@@ -81,6 +87,8 @@ class Intake {
   bool IsSettled(Key key) const;
   bool IsBeaten(std::optional<TableId> declares) const;
   void Sum(std::span<const Key> keys);
+  void SumNamed();
+  void DropLost();
   std::shared_ptr<const std::set<TableId>> Bf16Tables();
   void DropIf(const std::function<bool(Key, const Staged&)>& which);
   std::set<Key> LastInRank(size_t bytes,
@@ -98,12 +106,13 @@ class Intake {
   std::optional<Version> catalog_version_;
   std::shared_ptr<const std::set<TableId>> bf16_tables_;  // At that version.
 
-  Summer summer_;         // Used on the sum lane only.
-  Payload sealed_sum_;    // Likewise. A delta with folded slices, in case its round is abandoned.
-  std::set<Key> summed_;  // What those two hold once that lane has caught up.
-  bool has_folded_ = false;
+  RunningSum sum_;
   bool folding_ = false;
-  RoundId last_summed_ = 0;
+  RoundId last_summed_ = 0;  // With steps.
+  RoundId last_sealed_ = 0;  // Or asked for.
+  RoundId retried_ = 0;      // The last that took the place of an abandoned one.
+  RoundId named_after_ = 0;
+  std::vector<Key> named_;  // By instalments for the round after that, and not yet summed.
 };
 
 }  // namespace paceline
