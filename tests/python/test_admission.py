@@ -2,8 +2,11 @@
 
 import numpy as np
 import pytest
+import torch
+from torch_support import sgd, train
 
 import paceline
+import paceline.torch as pt
 
 
 @pytest.mark.parametrize("grouped", [False, True])
@@ -49,3 +52,16 @@ def test_the_option_is_checked_and_shown(up):
             worker.sparse("rows", 1, min_count=2)
         with pytest.raises(paceline.InvalidArgument, match=r"shape \[2, 2\]"):
             worker.dense("tower", 5, shape=(2, 2))
+
+
+def test_a_pytorch_model_takes_it(up):
+    cluster = up(mode="lockstep")
+    model = torch.nn.Sequential(torch.nn.Embedding(5, 2, device="meta"))
+    pt.convert(model, min_count=3)
+    with cluster.connect("worker") as worker:
+        optimizer = pt.Optimizer(sgd(model), model, worker)
+        (table,) = worker.tables()
+        for steps, admitted in ((2, []), (1, [0, 1, 3])):
+            train(model, optimizer, steps)
+            with paceline.follow(cluster.job, timeout=60) as follower:
+                assert follower.latest().keys(table).tolist() == admitted
