@@ -20,6 +20,9 @@ refused by the version at which they were made.
 
 Clocks rise, but the one that ages rows must fall with the rows. It was already kept apart, as a count of the clocks that trained.
 
+Workers' commands wait for the end. The simulator found that the upload of a waiting declaration could then hold the staging memory which the rollback
+needed, so primaries put such uploads off.
+
 ## Cursors
 
 A worker's record holds both its cursor, which must go back, and the fate of its last steps, which must not. And the checkpoint may have

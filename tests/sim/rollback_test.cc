@@ -97,6 +97,20 @@ TEST_F(Rollback, AReadThatWaitedLongIsAnsweredAsSoonAsItEnds) {
       "the read", [&] { return job_->admin().idle(); }, 50ms);
 }
 
+TEST_F(Rollback, ADeclarationThatWaitsForItLeavesItTheStagingMemory) {
+  plan_.limits.staging_bytes = 1;
+  plan_.turn_free_bytes = 0;
+  Start(1);
+  const SavedJob& saved = SaveAndGoOn();
+  Restorer& doomed = job_->StartRestorer(saved);
+  Await("its beginning", [&] { return ledger().replacing(); });
+  doomed.Kill();
+  job_->admin().DeclareTable();
+  RunFor(1s);
+  RollBackTo(saved);
+  Await("the table", [&] { return job_->admin().idle(); });
+}
+
 TEST_F(Rollback, ARestorerThatWasOvertakenCannotFinishALaterTry) {
   Start(1);
   const SavedJob& first = SaveAndGoOn();

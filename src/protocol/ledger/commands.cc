@@ -1,6 +1,8 @@
 // The ledger's part that runs commands and remembers their outcomes.
 #include <fmt/core.h>
 
+#include <functional>
+
 #include "paceline/errors.h"
 #include "protocol/ledger/fault.h"
 #include "protocol/ledger/ledger.h"
@@ -17,6 +19,12 @@ pb::PinRequest Narrow(pb::PinRequest request, const pb::LedgerState& state) {
   const auto& pins = state.pins().pins();
   if (!pins.empty() && pins.rbegin()->version() < state.reshaped_at()) request.clear_may_be_older();
   return request;
+}
+
+std::string DescribeBeginning(const pb::Command::Restore& restore) {
+  if (!restore.replace()) return "began a restore";
+  return fmt::format("began to roll the job back to a checkpoint of version {}",
+                     restore.begin().version());
 }
 
 }  // namespace
@@ -53,39 +61,10 @@ void Ledger::ApplyCommands(const pb::Manifest& manifest, RoundEffect& effect) {
 
 void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outcome,
                  RoundEffect& effect) {
-  const auto note = [&](std::string_view kind, std::string_view what) {
-    Note(kind, fmt::format("{} {}", command.author().empty() ? "someone" : command.author(), what));
-  };
-  const auto declare = [&](const pb::TableSpec& spec) {
-    if (!Declare(spec)) return false;
-    effect.declared.push_back(spec);
-    note("table", "declared " + spec.name());
-    return true;
-  };
-  const auto take_upload = [&] {
-    if (command.has_upload()) effect.uploads.push_back(position);
-  };
+  const auto note = std::bind_front(&Ledger::NoteCommand, this, std::cref(command));
   Refuse(command.refusal());
   if (restoring() && !RunsDuringRestore(command)) Refuse(kHalfRestored);
   switch (command.action_case()) {
-    case pb::Command::kDeclare:
-      if (command.known_table()) NumberOf(command.declare().name());  // It may be dropped.
-      if (declare(command.declare())) take_upload();
-      return;
-    case pb::Command::kLoad:
-      if (command.load().finish()) NumberOf(command.load().spec().name());  // It may be dropped.
-      if (Load(command.load(), command.session(), declare(command.load().spec()))) take_upload();
-      return;
-    case pb::Command::kAssign:
-      return take_upload();
-    case pb::Command::kDrop:
-      Drop(NumberOf(command.drop()));
-      effect.dropped = TableIdOf(command.drop());
-      return note("table", "dropped " + command.drop());
-    case pb::Command::kAlter:
-      effect.altered = Alter(command.alter());
-      return note("table", fmt::format("changed {} to ({})", command.alter().name(),
-                                       Describe(*effect.altered)));
     case pb::Command::kSetMode:
       SetMode(command.set_mode().bound());
       return note("mode", fmt::format("set {} from clock {}",
@@ -122,21 +101,53 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
       if (command.stop().seen() < state_.stops()) return;
       state_.set_stops(state_.stops() + 1);
       return note("stop", "stopped the workers' loops");
+    default:
+      if (ChangeTables(command, outcome, effect) && command.has_upload()) {
+        effect.uploads.push_back(position);
+      }
+  }
+}
+
+// Returns whether the command's upload counts.
+bool Ledger::ChangeTables(const pb::Command& command, pb::Outcome& outcome, RoundEffect& effect) {
+  const auto note = std::bind_front(&Ledger::NoteCommand, this, std::cref(command));
+  const auto declare = [&](const pb::TableSpec& spec, bool must_exist) {
+    if (must_exist) NumberOf(spec.name());  // It may have been dropped.
+    if (!Declare(spec)) return false;
+    effect.declared.push_back(spec);
+    note("table", "declared " + spec.name());
+    return true;
+  };
+  switch (command.action_case()) {
+    case pb::Command::kDeclare:
+      return declare(command.declare(), command.known_table());
+    case pb::Command::kLoad:
+      return Load(command.load(), command.session(),
+                  declare(command.load().spec(), command.load().finish()));
+    case pb::Command::kAssign:
+      return true;
+    case pb::Command::kDrop:
+      Drop(NumberOf(command.drop()));
+      effect.dropped = TableIdOf(command.drop());
+      note("table", "dropped " + command.drop());
+      return false;
+    case pb::Command::kAlter:
+      effect.altered = Alter(command.alter());
+      note("table",
+           fmt::format("changed {} to ({})", command.alter().name(), Describe(*effect.altered)));
+      return false;
     case pb::Command::kRestore:
       Restore(command.restore(), outcome, effect);
-      if (!effect.cleared) take_upload();
-      if (command.restore().has_begin()) {
-        note("restore",
-             !command.restore().replace()
-                 ? "began a restore"
-                 : fmt::format("began to roll the job back to a checkpoint of version {}",
-                               command.restore().begin().version()));
-      }
+      if (command.restore().has_begin()) note("restore", DescribeBeginning(command.restore()));
       if (command.restore().finish()) note("restore", "finished a restore");
-      return;
+      return !effect.cleared;
     default:
-      Refuse("unknown command");
+      throw InvalidArgument("unknown command");
   }
+}
+
+void Ledger::NoteCommand(const pb::Command& command, std::string_view kind, std::string_view what) {
+  Note(kind, fmt::format("{} {}", command.author().empty() ? "someone" : command.author(), what));
 }
 
 void Ledger::NoteTablesChangedBy(const RoundEffect& effect) {

@@ -130,6 +130,8 @@ class Ledger {
   static void Refuse(const std::string& error);  // Throws InvalidArgument, unless it is empty.
   void ApplyCommands(const pb::Manifest& manifest, RoundEffect& effect);
   void Run(const pb::Command& command, size_t position, pb::Outcome& outcome, RoundEffect& effect);
+  bool ChangeTables(const pb::Command& command, pb::Outcome& outcome, RoundEffect& effect);
+  void NoteCommand(const pb::Command& command, std::string_view kind, std::string_view what);
   void NoteTablesChangedBy(const RoundEffect& effect);
   void SetMode(int64_t bound);
   void IndexOutcomes();

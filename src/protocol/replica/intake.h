@@ -39,7 +39,7 @@ class Intake {
   bool Holds(StagingKey key) const { return staged_.contains(key); }
   // Throws InvalidArgument. The ledger must be as new as the sender's, and the slice still needed.
   void Check(Sender from, const pb::Stage& stage, const Payload& slice) const;
-  // False if its source has too many here, or it no longer passes the check.
+  // False if its source has too many here, or it should be offered again later.
   bool Add(Peer from, const pb::Stage& stage, Payload slice);
 
   void SumAhead(const pb::Instalment& instalment);
