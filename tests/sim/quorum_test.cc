@@ -12,7 +12,8 @@ class QuorumRounds : public Story {
 
   void Start(int workers) {
     Story::Start(workers);
-    RunFor(10 * kStep);
+    Await(
+        "the job to mature", [&] { return ledger().progress() > 50; }, 30s);
   }
 
   struct Rates {
@@ -47,6 +48,14 @@ TEST_P(QuorumOf, KeepsThreeQuartersFreshAtNearlyFullPace) {
 
 INSTANTIATE_TEST_SUITE_P(Workers, QuorumOf, testing::Values(1, 2, 4, 24, 128));
 
+TEST_F(QuorumRounds, TakeEveryoneButTheLaggardsWhileTheJobIsYoung) {
+  Story::Start(24);
+  worker(0).habits().step_time = 3 * kStep;
+  RunFor(20 * kStep);
+  EXPECT_EQ(Status().quorum(), 23);
+  EXPECT_GT(Status().fresh_share(), 0.9);
+}
+
 TEST_F(QuorumRounds, WaitForNoLaggard) {
   Start(24);
   for (int i = 0; i < 2; ++i) worker(i).habits().step_time = 3 * kStep;
@@ -58,11 +67,12 @@ TEST_F(QuorumRounds, WaitForNoLaggard) {
   EXPECT_EQ(deaths(), 0);
 }
 
-TEST_F(QuorumRounds, ShrinkWhenHalfOfTheFleetLags) {
+// With half, the median clock would be a laggard's, and the gate would set the pace.
+TEST_F(QuorumRounds, ShrinkWhenOverAQuarterOfTheFleetLags) {
   Start(8);
-  for (int i = 0; i < 4; ++i) worker(i).habits().step_time = 5 * kStep / 2;
-  EXPECT_GT(Measure().pace, 0.8);
-  EXPECT_LE(Status().quorum(), 4);
+  for (int i = 0; i < 3; ++i) worker(i).habits().step_time = 5 * kStep / 2;
+  EXPECT_GT(Measure().pace, 0.83);
+  EXPECT_LE(Status().quorum(), 5);
 }
 
 TEST_F(QuorumRounds, ServeAPass) {

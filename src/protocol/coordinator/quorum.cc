@@ -15,6 +15,9 @@ using Beat = pb::WorkerBeat;
 
 // Beyond the least quorum, 4% more fresh workers are worth a wave that is 1% longer.
 constexpr double kWorthOfFreshness = 0.25;
+// Weights move fastest at first, and an old gradient then does lasting harm. So for this long a
+// quorum is all but the laggards, and over as long again it falls to the job's setting.
+constexpr double kYoungClocks = 25;
 // The part of a step's time that its upload and its commit must take.
 constexpr double kCostToPreview = 0.25;
 // A worker that is not waiting sees its upload end late, or not at all.
@@ -67,6 +70,7 @@ void Quorum::OnArrival(Client& client) {
                          beat.wait() == Beat::NOTHING && ledger_.live().size() > 1;
   if (!active() || (can_go_on && (catches_up || lags))) return Release(client);
   if (clients_.tally().held == 0) held_since_ = now;
+  if (is_timed && wave.number < wave_) ++held_stale_;
   clients_.Recount(client);
 }
 
@@ -95,14 +99,16 @@ void Quorum::Review() {
     return clients_.Of(ledger_.record(member)).beat.worker().follows_waves();
   });
   const double least_share = QuorumOf(ledger_.state().settings());
-  size_ = least_size_ = 0;
+  expected_ = size_ = least_size_ = 0;
   if (!has_followers_ || least_share == 0 || ledger_.InLockstep()) return;
   std::vector<Duration> laps = LapsOfExpected();
   if (laps.empty()) return;
   median_lap_ = laps[(laps.size() - 1) / 2];
   std::erase_if(laps, [&](Duration lap) { return Lags(lap, median_lap_); });
 
-  least_size_ = static_cast<int>(std::ceil(least_share * static_cast<double>(laps.size())));
+  expected_ = static_cast<int>(laps.size());
+  const double youth = std::clamp(2 - ledger_.state().progress() / kYoungClocks, 0.0, 1.0);
+  least_size_ = static_cast<int>(std::ceil(std::lerp(least_share, 1.0, youth) * expected_));
   double best = 0;
   for (int size = least_size_; size <= std::ssize(laps); ++size) {
     const double worth =
@@ -142,8 +148,9 @@ bool Quorum::IsMet() const {
   const int held = clients_.tally().held;
   if (held == 0) return false;
   const Time now = host_.Now();
-  return held >= size_ || (held >= least_size_ && now - started_ >= usual_wait_) ||
-         now - held_since_ >= Patience();
+  const int fresh = held - held_stale_;
+  return held >= expected_ || fresh >= size_ ||
+         (fresh >= least_size_ && now - started_ >= usual_wait_) || now - held_since_ >= Patience();
 }
 
 bool Quorum::IsDue(Duration oldest_ready) const {
@@ -188,6 +195,7 @@ bool Quorum::OnAcknowledged(Version version) {
 void Quorum::StartWave() {
   started_ = host_.Now();
   ++wave_;
+  held_stale_ = 0;
   Review();
   ChooseWhetherToPreview();
   for (const auto& client : clients_.all()) {

@@ -47,7 +47,8 @@ class Quorum {
   const Ledger& ledger_;
   ClientRoster& clients_;
 
-  int size_ = 0;        // This many are enough at any time,
+  int expected_ = 0;    // All but the laggards.
+  int size_ = 0;        // This many fresh steps are enough at any time,
   int least_size_ = 0;  // and this many once the wave is as old as `usual_wait_`.
   Duration usual_wait_{};
   Duration median_lap_{};
@@ -58,6 +59,7 @@ class Quorum {
   uint64_t wave_ = 0;
   Time started_;
   Time held_since_;
+  int held_stale_ = 0;  // With steps that began in an earlier wave.
   std::optional<Version> closes_with_;
   Time closed_;
   uint64_t previewed_wave_ = 0;
