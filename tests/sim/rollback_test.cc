@@ -107,6 +107,7 @@ TEST_F(Rollback, ADeclarationThatWaitsForItLeavesItTheStagingMemory) {
   doomed.Kill();
   job_->admin().DeclareTable();
   RunFor(1s);
+  EXPECT_EQ(job_->Primary(0).Report().totals().staged_bytes(), 0);
   RollBackTo(saved);
   Await("the table", [&] { return job_->admin().idle(); });
 }
