@@ -23,12 +23,12 @@ std::function<bool()>& InterruptCheck() {
   return check;
 }
 
-NetworkOptions OptionsFor(const Job& job, Role role, const WorkerOptions& options, Peer session) {
-  const bool named_group = !options.host_group.empty() && options.host_group != HostGroup::kOff;
+NetworkOptions OptionsFor(const Job& job, Role role, Peer session) {
   return {.credentials = job.credentials,
           .role = role,
           .self = session,
-          .data_threads = named_group ? kStewardDataThreads : 1,
+          .data_threads = 1,
+          .spare_data_threads = kStewardDataThreads - 1,
           .control_nodes = job.CoordinatorNodes(),
           .tick = Session::kTick};
 }
@@ -58,7 +58,7 @@ Driver::Driver(const std::string& job, Role role, std::string worker_name,
 
 Driver::Driver(const Job& job, Role role, std::string worker_name, const WorkerOptions& options,
                Peer session)
-    : NetworkHost(OptionsFor(job, role, options, session)),
+    : NetworkHost(OptionsFor(job, role, session)),
       config_{.session = session,
               .coordinators = job.CoordinatorNodes(),
               .shards = job.ShardCount(),
@@ -93,7 +93,8 @@ std::unique_ptr<HostGroup> Driver::MakeHostGroup(const Job& job, const std::stri
     use(session_);
     PollWaiters();
   };
-  return std::make_unique<HostGroup>(job, name, config_.session, with_session);
+  return std::make_unique<HostGroup>(job, name, config_.session, with_session,
+                                     [this] { network().StartSpareThreads(); });
 }
 
 BufferSource* Driver::SharedMemoryFor(Load load) const {

@@ -32,9 +32,10 @@ class Network::Impl final : Connection::Owner {
 
   void Start(NetworkHandlers handlers);
   void Stop();
+  void StartSpareThreads();
 
   void FlushSoon() {
-    loops_.back().thread.After(kLongestDeferral, [this] { routes_.Flush(); });
+    loops_[started_loops_ - 1].thread.After(kLongestDeferral, [this] { routes_.Flush(); });
   }
 
   Routes& routes() { return routes_; }
@@ -49,6 +50,7 @@ class Network::Impl final : Connection::Owner {
   };
 
   Loop& control() { return loops_.front(); }
+  void StartLoop(Loop& loop);
   Loop& NextDataLoop();
   Opening::Setup SetupFor(Loop& loop);
 
@@ -68,6 +70,7 @@ class Network::Impl final : Connection::Owner {
   std::string address_;
 
   std::deque<Loop> loops_;
+  std::atomic<size_t> started_loops_;
   std::atomic<size_t> next_loop_ = 0;
   // For TLS handshakes. Each takes milliseconds, and a fleet's worth must not delay heartbeats.
   std::deque<IoThread> greeters_;
@@ -84,7 +87,8 @@ class Network::Impl final : Connection::Owner {
 Network::Impl::Impl(const NetworkOptions& options)
     : self_{options.credentials, options.role, options.self},
       tick_(options.tick),
-      loops_(options.data_threads + 1),
+      loops_(options.data_threads + options.spare_data_threads + 1),
+      started_loops_(options.data_threads + 1),
       routes_(options.max_backlog_bytes, std::bind_front(&Impl::Dial, this)) {
   PACELINE_CHECK(IsSession(options.self) != (options.role == Role::kNode));
   SecretFor(options.role, options.credentials.secret);
@@ -108,19 +112,25 @@ void Network::Impl::Start(NetworkHandlers handlers) {
   handlers_ = std::move(handlers);
   places_for = handlers_.places_for;
   if (handlers_.on_tick) control().thread.Every(tick_, handlers_.on_tick);
-  for (Loop& loop : loops_) {
-    loop.thread.Every(Connection::kCheckPeriod, [&loop] {
-      for (const auto& connection : loop.connections) connection->Check();
-      std::erase_if(loop.connections, std::mem_fn(&Connection::closed));
-    });
-    loop.thread.Start(&loop == &control() ? "net-control" : "net-data");
-  }
+  for (size_t i = 0; i < started_loops_; ++i) StartLoop(loops_[i]);
   for (IoThread& greeter : greeters_) {
     greeter.Post([] {
       setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kGreeterNiceness);
     });
     greeter.Start("net-greeter");
   }
+}
+
+void Network::Impl::StartLoop(Loop& loop) {
+  loop.thread.Every(Connection::kCheckPeriod, [&loop] {
+    for (const auto& connection : loop.connections) connection->Check();
+    std::erase_if(loop.connections, std::mem_fn(&Connection::closed));
+  });
+  loop.thread.Start(&loop == &control() ? "net-control" : "net-data");
+}
+
+void Network::Impl::StartSpareThreads() {
+  for (; started_loops_ < loops_.size(); ++started_loops_) StartLoop(loops_[started_loops_]);
 }
 
 void Network::Impl::Stop() {
@@ -134,7 +144,8 @@ void Network::Impl::Stop() {
 }
 
 Network::Impl::Loop& Network::Impl::NextDataLoop() {
-  return loops_.size() == 1 ? control() : loops_[1 + next_loop_++ % (loops_.size() - 1)];
+  const size_t data_loops = started_loops_ - 1;
+  return data_loops == 0 ? control() : loops_[1 + next_loop_++ % data_loops];
 }
 
 Opening::Setup Network::Impl::SetupFor(Loop& loop) {
@@ -226,6 +237,7 @@ Network::~Network() { Stop(); }
 
 void Network::Start(NetworkHandlers handlers) { impl_->Start(std::move(handlers)); }
 void Network::Stop() { impl_->Stop(); }
+void Network::StartSpareThreads() { impl_->StartSpareThreads(); }
 
 void Network::Introduce(const pb::Node& node) {
   impl_->routes().Introduce(node);

@@ -28,6 +28,7 @@ struct NetworkOptions {
   // One control thread runs the tick and the connections with `control_nodes`, which so never wait
   // behind bulk data. Other connections are spread over the data threads, if there are any.
   size_t data_threads = 0;
+  size_t spare_data_threads = 0;
   std::vector<pb::Node> control_nodes;
 
   // Whether Send leaves the system call to the connection's own thread. That can
@@ -74,6 +75,8 @@ class Network {
   // Closes everything, and returns once no handler runs. Later sends are dropped. A handler must
   // not call it, nor anyone who holds a lock that a handler takes.
   void Stop();
+  // Later connections are spread over these too. Call it between Start and Stop, from one thread.
+  void StartSpareThreads();
 
   // Says where a node listens. It is dialled at the first Send, and again after a break.
   void Introduce(const pb::Node& node);

@@ -59,11 +59,13 @@ HostGroup::Link::Link(IoThread& thread, Descriptor socket, const HostGroup& grou
 HostGroup::Post::Post(IoThread& thread, Descriptor socket)
     : listener(std::move(socket)), arrivals(thread, listener.fd()) {}
 
-HostGroup::HostGroup(const Job& job, std::string_view name, Peer self, WithSession with_session)
+HostGroup::HostGroup(const Job& job, std::string_view name, Peer self, WithSession with_session,
+                     std::function<void()> on_steward)
     : named_(!name.empty()),
       fewest_(FewestBytes(job, named_)),
       self_(self),
       with_session_(std::move(with_session)),
+      on_steward_(std::move(on_steward)),
       address_(fmt::format("paceline-{}-{}-{:016x}", kFormat, geteuid(),
                            HashOf(name, HashOf(job.credentials.job_id)))) {}
 
@@ -132,6 +134,7 @@ void HostGroup::FindSteward(size_t rank) {
   if (AtName(bind, socket, name) && listen(socket.fd(), SOMAXCONN) == 0) {
     posts_.try_emplace(rank, *thread_, std::move(socket));
     if (!pool_) pool_.emplace("pl-steward", std::min(kMostStewardThreads, UsableCores()));
+    with_session_([this](Session&) { on_steward_(); });
     return Accept(rank);
   }
   const bool connected = AtName(::connect, socket, name);

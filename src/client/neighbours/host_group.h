@@ -36,8 +36,10 @@ class HostGroup final : public StewardHost {
   using WithSession = std::function<void(const std::function<void(Session&)>&)>;
   static constexpr std::string_view kOff = "off";
 
-  // Without a name, it shares only loads that are large enough to gain.
-  HostGroup(const Job& job, std::string_view name, Peer self, WithSession with_session);
+  // Without a name, it shares only loads that are large enough to gain. `on_steward` runs under the
+  // session's lock when this worker becomes one.
+  HostGroup(const Job& job, std::string_view name, Peer self, WithSession with_session,
+            std::function<void()> on_steward);
   ~HostGroup() override { Stop(); }
 
   // Throws Error if a named group cannot be joined. Any other is then done without.
@@ -89,6 +91,7 @@ class HostGroup final : public StewardHost {
   const Load fewest_;
   const Peer self_;
   const WithSession with_session_;
+  const std::function<void()> on_steward_;
   std::string address_;
 
   std::mutex joining_;
