@@ -15,6 +15,7 @@ from numpy.testing import assert_array_equal
 
 import paceline
 from paceline._files import formats
+from paceline._files.listing import Listing
 
 
 def write_table(path, ids, rows_a_group=100):
@@ -236,3 +237,14 @@ def test_a_rollback_trains_again_the_files_that_are_still_there(up, folder, tmp_
         paceline.restore(tmp_path / "saved", cluster.job, replace=True)
         list(loop)
     assert_array_equal(cluster.observe("seen", range(300)).ravel(), np.repeat([1, 0, 1], 100))
+
+
+def test_what_a_job_remembers_of_a_file_never_changes(up, folder):
+    """A pass that one release began must go on in the next: same names, items and order."""
+    write_old(folder / "a.txt", "".join(f"{id}\n" for id in range(12)).encode())
+    listing = Listing(paceline.FilePass("p", folder, 4))
+    listing.refresh()
+    assert {name: file.sizes for name, file in listing.files.items()} == {
+        b"a.txt#9cbd4c7686a967a48814549a#1": [26]
+    }
+    assert trained(up(), "p", folder, 4, shuffle=1) == [10, 7, 5, 8, 4, 11, 6, 2, 9, 3, 1, 0]

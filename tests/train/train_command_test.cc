@@ -1,11 +1,13 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <cmath>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "support/cluster_test.h"
+#include "train/model_columns.h"
 #include "train/synthetic_log.h"
 
 namespace paceline {
@@ -81,6 +83,22 @@ TEST_F(TrainCommandTest, PredictScoresUnlabelledRowsAsTheTrainerReadThem) {
   EXPECT_EQ(row, 1000);
   EXPECT_NEAR(loss / 100, report["log_loss"], 1e-5);
   EXPECT_THAT(Paceline({"predict", WriteTable(10)}).output, HasSubstr("the model's 3 columns"));
+}
+
+TEST_F(TrainCommandTest, AModelsColumnsInFormat1StillLoad) {
+  StartCluster();
+  const std::string record = "\x82\247columns\x91\x93\xA4tags\x04\xC3\246format\x01";
+  std::vector<float> values(2 * size_t{256});
+  values[0] = static_cast<float>(record.size());
+  std::ranges::transform(record, values.begin() + 256, [](uint8_t byte) { return byte; });
+  const std::vector<uint64_t> keys{0, 1};
+  connect(job()).sparse("click.columns", 256, {.initial_keys = keys, .initial_values = values});
+  Observer observer = observe(job());
+  const std::vector<Column> columns = LoadColumns(observer, {});
+  ASSERT_EQ(columns.size(), 1);
+  EXPECT_EQ(columns[0].name, "tags");
+  EXPECT_EQ(columns[0].kind, Column::Kind::kMulti);
+  EXPECT_TRUE(columns[0].comma_lists);
 }
 
 TEST_F(TrainCommandTest, WeightsCountInTrainingAndInScores) {
