@@ -55,3 +55,7 @@ A `DataLoader` shuts its processes down if its sampler has nothing at the moment
 lockstep the first step knows only its own batch. Building a new iterator each time would fork again. Reaching into its queues
 would tie us to one release. So the sampler never runs dry: it gives item 0, and the result is thrown away. Loaded batches are
 matched to steps by their items, so a wrong forecast, as after a death, costs time and never data.
+
+Asking for more was not enough. With steps much shorter than a commit, a worker used up what it held ahead before the top-up
+came, and one run foretold only 78% of its items. A step now waits for the commit instead, as it does when a batch is short:
+96% to 99% in twelve runs.

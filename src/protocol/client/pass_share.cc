@@ -16,6 +16,12 @@ uint64_t ItemsIn(const std::vector<pb::Range>& ranges) {
   return items;
 }
 
+// Holding ahead must leave enough for the others.
+uint64_t FairlyAhead(const JobView& job, uint64_t wanted) {
+  const uint64_t workers = std::max<uint64_t>(job.ledger.live_workers(), 1);
+  return std::min(wanted, job.ledger.pass_unclaimed() / (2 * workers));
+}
+
 }  // namespace
 
 bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch,
@@ -103,7 +109,8 @@ bool PassShare::PrepareOffer(const Unsaved& unsaved) {
   const Ranges& share = job_.ledger.worker().share();
   const uint64_t free = CountItems(share) - unsaved.items_used;
   const bool more_to_come = job_.ledger.pass_unclaimed() > 0;
-  if (unsaved.steps > 0 && free < (more_to_come ? batch_ : 1)) return false;
+  if (unsaved.steps > 0 && free < (more_to_come ? batch_ + FairlyAhead(job_, ahead_) : 1))
+    return false;
   Offer(batch_, unsaved);
   return true;
 }
@@ -159,13 +166,12 @@ void PassShare::FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_ste
   pb::PassUse& use = *step.mutable_pass();
   use.set_used(items_used);
   const uint64_t unclaimed = job_.ledger.pass_unclaimed();
-  const uint64_t workers = std::max<uint64_t>(job_.ledger.live_workers(), 1);
   // The share must last until this step's commit is seen.
   use.set_want(std::max(batch_, items_used) * (step.bound() == kLockstep ? 1 : unsaved_steps + 2) +
-               std::min(ahead_, unclaimed / (2 * workers)));
+               FairlyAhead(job_, ahead_));
   // It may have claimed ahead before the others came.
-  const bool hoards =
-      ahead_ > 0 && workers > 1 && ItemsIn(held_) > kMostBatchesLeftOver * batch_ + items_used;
+  const bool hoards = ahead_ > 0 && job_.ledger.live_workers() > 1 &&
+                      ItemsIn(held_) > kMostBatchesLeftOver * batch_ + items_used;
   use.set_release((lagging || hoards) && items_used > 0 && unclaimed == 0);
 }
 
