@@ -2,6 +2,7 @@
 
 import copy
 import io
+from functools import partial
 
 import pytest
 import torch
@@ -9,7 +10,7 @@ from torch import nn
 from torch.nn.utils import parametrizations, prune
 from torch.optim import swa_utils
 from torch.utils.data import DataLoader
-from torch_support import assert_alike, backward, lockstep_job, lone_worker, loop, sgd  # noqa: F401
+from torch_support import assert_alike, backward, in_threads, lockstep_job, lone_worker, loop, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt
@@ -452,3 +453,35 @@ def test_weights_may_be_constrained_after_each_step(worker):
                 model.user.weight.data.renorm_(2, 0, 1)
 
     assert_alike(worker, Model(), script)
+
+
+def test_the_steps_of_a_pass_weigh_as_their_items(job):
+    def script(worker):
+        with worker:
+            model = nn.Linear(1, 1, bias=False)
+            nn.init.zeros_(model.weight)
+            optimizer = pt.Optimizer(sgd(model, lr=1), model, worker)
+            for items in optimizer.steps(paceline.Pass("epoch", 4, batch=3)):
+                model(torch.tensor(items[:, None] ** 2).float()).mean().backward()
+                optimizer.step()
+        return model.weight.item()
+
+    weights = in_threads(*(partial(script, paceline.connect(job)) for _ in range(2)))
+    assert weights == [-(0 + 1 + 4 + 9) / 4] * 2
+
+
+def test_the_operator_sees_the_loss_without_its_scale(worker, monkeypatch):
+    reported, push = [], paceline.Step.push
+
+    def spy(step, *updates, **options):
+        reported.append(options["loss"])
+        return push(step, *updates, **options)
+
+    monkeypatch.setattr(paceline.Step, "push", spy)
+    model, scaler = pt.convert(Model()), torch.amp.GradScaler("cpu")
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    for ids in optimizer.steps(BATCHES[:1]):
+        loss = loss_of(model, ids)
+        optimizer.backward(scaler.scale(loss), len(ids))
+        scaler.step(optimizer)
+    assert reported == [pytest.approx(loss.item())]

@@ -1,5 +1,6 @@
 """A job's weights are found again, whichever release made them and however the model is wrapped."""
 
+import copy
 import tarfile
 from pathlib import Path
 
@@ -19,7 +20,7 @@ import paceline.torch as pt
     ("then", "now"),
     [("plain", "compiled"), ("compiled", "plain"), ("parallel", "plain"), ("parallel", "parallel")],
 )
-def test_a_checkpoint_of_0_1_0_trains_on_as_pytorch_would(job, tmp_path, then, now):
+def test_what_0_1_0_saved_predicts_and_trains_on_as_pytorch_would(job, tmp_path, then, now):
     with tarfile.open(Path(__file__).with_name("torch-0.1.0.tar.xz")) as tar:
         tar.extractall(tmp_path, filter="data")
     paceline.restore(tmp_path / then, job)
@@ -27,7 +28,11 @@ def test_a_checkpoint_of_0_1_0_trains_on_as_pytorch_would(job, tmp_path, then, n
     plain = Model(users).start()
     dense = [*plain.hours.parameters(), *plain.tower.parameters()]
     optimizers = torch.optim.Adam(dense, 0.05), torch.optim.SparseAdam(users.parameters(), 0.05)
+    loaded = WRAPPERS[now](Model())
+    pt.load(loaded, tmp_path / f"{then}.safetensors")
     for step in range(2 * STEPS):
+        if step == STEPS:
+            assert_close(loaded(torch.arange(20)), plain(torch.arange(20)), atol=1e-5, rtol=0)
         plain.zero_grad()
         loss_of(plain, step).backward()
         for optimizer in optimizers:
@@ -150,6 +155,10 @@ def test_a_model_may_stay_in_a_lone_ddp_wrapper(worker, table):
         model = pt.convert(nn.Sequential(table(), nn.Linear(4, 1)))
         wrapped = nn.parallel.DistributedDataParallel(model)
         optimizer = pt.Optimizer(sgd(wrapped), wrapped, worker)
+        rows = nn.Embedding.from_pretrained(model[0](torch.arange(4)).detach(), freeze=False)
+        plain = nn.Sequential(rows, copy.deepcopy(model[1]))
+        train(plain, sgd(plain))
         train(wrapped, optimizer)
+        assert_close(model(IDS), plain(IDS))
     finally:
         torch.distributed.destroy_process_group()

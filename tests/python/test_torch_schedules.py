@@ -124,3 +124,24 @@ def test_param_groups_show_the_rate_at_which_the_job_trains(job):
     assert [script(0.1), script(0.3)] == [0.1, 0.3]
     paceline.set_lr(0.01, job)
     assert [script(0.01), script(0.1), script(0.3)] == [0.01, 0.01, 0.3]
+
+
+@pytest.mark.parametrize("shared", [False, True])
+def test_a_rollback_takes_the_schedule_back(worker, tmp_path, shared):
+    def after_step():
+        schedule.step()
+        if schedule.last_epoch == 2 and not (tmp_path / "saved").exists():
+            optimizer.ticket.wait()
+            paceline.checkpoint(tmp_path / "saved", worker.job)
+        if schedule.last_epoch == 4 and not worker.rolled_back_at:
+            optimizer.ticket.wait()
+            paceline.restore(tmp_path / "saved", worker.job, replace=True)
+
+    model, optimizer = start(worker)
+    schedule = lr_scheduler.ExponentialLR(optimizer, 0.5)
+    for _ in optimizer.steps(paceline.Pass("epoch", 6, 1) if shared else range(6)):
+        model.weight.sum().backward()
+        optimizer.step()
+        after_step()
+    assert worker.rolled_back_at
+    assert model.weight.item() == -sum(0.5**step for step in range(6))

@@ -1,4 +1,4 @@
-"""A short training, of which torch-0.1.0.tar.xz holds checkpoints that release 0.1.0 made.
+"""A short training, of which torch-0.1.0.tar.xz holds release 0.1.0's checkpoints and exports.
 
 To record a release's, run this file with that release's Python: torch_story.py ARCHIVE
 """
@@ -66,9 +66,11 @@ def record(archive):
                         optimizer.backward(loss_of(model, step), 3)
                         optimizer.step()
                 run("checkpoint", saved)
+                run("export", saved.with_suffix(".safetensors"))
             finally:
                 run("down")
             tar.add(saved, name)
+            tar.add(saved.with_suffix(".safetensors"), f"{name}.safetensors")
 
 
 if __name__ == "__main__":

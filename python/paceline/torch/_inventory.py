@@ -145,7 +145,7 @@ def _walk(model: nn.Module) -> Inventory:
             if not parameter.numel():
                 continue
             other = places.setdefault(parameter.data_ptr(), name)
-            if other != name and parameter.requires_grad:
+            if other != name and parameter.requires_grad and parameter.data_ptr():
                 raise InvalidArgument(
                     f"{name} and {other} are two parameters over one memory. Tie them as in "
                     "`a.weight = b.weight`, or give one a clone"

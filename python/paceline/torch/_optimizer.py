@@ -74,6 +74,7 @@ class Optimizer(torch.optim.Optimizer):
         self.worker = worker
         self.clock = 0  # Of the latest step.
         self._reduction, self._has_looped = reduction, False
+        self._rolled_back_at = worker.rolled_back_at
         self._items = 0  # Of a pass, in the step in hand. They weigh a plain backward.
         self._loop: paceline.Loop[Any] | None = None
         self._declarer = Declarer(worker, reduction, bf16, self._groups.rule_of)
@@ -208,10 +209,13 @@ class Optimizer(torch.optim.Optimizer):
             each._opt_called = True  # type: ignore[attr-defined]  # Schedulers warn without it.
 
     def _begin(self, step: paceline.Step, timeout: float | None) -> None:
+        earlier, self._rolled_back_at = self._rolled_back_at, self.worker.rolled_back_at
+        if rolled_back := earlier != self._rolled_back_at:
+            self._mirror.refresh(timeout)  # Steps read only what is being trained.
         self._edits.refuse()
         self._gradients.clear_pushed()
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
-        self._schedules.begin_step(step)
+        self._schedules.begin_step(step, rolled_back)
         self.clock = step.clock
         self._mirror.begin(step, timeout)
 

@@ -30,7 +30,6 @@ class RowGradients:
     def __bool__(self) -> bool:
         return bool(self.parts)
 
-    @torch.no_grad()
     def add(self, ids: Packed, gradients: Sequence[Any], padding: int | None) -> None:
         """Copies them, since autograd may hand the same memory to a parameter's .grad."""
         if padding is not None or any(each is None for each in gradients):
@@ -45,7 +44,7 @@ class RowGradients:
             ids = Packed.of(tables, keys)
         if self.pushed:
             self.clear()
-        self.parts.append(Part(ids, _flat(gradients)))
+        self.parts.append(Part(ids, _flat(gradients).detach()))
         self._joined = None
 
     def clear(self) -> None:
@@ -70,7 +69,7 @@ class RowGradients:
 
 
 def _flat(matrices: Sequence[Tensor]) -> Tensor:
-    if len({each.shape[1] for each in matrices}) > 1:
+    if len(matrices) > 1 and len({each.shape[1] for each in matrices}) > 1:
         matrices = [each.reshape(-1) for each in matrices]
     return torch.cat(list(matrices)).reshape(-1)
 

@@ -1,5 +1,6 @@
 """Keeps each learning-rate scheduler's position in the job, for workers that restart or lag."""
 
+import copy
 import gc
 import zlib
 from collections import Counter
@@ -32,7 +33,9 @@ class _Followed:
         self.pace = self.moved_at = 0
         self.at_begin: int | None = None  # Its position as the last step of this loop began.
         self._last_move: int | None = None
-        self._was_advanced = False
+        groups = scheduler.optimizer.param_groups
+        options = [{key: it for key, it in each.items() if key != "params"} for each in groups]
+        self._start = copy.deepcopy((scheduler.state_dict(), options))
 
     @property
     def position(self) -> int:
@@ -67,7 +70,6 @@ class _Followed:
         end = getattr(scheduler, "total_steps", None)
         for _ in range(min(target, end or target) - self.position):
             scheduler.step()
-        self._was_advanced = True
         ended = target >= end if end else target == getattr(scheduler, "T_max", None)
         if is_first and (ended or not any(group["lr"] for group in groups)):
             raise InvalidArgument(
@@ -75,11 +77,17 @@ class _Followed:
                 "name it, as in Optimizer(..., schedule='day 2')"
             )
 
+    def rewind(self) -> None:
+        state, options = copy.deepcopy(self._start)
+        self.scheduler.load_state_dict(state)
+        for group, first in zip(self.scheduler.optimizer.param_groups, options, strict=False):
+            group.update(first)
+        self.at_begin = None
+
     def begin(self) -> None:
         scheduler = self.scheduler
-        # With a head start it would outrun a loop that was sized for it, and raise.
-        cycles_once = self._was_advanced and isinstance(scheduler, OneCycleLR)
-        if cycles_once and scheduler.last_epoch >= scheduler.total_steps:
+        # After a head start or repeated batches it would outrun its loop, and raise.
+        if isinstance(scheduler, OneCycleLR) and scheduler.last_epoch >= scheduler.total_steps:
             scheduler.last_epoch = scheduler.total_steps - 2
             scheduler.step()
         self.at_begin = self.position
@@ -104,14 +112,18 @@ class Schedules:
         for each in self._followed:
             each.at_begin = None
 
-    def begin_step(self, step: paceline.Step) -> None:
+    def begin_step(self, step: paceline.Step, rolled_back: bool) -> None:
         if not self._followed:
             self._next_clock = step.clock + 1
             return
         for each in self._followed:
             each.observe(step.clock)
+            if rolled_back:
+                self._declare(each.table)  # The checkpoint may lack it.
+            if rolled_back and each.pace:  # The script's epochs do not go back.
+                each.rewind()
         is_first = self._next_clock is None
-        if is_first or (self._shares_data and step.clock != self._next_clock):
+        if is_first or rolled_back or (self._shares_data and step.clock != self._next_clock):
             records = self._read(step)
             for each in sorted(records, key=lambda each: records[each].moved_at):
                 each.advance(records[each], is_first)
@@ -146,6 +158,9 @@ class Schedules:
         records = {each: _Record(*read[each.table].tolist()) for each in self._followed}
         return {each: it for each, it in records.items() if round(it.phase) == each.phase}
 
+    def _declare(self, table: str) -> None:
+        self._worker.dense(table, len(_Record._fields), optimizer=paceline.Mean())
+
     def _find(self) -> None:
         found = _schedulers_of(self._optimizers)
         new = [each for each in found if each not in self._seen]
@@ -159,7 +174,7 @@ class Schedules:
             kind = type(scheduler).__name__
             table = f"paceline.schedule.{kind}.{counts[kind]}"
             counts[kind] += 1
-            self._worker.dense(table, len(_Record._fields), optimizer=paceline.Mean())
+            self._declare(table)
             self._followed.append(_Followed(scheduler, table, phase))
 
 

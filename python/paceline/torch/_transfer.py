@@ -83,10 +83,11 @@ def differing(now: Sequence[Tensor], before: Sequence[Tensor]) -> list[int]:
 def _move_together(tensors: list[Tensor], places: list[int], kind: Kind) -> None:
     flat = torch.cat([tensors[at].reshape(-1) for at in places])
     flat = flat.to(*kind, non_blocking=flat.is_cpu)
-    # Unlike split's, these parts can be changed in place without autograd minding the others.
-    parts = flat.unsafe_split_with_sizes([tensors[at].numel() for at in places])
-    for at, part in zip(places, parts, strict=True):
-        tensors[at] = part.view(tensors[at].shape).detach()
+    start = 0
+    for at in places:
+        # Through .data, autograd lets each part be changed in place without minding the others.
+        part = flat[start : start + tensors[at].numel()]
+        tensors[at], start = part.view(tensors[at].shape).data, start + len(part)
 
 
 def _places_by_kind(kinds: Iterable[tuple[int, Kind]]) -> dict[Kind, list[int]]:
