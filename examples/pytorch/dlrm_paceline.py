@@ -45,7 +45,7 @@ def main() -> None:
     optimizer = torch.optim.Adagrad(model.parameters(), lr=0.1)
     optimizer = paceline.torch.Optimizer(optimizer, model, paceline.connect())
     for epoch in range(EPOCHS):
-        for batch in optimizer.steps(paceline.Pass(f"epoch{epoch}", TRAIN, BATCH)):
+        for batch in optimizer.steps(paceline.Pass(f"e{epoch}", TRAIN, BATCH, fingerprint="v1")):
             optimizer.zero_grad()
             loss = log_loss(model(counts[batch], ids[batch]), clicks[batch])
             loss.backward()

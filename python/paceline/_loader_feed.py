@@ -44,11 +44,16 @@ class LoaderFeed(ItemFeed):
         vars(self._loader).update({role: self._sampler}, in_order=True, persistent_workers=False)
         self._results: Iterator[Any] | None = None
         self._loaded: dict[bytes, Any] = {}
+        self._examples = 0
 
     def take(self, step: Step) -> Any | None:
         if (items := super().take(step)) is None:
             return None
+        self._examples = len(items)
         return self._load([items, *super().upcoming(step, self._depth)], 1)[0]
+
+    def examples_in(self, batch: Any) -> int:
+        return self._examples
 
     def upcoming(self, step: Step, count: int) -> list[Any]:
         return self._load(super().upcoming(step, max(count, self._depth)), count)

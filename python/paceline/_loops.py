@@ -61,6 +61,7 @@ class Loop(Iterator[tuple[Step, Batch]], Generic[Batch]):
     """Steps with their batches. `shared` says whether the workers share out one set of data."""
 
     shared = False
+    examples = 0  # In the batches that the step in hand has taken. Only a pass knows them.
 
     def __init__(self, steps: Steps, micro_batches: int | None, timeout: float | None) -> None:
         self._steps, self._micro_batches, self._timeout = steps, micro_batches, timeout

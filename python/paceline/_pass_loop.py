@@ -37,6 +37,10 @@ class Feed(ABC):
     def upcoming(self, step: Step, count: int) -> list[Any]:
         """The batches that will be taken next, unless the worker loses its share."""
 
+    def examples_in(self, batch: Any) -> int:
+        """Of the batch that was taken last."""
+        return len(batch)
+
     def close(self) -> None:
         """Ends any threads and processes."""
         return
@@ -80,7 +84,7 @@ class PassLoop(Loop[Any]):
 
     def __next__(self) -> tuple[Step, Any]:
         for step in self._steps:
-            self._taken = 0
+            self._taken = self.examples = 0
             if (first := self._take(step)) is None:
                 continue
             if self._prefetch is not None:
@@ -100,6 +104,7 @@ class PassLoop(Loop[Any]):
             self._steps.close()  # Or going on would push the step, with items that nobody saw.
             raise
         self._taken += 1
+        self.examples += 0 if batch is None else self._feed.examples_in(batch)
         return batch
 
     def _another_batch(self, step: Step) -> Any:

@@ -1,7 +1,9 @@
 """Training loops as people write them. Each runs in PyTorch and on a job, and must end alike."""
 
 import copy
+import gc
 import io
+import weakref
 from functools import partial
 
 import pytest
@@ -455,14 +457,18 @@ def test_weights_may_be_constrained_after_each_step(worker):
     assert_alike(worker, Model(), script)
 
 
-def test_the_steps_of_a_pass_weigh_as_their_items(job):
+@pytest.mark.parametrize("loaded", [False, True])
+def test_the_steps_of_a_pass_weigh_as_their_items(job, loaded):
+    shared = paceline.Pass("epoch", 4, batch=3)
+    batches = DataLoader(range(4), batch_sampler=shared) if loaded else shared
+
     def script(worker):
         with worker:
             model = nn.Linear(1, 1, bias=False)
             nn.init.zeros_(model.weight)
             optimizer = pt.Optimizer(sgd(model, lr=1), model, worker)
-            for items in optimizer.steps(paceline.Pass("epoch", 4, batch=3)):
-                model(torch.tensor(items[:, None] ** 2).float()).mean().backward()
+            for items in optimizer.steps(batches):
+                model(torch.as_tensor(items[:, None] ** 2).float()).mean().backward()
                 optimizer.step()
         return model.weight.item()
 
@@ -485,3 +491,16 @@ def test_the_operator_sees_the_loss_without_its_scale(worker, monkeypatch):
         optimizer.backward(scaler.scale(loss), len(ids))
         scaler.step(optimizer)
     assert reported == [pytest.approx(loss.item())]
+
+
+def test_a_loop_that_is_collected_with_its_model_makes_no_call(worker, monkeypatch):
+    model = pt.convert(Model())
+    model.loop = stepped(model, pt.Optimizer(sgd(model), model, worker))
+    next(model.loop)
+    reads = []
+    monkeypatch.setattr(paceline.Observer, "read", lambda *it, **_: reads.append(it))
+    gone = weakref.ref(model)
+    del model
+    gc.collect()
+    assert gone() is None
+    assert not reads

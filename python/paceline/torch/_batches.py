@@ -1,7 +1,18 @@
-"""What Optimizer.steps gives."""
+"""The loop that Optimizer.steps gives."""
 
-from collections.abc import Callable, Iterator
+import weakref
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from typing import Any
+
+import paceline
+from paceline._errors import Error, InvalidArgument
+from paceline.torch._edits import Edits
+from paceline.torch._mirror import Mirror
+from paceline.torch._tally import Tally
+
+# A loop may be left by an exception, which must not hang on a cluster that is down.
+_SECONDS_AFTER_BREAK = 3.0
 
 
 class Batches:
@@ -28,3 +39,79 @@ class Batches:
 
     def __getattr__(self, name: str) -> Any:
         return getattr(vars(self).get("_source"), name)
+
+
+class Looper:
+    """Hands out a step's batches until the script pushes it. It runs one loop at a time."""
+
+    def __init__(
+        self,
+        mirror: Mirror,
+        edits: Edits,
+        tally: Tally,
+        begin: Callable[[paceline.Step, float | None], None],
+    ) -> None:
+        self.examples = 0  # Of the latest step, if a pass knows them. They weigh a plain backward.
+        self._mirror, self._edits, self._tally, self._begin = mirror, edits, tally, begin
+        self._loop: paceline.Loop[Any] | None = None
+
+    def run(self, loop: paceline.Loop[Any], in_parts: bool, timeout: float | None) -> Iterator[Any]:
+        self._loop, self.examples = loop, 0
+        # The garbage collector clears this before it frees the connection and ends the loop.
+        mirror = weakref.ref(self._mirror)
+        try:
+            for step, batch in loop:
+                self._begin(step, timeout)
+                yield from self._in_parts(batch) if in_parts else self._until_stepped(batch, loop)
+                self._mirror.step = None
+        except GeneratorExit:
+            if mirror() is None:
+                self._loop = None
+            elif self._leave(loop) and self._mirror.ticket is not None:
+                with suppress(Error):  # The parameters are then updated when they are used.
+                    self._settle(_SECONDS_AFTER_BREAK)
+            raise
+        finally:
+            self._leave(loop)
+        self._settle(timeout)
+
+    def _until_stepped(self, batch: Any, loop: paceline.Loop[Any]) -> Iterator[Any]:
+        """A gradient that is left when the batches run out goes into the next loop's first step."""
+        while True:
+            self.examples = loop.examples
+            self._tally.begin_batch(batch)
+            yield batch
+            if not self._is_accumulating():
+                return
+            try:
+                batch = loop.extend()
+            except StopIteration:
+                return
+
+    def _in_parts(self, parts: Iterable[Any]) -> Iterator[Any]:
+        yield self._counted(parts)
+        if self._is_accumulating():
+            raise InvalidArgument(
+                "with micro_batches, call step() or zero_grad() after each set of parts. To "
+                "accumulate over more batches, raise micro_batches"
+            )
+
+    def _counted(self, parts: Iterable[Any]) -> Iterator[Any]:
+        for index, part in enumerate(parts):
+            self._tally.begin_batch(part, is_part=index > 0)
+            yield part
+
+    def _is_accumulating(self) -> bool:
+        return self._mirror.step is not None and self._tally.has_gradients()
+
+    def _leave(self, loop: paceline.Loop[Any]) -> bool:
+        """False if another loop has begun since."""
+        if self._loop is not loop:
+            return False
+        self._mirror.step = self._loop = None
+        loop.close()
+        return True
+
+    def _settle(self, timeout: float | None) -> None:
+        self._edits.save_buffers(timeout)
+        self._mirror.update(timeout)

@@ -26,11 +26,6 @@ class Gradients:
         self._pushed: list[tuple[Tensor, Tensor, int]] = []
         self._cleared: list[Tensor] = []
 
-    def any(self) -> bool:
-        with unintercepted():
-            dense = any(parameter.grad is not None for parameter in self._dense.values())
-        return dense or any(weight.shared.gradients for weight in self._trained)
-
     def tensors(self) -> list[Tensor]:
         rows = [part.values for it in self._trained for part in it.shared.gradients.parts]
         return [*self._of_parameters().values(), *rows]

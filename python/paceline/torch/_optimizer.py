@@ -2,7 +2,7 @@
 
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from typing import Any
 
@@ -15,7 +15,7 @@ from paceline._errors import Error, InvalidArgument
 from paceline._packed import Packed
 from paceline._table import Queries
 from paceline._worker import Reduce
-from paceline.torch._batches import Batches
+from paceline.torch._batches import Batches, Looper
 from paceline.torch._declare import Declarer
 from paceline.torch._edits import Edits
 from paceline.torch._gradients import Gradients, pack
@@ -29,9 +29,6 @@ from paceline.torch._tally import Tally
 from paceline.torch._transfer import arrays_on_host
 from paceline.torch._translate import has_state
 from paceline.torch._wrapped import guard_state, require_unstepped, take_clock, take_over
-
-# A loop may be left by an exception, which must not hang on a cluster that is down.
-_SECONDS_TO_UPDATE_AFTER_BREAK = 3.0
 
 _latest: "weakref.WeakKeyDictionary[paceline.Worker, weakref.ref[Optimizer]]" = (
     weakref.WeakKeyDictionary()
@@ -75,14 +72,13 @@ class Optimizer(torch.optim.Optimizer):
         self.clock = 0  # Of the latest step.
         self._reduction, self._has_looped = reduction, False
         self._rolled_back_at = worker.rolled_back_at
-        self._items = 0  # Of a pass, in the step in hand. They weigh a plain backward.
-        self._loop: paceline.Loop[Any] | None = None
         self._declarer = Declarer(worker, reduction, bf16, self._groups.rule_of)
         self._declarer.declare(self._inventory)
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         self._edits = Edits(self._mirror, worker)
         self._schedules = Schedules([self, *inner], worker, schedule)
         self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
+        self._looper = Looper(self._mirror, self._edits, self._tally, self._begin)
         self._bind()
         self._groups.show_job_rates(worker.tables())
         for each in inner:
@@ -98,7 +94,7 @@ class Optimizer(torch.optim.Optimizer):
 
     def steps(
         self,
-        batches: Iterable[Any] | paceline.Pass,
+        batches: Iterable[Any] | paceline.FilePass,
         *,
         micro_batches: int | None = None,
         prefetch: Callable[[Any], Mapping[str, Tensor]] | None = None,
@@ -116,8 +112,7 @@ class Optimizer(torch.optim.Optimizer):
         options: Any = {"prefetch": ahead, "catch_up": catch_up, "trim": trim, "timeout": timeout}
         start: Any = partial(self.worker.steps, batches, micro_batches=micro_batches, **options)
         in_parts = micro_batches is not None
-        are_items = isinstance(batches, paceline.Pass) and not in_parts
-        return Batches(batches, lambda: self._run(start(), in_parts, are_items, timeout), in_parts)
+        return Batches(batches, lambda: self._run(start(), in_parts, timeout), in_parts)
 
     def backward(
         self, loss: Tensor, examples: int, *, new_examples: bool | None = None, **options: Any
@@ -172,29 +167,10 @@ class Optimizer(torch.optim.Optimizer):
         self.worker.stop_job(timeout)
 
     def _run(
-        self, loop: paceline.Loop[Any], in_parts: bool, are_items: bool, timeout: float | None
+        self, loop: paceline.Loop[Any], in_parts: bool, timeout: float | None
     ) -> Iterator[Any]:
         self._prepare_loop(loop.shared)
-        self._loop, self._items = loop, 0
-        try:
-            for step, batch in loop:
-                self._begin(step, timeout)
-                if in_parts:
-                    yield self._parts(batch)
-                    self._require_stepped()
-                else:
-                    yield from self._until_stepped(batch, loop, are_items)
-                self._mirror.step = None
-        except GeneratorExit:
-            if self._leave(loop) and self.ticket is not None:
-                with suppress(Error):  # The parameters are then updated when they are used.
-                    self._edits.save_buffers(_SECONDS_TO_UPDATE_AFTER_BREAK)
-                    self._mirror.update(_SECONDS_TO_UPDATE_AFTER_BREAK)
-            raise
-        finally:
-            self._leave(loop)
-        self._edits.save_buffers(timeout)
-        self._mirror.update(timeout)
+        yield from self._looper.run(loop, in_parts, timeout)
         self._schedules.end_epoch(self._observer)
 
     def _prepare_loop(self, shares_data: bool) -> None:
@@ -219,45 +195,9 @@ class Optimizer(torch.optim.Optimizer):
         self.clock = step.clock
         self._mirror.begin(step, timeout)
 
-    def _until_stepped(
-        self, batch: Any, loop: paceline.Loop[Any], are_items: bool
-    ) -> Iterator[Any]:
-        """A gradient that is left when the batches run out goes into the next loop's first step."""
-        self._items = 0
-        while True:
-            self._items += len(batch) if are_items else 0
-            self._tally.begin_batch(batch)
-            yield batch
-            if self._mirror.step is None or not self._gradients.any():
-                return
-            try:
-                batch = loop.extend()
-            except StopIteration:
-                return
-
-    def _parts(self, parts: Iterable[Any]) -> Iterator[Any]:
-        for index, part in enumerate(parts):
-            self._tally.begin_batch(part, is_part=index > 0)
-            yield part
-
-    def _require_stepped(self) -> None:
-        if self._mirror.step is not None and self._gradients.any():
-            raise InvalidArgument(
-                "with micro_batches, call step() or zero_grad() after each set of parts. To "
-                "accumulate over more batches, raise micro_batches"
-            )
-
-    def _leave(self, loop: paceline.Loop[Any]) -> bool:
-        """False if another loop has begun since."""
-        if self._loop is not loop:
-            return False
-        self._mirror.step = self._loop = None
-        loop.close()
-        return True
-
     def _begin_outside_loop(self) -> bool:
         """For the rest of an accumulated gradient, or a second step on one batch."""
-        if not self._gradients.any():
+        if not self._tally.has_gradients():
             if self._has_looped:
                 return False
             raise Error("call step() in `for batch in optimizer.steps(...)`, after backward()")
@@ -271,7 +211,7 @@ class Optimizer(torch.optim.Optimizer):
         is_scaled = hasattr(self, "found_inf")
         overflowed = bool(getattr(self, "found_inf", False))
         scale = getattr(self, "grad_scale", None)
-        examples = tally.examples or self._items or 1
+        examples = tally.examples or self._looper.examples or 1
         factor = (examples if self._reduction == "mean" else 1) / float(scale or 1)
         skipped = overflowed or (tally.counted and not tally.examples)
         parts = [] if skipped else self._gradients.parts()

@@ -33,6 +33,9 @@ class Tally:
         self._counts: list[int] = []  # Those of each call for the batch or micro-batch in hand.
         self._left: list[tuple[int, int]] = []  # The gradients, as the last call left them.
 
+    def has_gradients(self) -> bool:
+        return bool(self._gradients())
+
     def begin_batch(self, batch: Any, is_part: bool = False) -> None:
         self._batch, self._counts = batch, []
         if not is_part:
