@@ -307,3 +307,4 @@ class Handle:
     def __del__(self) -> None:
         if not self.inherited:
             self._free(self._pointer)
+            self._owner = 0  # Other finalizers of a garbage cycle may still reach it.
