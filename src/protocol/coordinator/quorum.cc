@@ -15,9 +15,6 @@ using Beat = pb::WorkerBeat;
 
 // Beyond the least quorum, 4% more fresh workers are worth a wave that is 1% longer.
 constexpr double kWorthOfFreshness = 0.25;
-// Weights move fastest at first, and an old gradient then does lasting harm. So for this long a
-// quorum is all but the laggards, and over as long again it falls to the job's setting.
-constexpr double kYoungClocks = 25;
 // The part of a step's time that its upload and its commit must take.
 constexpr double kCostToPreview = 0.25;
 // A worker that is not waiting sees its upload end late, or not at all.
@@ -107,8 +104,7 @@ void Quorum::Review() {
   std::erase_if(laps, [&](Duration lap) { return Lags(lap, median_lap_); });
 
   expected_ = static_cast<int>(laps.size());
-  const double youth = std::clamp(2 - ledger_.state().progress() / kYoungClocks, 0.0, 1.0);
-  least_size_ = static_cast<int>(std::ceil(std::lerp(least_share, 1.0, youth) * expected_));
+  least_size_ = static_cast<int>(std::ceil(least_share * expected_));
   double best = 0;
   for (int size = least_size_; size <= std::ssize(laps); ++size) {
     const double worth =
