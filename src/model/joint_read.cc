@@ -72,6 +72,7 @@ std::vector<uint64_t> JointRead::Unite(Table& table, uint32_t shards, BufferSour
 Places JointRead::Plan(uint32_t shards, BufferSource* memory) {
   std::vector<std::vector<uint64_t>> keys;
   std::vector<TableKeys> tables;
+  tables.reserve(tables_.size());
   for (Table& table : tables_) {
     tables.push_back({&table.spec, keys.emplace_back(Unite(table, shards, memory))});
   }

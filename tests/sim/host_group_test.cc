@@ -1,4 +1,4 @@
-// Workers that share a steward. The first of them is it.
+// Workers that share a steward.
 #include "sim/story.h"
 
 namespace paceline::sim {
@@ -40,6 +40,19 @@ class HostGroups : public Story {
     job_->network().set_bandwidth(worker(0), {.bytes_per_second = 600});
     RunFor(20s);
   }
+  // The steward, or with an offset another worker.
+  Worker& Steward(size_t offset = 0) {
+    const Process* steward = nullptr;
+    job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
+      if (message.envelope.has_summed()) steward = &from;
+      return Network::Verdict::kPass;
+    });
+    Await("a word from the steward", [&] { return steward != nullptr; });
+    Deliver();
+    size_t index = 0;
+    while (&worker(index) != steward) ++index;
+    return worker((index + offset) % job_->workers().size());
+  }
   void AwaitSteps(const Worker& saver, Duration limit) {
     const uint64_t goal = saver.saved() + saver.pending() + 2;
     Await(
@@ -56,13 +69,15 @@ TEST_F(HostGroups, SumEveryClockOfLockstepOnAFullLink) {
   Observe();
 }
 
-TEST_F(HostGroups, GoAloneWhileTheStewardIsPausedAndShareAgainAfter) {
+TEST_F(HostGroups, GoOnWhileTheStewardIsPausedAndShareAgainAfter) {
   plan_.bound = kAsync;
   Start(3);
   AwaitGroup();
-  worker(0).Pause();
-  AwaitSteps(worker(1), 1500ms);
-  worker(0).Resume();
+  Worker& neighbour = Steward(1);
+  Worker& steward = Steward();
+  steward.Pause();
+  AwaitSteps(neighbour, 1500ms);
+  steward.Resume();
   RunFor(1s);
   AwaitGroup();
   Observe();
@@ -71,7 +86,7 @@ TEST_F(HostGroups, GoAloneWhileTheStewardIsPausedAndShareAgainAfter) {
 TEST_F(HostGroups, FindAnotherStewardWhenTheirsIsKilled) {
   Start(3);
   AwaitGroup();
-  worker(0).Kill();
+  Steward().Kill();
   Await("its death", [&] { return deaths() == 1; });
   AwaitGroup();
   Observe();
@@ -118,13 +133,13 @@ class OneOfAGroup : public HostGroups, public testing::WithParamInterface<int> {
 
 TEST_P(OneOfAGroup, IsKilledOnAFullLink) {
   StartBehindAFullLink(8);
-  worker(GetParam()).Kill();
+  Steward(GetParam()).Kill();
   ExpectTheOthersToRegroup();
 }
 
 TEST_P(OneOfAGroup, IsPausedOnAFullLink) {
   StartBehindAFullLink(8);
-  worker(GetParam()).Pause();
+  Steward(GetParam()).Pause();
   ExpectTheOthersToRegroup();
 }
 
@@ -145,9 +160,10 @@ TEST_F(HostGroups, StageAgainWhenThePrimaryAndTheStewardAreLost) {
   plan_.bound = kLockstep;
   Start(3);
   AwaitGroup();
+  Worker& steward = Steward();
   Lose(pb::Envelope::kSeal);
   RunFor(300ms);
-  worker(0).Kill();
+  steward.Kill();
   job_->Primary(0).Kill();
   Deliver();
   AwaitProgress();

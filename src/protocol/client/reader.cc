@@ -147,7 +147,9 @@ void Reader::Send(Read& read, uint32_t shard, size_t seat) {
 void Reader::SendFirst(Read& read, uint32_t shard) {
   if (job_.replicas.empty()) return;
   const Ask& ask = read.asks[shard];
-  Send(read, shard, choice_.First(shard, IsLarge(ask) || ask.bytes > kSmallPayloadBytes));
+  // Stewards are too few to spread evenly, so they change backups from read to read.
+  const uint64_t salt = read.request.neighbours().empty() ? 0 : Mix(read.request.id());
+  Send(read, shard, choice_.First(shard, IsLarge(ask) || ask.bytes > kSmallPayloadBytes, salt));
 }
 
 void Reader::EndTurns(Read& read, uint32_t shard, std::optional<size_t> answered_by) {

@@ -17,19 +17,21 @@ bool ReplicaChoice::Fit(uint32_t shard, size_t seat) const {
 }
 
 // Backups take the bulky reads, since the primary takes the pushes.
-size_t ReplicaChoice::First(uint32_t shard, bool is_bulky) const {
+size_t ReplicaChoice::First(uint32_t shard, bool is_bulky, uint64_t salt) const {
   const size_t primary = job_.placement.shards(static_cast<int>(shard)).primary();
   if (!is_bulky && job_.PrimaryOf(shard) != 0 && (shards_[shard].avoided >> primary & 1U) == 0) {
     return primary;
   }
   absl::InlinedVector<size_t, 4> backups;
-  for (size_t seat = 0; seat < job_.replicas[shard].size(); ++seat) {
-    if (seat != primary && Fit(shard, seat)) backups.push_back(seat);
+  const size_t seats = job_.replicas[shard].size();
+  for (size_t step = 1; step < seats; ++step) {
+    if (const size_t seat = (primary + step) % seats; Fit(shard, seat)) backups.push_back(seat);
   }
   if (backups.empty()) return primary;
-  // Members are numbered in a row, so they spread more evenly than any hash would.
+  // Members are numbered in a row, so they spread more evenly than any hash would. Each takes the
+  // same one of every shard's backups, since those lie on different hosts.
   const MemberId member = job_.ledger.worker().member();
-  return backups[((member != 0 ? member : job_.session) + shard) % backups.size()];
+  return backups[((member != 0 ? member : job_.session) + salt) % backups.size()];
 }
 
 size_t ReplicaChoice::After(uint32_t shard, size_t seat) const {

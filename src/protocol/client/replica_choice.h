@@ -14,7 +14,7 @@ class ReplicaChoice {
   ReplicaChoice(Host& host, const JobView& job) : host_(host), job_(job), shards_(job.shards) {}
 
   bool Serving(uint32_t shard, size_t seat) const;
-  size_t First(uint32_t shard, bool is_bulky) const;
+  size_t First(uint32_t shard, bool is_bulky, uint64_t salt) const;
   size_t After(uint32_t shard, size_t seat) const;
 
   void OnReply(uint32_t shard, size_t seat, bool available);

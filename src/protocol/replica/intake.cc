@@ -154,8 +154,8 @@ bool Intake::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
   }
 
   const auto round = std::make_shared<RoundPtr>();
-  auto make = [round, manifest, bytes = std::move(manifest_bytes), uploads = std::move(uploads),
-               bf16 = Bf16Tables()](const Payload& sum) mutable {
+  auto make = [round, manifest = pb::Manifest(manifest), bytes = std::move(manifest_bytes),
+               uploads = std::move(uploads), bf16 = Bf16Tables()](const Payload& sum) mutable {
     const Payload delta = NarrowSlice(sum, [&](TableId table) { return bf16->contains(table); });
     *round = MakeRound(std::move(manifest), std::move(bytes), delta, uploads);
   };
