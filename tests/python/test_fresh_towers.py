@@ -5,8 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+import torch
 
 import paceline
+import paceline.torch as pt
 
 WORKERS = 4
 COUNTING = {"optimizer": paceline.SGD(lr=1), "age_aware": False, "init": paceline.Constant(0)}
@@ -82,3 +84,24 @@ def test_only_previews_run_ahead_of_the_committed_tower(up, mode, preview):
 
     assert (sum(run_all(work)) > 0) == (preview and mode != "lockstep")
     assert (cluster.observe("tower") == -steps * WORKERS).all()
+
+
+def test_the_pytorch_adapter_asks_for_previews_only_if_told_to(up, monkeypatch):
+    asked, read = [], paceline.Step.read
+
+    def spy(step, queries, **options):
+        asked.append(options.get("preview", False))
+        return read(step, queries, **options)
+
+    monkeypatch.setattr(paceline.Step, "read", spy)
+    for options in {}, {"preview": True}:
+        asked.clear()
+        model = torch.nn.Linear(1, 1)
+        with up().connect("w") as worker:
+            optimizer = pt.Optimizer(
+                torch.optim.SGD(model.parameters(), 1), model, worker, **options
+            )
+            for batch in optimizer.steps([torch.ones(1)] * 3):
+                model(batch).backward()
+                optimizer.step()
+        assert any(asked) == bool(options)

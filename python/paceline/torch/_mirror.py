@@ -40,6 +40,7 @@ class Mirror:
         self.step: paceline.Step | None = None
         self.ticket: paceline.Ticket | None = None  # Of the latest push.
         self.released = False
+        self.previews = False  # Whether a step may train on a preview of the parameters.
         self._outdated = Outdated(list(inventory.parameters.values()), self.update_if_outdated)
         self._forecast = Forecast()
         self._was_called = False  # Since the latest step began.
@@ -238,7 +239,10 @@ class Mirror:
             changed = copies.changed(names) if keep_changes and not untouched else {}
             wanted[copies] = [name for name in names if name not in changed]
         queries = Packed.join([*map(Packed.dense, wanted.values()), rows])
-        read = reader.read(queries, timeout=timeout)
+        if isinstance(reader, paceline.Step):
+            read = reader.read(queries, preview=self.previews, timeout=timeout)
+        else:
+            read = reader.read(queries, timeout=timeout)
         self._outdated.clear()
         for copies, names in wanted.items():
             copies.load(read, names)

@@ -41,7 +41,8 @@ class Optimizer(torch.optim.Optimizer):
     Each parameter and buffer becomes a table under its name in the model, or under that in `names`,
     and starts from the values of the first worker to get here. `reduction` says whether the loss is
     a mean or a sum over the batch. A restarted worker's schedulers go on from where the job's are,
-    unless `schedule` has a new name. `age_aware` and `bf16` are as for Worker.dense.
+    unless `schedule` has a new name. `age_aware` and `bf16` are as for Worker.dense, and
+    `preview` as for Step.read.
     """
 
     _step_supports_amp_scaling = True  # GradScaler then calls step() after an overflow too.
@@ -55,6 +56,7 @@ class Optimizer(torch.optim.Optimizer):
         reduction: Reduce = "mean",
         age_aware: bool = True,
         bf16: bool = False,
+        preview: bool = False,
         names: Mapping[str, str] | None = None,
         schedule: str = "",
     ) -> None:
@@ -75,6 +77,7 @@ class Optimizer(torch.optim.Optimizer):
         self._declarer = Declarer(worker, reduction, bf16, self._groups.rule_of)
         self._declarer.declare(self._inventory)
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
+        self._mirror.previews = preview
         self._edits = Edits(self._mirror, worker)
         self._schedules = Schedules([self, *inner], worker, schedule)
         self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
