@@ -68,6 +68,8 @@ and with the rule at 0.4830. Plain SSP without it needs half the rate to converg
 
 ## What is not known
 
+[Fresh towers](fresh-towers.md) has what real models then showed, and the two rules that were added for them.
+
 The constants come from one model, with Adagrad. Every optimizer gets the same rule, but we have not
 measured convergence with the others. With a constant step, as in SGD or Adam, weights do not slow
 down as the table ages, so the part that lasts may be too gentle there. A table that is old when its
