@@ -28,7 +28,9 @@ PyTorch's tutorials (`test_torch_loops.py`) did the rest.
 
 | Found by | Fault |
 |---|---|
-| 2 of 120 seeds | A step that `GradScaler` skipped kept its BatchNorm statistics for the next push, and lost them if it was the last. `update_bn` after training had the same hole |
+| A seed | A step that `GradScaler` skipped kept its BatchNorm statistics for the next push, and lost them if it was the last. `update_bn` after training had the same hole |
+| Two seeds | Likewise, a scheduler's position was lost if the loop broke off after a skipped step |
+| A seed | The search for schedulers left its lists of referrers, with the running loop in them, to the garbage collector, so `break` did not end the loop |
 | A seed with `torch.compile` | The compiler inspects each weight, `.grad` and strides included. It refused the gradient's shape, and had quietly read every table whole |
 | Scripts | `backward(inputs=...)` trained tables that it did not name, and `autograd.grad` could give `None` for one |
 | Reading the checkpoint tutorial | A saved optimizer state loaded into a new job without its moments |

@@ -7,7 +7,6 @@ from typing import Any
 
 import paceline
 from paceline._errors import Error, InvalidArgument
-from paceline.torch._edits import Edits
 from paceline.torch._mirror import Mirror
 from paceline.torch._tally import Tally
 
@@ -42,17 +41,20 @@ class Batches:
 
 
 class Looper:
-    """Hands out a step's batches until the script pushes it. It runs one loop at a time."""
+    """Hands out a step's batches until the script pushes it. It runs one loop at a time.
+
+    It calls `begin` for each step, and `end` with whether the loop ran to its last batch.
+    """
 
     def __init__(
         self,
         mirror: Mirror,
-        edits: Edits,
         tally: Tally,
         begin: Callable[[paceline.Step, float | None], None],
+        end: Callable[[bool, float | None], None],
     ) -> None:
         self.examples = 0  # Of the latest step, if a pass knows them. They weigh a plain backward.
-        self._mirror, self._edits, self._tally, self._begin = mirror, edits, tally, begin
+        self._mirror, self._tally, self._begin, self._end = mirror, tally, begin, end
         self._loop: paceline.Loop[Any] | None = None
 
     def run(self, loop: paceline.Loop[Any], in_parts: bool, timeout: float | None) -> Iterator[Any]:
@@ -69,11 +71,11 @@ class Looper:
                 self._loop = None
             elif self._leave(loop) and self._mirror.ticket is not None:
                 with suppress(Error):  # The parameters are then updated when they are used.
-                    self._settle(_SECONDS_AFTER_BREAK)
+                    self._end(False, _SECONDS_AFTER_BREAK)
             raise
         finally:
             self._leave(loop)
-        self._settle(timeout)
+        self._end(True, timeout)
 
     def _until_stepped(self, batch: Any, loop: paceline.Loop[Any]) -> Iterator[Any]:
         """A gradient that is left when the batches run out goes into the next loop's first step."""
@@ -111,7 +113,3 @@ class Looper:
         self._mirror.step = self._loop = None
         loop.close()
         return True
-
-    def _settle(self, timeout: float | None) -> None:
-        self._edits.save_buffers(timeout)
-        self._mirror.update(timeout)

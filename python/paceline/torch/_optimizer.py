@@ -81,7 +81,7 @@ class Optimizer(torch.optim.Optimizer):
         self._edits = Edits(self._mirror, worker)
         self._schedules = Schedules([self, *inner], worker, schedule)
         self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
-        self._looper = Looper(self._mirror, self._edits, self._tally, self._begin)
+        self._looper = Looper(self._mirror, self._tally, self._begin, self._end_loop)
         self._bind()
         self._groups.show_job_rates(worker.tables())
         for each in inner:
@@ -174,7 +174,6 @@ class Optimizer(torch.optim.Optimizer):
     ) -> Iterator[Any]:
         self._prepare_loop(loop.shared)
         yield from self._looper.run(loop, in_parts, timeout)
-        self._schedules.end_epoch(self._observer)
 
     def _prepare_loop(self, shares_data: bool) -> None:
         self._require_usable()
@@ -197,6 +196,11 @@ class Optimizer(torch.optim.Optimizer):
         self._schedules.begin_step(step, rolled_back)
         self.clock = step.clock
         self._mirror.begin(step, timeout)
+
+    def _end_loop(self, finished: bool, timeout: float | None) -> None:
+        self._edits.save_buffers(timeout)
+        self._mirror.update(timeout)
+        self._schedules.end_loop(self._observer, finished, timeout)
 
     def _begin_outside_loop(self) -> bool:
         """For the rest of an accumulated gradient, or a second step on one batch."""

@@ -139,22 +139,27 @@ class Schedules:
             if each.at_begin is not None
         }
 
-    def end_epoch(self, observer: paceline.Observer) -> None:
-        """A scheduler that stood still in the loop is about to be stepped."""
+    def end_loop(self, observer: paceline.Observer, finished: bool, timeout: float | None) -> None:
+        """Saves positions that no step has pushed.
+
+        A scheduler that stood still through a finished loop is about to be stepped.
+        """
         active = [each for each in self._followed if each.at_begin is not None]
         if not active:
             return
-        records, ahead = self._read(observer), {}
+        records, ahead = self._read(observer, timeout), {}
         for each in active:
             stood_still = not each.pace and each.position == each.at_begin and not each.moved_at
-            position = each.position + stood_still
+            position = each.position + (finished and stood_still)
             if each in records and position > round(records[each].position):
                 ahead[each.table] = each.record(position)
         if ahead:
-            self._worker.assign(ahead)
+            self._worker.assign(ahead, timeout=timeout)
 
-    def _read(self, reader: paceline.Step | paceline.Observer) -> dict[_Followed, _Record]:
-        read = reader.read({each.table: None for each in self._followed})
+    def _read(
+        self, reader: paceline.Step | paceline.Observer, timeout: float | None = None
+    ) -> dict[_Followed, _Record]:
+        read = reader.read({each.table: None for each in self._followed}, timeout=timeout)
         records = {each: _Record(*read[each.table].tolist()) for each in self._followed}
         return {each: it for each, it in records.items() if round(it.phase) == each.phase}
 
@@ -180,13 +185,12 @@ class Schedules:
 
 def _schedulers_of(optimizers: Sequence[torch.optim.Optimizer]) -> list[Any]:
     """An optimizer does not know its schedulers, so only the garbage collector can name them."""
-    holders = gc.get_referrers(*optimizers)
+    # Nothing else may be kept: the running loop is a referrer, and must end at its break.
+    holders = list(filter(_is_schedule, gc.get_referrers(*optimizers)))
     # Whether an object or its __dict__ is the referrer depends on how Python has laid it out.
-    if attributes := [
-        it for it in holders if type(it) is dict and "optimizer" in it and _is_schedule(it)
-    ]:
-        holders += gc.get_referrers(*attributes)
-    found: list[Any] = [each for each in holders if issubclass(type(each), LRScheduler)]
+    if attributes := [each for each in holders if type(each) is dict]:
+        holders += filter(_is_schedule, gc.get_referrers(*attributes))
+    found: list[Any] = [each for each in holders if type(each) is not dict]
     parts = [part for each in found for part in _parts(each)]
     return [
         each
@@ -196,8 +200,10 @@ def _schedulers_of(optimizers: Sequence[torch.optim.Optimizer]) -> list[Any]:
     ]
 
 
-def _is_schedule(attributes: dict[str, Any]) -> bool:
-    return "last_epoch" in attributes or "_schedulers" in attributes
+def _is_schedule(holder: Any) -> bool:
+    if type(holder) is dict:
+        return "optimizer" in holder and ("last_epoch" in holder or "_schedulers" in holder)
+    return issubclass(type(holder), LRScheduler)
 
 
 def _parts(scheduler: Any) -> list[Any]:
