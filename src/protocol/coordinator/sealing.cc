@@ -61,8 +61,7 @@ bool LinksNeedLongerRound(const Ledger& ledger, const Client::Tally& tally,
   // A round of a few steps cannot show how much a longer one would save.
   const int64_t rounds = ledger.state().settings().rounds_per_clock();
   const bool few = tally.ready_steps * rounds < std::max(live, kLeastStepsToShareRounds);
-  return times.oldest_ready < times.worth_waiting ||
-         (few && times.oldest_ready < timing::kCommitsPerLongestRound * times.last_round);
+  return few && times.oldest_ready < timing::kCommitsPerLongestRound * times.last_round;
 }
 
 void AddDeparture(const ClientRoster& clients, const Client& client, MemberId member,
