@@ -84,6 +84,44 @@ TEST_F(Commit, StopsSoonAfterEtcdDoes) {
   EXPECT_EQ(version(), last);
 }
 
+class ClosedLoop : public Story {
+ protected:
+  ClosedLoop() { plan_.habits.wait_percent = 100; }
+};
+
+TEST_F(ClosedLoop, NeedsNoReceipts) {
+  Start(2);
+  AwaitProgress();
+  Lose(pb::Envelope::kReceipt);
+  AwaitProgress(1s);
+  Observe();
+}
+
+TEST_F(ClosedLoop, LosesNoRoundToASliceThatComesAfterItsSeal) {
+  Start(1);
+  AwaitProgress();
+  job_->network().set_filter([](const Process&, const Process&, const Message& message) {
+    return message.envelope.has_stage() ? Network::Verdict::kHold : Network::Verdict::kPass;
+  });
+  Await("a seal", [&] { return job_->server_oracle().highest_sealed() > version(); });
+  RunFor(10ms);
+  Deliver();
+  job_->network().ReleaseHeld();
+  AwaitProgress();
+  EXPECT_EQ(world_.counted("round abandoned"), 0);
+}
+
+TEST_F(ClosedLoop, AWorkerThatIsCutFromAPrimaryCostsOneRound) {
+  plan_.bound = kAsync;
+  Start(8);
+  AwaitProgress();
+  Lose(pb::Envelope::kStage, &worker(0));
+  const uint64_t saved = worker(1).saved();
+  RunFor(10s);
+  EXPECT_EQ(world_.counted("round abandoned"), 1);
+  EXPECT_GT(worker(1).saved() - saved, 85);
+}
+
 TEST_F(Commit, IsAcknowledgedBeforeItIsAppliedAndAReadOfItWaits) {
   Start(1);
   Quiesce();

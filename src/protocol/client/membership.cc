@@ -107,6 +107,7 @@ void Membership::Settle(Clock saved_below, std::optional<Fate> the_rest) {
     const bool saved = oldest.step.clock() < saved_below;
     if (!saved && !the_rest) return;
     oldest.fate->state = saved ? Fate::kSaved : *the_rest;
+    early_.OnSettled(saved);
     if (!saved) CountDrop();
     if (!saved && refusal_.empty()) refusal_ = neighbour_.Refusal(oldest.key());
     oldest.fate->refusal = refusal_;
@@ -265,6 +266,7 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   previews_.OnPush(step, std::move(contents.hints),
                    contents.mostly_rows && wave_.asked_for_preview());
   unsaved_.push_back({std::move(step), fate});
+  early_.OnPush(contents.slices, host_.Now());
   neighbour_.Add(unsaved_.back().key(), std::move(contents.slices));
   if (!Staging()) beat_();
   return fate;
@@ -299,10 +301,15 @@ void Membership::EndWait() {
   timer_.OnBlocked(blocked);
 }
 
-// If so, a beat is about to go out anyway.
-bool Membership::Staging() const {
-  return !unsaved_.empty() && !neighbour_.Staged(unsaved_.back().key());
+bool Membership::IsReady(const Unsaved& unsaved) const {
+  const Stager::Key key = unsaved.key();
+  if (neighbour_.Staged(key)) return true;
+  return wait_ == pb::WorkerBeat::COMMIT && unsaved_.size() == 1 && early_.Allowed(host_.Now()) &&
+         !neighbour_.Transferring() && neighbour_.Refusal(key).empty();
 }
+
+// If so, a beat is about to go out anyway.
+bool Membership::Staging() const { return !unsaved_.empty() && !IsReady(unsaved_.back()); }
 
 void Membership::Leave() {
   open_.reset();
@@ -386,7 +393,7 @@ void Membership::FillBeat(pb::WorkerBeat& beat) const {
   previews_.FillBeat(beat);
   beat.set_step_seconds(timer_.whole_step_seconds());
   for (const Unsaved& unsaved : unsaved_) {
-    if (!neighbour_.Staged(unsaved.key())) return beat.set_staging(true);
+    if (!IsReady(unsaved)) return beat.set_staging(true);
     pb::Step& ready = *beat.add_ready() = unsaved.step;
     if (const pb::Group* group = neighbour_.GroupOf(unsaved.key())) *ready.mutable_group() = *group;
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/client/command_queue.h"
+#include "protocol/client/early_ready.h"
 #include "protocol/client/fleet_history.h"
 #include "protocol/client/neighbours/neighbour.h"
 #include "protocol/client/pass_share.h"
@@ -149,6 +150,7 @@ class Membership {
   void CountDrop();
   void Wait(pb::WorkerBeat::Wait wait);
   void EndWait();
+  bool IsReady(const Unsaved& unsaved) const;
   bool Staging() const;
   Clock NextClockAfter(Clock clock, bool catch_up) const;
   void PursuePass();
@@ -169,6 +171,7 @@ class Membership {
   Clock highest_begun_ = -1;
   std::optional<OpenStep> open_;
   std::deque<Unsaved> unsaved_;
+  EarlyReady early_{job_};
   PassShare pass_;
 
   StepKind kind_ = pb::WorkerBeat::SKIPPABLE;  // Of the last step begun.
