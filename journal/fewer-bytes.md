@@ -58,7 +58,7 @@ a step for each of three logs. At 470 steps a second that is 21 GB/s, on a disk 
 
 ## bf16
 
-It is a conversion at each end of the wire, so that sums, logs and tables know only float32. That costs a pass
+It is a conversion at each end of the wire, so that sums and tables know only float32. [Deltas and logs](replicated-bytes.md#16-bits) followed later. That costs a pass
 over the values on each side, which on loopback is more than TCP saves: `dense` went from 82, 123, 123 to 92, 116,
 104, and the workers' CPU from 1.6 to 2.3 s a GB. Converting while splitting and summing would spare those passes,
 at the price of a second version of each kernel; it was not tried. The setting stays, off by default, for slow
