@@ -40,7 +40,8 @@ class Model(nn.Module):
 def train(rank: int, site: Site, race: Race, job: Path) -> None:
     store, log, model = site.store(), Log(race, site.scratch), Model(race)
     worker = paceline.connect(job)
-    optimizer = pt.Optimizer(race.tower_optimizer(model.tower.parameters()), model, worker)
+    tower_optimizer = race.tower_optimizer(model.tower.parameters())
+    optimizer = pt.Optimizer(tower_optimizer, model, worker, bf16=bool(race.bf16))
     schedule = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: race.warm_up(optimizer.clock))
     on_the_mark(store)
     slow_down(model.tower, race, rank)

@@ -32,6 +32,7 @@ class Race:
     width: int = 16
     laggards: float = 0.05
     shards: int = 0  # Or the system's default.
+    bf16: int = 0  # 1 for Paceline's 16-bit mode.
     set: str = ""  # One of Paceline's settings, as NAME=VALUE.
 
     def __post_init__(self) -> None:
