@@ -128,7 +128,8 @@ void DenseTable::AnswerFrom(const std::vector<Page>& weights, const Section& que
 }
 
 void DenseTable::Freeze(int64_t /*clock*/, std::vector<PieceMaker>& pieces) const {
-  for (uint32_t plane = 0; plane < planes_.size(); ++plane) {
+  const size_t planes = planes_.size();
+  for (uint32_t plane = 0; plane < planes; ++plane) {
     for (uint32_t page = 0; page < planes_[plane].size(); ++page) {
       pieces.emplace_back([frozen = SharePage(planes_[plane], plane, page)] {
         Draft draft = frozen;

@@ -99,6 +99,16 @@ TEST_F(QuorumRounds, HoldNoReadWhileNothingCommits) {
       "steps on the old tower", [&] { return worker(0).begun() > clock; }, 10 * kStep);
 }
 
+TEST_F(QuorumRounds, HoldNoReadWhoseReleaseIsLost) {
+  Start(4);
+  Await("a wait", [&] { return worker(0).pending() == 1 && !worker(0).computing(); });
+  Lose(pb::Envelope::kView, nullptr, &worker(0));
+  RunFor(kStep);
+  ASSERT_FALSE(worker(0).computing());
+  Await(
+      "its deadline", [&] { return worker(0).computing(); }, 2 * kStep);
+}
+
 TEST_F(QuorumRounds, FormAgainAfterFailovers) {
   Start(24);
   job_->ActiveCoordinator().Kill();
