@@ -11,9 +11,12 @@ import pytest
 
 import paceline
 
+# Tests run side by side. With a thread a core each, PyTorch spends its time spinning at barriers.
+os.environ["OMP_NUM_THREADS"] = "1"
+
 
 def start_python(*arguments, job="", **options):
-    environment = {**os.environ, "PACELINE_JOB": str(job), "OMP_NUM_THREADS": "1"}
+    environment = {**os.environ, "PACELINE_JOB": str(job)}
     command = [sys.executable, *map(str, arguments)]
     return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True, **options)
 
