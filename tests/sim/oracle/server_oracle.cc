@@ -37,12 +37,28 @@ void ServerOracle::OnSend(const Process& from, const Process& to, const Message&
     case pb::Envelope::kPromiseReply:
       if (!envelope.promise_reply().granted()) world_.Count("promise refused");
       return;
+    case pb::Envelope::kStage:
+      return OnStage(to, message);
     case pb::Envelope::kReceipt:
-      if (envelope.receipt().result() == pb::Receipt::GRANTED) world_.Count("slice was missing");
-      return;
+      return OnReceipt(from, envelope.receipt());
     default:
       return;
   }
+}
+
+void ServerOracle::OnStage(const Process& to, const Message& message) {
+  const pb::Stage& stage = message.envelope.stage();
+  const std::tuple slice(to.peer(), stage.source(), stage.index());
+  if (stage.release()) slices_sent_.erase(slice);
+  if (!message.payload.empty()) slices_sent_[slice] = stage.attempt();
+}
+
+// A turn is routine, unless it is for a slice that this replica was sent before it was asked.
+void ServerOracle::OnReceipt(const Process& from, const pb::Receipt& receipt) {
+  if (receipt.result() != pb::Receipt::GRANTED) return;
+  const auto sent = slices_sent_.find({from.peer(), receipt.source(), receipt.index()});
+  if (sent != slices_sent_.end() && sent->second < receipt.attempt())
+    world_.Count("slice was missing");
 }
 
 void ServerOracle::OnSeal(const Process& to, const Message& message) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 
 #include "sim/oracle/history.h"
 #include "sim/world/etcd.h"
@@ -44,6 +45,8 @@ class ServerOracle {
   };
 
   void OnSeal(const Process& to, const Message& message);
+  void OnStage(const Process& to, const Message& message);
+  void OnReceipt(const Process& from, const pb::Receipt& receipt);
   void OnReadReply(const Process& from, const pb::ReadReply& reply);
   void OnBeat(const Process& from, const pb::ReplicaBeat& beat);
   void OnDirective(const pb::Directive& directive);
@@ -66,6 +69,8 @@ class ServerOracle {
   std::map<RoundId, Round> rounds_;
   std::map<std::pair<uint32_t, Version>, uint64_t> digests_;
   std::map<uint32_t, Primary> primaries_;
+  // The attempt that last carried a slice, by replica, source and index, unless it was released.
+  std::map<std::tuple<Peer, uint64_t, int64_t>, uint64_t> slices_sent_;
   Version recorded_ = 0;
   Version highest_sealed_ = 0;
   uint64_t generation_ = 0;
