@@ -30,11 +30,16 @@ class MockNameServer {
   std::atomic<bool> knows_the_name = true;
   std::atomic<uint8_t> last_byte = 1;  // Of an address in 127.0.0.0/24.
   std::atomic<int> queries = 0;
+  std::atomic<int> ignored = 0;
 
  private:
   void Listen() {
     socket_.async_receive_from(asio::buffer(query_), asker_, [this](asio::error_code, size_t size) {
-      if (!silent) socket_.send_to(asio::buffer(AnswerTo(size)), asker_);
+      if (silent) {
+        ++ignored;
+      } else {
+        socket_.send_to(asio::buffer(AnswerTo(size)), asker_);
+      }
       ++queries;
       Listen();
     });
@@ -151,13 +156,19 @@ TEST_F(NameServerTest, EtcdIsRedialledWhileTheNameServerIsSilent) {
                     "--election-timeout=100"},
       .output = folder_.path() / "log"};
   EtcdClient etcd({.endpoints = {"http://etcd.test.:2379"}, .timeout = kTestPatience});
-  for (int starts = 0; starts < 3; ++starts) {
+  const auto restart_and_reach = [&] {
     Process process = Process::Spawn(member);
     EXPECT_TRUE(Eventually([&] { return etcd.Health(0).has_leader; }));
     EXPECT_EQ(etcd.Swap("key", "", "yes"), "yes");
-    name_server_->silent = true;
     process.Kill();
-  }
+  };
+  restart_and_reach();
+  name_server_->silent = true;
+  EXPECT_TRUE(Eventually([&] {
+    restart_and_reach();
+    return name_server_->ignored > 0;
+  }));
+  restart_and_reach();  // While that lookup still hangs.
 }
 
 }  // namespace
