@@ -9,13 +9,14 @@ namespace {
 
 constexpr size_t kKeyRange = 20'000;
 
-// Those of the first release.
-std::vector<pb::TableSpec> EveryKindOfTable() {
+std::vector<pb::TableSpec> TablesOfKindsUpTo(pb::Optimizer::Kind last) {
   std::vector<pb::TableSpec> specs;
-  for (int i = pb::Optimizer::Kind_MIN; i <= pb::Optimizer::FTRL; ++i) {
+  for (int i = pb::Optimizer::Kind_MIN; i <= last; ++i) {
     const auto kind = static_cast<pb::Optimizer::Kind>(i);
     const std::string name = pb::Optimizer::Kind_Name(kind);
-    specs.push_back(Trained(DenseSpec("dense " + name, i == 4 ? 600'001 : 5), kind));
+    if (kind != pb::Optimizer::SPARSE_ADAM)
+      specs.push_back(Trained(DenseSpec("dense " + name, i == 4 ? 600'001 : 5), kind));
+    if (kind == pb::Optimizer::MEAN) continue;
     specs.push_back(Trained(SparseSpec("sparse " + name, 3 + 7 * i), kind));
     specs.back().set_expire_after(i % 2 == 0 ? 2 : 0);
   }
@@ -44,7 +45,7 @@ class Image : public testing::Test {
     return tables;
   }
 
-  const std::vector<pb::TableSpec> specs_ = EveryKindOfTable();
+  const std::vector<pb::TableSpec> specs_ = TablesOfKindsUpTo(pb::Optimizer::Kind_MAX);
 };
 
 TEST_F(Image, HoldsItsMomentWhileTrainingGoesOnAndALoadedCopyFollows) {
@@ -72,7 +73,8 @@ TEST_F(Image, TrainingGoesOnUnchangedOnAnotherShardCount) {
   ShardedModel restored(7, specs_);
   SliceBuilder builder(7);
   for (const ShardImage& image : model.Freeze()) {
-    ASSERT_EQ(DecodeImageHead(image.piece(0)).value_or(pb::ImageHead()).tables_size(), 12);
+    ASSERT_EQ(DecodeImageHead(image.piece(0)).value_or(pb::ImageHead()).tables_size(),
+              std::ssize(specs_));
     for (size_t i = 1; i < image.pieces; ++i) {
       const Payload piece = image.piece(i);
       EXPECT_LT(SizeOf(piece), 2 * kPartBytes);
@@ -147,9 +149,7 @@ TEST(FrozenRows, OutliveRowsThatAreErasedAndSlotsThatAreUsedAgain) {
   }
 }
 
-// Replicas on unlike CPUs, and stored rows beside untouched ones, rely on these very bits.
-TEST(StoredBits, AreTheSameOnEveryMachineAndInEveryRelease) {
-  const auto specs = EveryKindOfTable();
+uint64_t DigestAfterTraining(const std::vector<pb::TableSpec>& specs) {
   ShardedModel model(1, specs);
   for (int round = 0; round < 5; ++round) {
     for (const pb::TableSpec& spec : specs) {
@@ -158,7 +158,13 @@ TEST(StoredBits, AreTheSameOnEveryMachineAndInEveryRelease) {
     }
     model.Commit({.share = 0.3, .clock = round});
   }
-  EXPECT_EQ(model.digests().front(), 15660187384677937121U);
+  return model.digests().front();
+}
+
+// Replicas on unlike CPUs, and stored rows beside untouched ones, rely on these very bits.
+TEST(StoredBits, AreTheSameOnEveryMachineAndInEveryRelease) {
+  EXPECT_EQ(DigestAfterTraining(TablesOfKindsUpTo(pb::Optimizer::FTRL)), 15660187384677937121U);
+  EXPECT_EQ(DigestAfterTraining(TablesOfKindsUpTo(pb::Optimizer::MEAN)), 6895864570039509416U);
 }
 
 }  // namespace
