@@ -39,6 +39,12 @@ nothing until the first new round. A job of 0.1.0 with 17,000 such names, which 
 For files, a count and a hash of the sorted list would have needed no state. But then a late file that sorts early, or
 deleting trained ones, would look like other data.
 
+## A request with no outcome
+
+A request for a finished pass is answered without a round, so the ledger has no outcome to stop a late copy. In one of 60,000 seeds, such a copy
+reached a new coordinator while its worker held items of a later pass. It gave them back, and one was trained twice. A worker's record now keeps
+the number of its latest request.
+
 ## Trying a manifest first
 
 `Ledger::Apply` first ran after the commit, so a bug in it would end every replica at every restart. The coordinator now applies each manifest to a

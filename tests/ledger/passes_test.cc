@@ -52,6 +52,18 @@ TEST_F(Passes, AReleasedShareGoesBackToTheQueue) {
   EXPECT_EQ(CountItems(pass().unclaimed()), 99);
 }
 
+TEST_F(LedgerTest, ALateCopyOfARequestForAnEarlierPassLeavesTheShareAlone) {
+  Begin(kAsync, {"w"});
+  AskForPass("w", "earlier", 0);
+  const pb::Manifest late = std::exchange(next_, {});
+  AskForPass("w", "present", 10);
+  Commit();
+  next_ = late;
+  Commit();
+  EXPECT_EQ(Worker("w").pass(), "present");
+  EXPECT_FALSE(Worker("w").share().empty());
+}
+
 TEST_F(Passes, AnotherSizeIsAnError) {
   Begin(3, {"a", "b"});
   JoinPass("a", 100);

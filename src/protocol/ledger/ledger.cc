@@ -200,6 +200,7 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
       Note("rejoin", join.name() + " rejoined");
     }
     worker.clear_rolled_back();
+    worker.clear_pass_sequence();
     worker.set_previous_member(worker.member());
     worker.set_previous_next_clock(worker.next_clock());
     state_.set_last_member(state_.last_member() + 1);

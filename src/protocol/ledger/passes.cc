@@ -106,6 +106,8 @@ void Ledger::JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
   const pb::WorkerRecord* asker = FindLive(join.member());
   // It asks again once it rejoins.
   if (asker == nullptr || asker->session() != outcome.session()) return;
+  // A late copy of one that was answered without a round. It would take the share from under steps.
+  if (outcome.sequence() < asker->pass_sequence()) return;
   if (const std::optional<pb::Outcome> answer = TurnAway(join)) {
     Refuse(answer->error());
     // A later command of this round may bring the pass back.
@@ -120,6 +122,7 @@ void Ledger::JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
   pb::WorkerRecord& worker = Live(join.member());
   if (!join.extend() || worker.pass() != join.name()) LeavePass(worker);
   worker.set_pass(join.name());
+  if (!UnderFirstRules()) worker.set_pass_sequence(outcome.sequence());
   TopUpShare(*pass, *worker.mutable_share(), join.want(), live_.size());
 }
 

@@ -37,6 +37,11 @@ void ClientOracle::OnOutcome(Peer session, const pb::Command& command, const pb:
   if (limited_ && command.has_declare() && !outcome.error().empty()) {
     return refused_tables_.push_back(command.declare().name());
   }
+  // It knew the table, so it left its values out.
+  if (command.has_declare() && outcome.error().starts_with("the job has no table")) {
+    return Require(history_.ledger().state().reshaped_at() > 0,
+                   "a table was taken for dropped, but none ever was");
+  }
   const bool may_fail = command.has_evict() || command.has_set_rate() || command.has_drop() ||
                         command.has_alter() ||
                         (command.has_restore() && history_.Overtaken(command.restore()));

@@ -67,6 +67,7 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
     SaveStep(step, pushed, state);
     if (step.has_group()) world_.Count("step saved in a group");
     for (const auto& [table, cells] : pushed.updates) {
+      if (cells == Cells{}) continue;  // It has no slice, so its table may be gone.
       std::ranges::transform(sum[table], cells, sum[table].begin(), std::plus{});
     }
     const auto weight = static_cast<double>(pushed.examples);
