@@ -45,3 +45,6 @@ We expected the dict of arrays to be the cost that was left. Packing the keys an
 collection's cost for each table by half, but gained nothing at 26 tables, or for converted modules. Their cost is the call of each
 module through `__torch_function__`, and is about what the same modules cost in plain PyTorch. What is left for a collection is
 a tensor for each table in each direction, which its interface promises.
+
+A lone worker's wall time went the other way: 19 to 30 ms a step at 26 tables, against the first release's 10 to 17. It now
+waits for its own commit before it reads, which is what makes it train as PyTorch does, and this model has no compute to hide that behind.
