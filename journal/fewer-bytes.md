@@ -1,5 +1,7 @@
 # Sending fewer bytes
 
+[Host groups by default](host-groups.md) has since replaced the window, the forgotten sum and the unshared rows.
+
 ## The problem
 
 Loopback TCP carries 365 to 480 steps of 40 MB a second at best, and the target was about 500 with three

@@ -1,0 +1,58 @@
+# Flow control
+
+## The problem
+
+On fifteen machines with 1 Gbit/s links, 64 workers with 40 MB steps committed nothing in 105 s, with 68 false changes of
+primary. Each worker may have four steps in flight, and TCP shares a link evenly, so nothing finished until nearly
+everything did. Nothing limited the bytes that a primary kept, either: 24 workers took one with `memory_mb = 512` to 2.5 GB.
+Loopback had hidden both. [The manual](../docs/flow-control.md) describes what stands.
+
+## What is granted
+
+| option | verdict |
+|---|---|
+| Longer timeouts alone | They end the false failovers, but slow real ones, and bound no memory |
+| Credits of bytes, as in Homa | Not built. A step is of no use until it is whole, and TCP below already paces bytes |
+| A turn for a whole slice or answer, in one order on all replicas | Built (1315d23). One more round trip, and only above 64 KB |
+
+With turns alone, `paceline bench full-links --set host_groups=false` saved 12.9 steps a second with no failover, and
+the busiest link was 96% full. With 10 MB steps offered at 26, 53, 107 and 530 a second, it saved 24, 46, 64 and 64, and the
+largest replica took 89, 201 and 184 MB at the first, third and fourth.
+
+## How many turns
+
+A few, or as many bytes as have been seen to move within a horizon. We guessed that the horizon of 100 ms caused the
+drops in a wave of 24 lockstep workers on three machines (2.8 MB steps, 45 ms of compute). One run each, in steps a second a machine:
+
+| horizon | 100 ms | 20 ms | 5 ms |
+|---|---|---|---|
+| Workers alone | 27 | 32 | 33 |
+| In host groups | 87 | 85 | 79 |
+
+Fewer bytes mattered three times as much, and a short horizon starves a replica whose turns are slow for want of CPU. It stays at 100 ms.
+
+A link that narrows a thousandfold at once, with every worker holding a turn, can still cost one false failover in the simulator.
+
+## When memory is full
+
+Each primary can be full of parts of steps that wait for memory at another. The first in rank wins: a primary recalls later
+slices after 0.25 s, and drops them after 3 s. The simulator, with room for a single slice, found five ways round that:
+
+| what happened | the mend |
+|---|---|
+| Slices of equal size left the held bytes unchanged, which counted as no progress, and whole steps were evicted | A grant ends a shortage |
+| A step went alone while its predecessor was with a steward, ranked first, and could never be ready | A step takes another way only once its predecessor is staged |
+| A steward's later sum outranked an earlier one | Sums are ranked and staged in order |
+| A declaration that had to wait for a rollback was granted again and again | It is put off before its turn |
+| A worker that was cut from one primary kept the others' memory, and no gate waited for it | Others' waiting for memory counts against it |
+
+At first only a commit freed memory, except in lockstep. A round was then never larger than memory, and on a full link
+its delta cost as much as its steps: one step in 0.9 s. Now summed slices are freed in every mode (7db0b9a), while the sum is within
+half the budget or two slices. The first version livelocked in 6 of 6,000 seeds, since a freed slice is lost with its sum.
+An instalment that passed the previous seal spoiled that sum, so it now waits for the seal. And after an abandoned round the next
+may hold any subset, so nothing is freed until one commits.
+
+## Complaints
+
+A full queue drops packets, and two retransmission timeouts silence a sound connection for 0.6 s. The worker cannot tell that from
+a cut, but the replicas' round trips show the queue. So the coordinator believes a complaint only after 16 of those, which on an idle link is no delay.

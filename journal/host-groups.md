@@ -1,0 +1,59 @@
+# Host groups by default
+
+## The problem
+
+On 1 Gbit/s links the servers' links are the limit, so the only way past a peer with one copy is to send less. [Groups](fewer-bytes.md)
+had to be asked for, did not share sparse reads, and dissolved under load: their window was at most 100 ms, and a transfer that
+took longer than a fixed patience sent every member alone, with eight times the bytes.
+
+## When a batch leaves
+
+| option | verdict |
+|---|---|
+| A window from the step's size or the fleet's pace, as before | It delays a quorum on an idle link, and is far too short on a full one |
+| Whatever has come when the link is free | By reasoning, two halves of a group then alternate for ever |
+| No batch: fetch only the rows that the host lacks | Not built. A shard's rows would be of several versions, and pushes need batches anyway |
+| When all who are due have come; else when the link is free and half a transfer's time has passed | Built (73b5f03) |
+
+A worker is due if it has not reached the batch's clock, so a laggard never waits for those ahead. One that misses batches is
+awaited ever more rarely. The first steps of each wave do the measuring, so there is no constant for a link's speed.
+
+On loopback, only dense tables of 8 MB are shared. There they doubled `dense --shards 16`, from 278 and 234 steps a second to 600 and 608.
+Uniting rows adds two passes over them to save a third of a cheap copy, so it is left out; that was not measured.
+
+## Staying together
+
+Going alone is what hurts on a full link. So the steward keeps a sum until it is settled and sends it to a new primary, a broken
+group's steps are offered again, and a silent steward gets a stand-in. A sum's name includes the number of the offer, since one step may now name several.
+With 64 workers at saturation, a killed primary, a paused primary, a paused coordinator and a paused worker added 0.03, 0.46, 0.23 and 0.79 s to the longest gap,
+and the workers still sent 0.13 bytes for each one saved.
+
+Only stewards talk to the primaries, so a primary that is cut from the workers would draw an eighth of the complaints. Members
+therefore ask any primary that their steward finds silent. Notices of several broken batches could each use up one of a step's four offers, so a step waits 5 ms before it is offered again.
+
+## What it gave
+
+Six servers and 64 workers on eight machines, 1 Gbit/s, BBR; steps a second, one run each. ps-lite, with one copy, was measured in another sitting.
+
+| | `dense` | `sparse` | `small` |
+|---|---|---|---|
+| ps-lite | 18.6 | 17.7 | 4,608 |
+| Groups off | 16.4 | 8.1 | 2,010 |
+| Default | 79, 98 | 12.0 | 2,250, 2,320 |
+| Keys that are row numbers | | 13.1 | 2,270 |
+| That, in 16 bits | | 25.6 | 3,250 |
+
+`sparse` and `small` miss the peer. Workers send 0.58 and receive 0.55 bytes for each one saved, as the model of the overlap says. But
+a server's link takes in 47 MB a sparse step, of which the two deltas are 25, and is about 85% full: the ceiling is 15 steps a second. For `small` the deltas are 58%.
+What is left is in the replicated bytes.
+
+We first read the busiest link's 95% as the limit. It was one host: backups were chosen by member plus shard, so each steward used every second host.
+All links carry the same now (9065b56), which moved the rate only from 12.8 to 13.1.
+
+## Keys
+
+| option | verdict |
+|---|---|
+| Sorted, as differences | Not built. Of 64 random bits it saves about 15 in a group's slice, which is 0.7% of a sparse step, and it moves every row |
+| A dictionary for each connection | Not built. It is state that a lost message breaks |
+| Only the bytes that differ | Built. No order, no state and no copy of a value: 3 bytes for row numbers, but 8 for 64-bit hashes |
