@@ -137,6 +137,22 @@ TEST_F(Turns, PrimariesThatHoldPartsOfDifferentStepsDoNotDeadlock) {
   ExpectNobodyBlamed();
 }
 
+TEST_F(Turns, AWorkerThatIsCutFromOnePrimaryDoesNotKeepTheOthersMemory) {
+  plan_.shards = 3;
+  plan_.bound = kAsync;
+  plan_.limits.staging_bytes = 1;
+  Start(6);
+  for (size_t seat = 0; seat < 3; ++seat)
+    job_->network().CutLink(worker(0), job_->replica(1, seat));
+  worker(0).habits().read_percent = 0;
+  RunFor(5s);
+  for (int second = 0; second < 10; ++second) {
+    const uint64_t before = Saved();
+    RunFor(1s);
+    EXPECT_GT(Saved(), before);
+  }
+}
+
 TEST_F(Turns, AWorkerThatStopsSendingLosesItsTurnAndNotTheLink) {
   plan_.shards = 1;
   plan_.bound = kAsync;

@@ -41,6 +41,7 @@ void PushTurns::OnStage(Sender from, Message message) {
   const pb::Stage& stage = message.envelope.stage();
   // A settled step needs no bytes, and the coordinator ignores its Ready.
   if (intake_.Vouch(stage)) return Conclude(from.peer, stage, pb::Receipt::STAGED);
+  if (intake_.PutsOff(stage)) return Conclude(from.peer, stage, pb::Receipt::LATER);
   try {
     intake_.Check(from, stage, message.payload);
   } catch (const InvalidArgument& error) {

@@ -37,15 +37,17 @@ bool Intake::Vouch(const pb::Stage& stage) {
   return true;
 }
 
+bool Intake::PutsOff(const pb::Stage& stage) const {
+  return ledger_.replacing() && DeclaredBy(stage).value_or(ArchiveTable()) != ArchiveTable();
+}
+
 bool Intake::Add(Peer from, const pb::Stage& stage, Payload slice) {
   const Key key = KeyOf(stage);
   // Each step may also give its name to a sum.
   const auto first = staged_.lower_bound({key.first, std::numeric_limits<int64_t>::min()});
   const auto end = staged_.upper_bound({key.first, std::numeric_limits<int64_t>::max()});
   if (std::distance(first, end) >= 2 * kMaxWindow) return false;
-  // A declaration waits for a rollback to end, so it must not take the memory that this needs.
-  if (ledger_.replacing() && DeclaredBy(stage).value_or(ArchiveTable()) != ArchiveTable())
-    return false;
+  if (PutsOff(stage)) return false;
   try {
     if (stage.seen_version() < reshaped_at_) CheckTables(stage, slice);
   } catch (const InvalidArgument&) {

@@ -39,6 +39,8 @@ class Intake {
   bool Holds(StagingKey key) const { return staged_.contains(key); }
   // Throws InvalidArgument. The ledger must be as new as the sender's, and the slice still needed.
   void Check(Sender from, const pb::Stage& stage, const Payload& slice) const;
+  // A declaration waits for a rollback to end, so it must not take the memory that this needs.
+  bool PutsOff(const pb::Stage& stage) const;
   // False if its source has too many here, or it should be offered again later.
   bool Add(Peer from, const pb::Stage& stage, Payload slice);
 
