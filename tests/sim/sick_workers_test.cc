@@ -185,6 +185,22 @@ INSTANTIATE_TEST_SUITE_P(Fleets, CutWorker, testing::Values(3, 8));
 
 using CutLink = WorkerStory;
 
+TEST_F(CutLink, DoesNotLeaveAPassesLastItemsWithAWorkerAtTheGate) {
+  plan_.bound = kAsync;
+  plan_.pass_items = 2;
+  plan_.settings.set_window(1);
+  job_.emplace(world_, plan_);
+  for (int i = 0; i < 5; ++i) job_->StartWorker(fmt::format("w{}", i), plan_.habits);
+  RunFor(timing::kWorkerTakeoverGrace + 2s);
+  const auto holder = [&] { return std::ranges::find_if(job_->workers(), &Worker::computing); };
+  Await("a step", [&] { return holder() != job_->workers().end(); });
+  job_->network().CutLink(*holder(), job_->Primary(1));
+  const uint64_t passes = world_.counted("pass finished");
+  Await(
+      "more passes", [&] { return world_.counted("pass finished") >= passes + 10; }, 15s);
+  Observe();
+}
+
 TEST_F(CutLink, IsNamedInTheStatusAndTheEvents) {
   Start(8);
   const std::string primary = job_->Primary(1).name();

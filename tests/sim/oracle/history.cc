@@ -161,7 +161,7 @@ void History::RunCommand(const pb::Command& command, State& state) {
     state.model.SetExpiry(command.alter().name(), command.alter().expire_after());
   } else if (outcome.restore_began_at() == latest()) {
     RollBack(command.restore().begin().version(), outcome.boundary(), state);
-  } else if (command.has_declare()) {
+  } else if (command.has_declare() && outcome.error().empty()) {
     if (command.declare().name() == kWeights) rates_.emplace(0, command.declare().optimizer().lr());
     state.model.Declare(command.declare(), uploads_[id]);
   }
