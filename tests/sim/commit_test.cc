@@ -4,84 +4,31 @@
 namespace paceline::sim {
 namespace {
 
-class Commit : public Story {
- protected:
-  Version Recorded() { return job_->etcd().record().version(); }
+class Commit : public Story {};
 
-  // Cuts every server's power just after a worker has heard of a round that the record lacks.
-  void CutPowerAheadOfRecord() {
-    Quiesce();
-    const uint64_t saved = worker(0).saved();
-    InterceptCommits(Etcd::Fate::kLost);
-    LetWorkersGoOn();
-    Await("an acknowledgement", [&] { return worker(0).saved() > saved; });
-    for (Process* server : job_->Servers()) server->CutPower();
-    job_->etcd().set_filter(nullptr);
-    ASSERT_GT(version(), Recorded());
-  }
-  void StartServersBut(const Process& absent) {
-    for (Process* server : job_->Servers()) {
-      if (server != &absent) server->Start();
-    }
-  }
-};
-
-TEST_F(Commit, AheadOfTheRecordSurvivesAPowerCutAnEmptyDiskAndAnAbsentReplica) {
-  Start(1);
-  CutPowerAheadOfRecord();
-  job_->replica(0, 0).disk().contents() = {};
-  StartServersBut(job_->replica(0, 1));
-  AwaitProgress();
-  Observe();
-}
-
-TEST_F(Commit, AheadOfTheRecordIsNotDeniedByTwoEmptyDisks) {
-  Start(1);
-  CutPowerAheadOfRecord();
-  const Version acknowledged = version();
-  job_->replica(1, 0).disk().contents() = {};
-  job_->replica(1, 1).disk().contents() = {};
-  StartServersBut(job_->replica(1, 2));
-  RunFor(3s);
-  EXPECT_EQ(version(), acknowledged);
-  EXPECT_THAT(worker(0).session().WaitingFor(), testing::HasSubstr("a replica of shard 1"));
-  job_->replica(1, 2).Start();
-  AwaitProgress();
-  Observe();
-}
-
-TEST_F(Commit, IsRecoveredByAStandbyIfTheHolderIsCutFromItsOnlyCopy) {
-  Start(1);
-  CutPowerAheadOfRecord();
-  job_->replica(1, 0).disk().contents() = {};
-  job_->replica(1, 1).disk().contents() = {};
-  StartServersBut(job_->replica(1, 2));
-  RunFor(1s);
-  job_->network().CutLink(job_->ActiveCoordinator(), job_->replica(1, 2));
-  job_->replica(1, 2).Start();
-  AwaitProgress();
-  Observe();
-}
-
-TEST_F(Commit, WaitsForTheRecordIfOneReplicaHasNotLogged) {
+TEST_F(Commit, WaitsForTheRecordEvenIfEveryReplicaHasLogged) {
   plan_.coordinators = 1;
-  Start(2);
-  job_->Backup(1, 1).Pause();
-  AwaitProgress();
+  Start(1);
+  Quiesce();
+  const uint64_t saved = worker(0).saved();
   InterceptCommits(Etcd::Fate::kLost);
+  LetWorkersGoOn();
   RunFor(2s);
   EXPECT_GT(intercepted_commits(), 0);
-  EXPECT_EQ(version(), Recorded());
+  EXPECT_EQ(worker(0).saved(), saved);
 }
 
-TEST_F(Commit, StopsSoonAfterEtcdDoes) {
-  plan_.coordinators = 1;
-  Start(2);
-  job_->etcd().CutOff(job_->ActiveCoordinator());
-  RunFor(2 * timing::kLongestAheadOfRecord);
-  const Version last = version();
-  RunFor(5s);
-  EXPECT_EQ(version(), last);
+TEST_F(Commit, IsAcknowledgedBeforeItIsAppliedAndAReadOfItWaits) {
+  Start(1);
+  Quiesce();
+  for (ReplicaProcess& replica : job_->replicas()) replica.DelayNextWork(Lane::kApply, 400ms);
+  const uint64_t saved = worker(0).saved();
+  LetWorkersGoOn();
+  Await("an acknowledgement", [&] { return worker(0).saved() > saved; });
+  for (ReplicaProcess& replica : job_->replicas()) {
+    EXPECT_LT(replica.Report().applied_version(), version());
+  }
+  Observe();
 }
 
 class ClosedLoop : public Story {
@@ -120,19 +67,6 @@ TEST_F(ClosedLoop, AWorkerThatIsCutFromAPrimaryCostsOneRound) {
   RunFor(10s);
   EXPECT_EQ(world_.counted("round abandoned"), 1);
   EXPECT_GT(worker(1).saved() - saved, 85);
-}
-
-TEST_F(Commit, IsAcknowledgedBeforeItIsAppliedAndAReadOfItWaits) {
-  Start(1);
-  Quiesce();
-  for (ReplicaProcess& replica : job_->replicas()) replica.DelayNextWork(Lane::kApply, 400ms);
-  const uint64_t saved = worker(0).saved();
-  LetWorkersGoOn();
-  Await("an acknowledgement", [&] { return worker(0).saved() > saved; });
-  for (ReplicaProcess& replica : job_->replicas()) {
-    EXPECT_LT(replica.Report().applied_version(), version());
-  }
-  Observe();
 }
 
 }  // namespace

@@ -21,15 +21,8 @@ class Failover : public Story {
     });
   }
 
-  // Otherwise rounds would not wait for the record.
-  void LoseABackup() {
-    job_->Backup(0, 1).Kill();
-    AwaitProgress();
-  }
-
   // Leaves a round with steps prepared on every shard, and its swap unanswered.
   void PrepareWithoutCommit(Etcd::Fate fate) {
-    LoseABackup();
     InterceptCommits(fate);
     Await("a prepared round", [&] { return intercepted_commits() > 0; });
     job_->etcd().set_filter(nullptr);
@@ -64,7 +57,6 @@ TEST_F(Failover, ARoundThatOneShardLacksIsNotInherited) {
 TEST_F(Failover, ASwapThatTimedOutMayLandAfterARead) {
   plan_.coordinators = 1;
   Start(2);
-  LoseABackup();
   InterceptCommits(Etcd::Fate::kHeld);
   Await("a second try", [&] { return intercepted_commits() == 2; });
   job_->etcd().ReleaseHeld();

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "protocol/timing/views.h"
 #include "protocol/wire/fleet_size.h"
 
 namespace paceline {
@@ -102,11 +101,7 @@ bool RecordKeeper::BetterPlaced() const {
   const bool deserted =
       2 * standing_.stray_workers > record_.live_workers() &&
       host_.Now() - generation_since_ > ForFleet(timing::kShortestTerm, record_.live_workers());
-  // The only copy of the last round may be on a replica that the holder is cut from.
-  const bool stranded = GenerationOf(record_.round()) < record_.generation() &&
-                        standing_.hears_cut_replica &&
-                        host_.Now() - generation_since_ > kStrandedAfter;
-  return !standing_.cut_off && (record_.cut_off() || deserted || stranded);
+  return !standing_.cut_off && (record_.cut_off() || deserted);
 }
 
 bool RecordKeeper::ShouldClaim(Time asked) const {

@@ -119,16 +119,6 @@ RoundId Recovery::ChooseBase() const {
   return base;
 }
 
-// A round may have been committed ahead of the record, once every replica had logged it. Replicas
-// that have lost even the recorded round cannot say that there was none.
-bool Recovery::EveryShardRemembers() const {
-  const Held committed = HighestCommitted();
-  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-    if (!Remembers(shard, committed)) return false;
-  }
-  return true;
-}
-
 void Recovery::AskForLedger() {
   const Time now = host_.Now();
   if (const RoundId base = ChooseBase(); std::exchange(base_, base) != base) {
@@ -152,7 +142,6 @@ void Recovery::AskForLedger() {
 
 void Recovery::OnLedger(pb::LedgerState ledger) {
   if (!base_ || ledger.round() != *base_ || ChooseBase() != *base_) return;
-  if (!EveryShardRemembers()) return;
   CompareSeating(ledger.seating());
   const Held committed = HighestCommitted();
   result_ = {std::move(ledger), committed.version(), committed.round()};

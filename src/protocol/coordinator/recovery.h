@@ -45,7 +45,6 @@ class Recovery {
   bool Fenced(uint32_t shard) const;
   bool Holds(const ReplicaRoster::Seat& seat, RoundId round) const;
   bool Remembers(uint32_t shard, const Held& committed) const;
-  bool EveryShardRemembers() const;
   bool EveryShardHolds(RoundId round) const;
   Held HighestCommitted() const;
   RoundId ChooseBase() const;

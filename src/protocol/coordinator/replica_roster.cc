@@ -64,8 +64,8 @@ void ReplicaRoster::Reseat() {
         throw Error(node.name() + " has one seat in the job file and another in etcd's record");
       }
       positions_[peer] = {shard, static_cast<uint32_t>(seats_[shard].size())};
-      Seat& seat =
-          seats_[shard].emplace_back(heard.shard == shard ? Seat(heard) : Seat{.beat = heard.beat});
+      Seat& seat = seats_[shard].emplace_back(heard.shard == shard ? static_cast<const Seat&>(heard)
+                                                                   : Seat{.beat = heard.beat});
       seat.node = node;
       seat.peer = peer;
       host_.Introduce(node);
@@ -215,17 +215,6 @@ bool ReplicaRoster::CutOff() const {
     if (!Majority(shard, answers)) return true;
   }
   return false;
-}
-
-bool ReplicaRoster::HearsOneCutFromHolder() const {
-  const auto is_cut = [this](const Seat& seat) {
-    const bool hears_holder = seat.beat.promised() >= generation_ &&
-                              seat.beat.has_coordinator_millis_ago() &&
-                              seat.beat.coordinator_millis_ago() * 1ms < timing::kLongestStall;
-    return !hears_holder && IsRecent(seat.heard_directly);
-  };
-  return std::ranges::any_of(
-      seats_, [&](const std::vector<Seat>& shard) { return std::ranges::any_of(shard, is_cut); });
 }
 
 pb::Room ReplicaRoster::RoomOf(uint32_t shard) const {

@@ -88,8 +88,6 @@ class ReplicaRoster {
   bool HasMajority(uint32_t shard) const;
   // Whether no majority of some shard is reachable, caught up or not.
   bool CutOff() const;
-  // Whether a replica is heard that does not hear the holder of the record.
-  bool HearsOneCutFromHolder() const;
   // The least memory of any replica, and as much disk as a majority has: one full disk is a fault
   // that the shard survives.
   pb::Room RoomOf(uint32_t shard) const;

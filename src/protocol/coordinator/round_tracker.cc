@@ -39,9 +39,7 @@ bool RoundTracker::OnPrimaryBeat(uint32_t index, const pb::ReplicaBeat& beat) {
 }
 
 void RoundTracker::CountVotes(uint32_t shard, bool moving) {
-  if (!round_) return;
-  CountUnanimity(shard);
-  if (shards_[shard].prepared) return;
+  if (!round_ || shards_[shard].prepared) return;
   for (const ReplicaRoster::Seat& voter : roster_.seats(shard)) {
     const auto agrees = [&](const ReplicaRoster::Seat& seat) {
       return seat.beat.prepared_round() == round_->id &&
@@ -57,21 +55,8 @@ void RoundTracker::CountVotes(uint32_t shard, bool moving) {
   }
 }
 
-void RoundTracker::CountUnanimity(uint32_t shard) {
-  const std::vector<ReplicaRoster::Seat>& seats = roster_.seats(shard);
-  Round& round = round_.value();
-  const auto agrees = [&](const ReplicaRoster::Seat& seat) {
-    return seat.beat.prepared_round() == round.id &&
-           seat.beat.prepared_digest() == seats.front().beat.prepared_digest();
-  };
-  if (seats.size() > roster_.voters() || !std::ranges::all_of(seats, agrees)) return;
-  if (!std::exchange(shards_[shard].unanimous, true)) ++round.unanimous_shards;
-}
-
 void RoundTracker::VoidVotes(uint32_t shard) {
-  if (!round_) return;
-  if (std::exchange(shards_[shard].prepared, false)) ++round_->shards_left;
-  if (std::exchange(shards_[shard].unanimous, false)) --round_->unanimous_shards;
+  if (round_ && std::exchange(shards_[shard].prepared, false)) ++round_->shards_left;
 }
 
 bool RoundTracker::Review(uint32_t index) {

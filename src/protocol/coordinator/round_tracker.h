@@ -23,8 +23,6 @@ class RoundTracker {
   void Close() { round_.reset(); }
   bool open() const { return round_.has_value(); }
   bool Prepared() const { return round_ && round_->shards_left == 0; }
-  // Whether every replica of every shard has logged it, and no replica is being moved.
-  bool Unanimous() const { return round_ && round_->unanimous_shards == shards_.size(); }
   // Whether the round is open, and the shard has yet to log it.
   bool Awaits(uint32_t shard) const { return round_ && !shards_[shard].prepared; }
   // Whether the shard would also have a majority with its newcomer seated.
@@ -54,7 +52,6 @@ class RoundTracker {
  private:
   struct Shard {
     bool prepared = false;
-    bool unanimous = false;
     bool with_newcomer = false;
     Time sealed_at;
     bool summed = false;
@@ -68,11 +65,9 @@ class RoundTracker {
     Message seal;
     Time since;
     size_t shards_left = 0;
-    size_t unanimous_shards = 0;
   };
 
   const ReplicaRoster::Seat& PrimaryOf(uint32_t shard) const;
-  void CountUnanimity(uint32_t shard);
   void ReviewProgress(uint32_t shard);
   bool HasRound(const ReplicaRoster::Seat& seat) const;
   Duration StallLimit(uint32_t shard) const;

@@ -138,7 +138,7 @@ void Sequencer::SealIfDue() {
 }
 
 void Sequencer::FollowSealedRound() {
-  // Once the swap is asked for, the round cannot be abandoned.
+  // Once the swap is asked for, the round's fate is etcd's to tell.
   if (sealed_ && !swapping_ && !director_.round().open()) sealed_.reset();
   if (sealed_ && !swapping_ && director_.round().Prepared()) {
     swapping_ = true;
@@ -149,18 +149,9 @@ void Sequencer::FollowSealedRound() {
     }
     keeper_.Commit(sealed_->version(), sealed_->round());
   }
-  if (!sealed_ || !swapping_) return;
-  if (keeper_.record().round() == sealed_->round() || MayCommitAheadOfRecord()) {
+  if (sealed_ && swapping_ && keeper_.record().round() == sealed_->round()) {
     Commit(std::exchange(sealed_, std::nullopt).value());
   }
-}
-
-// The record tells a successor of a round that its majority has lost with a disk. No majority can
-// lack one that every replica has logged. Seats move, and generations begin, by the record alone.
-bool Sequencer::MayCommitAheadOfRecord() const {
-  return director_.round().Unanimous() && has_committed_ && keeper_.SeatingIsRecorded() &&
-         keeper_.record().seating().stamp() == tip_.state().seating().stamp() &&
-         keeper_.Silence() < timing::kLongestAheadOfRecord;
 }
 
 // A replica that has yet to apply the round holds a read of it until it has.

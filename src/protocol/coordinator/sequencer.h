@@ -41,7 +41,6 @@ class Sequencer {
  private:
   void Advance();
   void FollowSealedRound();
-  bool MayCommitAheadOfRecord() const;
   void Commit(const pb::Manifest& manifest);
   Version Unapplied() const;
   void SealIfDue();

@@ -105,9 +105,6 @@ inline constexpr Duration kEtcdRequest = 150ms;  // It stretches while etcd is s
 inline constexpr Duration kRecordSilence = 400ms;
 static_assert(kRecordSilence > kRecordWriteGap + kRecordWatchGap + kEtcdRequest * 3 / 2);
 static_assert(kRecordSilence > kRecordWriteGapWhenCutOff + kRecordWatchGap);
-// Rounds that every replica has logged do not wait for etcd, unless it has been silent this long.
-inline constexpr Duration kLongestAheadOfRecord = kEtcdRequest;
-static_assert(kRecordWriteGap < kLongestAheadOfRecord && kLongestAheadOfRecord < kRecordSilence);
 // From then on a standby's `status` blames etcd.
 inline constexpr Duration kNoticeableRecordSilence = 1s;
 static_assert(kNoticeableRecordSilence > 2 * kRecordSilence);

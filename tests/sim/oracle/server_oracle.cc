@@ -20,7 +20,8 @@ void ServerOracle::OnSend(const Process& from, const Process& to, const Message&
     case pb::Envelope::kSeal:
       return OnSeal(to, message);
     case pb::Envelope::kView:
-      return OnView(envelope.view());
+      history_.at(envelope.view().ledger().version());
+      return;
     case pb::Envelope::kReadReply:
       return OnReadReply(from, envelope.read_reply());
     case pb::Envelope::kReplicaBeat:
@@ -75,15 +76,6 @@ void ServerOracle::OnSeal(const Process& to, const Message& message) {
   highest_sealed_ = std::max(highest_sealed_, manifest.version());
 }
 
-// A coordinator that reaches no replica tells only its clients of a commit.
-void ServerOracle::OnView(const pb::View& view) {
-  if (view.ledger().version() == history_.latest() + 1) {
-    const auto last_sealed = std::prev(rounds_.lower_bound(FirstStampOf(view.generation() + 1)));
-    CommitAheadOfRecord(last_sealed->second);
-  }
-  history_.at(view.ledger().version());
-}
-
 void ServerOracle::OnReadReply(const Process& from, const pb::ReadReply& reply) {
   if (reply.queued()) return world_.Count("read queued");
   if (reply.unavailable()) return world_.Count("read turned away");
@@ -113,26 +105,10 @@ void ServerOracle::OnBeat(const Process& from, const pb::ReplicaBeat& beat) {
 }
 
 void ServerOracle::OnDirective(const pb::Directive& directive) {
-  if (directive.committed_version() > history_.latest()) {
-    CommitAheadOfRecord(rounds_.at(directive.committed_round()));
-  }
   Primary& primary = primaries_[directive.shard()];
   if (directive.stamp() < primary.since) return;
   if (history_.latest() > 0 && primary.seat != directive.primary()) world_.Count("primary changed");
   primary = {directive.stamp(), directive.primary()};
-}
-
-// A successor may hear any majority, in which one replica may have lost its disk.
-void ServerOracle::CommitAheadOfRecord(const Round& round) {
-  Require(round.manifest.parent() == history_.at(history_.latest()).round,
-          "P1: round {} does not follow the last commit", round.manifest.round());
-  for (const auto& [seat, name] : HoldersIn(history_.ledger().state().seating())) {
-    Require(round.synced.contains(PeerOfNode(name)),
-            "P7: version {} is committed, but neither recorded nor synced by {}",
-            round.manifest.version(), name);
-  }
-  world_.Count("round committed ahead of the record");
-  history_.Commit(round.manifest);
 }
 
 void ServerOracle::OnBoot(Peer replica, uint32_t shard) {

@@ -50,8 +50,6 @@ class ServerOracle {
   void OnReadReply(const Process& from, const pb::ReadReply& reply);
   void OnBeat(const Process& from, const pb::ReplicaBeat& beat);
   void OnDirective(const pb::Directive& directive);
-  void OnView(const pb::View& view);
-  void CommitAheadOfRecord(const Round& round);
   Seating HoldersIn(const pb::Seating& seating) const;
   void FollowSeats(const pb::CommitRecord& record, bool commits);
   void RequireSeatsOfLedger() const;
