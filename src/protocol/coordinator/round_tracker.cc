@@ -50,6 +50,8 @@ void RoundTracker::CountVotes(uint32_t shard, bool moving) {
     shards_[shard].with_newcomer = moving;
     shards_[shard].prepared = true;
     shards_[shard].took = Age();
+    // Its backups may have voted before the primary has reported.
+    shards_[shard].bytes = std::max(shards_[shard].bytes, voter.beat.received_bytes());
     if (--round_->shards_left == 0) usual_round_ = std::max(Age(), usual_round_ * 7 / 8);
     return;
   }
