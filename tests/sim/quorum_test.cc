@@ -39,7 +39,7 @@ class QuorumOf : public QuorumRounds, public testing::WithParamInterface<int> {}
 TEST_P(QuorumOf, KeepsThreeQuartersFreshAtNearlyFullPace) {
   Start(GetParam());
   const Rates rates = Measure();
-  EXPECT_GT(rates.fresh, GetParam() == 1 ? 0.99 : 0.72);  // Steps differ in their examples.
+  EXPECT_GT(rates.fresh, GetParam() == 1 ? 0.99 : 0.75);
   EXPECT_GT(rates.pace, GetParam() > 100 ? 0.75 : 0.85);
   EXPECT_LT(rates.rounds_a_step, 1.1);
   Observe();
@@ -52,7 +52,7 @@ TEST_F(QuorumRounds, WaitForNoLaggard) {
   for (int i = 0; i < 2; ++i) worker(i).habits().step_time = 3 * kStep;
   const uint64_t saved = worker(0).saved();
   const Rates rates = Measure();
-  EXPECT_GT(rates.fresh, 0.72);
+  EXPECT_GT(rates.fresh, 0.75);
   EXPECT_GT(rates.pace, 0.85);
   EXPECT_GT(worker(0).saved() - saved, 30);
   EXPECT_EQ(deaths(), 0);
@@ -71,7 +71,7 @@ TEST_F(QuorumRounds, ServeAPass) {
   Start(24);
   worker(0).habits().step_time = 3 * kStep;
   const Rates rates = Measure();
-  EXPECT_GT(rates.fresh, 0.72);
+  EXPECT_GT(rates.fresh, 0.75);
   EXPECT_GT(rates.pace, 0.85);
 }
 
@@ -115,7 +115,7 @@ TEST_F(QuorumRounds, FormAgainAfterFailovers) {
   RunFor(3s);
   job_->Primary(1).Kill();
   RunFor(3s);
-  EXPECT_GT(Measure().fresh, 0.72);
+  EXPECT_GT(Measure().fresh, 0.75);
   EXPECT_EQ(deaths(), 0);
   Observe();
 }
@@ -128,7 +128,7 @@ TEST_F(QuorumRounds, FormAgainAfterEachOtherMode) {
     EXPECT_EQ(Status().quorum(), 0);
     job_->admin().SetMode(3);
     RunFor(10 * kStep);
-    EXPECT_GT(Measure().fresh, 0.72);
+    EXPECT_GT(Measure().fresh, 0.75);
   }
   Observe();
 }

@@ -101,10 +101,12 @@ void Quorum::Review() {
   std::vector<Duration> laps = LapsOfExpected();
   if (laps.empty()) return;
   median_lap_ = laps[(laps.size() - 1) / 2];
+  // The share is of the laggards too, though nobody waits for them.
+  const auto share = static_cast<int>(std::ceil(least_share * static_cast<double>(laps.size())));
   std::erase_if(laps, [&](Duration lap) { return Lags(lap, median_lap_); });
 
   expected_ = static_cast<int>(laps.size());
-  least_size_ = static_cast<int>(std::ceil(least_share * expected_));
+  least_size_ = std::min(share, expected_);
   double best = 0;
   for (int size = least_size_; size <= std::ssize(laps); ++size) {
     const double worth =

@@ -24,7 +24,7 @@ pb::Settings DefaultSettings() {
 }
 
 double QuorumOf(const pb::Settings& settings) {
-  return settings.has_quorum() ? settings.quorum() : 0.75;
+  return settings.has_quorum() ? settings.quorum() : 0.8;
 }
 
 std::string SettingsError(const pb::Settings& settings) {
