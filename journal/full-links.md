@@ -39,6 +39,9 @@ coordinator 0.48 s and a killed one 0.15 s later. There was no other failover an
 cores, several jobs had false failovers in the same seconds: witnesses do not help a process that gets no CPU. With two replicas
 there is one witness, and one quiet run had a false failover.
 
+Witnesses share their subject's link. A queue that overflows for half a second drops all three connections twice, and with retransmissions
+after 200 and 400 ms that looks like a pause. The simulator finds such a false alarm in about one seed in 2,000.
+
 ## Backups that are merely behind
 
 Every loaded run had 2 to 13 rebuilds, since peers kept only a shard's size of rounds, and a backup threw away any round that was

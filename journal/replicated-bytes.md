@@ -59,3 +59,12 @@ allows. We think that the gate seals first here too.
 
 The tables' `bf16` option already rounded pushes and reads. A second option for deltas would only have offered a worse mix, so the one
 switch now covers them, and with them the logs. The primary rounds each sum once, so all replicas apply the same bits.
+
+Final log loss from `benchmarks/race run lockstep lockstep:bf16=1 --all workers=6 laggards=0 examples=1843200`, one seed:
+
+| | DLRM, Adam | DLRM, Adagrad | DCN, Adam | DCN, Adagrad |
+|---|---|---|---|---|
+| float32 | 0.5295 | 0.5341 | 0.5261 | 0.5253 |
+| 16 bits | 0.5287 | 0.5318 | 0.5262 | 0.5282 |
+
+It moves by half a percent at most, in either direction, as seeds do. So there is no error feedback.
