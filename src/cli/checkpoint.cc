@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "job/job.h"
 #include "net/process.h"
+#include "protocol/ledger/pass_parts.h"
 
 namespace paceline {
 namespace {
@@ -76,9 +77,11 @@ int Restore(const Options& options) {
   Report(options, "Restored", checkpoint);
   for (const pb::PassRecord& pass : checkpoint.ledger().passes()) {
     if (!options.replace || options.json || pass.saved() == pass.items()) continue;
+    // The items of a pass over text files are not its examples.
+    const std::string left = Grows(pass) ? "some" : std::to_string(pass.items() - pass.saved());
     fmt::print(
         "Pass '{}' has {} items left. Workers that had gone past it take them when restarted.\n",
-        pass.name(), pass.items() - pass.saved());
+        pass.name(), left);
   }
   return 0;
 }

@@ -42,10 +42,12 @@ Trainer::Trainer(const ClickLog& log, const TrainOptions& options, uint32_t inde
 // The name stands for the data, so a second run goes on from wherever the first one stopped.
 Pass Trainer::PassOf(uint32_t epoch) const {
   const bool prefetches = options_.reads == ReadPolicy::kPrefetched;
-  return {.name = fmt::format("{}.{:016x}.{}", options_.model, log_.digest(), epoch),
+  const std::string digest = fmt::format("{:016x}", log_.digest());
+  return {.name = fmt::format("{}.{}.{}", options_.model, digest, epoch),
           .items = log_.training_size(),
           .batch = options_.batch,
-          .chunk = options_.batch * (prefetches ? kBatchesPerPrefetchChunk : 1)};
+          .chunk = options_.batch * (prefetches ? kBatchesPerPrefetchChunk : 1),
+          .fingerprint = digest};
 }
 
 void Trainer::Train(Time start) {

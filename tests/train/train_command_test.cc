@@ -50,6 +50,7 @@ TEST_F(TrainCommandTest, LearnsAFileAndTrainsEachEpochOnlyOnce) {
   const nlohmann::json again = Train({file});
   EXPECT_EQ(again["examples"], 0);
   EXPECT_EQ(again["log_loss"], first["log_loss"]);
+  EXPECT_THAT(Paceline({"train", file}).output, testing::Not(HasSubstr("a name of its own")));
   EXPECT_EQ(Train({file, "--epochs", "2"})["examples"], 4000);
   EXPECT_EQ(Train({file, "--model", "other"})["examples"], 4000);
   EXPECT_EQ(cluster().Status().examples(), 12'000);
