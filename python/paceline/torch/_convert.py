@@ -75,6 +75,11 @@ def convert(
                 f"{name} has weights of its own: init and values are for the meta device. Set "
                 "these with nn.init"
             )
+        if options.get("min_count", 0) > 1 and not _starts_without_rows(module.weight):
+            raise InvalidArgument(
+                f"{name} has weights of its own, so every id has a row and min_count would do "
+                'nothing. Make it with device="meta", so that the servers draw its initial rows'
+            )
     for name, module in chosen.items():
         conversion = Conversion(name in accepted, optimizer, options, values.get(name))
         vars(module)["_conversion"] = conversion
@@ -85,6 +90,10 @@ def convert(
 
 def conversion_of(module: nn.Module) -> Conversion | None:
     return vars(module).get("_conversion")
+
+
+def _starts_without_rows(weight: Tensor) -> bool:
+    return weight.is_meta or (isinstance(weight, StandIn) and not weight.shared.was_whole)
 
 
 def _replace_meta(model: nn.Module, module: Embedding, init: Initializer | None) -> None:

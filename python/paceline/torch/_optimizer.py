@@ -18,6 +18,7 @@ from paceline._worker import Reduce
 from paceline.torch._batches import Batches, Looper
 from paceline.torch._declare import Declarer
 from paceline.torch._edits import Edits
+from paceline.torch._expiry import Expiry
 from paceline.torch._gradients import Gradients, pack
 from paceline.torch._groups import Groups
 from paceline.torch._inventory import take_inventory
@@ -79,6 +80,7 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         self._mirror.previews = preview
         self._edits = Edits(self._mirror, worker)
+        self._expiry = Expiry(model, worker, self._groups)
         self._schedules = Schedules([self, *inner], worker, schedule)
         self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
         self._looper = Looper(self._mirror, self._tally, self._begin, self._end_loop)
@@ -179,6 +181,7 @@ class Optimizer(torch.optim.Optimizer):
         self._require_usable()
         self._follow_groups()
         self._edits.before_loop()
+        self._expiry.scan()
         self._groups.show_job_rates(self.worker.tables())
         groups_have_schedule = any("initial_lr" in group for group in self.param_groups)
         self._schedules.begin_loop(shares_data, search=groups_have_schedule or not self._has_looped)
@@ -222,6 +225,8 @@ class Optimizer(torch.optim.Optimizer):
         factor = (examples if self._reduction == "mean" else 1) / float(scale or 1)
         skipped = overflowed or (tally.counted and not tally.examples)
         parts = [] if skipped else self._gradients.parts()
+        if parts:
+            parts += self._expiry.keep_alive()
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
         if not parts:
             ticket = step.push(cursor=cursor)

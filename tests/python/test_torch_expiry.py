@@ -1,0 +1,65 @@
+"""Expiry and admission take only the rows that a user would expect."""
+
+import pytest
+import torch
+from torch import nn
+from torch.testing import assert_close
+from torch_support import lockstep_job, lone_worker, sgd  # noqa: F401
+
+import paceline
+import paceline.torch as pt
+
+
+class Collection(pt.EmbeddingCollection):
+    def forward(self, ids):
+        return super().forward({"rows": ids})["rows"]
+
+
+def train(model, optimizer, ids, steps):
+    for _ in optimizer.steps(range(steps)):
+        model(torch.tensor(ids)).sum().backward()
+        optimizer.step()
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: Collection({"rows": 3}, padding_idx=0, expire_after=2),
+        lambda: pt.convert(nn.Embedding(6, 3, padding_idx=0, device="meta"), expire_after=2),
+        lambda: pt.convert(
+            nn.Embedding.from_pretrained(torch.ones(6, 3), freeze=False, padding_idx=0),
+            expire_after=2,
+        ),
+    ],
+)
+def test_the_padding_row_outlives_expiry(worker, make):
+    model = make()
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    padding = model(torch.tensor([0])).detach()
+    train(model, optimizer, [1, 2], steps=1)
+    trained = model(torch.tensor([2])).detach()
+    train(model, optimizer, [1], steps=8)
+    assert_close(model(torch.tensor([0])), padding)
+    assert not torch.equal(model(torch.tensor([2])), trained)
+
+
+def test_a_frozen_table_is_not_left_to_expire(worker):
+    rows = torch.rand(6, 3)
+    model = nn.Sequential(nn.Embedding.from_pretrained(rows.clone()), nn.Linear(3, 1))
+    optimizer = pt.Optimizer(sgd(pt.convert(model, expire_after=2)), model, worker)
+    with pytest.raises(ValueError, match="set_table"):
+        train(model, optimizer, [1], steps=8)
+    paceline.set_table("0.weight", worker.job, expire_after=None)
+    train(model, optimizer, [1], steps=8)
+    assert_close(model[0](torch.arange(6)), rows)
+
+
+def test_min_count_holds_rows_back_or_is_refused(worker):
+    with pytest.raises(ValueError, match="meta"):
+        pt.convert(nn.Embedding(6, 3), min_count=3)
+    model = pt.convert(nn.Embedding(6, 3, device="meta"), min_count=3)
+    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
+    first = model(torch.tensor([1, 2])).detach()
+    train(model, optimizer, [1, 2], steps=2)
+    train(model, optimizer, [1], steps=2)
+    assert_close(model(torch.tensor([1, 2])), first - torch.tensor([[2], [0]]))
