@@ -5,6 +5,15 @@
 namespace paceline {
 namespace {
 
+void MaybeChange(ShardedModel& model, const pb::TableSpec& spec, std::mt19937_64& random) {
+  const Keys keys = RandomKeys(spec.dim() == 0 ? 0 : 400, 3000, random);
+  const Floats values = RandomFloats(keys.size() * spec.dim() + spec.size(), random);
+  const std::vector<TableRows> rows = {{&spec, keys, values}};
+  const uint64_t choice = random() % 4;
+  if (choice == 0) model.Upload(SplitUpload(rows, 2));
+  if (choice == 1) model.Push(rows);
+}
+
 TEST(Pins, ReadAsTheShardDidWhateverHappensLater) {
   auto expiring = Trained(SparseSpec("expiring", 3), pb::Optimizer::ADAM);
   expiring.set_expire_after(4);
@@ -17,14 +26,7 @@ TEST(Pins, ReadAsTheShardDidWhateverHappensLater) {
   ShardedModel model(2, specs, RunOnThreads);
   std::map<uint64_t, std::vector<Floats>> pinned;
   for (int round = 1; round <= 40; ++round) {
-    for (const pb::TableSpec& spec : specs) {
-      const Keys keys = RandomKeys(spec.dim() == 0 ? 0 : 400, 3000, random);
-      const Floats values = RandomFloats(keys.size() * spec.dim() + spec.size(), random);
-      const std::vector<TableRows> rows = {{&spec, keys, values}};
-      const uint64_t choice = random() % 4;
-      if (choice == 0) model.Upload(SplitUpload(rows, 2));
-      if (choice == 1) model.Push(rows);
-    }
+    for (const pb::TableSpec& spec : specs) MaybeChange(model, spec, random);
     model.Commit({.share = 1, .clock = round});
     if (round % 5 == 1) {
       for (const pb::TableSpec& spec : specs)
