@@ -205,10 +205,10 @@ void Driver::Block(std::string_view what, Deadline deadline, Waiter& waiter,
     if (waiter.wake.wait_until(lock, until, [&] { return waiter.done; })) return;
 
     if (deadline && Now() >= *deadline) {
-      throw Unavailable(fmt::format("timed out waiting {}: {}", what, Obstacle()));
+      throw Unavailable(fmt::format("timed out waiting {}: {}", what, ObstacleUnderLock()));
     }
     if (Now() >= start + complain_after) {
-      Log(fmt::format("still waiting {}: {}", what, Obstacle()));
+      Log(fmt::format("still waiting {}: {}", what, ObstacleUnderLock()));
       complain_after *= 2;
     }
     lock.unlock();
@@ -229,7 +229,12 @@ void Driver::ThrowIfTurnedAway() const {
   }
 }
 
-std::string Driver::Obstacle() const {
+std::string Driver::Obstacle() {
+  const std::scoped_lock lock(mutex_);
+  return ObstacleUnderLock();
+}
+
+std::string Driver::ObstacleUnderLock() const {
   std::optional<Failure> failure;
   for (const pb::Node& node : config_.coordinators) {
     failure = network().LastFailure(PeerOfNode(node.name()));

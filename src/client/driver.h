@@ -59,6 +59,8 @@ class Driver final : private NetworkHost<> {
   // after each event, on the thread that handled it, so the caller wakes only when it can go on.
   // At the deadline it throws Unavailable, and `what` completes "timed out waiting ...".
   void Await(std::string_view what, Deadline deadline, const std::function<bool(Session&)>& ready);
+  // What a wait that timed out now would blame.
+  std::string Obstacle();
 
   // Session::TakeRead gives the result. Each read must be ended, finished or not.
   uint64_t StartRead(ReadPlan& plan, std::optional<Clock> clock, Version pinned);
@@ -115,7 +117,7 @@ class Driver final : private NetworkHost<> {
   void Block(std::string_view what, Deadline deadline, Waiter& waiter,
              std::unique_lock<std::mutex>& lock);
   void ThrowIfTurnedAway() const;
-  std::string Obstacle() const;
+  std::string ObstacleUnderLock() const;
 
   const SessionConfig config_;
   std::mutex mutex_;

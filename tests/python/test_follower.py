@@ -1,5 +1,7 @@
 """A follower holds one whole version, and keeps up with whatever happens to the job."""
 
+import os
+import signal
 import threading
 import time
 
@@ -90,6 +92,18 @@ def test_it_follows_expiry_admission_new_tables_and_a_restart(up):
         with cluster.connect("worker") as worker:
             worker.assign({"rows": ([1000], [[1, 2, 3]])})
         assert_mirrors(follower, cluster.job)
+
+
+def test_a_wait_that_times_out_names_the_shard_that_is_down(up):
+    cluster = up(shards=2)
+    with paceline.follow(cluster.job, interval=3600, timeout=60) as follower:
+        with cluster.connect("worker") as worker:
+            worker.sparse("rows", 1, values=([1, 2], [1, 2]))
+        pids = {node["name"]: node["pid"] for node in cluster.status()["nodes"]}
+        for name in ("shard1-a", "shard1-b", "shard1-c"):
+            os.kill(pids[name], signal.SIGKILL)
+        with pytest.raises(paceline.Unavailable, match="shard 1"):
+            follower.wait(3)
 
 
 def test_it_starts_again_once_the_replicas_have_lost_its_snapshot(up, capfd):

@@ -47,8 +47,8 @@ class Follower::State {
                                 [&] { return fresh_at_ >= asked; })) {
       if (!latest_ && refusal_) std::rethrow_exception(refusal_);
       if (deadline && Now() >= *deadline) {
-        throw Unavailable("timed out waiting for the job's newest version" +
-                          (trouble_.empty() ? "" : ": " + trouble_));
+        throw Unavailable("timed out waiting for the job's newest version: " + tracker_.Obstacle() +
+                          (trouble_.empty() ? "" : "; the last try ended with: " + trouble_));
       }
       lock.unlock();
       if (IsInterrupted()) throw Interrupted("interrupted while waiting for a follower");

@@ -26,6 +26,8 @@ class Tracker {
   // Frees what is no longer needed, here and on the servers.
   void Tidy();
   void Log(std::string_view text) { observer_->driver.Log(text); }
+  // Any thread may ask.
+  std::string Obstacle() const { return observer_->driver.Obstacle(); }
 
  private:
   std::optional<Catalog> CatalogAt(Version version);
