@@ -201,6 +201,30 @@ TEST_F(CutLink, DoesNotLeaveAPassesLastItemsWithAWorkerAtTheGate) {
   Observe();
 }
 
+TEST_F(CutLink, ToTheCoordinatorDoesNotHideAShardsOnlyCurrentCopy) {
+  plan_.coordinators = 1;
+  Start(1);
+  ReplicaProcess& current = job_->Primary(0);
+  ReplicaProcess& behind = job_->Backup(0, 1);
+  ReplicaProcess& forgetful = job_->Backup(0, 2);
+  behind.Kill();
+  const auto old_disk = forgetful.disk().contents();
+  RunFor(300ms);
+  current.Kill();
+  forgetful.Kill();
+  forgetful.disk().contents() = old_disk;
+  CoordinatorProcess& coordinator = job_->ActiveCoordinator();
+  coordinator.Kill();
+  job_->network().CutLink(current, coordinator);
+  coordinator.Start();
+  behind.Start();
+  forgetful.Start();
+  RunFor(1s);  // So that they hear each other.
+  current.Start();
+  AwaitProgress(20s);
+  Observe();
+}
+
 TEST_F(CutLink, IsNamedInTheStatusAndTheEvents) {
   Start(8);
   const std::string primary = job_->Primary(1).name();

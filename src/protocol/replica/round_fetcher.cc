@@ -6,13 +6,21 @@
 #include "protocol/timing/replication.h"
 
 namespace paceline {
+namespace {
+
+constexpr size_t kTurnsAmongTheHeard = 4;
+
+}  // namespace
 
 std::optional<Peer> RoundFetcher::NextSource() {
   if (peers_.empty()) return std::nullopt;
   const size_t first = lender_ ? std::ranges::find(peers_, *lender_) - peers_.begin() : 0;
+  // One that has restarted sends no pulse until a coordinator reaches it, and may have the only
+  // copy.
+  const bool asks_anyone = !watch_.HearsAny() || unanswered_ >= kTurnsAmongTheHeard * peers_.size();
   while (true) {
     const Peer peer = peers_[(first + unanswered_++) % peers_.size()];
-    if (watch_.Hears(peer) || !watch_.HearsAny()) return peer;
+    if (asks_anyone || watch_.Hears(peer)) return peer;
   }
 }
 
