@@ -45,4 +45,12 @@ Scores Evaluator::ScoreAll() {
   return scorer.Result();
 }
 
+bool Evaluator::LacksTrainedRows(const Initializer& init) {
+  Batch batch;
+  log_.Load({0, std::min(log_.training_size(), kExamplesPerRead)}, batch);
+  const Read read = observer_.read({{rows_, batch.keys()}}, timeout_);
+  return !batch.keys().empty() &&
+         std::ranges::equal(read[rows_], initial_rows(rows_.name, rows_.dim, init, batch.keys()));
+}
+
 }  // namespace paceline

@@ -15,6 +15,8 @@ class Evaluator {
   // The first 100,000 held-out examples, from one read: cheap enough to call during training.
   Scores ScoreSample();
   Scores ScoreAll();
+  // Whether the first training examples have features, and none of those has a trained row.
+  bool LacksTrainedRows(const Initializer& init);
 
  private:
   void Score(const Batch& batch, Scorer& scorer);

@@ -34,6 +34,13 @@ TrainReport Train(const ClickLog& log, const TrainOptions& options, double curve
              fmt::format("{:.0f} examples/s", examples / totals.seconds));
   }
   report.totals = fleet.totals();
+  if (report.totals.examples == 0 &&
+      evaluator.LacksTrainedRows(RowTableOptions(options.learning).init)) {
+    throw InvalidArgument(fmt::format(
+        "model '{}' was trained on these examples, but table '{}' has since been dropped, or its "
+        "rows have expired. To train on them again, name a new model with --model",
+        options.model, options.RowTable()));
+  }
   if (log.held_out().end > log.held_out().begin) report.held_out = evaluator.ScoreAll();
   return report;
 }

@@ -56,6 +56,16 @@ TEST_F(TrainCommandTest, LearnsAFileAndTrainsEachEpochOnlyOnce) {
   EXPECT_EQ(cluster().Status().examples(), 12'000);
 }
 
+TEST_F(TrainCommandTest, ADroppedModelDoesNotPassForTrained) {
+  StartCluster();
+  const std::string file = WriteTable(200);
+  Train({file});
+  ASSERT_EQ(Paceline({"table", "drop", "click.rows"}).exit_code, 0);
+  const Finished again = Paceline({"train", file});
+  EXPECT_EQ(again.exit_code, 2);
+  EXPECT_THAT(again.output, HasSubstr("has since been dropped"));
+}
+
 TEST_F(TrainCommandTest, PredictScoresUnlabelledRowsAsTheTrainerReadThem) {
   StartCluster();
   EXPECT_THAT(Paceline({"predict", WriteTable(10)}).output, HasSubstr("no model 'click'"));
