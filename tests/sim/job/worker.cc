@@ -206,6 +206,8 @@ void Worker::Read() {
 void Worker::ReadTower() {
   if (!habits_.previews || KnownTables() != kTables) return ReadAfresh();
   Previews& previews = membership().previews();
+  Require(step_.bound != kLockstep || !previews.in_use(),
+          "P4: a lockstep clock would read a preview");
   preview_.emplace(std::array{AllKeysOf(kStripes, session_->catalog())}, job_.plan.shards);
   preview_floor_ = job_.oracle.FloorFor(peer());
   if (previews.in_use() && previews.StartRead(preview_->queries())) {
