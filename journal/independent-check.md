@@ -9,8 +9,8 @@ It uses the installed C++ library, the installed Python package and the command 
 The built-in marks fetch only the rows that a read is owed. Here the aim was that each read shows
 the exact set of steps that each shard holds, without knowing which key lives where.
 
-Each of eight worker names owns two columns in *every* row of three tables: additive sparse, SGD
-sparse, and dense. A step adds 1 and a random token to them. A row lives on one shard, so it is a
+Each of eight worker names owns two columns in *every* row of four tables: sparse and dense,
+each additive and under SGD. A step adds 1 and a random token to them. A row lives on one shard, so it is a
 picture of one version there, and 24 rows miss one of three shards about twice in 10,000 tables. A
 step also adds 1 to 24 cells of its own. The last read of those gives each step's fate, and then
 every row ever read must be the sum of a prefix of each name's saved steps.
@@ -58,9 +58,16 @@ Rules are functions in `judge.py`, and episodes are methods in `faults.py`.
 | Every promise holds with TLS, host groups and bf16 | The same run in each, and in mixes such as `hosts+bf16` |
 | A refused push applies nothing and leaves the step open; `push` copies | One push in 50 first comes with a NaN, and arrays are overwritten after each |
 | A second `connect` replaces the first, which is told | `worker_replace` |
+| A snapshot, a follower's model and a checkpoint are one version, which never changes | `a_version_never_changes`. They hold what was acknowledged before, a follower's as of its `staleness` |
+| A preview is seen by no other read, nor in lockstep | Plain reads of the tower meet every rule. `previews_hold_what_is_owed_and_only_what_was_pushed` |
+| Admission counts steps, alike on every shard and through host groups | `keys_are_admitted_at_their_count`: the steps of a clock share 24 keys |
+| A base and its increments equal the full export | `increments_give_the_full_export`, for each checkpoint |
+| A parked or passed-over worker loses no saved step, and stops nobody | Workers rest, in `paused()` or not, and hang. The rules of P1, P3 and progress |
+| A full link slows the job and stops nothing | Steps of 4.7 MB over capped links, under the same rule of progress, which now covers readers too |
+| A rollback keeps just the checkpoint's steps and passes; a dropped table stays gone; PyTorch trains each item once | `rollbacks.py`, whose judge caught seven forgeries made by hand |
 | `up` restarts nodes and rebuilds etcd; moves; workers' credentials suffice | Every episode ends with `up` and all nodes `ok`; `empty_etcd`; `move`; clients have only those |
 
-`--doctor` forges a clean record in 34 ways, at least one for each rule, and requires that rule to
+`--doctor` forges a clean record in 38 ways, at least one for each rule, and requires that rule to
 fail. The forged stale reads are short by exactly one step, in one row of one table.
 
 Tried once by hand, and true: an unseen drop is logged and raised at `close`; in async a cached row
@@ -159,6 +166,26 @@ but it is no pass. The kill now repeats until no process is left; the faults and
 `the_job_resumes_by_itself` held in all three runs in namespaces. The stall that it found has not been tried again
 on slow disks.
 
+## The second audit
+
+Someone who wrote none of the product extended the rig to the new features, and ran it on seven virtual machines: four under
+`paceline host`, two for clients and one for the operator. Two jobs ran side by side for over three minutes each time. Besides the
+faults below, each job's active coordinator was killed, paused or stopped about every 10 s, and a worker was harmed as often.
+
+| list | faults |
+|---|---|
+| A | Four power cuts of all servers, three with etcd frozen just before. After those, one machine stayed away while another came back whole, empty or old. A power cut of clients, a paused server, a split into halves, a one-way partition, and two single cut links |
+| B | Two power cuts of all servers, one with a slow disk and one with clients. An old disk, an empty disk, 5% loss, a paused client machine, one cut off, a server cut from all workers, and a cut link between servers |
+
+What it found:
+
+| what happened | outcome |
+|---|---|
+| Steps were acknowledged up to 41 ms after etcd had lost its majority, since a round that every replica had logged did not wait for it. The manual had gained an exception to P7 for that | The rule was kept, and that path was removed |
+| A follower's `wait` did not name the shard that had no majority | Fixed |
+| In the first run, steps seemed to be acknowledged in an outage | The rig's mistake: after a power cut the witnesses took up to 3 s longer to start than the replicas. Nodes now start after them |
+| In the first run, three workers saved nothing for 10.5 s | The judge's mistake: it missed a split in which the only coordinator that reached two shards had no etcd. Corrected on the same record |
+
 ## Not checked
 
 - **Which workers were live.** A client cannot see that, so P2 and P3 are judged by the steps that
@@ -166,6 +193,8 @@ on slow disks.
   `begin()`'s clocks are only required to rise.
 - **A disk that lies.** The power cuts discarded unsynced writes of virtual disks, and tore no block.
 - On several machines: a lost etcd disk, and a server that ends by itself, which the next restart hides.
-- Full disks, capacity limits, memory bounds, starting values, `lr_scale`, `copy=False`, PyTorch, the formulas
+- Full disks, capacity limits, memory bounds, starting values, `lr_scale`, `copy=False`, the formulas
   of optimizers other than SGD, Ctrl-C, refusals of bad credentials, metrics, and all speeds.
-- The job is small: eight workers, two observers, three shards.
+- How soon a worker is parked or passed over, how fresh a quorum makes a tower, and the bytes that host groups save.
+- Rounding in bf16, since the marks are exact in it. The limits on snapshots, and admission past its exact range.
+- The job is small: eight workers, four readers, three shards.

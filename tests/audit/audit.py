@@ -115,7 +115,7 @@ class Run:
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--out", type=Path, required=True)
-    parser.add_argument("--config", required=True, help="disk, memory, tls, hosts, bf16, or A+B")
+    parser.add_argument("--config", required=True, help="see run; A+B mixes two")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=240, help="deal episodes for this long")
     parser.add_argument("--episodes", nargs="+", help="play these instead: kill, down+worker_kill")

@@ -18,7 +18,8 @@ using Seconds = std::chrono::duration<double>;
 using Status = paceline::Ticket::Status;
 
 constexpr size_t kWidth = 16, kSpread = 64, kDim = kSpread * kWidth, kRows = 24, kDenseRows = 48;
-constexpr size_t kCells = 24, kPassItems = 600, kLanes = 8, kExpireAfter = 50;
+constexpr size_t kCells = 24, kPassItems = 600, kLanes = 8, kExpireAfter = 50, kMinCount = 3;
+constexpr size_t kLargeRows = 1024;
 constexpr Seconds kTimeout{1};
 
 std::atomic<bool> stopping = false;
@@ -42,7 +43,9 @@ class Client {
         random_(life),
         host_group_(
             config.find("hosts") == std::string::npos ? "" : "host" + std::to_string(lane / 2 % 2)),
-        bf16_(config.find("bf16") != std::string::npos) {}
+        bf16_(config.find("bf16") != std::string::npos),
+        previews_(config.find("previews") != std::string::npos),
+        added_rows_(Keys(0, config.find("large") == std::string::npos ? kRows : kLargeRows)) {}
 
   void Record(const char* event, Json fields = Json::object()) {
     fields.update({{"event", event}, {"at", Now()}});
@@ -54,6 +57,7 @@ class Client {
     added_ = Patiently("table", [&] { return observer.table("added", kTimeout); });
     descended_ = Patiently("table", [&] { return observer.table("descended", kTimeout); });
     dense_ = Patiently("table", [&] { return observer.table("dense", kTimeout); });
+    tower_ = Patiently("table", [&] { return observer.table("tower", kTimeout); });
     while (!stopping) {
       Read([&] { return observer.read(queries_, kTimeout); });
       std::this_thread::sleep_for(Seconds(0.03));
@@ -71,6 +75,8 @@ class Client {
           .optimizer = paceline::SGD{1}, .age_aware = false, .bf16 = bf16_};
       descended_ = worker.sparse("descended", kDim, descent, kTimeout);
       dense_ = worker.dense("dense", kDenseRows * kDim, {.bf16 = bf16_}, kTimeout);
+      tower_ = worker.dense("tower", kDenseRows * kDim, descent, kTimeout);
+      admitted_ = worker.sparse("admitted", 1, {.bf16 = bf16_, .min_count = kMinCount}, kTimeout);
       steps_ = worker.sparse("steps", 1, {.bf16 = bf16_}, kTimeout);
       rated_ = worker.sparse("rated", 1, descent, kTimeout);
       fleeting_ =
@@ -136,7 +142,7 @@ class Client {
   }
 
   template <typename Call>
-  void Read(Call call) {
+  void Read(Call call, bool preview = false) {
     const double began = Now();
     const paceline::Read read = Patiently("read", call);
     Json rows;
@@ -149,20 +155,27 @@ class Client {
       }
       rows[query.table.name] = distinct;
     }
+    Json previewed = Json::array();
+    if (preview) {
+      previewed = rows["tower"];
+      rows.erase("tower");
+    }
     Record("read", {{"began", began},
                     {"clock", read.clock()},
                     {"bound", OrNull(read.bound())},
                     {"min_clock", read.min_clock()},
                     {"version", read.version()},
+                    {"preview", previewed},
                     {"rows", rows}});
   }
 
   void TakeStep(paceline::Worker& worker, paceline::Step& step, const std::string& stream) {
     Record("begin", {{"clock", step.clock()}, {"bound", OrNull(step.bound())}});
     Poll();
-    const bool reuses = lane_ % 2 == 1;
+    const bool reuses = lane_ % 2 == 1 && !previews_;
     const bool cached = reuses && Chance(0.6);
-    Read([&] { return step.read(queries_, {.cached = cached, .timeout = kTimeout}); });
+    const bool preview = !reuses && Chance(previews_ ? 0.95 : 0.6);
+    Read([&] { return step.read(queries_, {cached, kTimeout, preview}); }, preview);
     if (reuses && Chance(0.3)) worker.prefetch(queries_);
     std::vector<uint64_t> items;
     for (int part = 0; part < 3 && (part == 0 || !step.out_of_time()); ++part) {
@@ -199,14 +212,17 @@ class Client {
     Record(
         "push",
         {{"step", id}, {"token", token}, {"cursor", cursor}, {"stream", stream}, {"items", items}});
-    pending_.emplace(id, step.push({{added_, rows_, Marks(kRows, 1, id, token)},
-                                    {descended_, rows_, Marks(kRows, -1, id, token)},
-                                    {dense_, {}, *dense, Chance(0.5) ? dense : nullptr},
-                                    {steps_, cells, std::vector(kCells, 1.F)},
-                                    {rated_, cells, std::vector(kCells, -1.F)},
-                                    {fleeting_, cells, std::vector(kCells, 1.F)},
-                                    {adapted_, rows_, gradients}},
-                                   {.examples = items.size(), .cursor = cursor}));
+    pending_.emplace(
+        id, step.push({{added_, added_rows_, Marks(added_rows_.size(), 1, id, token)},
+                       {tower_, {}, Marks(kDenseRows, -1, id, token)},
+                       {admitted_, Keys(step.clock() * kCells, kCells), std::vector(kCells, 1.F)},
+                       {descended_, rows_, Marks(kRows, -1, id, token)},
+                       {dense_, {}, *dense, Chance(0.5) ? dense : nullptr},
+                       {steps_, cells, std::vector(kCells, 1.F)},
+                       {rated_, cells, std::vector(kCells, -1.F)},
+                       {fleeting_, cells, std::vector(kCells, 1.F)},
+                       {adapted_, rows_, gradients}},
+                      {.examples = items.size(), .cursor = cursor}));
   }
 
   std::ofstream file_;
@@ -214,11 +230,14 @@ class Client {
   uint64_t next_id_;
   std::mt19937 random_;
   std::string host_group_;
-  bool bf16_;
+  bool bf16_, previews_;
+  const std::vector<uint64_t> added_rows_;
   std::map<uint64_t, paceline::Ticket> pending_;
-  paceline::Table added_, descended_, dense_, steps_, rated_, fleeting_, adapted_;
+  paceline::Table added_, descended_, dense_, tower_, admitted_, steps_, rated_, fleeting_,
+      adapted_;
   const std::vector<uint64_t> rows_ = Keys(0, kRows);
-  const std::vector<paceline::Query> queries_ = {{added_, rows_}, {descended_, rows_}, {dense_}};
+  const std::vector<paceline::Query> queries_ = {
+      {added_, added_rows_}, {descended_, rows_}, {dense_}, {tower_}};
 };
 
 }  // namespace

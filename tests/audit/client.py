@@ -1,4 +1,4 @@
-"""A Python worker or observer that records all that it sends and gets back, until SIGTERM."""
+"""A Python worker or reader that records all that it sends and gets back, until SIGTERM."""
 
 import functools
 import itertools
@@ -6,6 +6,7 @@ import random
 import signal
 import sys
 import time
+from contextlib import nullcontext
 
 import marks
 import numpy as np
@@ -18,10 +19,13 @@ class Client:
         self.job, self.style, self.lane, self.life = job, style, int(lane), int(life)
         self.host_group = f"host{self.lane // 2 % 2}" if "hosts" in config else ""
         self.bf16 = "bf16" in config
+        self.rows = marks.LARGE_ROWS if "large" in config else marks.ROWS
         self.record = marks.Recorder(path)
         self.random = random.Random(self.life)
         self.ids = itertools.count(self.life << 20)
-        self.reuses = self.lane % 2 == 1
+        # The job grants previews only if most workers ask for them.
+        self.reuses = self.lane % 2 == 1 and "previews" not in config
+        self.share = 0.95 if "previews" in config else 0.6
         self.pending = {}
         self.stopping = False
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "stopping", True))
@@ -46,7 +50,7 @@ class Client:
     def read(self, reader, queries, **options):
         began = time.time()
         read = self.patiently(reader.read, queries, **options)
-        rows = [marks.distinct_rows(read[table]) for table in queries]
+        rows = marks.counters(read)
         self.record(
             "read",
             began=began,
@@ -54,8 +58,39 @@ class Client:
             bound=read.bound,
             min_clock=read.min_clock,
             version=read.version,
-            rows=dict(zip(marks.COUNTERS, rows, strict=True)),
+            preview=rows.pop("tower") if options.get("preview") else [],
+            rows=rows,
         )
+
+    def read_whole(self, read, began, version):
+        """Of a snapshot or a follower, which must hold all that was acknowledged at `began`."""
+        rows = marks.counters(read)
+        self.record("read", began=began, min_clock=0, version=version, rows=rows, whole=True)
+
+    def snapshot(self):
+        observer = paceline.observe(self.job)
+        while not self.stopping:
+            began = time.time()
+            with self.patiently(observer.snapshot) as snapshot:
+                try:
+                    for _ in range(3):
+                        read = self.patiently(snapshot.read, marks.QUERIES)
+                        self.read_whole(read, began, snapshot.version)
+                        time.sleep(self.random.uniform(0, 0.6))
+                except paceline.SnapshotLost:
+                    self.record("snapshot_lost")
+
+    def follow(self):
+        with paceline.follow(self.job) as follower:
+            while not self.stopping:
+                began = time.time()
+                if self.random.random() < 0.3:
+                    model = self.patiently(follower.wait)
+                else:
+                    began -= follower.staleness
+                    model = follower.latest()
+                time.sleep(0.1)  # A model must not change while it is held.
+                self.read_whole(model.read(marks.QUERIES), began, model.version)
 
     def observe(self):
         observer = paceline.observe(self.job)
@@ -74,18 +109,29 @@ class Client:
         self.added = declare(worker.sparse, "added", dim)
         self.descended = declare(worker.sparse, "descended", dim, **descent)
         self.dense = declare(worker.dense, "dense", marks.DENSE_ROWS * dim)
+        self.tower = declare(worker.dense, "tower", marks.DENSE_ROWS * dim, **descent)
+        self.admitted = declare(worker.sparse, "admitted", 1, min_count=marks.MIN_COUNT)
         self.steps = declare(worker.sparse, "steps", 1)
         self.rated = declare(worker.sparse, "rated", 1, **descent)
         self.fleeting = declare(worker.sparse, "fleeting", 1, expire_after=marks.EXPIRE_AFTER)
         self.adapted = declare(worker.sparse, "adapted", marks.LANES, optimizer=paceline.Adam())
-        self.queries = {self.added: marks.ROWS, self.descended: marks.ROWS, self.dense: None}
+        self.queries = {**marks.QUERIES, "added": self.rows}
         for step, stream, items in getattr(self, f"loop_{self.style}")():
             self.take_step(step, stream, items)
             if self.stopping:
                 break
+            if self.random.random() < 0.01:
+                self.rest()
         self.drain()
         self.patiently(worker.close)
         self.record("left", cursor=(worker.cursor or b"").decode())
+
+    def rest(self):
+        """For long enough to be parked, with or without saying so."""
+        self.drain()
+        self.record("rest")
+        with self.worker.paused() if self.random.random() < 0.5 else nullcontext():
+            time.sleep(self.random.uniform(0, 1))
 
     def loop_begin(self):
         while True:
@@ -110,7 +156,8 @@ class Client:
     def take_step(self, step, stream, parts):
         self.record("begin", clock=step.clock, bound=step.bound)
         self.poll()
-        self.read(step, self.queries, cached=self.reuses and self.random.random() < 0.6)
+        way = "cached" if self.reuses else "preview"
+        self.read(step, self.queries, **{way: self.random.random() < self.share})
         if self.reuses and self.random.random() < 0.3:
             self.worker.prefetch(self.queries)
         items = []
@@ -129,13 +176,15 @@ class Client:
         row = np.zeros(marks.SPREAD * marks.WIDTH, np.float32)
         place = step_id % marks.SPREAD * marks.WIDTH + 2 * self.lane
         row[place : place + 2] = 1, token
-        rows = np.tile(row, (len(marks.ROWS), 1))
+        rows = np.tile(row, (len(self.rows), 1))
         cells = marks.cells([step_id])[0]
         gradient = token * np.eye(marks.LANES)[self.lane]
         updates = {
-            self.added: (marks.ROWS, rows),
-            self.descended: (marks.ROWS, -rows),
+            self.added: (self.rows, rows),
+            self.descended: (marks.ROWS, -rows[: len(marks.ROWS)]),
             self.dense: np.tile(row, marks.DENSE_ROWS),
+            self.tower: np.tile(-row, marks.DENSE_ROWS),
+            self.admitted: (marks.cells([step.clock])[0], np.ones(marks.CELLS)),
             self.steps: (cells, np.ones(marks.CELLS)),
             self.rated: (cells, -np.ones(marks.CELLS)),
             self.fleeting: (cells, np.ones(marks.CELLS)),
@@ -168,6 +217,6 @@ class Client:
 if __name__ == "__main__":
     client = Client(*sys.argv[1:])
     try:
-        client.observe() if client.style == "observe" else client.work()
+        client.work() if client.lane < marks.LANES else getattr(client, client.style)()
     except paceline.Replaced:
         client.record("replaced")

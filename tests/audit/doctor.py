@@ -82,6 +82,27 @@ def observe_the_past(history):
     roll_back(history, read, 0, history.lanes[0].acknowledged_by(read["began"]) - 1)
 
 
+@trips(judge.previews_hold_what_is_owed_and_only_what_was_pushed)
+def preview_the_past(history):
+    last_read(history, lambda read: read["preview"])["preview"] = [[0] * marks.WIDTH]
+
+
+@trips(judge.a_version_never_changes)
+def let_one_shard_of_a_snapshot_move(history):
+    read = next(read for read in history.events["read"] if read.get("whole"))
+    roll_back(history, read, 0, int(read["rows"]["dense"][0][0]) + 1)
+
+
+@trips(judge.increments_give_the_full_export)
+def spoil_an_increment(history):
+    history.events["checkpoint"][-1]["increments_agree"] = False
+
+
+@trips(judge.keys_are_admitted_at_their_count)
+def forget_a_count(history):
+    history.events["final"][0]["admitted"].pop()
+
+
 @trips(judge.shards_share_one_history)
 def fork_a_shard(history):
     roll_back(history, last_read(history, lambda read: history.lane_of[read["by"]] == 2), 4, 0)

@@ -162,6 +162,22 @@ class Episodes:
                 self.job.run("up", "--timeout", 4)
             self.record("stall", began=began, shards=[])
 
+    def outrun_etcd(self):
+        """Replicas log a round that etcd has not recorded. Then all die, and one forgets."""
+        if not self.durable:
+            return self.no_coordinator()
+        away, forgetful = self.replicas(2)
+        copy = self.old_copy(forgetful) if self.random.random() < 0.5 else None
+        nodes = self.job.nodes()
+        for node in self.job.nodes(role="etcd"):
+            os.kill(node["pid"], signal.SIGSTOP)
+        time.sleep(self.random.uniform(0.02, 0.2))
+        kill(*(node for node in nodes if node["name"] != away["name"]))
+        wipe(forgetful, copy)
+        with paused(away), suppress(Broken):
+            self.job.run("up", "--timeout", 3)
+        return None
+
     def no_majority(self):
         nodes = self.replicas(2)
         killed = self.random.randint(0, 2 if self.durable else 1)
@@ -250,3 +266,4 @@ SHARED = ["pause", "partition", "empty_disk", "damaged_disk", "no_majority", "no
 SHARED += ["no_coordinator", "empty_etcd", "down"]
 # These watch the workers, or restart them.
 ALONE = ["kill", "old_disk", "forgetful_majority", "kill_everything", "rolling_restart", "move"]
+ALONE += ["outrun_etcd"]

@@ -82,25 +82,35 @@ def hosts(status, role, shard=None):
     }
 
 
-def quorums(witnesses, group, coordinators):
-    """When two of the group were in touch, and one of those two with a coordinator's machine."""
+def near(times, others):
+    others = np.sort(others)
+    return np.searchsorted(others, times - MARGIN) < np.searchsorted(others, times + MARGIN)
+
+
+def quorums(witnesses, group, machine):
+    """When two of the group were in touch, and one of those two with the machine."""
+    times = []
     for pair in combinations(group, 2):
         met = witnesses.met(pair, pair)
-        if coordinators.isdisjoint(pair):
-            heard = np.sort(witnesses.met(pair, coordinators))
-            met = met[np.searchsorted(heard, met - MARGIN) < np.searchsorted(heard, met + MARGIN)]
-        yield met
+        times.append(met if machine in pair else met[near(met, witnesses.met(pair, [machine]))])
+    return np.concatenate(times)
 
 
 def outages(witnesses, statuses, role, shard=None):
-    """When a group of three had no quorum. Its seats may move between two statuses."""
+    """When a group of three had no quorum at any coordinator that etcd could elect.
+
+    Its seats may move between two statuses.
+    """
     periods = defaultdict(list)
     for before, after in pairwise(statuses):
         group = hosts(before, role, shard) | hosts(after, role, shard)
         periods[frozenset(group)].append((before["at"], after["at"]))
     times = []
-    for group, spans in periods.items():
-        for met in quorums(witnesses, group, hosts(statuses[0], "coordinator")):
+    for coordinator in hosts(statuses[0], "coordinator"):
+        electable = quorums(witnesses, hosts(statuses[0], "etcd"), coordinator)
+        for group, spans in periods.items():
+            met = quorums(witnesses, group, coordinator)
+            met = met[near(met, electable)]
             times += [met[(began <= met) & (met < ended)] for began, ended in spans]
     return silences(np.concatenate(times))
 

@@ -51,6 +51,15 @@ def worker_reads(history):
     return [read for read in history.events["read"] if read["begun"]]
 
 
+def own_steps(history, read):
+    """How many of its name's steps a reader is owed. None of a successor's are."""
+    lane = history.lanes[history.lane_of[read["by"]]]
+    owed = lane.acknowledged_by(read["began"])
+    while owed and lane.steps[owed - 1].life > read["by"]:
+        owed -= 1
+    return owed
+
+
 def states(history):
     return [state for kind in ("checkpoint", "final", "restored") for state in history.events[kind]]
 
@@ -119,14 +128,7 @@ def reads_reach_their_min_clock(history):
 def reads_hold_own_steps(history):
     """P2, also for the steps of the name's earlier processes."""
     for read in worker_reads(history):
-        lane = history.lane_of[read["by"]]
-        owed = history.lanes[lane].acknowledged_by(read["began"])
-        steps = history.lanes[lane].steps
-        while (
-            owed and steps[owed - 1].life > read["by"]
-        ):  # A replaced reader is owed none of these.
-            owed -= 1
-        yield from lacks(history, read, {lane: owed})
+        yield from lacks(history, read, {history.lane_of[read["by"]]: own_steps(history, read)})
 
 
 @rule
@@ -134,6 +136,61 @@ def observers_hold_all_acknowledged(history):
     for read in history.events["read"] + history.events["checkpoint"]:
         if not read.get("begun"):
             yield from lacks(history, read, acknowledged(history, read["began"] - history.skew))
+
+
+@rule
+def previews_hold_what_is_owed_and_only_what_was_pushed(history):
+    for read in worker_reads(history):
+        if not read["preview"]:
+            continue
+        preview, own = {**read, "rows": {"preview": read["preview"]}}, history.lane_of[read["by"]]
+        yield from lacks(history, preview, {own: own_steps(history, read)})
+        if read["bound"] is not None:
+            yield from lacks(history, preview, below(history, read["clock"] - read["bound"]))
+        for row in read["preview"]:
+            for number, lane in enumerate(history.lanes):
+                count, tokens = int(row[2 * number]), row[2 * number + 1]
+                pushed = lane.pushed_by(read["at"] + history.skew)
+                if count > pushed + WINDOW or (
+                    read["bound"] == 0 and lane.sums[count : count + 1] != [tokens]
+                ):
+                    yield f"{name(read)}: the preview holds {count}, {tokens} for w{number}"
+
+
+@rule
+def a_version_never_changes(history):
+    """In snapshots, followers and checkpoints: all rows of all tables, whoever reads and when."""
+    first = {}
+    for read in history.events["read"] + history.events["checkpoint"]:
+        if read.get("whole") or read["event"] == "checkpoint":
+            for table, row in rows_of(read):
+                due, other = first.setdefault(read["version"], (row, read))
+                if row != due:
+                    yield f"{name(read)}: '{table}' holds {row}, but {name(other)} saw {due}"
+
+
+@rule
+def increments_give_the_full_export(history):
+    for checkpoint in history.events["checkpoint"]:
+        if not checkpoint["increments_agree"]:
+            yield f"{name(checkpoint)}: the base and its increments hold other bits"
+
+
+@rule
+def keys_are_admitted_at_their_count(history):
+    """On every shard alike. The admitting round is applied whole, so in lockstep all are."""
+    for state in states(history):
+        rows, by_clock = dict(state["admitted"]), defaultdict(list)
+        for step in history.steps_in(state):
+            by_clock[step.clock].append(step)
+        for clock in by_clock.keys() | rows.keys():
+            count = len(steps := by_clock[clock])
+            allowed = [None]
+            if count >= marks.MIN_COUNT:
+                least = count if steps[0].bound == 0 else count - marks.MIN_COUNT + 1
+                allowed = [[value] for value in range(least, count + 1)]
+            if rows.get(clock) not in allowed:
+                yield f"{name(state)}: the {count} steps of clock {clock} left {rows.get(clock)}"
 
 
 def versions_seen(history):
@@ -303,20 +360,26 @@ def the_first_step_waits_for_min_workers(history):
 
 @rule
 def the_job_resumes_by_itself(history):
-    """P5. A minority stops nobody, and a worker goes on once a majority is back in its reach."""
-    for number, lane in enumerate(history.lanes):
+    """P5. A minority stops nobody, and a client goes on once a majority is back in its reach."""
+    successes = defaultdict(list)
+    for step in history.applied:
+        successes[step.lane] += [step.settled_at] if step.ticket == "saved" else []
+    for read in history.events["read"]:
+        if read["by"] and not read["begun"]:
+            successes[history.lane_of[read["by"]]].append(read["at"])
+    for number in set(history.lane_of.values()):
         hindered = history.events["stall"] + [
             event
             for event in history.events["held"] + history.events["cut_off"]
             if history.lane_of[event["life"]] == number
         ]
         spans = [(event["began"], event.get("until", event["at"])) for event in hindered]
-        spans += [(step.settled_at,) * 2 for step in lane.steps if step.ticket == "saved"]
+        spans += [(time, time) for time in successes[number]]
         for watch in history.events["watched"]:
             free = watch["began"]
             for began, ended in sorted([*spans, (watch["at"],) * 2]):
                 if min(began, watch["at"]) - free > RESUME:
-                    yield f"w{number} saved nothing for {began - free:.1f} s from {free:.3f}"
+                    yield f"client {number} got nowhere for {began - free:.1f} s from {free:.3f}"
                 free = max(free, ended)
 
 
@@ -431,6 +494,11 @@ def restores_go_on(history):
                 yield f"{event['stream']} did not train each item once across the restore"
 
 
+def runs_ahead(read):
+    newest = max(sum(row[::2]) for _, row in rows_of(read))
+    return any(sum(row[::2]) > newest for row in read["preview"])
+
+
 def report(history, title):
     """Prints the verdict, and says whether every promise held."""
     breaches = {"driver": [event["text"] for event in history.events["broken"]]}
@@ -441,6 +509,8 @@ def report(history, title):
     kinds = ("episode", "stall", "saved", "dropped", "read", "timeout", "checkpoint", "pass_done")
     counts = {kind: len(history.events[kind]) for kind in kinds}
     counts |= {kind: len(history.commands(kind)) for kind in ("mode", "rate")}
+    counts["whole read"] = sum("whole" in read for read in history.events["read"])
+    counts["preview ahead"] = sum(map(runs_ahead, worker_reads(history)))
     counts = ", ".join(f"{count} {kind}" for kind, count in counts.items() if count)
     print(f"{title}: {counts}: {sum(map(len, breaches.values()))} violations")
     for check, found in breaches.items():

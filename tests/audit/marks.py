@@ -1,12 +1,12 @@
 """What every step pushes, so that each read shows exactly which steps it holds.
 
-A worker's name owns a lane: two columns of every row of the three COUNTERS tables. Each of its
+A worker's name owns a lane: two columns of every row of the four COUNTERS tables. Each of its
 steps adds 1 and a random token there, so a row gives, for every lane, how many steps its shard
 has applied and which. Each step also adds 1 to cells of its own in the table "steps", which settle
 its fate. A row is the sum of SPREAD parts, which keeps each float small enough for bf16 to carry
 exactly. The same cells in "rated" show the learning rate that a step met, and in "fleeting" when
 they expire. Every row of "adapted" gets the same gradients, so under Adam they must stay equal.
-client.cc repeats these numbers.
+In "admitted" the steps of one clock share their cells. client.cc repeats these numbers.
 """
 
 import json
@@ -19,13 +19,15 @@ import numpy as np
 LANES = 8
 WIDTH = 2 * LANES
 ROWS = np.arange(24, dtype=np.uint64)  # Enough to reach each of three shards.
+LARGE_ROWS = np.arange(1024, dtype=np.uint64)  # 4 MB, in a run with large steps.
 SPREAD = 64
 DENSE_ROWS = 48
 CELLS = 24
-COUNTERS = ("added", "descended", "dense")
-QUERIES = {"added": ROWS, "descended": ROWS, "dense": None}
+COUNTERS = ("added", "descended", "dense", "tower")
+QUERIES = {"added": ROWS, "descended": ROWS, "dense": None, "tower": None}
 PASS_ITEMS = 600
 EXPIRE_AFTER = 50
+MIN_COUNT = 3
 TIMEOUT = 1.0
 
 
@@ -35,6 +37,10 @@ def cells(steps):
 
 def distinct_rows(values):
     return sorted(set(map(tuple, values.reshape(-1, SPREAD, WIDTH).sum(axis=1).tolist())))
+
+
+def counters(read):
+    return {table: distinct_rows(read[table]) for table in COUNTERS}
 
 
 def fates(steps, values):

@@ -14,10 +14,16 @@ import marks
 PATIENCE = 90  # Seconds, for whatever is promised to happen in the end.
 PYTHON = [sys.executable, "-X", "faulthandler", str(Path(__file__).with_name("client.py"))]
 CPP = ["audit-client"]
-# By lane. Lanes 0 and 5 lag, and odd lanes use the cache and prefetch.
+# By lane. Lanes 0 and 5 lag, odd lanes use the cache and prefetch, and even ones previews.
 WORKERS = [(PYTHON, style) for style in ("begin", "pass", "batches", "steps")]
 WORKERS += [(CPP, style) for style in ("begin", "pass", "pass", "steps")]
-CLIENTS = [*WORKERS, (PYTHON, "observe"), (CPP, "observe")]
+CLIENTS = [
+    *WORKERS,
+    (PYTHON, "observe"),
+    (CPP, "observe"),
+    (PYTHON, "snapshot"),
+    (PYTHON, "follow"),
+]
 
 
 class Broken(Exception):

@@ -74,8 +74,10 @@ def main():
     parser.add_argument("part", choices=["clients", "steer", "finish", "observe"])
     parser.add_argument("--job", type=Path, required=True)
     parser.add_argument("--out", type=Path, required=True)
-    parser.add_argument("--config", default="", help="for clients: hosts, bf16, or hosts+bf16")
-    parser.add_argument("--lanes", type=int, nargs="+", help="workers 0 to 7, observers 8 and 9")
+    parser.add_argument(
+        "--config", default="", help="for clients: hosts, bf16, large, previews, or A+B"
+    )
+    parser.add_argument("--lanes", type=int, nargs="+", help="workers 0 to 7, readers 8 to 11")
     options = parser.parse_args()
     if options.part == "clients" and min(options.lanes or [marks.LANES]) >= marks.LANES:
         parser.error("clients needs --lanes, with at least one worker")

@@ -27,8 +27,17 @@ def exported_fates(tensors, table):
     return marks.fates(steps.tolist(), values)
 
 
-def counters(read):
-    return {table: marks.distinct_rows(read[table]) for table in marks.COUNTERS}
+def contents(tensors):
+    """An export's bits, with the rows of each sparse table in the order of their keys."""
+    orders = {
+        name.removesuffix(".keys"): np.argsort(tensors[name])
+        for name in tensors
+        if name.endswith(".keys")
+    }
+    return {
+        name: values[orders.get(name.partition(".")[0], ...)].tobytes()
+        for name, values in tensors.items()
+    }
 
 
 class Steering:
@@ -36,6 +45,7 @@ class Steering:
         self.job, self.out, self.record, self.seed = job, out, record, seed
         self.checkpoint_every = checkpoint_every
         self.last_checkpoint = out / "checkpoint"
+        self.chain = []
         self.ending = threading.Event()
 
     @contextmanager
@@ -96,6 +106,7 @@ class Steering:
         version = self.job.run("checkpoint", path, "--timeout", 20, "--json")["version"]
         try:
             tensors = self.export("--from", path)
+            merged = self.export("--from", self.add_increment(path))
         except Broken as error:
             self.record("broken", text=str(error))
             return
@@ -103,13 +114,27 @@ class Steering:
             "checkpoint",
             began=began,
             version=version,
-            rows=counters({name.removesuffix(".values"): tensors[name] for name in tensors}),
+            rows=marks.counters({name.removesuffix(".values"): tensors[name] for name in tensors}),
+            increments_agree=contents(merged) == contents(tensors),
             fates=exported_fates(tensors, "steps"),
+            admitted=exported_fates(tensors, "admitted"),
             fleeting=exported_fates(tensors, "fleeting"),
             adapted=np.unique(tensors["adapted.values"], axis=0).tolist(),
         )
         shutil.rmtree(self.last_checkpoint, ignore_errors=True)
         path.rename(self.last_checkpoint)
+
+    def add_increment(self, checkpoint):
+        """To a chain of exports, which starts again at every sixth."""
+        if len(self.chain) % 6 == 0:
+            shutil.rmtree(self.out / "exports", ignore_errors=True)
+            (self.out / "exports").mkdir()
+            self.chain.clear()
+        path = self.out / "exports" / f"{len(self.chain)}.safetensors"
+        since = ["--since", self.chain[-1]] if self.chain else []
+        command("export", path, "--from", checkpoint, *since)
+        self.chain.append(path)
+        return path
 
     def export(self, *source):
         path = self.out / "export"
@@ -120,14 +145,16 @@ class Steering:
 
     def read_all(self, event, job):
         """An export says which steps left a trace, and an observer then reads them."""
-        steps = [step for step, _ in exported_fates(self.export("--job", job.folder), "steps")]
+        tensors = self.export("--job", job.folder)
+        steps = [step for step, _ in exported_fates(tensors, "steps")]
         queries = dict.fromkeys(("steps", "rated", "fleeting"), marks.cells(steps))
         queries |= {**marks.QUERIES, "adapted": marks.ROWS}
         read = paceline.observe(job.folder).read(queries, timeout=PATIENCE)
         status = job.status()
         self.record(
             event,
-            rows=counters(read),
+            rows=marks.counters(read),
+            admitted=exported_fates(tensors, "admitted"),
             fates=marks.fates(steps, read["steps"]),
             rated=marks.fates(steps, read["rated"]),
             fleeting=marks.fates(steps, read["fleeting"]),
@@ -144,7 +171,8 @@ class Steering:
         with suppress(paceline.Unavailable):
             began = time.time()
             read = paceline.observe(self.job.folder).read(marks.QUERIES, timeout=1)
-            self.record("read", began=began, version=read.version, min_clock=0, rows=counters(read))
+            rows = marks.counters(read)
+            self.record("read", began=began, version=read.version, min_clock=0, rows=rows)
 
     def restore(self):
         """Goes on from the last checkpoint that was taken under load, on fewer shards."""
