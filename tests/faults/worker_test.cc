@@ -47,9 +47,10 @@ TEST_F(OneStep, ThatReachedSomeShardsOnlyIsNotApplied) {
   injector().Repair(hang);
   ASSERT_TRUE(Eventually([&] { return StatusOfReplica(reached).totals().staged_bytes() > 0; }));
   Injected& kill = injector().Inject({FaultKind::kKill, Victim::kWorker});
-  Heal(cut);
   injector().Repair(kill);
   AwaitSteps();
+  // Any sooner, the dead worker's kernel could still deliver the slice and make the step whole.
+  Heal(cut);
   EXPECT_EQ(OutcomeOfHeldStep(), history::Outcome::kFoundDropped);
 }
 
