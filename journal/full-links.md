@@ -40,7 +40,9 @@ cores, several jobs had false failovers in the same seconds: witnesses do not he
 there is one witness, and one quiet run had a false failover.
 
 Witnesses share their subject's link. A queue that overflows for half a second drops all three connections twice, and with retransmissions
-after 200 and 400 ms that looks like a pause. The simulator finds such a false alarm in about one seed in 2,000.
+after 200 and 400 ms that looks like a pause. The simulator found such a false alarm in about one seed in 2,000. So while
+round trips are 8 ms or more, a replica or a transferring worker gets 300 ms more, and a paused primary is found that much later than
+in the run above.
 
 ## Backups that are merely behind
 

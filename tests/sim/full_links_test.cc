@@ -54,14 +54,15 @@ TEST_F(ServerLinks, ThatAreFullCauseNoFalseAlarm) {
   EXPECT_EQ(world_.counted("round abandoned"), 0);
 }
 
-TEST_F(ServerLinks, ThatAreFullDoNotDelayFindingAPausedPrimary) {
+TEST_F(ServerLinks, ThatAreFullDelayFindingAPausedPrimaryOnlyByTheGrace) {
   Start(12);
   LimitReplicas(kFull);
   RunFor(30s);
   ReplicaProcess& primary = job_->Primary(0);
   primary.Pause();
   Await(
-      "a new primary", [&] { return &job_->Primary(0) != &primary; }, 700ms);
+      "a new primary", [&] { return &job_->Primary(0) != &primary; },
+      700ms + timing::kFullQueueGrace);
   AwaitProgress(120s);
 }
 

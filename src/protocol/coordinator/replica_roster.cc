@@ -188,15 +188,15 @@ bool ReplicaRoster::NeedsRelay(const Seat& seat) const {
          IsRecent(seat.sighted);
 }
 
-bool ReplicaRoster::IsRecent(std::optional<Time> heard) const {
+bool ReplicaRoster::IsRecent(std::optional<Time> heard, Duration grace) const {
   if (!heard) return false;
   const bool was_recent = forgiven_ - *heard < 4 * timing::kReplicaSilence;
   return host_.Now() - (was_recent ? std::max(*heard, forgiven_) : *heard) <
-         timing::kReplicaSilence;
+         timing::kReplicaSilence + grace;
 }
 
 bool ReplicaRoster::Reachable(const Seat& seat) const {
-  return IsRecent(seat.heard) ||
+  return IsRecent(seat.heard, timing::GraceFor(seat.beat.round_trip_micros() * 1us)) ||
          (IsRecent(seat.sighted) && seat.heard > host_.Now() - timing::kLongestStall);
 }
 
@@ -215,6 +215,16 @@ bool ReplicaRoster::CutOff() const {
     if (!Majority(shard, answers)) return true;
   }
   return false;
+}
+
+Duration ReplicaRoster::LongestRoundTrip() const {
+  uint32_t micros = 0;
+  for (const std::vector<Seat>& shard : seats_) {
+    for (const Seat& seat : shard) {
+      if (Reachable(seat)) micros = std::max(micros, seat.beat.round_trip_micros());
+    }
+  }
+  return micros * 1us;
 }
 
 pb::Room ReplicaRoster::RoomOf(uint32_t shard) const {

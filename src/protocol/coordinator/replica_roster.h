@@ -88,6 +88,8 @@ class ReplicaRoster {
   bool HasMajority(uint32_t shard) const;
   // Whether no majority of some shard is reachable, caught up or not.
   bool CutOff() const;
+  // Between any reachable replica and its peers, lately.
+  Duration LongestRoundTrip() const;
   // The least memory of any replica, and as much disk as a majority has: one full disk is a fault
   // that the shard survives.
   pb::Room RoomOf(uint32_t shard) const;
@@ -99,7 +101,7 @@ class ReplicaRoster {
   void Reseat();
   const pb::Node& AsConfigured(const pb::Node& recorded) const;
   void TakeTestimony(const Seat& witness, uint32_t shard);
-  bool IsRecent(std::optional<Time> heard) const;
+  bool IsRecent(std::optional<Time> heard, Duration grace = 0s) const;
   bool NeedsRelay(const Seat& seat) const;
 
   const CoordinatorConfig& config_;

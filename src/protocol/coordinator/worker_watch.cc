@@ -7,6 +7,7 @@
 #include <set>
 
 #include "protocol/ledger/settings.h"
+#include "protocol/timing/replication.h"
 #include "protocol/timing/workers.h"
 #include "protocol/wire/fleet_size.h"
 
@@ -31,6 +32,7 @@ WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients
     : host_(host),
       ledger_(ledger),
       clients_(clients),
+      replicas_(replicas),
       fleet_(host, ledger, clients),
       complaints_(host, replicas, primaries),
       forgiven_(host.Now() + ForFleet(timing::kWorkerTakeoverGrace, ledger.live().size())),
@@ -223,7 +225,9 @@ std::string WorkerWatch::JudgeSilence(const Client& client, Time listened_until)
   const double silence = ToSeconds(listened_until - std::max(client.heard, forgiven_));
   const double timeout =
       client.waited_on_since ? settings.silent_timeout() : settings.idle_timeout();
-  const double excused = client.hung_up ? 0 : ToSeconds(fleet_.allowance());
+  const bool may_be_queued = silence > timeout && client.beat.transferring();
+  const Duration grace = may_be_queued ? timing::GraceFor(replicas_.LongestRoundTrip()) : 0s;
+  const double excused = client.hung_up ? 0 : ToSeconds(fleet_.allowance() + grace);
   if (silence <= timeout * ToSeconds(ForFleet(1s, ledger_.live().size())) + excused) return "";
   return fmt::format("silent for {:.1f} s", silence);
 }

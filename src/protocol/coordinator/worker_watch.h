@@ -62,6 +62,7 @@ class WorkerWatch {
   Host& host_;
   const Ledger& ledger_;
   ClientRoster& clients_;
+  const ReplicaRoster& replicas_;
   FleetGauge fleet_;
   Complaints complaints_;
   Time forgiven_;

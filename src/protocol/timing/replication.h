@@ -48,6 +48,14 @@ inline constexpr Duration kReplicaSilence = 450ms;
 static_assert(kReplicaSilence > 2 * kReplicaBeatGap + kRetransmission);
 static_assert(kReplicaSilence > 2 * kStandbyBeatGap);
 static_assert(kReplicaSilence > kRelayAfter + kGreetingGap + kReplicaBeatGap);
+// A queue that overflows can drop a connection twice running, and every witness's with it. So a
+// node or a worker gets longer while round trips show such a queue.
+inline constexpr Duration kFullQueueRoundTrip = 8ms;
+inline constexpr Duration kFullQueueGrace = 300ms;
+static_assert(kReplicaSilence + kFullQueueGrace > kReplicaBeatGap + 3 * kRetransmission);
+constexpr Duration GraceFor(Duration round_trip) {
+  return round_trip >= kFullQueueRoundTrip ? kFullQueueGrace : 0s;
+}
 inline constexpr Duration kRepeatDirective = 60ms;
 
 // ---- Rounds
