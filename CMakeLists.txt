@@ -8,7 +8,9 @@ include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
-paceline_add_subdirectories(src)
+foreach(group src src/core src/runtime src/nodes src/admin apps testing)
+  paceline_add_subdirectories(${group})
+endforeach()
 include(cmake/etcd.cmake)
 include(cmake/package.cmake)
 

@@ -23,7 +23,7 @@ import torch
 import torch.multiprocessing as mp
 from torch.distributed import rpc
 
-SCENARIOS = Path(__file__).parents[1] / "src/bench/scenarios"
+SCENARIOS = Path(__file__).parents[1] / "testing/bench/scenarios"
 SCRAMBLE = 2654435761  # A prime, so multiplying by it permutes the rows.
 
 

@@ -14,16 +14,18 @@ function(paceline_library name)
   set(generated ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated})
   foreach(schema IN LISTS schemas)
-    file(RELATIVE_PATH stem ${PROJECT_SOURCE_DIR}/src ${schema})
+    file(RELATIVE_PATH stem ${PROJECT_SOURCE_DIR} ${schema})
+    string(REGEX REPLACE ^src/ "" stem ${stem})
     cmake_path(REMOVE_EXTENSION stem)
     add_custom_command(
       OUTPUT ${generated}/${stem}.pb.cc ${generated}/${stem}.pb.h
-      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} ${schema}
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src -I ${PROJECT_SOURCE_DIR}
+              --cpp_out ${generated} ${schema}
       DEPENDS ${schema})
     list(APPEND sources ${generated}/${stem}.pb.cc)
   endforeach()
   add_library(paceline_${name} STATIC ${sources})
-  target_include_directories(paceline_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
+  target_include_directories(paceline_${name} PUBLIC ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src
                                                      ${PROJECT_SOURCE_DIR}/include)
   target_include_directories(paceline_${name} SYSTEM PUBLIC ${generated})
   target_link_libraries(paceline_${name} PUBLIC ${ARGN})
@@ -43,4 +45,16 @@ function(paceline_test name)
   if(_LARGE)
     gtest_discover_tests(${name}_test TEST_FILTER "${_LARGE}" ${options} PROCESSORS 8)
   endif()
+endfunction()
+
+# Builds the commands in this folder as a program, linked to the other arguments. Commands register
+# themselves, so they are linked as objects: an archive would drop them.
+function(paceline_program target name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/(main|command)\\.cc$")
+  add_executable(${target} ${sources})
+  set_target_properties(${target} PROPERTIES OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY
+                                                                 ${PROJECT_BINARY_DIR})
+  target_link_libraries(${target} PRIVATE paceline_main ${ARGN})
+  install(TARGETS ${target})
 endfunction()

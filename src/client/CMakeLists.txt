@@ -1,4 +1,4 @@
-paceline_library(client paceline_job paceline_exports absl::cleanup)
+paceline_library(client paceline_config paceline_exports absl::cleanup)
 set_source_files_properties(c_api/handles.cc PROPERTIES COMPILE_DEFINITIONS
                                                         PACELINE_VERSION="${PROJECT_VERSION}")
 

@@ -6,7 +6,7 @@
 #include "client/initial_rows.h"
 #include "client/table_options.h"
 #include "client/uploads.h"
-#include "protocol/ledger/tables.h"
+#include "core/protocol/ledger/tables.h"
 
 namespace paceline {
 namespace {

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "client/driver.h"
-#include "model/slice.h"
+#include "core/model/slice.h"
 #include "paceline/paceline.h"
 
 namespace paceline {

@@ -8,7 +8,7 @@
 #include <cstdio>
 
 #include "client/neighbours/host_group.h"
-#include "job/job.h"
+#include "runtime/config/job.h"
 
 namespace paceline {
 namespace {

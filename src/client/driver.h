@@ -11,10 +11,10 @@
 #include <string_view>
 #include <vector>
 
-#include "model/read_plan.h"
-#include "net/network_host.h"
+#include "core/model/read_plan.h"
+#include "core/protocol/client/session.h"
 #include "paceline/paceline.h"
-#include "protocol/client/session.h"
+#include "runtime/net/network_host.h"
 
 namespace paceline {
 

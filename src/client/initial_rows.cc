@@ -1,6 +1,6 @@
 #include "client/initial_rows.h"
 
-#include "model/initializer.h"
+#include "core/model/initializer.h"
 
 namespace paceline {
 

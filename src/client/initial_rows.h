@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "model/table_spec.h"
+#include "core/model/table_spec.h"
 
 namespace paceline {
 

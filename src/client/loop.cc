@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "client/worker_state.h"
-#include "model/size_limits.h"
+#include "core/model/size_limits.h"
 
 namespace paceline {
 namespace {

@@ -4,7 +4,7 @@
 #include "client/observer_state.h"
 #include "client/read.h"
 #include "client/row_listing.h"
-#include "protocol/ledger/schedule.h"
+#include "core/protocol/ledger/schedule.h"
 
 namespace paceline {
 namespace {

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "client/driver.h"
+#include "core/protocol/ledger/pins.h"
 #include "paceline/paceline.h"
-#include "protocol/ledger/pins.h"
 
 namespace paceline {
 

@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
-#include "model/table_spec.h"
+#include "core/base/time.h"
+#include "core/model/table_spec.h"
+#include "core/protocol/wire/message.h"
 #include "paceline/paceline.h"
-#include "protocol/wire/message.h"
 
 namespace paceline {
 

@@ -6,9 +6,9 @@
 
 #include "client/driver.h"
 #include "client/neighbours/shared_values.h"
-#include "model/read_plan.h"
+#include "core/model/read_plan.h"
+#include "core/protocol/client/row_cache.h"
 #include "paceline/paceline.h"
-#include "protocol/client/row_cache.h"
 
 namespace paceline {
 

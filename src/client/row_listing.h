@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "client/driver.h"
-#include "model/listing.h"
+#include "core/model/listing.h"
 
 namespace paceline {
 

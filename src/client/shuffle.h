@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <utility>
 
-#include "base/hash.h"
+#include "core/base/hash.h"
 
 namespace paceline {
 

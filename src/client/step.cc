@@ -10,9 +10,9 @@
 #include "client/tower_reads.h"
 #include "client/tunings.h"
 #include "client/worker_state.h"
-#include "model/bf16.h"
-#include "model/slice.h"
-#include "protocol/ledger/settings.h"
+#include "core/model/bf16.h"
+#include "core/model/slice.h"
+#include "core/protocol/ledger/settings.h"
 
 namespace paceline {
 namespace {

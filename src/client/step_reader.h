@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "client/neighbours/group_read.h"
-#include "protocol/client/membership.h"
-#include "protocol/client/row_cache.h"
+#include "core/protocol/client/membership.h"
+#include "core/protocol/client/row_cache.h"
 
 namespace paceline {
 

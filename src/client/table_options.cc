@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "model/optimizer.h"
+#include "core/model/optimizer.h"
 
 namespace paceline {
 namespace {

@@ -1,7 +1,7 @@
 // Between the public options of a table and the spec that a job stores.
 #pragma once
 
-#include "model/table_spec.h"
+#include "core/model/table_spec.h"
 #include "paceline/paceline.h"
 
 namespace paceline {

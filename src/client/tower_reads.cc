@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "model/optimizer.h"
+#include "core/model/optimizer.h"
 
 namespace paceline {
 namespace {

@@ -6,8 +6,8 @@
 #include <map>
 
 #include "client/catalog.h"
-#include "model/optimizer.h"
-#include "model/table_set.h"
+#include "core/model/optimizer.h"
+#include "core/model/table_set.h"
 
 namespace paceline {
 namespace {

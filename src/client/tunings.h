@@ -3,8 +3,8 @@
 #include <span>
 
 #include "client/driver.h"
-#include "model/slice.h"
-#include "protocol/client/membership.h"
+#include "core/model/slice.h"
+#include "core/protocol/client/membership.h"
 
 namespace paceline {
 

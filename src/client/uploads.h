@@ -4,7 +4,7 @@
 #include <span>
 
 #include "client/driver.h"
-#include "model/slice.h"
+#include "core/model/slice.h"
 
 namespace paceline {
 

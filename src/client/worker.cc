@@ -10,9 +10,9 @@
 #include "client/catalog.h"
 #include "client/neighbours/host_group.h"
 #include "client/worker_state.h"
-#include "model/routing.h"
-#include "model/size_limits.h"
-#include "protocol/ledger/settings.h"
+#include "core/model/routing.h"
+#include "core/model/size_limits.h"
+#include "core/protocol/ledger/settings.h"
 
 namespace paceline {
 namespace {

@@ -11,9 +11,9 @@
 #include "client/driver.h"
 #include "client/shuffle.h"
 #include "client/step_reader.h"
+#include "core/protocol/client/membership.h"
+#include "core/protocol/ledger/pass_queue.h"
 #include "paceline/paceline.h"
-#include "protocol/client/membership.h"
-#include "protocol/ledger/pass_queue.h"
 
 namespace paceline {
 

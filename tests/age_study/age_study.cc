@@ -9,10 +9,10 @@
 #include <cmath>
 #include <deque>
 
-#include "base/hash.h"
-#include "model/age_damping.h"
-#include "train/click_model.h"
-#include "train/synthetic_log.h"
+#include "apps/train/click_model.h"
+#include "apps/train/synthetic_log.h"
+#include "core/base/hash.h"
+#include "core/model/age_damping.h"
 
 namespace paceline {
 namespace {

@@ -3,9 +3,9 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "bench/trial.h"
-#include "job/files.h"
+#include "runtime/config/files.h"
 #include "support/cluster_test.h"
+#include "testing/bench/trial.h"
 
 namespace paceline::bench {
 namespace {

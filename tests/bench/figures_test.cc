@@ -1,4 +1,4 @@
-#include "bench/figures.h"
+#include "testing/bench/figures.h"
 
 #include <gtest/gtest.h>
 

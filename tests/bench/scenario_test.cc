@@ -1,11 +1,11 @@
-#include "bench/scenario.h"
+#include "testing/bench/scenario.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "bench/workload.h"
 #include "paceline/errors.h"
+#include "testing/bench/workload.h"
 
 namespace paceline::bench {
 namespace {

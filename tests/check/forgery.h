@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "check/checker.h"
+#include "testing/check/checker.h"
 
 namespace paceline::history {
 

@@ -1,10 +1,10 @@
 // Where checkpoints and exports are written: one writer at a time, and into any empty folder.
 #include <gmock/gmock.h>
 
-#include "checkpoint/take.h"
+#include "admin/checkpoint/take.h"
+#include "admin/checkpoint/writer.h"
 #include "checkpoint/toy_job.h"
-#include "checkpoint/writer.h"
-#include "job/files.h"
+#include "runtime/config/files.h"
 
 namespace paceline {
 namespace {

@@ -2,14 +2,14 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "checkpoint/export.h"
-#include "checkpoint/restore.h"
-#include "checkpoint/take.h"
+#include "admin/checkpoint/export.h"
+#include "admin/checkpoint/restore.h"
+#include "admin/checkpoint/take.h"
+#include "admin/checkpoint/writer.h"
 #include "checkpoint/toy_job.h"
-#include "checkpoint/writer.h"
 #include "client/operator.h"
-#include "protocol/ledger/settings.h"
-#include "storage/folder_disk.h"
+#include "core/protocol/ledger/settings.h"
+#include "runtime/storage/folder_disk.h"
 
 namespace paceline {
 namespace {

@@ -1,10 +1,10 @@
-#include "checkpoint/restore.h"
+#include "admin/checkpoint/restore.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "checkpoint/take.h"
+#include "admin/checkpoint/take.h"
 #include "checkpoint/toy_job.h"
 #include "client/operator.h"
 

@@ -1,4 +1,4 @@
-#include "checkpoint/take.h"
+#include "admin/checkpoint/take.h"
 
 #include <gmock/gmock.h>
 
@@ -8,9 +8,9 @@
 #include <numeric>
 #include <thread>
 
-#include "checkpoint/series.h"
+#include "admin/checkpoint/series.h"
 #include "checkpoint/toy_job.h"
-#include "job/files.h"
+#include "runtime/config/files.h"
 
 namespace paceline {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "base/hash.h"
+#include "core/base/hash.h"
 
 namespace paceline {
 namespace {

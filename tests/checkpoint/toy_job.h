@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "checkpoint/job_access.h"
+#include "admin/checkpoint/job_access.h"
 #include "paceline/paceline.h"
 #include "support/cluster_test.h"
 

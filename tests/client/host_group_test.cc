@@ -1,8 +1,8 @@
 #include <future>
 #include <numeric>
 
-#include "base/hash.h"
 #include "client/client_test.h"
+#include "core/base/hash.h"
 
 namespace paceline {
 namespace {

@@ -1,4 +1,4 @@
-#include "protocol/client/row_cache.h"
+#include "core/protocol/client/row_cache.h"
 
 #include <gmock/gmock.h>
 

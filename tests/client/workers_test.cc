@@ -1,7 +1,7 @@
 #include <future>
 
 #include "client/client_test.h"
-#include "job/job.h"
+#include "runtime/config/job.h"
 
 namespace paceline {
 namespace {

@@ -1,1 +1,1 @@
-paceline_test(cluster paceline_test_support paceline_ops)
+paceline_test(cluster paceline_test_support paceline_status)

@@ -1,6 +1,6 @@
 // What becomes of a job whose folder is copied, moved or renamed.
 #include "cluster/cli_test.h"
-#include "job/files.h"
+#include "runtime/config/files.h"
 
 namespace paceline {
 namespace {

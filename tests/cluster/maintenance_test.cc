@@ -1,5 +1,5 @@
 #include "cluster/cli_test.h"
-#include "net/address.h"
+#include "runtime/net/address.h"
 
 namespace paceline {
 namespace {

@@ -1,11 +1,11 @@
-#include "process/process.h"
+#include "admin/process/process.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <csignal>
 
-#include "job/files.h"
+#include "runtime/config/files.h"
 #include "support/cluster_test.h"
 
 namespace paceline {

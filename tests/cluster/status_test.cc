@@ -3,9 +3,9 @@
 #include <csignal>
 #include <thread>
 
+#include "admin/status/status_screen.h"
+#include "admin/status/switch_wait.h"
 #include "cluster/cli_test.h"
-#include "ops/status_screen.h"
-#include "ops/switch_wait.h"
 
 namespace paceline {
 namespace {

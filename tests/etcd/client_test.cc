@@ -1,4 +1,4 @@
-#include "etcd/client.h"
+#include "runtime/etcd/client.h"
 
 #include <gmock/gmock.h>
 
@@ -8,8 +8,8 @@
 #include <future>
 #include <thread>
 
-#include "coordinator/etcd_record.h"
-#include "net/certificates.h"
+#include "nodes/coordinator/etcd_record.h"
+#include "runtime/net/certificates.h"
 #include "support/cluster_test.h"
 
 namespace paceline {

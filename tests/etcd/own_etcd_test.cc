@@ -5,8 +5,8 @@
 #include <future>
 
 #include "cluster/cli_test.h"
-#include "coordinator/etcd_record.h"
-#include "job/files.h"
+#include "nodes/coordinator/etcd_record.h"
+#include "runtime/config/files.h"
 #include "support/reissue.h"
 
 namespace paceline {

@@ -1,9 +1,9 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "chaos/episodes.h"
 #include "faults/fault_test.h"
-#include "job/files.h"
+#include "runtime/config/files.h"
+#include "testing/chaos/episodes.h"
 
 namespace paceline {
 namespace {

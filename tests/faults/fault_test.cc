@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "base/cores.h"
-#include "bench/workload.h"
-#include "job/files.h"
+#include "core/base/cores.h"
+#include "runtime/config/files.h"
+#include "testing/bench/workload.h"
 
 namespace paceline {
 namespace {

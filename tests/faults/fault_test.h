@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "bench/trial.h"
 #include "support/cluster_test.h"
+#include "testing/bench/trial.h"
 
 #define REQUIRE_PARTITIONS() \
   if (!InPrivateNetwork()) GTEST_SKIP() << "this machine allows no user namespace"

@@ -1,6 +1,6 @@
 // Workers that share reads and sums keep every promise, whatever happens to one of them.
 #include "faults/fault_test.h"
-#include "job/files.h"
+#include "runtime/config/files.h"
 
 namespace paceline {
 namespace {

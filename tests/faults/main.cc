@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "faults/firewall.h"
+#include "testing/faults/firewall.h"
 
 // Where the machine allows no private network, the tests of partitions say so and are skipped.
 int main(int argc, char** argv) {

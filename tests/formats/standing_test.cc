@@ -1,8 +1,8 @@
 // What a host records beside its etcd member's data.
 #include <gtest/gtest.h>
 
-#include "host/standing_exchange.h"
-#include "job/files.h"
+#include "admin/host/standing_exchange.h"
+#include "runtime/config/files.h"
 
 namespace paceline {
 namespace {

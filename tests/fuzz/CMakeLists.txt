@@ -9,5 +9,5 @@ endfunction()
 
 add_custom_target(fuzzers)
 paceline_fuzzer(frame paceline_net)
-paceline_fuzzer(log paceline_storage paceline_cluster)
-paceline_fuzzer(snapshot paceline_storage paceline_cluster)
+paceline_fuzzer(log paceline_storage paceline_local_cluster)
+paceline_fuzzer(snapshot paceline_storage paceline_local_cluster)

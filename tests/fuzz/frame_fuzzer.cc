@@ -1,8 +1,8 @@
 // Any bytes must be refused or decoded, and what is decoded must survive being sent again.
 #include <algorithm>
 
-#include "base/check.h"
-#include "net/frame.h"
+#include "core/base/check.h"
+#include "runtime/net/frame.h"
 
 namespace paceline {
 namespace {

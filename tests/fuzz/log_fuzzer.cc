@@ -1,10 +1,10 @@
 // Whatever happens to a log's files, recovery gives a prefix of it, and the log can go on.
 #include <spdlog/spdlog.h>
 
-#include "base/check.h"
+#include "admin/process/process.h"
+#include "core/base/check.h"
 #include "fuzz/damage.h"
-#include "process/process.h"
-#include "storage/log.h"
+#include "runtime/storage/log.h"
 #include "storage/stored_text.h"
 
 namespace paceline {

@@ -1,10 +1,10 @@
 // A snapshot is read as it was written, or is known to be damaged.
 #include <cstring>
 
-#include "base/check.h"
+#include "admin/process/process.h"
+#include "core/base/check.h"
 #include "fuzz/damage.h"
-#include "process/process.h"
-#include "storage/piece_file.h"
+#include "runtime/storage/piece_file.h"
 #include "storage/stored_text.h"
 
 namespace paceline {

@@ -1,4 +1,4 @@
-#include "host/etcd_standing.h"
+#include "admin/host/etcd_standing.h"
 
 #include <gtest/gtest.h>
 

@@ -4,8 +4,8 @@
 #include <csignal>
 
 #include "cluster/cli_test.h"
-#include "job/certificate_expiry.h"
-#include "job/files.h"
+#include "runtime/config/certificate_expiry.h"
+#include "runtime/config/files.h"
 #include "support/reissue.h"
 
 namespace paceline {

@@ -1,4 +1,4 @@
-#include "laggards/slow_spells.h"
+#include "testing/laggards/slow_spells.h"
 
 #include <gtest/gtest.h>
 
@@ -6,8 +6,8 @@
 #include <limits>
 #include <vector>
 
-#include "laggards/padded_work.h"
 #include "paceline/errors.h"
+#include "testing/laggards/padded_work.h"
 
 namespace paceline {
 namespace {

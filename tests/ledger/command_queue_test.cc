@@ -1,5 +1,5 @@
 // A client may call a command refused only if no round can hold it.
-#include "protocol/client/command_queue.h"
+#include "core/protocol/client/command_queue.h"
 
 #include <gmock/gmock.h>
 

@@ -4,11 +4,11 @@
 
 #include <numeric>
 
+#include "core/model/read_plan.h"
+#include "core/protocol/client/restore_script.h"
+#include "core/protocol/coordinator/command_screen.h"
+#include "core/protocol/ledger/pass_queue.h"
 #include "ledger/rounds.h"
-#include "model/read_plan.h"
-#include "protocol/client/restore_script.h"
-#include "protocol/coordinator/command_screen.h"
-#include "protocol/ledger/pass_queue.h"
 
 namespace paceline {
 namespace {

@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "core/protocol/coordinator/command_screen.h"
+#include "core/protocol/ledger/pass_parts.h"
 #include "ledger/rounds.h"
-#include "protocol/coordinator/command_screen.h"
-#include "protocol/ledger/pass_parts.h"
 
 namespace paceline {
 namespace {

@@ -1,13 +1,13 @@
-#include "protocol/wire/packed_keys.h"
+#include "core/protocol/wire/packed_keys.h"
 
 #include <gmock/gmock.h>
 
 #include <functional>
 
-#include "base/hash.h"
-#include "model/read_plan.h"
-#include "model/slice.h"
-#include "model/slice_format.h"
+#include "core/base/hash.h"
+#include "core/model/read_plan.h"
+#include "core/model/slice.h"
+#include "core/model/slice_format.h"
 
 namespace paceline {
 namespace {

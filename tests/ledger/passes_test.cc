@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "core/protocol/ledger/pass_queue.h"
 #include "ledger/rounds.h"
-#include "protocol/ledger/pass_queue.h"
 
 namespace paceline {
 namespace {

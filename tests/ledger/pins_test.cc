@@ -1,4 +1,4 @@
-#include "protocol/ledger/pins.h"
+#include "core/protocol/ledger/pins.h"
 
 #include <gmock/gmock.h>
 

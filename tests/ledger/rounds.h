@@ -5,8 +5,8 @@
 #include <string>
 #include <utility>
 
-#include "protocol/ledger/ledger.h"
-#include "protocol/ledger/settings.h"
+#include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/settings.h"
 
 namespace paceline {
 

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "core/protocol/client/known_tables.h"
+#include "core/protocol/coordinator/command_screen.h"
+#include "core/protocol/coordinator/views.h"
 #include "ledger/rounds.h"
-#include "protocol/client/known_tables.h"
-#include "protocol/coordinator/command_screen.h"
-#include "protocol/coordinator/views.h"
 
 namespace paceline {
 namespace {

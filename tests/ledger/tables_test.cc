@@ -1,10 +1,10 @@
 // Declarations, learning rates and how much a round counts for.
 #include <gmock/gmock.h>
 
+#include "core/protocol/client/known_tables.h"
+#include "core/protocol/coordinator/views.h"
+#include "core/protocol/ledger/tables.h"
 #include "ledger/rounds.h"
-#include "protocol/client/known_tables.h"
-#include "protocol/coordinator/views.h"
-#include "protocol/ledger/tables.h"
 
 namespace paceline {
 namespace {

@@ -1,8 +1,8 @@
 // A manifest that the ledger fails on is found, and mended, before it is sealed.
 #include <gmock/gmock.h>
 
+#include "core/protocol/coordinator/manifest_trial.h"
 #include "ledger/rounds.h"
-#include "protocol/coordinator/manifest_trial.h"
 
 namespace paceline {
 namespace {

@@ -1,10 +1,10 @@
 // What a round asks of each table.
 #include <gmock/gmock.h>
 
+#include "core/model/optimizer.h"
+#include "core/model/table_set.h"
+#include "core/protocol/ledger/rules.h"
 #include "ledger/rounds.h"
-#include "model/optimizer.h"
-#include "model/table_set.h"
-#include "protocol/ledger/rules.h"
 
 namespace paceline {
 namespace {

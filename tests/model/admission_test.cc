@@ -1,4 +1,4 @@
-#include "model/key_counts.h"
+#include "core/model/key_counts.h"
 #include "model/sharded_model.h"
 
 namespace paceline {

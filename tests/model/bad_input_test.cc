@@ -1,8 +1,8 @@
 #include <limits>
 
+#include "core/model/size_limits.h"
+#include "core/model/slice_builder.h"
 #include "model/sharded_model.h"
-#include "model/size_limits.h"
-#include "model/slice_builder.h"
 
 namespace paceline {
 namespace {

@@ -1,11 +1,11 @@
-#include "model/bf16.h"
+#include "core/model/bf16.h"
 
 #include <gmock/gmock.h>
 
 #include <limits>
 
-#include "model/slice.h"
-#include "model/slice_format.h"
+#include "core/model/slice.h"
+#include "core/model/slice_format.h"
 #include "paceline/errors.h"
 
 namespace paceline {

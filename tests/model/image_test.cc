@@ -1,8 +1,8 @@
-#include "model/image.h"
+#include "core/model/image.h"
 
-#include "model/row_map.h"
+#include "core/model/row_map.h"
+#include "core/model/slice_builder.h"
 #include "model/sharded_model.h"
-#include "model/slice_builder.h"
 
 namespace paceline {
 namespace {

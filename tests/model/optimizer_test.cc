@@ -1,8 +1,8 @@
 #include <cmath>
 #include <limits>
 
-#include "model/age_damping.h"
-#include "model/portable_math.h"
+#include "core/model/age_damping.h"
+#include "core/model/portable_math.h"
 #include "model/sharded_model.h"
 
 namespace paceline {

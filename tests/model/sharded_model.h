@@ -13,11 +13,11 @@
 #include <thread>
 #include <vector>
 
-#include "model/read_plan.h"
-#include "model/shard.h"
-#include "model/slice.h"
-#include "model/slice_builder.h"
-#include "model/summer.h"
+#include "core/model/read_plan.h"
+#include "core/model/shard.h"
+#include "core/model/slice.h"
+#include "core/model/slice_builder.h"
+#include "core/model/summer.h"
 #include "paceline/errors.h"
 
 namespace paceline {

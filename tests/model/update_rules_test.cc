@@ -2,7 +2,7 @@
 #include <cmath>
 #include <limits>
 
-#include "model/optimizer.h"
+#include "core/model/optimizer.h"
 #include "model/sharded_model.h"
 
 namespace paceline {

@@ -1,7 +1,7 @@
 #include <cmath>
 #include <set>
 
-#include "model/routing.h"
+#include "core/model/routing.h"
 #include "model/sharded_model.h"
 
 namespace paceline {

@@ -4,13 +4,13 @@
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 
-#include "net/address.h"
-#include "net/certificates.h"
-#include "net/handshake.h"
-#include "net/listener.h"
-#include "net/process.h"
-#include "net/socket.h"
 #include "net/test_process.h"
+#include "runtime/net/address.h"
+#include "runtime/net/certificates.h"
+#include "runtime/net/handshake.h"
+#include "runtime/net/listener.h"
+#include "runtime/net/process.h"
+#include "runtime/net/socket.h"
 
 namespace paceline {
 namespace {

@@ -1,11 +1,11 @@
-#include "net/frame.h"
+#include "runtime/net/frame.h"
 
 #include <gmock/gmock.h>
 
 #include <cstring>
 
-#include "net/outbox.h"
 #include "net/test_process.h"
+#include "runtime/net/outbox.h"
 
 namespace paceline {
 namespace {

@@ -5,11 +5,11 @@
 #include <asio/ip/udp.hpp>
 #include <fstream>
 
-#include "base/program_names.h"
-#include "etcd/client.h"
-#include "net/io_thread.h"
+#include "core/base/program_names.h"
 #include "net/own_network.h"
 #include "net/test_process.h"
+#include "runtime/etcd/client.h"
+#include "runtime/net/io_thread.h"
 
 namespace paceline {
 namespace {

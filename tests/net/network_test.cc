@@ -1,12 +1,12 @@
-#include "net/network.h"
+#include "runtime/net/network.h"
 
 #include <gmock/gmock.h>
 
 #include <latch>
 #include <thread>
 
-#include "net/certificates.h"
 #include "net/test_process.h"
+#include "runtime/net/certificates.h"
 
 namespace paceline {
 namespace {

@@ -6,7 +6,7 @@
 #include <deque>
 #include <mutex>
 
-#include "net/network.h"
+#include "runtime/net/network.h"
 #include "support/cluster_test.h"
 
 namespace paceline {

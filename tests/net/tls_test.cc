@@ -1,4 +1,4 @@
-#include "net/tls.h"
+#include "runtime/net/tls.h"
 
 #include <gmock/gmock.h>
 

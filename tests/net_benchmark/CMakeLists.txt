@@ -1,3 +1,3 @@
 find_package(benchmark REQUIRED)
 add_executable(net_benchmark net_benchmark.cc etcd_benchmark.cc)
-target_link_libraries(net_benchmark PRIVATE paceline_net paceline_cluster benchmark::benchmark_main)
+target_link_libraries(net_benchmark PRIVATE paceline_net paceline_local_cluster benchmark::benchmark_main)

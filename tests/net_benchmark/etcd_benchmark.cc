@@ -4,9 +4,9 @@
 #include <csignal>
 #include <thread>
 
-#include "base/check.h"
-#include "cluster/local_cluster.h"
-#include "etcd/client.h"
+#include "admin/local_cluster/local_cluster.h"
+#include "core/base/check.h"
+#include "runtime/etcd/client.h"
 
 namespace paceline {
 namespace {

@@ -6,10 +6,10 @@
 #include <latch>
 #include <semaphore>
 
-#include "base/check.h"
-#include "net/certificates.h"
-#include "net/network.h"
-#include "process/process.h"
+#include "admin/process/process.h"
+#include "core/base/check.h"
+#include "runtime/net/certificates.h"
+#include "runtime/net/network.h"
 
 namespace paceline {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <vector>
 
-#include "base/time.h"
+#include "apps/train/file_log.h"
+#include "core/base/time.h"
 #include "paceline/errors.h"
-#include "train/file_log.h"
 
 int main(int argc, char** argv) try {
   const auto start = paceline::Time::clock::now();

@@ -1,9 +1,9 @@
 // What each kind of job file can do to a running cluster.
 #include <gmock/gmock.h>
 
-#include "job/files.h"
 #include "net/test_process.h"
 #include "paceline/paceline.h"
+#include "runtime/config/files.h"
 #include "support/cluster_test.h"
 
 namespace paceline {

@@ -1,4 +1,4 @@
-#include "protocol/coordinator/group_book.h"
+#include "core/protocol/coordinator/group_book.h"
 
 #include <gtest/gtest.h>
 

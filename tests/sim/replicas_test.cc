@@ -1,7 +1,7 @@
 // Races in which replicas fail, rebuild or change places.
 #include <array>
 
-#include "protocol/replica/round.h"
+#include "core/protocol/replica/round.h"
 #include "sim/story.h"
 
 namespace paceline::sim {

@@ -4,7 +4,7 @@
 #include <sstream>
 #include <thread>
 
-#include "base/cores.h"
+#include "core/base/cores.h"
 #include "sim/search/run.h"
 
 namespace paceline::sim {

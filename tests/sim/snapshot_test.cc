@@ -1,5 +1,5 @@
 // A snapshot reads as one version on every shard, or says that it is lost.
-#include "protocol/ledger/pins.h"
+#include "core/protocol/ledger/pins.h"
 #include "sim/story.h"
 
 namespace paceline::sim {

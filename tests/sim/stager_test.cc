@@ -1,4 +1,4 @@
-#include "protocol/client/stager.h"
+#include "core/protocol/client/stager.h"
 
 #include <gtest/gtest.h>
 

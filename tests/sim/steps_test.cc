@@ -1,7 +1,7 @@
 // Races in the life of one step.
 #include <utility>
 
-#include "protocol/replica/intake.h"
+#include "core/protocol/replica/intake.h"
 #include "sim/story.h"
 
 namespace paceline::sim {

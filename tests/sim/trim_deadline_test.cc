@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "protocol/client/step_timer.h"
+#include "core/protocol/client/step_timer.h"
 #include "sim/world/random.h"
 
 namespace paceline::sim {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "protocol/timing/workers.h"
+#include "core/protocol/timing/workers.h"
 #include "sim/story.h"
 
 namespace paceline::sim {

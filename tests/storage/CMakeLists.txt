@@ -1,1 +1,1 @@
-paceline_test(storage paceline_storage paceline_cluster)
+paceline_test(storage paceline_storage paceline_local_cluster)

@@ -1,4 +1,4 @@
-#include "storage/folder_disk.h"
+#include "runtime/storage/folder_disk.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -8,8 +8,8 @@
 #include <csignal>
 #include <random>
 
-#include "process/process.h"
-#include "storage/piece_file.h"
+#include "admin/process/process.h"
+#include "runtime/storage/piece_file.h"
 #include "storage/stored_text.h"
 
 namespace paceline {

@@ -1,10 +1,10 @@
-#include "storage/record.h"
+#include "runtime/storage/record.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
-#include "process/process.h"
-#include "storage/piece_file.h"
+#include "admin/process/process.h"
+#include "runtime/storage/piece_file.h"
 #include "storage/stored_text.h"
 
 namespace paceline {

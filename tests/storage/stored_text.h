@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/replica/replica_host.h"
+#include "core/protocol/replica/replica_host.h"
 
 namespace paceline {
 

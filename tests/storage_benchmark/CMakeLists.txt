@@ -1,3 +1,3 @@
 find_package(benchmark REQUIRED)
 add_executable(storage_benchmark storage_benchmark.cc)
-target_link_libraries(storage_benchmark PRIVATE paceline_storage paceline_cluster benchmark::benchmark_main)
+target_link_libraries(storage_benchmark PRIVATE paceline_storage paceline_local_cluster benchmark::benchmark_main)

@@ -1,8 +1,8 @@
 // Times synced appends to a replica's log, in the folder that TMPDIR names.
 #include <benchmark/benchmark.h>
 
-#include "process/process.h"
-#include "storage/folder_disk.h"
+#include "admin/process/process.h"
+#include "runtime/storage/folder_disk.h"
 
 namespace paceline {
 namespace {

@@ -1,3 +1,3 @@
-paceline_library(test_support paceline_cluster GTest::gtest)
+paceline_library(test_support paceline_local_cluster GTest::gtest)
 add_dependencies(paceline_test_support paceline_cli)
 target_include_directories(paceline_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -2,7 +2,7 @@
 
 #include <iostream>
 
-#include "process/poll.h"
+#include "admin/process/poll.h"
 
 namespace paceline {
 

@@ -5,7 +5,7 @@
 #include <functional>
 #include <optional>
 
-#include "cluster/local_cluster.h"
+#include "admin/local_cluster/local_cluster.h"
 
 namespace paceline {
 

@@ -5,8 +5,8 @@
 #include <filesystem>
 #include <functional>
 
-#include "net/certificates.h"
-#include "net/openssl.h"
+#include "runtime/net/certificates.h"
+#include "runtime/net/openssl.h"
 
 namespace paceline {
 

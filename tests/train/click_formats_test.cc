@@ -1,7 +1,7 @@
 #include <cmath>
 
+#include "apps/train/file_log.h"
 #include "train/data_file_fixture.h"
-#include "train/file_log.h"
 
 namespace paceline {
 namespace {

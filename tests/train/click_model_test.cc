@@ -1,4 +1,4 @@
-#include "train/click_model.h"
+#include "apps/train/click_model.h"
 
 #include <gtest/gtest.h>
 

@@ -5,9 +5,9 @@
 
 #include <fstream>
 
+#include "admin/process/process.h"
+#include "apps/train/files/data_file.h"
 #include "paceline/errors.h"
-#include "process/process.h"
-#include "train/files/data_file.h"
 
 namespace paceline {
 

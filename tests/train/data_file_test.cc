@@ -1,10 +1,10 @@
 #include <algorithm>
 #include <map>
 
-#include "base/hash.h"
+#include "apps/train/file_log.h"
+#include "apps/train/files/line_reader.h"
+#include "core/base/hash.h"
 #include "train/data_file_fixture.h"
-#include "train/file_log.h"
-#include "train/files/line_reader.h"
 
 namespace paceline {
 namespace {

@@ -1,4 +1,4 @@
-#include "train/synthetic_log.h"
+#include "apps/train/synthetic_log.h"
 
 #include <gtest/gtest.h>
 
@@ -6,8 +6,8 @@
 #include <functional>
 #include <map>
 
-#include "base/hash.h"
-#include "train/scorer.h"
+#include "apps/train/scorer.h"
+#include "core/base/hash.h"
 
 namespace paceline {
 namespace {

@@ -6,9 +6,9 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "apps/train/model_columns.h"
+#include "apps/train/synthetic_log.h"
 #include "support/cluster_test.h"
-#include "train/model_columns.h"
-#include "train/synthetic_log.h"
 
 namespace paceline {
 namespace {

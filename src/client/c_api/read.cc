@@ -1,5 +1,5 @@
 #include "client/c_api/handles.h"
-#include "protocol/wire/ids.h"
+#include "core/protocol/wire/ids.h"
 
 namespace pl = paceline;
 using pl::c_api::Guard;

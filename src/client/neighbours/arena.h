@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/bytes.h"
 #include "client/neighbours/descriptor.h"
+#include "core/base/bytes.h"
 
 namespace paceline {
 

@@ -5,7 +5,7 @@
 #include <array>
 #include <cstring>
 
-#include "net/socket.h"
+#include "runtime/net/socket.h"
 
 namespace paceline {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "client/neighbours/arena.h"
 #include "client/neighbours/channel.pb.h"
-#include "protocol/wire/message.h"
+#include "core/protocol/wire/message.h"
 
 namespace paceline {
 

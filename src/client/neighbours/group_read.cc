@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "client/neighbours/host_group.h"
-#include "model/joint_read.h"
+#include "core/model/joint_read.h"
 
 namespace paceline {
 namespace {

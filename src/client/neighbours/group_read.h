@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/read.h"
-#include "protocol/client/membership.h"
+#include "core/protocol/client/membership.h"
 
 namespace paceline {
 

@@ -6,10 +6,10 @@
 
 #include <algorithm>
 
-#include "base/cores.h"
-#include "job/job.h"
-#include "net/address.h"
-#include "net/socket.h"
+#include "core/base/cores.h"
+#include "runtime/config/job.h"
+#include "runtime/net/address.h"
+#include "runtime/net/socket.h"
 
 namespace paceline {
 namespace {

@@ -8,10 +8,10 @@
 #include <optional>
 #include <string>
 
-#include "base/task_pool.h"
 #include "client/neighbours/channel.h"
-#include "net/io_thread.h"
-#include "protocol/client/session.h"
+#include "core/base/task_pool.h"
+#include "core/protocol/client/session.h"
+#include "runtime/net/io_thread.h"
 
 namespace paceline {
 

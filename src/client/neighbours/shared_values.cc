@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <set>
 
-#include "net/socket.h"
+#include "runtime/net/socket.h"
 
 namespace paceline {
 namespace {

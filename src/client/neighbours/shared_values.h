@@ -4,8 +4,8 @@
 #include <mutex>
 #include <optional>
 
-#include "base/bytes.h"
 #include "client/neighbours/arena.h"
+#include "core/base/bytes.h"
 
 namespace paceline {
 

@@ -6,9 +6,9 @@
 #include <set>
 #include <span>
 
-#include "base/writer_first_mutex.h"
-#include "model/read_plan.h"
-#include "model/shard.h"
+#include "core/base/writer_first_mutex.h"
+#include "core/model/read_plan.h"
+#include "core/model/shard.h"
 #include "paceline/serving.h"
 
 namespace paceline {

@@ -5,7 +5,7 @@
 #include "client/read.h"
 #include "client/serving/local_copy.h"
 #include "client/table_options.h"
-#include "exports/export_chain.h"
+#include "runtime/exports/export_chain.h"
 
 namespace paceline {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "client/row_listing.h"
-#include "protocol/ledger/archive_rows.h"
+#include "core/protocol/ledger/archive_rows.h"
 
 namespace paceline {
 namespace {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <set>
 
-#include "base/task_pool.h"
 #include "client/observer_state.h"
 #include "client/serving/local_copy.h"
+#include "core/base/task_pool.h"
 
 namespace paceline {
 

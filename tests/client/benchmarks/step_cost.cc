@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/check.h"
+#include "core/base/check.h"
 #include "paceline/paceline.h"
 
 namespace {

@@ -5,11 +5,11 @@
 #include <fstream>
 #include <memory>
 
-#include "base/check.h"
+#include "core/base/check.h"
+#include "core/model/shard.h"
+#include "core/model/slice_format.h"
+#include "core/model/summer.h"
 #include "load.h"
-#include "model/shard.h"
-#include "model/slice_format.h"
-#include "model/summer.h"
 
 namespace paceline {
 namespace {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "model/read_plan.h"
-#include "model/slice.h"
+#include "core/model/read_plan.h"
+#include "core/model/slice.h"
 
 namespace paceline {
 

@@ -1,6 +1,6 @@
 #include "sim/job/checkpoints.h"
 
-#include "model/image.h"
+#include "core/model/image.h"
 
 namespace paceline::sim {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/client/restore_script.h"
+#include "core/protocol/client/restore_script.h"
 #include "sim/job/client.h"
 
 namespace paceline::sim {

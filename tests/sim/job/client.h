@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/client/session.h"
+#include "core/protocol/client/session.h"
 #include "sim/job/plan.h"
 #include "sim/oracle/client_oracle.h"
 #include "sim/world/process.h"

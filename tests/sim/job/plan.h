@@ -2,8 +2,8 @@
 
 #include <cstdint>
 
-#include "protocol/replica/replica_host.h"
-#include "protocol/wire/ids.h"
+#include "core/protocol/replica/replica_host.h"
+#include "core/protocol/wire/ids.h"
 #include "sim/world/random.h"
 
 namespace paceline::sim {

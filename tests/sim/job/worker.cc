@@ -1,6 +1,6 @@
 #include "sim/job/worker.h"
 
-#include "model/joint_read.h"
+#include "core/model/joint_read.h"
 
 #include <algorithm>
 

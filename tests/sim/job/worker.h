@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/client/row_cache.h"
+#include "core/protocol/client/row_cache.h"
 #include "sim/job/client.h"
 
 namespace paceline::sim {

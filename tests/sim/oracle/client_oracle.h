@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
-#include "protocol/client/membership.h"
-#include "protocol/client/reader.h"
+#include "core/protocol/client/membership.h"
+#include "core/protocol/client/reader.h"
 #include "sim/oracle/history.h"
 
 namespace paceline::sim {

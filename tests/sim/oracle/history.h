@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/ledger/ledger.h"
+#include "core/protocol/ledger/ledger.h"
 #include "sim/oracle/reference_model.h"
 #include "sim/world/world.h"
 

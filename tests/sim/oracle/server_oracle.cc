@@ -4,7 +4,7 @@
 #include <numeric>
 #include <ranges>
 
-#include "protocol/wire/seal.h"
+#include "core/protocol/wire/seal.h"
 
 namespace paceline::sim {
 

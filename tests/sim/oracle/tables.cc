@@ -1,6 +1,6 @@
 #include "sim/oracle/tables.h"
 
-#include "model/sharding.h"
+#include "core/model/sharding.h"
 
 namespace paceline::sim {
 

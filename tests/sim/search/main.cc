@@ -4,7 +4,7 @@
 #include <iostream>
 #include <optional>
 
-#include "base/cores.h"
+#include "core/base/cores.h"
 #include "sim/search/run.h"
 
 int main(int argc, char** argv) {

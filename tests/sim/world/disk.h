@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/replica/replica_host.h"
+#include "core/protocol/replica/replica_host.h"
 #include "sim/world/world.h"
 
 namespace paceline::sim {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/coordinator/coordinator_host.h"
+#include "core/protocol/coordinator/coordinator_host.h"
 #include "sim/world/process.h"
 
 namespace paceline::sim {

@@ -1,6 +1,6 @@
 #include "sim/world/network.h"
 
-#include "protocol/wire/seal.h"
+#include "core/protocol/wire/seal.h"
 #include "sim/world/process.h"
 
 namespace paceline::sim {

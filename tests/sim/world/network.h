@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/progress.h"
-#include "protocol/wire/message.h"
+#include "core/protocol/progress.h"
+#include "core/protocol/wire/message.h"
 #include "sim/world/wires.h"
 #include "sim/world/world.h"
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "protocol/wire/packed_keys.h"
+#include "core/protocol/wire/packed_keys.h"
 
 namespace paceline::sim {
 namespace {

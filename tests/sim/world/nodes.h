@@ -5,8 +5,8 @@
 #include <deque>
 #include <optional>
 
-#include "protocol/coordinator/coordinator.h"
-#include "protocol/replica/replica.h"
+#include "core/protocol/coordinator/coordinator.h"
+#include "core/protocol/replica/replica.h"
 #include "sim/world/disk.h"
 #include "sim/world/etcd.h"
 #include "sim/world/process.h"

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/host.h"
+#include "core/protocol/host.h"
 #include "sim/world/network.h"
 
 namespace paceline::sim {

@@ -4,8 +4,8 @@
 #include <initializer_list>
 #include <iterator>
 
-#include "base/hash.h"
-#include "base/time.h"
+#include "core/base/hash.h"
+#include "core/base/time.h"
 
 namespace paceline::sim {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <utility>
 
-#include "protocol/wire/message.h"
+#include "core/protocol/wire/message.h"
 #include "sim/world/world.h"
 
 namespace paceline::sim {

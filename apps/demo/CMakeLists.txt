@@ -1,0 +1,1 @@
+paceline_library(demo paceline_train paceline_local_cluster)

@@ -1,0 +1,70 @@
+// What no one cell tells, but a column's cells together can.
+#pragma once
+
+#include <array>
+#include <cmath>
+#include <set>
+
+#include "apps/train/files/cells.h"
+
+namespace paceline {
+
+// Whether 12,345 is one number or two ids.
+class CommaEvidence {
+ public:
+  // The cell has a comma.
+  void Add(std::string_view cell) {
+    const size_t comma = cell.find(',');
+    const bool is_number = ParseSavedNumber(cell, ',').has_value();
+    const bool bare = HasOnly(cell, "0123456789,");
+    shows_number_ = shows_number_ || (is_number && !bare);
+    if (!bare || comma == 0 || cell.ends_with(',')) return;
+    if (!is_number) list_ = cell;
+    const std::string_view second = cell.substr(comma + 1);
+    shows_number_ = shows_number_ || second.starts_with('0') || cell.starts_with('0');
+    has_long_pair_ = has_long_pair_ || std::min(comma, second.size()) >= kDigitsOfAnId;
+    if (second_parts_.size() < kPartsToExpectAZero) second_parts_.emplace(second);
+    if (cell.size() > pair_.size()) pair_ = cell;
+  }
+
+  // Whether there was a cell such as 1,2,3, which can be no number.
+  bool shows_list() const { return !list_.empty(); }
+  // A cell that may be several ids; empty if the column reads well as numbers.
+  std::string doubt() const {
+    const bool like_ids = has_long_pair_ || second_parts_.size() == kPartsToExpectAZero;
+    return list_.empty() && like_ids && !shows_number_ ? pair_ : list_;
+  }
+
+ private:
+  // One fraction in ten starts with a zero, and no id does.
+  static constexpr size_t kPartsToExpectAZero = 20;
+  static constexpr size_t kDigitsOfAnId = 4;
+
+  std::string list_, pair_;
+  bool shows_number_ = false, has_long_pair_ = false;
+  std::set<std::string> second_parts_;
+};
+
+// Whether a column is a second outcome, such as a count of clicks, a purchase or a click's time.
+// Such a column is unknown when the model is served, and a model that leans on it is useless.
+class OutcomeEvidence {
+ public:
+  // A cell is set unless it is empty, zero or false.
+  void Add(bool set, bool clicked) { ++rows_[set ? 1 : 0][clicked ? 1 : 0]; }
+
+  // It is set only in clicked rows, or in just the others, and chance cannot explain that.
+  bool IsOutcome(bool classes_swapped) const {
+    const auto& [unset, set] = rows_;
+    const size_t click = classes_swapped ? 0 : 1;
+    const double rate = (unset[click] + set[click]) / (unset[0] + unset[1] + set[0] + set[1]);
+    if (set[1 - click] == 0) return std::pow(rate, set[click]) <= kChance;
+    return set[click] == 0 && unset[1 - click] == 0 && std::pow(rate, unset[click]) <= kChance;
+  }
+
+ private:
+  static constexpr double kChance = 1e-9;
+
+  std::array<std::array<double, 2>, 2> rows_{};
+};
+
+}  // namespace paceline

@@ -1,0 +1,179 @@
+#include "apps/train/files/data_file.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "apps/train/files/line_reader.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+constexpr size_t kLinesToRecognise = 30;
+constexpr size_t kLinesToPreview = 200;
+constexpr size_t kLongestQuotedRow = 64 << 10;
+constexpr std::string_view kFiller = " \t,;|\"";
+
+// By their first bytes. A text file may start so too, so they only explain a failure.
+const std::vector<std::pair<std::string_view, std::string_view>> kOtherFormats{
+    {"PAR1", "Parquet"},
+    {"ORC", "ORC"},
+    {"Obj\x01", "Avro"},
+    {"ARROW1", "Arrow"},
+    {"\x93NUMPY", "NumPy"},
+    {"\x89HDF", "HDF5"},
+    {"SQLite f", "SQLite"},
+    {"\x80\x04", "pickle"},
+    {"\x80\x05", "pickle"},
+    {"\xD0\xCF", "Excel"},
+    {"<?xml", "Excel or XML"},
+    {"{", "JSON"},
+    {"[{", "JSON"},
+    {"@relation", "ARFF"},
+    {"7z\xBC\xAF", "7-Zip"},
+    {"Rar!", "RAR"},
+    {"\x04\x22\x4D\x18", "LZ4"}};
+
+// Blank, a comment, or a few words that do not start like a label.
+bool IsTitle(std::string_view text) {
+  if (HasOnly(text, kFiller) || IsComment(text)) return true;
+  const size_t begin = text.find_first_not_of(kFiller);
+  text = text.substr(begin, text.find_last_not_of(kFiller) + 1 - begin);
+  const auto marks = std::ranges::count_if(text, [](char c) { return Has("\t,;|:", c); });
+  return marks <= 1 && !Has("+-0123456789", text.front());
+}
+
+std::unique_ptr<RowParser> RecogniseRows(Lines lines, const ColumnOptions& options) {
+  std::unique_ptr<RowParser> parser;
+  if (options.label.empty()) parser = RecogniseVowpalWabbit(lines.front());
+  if (!parser && options.LabelMayComeFirst()) parser = RecogniseLibsvm(lines.front());
+  if (parser && options.NamesColumns()) {
+    throw InvalidArgument("this is index:value data, which has no columns to name");
+  }
+  if (!parser && options.LabelMayComeFirst()) parser = RecogniseCriteo(lines, options);
+  return parser || options.label.empty() ? std::move(parser) : RecogniseBareTable(lines, options);
+}
+
+// One file, or one of an archive's.
+class DataFile {
+ public:
+  DataFile(std::string name, LineReader& reader, Labels* labels, const RowSink& sink)
+      : name_(std::move(name)), reader_(reader), labels_(labels), sink_(sink) {}
+
+  std::vector<Column> Read(const ColumnOptions& options) try {
+    std::vector<std::string> head;
+    for (std::optional<std::string_view> text; head.size() < kLinesToPreview && (text = Next());) {
+      if (!head.empty() || !HasOnly(*text, kFiller)) head.emplace_back(*text);
+      if (head.size() == 1) head_line_ = line_;
+    }
+    line_ = 0;
+    if (head.empty()) throw InvalidArgument("the file is empty");
+    const size_t titles = Recognise(head, options);
+    if (titles > 0)
+      spdlog::warn("{}: skipping the title above line {}", name_, head_line_ + titles);
+    for (size_t i = titles; i < head.size(); ++i) Parse(head[i], head_line_ + i);
+    while (const auto text = Next()) Parse(*text, line_);
+    line_ = open_row_.empty() ? 0 : open_line_;
+    if (!open_row_.empty()) throw InvalidArgument("a quote is never closed");
+    if (rows_ == 0) throw InvalidArgument("there are no examples in it");
+    return parser_->Finish(labels_);
+  } catch (const InvalidArgument& error) {
+    for (const auto& [magic, format] : kOtherFormats) {
+      if (rows_ > 0 || !reader_.start().starts_with(magic)) continue;
+      throw InvalidArgument(fmt::format(
+          "{}: this is {} data, which cannot be read here: unpack it, or save it as CSV{}", name_,
+          format, magic == "PAR1" ? ". In Python, paceline.FilePass reads it as it is" : ""));
+    }
+    throw InvalidArgument(fmt::format("{}: {}", Place(), error.what()));
+  }
+
+ private:
+  std::string Place() const { return line_ == 0 ? name_ : fmt::format("{}:{}", name_, line_); }
+
+  std::optional<std::string_view> Next() {
+    line_ = ++lines_read_;
+    return reader_.Next();
+  }
+
+  // Chooses the parser, and returns how many lines of titles come first.
+  size_t Recognise(Lines head, const ColumnOptions& options) {
+    const size_t first_row = std::ranges::find_if_not(head, IsTitle) - head.begin();
+    const size_t first_text = std::ranges::find_if_not(head, IsComment) - head.begin();
+    const bool trained = !options.trained.empty();
+    for (size_t i = 0; i < std::min(head.size(), kLinesToRecognise); ++i) {
+      line_ = head_line_ + i;
+      if (IsComment(head[i])) continue;
+      parser_ = (trained ? RecogniseTrained : RecogniseHeader)(head.subspan(i), options);
+      if (parser_ && !trained) return i;
+      if (!parser_ && !trained) parser_ = RecogniseRows(head.subspan(i), options);
+      // With no header to mark the start, a line that may be a damaged row must be reported.
+      if (parser_) return std::min(first_row, i);
+    }
+    line_ = head_line_;
+    if (!trained && options.label.empty() && first_text < head.size())
+      parser_ = RecogniseBareTable(head.subspan(first_text), options);
+    if (parser_) return first_text;
+    std::string cause =
+        "found no column \"label\" or \"click\" (--label gives another's name or number), and this "
+        "is not libsvm, libffm, Vowpal Wabbit or Criteo's 40 columns either";
+    if (!options.label.empty()) cause = "found no header with the column " + Excerpt(options.label);
+    if (trained)
+      cause =
+          fmt::format("expected the model's {} columns, from {} to {}", options.trained.size(),
+                      Excerpt(options.trained.front().name), Excerpt(options.trained.back().name));
+    throw InvalidArgument(fmt::format("{}; the line is {}", cause, Excerpt(head.front())));
+  }
+
+  void Parse(std::string_view text, uint64_t line) {
+    if (!open_row_.empty()) text = open_row_.append("\n").append(text);
+    line_ = open_line_ = open_row_.empty() ? line : open_line_;
+    row_.features.clear();
+    row_.weight = 1;
+    const RowParser::Outcome outcome = parser_->Parse(text, labels_, row_);
+    if (outcome == RowParser::Outcome::kQuoteStillOpen) {
+      if (text.size() > kLongestQuotedRow) throw InvalidArgument("a quote is never closed");
+      if (open_row_.empty()) open_row_ = text;
+      return;
+    }
+    open_row_.clear();
+    if (outcome != RowParser::Outcome::kRow) return;
+    ++rows_;
+    sink_(row_, reader_.bytes_read());
+    if (!row_.doubt.empty()) spdlog::warn("{}: {}", Place(), std::exchange(row_.doubt, {}));
+  }
+
+  std::string name_;
+  LineReader& reader_;
+  Labels* labels_;
+  const RowSink& sink_;
+  std::unique_ptr<RowParser> parser_;
+  std::string open_row_;  // A quoted cell may span lines.
+  uint64_t line_ = 0, lines_read_ = 0, head_line_ = 0, open_line_ = 0, rows_ = 0;
+  ParsedRow row_;
+};
+
+}  // namespace
+
+std::vector<Column> ReadDataFile(const std::string& path, const ColumnOptions& options,
+                                 Labels& labels, const RowSink& sink) {
+  const auto with_path = [&](const auto& call) {
+    try {
+      return call();
+    } catch (const InvalidArgument& error) {
+      throw InvalidArgument(fmt::format("{}: {}", path, error.what()));
+    }
+  };
+  const auto reader = with_path([&] { return std::make_unique<LineReader>(path); });
+  std::optional<std::vector<Column>> columns;
+  while (const auto inner = with_path([&] { return reader->NextFile(); })) {
+    const std::string name = inner->empty() ? path : fmt::format("{}({})", path, Excerpt(*inner));
+    columns = DataFile(name, *reader, options.scoring ? nullptr : &labels, sink).Read(options);
+    labels.EndFile();
+  }
+  if (!columns) throw InvalidArgument(path + ": the file is empty");
+  return *columns;
+}
+
+}  // namespace paceline

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <functional>
+
+#include "apps/train/files/row_parser.h"
+
+namespace paceline {
+
+using RowSink = std::function<void(const ParsedRow& row, uint64_t bytes_read)>;
+
+// Streams a file's rows, and tells its format from its first lines. Returns its columns, if it is a
+// table. Throws InvalidArgument, starting with the path and the line number.
+std::vector<Column> ReadDataFile(const std::string& path, const ColumnOptions& options,
+                                 Labels& labels, const RowSink& sink);
+
+}  // namespace paceline

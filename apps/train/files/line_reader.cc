@@ -1,0 +1,106 @@
+#include "apps/train/files/line_reader.h"
+
+#include <archive_entry.h>
+#include <fmt/format.h>
+
+#include <cerrno>
+#include <cstring>
+#include <filesystem>
+#include <system_error>
+#include <utility>
+
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+constexpr unsigned kBlockBytes = 256 << 10;
+constexpr size_t kStartBytes = 64;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+}  // namespace
+
+// zlib takes off any gzip first, since libarchive does not verify its checksum.
+LineReader::LineReader(const std::string& path)
+    : file_(gzopen(path.c_str(), "rbe"), gzclose), archive_(archive_read_new(), archive_read_free) {
+  if (!file_) throw InvalidArgument(std::generic_category().message(errno));
+  gzbuffer(file_.get(), kBlockBytes);
+  block_.resize(kBlockBytes);
+  for (const auto support : {archive_read_support_filter_bzip2, archive_read_support_filter_xz,
+                             archive_read_support_filter_zstd, archive_read_support_format_tar,
+                             archive_read_support_format_zip_streamable,
+                             archive_read_support_format_empty, archive_read_support_format_raw}) {
+    Check(support(archive_.get()));
+  }
+  Check(archive_read_open(archive_.get(), this, nullptr, ReadBlock, nullptr));
+}
+
+la_ssize_t LineReader::ReadBlock(archive* /*reader*/, void* self, const void** block) {
+  LineReader& reader = *static_cast<LineReader*>(self);
+  *block = reader.block_.data();
+  const int count = gzread(reader.file_.get(), reader.block_.data(), kBlockBytes);
+  int status = Z_OK;
+  gzerror(reader.file_.get(), &status);
+  if (count <= 0 && status != Z_OK) {
+    reader.failure_ = status == Z_ERRNO ? std::generic_category().message(errno)
+                                        : "the gzip data is cut short or damaged";
+    return ARCHIVE_FATAL;
+  }
+  reader.bytes_read_ = std::max<z_off_t>(gzoffset(reader.file_.get()), 0);
+  return count;
+}
+
+void LineReader::Check(la_ssize_t result) const {
+  if (!failure_.empty()) throw InvalidArgument(failure_);
+  if (result >= 0) return;
+  const char* cause = archive_error_string(archive_.get());
+  throw InvalidArgument(fmt::format("it is cut short, damaged or locked: {}",
+                                    cause == nullptr ? "unpacking failed" : cause));
+}
+
+std::optional<std::string> LineReader::NextFile() {
+  start_.clear();
+  for (archive_entry* entry = nullptr;;) {
+    const int result = archive_read_next_header(archive_.get(), &entry);
+    Check(result == ARCHIVE_WARN ? ARCHIVE_OK : result);  // It warns of names that are not ASCII.
+    if (result == ARCHIVE_EOF) return std::nullopt;
+    if (archive_format(archive_.get()) == ARCHIVE_FORMAT_RAW) return "";
+    const char* stored = archive_entry_pathname(entry);
+    const std::filesystem::path name = stored == nullptr ? "?" : stored;
+    // macOS adds a hidden file for each.
+    const bool hidden = name.filename().string().starts_with('.');
+    if (archive_entry_filetype(entry) == AE_IFREG && !hidden) return name;
+  }
+}
+
+bool LineReader::Refill() {
+  buffer_.erase(0, std::exchange(consumed_, 0));
+  const size_t kept = buffer_.size();
+  if (kept > kLongestLine) {
+    throw InvalidArgument(fmt::format("the line is longer than {} MiB", kLongestLine >> 20));
+  }
+  buffer_.resize(kept + kBlockBytes);
+  const la_ssize_t count = archive_read_data(archive_.get(), &buffer_[kept], kBlockBytes);
+  Check(count);
+  buffer_.resize(kept + count);
+  if (start_.empty()) start_ = buffer_.substr(0, kStartBytes);
+  return count > 0;
+}
+
+std::optional<std::string_view> LineReader::Next() {
+  size_t size = 0;
+  while (consumed_ + (size = std::strcspn(&buffer_[consumed_], "\r\n")) == buffer_.size()) {
+    if (Refill()) continue;
+    if (buffer_.empty()) return std::nullopt;
+    buffer_.push_back('\n');
+  }
+  std::string_view line(&buffer_[consumed_], size);
+  const char end = buffer_[consumed_ + size];
+  consumed_ += size + 1;
+  if (end == '\0') throw InvalidArgument("this is not UTF-8 text: save the file as UTF-8");
+  if (std::exchange(after_return_, end == '\r') && size == 0 && end == '\n') return Next();
+  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  return line;
+}
+
+}  // namespace paceline

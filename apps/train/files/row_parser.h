@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "apps/train/batch.h"
+#include "apps/train/files/cells.h"
+#include "apps/train/files/columns.h"
+#include "apps/train/files/labels.h"
+
+namespace paceline {
+
+using Lines = std::span<const std::string>;
+
+struct ParsedRow {
+  bool clicked = false;  // As Labels::Sort says.
+  float weight = 1;
+  std::vector<Feature> features;
+  std::string doubt;  // What the user should hear of, if this row is the first to show it.
+};
+
+// Turns the lines of one format into rows. Errors are InvalidArgument, and do not name the line.
+class RowParser {
+ public:
+  enum class Outcome : uint8_t { kRow, kNoRow, kQuoteStillOpen };
+
+  virtual ~RowParser() = default;
+  // `labels` is null when rows are only scored.
+  virtual Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) = 0;
+  // Gives any columns, or throws if the file as a whole shows that they may have been misread.
+  virtual std::vector<Column> Finish(const Labels* /*labels*/) const { return {}; }
+};
+
+struct TableLayout {
+  char separator = ',';
+  std::vector<Column> columns;
+  bool has_header = false;
+};
+
+// The first `lines` tell how the table writes its numbers.
+std::unique_ptr<RowParser> MakeTableParser(TableLayout layout, Lines lines);
+
+// Each of these answers if `lines`, or `line`, look like the start of its format.
+std::unique_ptr<RowParser> RecogniseLibsvm(std::string_view line);  // Also libfm and libffm.
+std::unique_ptr<RowParser> RecogniseVowpalWabbit(std::string_view line);
+std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& options);
+std::unique_ptr<RowParser> RecogniseCriteo(Lines lines, const ColumnOptions& options);
+// No header. The label is where the options say, or else at the one end that can be it.
+std::unique_ptr<RowParser> RecogniseBareTable(Lines lines, const ColumnOptions& options);
+// The columns that a model was trained on, perhaps without the label's.
+std::unique_ptr<RowParser> RecogniseTrained(Lines lines, const ColumnOptions& options);
+
+}  // namespace paceline

@@ -1,0 +1,198 @@
+// Tells a table's separator and columns from its first lines.
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "apps/train/files/row_parser.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+using Kind = Column::Kind;
+using Columns = std::vector<Column>;
+using Row = std::vector<std::string>;  // In lower case.
+
+constexpr std::string_view kSeparators = "\t,;| ";
+constexpr size_t kCriteoNumbers = 13;
+constexpr size_t kCriteoColumns = 40;
+
+Row Split(std::string_view line, char separator) {
+  Cells cells;
+  std::string storage;
+  SplitCells(line, separator, cells, storage);
+  Row row(cells.size());
+  std::ranges::transform(cells, row.begin(), Lowered);
+  return row;
+}
+
+std::optional<size_t> PositionOf(const std::string& column, size_t width) {
+  size_t at = 0;
+  return absl::SimpleAtoi(column, &at) && at < width ? std::optional(at) : std::nullopt;
+}
+
+Column& FindFeature(Columns& columns, const std::string& wanted) {
+  const auto named = std::ranges::find(columns, Lowered(wanted), &Column::name);
+  const std::optional<size_t> at =
+      named == columns.end() ? PositionOf(wanted, columns.size()) : named - columns.begin();
+  if (!at) throw InvalidArgument(fmt::format("there is no column {}", Excerpt(wanted)));
+  if (columns[*at].kind != Kind::kLabel) return columns[*at];
+  throw InvalidArgument(fmt::format("column {} is the label", Excerpt(wanted)));
+}
+
+// Tries each separator, until `describe` fills in the columns of the layout and returns true.
+template <typename Describe>
+std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, Describe describe) {
+  for (const char separator : kSeparators) {
+    TableLayout layout{separator};
+    if (!describe(Split(lines.front(), separator), layout)) continue;
+    for (const std::string& name : options.keep) FindFeature(layout.columns, name).kept = true;
+    for (const auto& [names, kind] : {std::pair(&options.multi, Kind::kMulti),
+                                      {&options.number, Kind::kNumber},
+                                      {&options.category, Kind::kCategory},
+                                      {&options.weight, Kind::kWeight},
+                                      {&options.ignore, Kind::kIgnored}}) {
+      for (const std::string& name : *names) FindFeature(layout.columns, name).kind = kind;
+    }
+    return MakeTableParser(std::move(layout), lines);
+  }
+  return nullptr;
+}
+
+// pandas names the columns of a bare table 0, 1, 2 and so on, perhaps after its index.
+bool IsNumberedHeader(const Row& row) {
+  for (size_t first = row.size() > 2 && row[0].empty() ? 1 : 0, i = first; i < row.size(); ++i) {
+    if (row[i] != std::to_string(i - first)) return false;
+  }
+  return row.size() > 2;
+}
+
+// What a column holds below the first line, in rows that are as wide as that and no copy of it.
+std::set<std::string> ValuesBelow(Lines lines, char separator, size_t column) {
+  const Row first = Split(lines.front(), separator);
+  std::set<std::string> values;
+  for (const std::string& line : lines.subspan(1)) {
+    const Row row = Split(line, separator);
+    if (row.size() == first.size() && row != first) values.insert(row[column]);
+  }
+  return values;
+}
+
+bool AreUsualLabels(const std::set<std::string>& values) {
+  return std::ranges::all_of(values, [](const auto& each) { return UsualLabel(each).has_value(); });
+}
+
+// Whether `row` is a header with the label in that column. A row of data must never pass for one.
+bool HeadsTheLabel(Lines lines, char separator, const Row& row, size_t column,
+                   const std::string& label) {
+  const std::string& name = row[column];
+  const bool named = label.empty() ? name == "label" || name == "click" : name == label;
+  if (IsNumberedHeader(row)) return named;
+  const std::optional<size_t> at = PositionOf(label, row.size());
+  if (at ? at != column : !named) return false;
+  const std::set<std::string> below = ValuesBelow(lines, separator, column);
+  if (UsualLabel(name) || below.contains(name)) return false;
+  if (!below.empty() && AreUsualLabels(below)) return !at || !ParseNumber(name);
+  // With just one word below it, the cell may be the other class.
+  if (at)
+    return !ParseNumber(name) && !below.empty() &&
+           (below.size() > 1 || ParseNumber(*below.begin()));
+  // "click" may be a category, in a row that has its label at one end.
+  return !label.empty() || !(UsualLabel(row.front()) || UsualLabel(row.back()));
+}
+
+}  // namespace
+
+std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& options) {
+  const std::string label = Lowered(options.label);
+  if (!ParseNumber(label) && UsualLabel(label)) {
+    throw InvalidArgument("--label takes a column's name or number, not a value in it");
+  }
+  return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
+    auto& [separator, columns, has_header] = layout;
+    for (size_t i = 0; i < row.size(); ++i) {
+      // Columns with no name, such as a data frame's index, are ignored.
+      columns.push_back({row[i], row[i].empty() ? Kind::kIgnored : Kind::kAny});
+      if (HeadsTheLabel(lines, separator, row, i, label)) columns[i].kind = Kind::kLabel;
+    }
+    while (!columns.empty() && columns.back().name.empty()) columns.pop_back();
+    const auto labels = std::ranges::count(columns, Kind::kLabel, &Column::kind);
+    if (labels == 0 || columns.size() < 2) return false;
+    if (separator == ' ' || ParseNumber(label)) {  // It may be a title.
+      const size_t next = lines.size() > 1 ? Split(lines[1], separator).size() : 0;
+      if (next < columns.size() || next > row.size()) return false;
+    }
+    if (labels > 1)
+      throw InvalidArgument("more than one column could be the label: name one with --label");
+    return has_header = true;
+  });
+}
+
+std::unique_ptr<RowParser> RecogniseCriteo(Lines lines, const ColumnOptions& options) {
+  return Recognise(lines, options, [&](Row row, TableLayout& layout) {
+    while (row.size() > kCriteoColumns && row.back().empty()) row.pop_back();
+    layout.columns = {{"label", Kind::kLabel}};
+    for (size_t i = 1; i < kCriteoColumns; ++i) {
+      layout.columns.push_back(
+          i <= kCriteoNumbers
+              ? Column{fmt::format("i{}", i), Kind::kNumber, true}
+              : Column{fmt::format("c{}", i - kCriteoNumbers), Kind::kCategory, true});
+    }
+    return row.size() == kCriteoColumns && UsualLabel(row[0]);
+  });
+}
+
+std::unique_ptr<RowParser> RecogniseBareTable(Lines lines, const ColumnOptions& options) {
+  return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
+    const auto may_be_label = [&](size_t column) {
+      return UsualLabel(row[column]) &&
+             AreUsualLabels(ValuesBelow(lines, layout.separator, column));
+    };
+    if (row.size() < 2) return false;
+    std::optional<size_t> at = PositionOf(options.label, row.size());
+    if (options.label.empty() && may_be_label(0) != may_be_label(row.size() - 1))
+      at = may_be_label(0) ? 0 : row.size() - 1;
+    // Words separated by spaces may be a title, unless the next line has as many.
+    const bool alike = lines.size() == 1 || Split(lines[1], layout.separator).size() == row.size();
+    if (!at || !(alike || (layout.separator != ' ' && UsualLabel(row[*at])))) return false;
+    for (size_t i = 0; i < row.size(); ++i) layout.columns.push_back({std::to_string(i)});
+    layout.columns[*at].kind = Kind::kLabel;
+    return true;
+  });
+}
+
+std::unique_ptr<RowParser> RecogniseTrained(Lines lines, const ColumnOptions& options) {
+  const Columns& trained = options.trained;
+  return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
+    auto& [separator, columns, has_header] = layout;
+    const auto is_named = [&](const Column& each) {
+      return std::ranges::count(row, each.name) > 0;
+    };
+    has_header = IsNumberedHeader(row) || std::ranges::any_of(trained, [&](const Column& each) {
+                   return each.IsFeature() && !ParseNumber(each.name) && is_named(each);
+                 });
+    if (!has_header) {
+      // Width alone tells too little, unless the model's columns had no names either.
+      if (!ParseNumber(trained.back().name) && trained.back().name != "c26") return false;
+      columns = trained;
+      for (const Kind absent : {Kind::kLabel, Kind::kWeight}) {
+        if (columns.size() > row.size())
+          std::erase_if(columns, [&](const Column& each) { return each.kind == absent; });
+      }
+      return columns.size() == row.size() && (row.size() > 1 || !Has(row[0], ','));
+    }
+    for (const std::string& name : row) {
+      const auto known = std::ranges::find(trained, name, &Column::name);
+      columns.push_back(known == trained.end() ? Column{name, Kind::kIgnored} : *known);
+    }
+    for (const Column& column : trained) {
+      if (!column.IsFeature() || is_named(column)) continue;
+      throw InvalidArgument(fmt::format("the model needs the column {}", Excerpt(column.name)));
+    }
+    return true;
+  });
+}
+
+}  // namespace paceline

@@ -1,0 +1,186 @@
+// Reads the rows of a format with one cell a column.
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "apps/train/files/column_evidence.h"
+#include "apps/train/files/row_parser.h"
+#include "core/base/hash.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+using Kind = Column::Kind;
+
+// Below 1, since as an id an amount is mostly noise.
+constexpr float kPossibleIdValue = 0.5;
+
+// A column, and what its cells have shown so far.
+struct WatchedColumn : Column {
+  uint64_t seed = HashOf(name);
+  std::string odd_cell;  // The first that has digits and no letters, but is no number.
+  bool has_numbers = false, doubted = false, read_comma_as_mark = false;
+  bool is_set = false;  // In the present row.
+  CommaEvidence commas;
+  OutcomeEvidence outcome;
+};
+
+// Zero is the baseline, which keeps one-hot tables sparse. Numbers of about the same size share a
+// key; past 2 these are the usual buckets for Criteo's data. Nothing says whether a whole number in
+// a column of any kind is an amount or an id, so it counts as both.
+void AddNumber(const WatchedColumn& column, std::string_view cell, double number, ParsedRow& row) {
+  if (number == 0) return;
+  const double size = std::abs(number);
+  const double bucket = size > 2 ? 5 + std::pow(std::log(size), 2) : 4 * std::log2(size);
+  const int64_t index = 2 * static_cast<int64_t>(std::floor(bucket)) + (number < 0 ? 1 : 0);
+  row.features.push_back({Mix(column.seed + static_cast<uint64_t>(index))});
+  if (column.kind != Kind::kAny || size <= 2 || number != std::floor(number)) return;
+  row.features.push_back({size < 0x1p53 ? Mix(column.seed ^ std::bit_cast<uint64_t>(number))
+                                        : HashOf(cell, column.seed),
+                          kPossibleIdValue});
+}
+
+// Not an error, since postal codes and the like are written so.
+void WatchForOddNumbers(WatchedColumn& column, std::string_view cell, bool number, ParsedRow& row) {
+  column.has_numbers = column.has_numbers || number;
+  if (!number && column.odd_cell.empty() && std::ranges::none_of(cell, absl::ascii_isalpha) &&
+      std::ranges::any_of(cell, absl::ascii_isdigit)) {
+    column.odd_cell = cell;
+  }
+  if (!column.has_numbers || column.odd_cell.empty() || column.doubted || !row.doubt.empty())
+    return;
+  column.doubted = true;
+  row.doubt = fmt::format("column {} holds numbers, but {} is not one, and is read as a category",
+                          Excerpt(column.name), Excerpt(column.odd_cell));
+}
+
+class TableParser final : public RowParser {
+ public:
+  TableParser(TableLayout layout, Lines lines)
+      : separator_(layout.separator), has_header_(layout.has_header) {
+    for (Column& column : layout.columns) columns_.push_back({std::move(column)});
+    const auto for_each_cell = [&](const auto& look) {
+      for (const std::string& line : lines) {
+        SplitCells(line, separator_, cells_, storage_);
+        for (size_t i = 0; i < std::min(cells_.size(), columns_.size()); ++i)
+          look(columns_[i], cells_[i]);
+      }
+    };
+    for_each_cell([](WatchedColumn& column, std::string_view cell) { NoteCommas(column, cell); });
+    bool points = false;
+    bool commas = false;
+    for_each_cell([&](const WatchedColumn& column, std::string_view cell) {
+      points = points || (MayBeNumber(column, ",") && ShowsDecimalMark(cell, '.'));
+      commas = commas || (MayBeNumber(column, ",") && ShowsDecimalMark(cell, ','));
+    });
+    // If in doubt: spreadsheets that separate with semicolons write decimal commas.
+    decimal_mark_ = (points == commas ? separator_ == ';' : commas) ? ',' : '.';
+  }
+
+  Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) override {
+    if (!SplitCells(line, separator_, cells_, storage_)) return Outcome::kQuoteStillOpen;
+    // With no label to miss, a row of empty cells is an example, and is owed its score.
+    if (std::ranges::all_of(cells_, &std::string_view::empty) &&
+        (labels != nullptr || cells_.size() != columns_.size())) {
+      return Outcome::kNoRow;
+    }
+    while (cells_.size() > columns_.size() && cells_.back().empty()) cells_.pop_back();
+    if (cells_.size() != columns_.size()) {
+      if (IsComment(line)) return Outcome::kNoRow;
+      throw InvalidArgument(fmt::format("expected {} columns separated by {}, but found {}",
+                                        columns_.size(), Excerpt({&separator_, 1}), cells_.size()));
+    }
+    // The header comes again where files were joined.
+    if (has_header_ && std::ranges::equal(cells_, columns_, {}, Lowered, &Column::name))
+      return Outcome::kNoRow;
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      WatchedColumn& column = columns_[i];
+      const std::string_view cell = cells_[i] == "\\N" ? "" : cells_[i];
+      NoteCommas(column, cell);
+      const auto number =
+          MayBeNumber(column, cell) ? ParseSavedNumber(cell, decimal_mark_) : std::nullopt;
+      if (column.IsFeature()) AddFeatures(column, cell, number, row);
+      if (labels == nullptr) continue;
+      if (column.kind == Kind::kLabel) row.clicked = labels->Sort(cell, number);
+      if (column.kind == Kind::kWeight) row.weight = RequireWeight(cell, number);
+    }
+    for (WatchedColumn& column : columns_) column.outcome.Add(column.is_set, row.clicked);
+    return Outcome::kRow;
+  }
+
+  std::vector<Column> Finish(const Labels* labels) const override {
+    for (const WatchedColumn& column : columns_) {
+      if (labels == nullptr) break;
+      if (column.read_comma_as_mark && !column.commas.doubt().empty()) {
+        throw InvalidArgument(fmt::format(
+            "column {0} holds {1}, so its commas may separate values or belong to numbers: "
+            "pass --multi {0} or --number {0}",
+            Excerpt(column.name), Excerpt(column.commas.doubt())));
+      }
+      if (!column.kept && column.outcome.IsOutcome(labels->Swapped())) {
+        throw InvalidArgument(fmt::format(
+            "column {0} gives the label away, as a second outcome does: pass --ignore {0}, or "
+            "--keep {0} if it is known before the click",
+            Excerpt(column.name)));
+      }
+    }
+    return {columns_.begin(), columns_.end()};
+  }
+
+ private:
+  static void NoteCommas(WatchedColumn& column, std::string_view cell) {
+    if (column.kind != Kind::kAny || column.comma_lists || !Has(cell, ',')) return;
+    column.commas.Add(cell);
+    column.comma_lists = column.commas.shows_list();
+  }
+
+  static bool MayBeNumber(const Column& column, std::string_view cell) {
+    return column.kind != Kind::kIgnored && column.kind != Kind::kCategory &&
+           column.kind != Kind::kMulti && !(column.comma_lists && Has(cell, ','));
+  }
+
+  void AddFeatures(WatchedColumn& column, std::string_view cell, std::optional<double> number,
+                   ParsedRow& row) {
+    const bool any = column.kind == Kind::kAny;
+    const bool missing = !number && IsMissing(cell);
+    column.is_set =
+        number ? *number != 0 : !missing && (cell.size() > 5 || UsualLabel(cell) != 0.0);
+    values_.clear();
+    if (!number && (any || column.kind == Kind::kMulti)) SplitList(cell, !any, values_);
+    // Each value of a list counts as it would alone in the cell.
+    for (const std::string_view value : values_) {
+      const std::optional<double> amount = any ? ParseNumber(value) : std::nullopt;
+      amount ? AddNumber(column, value, *amount, row)
+             : row.features.push_back({HashOf(value, column.seed)});
+    }
+    if (!values_.empty()) return;
+    if (any) WatchForOddNumbers(column, cell, number.has_value(), row);
+    if (number) {
+      column.read_comma_as_mark = column.read_comma_as_mark || (any && Has(cell, ','));
+      return AddNumber(column, cell, *number, row);
+    }
+    if (column.kind == Kind::kNumber && !missing) {
+      throw InvalidArgument(fmt::format("column {} holds {}, but must hold a number or nothing",
+                                        Excerpt(column.name), Excerpt(cell)));
+    }
+    row.features.push_back({HashOf(column.kind == Kind::kNumber ? "" : cell, column.seed)});
+  }
+
+  char separator_;
+  bool has_header_;
+  char decimal_mark_ = '.';
+  std::vector<WatchedColumn> columns_;
+  Cells cells_, values_;
+  std::string storage_;
+};
+
+}  // namespace
+
+std::unique_ptr<RowParser> MakeTableParser(TableLayout layout, Lines lines) {
+  return std::make_unique<TableParser>(std::move(layout), lines);
+}
+
+}  // namespace paceline

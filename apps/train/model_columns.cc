@@ -1,0 +1,65 @@
+// The record is MessagePack, with one byte in each float of a sparse table. Row 0 has its length.
+#include "apps/train/model_columns.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+namespace paceline {
+namespace {
+
+constexpr int kFormat = 1;
+constexpr uint32_t kRowBytes = 256;
+
+std::vector<uint64_t> KeysFor(size_t bytes) {
+  std::vector<uint64_t> keys(1 + (bytes + kRowBytes - 1) / kRowBytes);
+  std::iota(keys.begin(), keys.end(), 0);
+  return keys;
+}
+
+bool HasTable(const std::vector<TableInfo>& tables, const std::string& name) {
+  return std::ranges::any_of(tables,
+                             [&](const TableInfo& info) { return info.table.name == name; });
+}
+
+}  // namespace
+
+void SaveColumns(Worker& worker, const TrainOptions& options, const std::vector<Column>& columns) {
+  if (columns.empty() && !HasTable(worker.tables(options.timeout), options.ColumnTable())) return;
+  nlohmann::json record{{"format", kFormat}, {"columns", nlohmann::json::array()}};
+  for (const Column& column : columns) {
+    record["columns"].push_back({column.name, column.kind, column.comma_lists});
+  }
+  const std::vector<uint8_t> bytes = nlohmann::json::to_msgpack(record);
+  const std::vector<uint64_t> keys = KeysFor(bytes.size());
+  std::vector<float> values(keys.size() * kRowBytes);
+  values[0] = static_cast<float>(bytes.size());
+  std::ranges::copy(bytes, values.begin() + kRowBytes);
+  const Table table = worker.sparse(options.ColumnTable(), kRowBytes, {}, options.timeout);
+  worker.assign({{table, keys, values}}, options.timeout);
+}
+
+std::vector<Column> LoadColumns(Observer& observer, const TrainOptions& options) {
+  if (!HasTable(observer.tables(options.timeout), options.ColumnTable())) return {};
+  const Table table = observer.table(options.ColumnTable(), options.timeout);
+  const Snapshot snapshot = observer.snapshot({.may_be_older = true, .timeout = options.timeout});
+  const auto size =
+      static_cast<size_t>(snapshot.read({{table, KeysFor(0)}}, options.timeout)[table][0]);
+  if (size == 0) return {};
+  const Read read = snapshot.read({{table, KeysFor(size)}}, options.timeout);
+  const std::span<const float> values = read[table].subspan(kRowBytes, size);
+  const auto record =
+      nlohmann::json::from_msgpack(std::vector<uint8_t>(values.begin(), values.end()));
+  if (record.at("format") != kFormat) {
+    throw Error(fmt::format("table '{}' was written by a later release", table.name));
+  }
+  std::vector<Column> columns;
+  for (const nlohmann::json& column : record.at("columns")) {
+    columns.push_back({.name = column.at(0), .kind = column.at(1), .comma_lists = column.at(2)});
+  }
+  return columns;
+}
+
+}  // namespace paceline

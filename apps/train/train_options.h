@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "apps/train/click_model.h"
+#include "paceline/paceline.h"
+#include "testing/laggards/slow_spells.h"
+
+namespace paceline {
+
+enum class ReadPolicy : uint8_t { kFresh, kCached, kPrefetched };
+
+struct TrainOptions {
+  std::string RowTable() const { return model + ".rows"; }
+  std::string TowerTable() const { return model + ".tower"; }
+  std::string ColumnTable() const { return model + ".columns"; }
+  std::string AuditTable() const { return model + ".audit"; }
+
+  std::string job;
+  std::string model = "click";
+  std::string worker_prefix;
+  uint32_t workers = 4;
+  uint64_t batch = 64;
+  uint32_t epochs = 1;
+  LearningOptions learning;
+  bool catch_up = true;
+  bool trim = true;
+  ReadPolicy reads = ReadPolicy::kFresh;
+  double step_seconds = 0;  // If positive, a whole batch's compute is padded to last this long.
+  SlowSpellOptions spells{.share = 0};
+  bool audit = false;  // Count every step and every example in an additive table.
+  Timeout timeout = std::chrono::minutes(3);
+};
+
+}  // namespace paceline

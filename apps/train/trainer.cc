@@ -1,0 +1,147 @@
+#include "apps/train/trainer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "apps/train/model_columns.h"
+
+namespace paceline {
+namespace {
+
+constexpr uint64_t kMicroBatches = 16;
+// A worker that prefetches claims consecutive batches, so that it mostly knows its next one.
+constexpr uint64_t kBatchesPerPrefetchChunk = 8;
+constexpr uint64_t kClickRateSample = 4096;
+
+Table DeclareTower(Worker& worker, const ClickLog& log, const TrainOptions& options) {
+  Batch sample;
+  const uint64_t stride = log.training_size() / kClickRateSample + 1;
+  for (uint64_t i = 0; i < log.training_size(); i += stride) log.Load({i, i + 1}, sample);
+  const std::vector<float> initial = InitialTower(sample, options.learning.seed);
+  return worker.dense(options.TowerTable(), kTowerSize,
+                      TowerTableOptions(options.learning, initial));
+}
+
+}  // namespace
+
+Trainer::Trainer(const ClickLog& log, const TrainOptions& options, uint32_t index,
+                 TrainCounters& counters)
+    : log_(log),
+      options_(options),
+      index_(index),
+      counters_(counters),
+      worker_(connect(options.job, fmt::format("{}-{}", options.worker_prefix, index),
+                      options.timeout)),
+      rows_(worker_.sparse(options.RowTable(), kRowWidth, RowTableOptions(options.learning))),
+      tower_(DeclareTower(worker_, log, options)) {
+  if (index == 0) SaveColumns(worker_, options, log.columns());
+  if (options.audit) audit_.emplace(index, worker_.sparse(options.AuditTable(), 1));
+}
+
+// The name stands for the data, so a second run goes on from wherever the first one stopped.
+Pass Trainer::PassOf(uint32_t epoch) const {
+  const bool prefetches = options_.reads == ReadPolicy::kPrefetched;
+  const std::string digest = fmt::format("{:016x}", log_.digest());
+  return {.name = fmt::format("{}.{}.{}", options_.model, digest, epoch),
+          .items = log_.training_size(),
+          .batch = options_.batch,
+          .chunk = options_.batch * (prefetches ? kBatchesPerPrefetchChunk : 1),
+          .fingerprint = digest};
+}
+
+void Trainer::Train(Time start) {
+  if (options_.step_seconds > 0) {
+    padding_.emplace(SlowSpells(options_.spells, options_.workers), index_, start,
+                     options_.step_seconds);
+  }
+  const StepOptions step_options{
+      .catch_up = options_.catch_up, .trim = options_.trim, .timeout = options_.timeout};
+  for (uint32_t epoch = 1; epoch <= options_.epochs; ++epoch) {
+    const Pass pass = PassOf(epoch);
+    while (std::optional<Step> step = worker_.next(pass, step_options)) {
+      CountSettledSteps();
+      TrainStep(*step);
+    }
+  }
+  CountSettledSteps();
+}
+
+void Trainer::Finish() {
+  try {
+    worker_.close(options_.timeout);
+  } catch (const StepDropped&) {
+    // The pass has handed that step's examples to another worker; it is counted below.
+  }
+  CountSettledSteps();
+  if (audit_) counters_.miscounted_steps += audit_->MiscountedSteps(options_.job, options_.timeout);
+}
+
+void Trainer::TrainStep(Step& step) {
+  const std::vector<Range> items = step.items();
+  if (items.empty()) {
+    step.push();
+    return;
+  }
+  batch_.Clear();
+  for (const Range& range : items) log_.Load(range, batch_);
+  const Read read = ReadWeights(step);
+  if (options_.reads == ReadPolicy::kPrefetched) PrefetchAfter(items.back());
+  Push(step, ComputeUntilOutOfTime(step, {.rows = read[rows_], .tower = read[tower_]}));
+}
+
+Read Trainer::ReadWeights(Step& step) {
+  const ReadOptions how{.cached = options_.reads == ReadPolicy::kCached,
+                        .timeout = options_.timeout};
+  Read read = step.read({{rows_, batch_.keys()}, {tower_}}, how);
+  ++counters_.reads;
+  counters_.read_age += read.clock() - read.min_clock();
+  return read;
+}
+
+void Trainer::PrefetchAfter(Range items) {
+  Batch next;
+  log_.Load({items.end, std::min(items.end + options_.batch, log_.training_size())}, next);
+  worker_.prefetch({{rows_, next.keys()}, {tower_}});
+}
+
+size_t Trainer::ComputeUntilOutOfTime(Step& step, const ClickWeights& weights) {
+  const size_t micro_batch = (options_.batch + kMicroBatches - 1) / kMicroBatches;
+  if (padding_) padding_->BeginStep();
+  gradient_.Reset(batch_);
+  size_t done = 0;
+  do {
+    const size_t count = std::min(micro_batch, batch_.size() - done);
+    AddGradient(batch_, done, done + count, weights, gradient_);
+    done += count;
+    if (padding_) {
+      padding_->Finish(static_cast<double>(count) / static_cast<double>(options_.batch));
+    }
+  } while (done < batch_.size() && !step.out_of_time());
+  return done;
+}
+
+void Trainer::Push(Step& step, size_t examples) {
+  const std::vector<Range> taken = step.take(examples);
+  const std::span<const uint64_t> keys = batch_.KeysOfFirst(examples);
+  std::vector<Update> updates{
+      {rows_, keys, std::span(gradient_.rows).first(keys.size() * kRowWidth)},
+      {tower_, {}, gradient_.tower}};
+  if (audit_) updates.push_back(audit_->MarkStep(taken));
+  std::optional<double> loss;
+  if (gradient_.weight > 0) loss = gradient_.loss / gradient_.weight;
+  pending_.push_back({step.push(updates, {.examples = examples, .loss = loss}), examples});
+}
+
+void Trainer::CountSettledSteps() {
+  for (; !pending_.empty(); pending_.pop_front()) {
+    const Ticket::Status fate = pending_.front().ticket.state();
+    if (fate == Ticket::Status::kPending) return;
+    const bool saved = fate == Ticket::Status::kSaved;
+    ++(saved ? counters_.steps : counters_.dropped_steps);
+    if (saved) counters_.examples += pending_.front().examples;
+    if (audit_) audit_->RecordFate(saved);
+  }
+}
+
+}  // namespace paceline

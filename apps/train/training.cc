@@ -1,0 +1,48 @@
+#include "apps/train/training.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "apps/train/evaluator.h"
+#include "apps/train/progress_bar.h"
+
+namespace paceline {
+
+uint64_t DefaultBatch(uint64_t training_size, uint32_t workers) {
+  constexpr uint64_t kClocks = 1024;
+  return std::clamp<uint64_t>(training_size / workers / kClocks, 2, 4096);
+}
+
+TrainReport Train(const ClickLog& log, const TrainOptions& options, double curve_seconds) {
+  Fleet fleet(log, options);
+  Evaluator evaluator(log, options);
+  ProgressBar bar;
+  TrainReport report;
+  const double all_examples = static_cast<double>(log.training_size()) * options.epochs;
+  for (double next_point = 0; fleet.Running(); std::this_thread::sleep_for(20ms)) {
+    if (curve_seconds > 0 && fleet.totals().seconds >= next_point) {
+      next_point = fleet.totals().seconds + curve_seconds;
+      const double log_loss = evaluator.ScoreSample().log_loss;
+      const FleetTotals after = fleet.totals();
+      report.curve.push_back({after.seconds, after.examples, log_loss});
+    }
+    const FleetTotals totals = fleet.totals();
+    const auto examples = static_cast<double>(totals.examples);
+    bar.Show("training", examples / all_examples,
+             fmt::format("{:.0f} examples/s", examples / totals.seconds));
+  }
+  report.totals = fleet.totals();
+  if (report.totals.examples == 0 &&
+      evaluator.LacksTrainedRows(RowTableOptions(options.learning).init)) {
+    throw InvalidArgument(fmt::format(
+        "model '{}' was trained on these examples, but table '{}' has since been dropped, or its "
+        "rows have expired. To train on them again, name a new model with --model",
+        options.model, options.RowTable()));
+  }
+  if (log.held_out().end > log.held_out().begin) report.held_out = evaluator.ScoreAll();
+  return report;
+}
+
+}  // namespace paceline

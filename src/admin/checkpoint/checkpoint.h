@@ -1,0 +1,58 @@
+// A checkpoint is a folder: files of image pieces for each shard, and an index that holds the
+// ledger and each file's checksum.
+#pragma once
+
+#include <algorithm>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "admin/checkpoint/checkpoint.pb.h"
+#include "admin/checkpoint/shard_files.h"
+#include "admin/checkpoint/writer.h"
+#include "core/protocol/wire/ids.h"
+
+namespace paceline {
+
+// A checkpoint on disk. Whatever finds it damaged throws InvalidArgument, naming the file.
+class Checkpoint {
+ public:
+  // Reads the index only.
+  explicit Checkpoint(std::filesystem::path folder);
+  static bool IsAt(const std::filesystem::path& folder);
+  // Both give none if the index cannot be read.
+  static std::optional<Checkpoint> TryOpen(const std::filesystem::path& folder);
+  // The id of the job that it was taken of.
+  static std::optional<std::string> JobOf(const std::filesystem::path& folder);
+
+  const std::filesystem::path& folder() const { return folder_; }
+  const pb::CheckpointIndex& index() const { return index_; }
+  const pb::LedgerState& ledger() const { return index_.ledger(); }
+  uint32_t shards() const { return index_.shard_checksums_size(); }
+  // Where the workers of a restored job begin.
+  Clock next_clock() const { return std::max(ledger().minimum(), ledger().highest_clock() + 1); }
+  // Differs between any two checkpoints, and is never 0.
+  uint64_t id() const { return id_; }
+  const Catalog& catalog() const { return catalog_; }
+
+  ShardFiles FilesOf(uint32_t shard) const;
+  // Bytes on disk, with those that it shares.
+  uint64_t Size() const;
+
+  // Visits all rows and their state, shard by shard. It may find damage after it has visited some.
+  void ForEachSection(const VisitSection& visit, const VisitSection& visit_archive = nullptr) const;
+  // Reads every byte.
+  void Verify() const;
+
+ private:
+  std::filesystem::path folder_;
+  pb::CheckpointIndex index_;
+  uint64_t id_ = 0;
+  Catalog catalog_;
+};
+
+constexpr const char* kIndexName = "index";
+constexpr const char* kIndexKind = "checkpoint index";
+
+}  // namespace paceline

@@ -1,0 +1,18 @@
+// A series is a folder of numbered checkpoints, of which only the last few are kept. Each shares
+// unchanged rows with the one before.
+#pragma once
+
+#include <filesystem>
+
+#include "admin/checkpoint/checkpoint.h"
+#include "admin/checkpoint/job_access.h"
+
+namespace paceline {
+
+// Takes the series' next checkpoint, and only then removes the oldest beyond `keep`.
+Checkpoint AddToSeries(const JobAccess& access, const std::filesystem::path& series, size_t keep);
+
+// `folder` is a checkpoint, or a series, which stands for its newest.
+Checkpoint OpenCheckpoint(const std::filesystem::path& folder);
+
+}  // namespace paceline

@@ -1,0 +1,144 @@
+#include "admin/checkpoint/shard_files.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <regex>
+
+#include "admin/checkpoint/checkpoint.pb.h"
+#include "core/model/image.h"
+#include "core/protocol/wire/message.h"
+
+namespace paceline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kRemovedMagic = "PLR1";
+constexpr size_t kRemovedKeysPerPiece = kPartBytes / sizeof(uint64_t);
+// These bound what a restore reads beyond a whole checkpoint.
+constexpr size_t kMostLayers = 16;
+constexpr double kMostBytesPerWholeByte = 1.5;
+
+void AppendRemoved(const KeysByStream& removed, PieceWriter& out) {
+  for (const auto& [stream, keys] : removed) {
+    for (size_t done = 0; done < keys.size(); done += kRemovedKeysPerPiece) {
+      const auto some =
+          std::span(keys).subspan(done, std::min(kRemovedKeysPerPiece, keys.size() - done));
+      pb::RemovedRows piece;
+      piece.set_stream(stream);
+      piece.mutable_keys()->Add(some.begin(), some.end());
+      out.Append({Bytes::CopyOf(kRemovedMagic), Serialize(piece)});
+    }
+  }
+}
+
+bool IsRemoved(const Payload& piece) {
+  return piece.size() == 2 && piece.front().text() == kRemovedMagic;
+}
+
+// None if the layer would take more than `room`.
+std::optional<uint64_t> WriteLayer(const ShardFiles& whole, const ShardFiles& earlier,
+                                   double room) {
+  RowDigests old_rows;
+  earlier.ForEachSection(std::bind_front(&RowDigests::AddOld, &old_rows));
+  const std::unique_ptr<PieceWriter> out = OpenShardFile(whole.folder, whole.shard);
+  PieceReader in(whole.At(0), kCheckpointFormat);
+  while (const std::optional<Payload> piece = in.Next()) {
+    if (DecodeImageHead(*piece)) {
+      out->Append(*piece);
+      continue;
+    }
+    for (const Section& section : DecodeSlice(*piece)) {
+      old_rows.MarkPresent(section);
+      old_rows.VisitChanged(section, [&](const Section& changed) {
+        room -= static_cast<double>(changed.bytes());
+        out->Append(CopyOf(changed));
+      });
+    }
+    if (room < 0) return std::nullopt;
+  }
+  if (in.checksum() != whole.checksums.front()) RefuseCheckpoint(whole.At(0), "is damaged");
+  AppendRemoved(old_rows.Removed(), *out);
+  return out->Finish();
+}
+
+}  // namespace
+
+void RefuseCheckpoint(const fs::path& file, std::string_view fault) {
+  throw InvalidArgument(fmt::format("the checkpoint cannot be used: {} {}", file.string(), fault));
+}
+
+uint64_t ReadWhole(const fs::path& file, const std::function<void(const Payload&)>& visit) {
+  if (!fs::exists(file)) RefuseCheckpoint(file, "is missing");
+  PieceReader reader(file, kCheckpointFormat);
+  while (const std::optional<Payload> piece = reader.Next()) visit(*piece);
+  const std::optional<uint64_t> checksum = reader.checksum();
+  if (!checksum) RefuseCheckpoint(file, "is truncated or damaged");
+  return *checksum;
+}
+
+fs::path ShardFile(const fs::path& folder, uint32_t shard, size_t depth) {
+  return folder / fmt::format("shard-{:04}{}", shard, depth == 0 ? "" : fmt::format(".{}", depth));
+}
+
+bool IsShardFile(const fs::path& file) {
+  static const std::regex kName(R"(shard-\d{4}(\.partial|\.\d+)?)");
+  return std::regex_match(file.filename().string(), kName);
+}
+
+std::unique_ptr<PieceWriter> OpenShardFile(const fs::path& folder, ShardIndex shard) {
+  return std::make_unique<PieceWriter>(
+      ShardFile(folder, shard.index),
+      FileHeader{.kind = "checkpoint shard",
+                 .owner = fmt::format("shard {} of {}", shard.index, shard.count),
+                 .version = kCheckpointFormat.version});
+}
+
+uint64_t ShardFiles::Size() const {
+  uint64_t bytes = 0;
+  for (size_t depth = 0; depth < checksums.size(); ++depth) bytes += fs::file_size(At(depth));
+  return bytes;
+}
+
+void ShardFiles::ForEachSection(const VisitSection& visit) const {
+  Overlay overlay;
+  for (size_t depth = 0; depth < checksums.size(); ++depth) {
+    const uint64_t checksum = ReadWhole(At(depth), [&](const Payload& piece) {
+      if (IsRemoved(piece)) {
+        const auto removed = Parse<pb::RemovedRows>(piece.back());
+        return overlay.Hide(removed.stream(),
+                            std::span(removed.keys().data(), removed.keys().size()));
+      }
+      if (DecodeImageHead(piece)) return;
+      for (const Section& section : DecodeSlice(piece)) {
+        overlay.VisitUncovered(section, depth + 1 == checksums.size(), visit);
+      }
+    });
+    if (checksum != checksums[depth]) RefuseCheckpoint(At(depth), kForeignFile);
+  }
+}
+
+void ShareUnchanged(ShardFiles& files, const ShardFiles& earlier) {
+  const size_t layers = earlier.checksums.size();
+  if (layers >= kMostLayers) return;
+  try {
+    const double room = kMostBytesPerWholeByte * static_cast<double>(files.Size()) -
+                        static_cast<double>(earlier.Size());
+    if (room <= 0) return;
+    for (size_t depth = 0; depth < layers; ++depth) {
+      fs::create_hard_link(earlier.At(depth), files.At(depth + 1));
+    }
+    if (const std::optional<uint64_t> checksum = WriteLayer(files, earlier, room)) {
+      files.checksums = earlier.checksums;
+      files.checksums.insert(files.checksums.begin(), *checksum);
+      return;
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("shard {} is saved whole: {}", files.shard.index, error.what());
+    files.ForEachSection([](const Section&) {});  // The error may have been about this very file.
+  }
+  for (size_t depth = 0; depth < layers; ++depth) fs::remove(files.At(depth + 1));
+}
+
+}  // namespace paceline

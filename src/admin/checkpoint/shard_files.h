@@ -1,0 +1,44 @@
+// One shard's rows in a checkpoint: its own file, and under that any layers that it shares with
+// earlier checkpoints. A file holds what differs from the layers below it.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "core/model/sharding.h"
+#include "runtime/exports/row_changes.h"
+#include "runtime/storage/piece_file.h"
+
+namespace paceline {
+
+constexpr const char* kForeignFile = "belongs to another checkpoint or shard";
+[[noreturn]] void RefuseCheckpoint(const std::filesystem::path& file, std::string_view fault);
+// Returns the file's checksum.
+uint64_t ReadWhole(const std::filesystem::path& file,
+                   const std::function<void(const Payload&)>& visit);
+
+std::filesystem::path ShardFile(const std::filesystem::path& folder, uint32_t shard,
+                                size_t depth = 0);
+bool IsShardFile(const std::filesystem::path& file);
+// Starts the shard's own file afresh.
+std::unique_ptr<PieceWriter> OpenShardFile(const std::filesystem::path& folder, ShardIndex shard);
+
+struct ShardFiles {
+  std::filesystem::path folder;
+  ShardIndex shard;
+  std::vector<uint64_t> checksums;  // By depth.
+
+  std::filesystem::path At(size_t depth) const { return ShardFile(folder, shard.index, depth); }
+  uint64_t Size() const;
+  // Visits each row once. It may find damage after it has visited some.
+  void ForEachSection(const VisitSection& visit) const;
+};
+
+// Turns a shard's one file into a layer on hard links to the `earlier` files, if that saves enough
+// room. Where it cannot, as when those are damaged, the file stays whole.
+void ShareUnchanged(ShardFiles& files, const ShardFiles& earlier);
+
+}  // namespace paceline

@@ -1,0 +1,198 @@
+#include "admin/checkpoint/take.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <list>
+#include <stop_token>
+
+#include "client/operator.h"
+#include "core/base/task_pool.h"
+#include "core/base/wall_clock.h"
+#include "core/protocol/ledger/ledger.h"
+#include "runtime/config/job.h"
+
+namespace paceline {
+namespace {
+
+constexpr size_t kThreads = 4;
+constexpr int kAttempts = 3;
+// A replica that is silent for this long is given up for another.
+constexpr Duration kPieceTimeout = 10s;
+
+// Those that are up to date come first, and of those the backups: the primary has enough to do.
+std::vector<pb::Node> SourcesOf(const pb::Placement::Shard& shard) {
+  std::vector<pb::Node> sources;
+  for (const bool serving : {true, false}) {
+    for (int step = 1; step <= shard.replicas_size(); ++step) {
+      const int seat = (static_cast<int>(shard.primary()) + step) % shard.replicas_size();
+      if (((shard.serving() >> seat & 1) != 0) == serving) sources.push_back(shard.replicas(seat));
+    }
+  }
+  return sources;
+}
+
+void Release(Operator& job, const pb::Node& replica, Version version) {
+  Message message;
+  message.envelope.mutable_image_request()->set_version(version);
+  message.envelope.mutable_image_request()->set_release(true);
+  job.Send(replica, std::move(message));
+}
+
+struct ImageLost : Unavailable {
+  using Unavailable::Unavailable;
+};
+
+// Copies one shard's pinned image to its file.
+class ShardCopy {
+ public:
+  // Finds a replica that has the image, and frees the others: a pinned shard copies each page that
+  // it writes, and with two of three unburdened no commit waits for that.
+  ShardCopy(Operator& job, const pb::Placement::Shard& replicas, Version version,
+            std::unique_ptr<PieceWriter> file)
+      : version_(version), file_(std::move(file)) {
+    const std::vector<pb::Node> sources = SourcesOf(replicas);
+    for (const pb::Node& source : sources) {
+      source_ = source;
+      try {
+        header_ = Fetch(job).at(0);
+        break;
+      } catch (const ImageLost&) {
+        if (&source == &sources.back()) throw;
+      }
+    }
+    for (const pb::Node& other : sources) {
+      if (other.name() != source_.name()) Release(job, other, version);
+    }
+  }
+
+  void CopyOnePiece(Operator& job) {
+    file_->Append(Fetch(job));
+    if (next_piece_ < pieces_) return;
+    Release(job, source_, version_);
+    checksum_ = std::exchange(file_, nullptr)->Finish();
+  }
+
+  // Set once the file is whole.
+  std::optional<uint64_t> checksum() const { return checksum_; }
+  pb::LedgerState Ledger() const { return Parse<pb::ImageHeader>(header_).ledger(); }
+
+ private:
+  Payload Fetch(Operator& job) {
+    pb::ImageRequest request;
+    request.set_version(version_);
+    request.set_piece(next_piece_);
+    Message reply;
+    try {
+      reply = job.FetchPiece(source_, request, kPieceTimeout);
+    } catch (const Unavailable& silence) {
+      throw ImageLost(silence.what());
+    }
+    pieces_ = reply.envelope.image_piece().pieces();
+    if (pieces_ == 0) {
+      throw ImageLost(fmt::format("{} no longer holds version {}", source_.name(), version_));
+    }
+    ++next_piece_;
+    return std::move(reply.payload);
+  }
+
+  Version version_;
+  std::unique_ptr<PieceWriter> file_;
+  pb::Node source_;
+  Bytes header_;
+  uint64_t pieces_ = 0;
+  uint64_t next_piece_ = 0;
+  std::optional<uint64_t> checksum_;
+};
+
+// A replica drops an image that nobody asks for, so the shards take turns and none waits long.
+void CopyInTurns(const std::string& job_path, std::list<ShardCopy*> copies,
+                 std::stop_source failure) {
+  absl::Cleanup stop_the_others = [&] { failure.request_stop(); };
+  Operator job(job_path);
+  while (!copies.empty() && !failure.stop_requested()) {
+    for (ShardCopy* copy : copies) copy->CopyOnePiece(job);
+    copies.remove_if([](const ShardCopy* copy) { return copy->checksum().has_value(); });
+  }
+  std::move(stop_the_others).Cancel();
+}
+
+void CopyAll(const std::string& job_path, std::vector<ShardCopy>& copies) {
+  std::vector<std::list<ShardCopy*>> shares(std::min(kThreads, copies.size()));
+  for (size_t i = 0; i < copies.size(); ++i) shares[i % shares.size()].push_back(&copies[i]);
+  const std::stop_source failure;
+  std::vector<std::future<void>> threads;
+  threads.reserve(shares.size());
+  for (const auto& share : shares) {
+    threads.push_back(std::async(std::launch::async, CopyInTurns, job_path, share, failure));
+  }
+  for (std::future<void>& thread : threads) thread.get();
+}
+
+pb::CheckpointIndex PinAndCopy(Operator& job, const JobAccess& access,
+                               const CheckpointWriter& out) {
+  pb::Command pin;
+  pin.set_author(access.author);
+  pin.mutable_checkpoint();
+  const Version version = job.Run(pin, access.timeout).version();
+  const pb::Placement placement = job.placement();
+  // Also for a replica that was behind at the first release, and pinned the version after it.
+  const absl::Cleanup release = [&] {
+    for (const pb::Placement::Shard& shard : placement.shards()) {
+      for (const pb::Node& replica : shard.replicas()) Release(job, replica, version);
+    }
+  };
+
+  std::vector<ShardCopy> copies;
+  for (const pb::Placement::Shard& replicas : placement.shards()) {
+    const ShardIndex shard{static_cast<uint32_t>(copies.size()), job.shards()};
+    copies.emplace_back(job, replicas, version, OpenShardFile(out.draft(), shard));
+  }
+  pb::CheckpointIndex index;
+  index.set_job_id(LoadJob(access.path).credentials.job_id);
+  index.set_unix_millis(UnixMillisNow());
+  *index.mutable_ledger() = copies.at(0).Ledger();
+  index.mutable_ledger()->clear_outcomes();
+  if (index.ledger().restoring() != 0) throw InvalidArgument(kHalfRestored);
+
+  CopyAll(access.path, copies);
+  for (const ShardCopy& copy : copies) index.add_shard_checksums(copy.checksum().value());
+  return index;
+}
+
+void ShareWith(const Checkpoint& earlier, const CheckpointWriter& out, pb::CheckpointIndex& index) {
+  const uint32_t shards = earlier.shards();
+  if (std::cmp_not_equal(shards, index.shard_checksums_size())) return;
+  for (uint32_t shard = 0; shard < shards; ++shard) index.add_shared();
+  TaskPool("share", kThreads - 1).ForEach(shards, [&](size_t shard) {
+    const auto at = static_cast<int>(shard);
+    ShardFiles files{
+        out.draft(), {static_cast<uint32_t>(shard), shards}, {index.shard_checksums(at)}};
+    ShareUnchanged(files, earlier.FilesOf(shard));
+    index.set_shard_checksums(at, files.checksums.front());
+    index.mutable_shared(at)->mutable_checksums()->Add(files.checksums.begin() + 1,
+                                                       files.checksums.end());
+  });
+}
+
+}  // namespace
+
+Checkpoint TakeCheckpoint(const JobAccess& access, const std::filesystem::path& folder,
+                          const Checkpoint* earlier) {
+  Operator job(access.path);
+  CheckpointWriter out(folder);
+  for (int attempt = 1;; ++attempt) {
+    try {
+      pb::CheckpointIndex index = PinAndCopy(job, access, out);
+      if (earlier != nullptr) ShareWith(*earlier, out, index);
+      return out.Finish(index);
+    } catch (const ImageLost& lost) {
+      if (attempt == kAttempts) throw;
+      spdlog::warn("starting the checkpoint again: {}", lost.what());
+    }
+  }
+}
+
+}  // namespace paceline

@@ -1,0 +1,64 @@
+#include <fmt/core.h>
+
+#include "admin/cli/command.h"
+#include "runtime/config/certify.h"
+#include "runtime/config/files.h"
+#include "runtime/storage/file.h"
+
+namespace paceline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Appending keeps the operator's own layout and comments.
+void AppendSection(const Job& job, std::string_view heading, const TlsFiles& files) {
+  const auto relative = [&](const fs::path& file) {
+    return file.lexically_relative(job.file.parent_path()).string();
+  };
+  WritePrivateFile(
+      job.file,
+      fmt::format("{}\n[{}]\nca = \"{}\"\ncertificate = \"{}\"\nkey = \"{}\"\n", ReadFile(job.file),
+                  heading, relative(files.ca), relative(files.certificate), relative(files.key)));
+}
+
+void Certify(const Job& job) {
+  const TlsFiles files = CertifyNodes(job);
+  if (!job.credentials.tls) AppendSection(job, "tls", files);
+  fmt::print(
+      "Wrote the nodes' certificate to {}, and the job file uses it. Keep ca.key to yourself.\n"
+      "`paceline credentials` writes what workers need, and with --host what each host "
+      "needs.\n{}\n",
+      files.ca.parent_path().string(),
+      job.credentials.tls ? "Running nodes take up the new files by themselves."
+                          : "Nodes that are running must be restarted.");
+
+  const std::optional<TlsFiles> client = CertifyEtcd(job);
+  if (!client) return;
+  if (!job.etcd.tls) AppendSection(job, "etcd.tls", *client);
+  if (!job.etcd_members.empty()) return;
+  const TlsFiles member = EtcdMemberTls(job);
+  fmt::print("\nStart each etcd member with:\n");
+  for (const char* side : {"", "peer-"}) {
+    fmt::print(
+        "  --{0}client-cert-auth --{0}trusted-ca-file {1} --{0}cert-file {2} --{0}key-file {3}\n",
+        side, member.ca.string(), member.certificate.string(), member.key.string());
+  }
+}
+
+const CliCommand kCerts(
+    "certs", "Make or renew a job's TLS certificates, and turn TLS on", [](CLI::App& app) {
+      auto path = std::make_shared<std::string>();
+      AddJobOption(app, *path);
+      return [path] {
+        // Two runs at once would each add a section, and sign with different authorities.
+        const File folder = OpenFolder(LoadJob(*path).file.parent_path());
+        folder.Lock();
+        const Job job = LoadJob(*path);
+        SecretFor(Role::kNode, job.credentials.secret);  // Refuses workers' and operators' folders.
+        Certify(job);
+        return 0;
+      };
+    });
+
+}  // namespace
+}  // namespace paceline

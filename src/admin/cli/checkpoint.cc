@@ -1,0 +1,116 @@
+#include <spdlog/spdlog.h>
+
+#include "admin/checkpoint/restore.h"
+#include "admin/checkpoint/series.h"
+#include "admin/checkpoint/take.h"
+#include "admin/cli/action.h"
+#include "admin/cli/output.h"
+#include "core/protocol/ledger/pass_parts.h"
+#include "runtime/config/job.h"
+#include "runtime/net/process.h"
+
+namespace paceline {
+namespace {
+
+struct Options : ActionOptions {
+  std::string path;
+  std::optional<size_t> keep;
+  double every = 0;
+  bool at_exit = false;
+  bool replace = false;
+
+  JobAccess access() const { return {job, FromSeconds(timeout), Author()}; }
+};
+
+constexpr size_t kKeptByDefault = 3;
+
+void Report(const Options& options, std::string_view verb, const Checkpoint& checkpoint) {
+  const std::string path = checkpoint.folder();
+  const pb::LedgerState& ledger = checkpoint.ledger();
+  const size_t tables = checkpoint.catalog().size();
+  if (options.json) {
+    return PrintJson({{"path", path},
+                      {"version", ledger.version()},
+                      {"clock", checkpoint.next_clock()},
+                      {"tables", tables},
+                      {"bytes", checkpoint.Size()}});
+  }
+  fmt::print("{} {}: version {}, clock {}, {} table{}, {:.1f} MB.\n", verb, path, ledger.version(),
+             checkpoint.next_clock(), tables, tables == 1 ? "" : "s",
+             static_cast<double>(checkpoint.Size()) / 1e6);
+}
+
+// False if the checkpoint at exit failed.
+bool SaveOnSchedule(const Options& options) {
+  LoadJob(options.job);  // Mistakes in the arguments end the command. Later failures do not.
+  OpenFolder(options.path);
+  BecomeNode("checkpoints");
+  const auto save = [&] {
+    try {
+      const size_t keep = options.keep.value_or(kKeptByDefault);
+      Report(options, "Saved", AddToSeries(options.access(), options.path, keep));
+      return true;
+    } catch (const std::exception& error) {
+      spdlog::error("no checkpoint this time: {}", error.what());
+      return false;
+    }
+  };
+  save();
+  while (!WaitForStopSignal(FromSeconds(options.every))) save();
+  return !options.at_exit || save();
+}
+
+int Save(const Options& options) {
+  if (options.every > 0) return SaveOnSchedule(options) ? 0 : 1;
+  if (options.keep) {
+    Report(options, "Saved", AddToSeries(options.access(), options.path, *options.keep));
+  } else {
+    Report(options, "Saved", TakeCheckpoint(options.access(), options.path));
+  }
+  return 0;
+}
+
+int Restore(const Options& options) {
+  const Checkpoint checkpoint = OpenCheckpoint(options.path);
+  RestoreCheckpoint(checkpoint, options.access(),
+                    options.replace ? RestoreInto::kAnyJob : RestoreInto::kEmptyJob);
+  Report(options, "Restored", checkpoint);
+  for (const pb::PassRecord& pass : checkpoint.ledger().passes()) {
+    if (!options.replace || options.json || pass.saved() == pass.items()) continue;
+    // The items of a pass over text files are not its examples.
+    const std::string left = Grows(pass) ? "some" : std::to_string(pass.items() - pass.saved());
+    fmt::print(
+        "Pass '{}' has {} items left. Workers that had gone past it take them when restarted.\n",
+        pass.name(), left);
+  }
+  return 0;
+}
+
+const CliCommand kCheckpoint("checkpoint", "Save one version of a running job", [](CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("out", options->path,
+                 "A new folder, or with --keep or --every a folder of several")
+      ->required();
+  options->AddTo(app);
+  app.add_option("--keep", options->keep, "Add to a series, and keep this many (3 with --every)")
+      ->check(CLI::Range(1, 1'000'000));
+  CLI::Option* every =
+      app.add_option("--every", options->every, "Save one now and after each pause, until stopped")
+          ->type_name("SECONDS")
+          ->check(CLI::Range(0.001, 1e9));
+  app.add_flag("--at-exit", options->at_exit, "Save one more when stopped")->needs(every);
+  return [options] { return Save(*options); };
+});
+
+const CliCommand kRestore(
+    "restore", "Load a checkpoint, or roll a job back to it", [](CLI::App& app) {
+      auto options = std::make_shared<Options>();
+      app.add_option("in", options->path, "A checkpoint, or a series for its newest")->required();
+      app.add_flag("--replace", options->replace,
+                   "Undo all that the job has learned since. Its workers wait, and go on");
+      options->AddTo(app);
+      return [options] { return Restore(*options); };
+    });
+
+}  // namespace
+}  // namespace paceline

@@ -1,0 +1,71 @@
+#include "admin/checkpoint/export.h"
+
+#include "admin/checkpoint/series.h"
+#include "admin/cli/action.h"
+#include "admin/cli/output.h"
+
+namespace paceline {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Options : ActionOptions {
+  std::string path;
+  std::vector<fs::path> from;
+  Since since;
+};
+
+Exported Write(const Options& options) {
+  if (options.from.size() > 1 || (!options.from.empty() && is_regular_file(options.from[0]))) {
+    return ExportAgain(ExportChain::Complete(options.from), options.path, options.since);
+  }
+  if (!options.from.empty()) {
+    return ExportCheckpoint(OpenCheckpoint(options.from[0]), options.path, options.since);
+  }
+  if (options.job.empty()) {
+    throw InvalidArgument("name a running job with --job, or a checkpoint with --from");
+  }
+  return ExportJob({options.job, FromSeconds(options.timeout), Author()}, options.path,
+                   options.since);
+}
+
+int Export(const Options& options) {
+  const Exported exported = Write(options);
+  if (options.json) {
+    nlohmann::ordered_json report = {
+        {"path", options.path}, {"version", exported.version}, {"weights", exported.weights}};
+    if (exported.since) {
+      report["since"] = *exported.since;
+      report["removed_rows"] = exported.removed_rows;
+    }
+    PrintJson(report);
+  } else if (exported.since) {
+    fmt::print("Wrote {}: {} weights changed and {} rows removed from version {} to {}.\n",
+               options.path, exported.weights, exported.removed_rows, *exported.since,
+               exported.version);
+  } else {
+    fmt::print("Wrote {}: {} weights at version {}.\n", options.path, exported.weights,
+               exported.version);
+  }
+  return 0;
+}
+
+const CliCommand kExport("export", "Write the weights as safetensors", [](CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("out", options->path, "The file to write")->required();
+  options->AddTo(app);
+  app.get_option("--job")->required(false);
+  app.add_option("--from", options->from,
+                 "Read this checkpoint, or this export with those it builds on, and not a job")
+      ->type_name("PATH")
+      ->allow_extra_args(false);
+  app.add_option("--since", options->since,
+                 "Write only what differs from this export or increment. Those it builds on must "
+                 "be in its folder, or be named before it with more --since")
+      ->type_name("EARLIER")
+      ->allow_extra_args(false);
+  return [options] { return Export(*options); };
+});
+
+}  // namespace
+}  // namespace paceline

@@ -1,0 +1,62 @@
+// `move` and `drain`, which differ only in how they name the replicas to move.
+#include "admin/cli/action.h"
+#include "admin/cli/output.h"
+#include "admin/status/maintenance.h"
+
+namespace paceline {
+namespace {
+
+struct MoveOptions : ActionOptions {
+  std::string place;
+  std::string to;
+};
+
+int Move(const MoveOptions& options, bool one_replica) {
+  Reporter reporter(options.job);
+  const Report report = reporter.Take();
+  const auto holds_seat = [&](const NodeReport& node) {
+    return node.name == options.place && node.shard;
+  };
+  if (one_replica && std::ranges::none_of(report.nodes, holds_seat)) {
+    throw InvalidArgument(fmt::format("no shard has a replica named '{}'", options.place));
+  }
+  pb::MoveRequest request;
+  for (const std::string& name : SelectNodes(report, {options.place})) request.add_vacate(name);
+  request.set_to(options.to);
+  request.set_author(Author());
+
+  std::vector<std::string> vacated;
+  Vacate(reporter.connection(), request, FromSeconds(options.timeout),
+         [&](const std::string& name) {
+           vacated.push_back(name);
+           if (!options.json) fmt::print("{} has given up its seat\n", name);
+         });
+  if (options.json) {
+    PrintJson({{"vacated", vacated}});
+  } else {
+    fmt::print("No shard depends on {} now.\n", options.place);
+  }
+  return 0;
+}
+
+std::shared_ptr<MoveOptions> Define(CLI::App& app, const char* name, const char* help) {
+  auto options = std::make_shared<MoveOptions>();
+  options->timeout = 3600;
+  app.add_option(name, options->place, help)->required();
+  options->AddTo(app);
+  return options;
+}
+
+const CliCommand kMove("move", "Replace a replica, dead or alive, with a spare", [](CLI::App& app) {
+  auto options = Define(app, "replica", "Its name");
+  app.add_option("--to", options->to, "The spare (default: the one that spreads the shard best)");
+  return [options] { return Move(*options, true); };
+});
+
+const CliCommand kDrain("drain", "Move every replica off a host or zone", [](CLI::App& app) {
+  auto options = Define(app, "place", "A host or a zone, as in the job file");
+  return [options] { return Move(*options, false); };
+});
+
+}  // namespace
+}  // namespace paceline

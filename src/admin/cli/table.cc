@@ -1,0 +1,116 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+
+#include "admin/cli/action.h"
+#include "admin/cli/output.h"
+#include "admin/status/table_list.h"
+
+namespace paceline {
+namespace {
+
+struct TableArguments : ActionOptions {
+  std::string name;
+  std::vector<std::string> assignments;
+};
+
+nlohmann::json ToJson(const pb::TableSpec& spec) {
+  return {{"name", spec.name()},
+          {spec.dim() > 0 ? "dim" : "size", spec.dim() > 0 ? spec.dim() : spec.size()},
+          {"expire_after", spec.expire_after()},
+          {"min_count", spec.min_count()},
+          {"clip", spec.optimizer().clip()},
+          {"options", Describe(spec)}};
+}
+
+int List(const TableArguments& options) {
+  Operator job(options.job, Role::kWorker);
+  const std::vector<ListedTable> tables = ListTablesWithSizes(job, FromSeconds(options.timeout));
+  if (options.json) {
+    nlohmann::json list = nlohmann::json::array();
+    for (const ListedTable& table : tables) {
+      list.push_back(ToJson(table.spec));
+      list.back().update({{"rows", table.rows}, {"bytes", table.bytes}});
+    }
+    PrintJson({{"tables", list}});
+    return 0;
+  }
+  size_t width = std::string_view("table").size();
+  for (const ListedTable& table : tables) width = std::max(width, table.spec.name().size());
+  const auto print = [&](const auto& name, const auto& rows, const auto& bytes, const auto& rest) {
+    fmt::print("{:<{}}  {:>12}  {:>14}  {}\n", name, width, rows, bytes, rest);
+  };
+  print("table", "rows", "bytes", "options");
+  for (const auto& [spec, rows, bytes] : tables) print(spec.name(), rows, bytes, Describe(spec));
+  return 0;
+}
+
+int Report(const TableArguments& options, std::string_view verb, Version version) {
+  if (options.json) {
+    PrintJson({{"name", options.name}, {"version", version}});
+  } else {
+    fmt::print("{} table '{}' at version {}.\n", verb, options.name, version);
+  }
+  return 0;
+}
+
+int Drop(const TableArguments& options) {
+  pb::Command command;
+  command.set_drop(options.name);
+  Operator job(options.job);
+  const Version version = options.Run(job, command).version();
+  // This waits until the shards have freed it, so that a new table can have its room.
+  ListTablesWithSizes(job, FromSeconds(options.timeout));
+  return Report(options, "Dropped", version);
+}
+
+void AddAssignment(const std::string& assignment, pb::TableChange& change) {
+  const std::pair<std::string, std::string> sides =
+      absl::StrSplit(assignment, absl::MaxSplits('=', 1));
+  const std::string option = absl::StrReplaceAll(sides.first, {{"-", "_"}});
+  const std::string text = absl::AsciiStrToLower(sides.second) == "none" ? "0" : sides.second;
+  uint32_t count = 0;
+  double number = 0;
+  if (option == "clip") {
+    if (absl::SimpleAtod(text, &number)) return change.set_clip(number);
+  } else if (option != "expire_after" && option != "min_count") {
+    throw InvalidArgument(fmt::format(
+        "'{}' is no option that can change: those are expire_after, min_count and clip. For the "
+        "learning rate, see `paceline lr`",
+        sides.first));
+  } else if (absl::SimpleAtoi(text, &count)) {
+    return option == "min_count" ? change.set_min_count(count) : change.set_expire_after(count);
+  }
+  throw InvalidArgument(fmt::format("in '{}', the value must be a {}number of 0 or more, or none",
+                                    assignment, option == "clip" ? "" : "whole "));
+}
+
+int Set(const TableArguments& options) {
+  pb::Command command;
+  command.mutable_alter()->set_name(options.name);
+  for (const std::string& each : options.assignments) AddAssignment(each, *command.mutable_alter());
+  Operator job(options.job);
+  return Report(options, "Changed", options.Run(job, command).version());
+}
+
+const CliCommand kTable("table", "List, change or drop tables", [](CLI::App& app) {
+  auto options = std::make_shared<TableArguments>();
+  app.require_subcommand(1);
+  CLI::App* list = app.add_subcommand("list", "Show each table's rows, bytes and options");
+  CLI::App* drop = app.add_subcommand("drop", "Remove a table for good, and free its name");
+  CLI::App* set = app.add_subcommand("set", "Change a table's expiry, admission or clipping");
+  for (CLI::App* verb : {drop, set})
+    verb->add_option("name", options->name, "The table")->required();
+  set->add_option("options", options->assignments, "Of expire_after, min_count and clip")
+      ->type_name("OPTION=VALUE")
+      ->required();
+  for (CLI::App* verb : {list, drop, set}) verb->fallthrough();
+  options->AddTo(app);
+  return [=] {
+    return list->parsed() ? List(*options) : drop->parsed() ? Drop(*options) : Set(*options);
+  };
+});
+
+}  // namespace
+}  // namespace paceline

@@ -1,0 +1,1 @@
+paceline_library(host paceline_local_cluster paceline_metrics)

@@ -1,0 +1,1 @@
+paceline_library(local_cluster paceline_status)

@@ -1,0 +1,103 @@
+#include "admin/local_cluster/etcd_member.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "core/base/program_names.h"
+#include "runtime/config/certify.h"
+#include "runtime/config/files.h"
+#include "runtime/config/own_name.h"
+
+namespace paceline {
+namespace {
+
+std::string PeerUrl(const EtcdMemberSpec& member) { return "https://" + member.peer_address; }
+
+std::string RosterFlag(const std::vector<EtcdMemberSpec>& members) {
+  std::vector<std::string> entries(members.size());
+  std::ranges::transform(members, entries.begin(), [](const EtcdMemberSpec& member) {
+    return member.name + "=" + PeerUrl(member);
+  });
+  return fmt::format("--initial-cluster={}", fmt::join(entries, ","));
+}
+
+std::vector<std::string> CommandLine(const Job& job, const EtcdMemberSpec& member) {
+  // etcd opens these again and again, so they must stay right if the job's folder is renamed.
+  const auto relative = [&](const std::filesystem::path& path) {
+    return RelativeIfBelow(path, job.file.parent_path()).string();
+  };
+  const TlsFiles tls = EtcdMemberTls(job);
+  std::vector<std::string> line = {
+      PacelineProgram(kEtcdProgram), "--name=" + member.name,
+      "--data-dir=" + relative(member.data_dir),
+      "--listen-client-urls=https://" + NumericListenAddress(member.ListenAddress()),
+      "--advertise-client-urls=https://" + member.address,
+      "--listen-peer-urls=https://" + NumericListenAddress(member.PeerListenAddress()),
+      "--initial-advertise-peer-urls=" + PeerUrl(member),
+      // Every commit waits for etcd, so a lost leader must be replaced quickly.
+      "--heartbeat-interval=30", "--election-timeout=300", "--pre-vote",
+      // Each round writes a revision. Without compaction the quota fills in days.
+      "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m", "--snapshot-count=10000",
+      "--max-wals=2", "--max-snapshots=2",
+      // That check refuses to add a member for five seconds after any other has started.
+      "--strict-reconfig-check=false",
+      // The authority is this etcd's alone, and a host may call from an address other than its
+      // name's.
+      "--experimental-peer-skip-client-san-verification",
+      // On a busy machine it warns of every late heartbeat.
+      "--logger=zap", "--log-level=error"};
+  for (const char* side : {"--", "--peer-"}) {
+    line.insert(line.end(), {fmt::format("{}client-cert-auth", side),
+                             fmt::format("{}trusted-ca-file={}", side, relative(tls.ca)),
+                             fmt::format("{}cert-file={}", side, relative(tls.certificate)),
+                             fmt::format("{}key-file={}", side, relative(tls.key))});
+  }
+  return line;
+}
+
+}  // namespace
+
+bool HasEtcdData(const NodeSpec& member) {
+  const auto log = member.data_dir / "member" / "wal";
+  return exists(log) && !is_empty(log);
+}
+
+void RemoveEtcdData(const NodeSpec& member) { remove_all(member.data_dir / "member"); }
+
+Launch EtcdLaunch(const Job& job, const EtcdMemberSpec& member,
+                  const std::vector<std::string>& flags) {
+  // etcd would take settings from ETCD_* variables, and its peers' addresses through a proxy.
+  Launch launch{.arguments = CommandLine(job, member),
+                .environment = {{"GOMAXPROCS", "4"}},
+                .inherit_environment = false,
+                .folder = job.file.parent_path()};
+  for (const auto* more : {&flags, &job.etcd_flags}) {
+    launch.arguments.insert(launch.arguments.end(), more->begin(), more->end());
+  }
+  return launch;
+}
+
+std::vector<std::string> FoundingFlags(const Job& job, const std::string& token) {
+  return {RosterFlag(job.etcd_members), "--initial-cluster-token=" + token};
+}
+
+std::vector<std::string> AddAfresh(const Job& job, const EtcdMemberSpec& member, EtcdClient& etcd) {
+  etcd.Read("paceline");  // Proves a majority, and that the list below is current.
+  std::vector<EtcdMemberSpec> roster = {member};
+  for (const EtcdMember& known : etcd.Members()) {
+    const auto spec = std::ranges::find(job.etcd_members, known.peer_urls.at(0), PeerUrl);
+    if (spec == job.etcd_members.end() || spec->name == member.name) {
+      etcd.RemoveMember(known.id);
+    } else {
+      roster.push_back(*spec);
+    }
+  }
+  etcd.AddMember(PeerUrl(member));
+  // The newcomer checks its roster against whichever member it asks first.
+  std::this_thread::sleep_for(200ms);
+  return {RosterFlag(roster), "--initial-cluster-state=existing"};
+}
+
+}  // namespace paceline

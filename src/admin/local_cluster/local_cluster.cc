@@ -1,0 +1,264 @@
+#include "admin/local_cluster/local_cluster.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <span>
+
+#include "admin/local_cluster/etcd_member.h"
+#include "admin/local_cluster/etcd_starter.h"
+#include "admin/local_cluster/limits.h"
+#include "admin/local_cluster/local_job.h"
+#include "admin/process/pid_file.h"
+#include "core/base/program_names.h"
+#include "runtime/config/files.h"
+#include "runtime/config/home.h"
+
+namespace paceline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// No node can have these names.
+constexpr std::string_view kSupervisor = "_supervisor";
+constexpr std::string_view kCheckpointer = "_checkpointer";
+
+// Keeps two commands from making one job, or starting one node, twice.
+struct FolderLock : File {
+  explicit FolderLock(const fs::path& folder) : File(folder, O_RDONLY | O_DIRECTORY) { Lock(); }
+};
+
+}  // namespace
+
+std::string LastLogLines(const LocalNode& node, size_t count) {
+  constexpr std::streamoff kTailBytes = 16 << 10;
+  std::ifstream log(node.log, std::ios::ate);
+  log.seekg(std::max<std::streamoff>(std::streamoff{log.tellg()} - kTailBytes, 0));
+  const std::string tail(std::istreambuf_iterator<char>(log), {});
+  const std::vector<std::string> lines = absl::StrSplit(tail, '\n', absl::SkipEmpty());
+  return fmt::format("{}", fmt::join(std::span(lines).last(std::min(count, lines.size())), "\n"));
+}
+
+LocalCluster LocalCluster::Create(const fs::path& folder, const ClusterShape& shape,
+                                  LaunchOptions options) {
+  if (folder.empty()) throw InvalidArgument("no folder was named for the job");
+  if (!is_regular_file(folder)) {
+    MakePrivateFolder(folder);
+    const FolderLock lock(folder);
+    // A folder that holds other files keeps its permissions. All that we put in it is private.
+    if (is_empty(folder)) permissions(folder, fs::perms::owner_all);
+    if (!exists(folder / kJobFileName)) MakeLocalJob(canonical(folder), shape);
+  }
+  const LocalCluster cluster = Open(folder, {.owned = false});
+  CheckAgrees(shape, cluster.job_);
+  {
+    const FolderLock lock(cluster.path());
+    Open(folder, {.owned = false}).ClaimFolder();
+  }
+  return Open(folder, std::move(options));
+}
+
+LocalCluster LocalCluster::Open(const fs::path& folder, LaunchOptions options) {
+  return {ReadJobFile(folder), std::move(options)};
+}
+
+LocalCluster::LocalCluster(Job job, LaunchOptions options)
+    : job_(std::move(job)), options_(std::move(options)) {
+  if (!job_.IsLocal()) {
+    throw InvalidArgument(fmt::format(
+        "{} is not a local cluster: its nodes are started and stopped on their own hosts",
+        job_.file.string()));
+  }
+  const auto add = [&](const NodeSpec& spec, NodeKind kind, std::optional<uint32_t> shard) {
+    nodes_.push_back({spec, kind, shard, fs::path(path()) / "logs" / (spec.name + ".log")});
+  };
+  for (const NodeSpec& member : job_.etcd_members) add(member, NodeKind::kEtcd, {});
+  for (const NodeSpec& spec : job_.coordinators) add(spec, NodeKind::kCoordinator, {});
+  for (const ServerSpec& server : job_.servers) add(server, NodeKind::kServer, server.shard);
+}
+
+LocalCluster::LocalCluster(LocalCluster&& other) noexcept
+    : job_(std::move(other.job_)),
+      options_(std::exchange(other.options_, {.owned = false})),
+      nodes_(std::move(other.nodes_)) {}
+
+LocalCluster::~LocalCluster() {
+  if (!options_.owned) return;
+  try {
+    Kill(kSupervisor);
+    if (auto checkpointer = Find(kCheckpointer)) checkpointer->Kill();
+    for (const NodeKind kind : {NodeKind::kCoordinator, NodeKind::kServer, NodeKind::kEtcd}) {
+      StopAll(kind, SIGKILL);
+    }
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "paceline: {}\n", error.what());  // The nodes still end with this process.
+  }
+}
+
+void LocalCluster::Up(Duration timeout) {
+  RequireOwnJob(job_);
+  RequireRoomFor(nodes_.size(), 0);
+  std::vector<const LocalNode*> started;
+  {
+    const FolderLock lock(path());
+    // An etcd member that has lost its data can only be added by the others.
+    for (const bool lost_data_too : {false, true}) {
+      for (const LocalNode& node : nodes_) {
+        const bool waits =
+            node.kind == NodeKind::kEtcd && !HasEtcdData(node) && exists(PidFile(job_, node.name));
+        if ((lost_data_too || !waits) && StartUnlessRunning(node)) started.push_back(&node);
+      }
+    }
+  }
+  WaitUntilUp(started, timeout);
+}
+
+void LocalCluster::StartSupervisor() {
+  const FolderLock lock(path());
+  StartCompanion(kSupervisor, {PacelineProgram(), "supervise", "--job", job_.file.filename()});
+}
+
+void LocalCluster::StartCheckpoints(Duration every) {
+  const FolderLock lock(path());
+  // The timeout is short because Down waits for the last one, also when the job cannot commit.
+  StartCompanion(kCheckpointer,
+                 {PacelineProgram(), "checkpoint", "checkpoints", "--job", job_.file.filename(),
+                  "--every", fmt::to_string(ToSeconds(every)), "--at-exit", "--timeout", "5"});
+}
+
+// It runs in the job's folder, and so follows a rename.
+void LocalCluster::StartCompanion(std::string_view name, std::vector<std::string> arguments) {
+  if (Find(name)) return;
+  const Launch launch{.arguments = std::move(arguments),
+                      .folder = path(),
+                      .output = fs::path(path()) / "logs" / fmt::format("{}.log", name.substr(1)),
+                      .owned = options_.owned};
+  WritePidFile(PidFile(job_, name), Process::Spawn(launch));
+}
+
+std::string LocalCluster::Down(const DownOptions& options) {
+  // With the lock held, the supervisor starts no node.
+  const FolderLock lock(path());
+  std::vector<std::string> checkpoint_command;
+  if (auto checkpointer = Find(kCheckpointer)) {
+    checkpoint_command = checkpointer->Arguments();
+    StopProcesses({&*checkpointer, 1}, SIGTERM);
+  }
+  // Rounds end first, so that the servers all stop at one version.
+  const std::vector<std::string> coordinators = Running(NodeKind::kCoordinator);
+  StopAll(NodeKind::kCoordinator, SIGTERM);
+
+  std::string loss;
+  try {
+    if (job_.durability == Durability::kMemory) loss = SaveEveryShard(options.save_timeout);
+  } catch (const std::exception& failure) {
+    loss = failure.what();
+    if (!options.force) {
+      std::string outcome = "The job is still running";
+      try {
+        for (const std::string& name : coordinators) StartUnlessRunning(node(name));
+        if (!checkpoint_command.empty()) StartCompanion(kCheckpointer, checkpoint_command);
+      } catch (const std::exception& error) {
+        outcome = fmt::format(
+            "The replicas are still running, but training needs `paceline up` ({})", error.what());
+      }
+      throw Error(fmt::format(
+          "{}. {}. Mend that and try again, or give up the data with `paceline down --force`", loss,
+          outcome));
+    }
+  }
+  Kill(kSupervisor);
+  StopAll(NodeKind::kServer, SIGTERM);
+  // etcd has synced all that it answered, and on SIGTERM would wait seconds to hand over its lead.
+  StopAll(NodeKind::kEtcd, SIGKILL);
+  if (loss.empty()) remove(UnsavedMark());
+  return loss;
+}
+
+std::vector<std::string> LocalCluster::Running(NodeKind kind) const {
+  std::vector<std::string> names;
+  for (const LocalNode& node : nodes_) {
+    if (node.kind == kind && Find(node.name)) names.push_back(node.name);
+  }
+  return names;
+}
+
+const LocalNode& LocalCluster::node(std::string_view name) const {
+  const auto found = std::ranges::find(nodes_, name, &LocalNode::name);
+  if (found == nodes_.end()) throw InvalidArgument(fmt::format("no node is named '{}'", name));
+  return *found;
+}
+
+fs::path LocalCluster::RunFile(std::string_view name, std::string_view extension) const {
+  return fs::path(path()) / "run" / fmt::format("{}{}", name, extension);
+}
+
+std::optional<Process> LocalCluster::Find(std::string_view name) const {
+  return ReadPidFile(PidFile(job_, name));
+}
+
+std::optional<pid_t> LocalCluster::Pid(std::string_view name) const {
+  const auto process = Find(name);
+  return process ? std::optional(process->pid()) : std::nullopt;
+}
+
+void LocalCluster::Signal(std::string_view name, int signal) const {
+  if (const auto process = Find(node(name).name)) process->Signal(signal);
+}
+
+void LocalCluster::Stop(std::string_view name) {
+  if (auto process = Find(node(name).name)) StopProcesses({&*process, 1}, SIGTERM);
+}
+
+void LocalCluster::Kill(std::string_view name) {
+  if (auto process = Find(name == kSupervisor ? name : node(name).name)) process->Kill();
+}
+
+void LocalCluster::StopAll(NodeKind kind, int signal) {
+  std::vector<Process> processes;
+  for (const LocalNode& node : nodes_) {
+    if (node.kind != kind) continue;
+    if (auto process = Find(node.name)) processes.push_back(std::move(*process));
+  }
+  StopProcesses(processes, signal);
+}
+
+void LocalCluster::Start(std::string_view name) {
+  const FolderLock lock(path());
+  StartUnlessRunning(node(name));
+}
+
+bool LocalCluster::StartUnlessRunning(const LocalNode& node) {
+  if (Find(node.name)) return false;
+  for (const char* folder : {"data", "logs", "run"}) MakePrivateFolder(fs::path(path()) / folder);
+  MakePrivateFolder(node.data_dir);
+  if (node.kind == NodeKind::kEtcd) {
+    EtcdStarter(*this).Start(*std::ranges::find(job_.etcd_members, node.name, &NodeSpec::name));
+  } else {
+    const bool holds_unsaved =
+        node.kind == NodeKind::kServer && job_.durability == Durability::kMemory;
+    if (holds_unsaved && !exists(UnsavedMark())) WritePrivateFile(UnsavedMark(), "");
+    const char* command = node.kind == NodeKind::kServer ? "server" : "coordinator";
+    Spawn(node, {.arguments = {PacelineProgram(kNodeProgram), command, "--job", job_.file, "--name",
+                               node.name}});
+  }
+  return true;
+}
+
+void LocalCluster::Spawn(const LocalNode& node, Launch launch) {
+  launch.output = node.log;
+  launch.owned = options_.owned;
+  if (options_.edit) options_.edit(node, launch);
+  WritePidFile(PidFile(job_, node.name), Process::Spawn(launch));
+}
+
+void LocalCluster::Wipe(std::string_view name) {
+  if (Find(name)) throw InvalidArgument(fmt::format("{} is running", name));
+  remove_all(node(name).data_dir);
+}
+
+}  // namespace paceline

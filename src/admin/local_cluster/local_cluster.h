@@ -1,0 +1,140 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "admin/process/process.h"
+#include "runtime/config/job.h"
+#include "runtime/config/placement.h"
+
+namespace paceline {
+
+// What a new job is made with. On an existing job, whatever is set here must agree with it.
+struct ClusterShape {
+  std::optional<uint32_t> shards;    // Default 2.
+  std::optional<uint32_t> replicas;  // Default 3.
+  std::optional<uint32_t> spares;    // Default 0.
+  std::optional<int64_t> bound;
+  std::optional<Durability> durability;
+  pb::Settings settings;
+  // Edits a new job before it is saved: its resources, say, or a node's `address` and `listen`, to
+  // put a proxy or a network namespace in front of it.
+  std::function<void(Job&)> edit;
+
+  // Gives a new job its durability, mode and settings, and returns `layout` with the counts set.
+  Layout ApplyTo(Job& job, Layout layout = {}) const;
+};
+
+// Nodes are named etcd0, coordinator0, shard0-a (-b, -c) and spare0.
+struct LocalNode : NodeSpec {
+  NodeKind kind = NodeKind::kServer;
+  std::optional<uint32_t> shard;  // In the job file. The status says who holds a seat now.
+  std::filesystem::path log;
+};
+
+std::string LastLogLines(const LocalNode& node, size_t count);
+
+struct LaunchOptions {
+  // Nodes die with this object or this process, even on SIGKILL. Otherwise they stay.
+  bool owned = true;
+  // Edits how a node is started, each time: adds environment, or a wrapper that ends in exec.
+  std::function<void(const LocalNode&, Launch&)> edit;
+};
+
+struct DownOptions {
+  bool force = false;  // Stop even what cannot be saved.
+  Duration save_timeout = 1h;
+};
+
+// A job whose nodes are processes on this machine, and whose state is all in one folder. Any number
+// of these, in any processes, may manage one folder. One thread at a time may use each.
+class LocalCluster {
+ public:
+  // Makes the job, unless the folder holds one already. A copy of a folder becomes a job of its
+  // own. Starts nothing.
+  static LocalCluster Create(const std::filesystem::path& folder, const ClusterShape& shape = {},
+                             LaunchOptions options = {});
+  static LocalCluster Open(const std::filesystem::path& folder, LaunchOptions options = {});
+
+  LocalCluster(LocalCluster&& other) noexcept;
+  LocalCluster& operator=(LocalCluster&&) = delete;
+  ~LocalCluster();
+
+  // Starts whichever nodes are not running, and returns once the job can take pushes.
+  void Up(Duration timeout = 120s);
+  // Leaves a process behind that restarts dead nodes, until Down.
+  void StartSupervisor();
+  // Leaves a process that saves checkpoints in the job's folder, and one more at Down.
+  void StartCheckpoints(Duration every);
+  // Stops every node in good order. Without a log, it first has every replica save, and if one
+  // cannot, it throws Error and leaves the job running. Returns why data may be lost, or nothing.
+  std::string Down(const DownOptions& options = {});
+
+  const Job& job() const { return job_; }
+  // What paceline::connect and --job take.
+  std::string path() const { return job_.file.parent_path(); }
+  const std::vector<LocalNode>& nodes() const { return nodes_; }
+  const LocalNode& node(std::string_view name) const;
+
+  // None if the node is not running. A paused one is running.
+  std::optional<pid_t> Pid(std::string_view name) const;
+  std::optional<Process> Find(std::string_view name) const;
+  void Signal(std::string_view name, int signal) const;
+  // Has a server without a log write what it holds. Throws Error if it cannot.
+  void Save(std::string_view name, Duration timeout) const;
+  // Each returns once the process has ended: Stop after SIGTERM, Kill after SIGKILL.
+  void Stop(std::string_view name);
+  void Kill(std::string_view name);
+  // Starts the node from its data unless it is running, and does not wait for it. An etcd member
+  // whose data is gone is added afresh, which throws Unavailable without a majority of the others.
+  void Start(std::string_view name);
+  // Deletes the data of a node that is not running.
+  void Wipe(std::string_view name);
+
+  // From the active coordinator. Throws Unavailable if there is none in time.
+  pb::Status Status(Duration timeout = 10s) const;
+  // Wait for an active coordinator, then name it, or a shard's primary.
+  std::string ActiveCoordinator() const;
+  std::string Primary(uint32_t shard) const;
+  // The etcd member that leads; none if no running member says that it does.
+  std::optional<std::string> EtcdLeader() const;
+  // Returns once the job can commit and every running replica has caught up.
+  void WaitUntilHealthy(Duration timeout = 120s) const;
+
+ private:
+  class EtcdStarter;
+
+  static constexpr std::string_view kStartedBefore = ".started";  // Marks an etcd member in run/.
+
+  LocalCluster(Job job, LaunchOptions options);
+  std::filesystem::path RunFile(std::string_view name, std::string_view extension) const;
+  // Exists from when a server without a log starts until Down has saved every shard.
+  std::filesystem::path UnsavedMark() const { return RunFile("_unsaved", ""); }
+  void Spawn(const LocalNode& node, Launch launch);
+  // With the folder locked.
+  void StartCompanion(std::string_view name, std::vector<std::string> arguments);
+  // local_cluster_copy.cc
+  void ClaimFolder();
+  void SeparateFromOriginal();
+  // local_cluster_save.cc
+  std::string SaveEveryShard(Duration timeout) const;
+  std::set<uint32_t> SaveServers(const std::vector<std::string>& names, Duration timeout) const;
+
+  // False if it was running.
+  bool StartUnlessRunning(const LocalNode& node);
+  std::vector<std::string> Running(NodeKind kind) const;
+  void StopAll(NodeKind kind, int signal);
+  void WaitUntilUp(const std::vector<const LocalNode*>& started, Duration timeout) const;
+  bool EtcdSettled(const std::vector<const LocalNode*>& started) const;
+  EtcdHealth EtcdHealthOf(const NodeSpec& member) const;
+
+  Job job_;
+  LaunchOptions options_;
+  std::vector<LocalNode> nodes_;
+};
+
+}  // namespace paceline

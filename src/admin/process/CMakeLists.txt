@@ -1,0 +1,1 @@
+paceline_library(process paceline_config absl::cleanup)

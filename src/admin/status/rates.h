@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "admin/status/report.h"
+
+namespace paceline {
+
+// What keeps the job from going faster, other than the workers' own computing.
+struct Bottleneck {
+  std::string cause;  // "input", "links" or "disks".
+  std::string text;
+};
+
+// Between two reports.
+struct Rates {
+  double examples_per_second = 0;
+  double commits_per_second = 0;
+  std::optional<double> blocked_share;  // Of the workers' time.
+  std::optional<double> read_age;       // In clocks.
+  std::optional<double> loss;
+  std::optional<double> input_share;
+  std::optional<Bottleneck> bottleneck;
+};
+Rates RatesBetween(const Report& earlier, const Report& later);
+
+}  // namespace paceline

@@ -1,0 +1,234 @@
+#include "admin/status/report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <future>
+#include <span>
+#include <tuple>
+
+#include "admin/process/pid_file.h"
+#include "core/protocol/ledger/schedule.h"
+#include "core/protocol/wire/laggard.h"
+#include "core/protocol/wire/room.h"
+
+namespace paceline {
+namespace {
+
+constexpr Duration kPatience = 800ms;
+
+std::optional<EtcdHealth> AskEtcd(const Job& job, size_t index) {
+  try {
+    return EtcdClient({{job.etcd.endpoints[index]}, job.etcd.tls, kPatience}).Health(0);
+  } catch (const Error&) {
+    return std::nullopt;  // An operator need not hold etcd's certificate.
+  }
+}
+
+NodeState StateOf(const std::optional<EtcdHealth>& health, uint64_t cluster) {
+  if (!health) return NodeState::kUnknown;
+  if (!health->reachable) return NodeState::kUnreachable;
+  if (health->cluster != cluster) return NodeState::kOtherCluster;
+  if (!health->has_leader) return NodeState::kNoMajority;
+  return health->alarmed ? NodeState::kAlarm : NodeState::kOk;
+}
+
+void AddEtcd(const Job& job, std::span<std::future<std::optional<EtcdHealth>>> answers,
+             Report& report) {
+  uint64_t cluster = 0;  // That of the first member to answer.
+  for (size_t i = 0; i < answers.size(); ++i) {
+    const std::optional<EtcdHealth> health = answers[i].get();
+    if (health && cluster == 0) cluster = health->cluster;
+    const std::string& url = job.etcd.endpoints[i];
+    NodeSpec spec{.name = fmt::format("etcd{}", i), .address = url.substr(url.rfind('/') + 1)};
+    if (i < job.etcd_members.size()) spec = static_cast<const NodeSpec&>(job.etcd_members[i]);
+    NodeReport& node = report.nodes.emplace_back(NodeReport{spec, NodeKind::kEtcd});
+    node.leader = health && health->is_leader;
+    node.state = StateOf(health, cluster);
+  }
+}
+
+auto Authority(const pb::Status& status) {
+  return std::tuple(status.active(), status.generation(), status.version());
+}
+
+NodeSpec SpecOf(const Job& job, const pb::Node& node) {
+  const auto spec = std::ranges::find(job.servers, node.name(), &NodeSpec::name);
+  if (spec != job.servers.end()) return static_cast<const NodeSpec&>(*spec);
+  return {.name = node.name(), .address = node.address(), .zone = node.zone()};
+}
+
+}  // namespace
+
+std::string_view NameOf(NodeState state) {
+  constexpr std::array kNames = {"ok",     "catching_up",   "no_majority",
+                                 "alarm",  "other_cluster", "unreachable",
+                                 "paused", "down",          "unknown"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+std::optional<int64_t> Report::Bound() const {
+  return BoundAt(status.schedule(), status.minimum());
+}
+
+std::optional<pb::ModeChange> Report::Pending() const {
+  const auto& schedule = status.schedule();
+  if (schedule.empty() || schedule.rbegin()->from_clock() <= status.minimum()) return std::nullopt;
+  return *schedule.rbegin();
+}
+
+std::vector<const pb::Status::Worker*> Report::LiveWorkers() const {
+  std::vector<const pb::Status::Worker*> live;
+  for (const auto& worker : status.workers()) {
+    if (worker.state() == pb::WorkerRecord::LIVE) live.push_back(&worker);
+  }
+  return live;
+}
+
+size_t Report::CountWorkers(pb::WorkerRecord::State state) const {
+  return std::ranges::count(status.workers(), state, &pb::Status::Worker::state);
+}
+
+Clock Report::MaxClock() const {
+  Clock highest = status.minimum();
+  for (const auto* worker : LiveWorkers()) highest = std::max(highest, worker->begun());
+  return highest;
+}
+
+std::vector<const pb::Status::Worker*> Report::Laggards() const {
+  auto laggards = LiveWorkers();
+  std::erase_if(laggards, [&](const auto* worker) {
+    return !IsLaggard(worker->step_seconds(), status.pace_seconds());
+  });
+  std::ranges::sort(laggards, std::greater(), &pb::Status::Worker::step_seconds);
+  return laggards;
+}
+
+std::vector<std::string> Report::NearlyFull() const {
+  std::vector<std::string> warnings;
+  for (const auto& replica : status.replicas()) {
+    const pb::ReplicaTotals& totals = replica.totals();
+    if (!replica.reachable() || !IsNearlyFull(totals.table_bytes(), totals.room())) continue;
+    warnings.push_back(
+        fmt::format("on {}, {}", replica.node().name(),
+                    DescribeFill(replica.shard(), totals.table_bytes(), totals.room())));
+  }
+  return warnings;
+}
+
+std::vector<std::string> Report::CutLinks() const {
+  std::vector<std::string> links;
+  for (const auto& worker : status.workers()) {
+    for (const std::string& node : worker.cut_from()) {
+      links.push_back(fmt::format("{:.40} to {}", worker.name(), node));
+    }
+  }
+  return links;
+}
+
+std::vector<std::string> Report::KeptOut() const {
+  std::vector<std::string> lines;
+  for (const auto& worker : status.workers()) {
+    if (!worker.kept_out().empty())
+      lines.push_back(fmt::format("{:.40}: {}", worker.name(), worker.kept_out()));
+  }
+  return lines;
+}
+
+std::vector<std::string> Report::OtherWarnings() const {
+  std::vector<std::string> warnings(status.warnings().begin(), status.warnings().end());
+  warnings.insert(warnings.end(), expiring_certificates.begin(), expiring_certificates.end());
+  return warnings;
+}
+
+Reporter::Reporter(const std::string& job, Role role)
+    : job_(LoadJob(job)), connection_(job, role), certificates_(job_) {
+  if (RoleOf(job_.credentials.secret) != Role::kNode) {  // Its job file does not say where data is.
+    for (NodeSpec& node : job_.coordinators) node.data_dir.clear();
+    for (NodeSpec& node : job_.servers) node.data_dir.clear();
+  }
+}
+
+Report Reporter::Take() {
+  std::vector<std::future<std::optional<EtcdHealth>>> etcd(job_.etcd.endpoints.size());
+  for (size_t i = 0; i < etcd.size(); ++i) {
+    etcd[i] = std::async(std::launch::async, AskEtcd, std::cref(job_), i);
+  }
+  Report report{.taken = std::chrono::steady_clock::now(),
+                .expiring_certificates = certificates_.Warnings()};
+  AskCoordinators(report);
+  if (!report.status.active() || report.status.schedule().empty()) AskServers(report);
+  AddServers(report);
+  AddEtcd(job_, etcd, report);
+  for (NodeReport& node : report.nodes) AddProcess(node);
+  return report;
+}
+
+void Reporter::AskCoordinators(Report& report) {
+  const auto answers = connection_.Survey(job_.CoordinatorNodes(), kPatience);
+  if (answers.empty()) report.status.set_waiting_for("a coordinator: none answers");
+  for (const auto& [name, status] : answers) {
+    if (Authority(status) >= Authority(report.status)) report.status = status;
+  }
+  for (const NodeSpec& spec : job_.coordinators) {
+    NodeReport& node = report.nodes.emplace_back(NodeReport{spec, NodeKind::kCoordinator});
+    if (answers.contains(spec.name)) node.state = NodeState::kOk;
+    node.leader = report.status.active() && report.status.coordinator() == spec.name;
+  }
+}
+
+// Every replica keeps the ledger, so the servers can say where a job without a coordinator stands.
+void Reporter::AskServers(Report& report) {
+  std::vector<pb::Node> servers(job_.servers.size());
+  std::ranges::transform(job_.servers, servers.begin(), &NodeSpec::ToProto);
+  pb::Status& status = report.status;
+  const bool seats_known = !status.replicas().empty();
+  for (const auto& [name, answer] : connection_.Survey(servers, kPatience)) {
+    if (!seats_known) status.mutable_replicas()->MergeFrom(answer.replicas());
+    if (!status.schedule().empty() && answer.version() <= status.version()) continue;
+    status.set_version(answer.version());
+    status.set_minimum(answer.minimum());
+    status.set_median(answer.median());
+    status.set_horizon(answer.horizon());
+    status.set_examples(answer.examples());
+    *status.mutable_schedule() = answer.schedule();
+    *status.mutable_settings() = answer.settings();
+    *status.mutable_workers() = answer.workers();
+    status.set_unlisted_workers(answer.unlisted_workers());
+    *status.mutable_tables() = answer.tables();
+  }
+}
+
+void Reporter::AddServers(Report& report) const {
+  const auto add = [&](const pb::Status::Replica& replica, std::optional<uint32_t> shard) {
+    NodeReport node{SpecOf(job_, replica.node()), NodeKind::kServer, shard};
+    if (replica.reachable()) {
+      node.leader = replica.primary();
+      node.state = replica.caught_up() || !shard ? NodeState::kOk : NodeState::kCatchingUp;
+      if (shard) node.version = replica.applied_version();
+    }
+    node.incoming = replica.incoming();
+    if (node.incoming && node.state == NodeState::kOk) node.state = NodeState::kCatchingUp;
+    report.nodes.push_back(std::move(node));
+  };
+  for (const auto& replica : report.status.replicas()) add(replica, replica.shard());
+  for (const auto& spare : report.status.spares()) add(spare, std::nullopt);
+  for (const ServerSpec& server : job_.servers) {
+    if (std::ranges::find(report.nodes, server.name, &NodeSpec::name) != report.nodes.end())
+      continue;
+    report.nodes.push_back({static_cast<const NodeSpec&>(server), NodeKind::kServer, server.shard});
+  }
+}
+
+// The kernel knows of a death or a pause before the coordinator does.
+void Reporter::AddProcess(NodeReport& node) const {
+  if (!job_.IsLocal() || node.data_dir.empty()) return;
+  const auto process = ReadPidFile(PidFile(job_, node.name));
+  if (process) node.pid = process->pid();
+  if (process && !process->Paused()) return;
+  node.state = process ? NodeState::kPaused : NodeState::kDown;
+  node.leader = false;
+}
+
+}  // namespace paceline

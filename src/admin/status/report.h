@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/operator.h"
+#include "runtime/config/certificate_expiry.h"
+
+namespace paceline {
+
+enum class NodeState : uint8_t {
+  kOk,
+  kCatchingUp,
+  kNoMajority,
+  kAlarm,
+  kOtherCluster,
+  kUnreachable,
+  kPaused,
+  kDown,
+  kUnknown
+};
+std::string_view NameOf(NodeState state);
+
+struct NodeReport : NodeSpec {
+  NodeKind kind = NodeKind::kServer;
+  std::optional<uint32_t> shard;  // Whose seat it holds now.
+  bool leader = false;
+  NodeState state = NodeState::kUnreachable;
+  std::optional<pid_t> pid;  // Known only in a local cluster.
+  std::optional<Version> version;
+  bool incoming = false;  // It is catching up to take a seat.
+};
+
+// A job at one moment, from whichever of its nodes answer.
+struct Report {
+  Time taken;
+  pb::Status status;  // Its schedule is empty if no node could tell the ledger.
+  std::vector<NodeReport> nodes;
+  std::vector<std::string> expiring_certificates;  // A sentence each.
+
+  // In force at the minimum clock.
+  std::optional<int64_t> Bound() const;
+  // The last change that some live worker has yet to reach.
+  std::optional<pb::ModeChange> Pending() const;
+  std::vector<const pb::Status::Worker*> LiveWorkers() const;
+  size_t CountWorkers(pb::WorkerRecord::State state) const;
+  Clock MaxClock() const;
+  // A sentence for each replica that is near its limit.
+  std::vector<std::string> NearlyFull() const;
+  // "WORKER to NODE", for each link that a worker has found cut.
+  std::vector<std::string> CutLinks() const;
+  // "WORKER: REASON", for each that may not join for now.
+  std::vector<std::string> KeptOut() const;
+  // All other trouble that does not stop the job.
+  std::vector<std::string> OtherWarnings() const;
+  // Live workers whose steps take much longer than the fleet's, slowest first.
+  std::vector<const pb::Status::Worker*> Laggards() const;
+};
+
+class Reporter {
+ public:
+  // A worker's role is enough to take reports.
+  explicit Reporter(const std::string& job, Role role = Role::kOperator);
+
+  // Answers within about a second, whatever is down. Throws only if the nodes refuse us.
+  Report Take();
+  const Job& job() const { return job_; }
+  Operator& connection() { return connection_; }
+
+ private:
+  void AskCoordinators(Report& report);
+  void AskServers(Report& report);
+  void AddServers(Report& report) const;
+  void AddProcess(NodeReport& node) const;
+
+  Job job_;
+  Operator connection_;
+  CertificateWatch certificates_;
+};
+
+}  // namespace paceline

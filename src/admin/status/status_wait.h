@@ -1,0 +1,20 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "client/operator.h"
+#include "core/base/time.h"
+
+namespace paceline {
+
+// If no coordinator answers within a second, a status that is not active and says why.
+pb::Status TryFetchStatus(Operator& connection);
+
+// Returns the first status from an active coordinator that satisfies `done`. At the timeout it
+// throws Unavailable, naming `goal` and what the job waits for. `between` runs before each request.
+pb::Status WaitForStatus(Operator& connection, std::string_view goal, Duration timeout,
+                         const std::function<bool(const pb::Status&)>& done,
+                         const std::function<void()>& between = {});
+
+}  // namespace paceline

@@ -1,0 +1,67 @@
+#include "admin/status/table_list.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <thread>
+
+namespace paceline {
+namespace {
+
+constexpr Duration kPatience = 500ms;
+constexpr Duration kRetryPause = 20ms;
+
+// From one replica of each shard that has reached the version.
+std::map<uint32_t, pb::Status> AskForSizes(Operator& job, Version version, Time deadline) {
+  pb::StatusRequest question;
+  question.set_table_sizes(true);
+  std::map<uint32_t, pb::Status> by_shard;
+  for (int turn = 0;; ++turn) {
+    std::vector<pb::Node> replicas;
+    const pb::Placement placement = job.placement();
+    for (int index = 0; index < placement.shards_size(); ++index) {
+      const pb::Placement::Shard& shard = placement.shards(index);
+      if (by_shard.contains(index)) continue;
+      replicas.push_back(
+          shard.replicas((static_cast<int>(shard.primary()) + turn) % shard.replicas_size()));
+    }
+    for (auto& [name, status] : job.Survey(replicas, kPatience, question)) {
+      if (status.replicas().empty() || status.replicas(0).applied_version() < version) continue;
+      const uint32_t shard = status.replicas(0).shard();
+      by_shard[shard] = std::move(status);
+    }
+    uint32_t missing = 0;
+    while (by_shard.contains(missing)) ++missing;
+    if (missing == job.shards()) return by_shard;
+    if (Time::clock::now() >= deadline) {
+      throw Unavailable(fmt::format("no replica of shard {} has given its tables' sizes", missing));
+    }
+    std::this_thread::sleep_for(kRetryPause);
+  }
+}
+
+}  // namespace
+
+std::vector<ListedTable> ListTablesWithSizes(Operator& job, Duration timeout) {
+  const Time deadline = Time::clock::now() + timeout;
+  pb::Command barrier;
+  barrier.mutable_barrier();
+  const Version version = job.Run(barrier, timeout).version();
+  const Catalog catalog = job.catalog();
+
+  std::map<TableId, ListedTable> sums;
+  for (const auto& [shard, status] : AskForSizes(job, version, deadline)) {
+    for (const pb::Status::TableSize& size : status.table_sizes()) {
+      sums[size.table()].rows += size.rows();
+      sums[size.table()].bytes += size.bytes();
+    }
+  }
+  std::vector<ListedTable> tables;
+  for (const auto& [id, spec] : catalog) {
+    tables.push_back({spec, spec.dim() > 0 ? sums[id].rows : spec.size(), sums[id].bytes});
+  }
+  std::ranges::sort(tables, {}, [](const ListedTable& table) { return table.spec.name(); });
+  return tables;
+}
+
+}  // namespace paceline

@@ -1,1 +1,0 @@
-paceline_library(cluster paceline_ops)

@@ -1,1 +1,0 @@
-paceline_library(coordinator paceline_job paceline_etcd paceline_dashboard)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "core/base/time.h"
+
+namespace paceline {
+
+// The memory behind buffers, in eight size classes to each doubling, so that rounding up wastes an
+// eighth at most. Large blocks lie side by side in huge pages, which spares the processor's address
+// cache, and lets a disk take a direct write in one piece.
+class BlockPool {
+ public:
+  // Idle memory beyond a limit is given back once it has lasted this long. A round frees all its
+  // slices at once, and the next needs as many.
+  explicit BlockPool(Duration surplus_lifetime = 5s) : surplus_lifetime_(surplus_lifetime) {}
+
+  // `size` must be 64 or more. The pool must outlive the block.
+  std::shared_ptr<std::byte> Take(size_t size);
+
+ private:
+  struct SizeClass {
+    std::mutex mutex;
+    std::atomic<size_t> idle_bytes = 0;
+    std::vector<std::byte*> idle;
+    std::vector<std::byte*> unbacked;  // Address space alone.
+  };
+
+  std::byte* Pop(SizeClass& blocks, size_t capacity);
+  void Push(SizeClass& blocks, std::byte* block, size_t capacity);
+  void ReleaseSurplus(size_t bytes);
+  size_t ReleaseOne();
+  std::byte* CutFromSlab(size_t capacity);
+
+  std::array<SizeClass, size_t{64} * 8> classes_;
+  std::atomic<size_t> idle_bytes_ = 0;
+  const Duration surplus_lifetime_;
+  std::atomic<Time> surplus_since_;
+  std::mutex slab_mutex_;
+  std::span<std::byte> slab_;  // What is left of the latest.
+};
+
+}  // namespace paceline

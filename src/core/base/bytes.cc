@@ -1,0 +1,65 @@
+#include "core/base/bytes.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/block_pool.h"
+#include "core/base/check.h"
+#include "core/base/hash.h"
+
+namespace paceline {
+namespace {
+
+thread_local BufferSource* scoped_source = nullptr;
+
+}  // namespace
+
+BufferScope::BufferScope(BufferSource* source) : outer_(std::exchange(scoped_source, source)) {}
+BufferScope::~BufferScope() { scoped_source = outer_; }
+
+Buffer::Buffer(size_t size) : size_(size) {
+  if (scoped_source != nullptr) memory_ = scoped_source->Take(size);
+  if (memory_) return;
+  // Never destroyed: buffers may outlive main(). A forked child starts afresh, because another of
+  // its parent's threads may have held a lock.
+  static BlockPool* pool = [] {
+    pthread_atfork(nullptr, nullptr, [] { pool = new BlockPool; });
+    return new BlockPool;
+  }();
+  memory_ = pool->Take(std::max<size_t>(size, 64));
+}
+
+Buffer Buffer::Slice(size_t offset, size_t size) const {
+  PACELINE_CHECK(offset <= size_ && size <= size_ - offset);
+  Buffer part;
+  part.memory_ = {memory_, data() + offset};
+  part.size_ = size;
+  return part;
+}
+
+Bytes Bytes::CopyOf(std::string_view text) {
+  const Buffer buffer(text.size());
+  std::ranges::copy(text, buffer.As<char>().begin());
+  return buffer.Share();
+}
+
+Bytes Bytes::Slice(size_t offset, size_t size) const {
+  PACELINE_CHECK(offset <= size_ && size <= size_ - offset);
+  return {owner_, data_ + offset, size};
+}
+
+size_t SizeOf(std::span<const Bytes> payload) {
+  size_t size = 0;
+  for (const Bytes& part : payload) size += part.size();
+  return size;
+}
+
+uint64_t DigestOf(std::span<const Bytes> payload) {
+  uint64_t digest = 0;
+  for (const Bytes& part : payload) digest = HashOf(part.text(), digest);
+  return digest;
+}
+
+}  // namespace paceline

@@ -1,0 +1,60 @@
+#include "core/model/admission.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace paceline {
+
+Admission::Admission(const pb::TableSpec& spec, ShardIndex shard)
+    : header_{.table = TableIdOf(spec.name()), .shape = spec.dim()},
+      shard_(shard),
+      expire_after_(spec.expire_after()),
+      by_age_{KeyCounts(header_.table, shard), KeyCounts(header_.table, shard)} {}
+
+void Admission::AdvanceTo(int64_t clock) {
+  const int64_t passed = GenerationAt(clock) - generation_;
+  generation_ += passed;
+  for (int64_t i = 0; i < std::min<int64_t>(passed, 2); ++i) {
+    by_age_[1] = std::exchange(by_age_[0], KeyCounts(header_.table, shard_));
+  }
+}
+
+bool Admission::Admit(uint64_t key, uint32_t steps, uint32_t min_count, int64_t clock) {
+  AdvanceTo(clock);
+  auto& [young, old] = by_age_;
+  const uint32_t count = std::max(young.Get(key), old.Get(key)) + steps;
+  old.Forget(key);
+  if (count >= min_count) {
+    young.Forget(key);
+    return true;
+  }
+  young.Raise(key, count);
+  return false;
+}
+
+void Admission::Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const {
+  int64_t age = GenerationAt(clock) - generation_;
+  for (const KeyCounts& counts : by_age_) {
+    if (age >= std::ssize(by_age_)) return;
+    SectionHeader header = header_;
+    header.plane = age++;
+    counts.Freeze(header, pieces);
+  }
+}
+
+void Admission::Merge(const Section& section, int64_t clock) {
+  AdvanceTo(clock);
+  by_age_.at(section.plane).Merge(section);
+}
+
+void Admission::Merge(const Admission& other, int64_t clock) {
+  AdvanceTo(clock);
+  std::vector<PieceMaker> pieces;
+  other.Freeze(clock, pieces);
+  for (const PieceMaker& make : pieces) {
+    const Payload piece = make();
+    for (const Section& section : DecodeSlice(piece)) by_age_[0].Merge(section);
+  }
+}
+
+}  // namespace paceline

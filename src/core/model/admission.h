@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "core/model/key_counts.h"
+
+namespace paceline {
+
+// How many steps have pushed to the keys that have no row yet. With expiry, counts age in two
+// generations, so that one is forgotten no sooner than a row would be.
+class Admission {
+ public:
+  Admission(const pb::TableSpec& spec, ShardIndex shard);
+
+  // Counts these steps, and says whether the key has now had `min_count`.
+  bool Admit(uint64_t key, uint32_t steps, uint32_t min_count, int64_t clock);
+
+  // A section's plane is the age of its generation.
+  void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const;
+  void Merge(const Section& section, int64_t clock);
+  // Takes all of the other's counts, as if they were made at `clock`.
+  void Merge(const Admission& other, int64_t clock);
+
+  size_t bytes() const { return by_age_[0].bytes() + by_age_[1].bytes(); }
+
+ private:
+  int64_t GenerationAt(int64_t clock) const {
+    return expire_after_ > 0 ? clock / (expire_after_ + 1) : 0;
+  }
+  void AdvanceTo(int64_t clock);
+
+  SectionHeader header_;
+  ShardIndex shard_;
+  int64_t expire_after_;
+  int64_t generation_ = 0;
+  std::array<KeyCounts, 2> by_age_;
+};
+
+}  // namespace paceline

@@ -1,0 +1,142 @@
+#include "core/model/dense_table.h"
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+
+#include "core/model/initializer.h"
+#include "core/model/kernels.h"
+#include "core/model/row_layout.h"
+#include "core/model/vectorize.h"
+#include "core/model/work_sharing.h"
+
+namespace paceline {
+class DenseTable::Pinned final : public PinnedTable {
+ public:
+  explicit Pinned(const DenseTable& table) : table_(table), weights_(table.planes_.front()) {}
+
+  void PlanAnswer(const Section& query, Drafts& answer) const override {
+    table_.AnswerFrom(weights_, query, answer);
+  }
+  uint32_t List(const Listing& listing, uint32_t page, Drafts& drafts) const override {
+    if (listing.keys_only || page >= weights_.size()) return 0;
+    drafts.push_back(table_.SharePage(weights_, 0, page));
+    return page + 1 == weights_.size() ? 0 : page + 1;
+  }
+  size_t bytes() const override { return table_.stripe_.size() * sizeof(float); }
+
+ private:
+  const DenseTable& table_;
+  std::vector<Page> weights_;
+};
+
+DenseTable::DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parallel& parallel)
+    : StoredTable(spec), stripe_(StripeOf(spec.size(), shard)) {
+  const size_t pages = (stripe_.size() + kPartFloats - 1) / kPartFloats;
+  planes_.assign(1 + StatePlanes(spec), std::vector<Page>(pages));
+  const Initializer initializer(spec);
+  const float initial_state = ToFloat(StateOf(spec.optimizer()).start);
+  ShareWork(parallel, bytes(), pages, [&](size_t page) {
+    const uint32_t first = stripe_.begin + page * kPartFloats;
+    for (std::vector<Page>& plane : planes_) {
+      plane[page] = Page(std::min(kPartFloats, stripe_.end - first) * sizeof(float));
+      if (&plane == planes_.data()) {
+        initializer.FillRun(first, plane[page].floats());
+      } else {
+        std::ranges::fill(plane[page].floats(), initial_state);
+      }
+    }
+  });
+}
+
+std::unique_ptr<DenseTable> DenseTable::Copy() const {
+  std::unique_ptr<DenseTable> copy(new DenseTable(spec(), stripe_));
+  copy->planes_ = planes_;
+  copy->set_progress(progress());
+  return copy;
+}
+
+uint64_t DenseTable::Apply(std::span<const Section> delta, const TableUpdate& update,
+                           const Parallel& parallel) {
+  const UpdateRule rule = update.rule(update.share);
+  std::atomic<uint64_t> fingerprint = 0;
+  ShareWork(parallel, bytes(), delta.size(),
+            [&](size_t i) { fingerprint += ApplyToPage(delta[i], rule); });
+  return fingerprint;
+}
+
+uint64_t DenseTable::ApplyToPage(const Section& sum, const UpdateRule& rule) {
+  const size_t page = (sum.first - stripe_.begin) / kPartFloats;
+  std::array<Page, kMaxPlanes> old;
+  for (size_t plane = 0; plane < planes_.size(); ++plane)
+    old[plane] = planes_[plane][page].Detach();
+  uint64_t fingerprint = id() + sum.first;
+  for (size_t done = 0; done < sum.rows; done += kTileFloats) {
+    const size_t count = std::min(kTileFloats, sum.rows - done);
+    Planes tiles = {};
+    for (size_t plane = 0; plane < planes_.size(); ++plane) {
+      tiles[plane] = &planes_[plane][page].floats()[done];
+      if (old[plane].size() > 0) std::copy_n(&old[plane].floats()[done], count, tiles[plane]);
+    }
+    rule.Apply(sum.values.subspan(done, count), tiles);
+    for (size_t plane = 0; plane < planes_.size(); ++plane) {
+      fingerprint = Fingerprint({tiles[plane], count}, fingerprint);
+    }
+  }
+  return fingerprint;
+}
+
+uint64_t DenseTable::Assign(const Section& section, int64_t /*clock*/) {
+  size_t at = section.first - stripe_.begin;
+  for (std::span<const float> rest = section.values; !rest.empty();) {
+    Page& page = planes_[section.plane][at / kPartFloats];
+    const Page old = page.Detach();
+    std::ranges::copy(old.floats(), page.floats().begin());
+    const std::span<float> room = page.floats().subspan(at % kPartFloats);
+    const size_t count = std::min(room.size(), rest.size());
+    std::copy_n(rest.begin(), count, room.begin());
+    rest = rest.subspan(count);
+    at += count;
+  }
+  return Fingerprint(section.values, Mix(id() + section.first) + section.plane);
+}
+
+Draft DenseTable::SharePage(const std::vector<Page>& pages, uint32_t plane, uint32_t page) const {
+  const Page& values = pages[page];
+  return {{.table = id(),
+           .kind = SectionKind::kDense,
+           .shape = static_cast<uint32_t>(spec().size()),
+           .rows = static_cast<uint32_t>(values.floats().size()),
+           .width = 1,
+           .first = stripe_.begin + page * kPartFloats,
+           .plane = plane},
+          values.Share()};
+}
+
+void DenseTable::PlanAnswer(const Section& query, Drafts& answer) const {
+  AnswerFrom(planes_.front(), query, answer);
+}
+
+std::unique_ptr<PinnedTable> DenseTable::Pin() const { return std::make_unique<Pinned>(*this); }
+
+void DenseTable::AnswerFrom(const std::vector<Page>& weights, const Section& query,
+                            Drafts& answer) const {
+  const uint32_t begin = query.first - stripe_.begin;
+  for (uint32_t at = begin; at < begin + query.rows; at += kPartFloats) {
+    answer.push_back(SharePage(weights, 0, at / kPartFloats));
+  }
+}
+
+void DenseTable::Freeze(int64_t /*clock*/, std::vector<PieceMaker>& pieces) const {
+  const size_t planes = planes_.size();
+  for (uint32_t plane = 0; plane < planes; ++plane) {
+    for (uint32_t page = 0; page < planes_[plane].size(); ++page) {
+      pieces.emplace_back([frozen = SharePage(planes_[plane], plane, page)] {
+        Draft draft = frozen;
+        return LayOutSlice({&draft, 1});
+      });
+    }
+  }
+}
+
+}  // namespace paceline

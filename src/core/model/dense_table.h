@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "core/model/page.h"
+#include "core/model/sharding.h"
+#include "core/model/stored_table.h"
+
+namespace paceline {
+
+// A stripe of a dense table, in copy-on-write pages of one part each. Answers share the pages.
+class DenseTable final : public StoredTable {
+ public:
+  DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parallel& parallel);
+  // It shares the pages.
+  std::unique_ptr<DenseTable> Copy() const;
+
+  uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
+                 const Parallel& parallel) override;
+  uint64_t Assign(const Section& section, int64_t clock) override;
+  void PlanAnswer(const Section& query, Drafts& answer) const override;
+  void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
+  std::unique_ptr<PinnedTable> Pin() const override;
+  size_t rows() const override { return 0; }
+  size_t bytes() const override { return planes_.size() * stripe_.size() * sizeof(float); }
+
+ private:
+  class Pinned;
+
+  DenseTable(const pb::TableSpec& spec, Stripe stripe) : StoredTable(spec), stripe_(stripe) {}
+
+  uint64_t ApplyToPage(const Section& sum, const UpdateRule& rule);
+  Draft SharePage(const std::vector<Page>& pages, uint32_t plane, uint32_t page) const;
+  void AnswerFrom(const std::vector<Page>& weights, const Section& query, Drafts& answer) const;
+
+  Stripe stripe_;
+  std::vector<std::vector<Page>> planes_;  // The weights' pages, then those of each state.
+};
+
+}  // namespace paceline

@@ -1,0 +1,91 @@
+#include "core/model/kernels.h"
+
+#include <bit>
+
+#include "core/base/hash.h"
+#include "core/model/vectorize.h"
+
+namespace paceline {
+namespace {
+
+// Magnitudes order like their bits, so one over the limit carries into the top bit.
+uint32_t ExcessMark(float x, float limit) {
+  constexpr uint32_t kMagnitude = 0x7fffffff;
+  return (std::bit_cast<uint32_t>(x) & kMagnitude) + (kMagnitude - std::bit_cast<uint32_t>(limit));
+}
+bool NoneMarked(uint32_t marks) { return marks >> 31 == 0; }
+
+uint32_t CopyAndMark(const float* __restrict from, size_t count, float* __restrict to,
+                     float limit) {
+  uint32_t marks = 0;
+  for (size_t i = 0; i < count; ++i) {
+    to[i] = from[i];
+    marks |= ExcessMark(from[i], limit);
+  }
+  return marks;
+}
+
+// Masks the old value instead of branching on `first`, which no predictor can guess.
+void AddTo(const float* __restrict from, size_t count, bool first, float* __restrict to) {
+  const uint32_t keep = static_cast<uint32_t>(first) - 1;
+  for (size_t i = 0; i < count; ++i) {
+    to[i] = Saturate(std::bit_cast<float>(std::bit_cast<uint32_t>(to[i]) & keep) + from[i]);
+  }
+}
+
+}  // namespace
+
+PACELINE_VECTORIZED bool AllWithin(std::span<const float> values, float limit) {
+  uint32_t marks = 0;
+  for (const float value : values) marks |= ExcessMark(value, limit);
+  return NoneMarked(marks);
+}
+
+PACELINE_VECTORIZED bool CopyChecked(std::span<const float> from, float* to, float limit) {
+  return NoneMarked(CopyAndMark(from.data(), from.size(), to, limit));
+}
+
+PACELINE_VECTORIZED void AddRuns(const float* a, std::span<const float> b, float* sum) {
+  for (size_t i = 0; i < b.size(); ++i) sum[i] = Saturate(a[i] + b[i]);
+}
+
+PACELINE_VECTORIZED void GatherRows(std::span<const float* const> from, size_t width, float* to) {
+  for (size_t i = 0; i < from.size(); ++i) {
+    if (i + kPrefetchRows < from.size()) PrefetchRow(from[i + kPrefetchRows], width);
+    if (from[i] != to + i * width) std::copy_n(from[i], width, to + i * width);
+  }
+}
+
+PACELINE_VECTORIZED bool ScatterRowsChecked(const float* from, size_t width,
+                                            std::span<float* const> to, float limit) {
+  uint32_t marks = 0;
+  for (size_t i = 0; i < to.size(); ++i) {
+    if (i + kPrefetchRows < to.size()) PrefetchRow(to[i + kPrefetchRows], width);
+    marks |= CopyAndMark(from + i * width, width, to[i], limit);
+  }
+  return NoneMarked(marks);
+}
+
+PACELINE_VECTORIZED void SumRows(std::span<const RowSum> rows, size_t width) {
+  for (size_t i = 0; i < rows.size(); ++i) {
+    if (i + kPrefetchRows < rows.size()) {
+      PrefetchRow(rows[i + kPrefetchRows].from, width);
+      PrefetchRow(rows[i + kPrefetchRows].to, width);
+    }
+    AddTo(rows[i].from, width, rows[i].first, rows[i].to);
+  }
+}
+
+PACELINE_VECTORIZED uint64_t Fingerprint(std::span<const float> values, uint64_t seed) {
+  uint32_t sum = 0;
+  uint32_t weight = 0x9e3779b1;  // Always odd, so each step below can be undone, and loses nothing.
+  for (const float value : values) {
+    const auto bits = std::bit_cast<uint32_t>(value);
+    const uint32_t spread = (bits ^ (bits >> 16)) * weight;
+    sum += spread ^ (spread >> 15);
+    weight += 0x85ebca6a;
+  }
+  return Mix(sum + Mix(seed));
+}
+
+}  // namespace paceline

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/model/count_sketch.h"
+#include "core/model/row_map.h"
+
+namespace paceline {
+
+// Small counts by key, in bounded memory. They are exact until they would outgrow a sketch.
+class KeyCounts {
+ public:
+  static constexpr size_t kMostExactKeys = 1'500'000;
+
+  KeyCounts(TableId table, ShardIndex shard) : table_(table), shard_(shard) {}
+
+  uint8_t Get(uint64_t key) const;
+  // To at least `count`.
+  void Raise(uint64_t key, uint8_t count);
+  // A sketch cannot forget.
+  void Forget(uint64_t key);
+
+  // `header` names the table and the plane.
+  void Freeze(SectionHeader header, std::vector<PieceMaker>& pieces) const;
+  // Takes a section of such a piece. Taking it twice changes nothing.
+  void Merge(const Section& section);
+
+  size_t bytes() const;
+
+ private:
+  Slot SlotOf(uint64_t key) const;
+  CountSketch& MakeSketch();
+
+  TableId table_;
+  ShardIndex shard_;
+  // One of them at most.
+  std::unique_ptr<RowMap> exact_;
+  std::optional<CountSketch> sketch_;
+};
+
+}  // namespace paceline

@@ -1,0 +1,115 @@
+#include "core/model/pinned_rows.h"
+
+#include <algorithm>
+#include <array>
+
+#include "core/model/kernels.h"
+#include "core/model/vectorize.h"
+
+namespace paceline {
+namespace {
+
+constexpr float kNoRow = -1;  // No stamp is negative.
+// Narrow rows cost by their number, and rounds wait while they are listed.
+constexpr size_t kLeastRowBytes = 128;
+
+}  // namespace
+
+PinnedRows::PinnedRows(const SparseTable& table)
+    : table_(table), dim_(table.spec().dim()), saved_(dim_ + 1) {}
+
+template <typename Visit>
+void PinnedRows::ForEachRow(std::span<const uint64_t> keys, int64_t clock, bool look_in_saved,
+                            const Visit& visit) const {
+  const uint32_t stamp = table_.layout().clock_stamp;
+  std::array<const float*, kBatchRows> live;
+  std::array<Slot, kBatchRows> slots;
+  std::array<Row, kBatchRows> rows;
+  for (size_t done = 0; done < keys.size(); done += kBatchRows) {
+    const auto batch = keys.subspan(done, std::min(kBatchRows, keys.size() - done));
+    table_.Locate(batch, clock, live.data());
+    if (look_in_saved) saved_.Find(batch, slots.data());
+    for (size_t i = 0; i < batch.size(); ++i) {
+      if (look_in_saved && slots[i] != kNoSlot) {
+        const float* saved = saved_.Row(slots[i]);
+        rows[i] = {saved[dim_] == kNoRow ? nullptr : saved, saved[dim_]};
+      } else {
+        rows[i] = {live[i], live[i] != nullptr && stamp != 0 ? live[i][stamp] : 0};
+      }
+    }
+    for (size_t i = 0; i < batch.size(); ++i) {
+      if (const size_t ahead = i + kPrefetchRows;
+          ahead < batch.size() && rows[ahead].weights != nullptr) {
+        PrefetchRow(rows[ahead].weights, dim_);
+      }
+      visit(done + i, rows[i]);
+    }
+  }
+}
+
+void PinnedRows::Preserve(std::span<const uint64_t> keys, int64_t clock) {
+  std::vector<Slot> slots(keys.size());
+  saved_.Find(keys, slots.data());
+  const size_t first = saved_.size();
+  saved_.AddMissing(keys, slots.data());
+  std::vector<uint64_t> added(saved_.size() - first);
+  for (size_t i = 0; i < added.size(); ++i) added[i] = saved_.Key(first + i);
+  ForEachRow(added, clock, /*look_in_saved=*/false, [&](size_t i, Row row) {
+    float* copy = saved_.Row(first + i);
+    copy[dim_] = row.weights == nullptr ? kNoRow : row.stamp;
+    if (row.weights != nullptr) std::copy_n(row.weights, dim_, copy);
+  });
+}
+
+void PinnedRows::PlanAnswer(const Section& query, Drafts& answer) const {
+  table_.PlanAnswer(query, answer);
+}
+
+void PinnedRows::FillAnswer(std::span<const uint64_t> keys, int64_t clock, float* values) const {
+  ForEachRow(keys, clock, /*look_in_saved=*/true, [&](size_t i, Row row) {
+    if (row.weights == nullptr) {
+      table_.initializer().FillRow(keys[i], {values + i * dim_, dim_});
+    } else {
+      std::copy_n(row.weights, dim_, values + i * dim_);
+    }
+  });
+}
+
+// With those that have been swept up since.
+std::vector<uint64_t> PinnedRows::KeysBetween(uint32_t begin, uint32_t end) const {
+  std::vector<uint64_t> keys = table_.row_map().KeysBetween(begin, end);
+  const std::vector<uint64_t> saved = saved_.KeysBetween(begin, end);
+  std::vector<Slot> slots(saved.size());
+  table_.row_map().Find(saved, slots.data());
+  for (size_t i = 0; i < saved.size(); ++i) {
+    if (slots[i] == kNoSlot) keys.push_back(saved[i]);
+  }
+  return keys;
+}
+
+uint32_t PinnedRows::List(const Listing& listing, uint32_t position, Drafts& drafts) const {
+  const auto* since = static_cast<const PinnedRows*>(listing.since);
+  const bool stamped = table_.layout().clock_stamp != 0;
+  const uint32_t width = listing.keys_only ? 0 : dim_ + (stamped ? 1 : 0);
+  const size_t rows = since != nullptr ? listing.changes : table_.rows() + saved_.size();
+  const size_t bytes = (rows + 1) * std::max(width * sizeof(float), kLeastRowBytes);
+  const auto end = static_cast<uint32_t>(std::min<size_t>(
+      position + std::max<size_t>(RowMap::kPositions * kPartBytes / bytes, 1), RowMap::kPositions));
+  const std::vector<uint64_t> candidates =
+      since != nullptr ? since->saved_.KeysBetween(position, end, listing.changes)
+                       : KeysBetween(position, end);
+
+  std::vector<uint64_t> keys;
+  const Buffer values(std::max<size_t>(candidates.size() * width, 1) * sizeof(float));
+  ForEachRow(candidates, listing.clock, /*look_in_saved=*/true, [&](size_t i, Row row) {
+    if (row.weights == nullptr) return;
+    float* out = values.As<float>().data() + keys.size() * width;
+    keys.push_back(candidates[i]);
+    if (width > 0) std::copy_n(row.weights, dim_, out);
+    if (width > dim_) out[dim_] = row.stamp;
+  });
+  AppendRows({.table = table_.id(), .shape = dim_, .width = width}, keys, values.Share(), drafts);
+  return end == RowMap::kPositions ? 0 : end;
+}
+
+}  // namespace paceline

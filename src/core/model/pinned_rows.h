@@ -1,0 +1,35 @@
+#pragma once
+
+#include "core/model/sparse_table.h"
+
+namespace paceline {
+
+// A sparse table at one clock. It keeps the old weights of each row that has changed since.
+class PinnedRows final : public PinnedTable {
+ public:
+  explicit PinnedRows(const SparseTable& table);
+
+  void Preserve(std::span<const uint64_t> keys, int64_t clock) override;
+  void PlanAnswer(const Section& query, Drafts& answer) const override;
+  void FillAnswer(std::span<const uint64_t> keys, int64_t clock, float* values) const override;
+  uint32_t List(const Listing& listing, uint32_t position, Drafts& drafts) const override;
+  size_t preserved_rows() const override { return saved_.size(); }
+  size_t bytes() const override { return saved_.bytes(); }
+
+ private:
+  struct Row {
+    const float* weights = nullptr;  // Null if the key had no row.
+    float stamp = 0;
+  };
+
+  template <typename Visit>
+  void ForEachRow(std::span<const uint64_t> keys, int64_t clock, bool look_in_saved,
+                  const Visit& visit) const;
+  std::vector<uint64_t> KeysBetween(uint32_t begin, uint32_t end) const;
+
+  const SparseTable& table_;
+  uint32_t dim_;
+  RowMap saved_;  // Weights, then the clock stamp or kNoRow.
+};
+
+}  // namespace paceline

@@ -1,0 +1,145 @@
+#include "core/model/read_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "core/model/bf16.h"
+#include "core/model/kernels.h"
+#include "core/model/key_numbering.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+[[noreturn]] void RefuseAnswer(size_t shard) {
+  throw Error(fmt::format("the answer of shard {} does not match its query", shard));
+}
+
+// Takes one table's sections off the front of a shard's answer.
+std::span<const Section> TakeSections(const Route& route, size_t shard,
+                                      std::span<const Section>& rest) {
+  const SectionKind kind = route.dim() == 0 ? SectionKind::kDense : SectionKind::kAnswer;
+  size_t count = 0;
+  for (uint32_t missing = route.RowsFor(shard); missing > 0; missing -= rest[count++].rows) {
+    if (count == rest.size()) RefuseAnswer(shard);
+    const Section& section = rest[count];
+    if (section.table != route.table() || section.kind != kind || section.rows > missing ||
+        section.width != std::max(route.dim(), 1U)) {
+      RefuseAnswer(shard);
+    }
+  }
+  return std::exchange(rest, rest.subspan(count)).first(count);
+}
+
+// The sections into which a shard will cut its answer.
+Drafts AnswerFrom(const Route& route, size_t shard) {
+  const SectionKind kind = route.dim() == 0 ? SectionKind::kDense : SectionKind::kSparse;
+  Drafts queries;
+  AppendDrafts({.kind = kind, .shape = route.dim(), .rows = route.RowsFor(shard)}, queries);
+  Drafts answer;
+  for (const Draft& query : queries) AppendDrafts(AnswerTo(query), answer);
+  return answer;
+}
+
+using Unread = std::span<std::span<const Section>>;
+
+Bytes AssembleInOrder(const Route& route, Unread unread, const Buffer& reserved) {
+  std::vector<std::span<const float>> pages;
+  bool in_place = reserved.size() > 0;
+  size_t at = 0;
+  for (size_t shard = 0; shard < unread.size(); ++shard) {
+    for (const Section& page : TakeSections(route, shard, unread[shard])) {
+      in_place = in_place && (page.values.size_bytes() < kMinSharedBytes ||
+                              page.values.data() == &reserved.As<float>()[at]);
+      pages.push_back(page.values);
+      at += page.values.size();
+    }
+  }
+  const Buffer result = in_place ? reserved : Buffer(route.floats() * sizeof(float));
+  float* out = result.As<float>().data();
+  for (const std::span<const float> page : pages) {
+    if (page.data() != out) std::ranges::copy(page, out);
+    out += page.size();
+  }
+  return result.Share();
+}
+
+Bytes Gather(const Route& route, Unread unread) {
+  const Buffer result(route.floats() * sizeof(float));
+  float* out = result.As<float>().data();
+  absl::InlinedVector<RowCursor<Section, const float>, 16> cursors;
+  for (size_t shard = 0; shard < unread.size(); ++shard) {
+    cursors.emplace_back(TakeSections(route, shard, unread[shard]).data(), &Section::values);
+  }
+  const Buffer located = route.LocateRows(cursors);
+  const std::span<const float*> rows = located.As<const float*>();
+  const std::span<const uint32_t> numbers = route.numbers();
+  if (numbers.empty()) GatherRows(rows, route.dim(), out);
+  std::array<const float*, kBatchRows> batch;
+  for (size_t done = 0; done < numbers.size(); done += kBatchRows) {
+    const size_t count = std::min(kBatchRows, numbers.size() - done);
+    for (size_t i = 0; i < count; ++i) batch[i] = rows[numbers[done + i] & ~kFresh];
+    GatherRows({batch.data(), count}, route.dim(), out + done * route.dim());
+  }
+  return result.Share();
+}
+
+}  // namespace
+
+ReadPlan::ReadPlan(std::span<const TableKeys> tables, uint32_t shards) : queries_(shards) {
+  size_t bytes = 0;
+  for (const TableKeys& table : tables)
+    CountStepBytes(*table.spec, table.keys.size(), "read", bytes);
+  std::vector<Drafts> drafts(shards);
+  tables_.reserve(tables.size());
+  for (const bool dense : {true, false}) {
+    for (size_t i = 0; i < tables.size(); ++i) {
+      if ((tables[i].spec->dim() == 0) != dense) continue;
+      tables_.push_back({i, {*tables[i].spec, tables[i].keys, RouteFor::kRead, drafts}});
+    }
+  }
+  for (size_t shard = 0; shard < shards; ++shard) queries_[shard] = LayOutSlice(drafts[shard]);
+  for (const Table& table : tables_) table.route.FillKeys(tables[table.index].keys, drafts);
+}
+
+Places ReadPlan::ReservePlaces() {
+  Places places;
+  for (auto& [index, route, reserved] : tables_) {
+    const size_t bytes = route.floats() * sizeof(float);
+    if (!route.in_order() || bytes < kMinSharedBytes * queries_.size()) continue;
+    reserved = Buffer(bytes);
+    places.resize(queries_.size());
+    size_t begin = 0;
+    for (size_t shard = 0; shard < places.size(); ++shard) {
+      for (const Draft& page : AnswerFrom(route, shard)) {
+        if (page.bytes() >= kMinSharedBytes)
+          places[shard].push_back(reserved.Slice(begin, page.bytes()));
+        begin += page.bytes();
+      }
+    }
+  }
+  return places;
+}
+
+std::vector<Bytes> ReadPlan::Assemble(std::span<const Payload> answers) const {
+  std::vector<Payload> widened(queries_.size());
+  std::vector<Sections> sections(queries_.size());
+  for (size_t shard = 0; shard < std::min(sections.size(), answers.size()); ++shard) {
+    widened[shard] = WidenSlice(answers[shard]);
+    sections[shard] = DecodeSlice(widened[shard]);
+  }
+  std::vector<std::span<const Section>> unread(sections.begin(), sections.end());
+  std::vector<Bytes> tables(tables_.size());
+  for (const auto& [index, route, reserved] : tables_) {
+    tables[index] =
+        route.in_order() ? AssembleInOrder(route, unread, reserved) : Gather(route, unread);
+  }
+  for (size_t shard = 0; shard < unread.size(); ++shard) {
+    if (!unread[shard].empty()) RefuseAnswer(shard);
+  }
+  return tables;
+}
+
+}  // namespace paceline

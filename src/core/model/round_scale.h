@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "core/model/table_spec.h"
+
+namespace paceline {
+
+// What a round's steps ask of one table: the mean over those that pushed to it.
+struct TableScale {
+  double lr = 0;  // Before any damping for age.
+  std::optional<double> momentum;
+  double examples = 1;
+};
+
+// What the optimizers need to know of a round besides its delta. The same on every shard.
+struct RoundScale {
+  std::map<TableId, TableScale> tables;  // Those that the round trains, on any shard.
+  double clock_examples = 1;             // The divisor for tables that reduce by mean.
+  double share = 0;  // The round's part of one clock of the fleet. 1 in lockstep; 0 if no pushes.
+  double age = 0;    // Mean clocks of updates that the steps' reads missed. 0 in lockstep.
+  std::optional<double> dense_age;  // If the dense tables were read later than the rows.
+  int64_t clock = 0;                // Counts the clocks of training, for expiry.
+  double progress = 0;  // The job's, with this round. 0 if every table counts as pushed.
+};
+
+}  // namespace paceline

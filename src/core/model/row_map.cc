@@ -1,0 +1,181 @@
+#include "core/model/row_map.h"
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+
+#include "core/base/check.h"
+#include "core/base/hash.h"
+#include "core/model/kernels.h"
+#include "core/model/vectorize.h"
+
+namespace paceline {
+namespace {
+
+// Past kMaxUnstripedRows the index is cut into stripes that grow one at a time, so that no insert
+// waits for more than a small part of the rows to be filed again.
+constexpr size_t kStripes = 256;
+constexpr size_t kMaxUnstripedRows = size_t{1} << 16;
+constexpr size_t kLookupBatch = 64;
+
+uint64_t HashOfKey(uint64_t key) { return Mix(key); }
+
+// The stripe, and then eight more bits.
+uint32_t PositionOf(uint64_t hash) { return (hash & 0xff00) | (hash >> 16 & 0xff); }
+
+Payload PieceOf(SectionHeader header, std::span<const FrozenRows::Entry> entries,
+                const std::function<bool(const float*)>& wanted) {
+  std::vector<uint64_t> keys;
+  std::vector<const float*> rows;
+  for (const auto [key, row] : entries) {
+    if (!wanted(row)) continue;
+    keys.push_back(key);
+    rows.push_back(row);
+  }
+  header.rows = keys.size();
+  Drafts drafts;
+  if (!keys.empty()) drafts.push_back({header});
+  Payload piece = LayOutSlice(drafts);
+  for (const Draft& draft : drafts) {
+    std::ranges::copy(keys, draft.keys.begin());
+    GatherRows(rows, header.width, draft.values.data());
+  }
+  return piece;
+}
+
+}  // namespace
+
+RowMap::RowMap(uint32_t width) : pages_(width) { stripes_.emplace_back().Reset(0, index_store_); }
+
+size_t RowMap::bytes() const { return pages_.bytes() + index_store_.bytes(); }
+
+Slot RowMap::FindOne(uint64_t key, uint64_t hash) const {
+  return stripes_[StripeOf(hash)].Find(hash, [&](Slot slot) { return Key(slot) == key; });
+}
+
+void RowMap::Find(std::span<const uint64_t> keys, Slot* slots) const {
+  std::array<uint64_t, kLookupBatch> hashes;
+  std::array<const uint64_t*, kLookupBatch> likely_keys;
+  for (size_t done = 0; done < keys.size(); done += kLookupBatch) {
+    const size_t count = std::min(kLookupBatch, keys.size() - done);
+    for (size_t i = 0; i < count; ++i) {
+      hashes[i] = HashOfKey(keys[done + i]);
+      stripes_[StripeOf(hashes[i])].Prefetch(hashes[i]);
+    }
+    for (size_t i = 0; i < count; ++i) {
+      const Slot likely = stripes_[StripeOf(hashes[i])].Find(hashes[i], [](Slot) { return true; });
+      slots[done + i] = likely;
+      likely_keys[i] = likely == kNoSlot ? &keys[done + i] : &Key(likely);
+      __builtin_prefetch(likely_keys[i]);
+    }
+    for (size_t i = 0; i < count; ++i) {
+      if (*likely_keys[i] != keys[done + i]) slots[done + i] = FindOne(keys[done + i], hashes[i]);
+    }
+  }
+}
+
+void RowMap::AddMissing(std::span<const uint64_t> keys, Slot* slots) {
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (const size_t ahead = i + kPrefetchRows; ahead < keys.size() && slots[ahead] == kNoSlot) {
+      const uint64_t hash = HashOfKey(keys[ahead]);
+      stripes_[StripeOf(hash)].Prefetch(hash);
+    }
+    if (slots[i] != kNoSlot) continue;
+    const uint64_t hash = HashOfKey(keys[i]);
+    slots[i] = FindOne(keys[i], hash);  // It may have come earlier among these keys.
+    if (slots[i] == kNoSlot) slots[i] = Add(keys[i], hash) | kFresh;
+  }
+}
+
+Slot RowMap::Add(uint64_t key, uint64_t hash) {
+  PACELINE_CHECK(size() + 1 < kFresh);
+  if (stripes_[StripeOf(hash)].full()) MakeRoomInIndex(hash);
+  const Slot slot = pages_.Append();
+  pages_.Key(slot) = key;
+  stripes_[StripeOf(hash)].Insert(hash, slot);
+  return slot;
+}
+
+void RowMap::MakeRoomInIndex(uint64_t hash) {
+  if (stripes_.size() == 1 && size() > kMaxUnstripedRows) Stripe();
+  SlotIndex& stripe = stripes_[StripeOf(hash)];
+  if (!stripe.full()) return;
+  const std::vector<Slot> slots = stripe.Slots();
+  stripe.Reset(slots.size() + slots.size() / 2, index_store_);
+  for (size_t i = 0; i < slots.size(); ++i) {
+    if (i + kPrefetchRows < slots.size()) __builtin_prefetch(&Key(slots[i + kPrefetchRows]));
+    stripe.Insert(HashOfKey(Key(slots[i])), slots[i]);
+  }
+}
+
+void RowMap::Stripe() {
+  stripes_ = std::vector<SlotIndex>(kStripes);
+  index_store_ = {};
+  // Stripes of one size would all fill up in the same round, so their sizes span a whole growth.
+  const size_t even = size() / kStripes;
+  for (size_t i = 0; i < kStripes; ++i)
+    stripes_[i].Reset(even + even * i / (2 * kStripes), index_store_);
+  for (Slot slot = 0; slot < size(); ++slot) {
+    const uint64_t hash = HashOfKey(Key(slot));
+    if (stripes_[StripeOf(hash)].full()) MakeRoomInIndex(hash);
+    stripes_[StripeOf(hash)].Insert(hash, slot);
+  }
+}
+
+void RowMap::Erase(Slot slot) {
+  const Slot last = size() - 1;
+  Unshare(std::array{slot, last}, RunInTurn);  // The next Add may write over the last.
+  const uint64_t hash = HashOfKey(Key(slot));
+  stripes_[StripeOf(hash)].Erase(hash, slot);
+  if (slot != last) {
+    pages_.CopyRow(pages_, last, slot);
+    const uint64_t moved = HashOfKey(Key(slot));
+    stripes_[StripeOf(moved)].Erase(moved, last);
+    stripes_[StripeOf(moved)].Insert(moved, slot);
+  }
+  pages_.RemoveLast();
+}
+
+std::vector<uint64_t> RowMap::KeysBetween(uint32_t begin, uint32_t end, size_t below_slot) const {
+  std::vector<uint64_t> keys;
+  if (begin >= end) return keys;
+  for (size_t stripe = StripeOf(begin); stripe <= StripeOf(end - 1); ++stripe) {
+    std::vector<Slot> slots = stripes_[stripe].Slots();
+    std::erase_if(slots, [&](Slot slot) { return slot >= below_slot; });
+    for (size_t i = 0; i < slots.size(); ++i) {
+      if (i + kPrefetchRows < slots.size()) __builtin_prefetch(&Key(slots[i + kPrefetchRows]));
+      const uint32_t position = PositionOf(HashOfKey(Key(slots[i])));
+      if (position >= begin && position < end) keys.push_back(Key(slots[i]));
+    }
+  }
+  return keys;
+}
+
+void RowMap::Freeze(const SectionHeader& header, const std::function<bool(const float*)>& wanted,
+                    std::vector<PieceMaker>& pieces) const {
+  const std::shared_ptr<const FrozenRows> frozen = Freeze();
+  for (size_t batch = 0; batch < frozen->batches(); ++batch) {
+    pieces.emplace_back([header, frozen, batch, wanted] {
+      Payload piece;
+      frozen->Visit(batch, [&](auto entries) { piece = PieceOf(header, entries, wanted); });
+      return piece;
+    });
+  }
+}
+
+std::shared_ptr<const FrozenRows> RowMap::Freeze() const {
+  std::erase_if(frozen_, std::mem_fn(&std::weak_ptr<FrozenRows>::expired));
+  auto frozen = std::make_shared<FrozenRows>(pages_);
+  frozen_.push_back(frozen);
+  return frozen;
+}
+
+void RowMap::Unshare(std::span<const Slot> slots, const Parallel& parallel) {
+  for (const auto& weak : frozen_) {
+    if (const auto frozen = weak.lock()) frozen->Preserve(slots, parallel);
+  }
+  // Orders the last reads of those that have let go before the caller's writes.
+  std::atomic_thread_fence(std::memory_order_acquire);
+}
+
+}  // namespace paceline

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "core/base/parallel.h"
+#include "core/model/frozen_rows.h"
+#include "core/model/key_numbering.h"
+#include "core/model/row_pages.h"
+#include "core/model/slice_format.h"
+#include "core/model/slot_index.h"
+
+namespace paceline {
+
+// Rows of floats by 64-bit key, in slots 0 to size() - 1.
+class RowMap {
+ public:
+  explicit RowMap(uint32_t width);
+
+  size_t size() const { return pages_.size(); }
+  size_t bytes() const;
+
+  // Gives each key's slot, or kNoSlot. A batch lets the cache misses of its keys overlap.
+  void Find(std::span<const uint64_t> keys, Slot* slots) const;
+  // Replaces each kNoSlot that Find gave. A key's first new slot is marked kFresh.
+  void AddMissing(std::span<const uint64_t> keys, Slot* slots);
+  // Moves the last row into the gap.
+  void Erase(Slot slot);
+
+  // Valid until a row is added or erased. Writing to it needs Unshare first.
+  float* Row(Slot slot) const { return pages_.Row(slot); }
+  const uint64_t& Key(Slot slot) const { return pages_.Key(slot); }
+
+  // Each key has a position by its hash, so maps with the same keys can be listed in the same
+  // parts.
+  static constexpr uint32_t kPositions = 1 << 16;
+  std::vector<uint64_t> KeysBetween(uint32_t begin, uint32_t end,
+                                    size_t below_slot = kNoSlot) const;
+
+  // The rows as they are now, at no copy. Later writes do not show in them.
+  std::shared_ptr<const FrozenRows> Freeze() const;
+  // The same as sections with this header, of the rows that are `wanted`.
+  void Freeze(const SectionHeader& header, const std::function<bool(const float* row)>& wanted,
+              std::vector<PieceMaker>& pieces) const;
+  // Lets whoever has frozen these rows copy them. Ignores kFresh.
+  void Unshare(std::span<const Slot> slots, const Parallel& parallel);
+
+ private:
+  size_t StripeOf(uint64_t hash) const { return (hash >> 8) & (stripes_.size() - 1); }
+
+  Slot FindOne(uint64_t key, uint64_t hash) const;
+  Slot Add(uint64_t key, uint64_t hash);
+  void MakeRoomInIndex(uint64_t hash);
+  void Stripe();
+
+  RowPages pages_;
+  GrowingStore index_store_;
+  std::vector<SlotIndex> stripes_;
+  mutable std::vector<std::weak_ptr<FrozenRows>> frozen_;
+};
+
+}  // namespace paceline

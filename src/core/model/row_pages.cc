@@ -1,0 +1,49 @@
+#include "core/model/row_pages.h"
+
+#include <algorithm>
+
+namespace paceline {
+namespace {
+
+constexpr uint32_t kFirstPageRows = 4;
+
+}  // namespace
+
+RowPages::RowPages(uint32_t width)
+    : width_(width),
+      page_rows_(std::max<size_t>(kRowPageBytes / (sizeof(uint64_t) + width * sizeof(float)), 1)),
+      page_room_(std::min(kFirstPageRows, page_rows_)) {}
+
+size_t RowPages::PageBytes(size_t rows) const {
+  const size_t needed = ((rows * width_ + 1) / 2 + rows) * sizeof(uint64_t);
+  return rows == page_rows_ ? std::max(needed, kRowPageBytes) : needed;
+}
+
+Slot RowPages::Append() {
+  if (size_ == pages_.size() * page_room_) MakeRoom();
+  return size_++;
+}
+
+void RowPages::MakeRoom() {
+  if (pages_.empty() || page_room_ == page_rows_) {
+    pages_.emplace_back(PageBytes(page_room_));
+    return;
+  }
+  const Page old = pages_.front();
+  const uint64_t* old_keys = KeysOf(old);
+  page_room_ = std::min(page_room_ * 2, page_rows_);
+  pages_.front() = Page(PageBytes(page_room_));
+  std::copy_n(old.floats().data(), size_t{size_} * width_, Row(0));
+  std::copy_n(old_keys, size_, KeysOf(pages_.front()));
+}
+
+void RowPages::RemoveLast() {
+  if (--size_ % page_rows_ == 0) pages_.pop_back();
+}
+
+void RowPages::CopyRow(const RowPages& from, Slot source, Slot target) const {
+  Key(target) = from.Key(source);
+  std::copy_n(from.Row(source), width_, Row(target));
+}
+
+}  // namespace paceline

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/model/page.h"
+#include "core/model/slot_index.h"
+
+namespace paceline {
+
+// Rows of floats and their keys, in slots 0 to size() - 1. A copy shares the memory.
+class RowPages {
+ public:
+  explicit RowPages(uint32_t width);
+
+  uint32_t width() const { return width_; }
+  size_t size() const { return size_; }
+  size_t bytes() const { return pages_.size() * PageBytes(page_room_); }
+
+  // Both are valid until a row is added or removed.
+  float* Row(Slot slot) const {
+    return pages_[slot / page_rows_].floats().data() + size_t{slot % page_rows_} * width_;
+  }
+  uint64_t& Key(Slot slot) const { return KeysOf(pages_[slot / page_rows_])[slot % page_rows_]; }
+
+  // The new row and its key are uninitialised.
+  Slot Append();
+  void RemoveLast();
+  void CopyRow(const RowPages& from, Slot source, Slot target) const;
+
+ private:
+  // A page holds its rows, and ends with their keys.
+  uint64_t* KeysOf(const Page& page) const {
+    return reinterpret_cast<uint64_t*>(page.data() + page.size()) - page_room_;
+  }
+  size_t PageBytes(size_t rows) const;
+  void MakeRoom();
+
+  uint32_t width_;
+  uint32_t page_rows_;
+  uint32_t page_room_;  // Less than page_rows_ while the first page is the only one, and growing.
+  uint32_t size_ = 0;
+  std::vector<Page> pages_;
+};
+
+}  // namespace paceline

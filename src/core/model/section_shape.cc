@@ -1,0 +1,65 @@
+#include "core/model/section_shape.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/model/row_layout.h"
+#include "core/model/sharding.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+bool SparseFits(const SectionHeader& section, const pb::TableSpec& spec, SectionUse use) {
+  if (use == SectionUse::kQuery) return section.width == 0;
+  return section.width == spec.dim() ||
+         (use == SectionUse::kUpload && section.width == RowLayout(spec).width);
+}
+
+// Gradients come page by page, and queries ask for whole pages. Uploads may be cut anywhere.
+bool DenseFits(const SectionHeader& section, const pb::TableSpec& spec, ShardIndex shard,
+               SectionUse use) {
+  const Stripe stripe = StripeOf(spec.size(), shard);
+  const uint32_t end = section.first + section.rows;
+  if (section.first < stripe.begin || end > stripe.end) return false;
+  if (use == SectionUse::kUpload) return section.width == 1 && section.plane <= StatePlanes(spec);
+  const bool whole_pages = (section.first - stripe.begin) % kPartFloats == 0 &&
+                           (section.rows % kPartFloats == 0 || end == stripe.end);
+  if (!whole_pages || section.plane != 0) return false;
+  return use == SectionUse::kQuery ? section.width == 0
+                                   : section.width == 1 && section.rows <= kPartFloats;
+}
+
+std::string ShapeText(bool sparse, uint64_t shape) {
+  return fmt::format("{} {}", sparse ? "sparse with dim" : "dense with size", shape);
+}
+
+}  // namespace
+
+void CheckSectionShape(const SectionHeader& section, const pb::TableSpec& spec, ShardIndex shard,
+                       SectionUse use) {
+  if (section.kind == SectionKind::kProgress && use == SectionUse::kUpload) return;
+  const bool for_admission = section.holds_counts() ? use == SectionUse::kUpload
+                                                    : section.kind == SectionKind::kRepeats &&
+                                                          use == SectionUse::kGradient;
+  if (for_admission && section.encoding == Encoding::kFloat32 && spec.dim() != 0) return;
+  const bool sparse = section.kind == SectionKind::kSparse;
+  if (section.encoding == Encoding::kFloat32 && (sparse || section.kind == SectionKind::kDense)) {
+    if (section.shape != (sparse ? spec.dim() : spec.size())) {
+      throw InvalidArgument(fmt::format("table '{}' is {}, not {}", spec.name(),
+                                        ShapeText(spec.dim() != 0, spec.dim() + spec.size()),
+                                        ShapeText(sparse, section.shape)));
+    }
+    if (sparse ? SparseFits(section, spec, use) : DenseFits(section, spec, shard, use)) return;
+  }
+  throw InvalidArgument(fmt::format(
+      "table '{}': {} rows of {} floats from {} on do not fit shard {} of {}", spec.name(),
+      section.rows, section.width, section.first, shard.index, shard.count));
+}
+
+void RefuseUnknownTable(TableId table) {
+  throw InvalidArgument(fmt::format("unknown table (id {:016x}): declare it first", table));
+}
+
+}  // namespace paceline

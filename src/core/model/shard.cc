@@ -1,0 +1,256 @@
+#include "core/model/shard.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/model/age_damping.h"
+#include "core/model/dense_table.h"
+#include "core/model/section_shape.h"
+#include "core/model/sparse_table.h"
+#include "core/model/work_sharing.h"
+
+namespace paceline {
+namespace {
+
+uint64_t ProgressOf(double share) {
+  if (!(share > 0)) return 0;
+  return std::max<int64_t>(std::llround(share * kProgressPerClock), 1);
+}
+
+TableRound RoundOf(const StoredTable& table, double share, const RoundScale& scale) {
+  const pb::Optimizer& options = table.spec().optimizer();
+  const auto found = scale.tables.find(table.id());
+  const TableScale asked = found != scale.tables.end() ? found->second : TableScale{options.lr()};
+  const double clocks = static_cast<double>(table.progress()) / kProgressPerClock;
+  const bool dense = table.spec().dim() == 0;
+  const double read_age = dense ? scale.dense_age.value_or(scale.age) : scale.age;
+  const double age = options.age_aware() ? read_age : 0;
+  // Rounds of release 0.1.0 have no `progress`, and must replay as they ran.
+  const double new_age = scale.progress > 0 ? age : 0;
+  return {.spec = table.spec(),
+          .lr = asked.lr * AgeDamping(age, share, clocks) *
+                (dense ? 1 : YoungRowsDamping(new_age, clocks)),
+          .momentum = asked.momentum,
+          .share = share,
+          .clocks = clocks,
+          .examples = asked.examples,
+          .clock_examples = scale.clock_examples,
+          .lead = dense ? MomentumLead(new_age) : 0};
+}
+
+}  // namespace
+
+Shard::Shard(ShardIndex index, Parallel parallel) : index_(index), parallel_(std::move(parallel)) {}
+Shard::Shard(Shard&&) noexcept = default;
+Shard& Shard::operator=(Shard&&) noexcept = default;
+Shard::~Shard() = default;
+
+void Shard::Declare(const pb::TableSpec& spec) {
+  const TableId id = TableIdOf(spec.name());
+  if (tables_.contains(id)) return;
+  if (spec.dim() != 0) {
+    Add(std::make_shared<SparseTable>(spec, index_));
+  } else {
+    Add(std::make_shared<DenseTable>(spec, index_, parallel_));
+  }
+}
+
+void Shard::Add(std::shared_ptr<StoredTable> table) {
+  const TableId id = table->id();
+  AfterChange(tables_[id] = {.table = std::move(table), .declared_after = tables_added_++});
+  digest_ = Mix(digest_ + id);
+}
+
+void Shard::Drop(TableId table) {
+  const auto dropped = tables_.extract(table);
+  if (dropped.empty()) return;
+  const Entry& entry = dropped.mapped();
+  for (auto& [version, pin] : pins_) {
+    if (entry.declared_after < pin.tables()) pin.Inherit(entry.table);
+  }
+  std::erase_if(sweeps_, [&](const auto& sweep) { return sweep.second == table; });
+  rows_ -= entry.rows;
+  bytes_ -= entry.bytes;
+  digest_ = Mix(digest_ - table);
+}
+
+void Shard::Clear() {
+  sweeps_.clear();
+  while (!tables_.empty()) Drop(tables_.begin()->first);
+  clock_ = 0;
+}
+
+void Shard::Alter(const pb::TableSpec& spec) {
+  const TableId id = TableIdOf(spec.name());
+  const Entry old = tables_.at(id);
+  if (spec.expire_after() == old.table->spec().expire_after()) return old.table->set_spec(spec);
+  Drop(id);
+  Add(std::make_shared<SparseTable>(static_cast<SparseTable&>(*old.table), spec, index_, clock_));
+  tables_.at(id).last_push = old.last_push;
+}
+
+const Shard::Entry& Shard::EntryFor(const SectionHeader& section, SectionUse use) const {
+  const auto found = tables_.find(section.table);
+  if (found == tables_.end()) RefuseUnknownTable(section.table);
+  CheckSectionShape(section, found->second.table->spec(), index_, use);
+  return found->second;
+}
+
+// A table's gradient stands for the time since its last one, up to a clock: in lockstep a table
+// that few workers push gets a whole update, and short rounds must not shrink that.
+double Shard::ShareOf(const Entry& entry, const RoundScale& scale) {
+  return std::max(scale.share, std::min(scale.progress - entry.last_push, 1.0));
+}
+
+void Shard::CountPush(Entry& entry, const RoundScale& scale) {
+  entry.table->set_progress(entry.table->progress() + ProgressOf(ShareOf(entry, scale)));
+  entry.last_push = scale.progress;
+}
+
+void Shard::Apply(const Payload& delta, const RoundScale& scale) {
+  struct Job {
+    Entry* entry;
+    double share;
+    std::span<const Section> sections;
+    size_t bytes = 0;
+    uint64_t fingerprint = 0;
+  };
+  const Sections sections = DecodeSlice(delta);
+  for (const Section& section : sections) EntryFor(section, SectionUse::kGradient);
+  absl::InlinedVector<Job, 4> jobs;
+  for (const Section& section : sections) {
+    if (jobs.empty() || jobs.back().entry->table->id() != section.table) {
+      Entry& entry = tables_.at(section.table);
+      jobs.push_back({&entry, ShareOf(entry, scale), {&section, 0}});
+      if (!scale.tables.contains(section.table)) CountPush(entry, scale);
+    }
+    Job& job = jobs.back();
+    job.sections = {job.sections.data(), &section + 1};
+    job.bytes += section.bytes();
+    if (section.kind != SectionKind::kRepeats) BeforeChange(*job.entry, section.keys);
+  }
+  for (const auto& [id, asked] : scale.tables) {
+    if (const auto found = tables_.find(id); found != tables_.end())
+      CountPush(found->second, scale);
+  }
+
+  const int64_t clock_before = std::exchange(clock_, std::max(clock_, scale.clock));
+  ShareJobs(parallel_, jobs, [&](Job& job, const Parallel& parallel) {
+    StoredTable& table = *job.entry->table;
+    const TableRound round = RoundOf(table, job.share > 0 ? job.share : 1, scale);
+    job.fingerprint = table.Apply(
+        job.sections, {PrepareUpdate(round), round.share, clock_before, clock_}, parallel);
+  });
+  for (const Job& job : jobs) {
+    digest_ = Mix(digest_ + job.fingerprint);
+    AfterChange(*job.entry);
+  }
+  Sweep();
+}
+
+Shard Shard::CopyDenseTables() const {
+  Shard copy(index_, parallel_);
+  for (const auto& [id, entry] : tables_) {
+    const auto* dense = dynamic_cast<const DenseTable*>(entry.table.get());
+    if (dense != nullptr) copy.tables_[id] = {.table = dense->Copy(), .last_push = entry.last_push};
+  }
+  return copy;
+}
+
+void Shard::BeforeChange(const Entry& entry, std::span<const uint64_t> keys) {
+  for (auto& [version, pin] : pins_) {
+    if (entry.declared_after < pin.tables()) pin.Preserve(*entry.table, keys);
+  }
+}
+
+void Shard::AfterChange(Entry& entry) {
+  const StoredTable& table = *entry.table;
+  rows_ += table.rows() - std::exchange(entry.rows, table.rows());
+  bytes_ += table.bytes() - std::exchange(entry.bytes, table.bytes());
+  const std::optional<int64_t> interval = table.SweepInterval();
+  if (!interval || entry.swept_at) return;
+  entry.swept_at = clock_;
+  sweeps_.emplace(clock_ + *interval, table.id());
+}
+
+void Shard::Sweep() {
+  while (!sweeps_.empty() && sweeps_.begin()->first <= clock_) {
+    Entry& entry = tables_.at(sweeps_.extract(sweeps_.begin()).value().second);
+    const int64_t passed = clock_ - std::exchange(entry.swept_at, std::nullopt).value_or(clock_);
+    entry.table->Sweep(clock_, passed, [&](uint64_t key) { BeforeChange(entry, {&key, 1}); });
+    AfterChange(entry);
+  }
+}
+
+uint64_t Shard::Overwrite(std::span<const Section> sections) {
+  for (const Section& section : sections) EntryFor(section, SectionUse::kUpload);
+  uint64_t fingerprint = 0;
+  for (const Section& section : sections) {
+    Entry& entry = tables_.at(section.table);
+    StoredTable& table = *entry.table;
+    if (section.kind == SectionKind::kProgress) {
+      table.set_progress(section.keys.front());
+      fingerprint += Mix(table.id() + table.progress());
+    } else {
+      if (!section.holds_counts()) BeforeChange(entry, section.keys);
+      fingerprint += table.Assign(section, clock_);
+      AfterChange(entry);
+    }
+  }
+  return fingerprint;
+}
+
+void Shard::Assign(const Payload& slice) {
+  if (!slice.empty()) digest_ = Mix(digest_ + Overwrite(DecodeSlice(slice)));
+}
+
+void Shard::Assign(const Section& section) { digest_ = Mix(digest_ + Overwrite({&section, 1})); }
+
+void Shard::Pin(uint64_t version) {
+  const auto [pin, is_new] = pins_.try_emplace(version, clock_, tables_added_);
+  for (auto earlier = pins_.begin(); is_new && earlier != pin; ++earlier) {
+    pin->second.NoteEarlier(earlier->first, earlier->second);
+  }
+}
+
+void Shard::UnpinAllBut(std::span<const uint64_t> versions) {
+  std::erase_if(pins_,
+                [&](const auto& pin) { return std::ranges::count(versions, pin.first) == 0; });
+}
+
+void Shard::LimitPins(size_t most_bytes) {
+  while (!pins_.empty() && bytes_ + pinned_bytes() > most_bytes) pins_.erase(pins_.begin());
+}
+
+size_t Shard::pinned_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [version, pin] : pins_) bytes += pin.bytes();
+  return bytes;
+}
+
+bool Shard::IsBf16(TableId table) const { return tables_.at(table).table->spec().bf16(); }
+
+size_t Shard::GrowthFrom(const Payload& slice) const {
+  size_t bytes = 0;
+  for (const Section& section : DecodeSlice(slice)) {
+    if (section.kind != SectionKind::kSparse) continue;
+    const auto table = tables_.find(section.table);
+    bytes +=
+        table == tables_.end() ? section.bytes() : table->second.table->GrowthFrom(section.keys);
+  }
+  return bytes;
+}
+
+size_t Shard::RowsOf(TableId table) const {
+  const auto found = tables_.find(table);
+  return found == tables_.end() ? 0 : found->second.rows;
+}
+
+size_t Shard::BytesOf(TableId table) const {
+  const auto found = tables_.find(table);
+  return found == tables_.end() ? 0 : found->second.bytes;
+}
+
+uint64_t Shard::digest() const { return digest_; }
+
+}  // namespace paceline

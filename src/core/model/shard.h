@@ -1,0 +1,120 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+
+#include "core/base/bytes.h"
+#include "core/base/parallel.h"
+#include "core/model/listing.h"
+#include "core/model/pinned_shard.h"
+#include "core/model/round_scale.h"
+#include "core/model/section_shape.h"
+#include "core/model/table_spec.h"
+
+namespace paceline {
+
+// A shard's weights and optimizer state at one moment, in pieces of a few megabytes at most.
+// It shares pages with the shard until they change, and any thread may read it.
+struct ShardImage {
+  size_t pieces = 0;
+  std::function<Payload(size_t)> piece;
+};
+
+// One shard's part of every table. Const calls may overlap each other, but not the rest.
+class Shard {
+ public:
+  Shard(ShardIndex index, Parallel parallel);
+  Shard(Shard&&) noexcept;
+  Shard& operator=(Shard&&) noexcept;
+  ~Shard();
+
+  void Declare(const pb::TableSpec& spec);
+  // Pinned versions keep the table. Does nothing if there is none.
+  void Drop(TableId table);
+  // Drops every table, and lets the clock by which rows expire start again.
+  void Clear();
+  // Changes a table's `expire_after`, `min_count` or `clip`. A new expiry copies the table, and
+  // starts again for every row.
+  void Alter(const pb::TableSpec& spec);
+  // Takes a Summer's delta, in every round that has steps, even if this shard's delta is empty.
+  // Runs the optimizers, with bit-identical results on any CPU and with any number of threads.
+  void Apply(const Payload& delta, const RoundScale& scale);
+  // Overwrites rows with a slice that passed CheckUploadShapes. Weights alone leave the state as it
+  // is.
+  void Assign(const Payload& slice);
+  void Assign(const Section& section);
+
+  // Answers a ReadPlan's query. Throws InvalidArgument if it is malformed or names no known table.
+  // A `version` must be pinned.
+  Payload Read(const Payload& query, std::optional<uint64_t> version = std::nullopt) const;
+  // One page. Both `version` and the query's `since` must be pinned. Throws InvalidArgument too.
+  ListedRows List(const pb::ListQuery& query, uint64_t version) const;
+  bool IsBf16(TableId table) const;
+
+  // About how many bytes of new rows a checked slice would add.
+  size_t GrowthFrom(const Payload& slice) const;
+
+  // Keeps the present weights for reads, unless this version is pinned already.
+  void Pin(uint64_t version);
+  void UnpinAllBut(std::span<const uint64_t> versions);
+  // Drops the oldest pins until they and the tables fit.
+  void LimitPins(size_t most_bytes);
+  bool IsPinned(uint64_t version) const { return pins_.contains(version); }
+  size_t pinned_bytes() const;
+
+  // A shard of their own for the dense tables. It shares their pages until either changes them.
+  Shard CopyDenseTables() const;
+
+  ShardImage Freeze() const;
+  // Loads an image's pieces, in order, into a new shard. They include the declarations and digest.
+  void Load(const Payload& piece);
+
+  // Depends on every value ever written, so equal digests show that replicas agree.
+  uint64_t digest() const;
+  // Sparse rows in memory, among them expired ones that are yet to be swept up.
+  size_t rows() const { return rows_; }
+  size_t RowsOf(TableId table) const;
+  size_t BytesOf(TableId table) const;
+  size_t bytes() const { return bytes_; }
+
+ private:
+  struct Entry {
+    std::shared_ptr<StoredTable> table;
+    size_t declared_after = 0;        // How many other tables, dropped ones too.
+    double last_push = 0;             // The job's progress then.
+    std::optional<int64_t> swept_at;  // Set while a sweep is due.
+    size_t rows = 0;                  // As counted in the shard's totals.
+    size_t bytes = 0;
+  };
+
+  const Entry& EntryFor(const SectionHeader& section, SectionUse use) const;
+  // Null if the pin has no such table.
+  const StoredTable* FindPinned(const PinnedShard& pin, TableId table) const;
+  const StoredTable& TableFor(const PinnedShard* pin, TableId table) const;
+  void Add(std::shared_ptr<StoredTable> table);
+  static double ShareOf(const Entry& entry, const RoundScale& scale);
+  static void CountPush(Entry& entry, const RoundScale& scale);
+  uint64_t Overwrite(std::span<const Section> sections);
+  void BeforeChange(const Entry& entry, std::span<const uint64_t> keys);
+  void AfterChange(Entry& entry);
+  void Sweep();
+
+  ShardIndex index_;
+  Parallel parallel_;
+  // A round visits only the tables that it trains, or whose sweep is due.
+  std::map<TableId, Entry> tables_;
+  std::set<std::pair<int64_t, TableId>> sweeps_;
+  std::map<uint64_t, PinnedShard> pins_;
+  size_t tables_added_ = 0;
+  int64_t clock_ = 0;
+  uint64_t digest_ = 0;
+  size_t rows_ = 0;
+  size_t bytes_ = 0;
+};
+
+}  // namespace paceline

@@ -1,0 +1,63 @@
+// The shard's part that makes images and loads them.
+#include <fmt/format.h>
+
+#include "core/model/image.h"
+#include "core/model/shard.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+Payload ProgressSlice(const std::vector<std::pair<TableId, uint64_t>>& tables) {
+  Drafts drafts;
+  for (const auto& [table, progress] : tables) {
+    drafts.push_back({{.table = table, .kind = SectionKind::kProgress, .rows = 1}});
+  }
+  Payload slice = LayOutSlice(drafts);
+  for (size_t i = 0; i < tables.size(); ++i) drafts[i].keys.front() = tables[i].second;
+  return slice;
+}
+
+}  // namespace
+
+ShardImage Shard::Freeze() const {
+  pb::ImageHead head;
+  head.set_shard(index_.index);
+  head.set_shards(index_.count);
+  head.set_digest(digest_);
+  head.set_clock(clock_);
+  std::vector<std::pair<TableId, uint64_t>> progress;
+  for (const auto& [id, entry] : tables_) {
+    *head.add_tables() = entry.table->spec();
+    head.add_last_pushes(entry.last_push);
+    if (Learns(entry.table->spec().optimizer())) progress.emplace_back(id, entry.table->progress());
+  }
+  auto pieces = std::make_shared<std::vector<PieceMaker>>();
+  pieces->emplace_back([piece = EncodeImageHead(head)] { return piece; });
+  if (!progress.empty()) pieces->emplace_back([piece = ProgressSlice(progress)] { return piece; });
+  for (const auto& [id, entry] : tables_) entry.table->Freeze(clock_, *pieces);
+  return {pieces->size(), [pieces](size_t i) { return pieces->at(i)(); }};
+}
+
+void Shard::Load(const Payload& piece) {
+  const std::optional<pb::ImageHead> head = DecodeImageHead(piece);
+  if (!head) {
+    Overwrite(DecodeSlice(piece));
+    return;
+  }
+  if (head->shard() != index_.index || head->shards() != index_.count) {
+    throw InvalidArgument(fmt::format("this image is of shard {} of {}, not of shard {} of {}",
+                                      head->shard(), head->shards(), index_.index, index_.count));
+  }
+  clock_ = head->clock();
+  for (int i = 0; i < head->tables_size(); ++i) {
+    const pb::TableSpec& spec = head->tables(i);
+    CheckSpec(spec);
+    Declare(spec);
+    if (i < head->last_pushes_size())
+      tables_.at(TableIdOf(spec.name())).last_push = head->last_pushes(i);
+  }
+  digest_ = head->digest();
+}
+
+}  // namespace paceline

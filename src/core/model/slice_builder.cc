@@ -1,0 +1,101 @@
+#include "core/model/slice_builder.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "core/model/sharding.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+
+void SliceBuilder::Add(const Section& section) {
+  switch (section.kind) {
+    case SectionKind::kSparse:
+    case SectionKind::kRepeats:
+    case SectionKind::kCounts:
+      for (size_t row = 0; row < section.rows; ++row) {
+        const uint64_t key = section.keys[row];
+        Gather(ShardOfKey(section.table, key, shards_.size()), section.header(), key,
+               section.Row(row));
+      }
+      return;
+    case SectionKind::kSketch:
+      return AddBlocks(section);
+    case SectionKind::kDense:
+      return AddRun(section);
+    case SectionKind::kProgress:
+      for (auto& shard : shards_) shard.push_back({section.header(), {section.keys.front()}, {}});
+      bytes_ += shards_.size() * section.bytes();
+      return;
+    case SectionKind::kAnswer:
+      throw InvalidArgument("an answer's rows have no keys to place them by");
+  }
+}
+
+void SliceBuilder::AddRow(TableId table, uint32_t dim, uint64_t key, std::span<const float> row) {
+  Gather(ShardOfKey(table, key, shards_.size()),
+         {.table = table, .shape = dim, .width = static_cast<uint32_t>(row.size())}, key, row);
+}
+
+void SliceBuilder::AddBlocks(const Section& section) {
+  for (size_t row = 0; row < section.rows; ++row) {
+    const auto places = std::bit_cast<PlaceRange>(section.keys[row]);
+    for (uint32_t shard = ShardOfPlace(places.first, shards_.size());
+         shard <= ShardOfPlace(places.last, shards_.size()); ++shard) {
+      Gather(shard, section.header(), section.keys[row], section.Row(row));
+    }
+  }
+}
+
+void SliceBuilder::Gather(uint32_t index, SectionHeader header, uint64_t key,
+                          std::span<const float> row) {
+  std::vector<Gathered>& shard = shards_[index];
+  const auto continues = [&](const SectionHeader& last) {
+    header.rows = last.rows;
+    return header == last && last.bytes() / last.rows * (last.rows + 1) <= kPartBytes;
+  };
+  if (shard.empty() || !continues(shard.back().header)) {
+    header.rows = 0;
+    shard.push_back({header});
+  }
+  Gathered& last = shard.back();
+  ++last.header.rows;
+  last.keys.push_back(key);
+  last.values.insert(last.values.end(), row.begin(), row.end());
+  bytes_ += sizeof(key) + row.size_bytes();
+}
+
+void SliceBuilder::AddRun(const Section& section) {
+  const auto count = static_cast<uint32_t>(shards_.size());
+  for (uint32_t index = 0; index < count; ++index) {
+    const Stripe stripe = StripeOf(section.shape, {index, count});
+    const uint32_t begin = std::max(stripe.begin, section.first);
+    const uint32_t end = std::min(stripe.end, section.first + section.rows);
+    if (begin >= end) continue;
+    Gathered& run = shards_[index].emplace_back(Gathered{section.header()});
+    run.header.first = begin;
+    run.header.rows = end - begin;
+    const auto values = section.values.subspan(size_t{begin - section.first} * section.width,
+                                               run.header.value_count());
+    run.values.assign(values.begin(), values.end());
+  }
+  bytes_ += section.bytes();
+}
+
+std::vector<Payload> SliceBuilder::Finish() {
+  std::vector<Payload> slices;
+  for (std::vector<Gathered>& shard : shards_) {
+    Drafts drafts;
+    for (const Gathered& section : shard) drafts.push_back({section.header});
+    slices.push_back(LayOutSlice(drafts));
+    for (size_t i = 0; i < shard.size(); ++i) {
+      std::ranges::copy(shard[i].keys, drafts[i].keys.begin());
+      std::ranges::copy(shard[i].values, drafts[i].values.begin());
+    }
+    shard.clear();
+  }
+  bytes_ = 0;
+  return slices;
+}
+
+}  // namespace paceline

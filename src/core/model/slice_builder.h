@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/model/slice_format.h"
+
+namespace paceline {
+
+// Gathers rows a few at a time, and deals them out to the shards that hold them. Feeding it the
+// sections of an image's pieces makes uploads for any number of shards, optimizer state included.
+class SliceBuilder {
+ public:
+  explicit SliceBuilder(uint32_t shards) : shards_(shards) {}
+
+  // Copies a section. Throws InvalidArgument for an answer.
+  void Add(const Section& section);
+  // Copies one row of a sparse table: weights alone, or followed by their state.
+  void AddRow(TableId table, uint32_t dim, uint64_t key, std::span<const float> row);
+
+  // Gathered since the last Finish.
+  size_t bytes() const { return bytes_; }
+  // Returns one slice a shard, and starts again from nothing.
+  std::vector<Payload> Finish();
+
+ private:
+  struct Gathered {
+    SectionHeader header;
+    std::vector<uint64_t> keys;
+    std::vector<float> values;
+  };
+
+  void AddRun(const Section& section);
+  void AddBlocks(const Section& section);
+  void Gather(uint32_t index, SectionHeader header, uint64_t key, std::span<const float> row);
+
+  std::vector<std::vector<Gathered>> shards_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace paceline

@@ -1,0 +1,111 @@
+// The one format of pushes, deltas, uploads, queries, answers and image pieces:
+//
+//   "PLS", version (1 byte), section count (4 bytes)
+//   a SectionHeader for each section
+//   each section's keys, then its values
+//
+// Numbers are little-endian. Each of these blocks lies within one part of the payload and is padded
+// to 8 bytes, unless it ends the part. A slice without sections is an empty payload.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "absl/container/inlined_vector.h"
+#include "core/base/bytes.h"
+#include "core/model/table_spec.h"
+
+namespace paceline {
+
+// Sections and parts stay near this size, so that pooled buffers fit the next use.
+constexpr size_t kPartBytes = size_t{1} << 20;
+constexpr uint32_t kPartFloats = kPartBytes / sizeof(float);
+// Below this, a part of its own costs more than a copy.
+constexpr size_t kMinSharedBytes = size_t{16} << 10;
+
+enum class SectionKind : uint16_t {
+  kSparse,    // Rows with their keys. A row starts with its weights; any state follows them.
+  kDense,     // A run of a dense table, as rows of one float.
+  kAnswer,    // Sparse rows without keys, in the order of a query.
+  kProgress,  // How far a table has been trained, in one key. Every shard holds the same.
+  // For admission by `min_count`:
+  kRepeats,  // In a sum: for the keys that several steps pushed to, how many beyond the first.
+  kCounts,   // In an image: how many steps have pushed to keys that have no row yet.
+  kSketch,   // The same, as blocks of a CountSketch. Each one's key is its PlaceRange.
+};
+
+constexpr uint32_t kSketchBlockFloats = 16;
+
+enum class Encoding : uint16_t {
+  kFloat32,
+  kBf16,  // Two values to a float's room, on the wire only: see bf16.h.
+};
+
+struct SectionHeader {
+  TableId table = 0;
+  SectionKind kind = SectionKind::kSparse;
+  Encoding encoding = Encoding::kFloat32;
+  uint32_t shape = 0;  // A sparse table's dim, or a dense table's size.
+  uint32_t rows = 0;
+  uint32_t width = 0;  // Floats in each row here. 0 in a query.
+  uint32_t first = 0;  // Dense: the run's place in the whole table.
+  uint32_t plane = 0;  // Dense: 0 for weights or gradients, 1 and up for optimizer state.
+
+  bool operator==(const SectionHeader&) const = default;
+  size_t key_count() const {
+    return kind == SectionKind::kDense || kind == SectionKind::kAnswer ? 0 : rows;
+  }
+  bool holds_counts() const { return kind == SectionKind::kCounts || kind == SectionKind::kSketch; }
+  size_t value_count() const {
+    const size_t values = size_t{rows} * width;
+    return encoding == Encoding::kBf16 ? (values + 1) / 2 : values;
+  }
+  size_t bytes() const { return key_count() * sizeof(uint64_t) + value_count() * sizeof(float); }
+};
+
+// Points into a payload, which must outlive it.
+struct Section : SectionHeader {
+  std::span<const uint64_t> keys;
+  std::span<const float> values;
+  const Bytes* values_part = nullptr;
+
+  const SectionHeader& header() const { return *this; }
+  std::span<const float> Row(size_t row) const { return values.subspan(row * width, width); }
+  Bytes ShareValues() const;
+};
+using Sections = absl::InlinedVector<Section, 4>;
+
+// Checks the layout but reads no key or value. Throws InvalidArgument.
+Sections DecodeSlice(const Payload& slice);
+
+// A section to be written.
+struct Draft : SectionHeader {
+  Bytes ready_values;  // If set, the slice takes these, without a copy unless they are few.
+  Bytes ready_keys;    // If set, the slice takes a copy.
+  std::span<uint64_t> keys;
+  std::span<float> values;
+};
+using Drafts = absl::InlinedVector<Draft, 4>;
+
+// Makes one piece of an image, on any thread.
+using PieceMaker = std::function<Payload()>;
+
+// The header of the whole answer to one section of a query.
+SectionHeader AnswerTo(const SectionHeader& query);
+
+// Appends `whole`, cut into sections that each fit a part.
+void AppendDrafts(const SectionHeader& whole, Drafts& drafts);
+
+// The same for rows that are ready, one for each key. It shares the first of `values`.
+void AppendRows(SectionHeader header, std::span<const uint64_t> keys, const Bytes& values,
+                Drafts& drafts);
+
+// Allocates a slice, and points each draft at the keys and values that the caller must then fill.
+Payload LayOutSlice(std::span<Draft> drafts);
+
+// A slice of just this section.
+Payload CopyOf(const Section& section);
+
+}  // namespace paceline

@@ -1,0 +1,271 @@
+#include "core/model/sparse_table.h"
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <iterator>
+
+#include "absl/container/flat_hash_map.h"
+#include "core/model/kernels.h"
+#include "core/model/pinned_rows.h"
+#include "core/model/size_limits.h"
+#include "core/model/vectorize.h"
+#include "core/model/work_sharing.h"
+
+namespace paceline {
+namespace {
+
+// Sweeps of the whole table in `expire_after` clocks. Expired rows add about 1/kSweeps to memory.
+constexpr int64_t kSweeps = 8;
+// Progress stamps count these parts of a clock.
+constexpr int32_t kTicksPerClock = 1024;
+
+// In place of a slot, for a key that is not admitted.
+constexpr Slot kHeldBack = kNoSlot - 1;
+
+uint64_t TicksOf(uint64_t progress) { return progress / (kProgressPerClock / kTicksPerClock); }
+
+// A row's gradient stands for all the time since its last one, up to a clock: in lockstep a rare
+// row gets a whole update each time, and short rounds must not shrink that.
+class RowRules {
+ public:
+  RowRules(const TableUpdate& update, uint64_t progress)
+      : update_(update),
+        now_(TicksOf(progress)),
+        of_round_(update.rule(update.share)),
+        of_clock_(update.share >= 1 ? of_round_ : update.rule(1)) {}
+
+  const UpdateRule& of_round() const { return of_round_; }
+
+  const UpdateRule& Since(float stamp) {
+    const int32_t ticks = SinceStamp(stamp, now_);
+    if (ticks < 0 || ticks >= kTicksPerClock) return of_clock_;
+    if (ticks <= update_.share * kTicksPerClock + 1) return of_round_;
+    if (ticks != last_ticks_) last_ = update_.rule(static_cast<double>(ticks) / kTicksPerClock);
+    last_ticks_ = ticks;
+    return last_;
+  }
+
+ private:
+  const TableUpdate& update_;
+  uint64_t now_;
+  UpdateRule of_round_;
+  UpdateRule of_clock_;
+  UpdateRule last_;
+  int32_t last_ticks_ = -1;
+};
+
+}  // namespace
+
+SparseTable::SparseTable(const pb::TableSpec& spec, ShardIndex shard)
+    : StoredTable(spec),
+      layout_(spec),
+      initializer_(spec),
+      initial_state_(ToFloat(StateOf(spec.optimizer()).start)),
+      rows_(layout_.width),
+      admission_(spec, shard) {}
+
+SparseTable::SparseTable(const SparseTable& old, const pb::TableSpec& spec, ShardIndex shard,
+                         int64_t clock)
+    : SparseTable(spec, shard) {
+  set_progress(old.progress());
+  admission_.Merge(old.admission_, clock);
+  const Expiry expired = old.ExpiryAt(clock);
+  for (Slot from = 0; from < old.rows(); ++from) {
+    if (expired.Covers(old.rows_.Row(from))) continue;
+    Slot slot = kNoSlot;
+    rows_.AddMissing({&old.rows_.Key(from), 1}, &slot);
+    float* row = rows_.Row(slot & ~kFresh);
+    std::copy_n(old.rows_.Row(from), std::min(layout_.width, old.layout_.width), row);
+    if (layout_.clock_stamp != 0) row[layout_.clock_stamp] = StampOf(clock);
+  }
+}
+
+uint64_t SparseTable::Apply(std::span<const Section> delta, const TableUpdate& update,
+                            const Parallel& parallel) {
+  absl::InlinedVector<const Section*, 4> sums;
+  absl::InlinedVector<size_t, 4> starts = {0};
+  for (const Section& section : delta) {
+    if (section.kind != SectionKind::kSparse) continue;
+    sums.push_back(&section);
+    starts.push_back(starts.back() + section.rows);
+  }
+  const Buffer scratch(starts.back() * sizeof(Slot));
+  const std::span<Slot> slots = scratch.As<Slot>();
+  const size_t bytes = slots.size() * (sizeof(uint64_t) + layout_.width * sizeof(float));
+
+  ShareWork(parallel, bytes, sums.size(),
+            [&](size_t i) { rows_.Find(sums[i]->keys, &slots[starts[i]]); });
+  std::atomic<uint64_t> fingerprint = AdmitsByCount(spec()) ? HoldBack(delta, slots, update) : 0;
+  for (size_t i = 0; i < sums.size(); ++i) rows_.AddMissing(sums[i]->keys, &slots[starts[i]]);
+  rows_.Unshare(slots, parallel);
+  ShareWork(parallel, bytes, sums.size(),
+            [&](size_t i) { fingerprint += UpdateRows(*sums[i], &slots[starts[i]], update); });
+  return fingerprint;
+}
+
+// Marks the slots of the keys that have no row and are not admitted now. Returns a fingerprint.
+uint64_t SparseTable::HoldBack(std::span<const Section> delta, std::span<Slot> slots,
+                               const TableUpdate& update) {
+  absl::flat_hash_map<uint64_t, uint8_t> repeats;
+  for (const Section& section : delta) {
+    if (section.kind != SectionKind::kRepeats) continue;
+    repeats.reserve(repeats.size() + section.rows);
+    for (size_t i = 0; i < section.rows; ++i) repeats[section.keys[i]] = CountIn(section.values[i]);
+  }
+  const Expiry expired = ExpiryAt(update.clock_before);
+  uint64_t fingerprint = 0;
+  auto next = slots.begin();
+  for (const Section& section : delta) {
+    if (section.kind != SectionKind::kSparse) continue;
+    for (const uint64_t key : section.keys) {
+      Slot& slot = *next++;
+      if (slot != kNoSlot && !expired.Covers(rows_.Row(slot))) continue;
+      const auto repeated = repeats.find(key);
+      const uint32_t steps = 1 + (repeated == repeats.end() ? 0 : repeated->second);
+      if (admission_.Admit(key, steps, spec().min_count(), update.clock_after)) continue;
+      slot = kHeldBack;
+      fingerprint += Mix(key ^ id()) * steps;
+    }
+  }
+  return fingerprint;
+}
+
+uint64_t SparseTable::UpdateRows(const Section& sum, const Slot* slots,
+                                 const TableUpdate& update) const {
+  const Expiry expired = ExpiryAt(update.clock_before);  // As the round's readers saw it.
+  const size_t dim = layout_.dim;
+  RowRules rules(update, progress());
+  uint64_t fingerprint = 0;
+  for (size_t i = 0; i < sum.rows; ++i) {
+    if (slots[i] == kHeldBack) continue;
+    if (i + kPrefetchRows < sum.rows && slots[i + kPrefetchRows] != kHeldBack) {
+      PrefetchRow(rows_.Row(slots[i + kPrefetchRows] & ~kFresh), layout_.width);
+    }
+    float* row = rows_.Row(slots[i] & ~kFresh);
+    if ((slots[i] & kFresh) != 0 || expired.Covers(row)) {
+      initializer_.FillRow(sum.keys[i], {row, dim});
+      ResetState(row);
+    }
+    const bool stamped = layout_.progress_stamp != 0;
+    Planes planes = {row};
+    for (size_t plane = 1; plane <= layout_.planes; ++plane) planes[plane] = row + plane * dim;
+    (stamped ? rules.Since(row[layout_.progress_stamp]) : rules.of_round())
+        .Apply(sum.Row(i), planes);
+    if (stamped) row[layout_.progress_stamp] = StampOf(TicksOf(progress()));
+    if (layout_.clock_stamp != 0) row[layout_.clock_stamp] = StampOf(update.clock_after);
+    fingerprint += Fingerprint({row, dim + layout_.state}, sum.keys[i] ^ id());
+  }
+  return fingerprint;
+}
+
+void SparseTable::ResetState(float* row) const {
+  std::fill_n(row + layout_.dim, layout_.state, initial_state_);
+  if (layout_.progress_stamp != 0) {
+    // As if last written a clock ago, or when the table began.
+    row[layout_.progress_stamp] =
+        StampOf(TicksOf(progress() - std::min(progress(), kProgressPerClock)));
+  }
+}
+
+uint64_t SparseTable::Assign(const Section& section, int64_t clock) {
+  if (section.holds_counts()) {
+    admission_.Merge(section, clock);
+    return Fingerprint(section.values, section.keys.front() ^ id());
+  }
+  const Expiry expired = ExpiryAt(clock);
+  std::vector<Slot> slots(section.rows);
+  rows_.Find(section.keys, slots.data());
+  rows_.AddMissing(section.keys, slots.data());
+  rows_.Unshare(slots, RunInTurn);
+  uint64_t fingerprint = 0;
+  for (size_t i = 0; i < section.rows; ++i) {
+    float* row = rows_.Row(slots[i] & ~kFresh);
+    std::ranges::copy(section.Row(i), row);
+    if (section.width < layout_.width) {
+      if ((slots[i] & kFresh) != 0 || expired.Covers(row)) ResetState(row);
+      if (layout_.clock_stamp != 0) row[layout_.clock_stamp] = StampOf(clock);
+    }
+    fingerprint += Fingerprint(section.Row(i), section.keys[i] ^ id());
+  }
+  return fingerprint;
+}
+
+int64_t SparseTable::SweepPeriod() const {
+  return std::max<int64_t>(spec().expire_after() / kSweeps, 1);
+}
+
+std::optional<int64_t> SparseTable::SweepInterval() const {
+  if (spec().expire_after() == 0 || rows() == 0) return std::nullopt;
+  const auto batches = static_cast<int64_t>((rows() + kBatchRows - 1) / kBatchRows);
+  return std::max<int64_t>(SweepPeriod() / batches, 1);
+}
+
+void SparseTable::Sweep(int64_t clock, int64_t passed,
+                        const std::function<void(uint64_t key)>& before_erasing) {
+  const Expiry expired = ExpiryAt(clock);
+  const int64_t period = SweepPeriod();
+  // Downwards, so that the row which Erase moves into a gap has been looked at already.
+  size_t visits = (rows_.size() * std::min(passed, period) + period - 1) / period;
+  for (; visits > 0; --visits) {
+    if (next_to_sweep_ == 0) next_to_sweep_ = rows_.size();
+    const Slot slot = --next_to_sweep_;
+    if (slot >= kPrefetchRows) __builtin_prefetch(rows_.Row(slot - kPrefetchRows) + expired.stamp);
+    if (!expired.Covers(rows_.Row(slot))) continue;
+    before_erasing(rows_.Key(slot));
+    rows_.Erase(slot);
+  }
+}
+
+void SparseTable::PlanAnswer(const Section& query, Drafts& answer) const {
+  AppendDrafts(AnswerTo(query), answer);
+}
+
+void SparseTable::Locate(std::span<const uint64_t> keys, int64_t clock, const float** rows) const {
+  const Expiry expired = ExpiryAt(clock);
+  std::array<Slot, kBatchRows> slots;
+  rows_.Find(keys, slots.data());
+  for (size_t i = 0; i < keys.size(); ++i) {
+    rows[i] = slots[i] == kNoSlot ? nullptr : rows_.Row(slots[i]);
+    if (rows[i] != nullptr) __builtin_prefetch(rows[i] + expired.stamp);
+  }
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (rows[i] != nullptr && expired.Covers(rows[i])) rows[i] = nullptr;
+  }
+}
+
+void SparseTable::FillAnswer(std::span<const uint64_t> keys, int64_t clock, float* values) const {
+  const size_t dim = layout_.dim;
+  std::array<const float*, kBatchRows> rows;
+  for (size_t done = 0; done < keys.size(); done += kBatchRows) {
+    const auto batch = keys.subspan(done, std::min(kBatchRows, keys.size() - done));
+    float* out = values + done * dim;
+    Locate(batch, clock, rows.data());
+    for (size_t i = 0; i < batch.size(); ++i) {
+      if (rows[i] != nullptr) continue;
+      initializer_.FillRow(batch[i], {out + i * dim, dim});
+      rows[i] = out + i * dim;
+    }
+    GatherRows({rows.data(), batch.size()}, dim, out);
+  }
+}
+
+size_t SparseTable::GrowthFrom(std::span<const uint64_t> keys) const {
+  std::vector<Slot> slots(keys.size());
+  rows_.Find(keys, slots.data());
+  return std::ranges::count(slots, kNoSlot) *
+         (layout_.width * sizeof(float) + 2 * sizeof(uint64_t));
+}
+
+std::unique_ptr<PinnedTable> SparseTable::Pin() const {
+  return std::make_unique<PinnedRows>(*this);
+}
+
+void SparseTable::Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const {
+  rows_.Freeze(
+      {.table = id(), .shape = layout_.dim, .width = layout_.width},
+      [expired = ExpiryAt(clock)](const float* row) { return !expired.Covers(row); }, pieces);
+  admission_.Freeze(clock, pieces);
+}
+
+}  // namespace paceline

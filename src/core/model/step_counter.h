@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/model/key_numbering.h"
+#include "core/model/slice_format.h"
+
+namespace paceline {
+
+// Counts the steps that push to each key of one table, which their sum no longer shows.
+class StepCounter {
+ public:
+  // Takes rows or repeats. A key counts once for each `slice`, which is never 0.
+  void Add(const Section& section, uint64_t slice);
+  // Appends the repeats, if there are any, and starts again.
+  void Finish(Drafts& drafts);
+
+ private:
+  struct Tally {
+    uint64_t last_slice = 0;
+    float steps = 0;
+  };
+
+  SectionHeader header_;
+  std::optional<KeyNumbering> numbering_;
+  std::vector<Tally> tallies_;  // By number.
+};
+
+}  // namespace paceline

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/base/parallel.h"
+#include "core/model/optimizer.h"
+#include "core/model/slice_format.h"
+
+namespace paceline {
+
+// A table's progress is the sum of its rounds' shares, counted in these parts of a clock.
+constexpr uint64_t kProgressPerClock = uint64_t{1} << 24;
+
+// An answer is planned, laid out, and then filled where the plan had no values ready. Here and
+// below, `clock` is the one by which rows expire.
+class TableReader {
+ public:
+  TableReader() = default;
+  TableReader(const TableReader&) = delete;
+  TableReader& operator=(const TableReader&) = delete;
+  virtual ~TableReader() = default;
+
+  virtual void PlanAnswer(const Section& query, Drafts& answer) const = 0;
+  virtual void FillAnswer(std::span<const uint64_t> /*keys*/, int64_t /*clock*/,
+                          float* /*values*/) const {}
+  virtual size_t bytes() const = 0;
+};
+
+// A table's weights as they were at one moment. The table must outlive it.
+class PinnedTable : public TableReader {
+ public:
+  struct Listing {
+    int64_t clock = 0;
+    const PinnedTable* since = nullptr;  // An earlier pin of the table, to list only changes.
+    size_t changes = 0;                  // How many rows it had preserved when this was pinned.
+    bool keys_only = false;
+  };
+
+  // Appends about a part's worth of rows, from a position that is 0 at first and means the same on
+  // every replica. Returns the next position, or 0 at the end.
+  virtual uint32_t List(const Listing& listing, uint32_t position, Drafts& drafts) const = 0;
+  virtual size_t preserved_rows() const { return 0; }
+  // Call before these rows change or go.
+  virtual void Preserve(std::span<const uint64_t> /*keys*/, int64_t /*clock*/) {}
+};
+
+// One table's part in one round.
+struct TableUpdate {
+  RuleForShare rule;
+  double share = 1;
+  int64_t clock_before = 0;
+  int64_t clock_after = 0;
+};
+
+// One shard's part of one table. The sections that it is given must fit its shape.
+class StoredTable : public TableReader {
+ public:
+  explicit StoredTable(const pb::TableSpec& spec) : spec_(spec), id_(TableIdOf(spec.name())) {}
+
+  const pb::TableSpec& spec() const { return spec_; }
+  // Rows must keep their layout and their expiry.
+  void set_spec(const pb::TableSpec& spec) { spec_ = spec; }
+  TableId id() const { return id_; }
+  uint64_t progress() const { return progress_; }
+  void set_progress(uint64_t progress) { progress_ = progress; }
+
+  // Both return a fingerprint of what they wrote.
+  virtual uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
+                         const Parallel& parallel) = 0;
+  virtual uint64_t Assign(const Section& section, int64_t clock) = 0;
+
+  // In how many clocks a sweep is worth its cost. None while no row can expire.
+  virtual std::optional<int64_t> SweepInterval() const { return std::nullopt; }
+  // Frees the expired rows among a part of the table that suits the clocks `passed` since the last.
+  virtual void Sweep(int64_t /*clock*/, int64_t /*passed*/,
+                     const std::function<void(uint64_t key)>& /*before_erasing*/) {}
+
+  // About how many bytes writing these rows would add.
+  virtual size_t GrowthFrom(std::span<const uint64_t> /*keys*/) const { return 0; }
+  virtual void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const = 0;
+  virtual std::unique_ptr<PinnedTable> Pin() const = 0;
+  virtual size_t rows() const = 0;
+
+ private:
+  pb::TableSpec spec_;
+  TableId id_;
+  uint64_t progress_ = 0;
+};
+
+}  // namespace paceline

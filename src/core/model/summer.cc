@@ -1,0 +1,109 @@
+#include "core/model/summer.h"
+
+#include <algorithm>
+
+#include "core/model/step_counter.h"
+#include "core/model/sums.h"
+#include "core/model/work_sharing.h"
+
+namespace paceline {
+
+struct Summer::Sum {
+  std::pair<TableId, uint32_t> place;
+  bool touched = false;
+  Sections queued;
+  DenseSum dense;
+  SparseSum sparse;
+  std::vector<std::pair<Section, uint64_t>> to_count;  // With the number of its slice.
+  StepCounter counter;
+};
+
+std::set<TableId> CountedTables(const Catalog& catalog) {
+  std::set<TableId> counted;
+  for (const auto& [id, spec] : catalog) {
+    if (AdmitsByCount(spec)) counted.insert(id);
+  }
+  return counted;
+}
+
+std::set<TableId> CountedTables(std::span<const Payload> slices, const Catalog& catalog) {
+  std::set<TableId> counted;
+  for (const Payload& slice : slices) {
+    for (const Section& section : DecodeSlice(slice)) {
+      const auto table = catalog.find(section.table);
+      if (table != catalog.end() && AdmitsByCount(table->second)) counted.insert(section.table);
+    }
+  }
+  return counted;
+}
+
+Summer::Summer(ShardIndex /*shard*/, Parallel parallel) : parallel_(std::move(parallel)) {}
+Summer::Summer(Summer&&) noexcept = default;
+Summer& Summer::operator=(Summer&&) noexcept = default;
+Summer::~Summer() = default;
+
+Summer::Sum* Summer::Touch(const SectionHeader& section) {
+  std::unique_ptr<Sum>& sum = sums_[{section.table, section.first}];
+  if (!sum) sum = std::make_unique<Sum>();
+  sum->place = {section.table, section.first};
+  if (!std::exchange(sum->touched, true)) touched_.push_back(sum.get());
+  return sum.get();
+}
+
+void Summer::Add(std::span<const Payload> slices, const std::set<TableId>& counted) {
+  struct Job {
+    Sum* sum;
+    bool dense;
+    size_t bytes = 0;
+  };
+  absl::InlinedVector<Job, 4> jobs;
+  for (const Payload& slice : slices) {
+    ++slices_;
+    for (const Section& section : DecodeSlice(slice)) {
+      const bool has_rows = section.kind != SectionKind::kRepeats;
+      const bool counts = counted.contains(section.table);
+      if (!has_rows && !counts) continue;
+      Sum* sum = Touch(section);
+      if (sum->queued.empty() && sum->to_count.empty()) {
+        jobs.push_back({sum, section.kind == SectionKind::kDense});
+      }
+      if (has_rows) sum->queued.push_back(section);
+      if (counts) sum->to_count.emplace_back(section, slices_);
+    }
+  }
+  for (Job& job : jobs) {
+    for (const Section& section : job.sum->queued) job.bytes += section.bytes();
+    // A dense page is not split among threads, so it must run beside the others.
+    if (job.dense) job.bytes = std::min(job.bytes, kMinParallelBytes - 1);
+  }
+  ShareJobs(parallel_, jobs, [](const Job& job, const Parallel& parallel) {
+    if (job.dense) {
+      job.sum->dense.Add(job.sum->queued);
+    } else {
+      job.sum->sparse.Add(job.sum->queued, parallel);
+    }
+    job.sum->queued.clear();
+    for (const auto& [section, slice] : job.sum->to_count) job.sum->counter.Add(section, slice);
+    job.sum->to_count.clear();
+  });
+}
+
+size_t Summer::bytes() const {
+  size_t bytes = 0;
+  for (const Sum* sum : touched_) bytes += sum->dense.bytes() + sum->sparse.bytes();
+  return bytes;
+}
+
+Payload Summer::Finish() {
+  Drafts drafts;
+  std::ranges::sort(touched_, {}, &Sum::place);
+  for (Sum* sum : std::exchange(touched_, {})) {
+    sum->touched = false;
+    sum->dense.Finish(drafts);
+    sum->sparse.Finish(drafts);
+    sum->counter.Finish(drafts);
+  }
+  return LayOutSlice(drafts);
+}
+
+}  // namespace paceline

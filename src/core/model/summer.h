@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/base/parallel.h"
+#include "core/model/slice_format.h"
+#include "core/model/table_spec.h"
+
+namespace paceline {
+
+// The tables that admit rows by count: all of them, or those in these slices.
+std::set<TableId> CountedTables(const Catalog& catalog);
+std::set<TableId> CountedTables(std::span<const Payload> slices, const Catalog& catalog);
+
+// Sums checked slices into a round's delta.
+class Summer {
+ public:
+  Summer(ShardIndex shard, Parallel parallel);
+  Summer(Summer&&) noexcept;
+  Summer& operator=(Summer&&) noexcept;
+  ~Summer();
+
+  // For the `counted` tables, the sum also says how many steps pushed to each key.
+  void Add(std::span<const Payload> slices, const std::set<TableId>& counted = {});
+  // Returns the sum as a slice that names no row twice, and starts again from nothing.
+  Payload Finish();
+  // Of the sum's keys and values so far.
+  size_t bytes() const;
+
+ private:
+  struct Sum;
+
+  Sum* Touch(const SectionHeader& section);
+
+  Parallel parallel_;
+  // By table and first float. They outlive a round, to size the next one's index.
+  std::map<std::pair<TableId, uint32_t>, std::unique_ptr<Sum>> sums_;
+  std::vector<Sum*> touched_;  // In this round.
+  uint64_t slices_ = 0;
+};
+
+}  // namespace paceline

@@ -1,0 +1,133 @@
+#include "core/model/sums.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <utility>
+
+#include "core/base/check.h"
+#include "core/model/kernels.h"
+#include "core/model/work_sharing.h"
+
+namespace paceline {
+
+void DenseSum::Add(std::span<const Section> sections) {
+  if (sum_.empty()) {
+    header_ = sections.front().header();
+    sum_ = sections.front().ShareValues();
+    sections = sections.subspan(1);
+  }
+  if (sections.empty()) return;
+  for (const Section& section : sections) PACELINE_CHECK(section == header_);
+  if (own_sum_.size() == 0) own_sum_ = Buffer(sum_.size());
+  for (size_t done = 0; done < header_.rows; done += kTileFloats) {
+    const size_t count = std::min(kTileFloats, header_.rows - done);
+    const float* so_far = &sum_.As<float>()[done];
+    float* sum = &own_sum_.As<float>()[done];
+    for (const Section& section : sections) {
+      AddRuns(std::exchange(so_far, sum), section.values.subspan(done, count), sum);
+    }
+  }
+  sum_ = own_sum_.Share();
+}
+
+void DenseSum::Finish(Drafts& drafts) {
+  if (!sum_.empty()) drafts.push_back({header_, std::exchange(sum_, {})});
+  own_sum_ = {};
+}
+
+void BucketSum::Add(const SectionHeader& header, std::span<const uint64_t> keys,
+                    const float* const* rows) {
+  if (keys.empty()) return;
+  if (!numbering_) {
+    header_ = header;
+    numbering_.emplace(std::max(expected_rows_, keys.size()));
+    page_shift_ = std::countr_zero(std::bit_floor(kPartBytes / row_bytes()));
+  }
+  const size_t width = header_.width;
+  PACELINE_CHECK(header.width == width);
+  const size_t old_rows = numbering_->keys().size();
+  std::array<uint32_t, kBatchRows> numbers;
+  numbering_->Number(keys, numbers.data());
+  MakeRoom(old_rows, numbering_->keys().size());
+
+  const uint32_t in_page = (uint32_t{1} << page_shift_) - 1;
+  std::array<RowSum, kBatchRows> sums;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const std::span<float> page = pages_[(numbers[i] & ~kFresh) >> page_shift_].As<float>();
+    sums[i] = {rows[i], &page[(numbers[i] & in_page) * width], (numbers[i] & kFresh) != 0};
+  }
+  SumRows({sums.data(), keys.size()}, width);
+}
+
+void BucketSum::MakeRoom(size_t old_rows, size_t rows) {
+  const size_t page_rows = size_t{1} << page_shift_;
+  if (pages_.empty()) pages_.emplace_back();
+  if (pages_.front().size() < std::min(rows, page_rows) * row_bytes()) {
+    const size_t room = std::min(std::max(2 * rows, expected_rows_), page_rows);
+    const Buffer old = std::exchange(pages_.front(), Buffer(room * row_bytes()));
+    std::copy_n(old.data(), old_rows * row_bytes(), pages_.front().data());
+  }
+  while (pages_.size() * page_rows < rows) pages_.emplace_back(page_rows * row_bytes());
+}
+
+void BucketSum::Finish(Drafts& drafts) {
+  if (!numbering_) return;
+  const Bytes keys = numbering_->ShareKeys();
+  const size_t rows = numbering_->keys().size();
+  size_t done = 0;
+  for (const Buffer& page : pages_) {
+    header_.rows = std::min(rows - done, size_t{1} << page_shift_);
+    Bytes values = page.Share().Slice(0, header_.rows * row_bytes());
+    // Deltas are kept for a while, and counted by their size, so they must not pin much more.
+    if (values.size() < page.size() / 2) values = Bytes::CopyOf(values.text());
+    drafts.push_back({header_, std::move(values),
+                      keys.Slice(done * sizeof(uint64_t), header_.rows * sizeof(uint64_t))});
+    done += header_.rows;
+  }
+  expected_rows_ = rows + rows / 4;
+  numbering_.reset();
+  pages_.clear();
+}
+
+void SparseSum::Add(std::span<const Section> sections, const Parallel& parallel) {
+  size_t bytes = 0;
+  for (const Section& section : sections) bytes += section.bytes();
+  if (bytes_ == 0) {
+    in_use_ = std::max(bytes, last_round_bytes_) >= kMinParallelBytes ? kMostBuckets : 1;
+  }
+  bytes_ += bytes;
+  ShareWork(parallel, bytes, in_use_, [&](size_t bucket) { AddTo(bucket, sections); });
+}
+
+void SparseSum::AddTo(size_t bucket, std::span<const Section> sections) {
+  std::array<uint64_t, kBatchRows> keys;
+  std::array<const float*, kBatchRows> rows;
+  const size_t mask = in_use_ - 1;
+  for (const Section& section : sections) {
+    size_t count = 0;
+    for (size_t i = 0; i < section.rows; ++i) {
+      const uint64_t key = keys[count] = section.keys[i];
+      rows[count] = &section.values[i * section.width];
+      // Every bucket looks at every key, so this hash is a single multiplication.
+      count += (key * 0x9e3779b97f4a7c15 >> 62 & mask) == bucket ? 1 : 0;
+      if (count < kBatchRows) continue;
+      buckets_[bucket].Add(section, keys, rows.data());
+      count = 0;
+    }
+    buckets_[bucket].Add(section, {keys.data(), count}, rows.data());
+  }
+}
+
+size_t SparseSum::bytes() const {
+  size_t bytes = 0;
+  for (const BucketSum& bucket : buckets_) bytes += bucket.bytes();
+  return bytes;
+}
+
+void SparseSum::Finish(Drafts& drafts) {
+  for (BucketSum& bucket : buckets_) bucket.Finish(drafts);
+  last_round_bytes_ = std::exchange(bytes_, 0);
+}
+
+}  // namespace paceline

@@ -1,0 +1,402 @@
+#include "core/protocol/client/membership.h"
+
+#include <algorithm>
+
+#include "core/base/check.h"
+#include "core/protocol/ledger/schedule.h"
+#include "core/protocol/wire/fleet_size.h"
+#include "core/protocol/wire/laggard.h"
+#include "core/protocol/wire/shard_set.h"
+
+namespace paceline {
+
+namespace {
+
+using Fate = StepFate::State;
+
+bool IsBounded(int64_t bound) { return bound != kLockstep && bound != kAsync; }
+
+}  // namespace
+
+Membership::Membership(std::string name, Host& host, const JobView& job, Neighbour& neighbour,
+                       CommandQueue& commands, std::function<void()> beat)
+    : name_(std::move(name)),
+      host_(host),
+      job_(job),
+      neighbour_(neighbour),
+      beat_(std::move(beat)),
+      pass_(job, commands, member_) {}
+
+void Membership::OnView(const pb::View::Fleet& fleet) {
+  if (state_ == State::kLeft || state_ == State::kReplaced) return;
+  const bool is_new = member_ == 0;
+  FollowRecord();
+  if (is_new && member_ != 0) {
+    // A rank that starts a little late has as much data as the others.
+    own_clock_ = fleet.has_first_clock() ? fleet.first_clock() : next_clock_;
+    cleared_stops_ = stops_at_begin_ = job_.ledger.stops();
+  }
+  wave_.OnView(fleet);
+  previews_.OnView(fleet);
+  if (Staging()) previews_.OnUploading();
+  if (fleet.size() > 0) fleet_.Note(fleet.size(), fleet.front());
+  if (fleet.park() && MayPark() && !std::exchange(parking_, true)) beat_();
+}
+
+void Membership::FollowRecord() {
+  const pb::WorkerRecord& record = job_.ledger.worker();
+  if (record.session() != job_.session) {
+    if (member_ == 0) {
+      forerunner_ = record.session();
+      return;
+    }
+    state_ = State::kReplaced;
+    beat_();  // The successor waits to hear that this worker knows.
+    if (record.previous_member() != member_) return Settle(0, Fate::kUnknown);
+    return Settle(record.previous_next_clock(), Fate::kDropped);
+  }
+  const bool joined = record.member() != member_;
+  if (joined) {
+    member_ = record.member();
+    next_clock_ = record.next_clock();
+    state_ = State::kLive;
+    parking_ = false;
+    refusal_.clear();
+  }
+  if (state_ != State::kLive && state_ != State::kParked) return;
+  if (record.state() == pb::WorkerRecord::PARKED) {
+    state_ = State::kParked;
+    return;
+  }
+  if (record.state() != pb::WorkerRecord::LIVE) {
+    state_ = leaving_ ? State::kLeft : State::kDead;
+    return Settle(record.next_clock(), record.fate_unknown() ? Fate::kUnknown : Fate::kDropped);
+  }
+  const bool had_unsaved = !unsaved_.empty();
+  Settle(record.next_clock(), std::nullopt);
+  PursuePass();
+  if (leaving_ && unsaved_.empty() && (had_unsaved || joined)) beat_();
+}
+
+// The coordinator's request may be old, so it takes the worker's consent to park without loss.
+bool Membership::MayPark() const {
+  if (state_ != State::kLive || leaving_ || !unsaved_.empty()) return false;
+  switch (Activity()) {
+    case pb::WorkerBeat::IN_STEP:
+      return false;
+    case pb::WorkerBeat::PAUSED:
+    case pb::WorkerBeat::STOPPED:
+      return true;
+    default:
+      return wait_ == pb::WorkerBeat::NOTHING &&
+             BoundAt(job_.ledger.schedule(), next_clock_) != kLockstep;
+  }
+}
+
+pb::WorkerBeat::Activity Membership::Activity() const {
+  if (open_ && !loop_ended_) return pb::WorkerBeat::IN_STEP;
+  if (job_.ledger.stops() > stops_at_begin_) return pb::WorkerBeat::STOPPED;
+  if (paused_) return pb::WorkerBeat::PAUSED;
+  return out_of_items_ ? pb::WorkerBeat::OUT_OF_ITEMS : pb::WorkerBeat::BETWEEN_STEPS;
+}
+
+// Only the ledger ends a step: a round that its coordinator abandoned may still commit.
+void Membership::Settle(Clock saved_below, std::optional<Fate> the_rest) {
+  for (; !unsaved_.empty(); unsaved_.pop_front()) {
+    const Unsaved& oldest = unsaved_.front();
+    const bool saved = oldest.step.clock() < saved_below;
+    if (!saved && !the_rest) return;
+    oldest.fate->state = saved ? Fate::kSaved : *the_rest;
+    early_.OnSettled(saved);
+    if (!saved) CountDrop();
+    if (!saved && refusal_.empty()) refusal_ = neighbour_.Refusal(oldest.key());
+    oldest.fate->refusal = refusal_;
+    oldest.fate->rolled_back = job_.ledger.worker().rolled_back();
+    neighbour_.Remove(oldest.key());
+  }
+}
+
+void Membership::CountDrop() {
+  --own_clock_;
+  steps_to_redo_ = std::min<size_t>(steps_to_redo_ + 1, job_.ledger.window() + 1);
+}
+
+std::optional<OpenStep> Membership::TryBegin(StepKind kind) {
+  PACELINE_CHECK(!open_);
+  const pb::LedgerView& view = job_.ledger;
+  paused_ = loop_ended_ = false;
+  stops_at_begin_ = view.stops();
+  totals_.set_input_seconds(totals_.input_seconds() + ToSeconds(timer_.EndInput(host_.Now())));
+  // Empty steps would move the clock for nothing. Only lockstep needs them.
+  const bool out_of_items =
+      unsaved_.empty() && pass_.OutOfItems() &&
+      (state_ != State::kLive || BoundAt(view.schedule(), next_clock_) != kLockstep);
+  const bool ran_out = !std::exchange(out_of_items_, out_of_items) && out_of_items;
+  if (out_of_items && state_ != State::kDead) {
+    EndWait();
+    if (ran_out) beat_();
+    return std::nullopt;
+  }
+  if ((state_ == State::kDead || state_ == State::kParked) && !leaving_) {
+    state_ = State::kJoining;
+    beat_();
+  }
+  if (state_ != State::kLive || leaving_ || parking_) return std::nullopt;
+  if (next_clock_ > view.horizon()) {
+    Wait(pb::WorkerBeat::GATE);
+    return std::nullopt;
+  }
+  const int64_t bound = BoundAt(view.schedule(), next_clock_).value();
+  if (unsaved_.size() >= view.window() || !pass_.PrepareOffer(UnsavedInPass())) {
+    Wait(pb::WorkerBeat::COMMIT);
+    return std::nullopt;
+  }
+  EndWait();
+  asked_to_stop_ = false;
+  wave_.OnBegin();
+  if (bound == kLockstep) previews_.OnLockstepClock();
+  open_ = {.member = member_, .clock = next_clock_, .bound = bound};
+  kind_ = pass_.StepKind().value_or(kind);
+  if (steps_to_redo_ > 0) {
+    --steps_to_redo_;
+    if (kind_ == pb::WorkerBeat::SKIPPABLE) kind_ = pb::WorkerBeat::EVERY_CLOCK;
+  }
+  highest_begun_ = std::max(highest_begun_, next_clock_);
+  timer_.Begin(host_.Now(), bound == kLockstep);
+  // In lockstep everyone begins at once, and no round can depend on the news.
+  if (!Staging() && bound != kLockstep && !IsLargeFleet(view.live_workers())) beat_();
+  return open_;
+}
+
+bool Membership::TryReadTower(bool has_time) {
+  const Time now = host_.Now();
+  const bool waits = wave_.Waits();
+  if (Staging()) previews_.OnUploading();
+  if (!wave_.TryRead(now, has_time && state_ == State::kLive,
+                     FromSeconds(timer_.cycle_seconds()))) {
+    if (!waits) timer_.Suspend(now);
+    return false;
+  }
+  if (waits) awaited_quorum_ += timer_.Resume(now);
+  return true;
+}
+
+void Membership::MarkRetry() { kind_ = pb::WorkerBeat::RETRY; }
+
+void Membership::EndLoop() {
+  loop_ended_ = true;
+  out_of_items_ = false;
+  timer_.Suspend(host_.Now());
+}
+
+void Membership::UseStep() {
+  loop_ended_ = false;
+  timer_.Resume(host_.Now());
+}
+
+void Membership::Pause() {
+  EndLoop();
+  paused_at_ = next_clock_;
+  if (!std::exchange(paused_, true)) beat_();
+}
+
+void Membership::Resume() {
+  paused_ = false;
+  if (open_) UseStep();
+}
+
+pb::Command Membership::StopCommand() {
+  pb::Command command;
+  // A stop that came since its last step is taken for the same decision, made by another worker.
+  const bool again = std::exchange(asked_to_stop_, true);
+  command.mutable_stop()->set_seen(again ? job_.ledger.stops() : stops_at_begin_);
+  return command;
+}
+
+bool Membership::OutOfTime() {
+  return open_ && open_->bound != kAsync && timer_.OutOfTime(host_.Now(), job_.pace_seconds);
+}
+
+std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
+  PACELINE_CHECK(open_.has_value());
+  const auto fate = std::make_shared<StepFate>(StepFate{.step = *open_});
+  open_.reset();
+  const bool counts = state_ == State::kLive && !parking_;
+  const Duration busy = timer_.End(host_.Now(), pass_.PartOfBatch(contents.items_used), counts);
+  const Duration computing = std::max(busy - std::exchange(reading_, {}), Duration{});
+  totals_.set_busy_seconds(totals_.busy_seconds() + ToSeconds(computing));
+  // The others take over what a worker skips of a pass, so it has nothing to make up for.
+  if (pass_.chosen()) own_clock_ = fate->step.clock;
+  const uint32_t fleet = fleet_.SizeFrom(own_clock_++);
+  totals_.set_steps(totals_.steps() + 1);
+  if (contents.loss) {
+    const uint64_t examples = std::max<uint64_t>(contents.examples, 1);
+    totals_.set_loss(totals_.loss() + *contents.loss * static_cast<double>(examples));
+    totals_.set_loss_examples(totals_.loss_examples() + examples);
+  }
+  if (!counts) {
+    wave_.OnPush(totals_.steps(), /*bounded=*/false);
+    CountDrop();
+    fate->state = Fate::kDropped;
+    fate->refusal = refusal_;
+    fate->rolled_back = job_.ledger.worker().rolled_back();
+    return fate;
+  }
+
+  pb::Step step;
+  step.set_member(member_);
+  step.set_clock(fate->step.clock);
+  step.set_next_clock(next_clock_ = NextClockAfter(step.clock(), contents.catch_up));
+  step.set_bound(fate->step.bound);
+  step.set_untouched(UntouchedBy(contents.slices, job_.shards));
+  step.set_examples(contents.examples);
+  if (contents.cursor) step.set_cursor(*std::move(contents.cursor));
+  if (contents.read_progress) step.set_read_progress(*contents.read_progress);
+  if (contents.lr_scale != 1) step.set_lr_scale(contents.lr_scale);
+  for (pb::Tuning& tuning : contents.tunings) *step.add_tunings() = std::move(tuning);
+  if (contents.tables) step.set_tables(*std::move(contents.tables));
+  if (step.bound() != kLockstep && fleet > 1) step.set_fleet(fleet);
+  pass_.FillStep(step, contents.items_used, unsaved_.size(),
+                 IsLaggard(timer_.whole_step_seconds(), job_.pace_seconds));
+  const int64_t next_bound = BoundAt(job_.ledger.schedule(), next_clock_).value_or(step.bound());
+  const bool bounded = IsBounded(step.bound()) && IsBounded(next_bound);
+  wave_.FillStep(step);
+  wave_.OnPush(totals_.steps(), bounded);
+  if (!bounded) contents.hints.clear();
+  previews_.OnPush(step, std::move(contents.hints),
+                   contents.mostly_rows && wave_.asked_for_preview());
+  unsaved_.push_back({std::move(step), fate});
+  early_.OnPush(contents.slices, host_.Now());
+  neighbour_.Add(unsaved_.back().key(), std::move(contents.slices));
+  if (!Staging()) beat_();
+  return fate;
+}
+
+Clock Membership::NextClockAfter(Clock clock, bool catch_up) const {
+  if (!catch_up) return clock + 1;
+  const Clock fleet = std::max(clock, job_.ledger.median()) + 1;
+  return std::min(fleet, FirstLockstepClockFrom(job_.ledger.schedule(), clock + 1).value_or(fleet));
+}
+
+void Membership::WaitForCommit() { Wait(pb::WorkerBeat::COMMIT); }
+
+void Membership::Wait(pb::WorkerBeat::Wait wait) {
+  if (wait == wait_) return;
+  if (wait_ == pb::WorkerBeat::NOTHING) waiting_since_ = host_.Now();
+  wait_ = wait;
+  // Its last beat named the clock that it wants, which is enough to have the gate opened.
+  if (wait == pb::WorkerBeat::GATE && IsLargeFleet(job_.ledger.live_workers())) return;
+  if (!Staging()) beat_();
+}
+
+void Membership::StopWaiting() {
+  out_of_items_ = false;
+  EndWait();
+}
+
+void Membership::EndWait() {
+  if (std::exchange(wait_, pb::WorkerBeat::NOTHING) == pb::WorkerBeat::NOTHING) return;
+  const Duration blocked = host_.Now() - waiting_since_;
+  totals_.set_blocked_seconds(totals_.blocked_seconds() + ToSeconds(blocked));
+  timer_.OnBlocked(blocked);
+}
+
+bool Membership::IsReady(const Unsaved& unsaved) const {
+  const Stager::Key key = unsaved.key();
+  if (neighbour_.Staged(key)) return true;
+  return wait_ == pb::WorkerBeat::COMMIT && unsaved_.size() == 1 && early_.Allowed(host_.Now()) &&
+         !neighbour_.Transferring() && neighbour_.Refusal(key).empty();
+}
+
+// If so, a beat is about to go out anyway.
+bool Membership::Staging() const { return !unsaved_.empty() && !IsReady(unsaved_.back()); }
+
+void Membership::Leave() {
+  open_.reset();
+  if (std::exchange(leaving_, true)) return;
+  const bool never_asked = state_ == State::kJoining && job_.ledger.version() == 0;
+  if (state_ == State::kDead || never_asked) state_ = State::kLeft;
+  beat_();
+}
+
+void Membership::JoinPass(pb::Command::JoinPass pass, uint64_t batch,
+                          std::shared_ptr<const pb::Listing> listing) {
+  if (pass_.Choose(std::move(pass), batch, std::move(listing))) PursuePass();
+}
+
+void Membership::JoinPass(std::string name, uint64_t items, uint64_t batch, uint64_t chunk) {
+  pb::Command::JoinPass pass;
+  pass.set_name(std::move(name));
+  pass.set_items(items);
+  pass.set_chunk(chunk);
+  JoinPass(std::move(pass), batch);
+}
+
+bool Membership::TryExtendOffer(uint64_t items) {
+  const bool may_ask = state_ == State::kLive && !parking_;
+  if (!pass_.TryExtendOffer(items, UnsavedInPass(), may_ask)) {
+    Wait(pb::WorkerBeat::COMMIT);
+    return false;
+  }
+  EndWait();
+  if (pass_.StepKind() == pb::WorkerBeat::RETRY) MarkRetry();
+  return true;
+}
+
+// Joining gives back the share of the last pass, so steps that used it must be saved first.
+void Membership::PursuePass() {
+  if (pass_.Pursue(/*may_ask=*/state_ == State::kLive && !parking_ && unsaved_.empty())) beat_();
+}
+
+PassShare::Unsaved Membership::UnsavedInPass() const {
+  PassShare::Unsaved total{.steps = unsaved_.size()};
+  for (const Unsaved& unsaved : unsaved_) {
+    total.items_used += unsaved.step.pass().used();
+    total.releases = total.releases || unsaved.step.pass().release();
+  }
+  return total;
+}
+
+void Membership::CountRead(Clock clock, Clock minimum, Duration took) {
+  totals_.set_blocked_seconds(totals_.blocked_seconds() + ToSeconds(took));
+  reading_ += std::max(took - std::exchange(awaited_quorum_, {}), Duration{});
+  timer_.OnRead(host_.Now());
+  totals_.set_reads(totals_.reads() + 1);
+  totals_.set_read_age(totals_.read_age() +
+                       static_cast<double>(std::max<Clock>(clock - minimum, 0)));
+}
+
+void Membership::FillBeat(pb::WorkerBeat& beat) const {
+  beat.set_name(name_);
+  beat.set_begun(highest_begun_);
+  *beat.mutable_totals() = totals_;
+  beat.set_activity(Activity());
+  beat.set_pass(pass_.name());
+  if (state_ == State::kJoining && job_.ledger.version() > 0) {
+    beat.set_join_replacing(job_.ledger.worker().member());
+    beat.set_leaving(leaving_);
+  }
+  if (state_ != State::kLive && state_ != State::kParked) return;
+  beat.set_member(member_);
+  beat.set_parking(parking_);
+  // An earlier primary may have taken a refused step, so only leaving can settle it.
+  beat.set_leaving(unsaved_.empty() ? leaving_
+                                    : !neighbour_.Refusal(unsaved_.front().key()).empty());
+  beat.set_wait(leaving_ || (paused_ && !unsaved_.empty()) ? pb::WorkerBeat::COMMIT : wait_);
+  beat.set_step_kind(loop_ended_ ? pb::WorkerBeat::SKIPPABLE : kind_);
+  if (paused_at_) beat.set_paused_at(*paused_at_);
+  beat.set_step_open(open_.has_value());
+  if (open_) beat.set_offered_items(pass_.OfferedItems());
+  beat.set_cycle_seconds(timer_.cycle_seconds());
+  beat.set_wanted_clock(next_clock_);
+  wave_.FillBeat(beat);
+  previews_.FillBeat(beat);
+  beat.set_step_seconds(timer_.whole_step_seconds());
+  for (const Unsaved& unsaved : unsaved_) {
+    if (!IsReady(unsaved)) return beat.set_staging(true);
+    pb::Step& ready = *beat.add_ready() = unsaved.step;
+    if (const pb::Group* group = neighbour_.GroupOf(unsaved.key())) *ready.mutable_group() = *group;
+  }
+}
+
+}  // namespace paceline

@@ -1,0 +1,201 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/protocol/client/command_queue.h"
+#include "core/protocol/client/early_ready.h"
+#include "core/protocol/client/fleet_history.h"
+#include "core/protocol/client/neighbours/neighbour.h"
+#include "core/protocol/client/pass_share.h"
+#include "core/protocol/client/previews.h"
+#include "core/protocol/client/step_timer.h"
+#include "core/protocol/client/wave_seat.h"
+#include "core/protocol/host.h"
+
+namespace paceline {
+
+struct OpenStep {
+  MemberId member = 0;
+  Clock clock = 0;
+  int64_t bound = 0;
+};
+
+using StepKind = pb::WorkerBeat::StepKind;
+
+struct StepContents {
+  std::vector<Payload> slices;  // One a shard, or none.
+  uint64_t examples = 0;
+  std::optional<std::string> cursor;
+  std::optional<double> read_progress;  // The lowest progress of any reply that the step used.
+  double lr_scale = 1;
+  std::vector<pb::Tuning> tunings;
+  std::optional<double> loss;
+  bool catch_up = false;
+  std::optional<std::string> tables;  // See Step.tables.
+  uint64_t items_used = 0;            // From the front of the offer.
+  bool mostly_rows = false;
+  std::vector<Payload> hints;  // The towers' part of each slice, if Membership::WantsHints.
+};
+
+// What became of a push. The state machine updates it in place.
+struct StepFate {
+  enum class State : uint8_t { kPending, kSaved, kDropped, kUnknown };
+  OpenStep step;
+  State state = State::kPending;  // kUnknown if the name was taken over twice, or forgotten.
+  std::string refusal;       // If it was dropped because a shard refused it or an earlier step.
+  bool rolled_back = false;  // It was dropped by a rollback, which would have undone it anyway.
+};
+
+// One worker's place in the job: joining, the gate, its unsaved steps, parking, rejoining and
+// leaving.
+class Membership {
+ public:
+  enum class State : uint8_t { kJoining, kLive, kParked, kDead, kLeft, kReplaced };
+
+  // `beat` sends the session's heartbeat at once.
+  Membership(std::string name, Host& host, const JobView& job, Neighbour& neighbour,
+             CommandQueue& commands, std::function<void()> beat);
+  Membership(const Membership&) = delete;
+  Membership& operator=(const Membership&) = delete;
+
+  State state() const { return state_; }
+  MemberId member() const { return member_; }
+  // The session that had the name before this one, if any did.
+  Peer forerunner() const { return forerunner_; }
+  // A step that a shard refuses ends the membership, as a death does. Until the worker rejoins,
+  // this says why.
+  const std::string& refusal() const { return refusal_; }
+
+  // The next step, if the gate is open. If not, the worker counts as waiting until this succeeds or
+  // StopWaiting is called. A dead or parked worker rejoins. No step may be open. In a pass, every
+  // step is of the kind that is redone.
+  std::optional<OpenStep> TryBegin(StepKind kind = pb::WorkerBeat::EVERY_CLOCK);
+  // Call before the open step reads a dense table under an optimizer, and again after each event
+  // until it is true. It is false while the read should wait for a quorum's round, which it
+  // does not if the caller has no time.
+  bool TryReadTower(bool has_time = true);
+  void OnTowerRead(double progress, bool asked_for_preview) {
+    wave_.OnTowerRead(progress, asked_for_preview);
+  }
+  bool WantsHints() const { return wave_.asked_for_preview() && previews_.wanted(); }
+  Previews& previews() { return previews_; }
+  // The open step's batch was dropped before, so the fleet waits for it however long it takes.
+  void MarkRetry();
+  // Whether the open step should end now. Call it between micro-batches.
+  bool OutOfTime();
+  // Ends the open step. If the worker was declared dead since it began, it is dropped.
+  std::shared_ptr<const StepFate> Push(StepContents contents);
+
+  // The user's loop has ended. The worker may be parked even if a step is open, and that step's
+  // push is then dropped.
+  void EndLoop();
+  // The open step is in use after all.
+  void UseStep();
+  // Forgets any open step. The next one may have the same clock.
+  void AbandonStep() { open_.reset(); }
+
+  // Holds nobody until Resume or TryBegin. An open step is set aside, as by EndLoop. In lockstep,
+  // workers that all pause before one clock still wait for each other there, as under DDP.
+  void Pause();
+  // Whether the steps before the pause are settled.
+  bool Paused() const { return paused_ && unsaved_.empty(); }
+  void Resume();
+
+  // The command that ends every connected worker's loop.
+  pb::Command StopCommand();
+  // Whether somebody has run one since this worker connected, or since ClearStop.
+  bool stopped() const { return cleared_stops_ && job_.ledger.stops() > *cleared_stops_; }
+  void ClearStop() { cleared_stops_ = job_.ledger.stops(); }
+
+  // Tells the coordinator that the caller is blocked on a ticket, so that it seals at once.
+  void WaitForCommit();
+  void StopWaiting();
+  // Forgets any open step, and leaves once no step is pending. It ends in kLeft.
+  void Leave();
+
+  // Makes the following steps draw on a pass, also after a rejoin. TryBegin waits until the ledger
+  // has the worker in it. Calling it again with the same name does nothing.
+  void JoinPass(pb::Command::JoinPass pass, uint64_t batch,
+                std::shared_ptr<const pb::Listing> listing = nullptr);
+  void JoinPass(std::string name, uint64_t items, uint64_t batch, uint64_t chunk);
+  void LeavePass() { pass_.Leave(); }
+  // Adds up to `items` to the open step's offer. False while it waits for the ledger to give more.
+  bool TryExtendOffer(uint64_t items);
+  // Ask whether it is done before TryBegin.
+  const PassShare& pass() const { return pass_; }
+
+  // A read at `clock` was served with this minimum. The time that it `took` counts as blocked.
+  void CountRead(Clock clock, Clock minimum, Duration took);
+
+  // For the session.
+  void OnView(const pb::View::Fleet& fleet = {});
+  void FillBeat(pb::WorkerBeat& beat) const;
+
+ private:
+  struct Unsaved {
+    pb::Step step;
+    std::shared_ptr<StepFate> fate;
+    Stager::Key key() const { return {step.member(), step.clock()}; }
+  };
+
+  void FollowRecord();
+  bool MayPark() const;
+  pb::WorkerBeat::Activity Activity() const;
+  void Settle(Clock saved_below, std::optional<StepFate::State> the_rest);
+  void CountDrop();
+  void Wait(pb::WorkerBeat::Wait wait);
+  void EndWait();
+  bool IsReady(const Unsaved& unsaved) const;
+  bool Staging() const;
+  Clock NextClockAfter(Clock clock, bool catch_up) const;
+  void PursuePass();
+  PassShare::Unsaved UnsavedInPass() const;
+
+  std::string name_;
+  Host& host_;
+  const JobView& job_;
+  Neighbour& neighbour_;
+  std::function<void()> beat_;
+
+  State state_ = State::kJoining;
+  std::string refusal_;
+  bool leaving_ = false;
+  MemberId member_ = 0;
+  Peer forerunner_ = 0;
+  Clock next_clock_ = 0;
+  Clock highest_begun_ = -1;
+  std::optional<OpenStep> open_;
+  std::deque<Unsaved> unsaved_;
+  EarlyReady early_{job_};
+  PassShare pass_;
+
+  StepKind kind_ = pb::WorkerBeat::SKIPPABLE;  // Of the last step begun.
+  size_t steps_to_redo_ = 0;                   // Dropped lately, so the loop may be redoing them.
+  bool loop_ended_ = false;
+  bool out_of_items_ = false;
+  bool paused_ = false;
+  std::optional<Clock> paused_at_;
+  bool parking_ = false;
+  std::optional<uint64_t> cleared_stops_;
+  uint64_t stops_at_begin_ = 0;
+  bool asked_to_stop_ = false;
+
+  WaveSeat wave_;
+  Previews previews_{host_, job_};
+  FleetHistory fleet_;
+  Clock own_clock_ = 0;  // Its next clock, had it never skipped one.
+
+  pb::WorkerBeat::Wait wait_ = pb::WorkerBeat::NOTHING;
+  Time waiting_since_;
+  StepTimer timer_;
+  Duration awaited_quorum_{};  // Since the last read. The timer leaves it out.
+  Duration reading_{};         // The rest of the time in the open step's reads.
+  pb::WorkerTotals totals_;
+};
+
+}  // namespace paceline

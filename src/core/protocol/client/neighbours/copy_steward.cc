@@ -1,0 +1,229 @@
+#include "core/protocol/client/neighbours/copy_steward.h"
+
+#include <algorithm>
+
+#include "core/protocol/client/row_cache.h"
+#include "core/protocol/timing/host_groups.h"
+
+namespace paceline {
+namespace {
+
+size_t BytesOf(std::span<const TableKeys> tables) {
+  size_t floats = 0;
+  for (const TableKeys& table : tables) floats += FloatsOf(table);
+  return floats * sizeof(float);
+}
+
+}  // namespace
+
+std::vector<TableKeys> CopySteward::Asker::tables() const {
+  std::vector<TableKeys> tables;
+  for (const pb::TableSpec& spec : request().tables()) {
+    const size_t index = tables.size();
+    tables.push_back({&spec});
+    if (wants_rows()) tables.back().keys = message.payload[index].As<uint64_t>();
+  }
+  return tables;
+}
+
+CopySteward::CopySteward(Host& host, StewardHost& steward_host, const JobView& job, Reader& reader)
+    : host_(host),
+      steward_host_(steward_host),
+      job_(job),
+      reader_(reader),
+      gathering_(host, steward_host, job, [this] {
+        if (awaiting_rows_.empty()) return gathering_.OnAbandoned();
+        Start(std::exchange(awaiting_rows_, {}));
+      }) {}
+
+void CopySteward::OnRequest(Peer from, Message message) {
+  Asker asker{from, std::move(message)};
+  if (asker.wants_rows() &&
+      std::cmp_not_equal(asker.message.payload.size(), asker.request().tables_size())) {
+    throw InvalidArgument("a request for rows does not have each table's keys");
+  }
+  members_[from] = asker.request().member();
+  if (asker.wants_rows()) {
+    const Asker& added = awaiting_rows_.emplace_back(std::move(asker));
+    gathering_.Add(from, added.request().clock(), BytesOf(added.tables()));
+  } else if (!TryJoin(asker)) {
+    awaiting_dense_.push_back(std::move(asker));
+    FetchDense();
+  }
+}
+
+void CopySteward::OnDisconnect(Peer peer) {
+  if (members_.erase(peer) == 0) return;
+  std::erase_if(awaiting_rows_, [&](const Asker& asker) { return asker.peer == peer; });
+  gathering_.OnGone(peer);
+}
+
+bool CopySteward::TryJoin(Asker& asker) {
+  const std::vector<TableKeys> tables = asker.tables();
+  for (Fetch& fetch : fetches_) {
+    if (fetch.of_rows || fetch.state == Fetch::State::kFailed || !fetch.joint.Covers(tables) ||
+        fetch.version < asker.request().seen_version()) {
+      continue;
+    }
+    // Only before the read can the shards be asked about another member.
+    if (std::ranges::count(fetch.members, asker.request().member()) == 0) {
+      if (fetch.state != Fetch::State::kPreparing) continue;
+      fetch.members.push_back(asker.request().member());
+    }
+    if (fetch.state == Fetch::State::kDone) {
+      Answer(asker, fetch, 0);
+    } else {
+      fetch.askers.push_back(std::move(asker));
+    }
+    return true;
+  }
+  return false;
+}
+
+// One at a time, so that a full link carries a table once for all the versions that pass meanwhile.
+void CopySteward::FetchDense() {
+  if (fetching_dense_) return;
+  std::vector<Asker> unserved;
+  for (Asker& asker : std::exchange(awaiting_dense_, {})) {
+    if (!TryJoin(asker)) unserved.push_back(std::move(asker));
+  }
+  if (unserved.empty()) return;
+  fetching_dense_ = true;
+  Start(std::move(unserved));
+}
+
+void CopySteward::Start(std::vector<Asker> askers) {
+  std::vector<std::vector<TableKeys>> reads;
+  Version version = job_.ledger.version();
+  Clock clock = askers.front().request().clock();
+  for (const Asker& asker : askers) {
+    reads.push_back(asker.tables());
+    version = std::max(version, asker.request().seen_version());
+    clock = std::min(clock, asker.request().clock());
+  }
+  const bool of_rows = askers.front().wants_rows();
+  Fetch& fetch = fetches_.emplace_front(
+      Fetch{of_rows, std::move(askers), JointRead(reads), version, {}, host_.Now()});
+  for (const auto& [peer, member] : members_) fetch.members.push_back(member);
+  const auto places = std::make_shared<std::optional<Places>>();
+  steward_host_.Run(
+      [places, &joint = fetch.joint, shards = job_.shards, memory = steward_host_.shared_memory()] {
+        try {
+          *places = joint.Plan(shards, memory);
+        } catch (const InvalidArgument&) {
+          places->reset();
+        }
+      },
+      [this, places, clock, &fetch] {
+        if (!*places) return Finish(fetch, Fetch::State::kFailed);
+        Read(fetch, clock, std::move(**places));
+      });
+}
+
+void CopySteward::Read(Fetch& fetch, Clock clock, Places places) {
+  fetch.state = Fetch::State::kReading;
+  fetch.moved = host_.Now();
+  pb::ReadRequest request;
+  request.set_seen_version(fetch.version);
+  request.set_member(fetch.askers.front().request().member());
+  request.set_clock(clock);
+  request.mutable_neighbours()->Assign(fetch.members.begin(), fetch.members.end());
+  fetch.read = reader_.Start(fetch.joint.queries(), std::move(request));
+  reader_.SetPlaces(fetch.read, std::move(places));
+}
+
+void CopySteward::Review() {
+  const Time now = host_.Now();
+  for (Fetch& fetch : fetches_) {
+    if (fetch.state != Fetch::State::kReading) continue;
+    if (std::optional<ReadResult> result = reader_.Take(fetch.read)) {
+      Assemble(fetch, *std::move(result));
+    } else if (reader_.Downloading()) {
+      fetch.moved = now;
+    } else if (now - fetch.moved > timing::kStewardGivesUpRead) {
+      reader_.Cancel(fetch.read);
+      Finish(fetch, Fetch::State::kFailed);
+    }
+  }
+  fetches_.remove_if([&](const Fetch& fetch) {
+    const bool is_of_use = !fetch.of_rows && fetch.version >= job_.ledger.version();
+    return fetch.state == Fetch::State::kFailed ||
+           (fetch.state == Fetch::State::kDone && !is_of_use);
+  });
+  if (now - noticed_ < timing::kStewardNotice) return;
+  noticed_ = now;
+  SendNotices(awaiting_rows_);
+  SendNotices(awaiting_dense_);
+  for (const Fetch& fetch : fetches_) SendNotices(fetch.askers);
+}
+
+// After an error each worker reads for itself, and so learns what the error is.
+void CopySteward::Assemble(Fetch& fetch, ReadResult result) {
+  const std::optional<Freshness> freshness = FreshnessOf(result.replies);
+  if (!result.error.empty() || !freshness) return Finish(fetch, Fetch::State::kFailed);
+  fetch.state = Fetch::State::kAssembling;
+  fetch.version = freshness->version;
+  fetch.replies = std::move(result.replies);
+  const auto state = std::make_shared<Fetch::State>(Fetch::State::kDone);
+  steward_host_.Run(
+      [state, &joint = fetch.joint, answers = std::move(result.answers),
+       memory = steward_host_.shared_memory()] {
+        try {
+          joint.Assemble(answers, memory);
+        } catch (const Error&) {
+          *state = Fetch::State::kFailed;
+        }
+      },
+      [this, state, &fetch] { Finish(fetch, *state); });
+}
+
+void CopySteward::Finish(Fetch& fetch, Fetch::State state) {
+  fetch.state = state;
+  const std::vector<Asker> askers = std::exchange(fetch.askers, {});
+  if (fetch.of_rows && state == Fetch::State::kDone) {
+    size_t asked_bytes = 0;
+    for (const Asker& asker : askers) asked_bytes += BytesOf(asker.tables());
+    gathering_.OnFinished(host_.Now() - fetch.started, asked_bytes, fetch.joint.bytes());
+  } else if (fetch.of_rows) {
+    gathering_.OnAbandoned();
+  }
+  for (size_t i = 0; i < askers.size(); ++i) Answer(askers[i], fetch, i);
+  if (fetch.of_rows) return fetch.joint.Clear();
+  fetching_dense_ = false;
+  FetchDense();
+}
+
+void CopySteward::Answer(const Asker& asker, const Fetch& fetch, size_t index) {
+  Message message;
+  pb::CopyReply& answer = *message.envelope.mutable_copy_reply();
+  answer.set_id(asker.request().id());
+  if (fetch.state == Fetch::State::kDone) {
+    message.payload = fetch.joint.ShareOf(asker.tables(), index);
+    if (fetch.of_rows) answer.set_rest_seconds(gathering_.RestSeconds());
+    const auto seat = static_cast<int>(std::ranges::find(fetch.members, asker.request().member()) -
+                                       fetch.members.begin());
+    for (const std::optional<pb::ReadReply>& shards_reply : fetch.replies) {
+      if (!shards_reply) continue;
+      pb::ReadReply& reply = *answer.add_replies() = *shards_reply;
+      reply.clear_bound();
+      reply.clear_own_next_clock();
+      reply.clear_neighbours_next_clocks();
+      const auto& next_clocks = shards_reply->neighbours_next_clocks();
+      if (seat < next_clocks.size() && next_clocks[seat] >= 0) {
+        reply.set_own_next_clock(next_clocks[seat]);
+      }
+    }
+  }
+  host_.Send(asker.peer, std::move(message));
+}
+
+void CopySteward::SendNotices(const std::vector<Asker>& askers) {
+  for (const Asker& asker : askers) {
+    Message notice;
+    notice.envelope.mutable_copy_reply()->set_id(asker.request().id());
+    notice.envelope.mutable_copy_reply()->set_pending(true);
+    host_.Send(asker.peer, std::move(notice));
+  }
+}
+
+}  // namespace paceline

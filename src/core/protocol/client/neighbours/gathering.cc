@@ -1,0 +1,116 @@
+#include "core/protocol/client/neighbours/gathering.h"
+
+#include <algorithm>
+
+#include "core/model/size_limits.h"
+#include "core/protocol/ledger/schedule.h"
+#include "core/protocol/timing/host_groups.h"
+
+namespace paceline {
+namespace {
+
+// One is prepared while another crosses the link.
+constexpr size_t kMostUnderWay = 2;
+constexpr size_t kMostKeyedBytes = kMaxStepBytes / 2;
+constexpr int kMostMisses = 6;
+constexpr size_t kBatchesToJudge = 16;
+constexpr size_t kLeastSavedPercent = 10;
+
+}  // namespace
+
+Gathering::Gathering(Host& host, StewardHost& steward_host, const JobView& job,
+                     std::function<void()> close)
+    : host_(host), steward_host_(steward_host), job_(job), close_(std::move(close)) {}
+
+void Gathering::Add(Peer peer, Clock clock, size_t keyed_bytes, bool again) {
+  Worker& worker = workers_[peer];
+  worker.position = {clock,
+                     clock == worker.position.first && !again ? worker.position.second + 1 : 0};
+  if (open_ && !worker.present) {
+    worker.misses /= 2;
+    worker.awaited_from = 0;
+  }
+  worker.present = true;
+  if (!open_) open_ = {host_.Now(), worker.position};
+  open_->furthest = std::max(open_->furthest, worker.position);
+  open_->keyed_bytes += keyed_bytes;
+  open_->regroups = open_->regroups || again;
+  Review();
+}
+
+void Gathering::OnGone(Peer peer) {
+  if (workers_.erase(peer) > 0) Review();
+}
+
+// One that is further on may be at the gate, waiting for this very batch.
+bool Gathering::IsAwaited(const Worker& worker, const Batch& batch) const {
+  if (worker.present || closed_ < worker.awaited_from) return false;
+  return worker.position < batch.furthest ||
+         BoundAt(job_.ledger.schedule(), batch.furthest.first) == kAsync;
+}
+
+std::optional<Time> Gathering::DueTime(const Batch& batch) const {
+  if (batch.keyed_bytes >= kMostKeyedBytes) return batch.opened;
+  const Time earliest = batch.opened + (batch.regroups ? timing::kRegroupWindow : 0s);
+  if (std::ranges::none_of(workers_,
+                           [&](const auto& each) { return IsAwaited(each.second, batch); })) {
+    return under_way_ < kMostUnderWay ? std::optional(earliest) : std::nullopt;
+  }
+  if (under_way_ > 0) return std::nullopt;
+  const Duration window =
+      std::clamp(usual_transfer_ / 2, timing::kShortestGathering, timing::kLongestGathering);
+  return std::max(earliest, std::max(batch.opened, last_ended_) + window);
+}
+
+void Gathering::Review() {
+  if (!open_) return;
+  const std::optional<Time> due = DueTime(*open_);
+  if (!due) return;
+  if (const Time now = host_.Now(); now < *due) {
+    if (std::exchange(alarm_, *due) != *due)
+      steward_host_.Schedule(*due - now, [this] { Review(); });
+    return;
+  }
+  // One that keeps missing batches is waited for ever more rarely.
+  for (auto& [peer, worker] : workers_) {
+    if (IsAwaited(worker, *open_)) {
+      worker.awaited_from = closed_ + (uint64_t{1} << worker.misses);
+      worker.misses = std::min(worker.misses + 1, kMostMisses);
+    }
+    worker.present = false;
+  }
+  open_.reset();
+  ++closed_;
+  ++under_way_;
+  close_();
+}
+
+void Gathering::OnFinished(Duration took, size_t asked_bytes, size_t moved_bytes) {
+  const Time now = host_.Now();
+  // One outage must not make the next batches wait long.
+  const bool is_first = usual_transfer_ == 0s;
+  usual_transfer_ = is_first ? took : (usual_transfer_ + std::min(took, 3 * usual_transfer_)) / 2;
+  if (savings_.batches++ == 0) savings_.since = now - took;
+  savings_.asked_bytes += asked_bytes;
+  savings_.moved_bytes += moved_bytes;
+  if (savings_.batches == kBatchesToJudge) {
+    if (100 * savings_.moved_bytes > (100 - kLeastSavedPercent) * savings_.asked_bytes) {
+      rest_until_ =
+          now + std::min(timing::kRestPerTrial * (now - savings_.since), timing::kLongestRest);
+    }
+    savings_ = {};
+  }
+  OnAbandoned();
+}
+
+void Gathering::OnAbandoned() {
+  --under_way_;
+  last_ended_ = host_.Now();
+  steward_host_.Schedule({}, [this] { Review(); });
+}
+
+float Gathering::RestSeconds() const {
+  return static_cast<float>(std::max(ToSeconds(rest_until_ - host_.Now()), 0.0));
+}
+
+}  // namespace paceline

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "core/protocol/client/job_view.h"
+#include "core/protocol/client/neighbours/steward_host.h"
+#include "core/protocol/host.h"
+
+namespace paceline {
+
+// Decides when a steward stops waiting for more of its workers, and sends what it has as one batch.
+// A wait is worth a part of the time that transfers take, so batches grow just when links are full.
+class Gathering {
+ public:
+  // `close` must start the batch's transfer, and that must end in OnFinished or OnAbandoned.
+  Gathering(Host& host, StewardHost& steward_host, const JobView& job, std::function<void()> close);
+
+  // `keyed_bytes` are those that make the batch larger. A step that comes `again` has left a group,
+  // and the rest of that group is about to follow.
+  void Add(Peer peer, Clock clock, size_t keyed_bytes, bool again = false);
+  void OnGone(Peer peer);
+  void OnFinished(Duration took, size_t asked_bytes, size_t moved_bytes);
+  void OnAbandoned();
+
+  // For how long workers had better go alone, since batches have saved next to nothing.
+  float RestSeconds() const;
+
+ private:
+  using Position = std::pair<Clock, int>;  // A step may read several times.
+  struct Worker {
+    Position position{-1, 0};
+    bool present = false;
+    int misses = 0;
+    uint64_t awaited_from = 0;  // The number of a batch.
+  };
+  struct Batch {
+    Time opened;
+    Position furthest;
+    size_t keyed_bytes = 0;
+    bool regroups = false;
+  };
+  struct Savings {
+    Time since;
+    size_t batches = 0;
+    size_t asked_bytes = 0;
+    size_t moved_bytes = 0;
+  };
+
+  bool IsAwaited(const Worker& worker, const Batch& batch) const;
+  // None while only the end of a transfer can make it due.
+  std::optional<Time> DueTime(const Batch& batch) const;
+  void Review();
+
+  Host& host_;
+  StewardHost& steward_host_;
+  const JobView& job_;
+  std::function<void()> close_;
+  std::map<Peer, Worker> workers_;
+  std::optional<Batch> open_;
+  uint64_t closed_ = 0;
+  size_t under_way_ = 0;
+  Time last_ended_;
+  Time alarm_;
+  Duration usual_transfer_{};
+  Savings savings_;
+  Time rest_until_;
+};
+
+}  // namespace paceline

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/protocol/client/neighbours/steward_list.h"
+#include "core/protocol/client/stager.h"
+
+namespace paceline {
+
+// A worker's steps on their way through a steward. It keeps each step's slices, so that a step
+// whose group breaks up can join another, or be staged alone.
+class Offers {
+ public:
+  using Key = Stager::Key;
+
+  // `beat` sends the session's heartbeat at once.
+  Offers(Host& host, StewardHost* steward_host, const JobView& job, Stager& stager,
+         StewardList& stewards, std::function<void()> beat);
+
+  // Whether a steward would be offered a step now.
+  bool Open() const;
+  // Only a step that lies in shared memory can be offered.
+  void Add(Key key, std::vector<Payload> slices, bool is_shared);
+  void Remove(Key key);
+  // False for a step that has been given to the stager.
+  bool Holds(Key key) const { return steps_.contains(key); }
+  // Null unless the step is staged as part of a sum.
+  const pb::Group* GroupOf(Key key) const;
+  bool Transferring() const;
+
+  void OnSummed(Peer from, const pb::Summed& summed);
+  void OnHold(const pb::View::Hold& hold);
+  void OnPlacement();
+  void OnStewardLost(Peer steward);
+  std::optional<StewardList::Wait> FindOverdue() const;
+  // Call when a steward has been found, when a receipt completes an item, and on each tick.
+  void Dispatch();
+
+ private:
+  struct Step {
+    std::vector<Payload> slices;
+    uint32_t offers = 0;
+    Version seen_version = 0;  // When it was pushed, which says what tables it means.
+    Version reshaped_at = 0;
+    StewardList::Wait wait;  // Names no steward unless an offer stands.
+    std::optional<pb::Summed> summed;
+    bool announced = false;  // It has had a `summed` since it was offered.
+  };
+  using Steps = std::map<Key, Step>;
+
+  Message OfferOf(Key key, uint32_t attempt) const;
+  void Disown(Peer steward, Key key, uint32_t attempt);
+  void Offer(Key key, Step& step, Peer steward);
+  void End(Key key, Step& step, pb::Offer::End end);
+  void Regroup(Steps::iterator first);
+
+  Host& host_;
+  StewardHost* steward_host_;
+  const JobView& job_;
+  Stager& stager_;
+  StewardList& stewards_;
+  std::function<void()> beat_;
+  Steps steps_;
+  Time rest_until_;
+  Time paused_until_;
+};
+
+}  // namespace paceline

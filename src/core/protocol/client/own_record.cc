@@ -1,0 +1,77 @@
+#include "core/protocol/client/own_record.h"
+
+#include "core/protocol/ledger/ledger.h"
+
+namespace paceline {
+namespace {
+
+pb::WorkerRecord Ended(pb::WorkerRecord record) {
+  if (HasGone(record)) return record;
+  record.set_state(pb::WorkerRecord::DEAD);
+  record.set_fate_unknown(true);
+  record.clear_pass();
+  record.clear_share();
+  return record;
+}
+
+}  // namespace
+
+bool OwnRecord::Complete(pb::LedgerView& view) {
+  if (view.has_worker() || view.forgotten_since() == 0) {
+    if (lookup_) lookup_->Cancel();
+    lookup_.reset();
+    recollection_.reset();
+    return true;
+  }
+  rolled_back_ = view.rolled_back_at() > job_.ledger.rolled_back_at();
+  if (!recollection_ || recollection_->absent_at() < view.forgotten_since()) {
+    const pb::WorkerRecord& last = job_.ledger.worker();
+    // Nobody else uses a default name, so the archive can only tell how this worker's last turn
+    // ended.
+    if (!default_name_ || (last.member() != 0 && !HasGone(last))) {
+      const ArchiveKey key = default_name_ ? KeyOfDefaultName(last.member()) : KeyOfWorker(name_);
+      if (!lookup_) lookup_.emplace(reader_, job_.shards, key, view.version());
+      return false;
+    }
+    Recollect(view.version(), std::nullopt);
+  }
+  if (recollection_->has_record()) *view.mutable_worker() = recollection_->record();
+  return true;
+}
+
+bool OwnRecord::Advance() {
+  if (!lookup_ || !lookup_->Advance()) return false;
+  std::optional<pb::WorkerRecord> found = lookup_->Found<pb::WorkerRecord>(name_);
+  // Members share a default name's key.
+  if (default_name_ && found && found->member() != job_.ledger.worker().member()) found.reset();
+  Recollect(lookup_->absent_at(), std::move(found));
+  lookup_.reset();
+  return true;
+}
+
+void OwnRecord::Recollect(Version absent_at, std::optional<pb::WorkerRecord> found) {
+  const pb::WorkerRecord& last = job_.ledger.worker();
+  // After a rollback the archive is a checkpoint's. It knows the name's position, but not this
+  // worker's last turn.
+  const bool predates = found && last.session() == job_.session &&
+                        (found->session() == 0 || found->member() < last.member());
+  if (predates || (!found && job_.ledger.has_worker())) {
+    const pb::WorkerRecord position = found.value_or(rolled_back_ ? pb::WorkerRecord() : last);
+    found = Ended(last);
+    found->clear_cursor();
+    if (position.has_cursor()) found->set_cursor(position.cursor());
+    found->set_trained_below(position.trained_below());
+  }
+  pb::Recollection& recollection = recollection_.emplace();
+  recollection.set_absent_at(absent_at);
+  if (found) *recollection.mutable_record() = *std::move(found);
+}
+
+void OwnRecord::FillBeat(pb::ClientBeat& beat) const {
+  beat.set_default_name(default_name_);
+  if (recollection_ && beat.worker().has_join_replacing()) {
+    beat.set_recollection(recollection_->SerializeAsString());
+  }
+}
+
+}  // namespace paceline

@@ -1,0 +1,178 @@
+#include "core/protocol/client/pass_share.h"
+
+#include <algorithm>
+
+#include "core/protocol/ledger/pass_queue.h"
+
+namespace paceline {
+namespace {
+
+// More than this is worth sharing out again at the end of a pass.
+constexpr uint64_t kMostBatchesLeftOver = 8;
+
+uint64_t ItemsIn(const std::vector<pb::Range>& ranges) {
+  uint64_t items = 0;
+  for (const pb::Range& range : ranges) items += range.end() - range.begin();
+  return items;
+}
+
+// Holding ahead must leave enough for the others.
+uint64_t FairlyAhead(const JobView& job, uint64_t wanted) {
+  const uint64_t workers = std::max<uint64_t>(job.ledger.live_workers(), 1);
+  return std::min(wanted, job.ledger.pass_unclaimed() / (2 * workers));
+}
+
+}  // namespace
+
+bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch,
+                       std::shared_ptr<const pb::Listing> listing) {
+  std::string choice = pass.SerializeAsString();
+  if (choice == choice_ && batch == batch_) return false;
+  Leave();
+  choice_ = std::move(choice);
+  join_ = std::move(pass);
+  if (join_.chunk() == 0) join_.set_chunk(batch);
+  join_.set_member(0);
+  batch_ = batch;
+  ahead_ = join_.want();
+  listing_ = std::move(listing);
+  listed_after_ = job_.ledger.rolled_back_at();
+  return true;
+}
+
+void PassShare::Leave() {
+  choice_.clear();
+  join_.Clear();
+  error_.clear();
+  admitted_ = listing_wanted_ = false;
+  finished_at_ = new_parts_ = 0;
+  finished_earlier_.reset();
+  offer_.clear();
+  held_.clear();
+}
+
+bool PassShare::Pursue(bool may_ask) {
+  bool asked = join_.member() == member_;
+  if (command_ != 0) {
+    const std::optional<pb::Outcome> outcome = commands_.TakeOutcome(command_);
+    if (!outcome) return false;
+    command_ = 0;
+    listing_wanted_ = asked && outcome->wants_listing();
+    if (listing_wanted_) {
+      asked = false;
+      join_.set_member(0);
+    } else if (asked) {
+      error_ = outcome->error();
+      finished_at_ = outcome->pass_finished() ? outcome->version() : 0;
+      new_parts_ += outcome->new_parts();
+      if (outcome->pass_finished() && !admitted_) finished_earlier_ = outcome;
+      admitted_ = error_.empty();
+    }
+  }
+  if (!chosen() || asked || !may_ask || ListingIsOutdated()) return false;
+  join_.set_member(member_);
+  join_.set_want(batch_);
+  pb::Command command;
+  *command.mutable_join_pass() = join_;
+  if (listing_wanted_) *command.mutable_join_pass()->mutable_listing() = *listing_;
+  command_ = commands_.Submit(std::move(command), {});
+  return true;
+}
+
+bool PassShare::Joined() const {
+  return chosen() && command_ == 0 && error_.empty() && join_.member() == member_ &&
+         job_.ledger.worker().pass() == join_.name();
+}
+
+// It may name the very data that the rollback was to undo.
+bool PassShare::ListingIsOutdated() const {
+  return chosen() && listing_ != nullptr && job_.ledger.rolled_back_at() != listed_after_;
+}
+
+bool PassShare::Done() const {
+  return ListingIsOutdated() || finished_at_ > job_.ledger.rolled_back_at() ||
+         (Joined() && job_.ledger.pass_unsaved() == 0);
+}
+
+bool PassShare::OutOfItems() const {
+  const pb::LedgerView& view = job_.ledger;
+  const bool in_pass = Joined() || (admitted_ && view.worker().state() == pb::WorkerRecord::PARKED);
+  return in_pass && view.worker().share().empty() && view.pass_unclaimed() == 0 &&
+         view.pass_unsaved() > 0;
+}
+
+bool PassShare::PrepareOffer(const Unsaved& unsaved) {
+  offer_.clear();
+  held_.clear();
+  if (!chosen()) return true;
+  if (!Joined() || unsaved.releases || AwaitsExtension()) return false;
+  const Ranges& share = job_.ledger.worker().share();
+  const uint64_t free = CountItems(share) - unsaved.items_used;
+  const bool more_to_come = job_.ledger.pass_unclaimed() > 0;
+  if (unsaved.steps > 0 && free < (more_to_come ? batch_ + FairlyAhead(job_, ahead_) : 1))
+    return false;
+  Offer(batch_, unsaved);
+  return true;
+}
+
+void PassShare::Offer(uint64_t items, const Unsaved& unsaved) {
+  const Ranges& share = job_.ledger.worker().share();
+  offer_ = PeekItems(share, unsaved.items_used, items);
+  held_ = PeekItems(share, unsaved.items_used, UINT64_MAX);
+  parts_ = job_.ledger.parts();
+}
+
+bool PassShare::AwaitsExtension() {
+  if (extension_ != 0 && commands_.TakeOutcome(extension_)) extension_ = 0;
+  return extension_ != 0;
+}
+
+bool PassShare::TryExtendOffer(uint64_t items, const Unsaved& unsaved, bool may_ask) {
+  const bool asked = extension_ != 0;
+  if (AwaitsExtension()) return false;
+  if (!may_ask || !Joined()) return true;
+  const Ranges& share = job_.ledger.worker().share();
+  const uint64_t offered = OfferedItems() + items;
+  if (!asked && CountItems(share) < unsaved.items_used + offered &&
+      job_.ledger.pass_unclaimed() > 0) {
+    pb::Command command;
+    pb::Command::JoinPass& join = *command.mutable_join_pass() = join_;
+    join.set_extend(true);
+    join.set_want(unsaved.items_used + offered);
+    extension_ = commands_.Submit(std::move(command), {});
+    return false;
+  }
+  Offer(offered, unsaved);
+  return true;
+}
+
+uint64_t PassShare::OfferedItems() const { return ItemsIn(offer_); }
+
+std::optional<pb::WorkerBeat::StepKind> PassShare::StepKind() const {
+  if (!chosen()) return std::nullopt;
+  return std::ranges::any_of(offer_, &pb::Range::slow) ? pb::WorkerBeat::RETRY
+                                                       : pb::WorkerBeat::REDONE;
+}
+
+double PassShare::PartOfBatch(uint64_t items_used) const {
+  if (!chosen()) return 1;
+  return static_cast<double>(items_used) / static_cast<double>(std::max(batch_, OfferedItems()));
+}
+
+void PassShare::FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_steps,
+                         bool lagging) const {
+  if (!chosen() && !job_.ledger.worker().share().empty()) step.mutable_pass()->set_release(true);
+  if (!Joined()) return;
+  pb::PassUse& use = *step.mutable_pass();
+  use.set_used(items_used);
+  const uint64_t unclaimed = job_.ledger.pass_unclaimed();
+  // The share must last until this step's commit is seen.
+  use.set_want(std::max(batch_, items_used) * (step.bound() == kLockstep ? 1 : unsaved_steps + 2) +
+               FairlyAhead(job_, ahead_));
+  // It may have claimed ahead before the others came.
+  const bool hoards = ahead_ > 0 && job_.ledger.live_workers() > 1 &&
+                      ItemsIn(held_) > kMostBatchesLeftOver * batch_ + items_used;
+  use.set_release((lagging || hoards) && items_used > 0 && unclaimed == 0);
+}
+
+}  // namespace paceline

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/protocol/client/command_queue.h"
+
+namespace paceline {
+
+// The pass that a worker draws on: joining it, and cutting its share of the items into batches.
+class PassShare {
+ public:
+  // What the worker's unsaved steps do to the share that the ledger shows.
+  struct Unsaved {
+    size_t steps = 0;
+    uint64_t items_used = 0;
+    bool releases = false;
+  };
+
+  // `member` is the worker's latest incarnation.
+  PassShare(const JobView& job, CommandQueue& commands, const MemberId& member)
+      : job_(job), commands_(commands), member_(member) {}
+
+  // False if it is the pass already. A growing pass has a `listing`, whose hash `pass` gives.
+  // `pass.want` is how many items to hold ahead of the steps, while there are enough for all.
+  bool Choose(pb::Command::JoinPass pass, uint64_t batch,
+              std::shared_ptr<const pb::Listing> listing);
+  // Makes the following steps draw on no pass. The first of them gives back any items still held.
+  void Leave();
+  // Takes the ledger's answer, and asks it if this incarnation has not yet. True if it asked.
+  bool Pursue(bool may_ask);
+
+  bool chosen() const { return !join_.name().empty(); }
+  const std::string& name() const { return join_.name(); }
+  // Why the ledger refused the pass, if it did.
+  const std::string& error() const { return error_; }
+  // Whether every item of the pass is saved, or a rollback has outdated its listing.
+  bool Done() const;
+  // The ledger's answer, if the pass was done before this worker came to it.
+  const std::optional<pb::Outcome>& finished_earlier() const { return finished_earlier_; }
+  // Of a growing pass: the parts that the held items lie in, and perhaps others.
+  const google::protobuf::RepeatedPtrField<pb::Part>& parts() const { return parts_; }
+  // How many this worker's listing added.
+  uint64_t new_parts() const { return new_parts_; }
+  // Whether all that is left of the pass is in other workers' hands.
+  bool OutOfItems() const;
+
+  // False if the worker should wait for a commit, which may bring it more items.
+  bool PrepareOffer(const Unsaved& unsaved);
+  // Up to a batch of items for the open step, unless it was extended.
+  const std::vector<pb::Range>& offer() const { return offer_; }
+  // The offer, and the items of the share that follow it.
+  const std::vector<pb::Range>& held() const { return held_; }
+  // False while the ledger is being asked for more.
+  bool TryExtendOffer(uint64_t items, const Unsaved& unsaved, bool may_ask);
+  uint64_t OfferedItems() const;
+  // That of a step on the offer; none outside a pass.
+  std::optional<pb::WorkerBeat::StepKind> StepKind() const;
+  // How much of a whole batch that is; 1 outside a pass.
+  double PartOfBatch(uint64_t items_used) const;
+  // Writes into the step what it used, wants and gives back.
+  void FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_steps, bool lagging) const;
+
+ private:
+  bool Joined() const;
+  bool ListingIsOutdated() const;
+  bool AwaitsExtension();
+  void Offer(uint64_t items, const Unsaved& unsaved);
+
+  const JobView& job_;
+  CommandQueue& commands_;
+  const MemberId& member_;
+
+  std::string choice_;  // The pass as it was named to Choose.
+  pb::Command::JoinPass join_;
+  uint64_t batch_ = 0;
+  uint64_t ahead_ = 0;
+  uint64_t command_ = 0;    // Set while the ledger is being asked.
+  uint64_t extension_ = 0;  // Likewise, for more items.
+  std::string error_;
+  bool admitted_ = false;    // In this incarnation or an earlier one.
+  Version finished_at_ = 0;  // Set if it was when this incarnation asked.
+  std::shared_ptr<const pb::Listing> listing_;
+  Version listed_after_ = 0;  // The latest rollback when it was chosen.
+  bool listing_wanted_ = false;
+  uint64_t new_parts_ = 0;
+  std::optional<pb::Outcome> finished_earlier_;
+  std::vector<pb::Range> offer_;
+  std::vector<pb::Range> held_;
+  google::protobuf::RepeatedPtrField<pb::Part> parts_;
+};
+
+}  // namespace paceline

@@ -1,0 +1,87 @@
+#include "core/protocol/client/primary_watch.h"
+
+#include <algorithm>
+
+namespace paceline {
+namespace {
+
+// Each costs system calls. More than these are overdue only in an overload, which they would feed.
+constexpr size_t kMostWatched = 8;
+
+}  // namespace
+
+void PrimaryWatch::OnNewTerm(uint32_t shard, Peer peer) {
+  primaries_[shard] = {.peer = peer, .presumed_silent = IsSilent(primaries_[shard])};
+}
+
+void PrimaryWatch::OnAsked(uint32_t shard) {
+  Primary& primary = primaries_[shard];
+  primary.asked = host_.Now();
+  if (!primary.quiet_since) primary.quiet_since = primary.asked;
+}
+
+void PrimaryWatch::OnAnswer(uint32_t shard) {
+  Primary& primary = primaries_[shard];
+  primary.presumed_silent = false;
+  if (!primary.quiet_since) return;
+  const Duration took = host_.Now() - *std::exchange(primary.quiet_since, std::nullopt);
+  primary.usual = std::max(took, primary.usual / 2);
+  if (took >= Slowness()) slowest_answer_ = {took, host_.Now()};
+}
+
+bool PrimaryWatch::OnHearsay(uint32_t shard) {
+  Primary& primary = primaries_[shard];
+  if (primary.quiet_since && host_.Now() - *primary.quiet_since >= timing::kWatchAfter / 2) {
+    primary.presumed_silent = true;
+  }
+  return primary.presumed_silent;
+}
+
+void PrimaryWatch::Tick() {
+  const Time now = host_.Now();
+  size_t watched = 0;
+  for (Primary& primary : primaries_) {
+    if (!primary.quiet_since || now - *primary.quiet_since < timing::kWatchAfter) continue;
+    // Pings that a machine takes do not show that its process is back.
+    if (IsSilent(primary)) continue;
+    if (++watched > kMostWatched) return;
+    const Progress progress = host_.ProgressWith(primary.peer);
+    if (progress.undelivered_bytes > 0) primary.moved = now - progress.stalled;
+    if (progress.receiving)
+      primary.moved = std::max(primary.moved, progress.heard.value_or(Time()));
+    primary.quiet_since = std::max(*primary.quiet_since, primary.moved);
+  }
+}
+
+bool PrimaryWatch::PingIsDue(uint32_t shard) const {
+  const Primary& primary = primaries_[shard];
+  return (primary.quiet_since || primary.presumed_silent) &&
+         host_.Now() - primary.asked >= timing::kFirstProbe && host_.Backlog(primary.peer) == 0;
+}
+
+// An overload delays now one primary and now another. Replacing them would only add to it.
+Duration PrimaryWatch::Slowness() const {
+  return host_.Now() - slowest_answer_.at < timing::kSlownessLifetime ? slowest_answer_.took : 0s;
+}
+
+bool PrimaryWatch::IsSilent(const Primary& primary) const {
+  if (primary.presumed_silent) return true;
+  if (!primary.quiet_since) return false;
+  const Duration limit = std::max(timing::kPrimarySilence, 3 * std::max(primary.usual, Slowness()));
+  return host_.Now() - *primary.quiet_since > limit;
+}
+
+bool PrimaryWatch::IsSilent(Peer peer) const {
+  const auto primary = std::ranges::find(primaries_, peer, &Primary::peer);
+  return primary != primaries_.end() && IsSilent(*primary);
+}
+
+std::vector<uint32_t> PrimaryWatch::Silent() const {
+  std::vector<uint32_t> silent;
+  for (uint32_t shard = 0; shard < primaries_.size(); ++shard) {
+    if (primaries_[shard].peer != 0 && IsSilent(primaries_[shard])) silent.push_back(shard);
+  }
+  return silent;
+}
+
+}  // namespace paceline

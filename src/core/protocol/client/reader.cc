@@ -1,0 +1,322 @@
+#include "core/protocol/client/reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/model/listing.h"
+#include "core/protocol/flow/rank.h"
+#include "core/protocol/timing/staging.h"
+#include "core/protocol/wire/packed_keys.h"
+
+namespace paceline {
+namespace {
+
+size_t AnswerBytes(const Payload& query) {
+  if (DecodeListQuery(query)) return kListPageBytes;
+  size_t bytes = 0;
+  for (const Section& section : DecodeSlice(query)) bytes += AnswerTo(section).bytes();
+  return bytes;
+}
+
+}  // namespace
+
+Reader::Reader(Host& host, const JobView& job)
+    : host_(host),
+      job_(job),
+      choice_(host, job),
+      window_(kFewestClientTransfers),
+      served_before_(job.shards) {}
+
+uint64_t Reader::Start(std::vector<Payload> queries, MemberId member, std::optional<Clock> clock,
+                       Version at_least, Version pinned) {
+  pb::ReadRequest request;
+  request.set_seen_version(at_least);
+  request.set_member(member);
+  request.set_pinned(pinned);
+  if (clock) request.set_clock(*clock);
+  return Start(std::move(queries), std::move(request));
+}
+
+uint64_t Reader::Start(std::vector<Payload> queries, pb::ReadRequest request) {
+  Read& read = reads_[++last_id_];
+  read.request = std::move(request);
+  read.request.set_id(last_id_);
+  read.started = host_.Now();
+  read.asks.resize(job_.shards);
+  read.result.replies.resize(job_.shards);
+  read.result.answers.resize(job_.shards);
+  for (uint32_t n = 0; n < queries.size(); ++n) {
+    const uint32_t shard = NthShard(job_.session, job_.shards, n);
+    if (queries[shard].empty()) continue;
+    Ask& ask = read.asks[shard];
+    ask.bytes = AnswerBytes(queries[shard]);
+    ask.query = std::move(queries[shard]);
+    ++read.unanswered;
+    read.has_large = read.has_large || IsLarge(ask);
+    if (!IsLarge(ask)) SendFirst(read, shard);
+  }
+  if (read.has_large) {
+    const Clock clock = read.request.has_clock() ? read.request.clock() : job_.ledger.minimum();
+    *read.request.mutable_priority() = PriorityAt(job_.ledger, clock);
+    FillWindow();
+  }
+  return last_id_;
+}
+
+std::optional<ReadResult> Reader::Take(uint64_t id) {
+  const auto found = reads_.find(id);
+  if (found == reads_.end() || found->second.unanswered > 0) return std::nullopt;
+  return std::move(reads_.extract(found).mapped().result);
+}
+
+void Reader::Cancel(uint64_t id) {
+  auto node = reads_.extract(id);
+  if (node.empty() || !node.mapped().has_large) return;
+  for (uint32_t shard = 0; shard < job_.shards; ++shard) EndTurns(node.mapped(), shard, {});
+  FillWindow();
+}
+
+std::vector<Buffer> Reader::TakePlaces(const pb::ReadReply& reply) {
+  const auto found = reads_.find(reply.id());
+  if (found == reads_.end() || reply.shard() >= found->second.places.size()) return {};
+  return std::exchange(found->second.places[reply.shard()], {});
+}
+
+// The window is counted afresh from the first read. A shard that is away has no place in it.
+void Reader::FillWindow() {
+  InFlight open;
+  for (auto& [id, read] : reads_) {
+    for (uint32_t n = 0; read.has_large && n < job_.shards; ++n) {
+      const uint32_t shard = NthShard(job_.session, job_.shards, n);
+      Ask& ask = read.asks[shard];
+      if (!IsLarge(ask) || ask.query.empty() || ask.quiet) continue;
+      if (!ask.open()) {
+        if (!window_.Admits(open, ask.bytes)) continue;
+        ask.opened = host_.Now();
+        ask.crowd = open.bytes + ask.bytes;
+        SendFirst(read, shard);
+      }
+      open.Add(ask.bytes);
+    }
+  }
+  open_bytes_ = open.bytes;
+}
+
+// A hedge helps against one slow replica. If answers still come in, or many are missing, the cause
+// is likely one that they share, and a fleet's hedges, each with a dial, would feed it.
+Time Reader::HedgeTime(const Read& read, uint32_t shard) const {
+  const Ask& ask = read.asks[shard];
+  // The wait also doubles after each turn round the replicas.
+  const size_t turns = std::min<size_t>((ask.tries - 1) / job_.replicas[shard].size(), 8);
+  if (IsLarge(ask))
+    return ask.moved +
+           std::min(timing::kLargeReadSilence * (1 << turns), timing::kSlowestReadRetry);
+  const Duration first = std::max(timing::kQuickestHedge, 3 * usual_);
+  const Duration wait = first * static_cast<int64_t>(read.unanswered << turns);
+  return std::max(ask.moved, read.last_answer) +
+         std::min(wait, std::max(first, timing::kSlowestReadRetry));
+}
+
+// The answer may be arriving, or the query still leaving.
+void Reader::Watch(Ask& ask, Peer replica) {
+  const Progress progress = host_.ProgressWith(replica);
+  if (progress.receiving && progress.heard > ask.moved) {
+    ask.moved = *progress.heard;
+    ask.quiet = false;
+  } else if (IsLarge(ask) && progress.undelivered_bytes > 0) {
+    ask.moved = std::max(ask.moved, host_.Now() - progress.stalled);
+  }
+}
+
+void Reader::Send(Read& read, uint32_t shard, size_t seat) {
+  Ask& ask = read.asks[shard];
+  ask.seat = seat;
+  ask.quiet = ask.tries++ > 0;
+  ask.moved = host_.Now();
+  Message message{.payload = ask.query};
+  pb::ReadRequest& request = *message.envelope.mutable_read_request() = read.request;
+  if (!DecodeListQuery(ask.query)) PackKeys(message);
+  message.urgent = SizeOf(ask.query) <= kSmallPayloadBytes;
+  if (IsLarge(ask)) {
+    request.set_answer_bytes(ask.bytes);
+    ask.turns |= 1U << seat;
+  }
+  host_.Send(job_.replicas[shard][seat], std::move(message));
+}
+
+void Reader::SendFirst(Read& read, uint32_t shard) {
+  if (job_.replicas.empty()) return;
+  const Ask& ask = read.asks[shard];
+  // Stewards are too few to spread evenly, so they change backups from read to read.
+  const uint64_t salt = read.request.neighbours().empty() ? 0 : Mix(read.request.id());
+  Send(read, shard, choice_.First(shard, IsLarge(ask) || ask.bytes > kSmallPayloadBytes, salt));
+}
+
+void Reader::EndTurns(Read& read, uint32_t shard, std::optional<size_t> answered_by) {
+  const uint32_t turns = std::exchange(read.asks[shard].turns, 0);
+  for (size_t seat = 0; turns != 0 && seat < job_.replicas[shard].size(); ++seat) {
+    if ((turns >> seat & 1U) == 0) continue;
+    Message message{.urgent = true};
+    pb::ReadRequest& request = *message.envelope.mutable_read_request();
+    request.set_id(read.request.id());
+    request.set_end(seat == answered_by ? pb::ReadRequest::RECEIVED : pb::ReadRequest::CANCELLED);
+    host_.Send(job_.replicas[shard][seat], std::move(message));
+  }
+}
+
+void Reader::OnUnavailable(Peer peer, Read& read, uint32_t shard) {
+  const Ask& ask = read.asks[shard];
+  if (!ask.open() || job_.replicas[shard][ask.seat] != peer) return;
+  if (ask.tries < job_.replicas[shard].size()) Send(read, shard, choice_.After(shard, ask.seat));
+}
+
+// False if no replica is left to ask.
+bool Reader::SeekSnapshot(Read& read, uint32_t shard, size_t lacking_seat) {
+  Ask& ask = read.asks[shard];
+  ask.lost |= 1U << lacking_seat;
+  for (size_t seat = 0; seat < job_.replicas[shard].size(); ++seat) {
+    if ((ask.lost >> seat & 1U) != 0 || !choice_.Serving(shard, seat)) continue;
+    EndTurns(read, shard, {});
+    Send(read, shard, seat);
+    return true;
+  }
+  return false;
+}
+
+bool Reader::OnReply(Peer from, Message message) {
+  const pb::ReadReply& reply = message.envelope.read_reply();
+  const uint32_t shard = reply.shard();
+  if (shard >= job_.replicas.size()) return false;
+  const size_t seat = std::ranges::find(job_.replicas[shard], from) - job_.replicas[shard].begin();
+  if (seat == job_.replicas[shard].size()) return false;  // It may answer another shard's query.
+  choice_.OnReply(shard, seat, !reply.unavailable());
+  const auto found = reads_.find(reply.id());
+  if (found == reads_.end() || !found->second.asks[shard].open()) return false;
+  Read& read = found->second;
+  if (reply.queued()) {
+    Ask& ask = read.asks[shard];
+    ask.moved = host_.Now();
+    ask.quiet = false;
+    // It keeps its place with the first replica to show life, and so is answered once.
+    if ((ask.turns >> seat & 1U) != 0 && ask.turns != 1U << seat) {
+      ask.turns &= ~(1U << seat);
+      EndTurns(read, shard, {});
+      ask.turns = 1U << seat;
+      ask.seat = seat;
+    }
+    return false;
+  }
+  if (reply.unavailable()) {
+    OnUnavailable(from, read, shard);
+    return false;
+  }
+  if (reply.lost() && SeekSnapshot(read, shard, seat)) return false;
+  return OnAnswer(read, seat, std::move(message));
+}
+
+bool Reader::OnAnswer(Read& read, size_t seat, Message message) {
+  pb::ReadReply& reply = *message.envelope.mutable_read_reply();
+  const uint32_t shard = reply.shard();
+  Ask& ask = read.asks[shard];
+  if (!reply.error().empty()) read.result.error = reply.error();
+  ask.query.clear();
+  read.result.replies[shard] = std::move(reply);
+  read.result.answers[shard] = std::move(message.payload);
+  read.last_answer = host_.Now();
+  if (IsLarge(ask)) {
+    EndTurns(read, shard, seat);
+    window_.OnFinished(std::max(ask.crowd, open_bytes_), read.last_answer - ask.opened);
+    FillWindow();
+  }
+  if (--read.unanswered > 0) return false;
+  // One outage must not switch hedging off for long.
+  const Duration took = read.last_answer - read.started;
+  if (!read.has_large)
+    usual_ = std::clamp(took, usual_ * 3 / 4, 2 * usual_ + timing::kQuickestHedge);
+  return true;
+}
+
+void Reader::OnPlacement() {
+  // A new coordinator cannot say who was away before its time.
+  const uint64_t generation = GenerationOf(job_.placement.epoch());
+  const bool is_new = std::exchange(generation_, generation) != generation;
+  for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+    // A replica that was away has lost or refused the read, whose next retry may be far off.
+    const uint32_t serving = job_.placement.shards(static_cast<int>(shard)).serving();
+    const uint32_t steady = serving & std::exchange(served_before_[shard], serving);
+    for (auto& [id, read] : reads_) {
+      const Ask& ask = read.asks[shard];
+      if (ask.query.empty() || (IsLarge(ask) && !ask.open())) continue;
+      // A large answer that is on its way would only be sent twice.
+      if (IsLarge(ask) && !ask.quiet && (is_new || host_.Now() - ask.moved < timing::kQueueNotice))
+        continue;
+      if (ask.open() && !is_new && (steady >> ask.seat & 1U) != 0) continue;
+      SendFirst(read, shard);
+    }
+  }
+  FillWindow();
+}
+
+void Reader::OnDisconnect(Peer peer) {
+  for (auto& [id, read] : reads_) {
+    for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+      const Ask& ask = read.asks[shard];
+      if (!ask.open() || job_.replicas[shard][ask.seat] != peer) continue;
+      choice_.OnSilence(shard, ask.seat);
+      OnUnavailable(peer, read, shard);
+    }
+  }
+}
+
+// Reads are turned away while a rollback lasts, so their next retry may be far off.
+void Reader::FollowRollback() {
+  const Version rolled_back_at = job_.ledger.rolled_back_at();
+  if (std::exchange(rolled_back_at_, rolled_back_at) == rolled_back_at) return;
+  for (auto& [id, read] : reads_) {
+    read.request.set_seen_version(std::max(read.request.seen_version(), rolled_back_at));
+    for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+      if (read.asks[shard].open()) SendFirst(read, shard);
+    }
+  }
+}
+
+void Reader::Tick() {
+  FollowRollback();
+  const Time now = host_.Now();
+  choice_.Tick();
+  for (auto& [id, read] : reads_) {
+    for (uint32_t shard = 0; read.unanswered > 0 && shard < job_.shards; ++shard) {
+      Ask& ask = read.asks[shard];
+      if (!ask.open()) continue;
+      const bool overdue =
+          IsLarge(ask) ? now - ask.moved > timing::kQueueNotice : now >= HedgeTime(read, shard);
+      if (!overdue) continue;
+      Watch(ask, job_.replicas[shard][ask.seat]);
+      if (now < HedgeTime(read, shard)) continue;
+      choice_.OnSilence(shard, ask.seat);
+      Send(read, shard, choice_.After(shard, ask.seat));
+    }
+  }
+  FillWindow();
+}
+
+bool Reader::Downloading() const {
+  const auto quiet = [](const Ask& ask) { return ask.open() && ask.quiet; };
+  return !job_.replicas.empty() && std::ranges::any_of(reads_, [&](const auto& entry) {
+    return entry.second.unanswered > 0 && std::ranges::none_of(entry.second.asks, quiet);
+  });
+}
+
+std::optional<uint32_t> Reader::UnansweredShard() const {
+  std::optional<uint32_t> unanswered;
+  for (const auto& [id, read] : reads_) {
+    for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+      if (read.asks[shard].query.empty()) continue;
+      if (read.asks[shard].quiet) return shard;
+      unanswered = unanswered.value_or(shard);
+    }
+  }
+  return unanswered;
+}
+
+}  // namespace paceline

@@ -1,0 +1,156 @@
+#include "core/protocol/client/restore_script.h"
+
+#include <algorithm>
+
+#include "core/protocol/ledger/pass_queue.h"
+#include "core/protocol/ledger/settings.h"
+
+namespace paceline {
+namespace {
+
+constexpr int kRecordsInCommand = 256;
+
+pb::WorkerRecord PositionOf(const pb::WorkerRecord& worker) {
+  pb::WorkerRecord position;
+  position.set_name(worker.name());
+  position.set_member(worker.member());
+  position.set_state(pb::WorkerRecord::LEFT);
+  if (worker.has_cursor()) position.set_cursor(worker.cursor());
+  position.set_trained_below(worker.trained_below());
+  return position;
+}
+
+// Shares go back to their passes, and only names that can be resumed stay.
+void EndMemberships(pb::LedgerState& saved) {
+  std::map<std::string_view, pb::PassRecord*> passes;
+  for (pb::PassRecord& pass : *saved.mutable_passes()) passes[pass.name()] = &pass;
+  google::protobuf::RepeatedPtrField<pb::WorkerRecord> resumable;
+  for (pb::WorkerRecord& worker : *saved.mutable_workers()) {
+    if (const auto pass = passes.find(worker.pass()); pass != passes.end()) {
+      ReturnShare(*pass->second, *worker.mutable_share());
+    }
+    if (worker.has_cursor() && !worker.default_name()) *resumable.Add() = PositionOf(worker);
+  }
+  *saved.mutable_workers() = std::move(resumable);
+}
+
+// Returns how many it moved.
+template <typename Record>
+uint64_t MoveOldest(google::protobuf::RepeatedPtrField<Record>& records, int kept,
+                    std::vector<ArchiveEntry>& entries) {
+  const int moved = std::max(records.size() - kept, 0);
+  std::for_each_n(records.begin(), moved, [&](const Record& record) {
+    if (std::optional<ArchiveEntry> entry = EntryOf(record)) entries.push_back(*std::move(entry));
+  });
+  records.DeleteSubrange(0, moved);
+  return moved;
+}
+
+// Finds what a checkpoint holds of some names, in its ledger or among its archive's rows.
+class PositionFinder {
+ public:
+  explicit PositionFinder(const google::protobuf::RepeatedPtrField<std::string>& names) {
+    for (const std::string& name : names) rows_[KeyOfWorker(name)];
+  }
+
+  void Add(const Section& archive) {
+    for (size_t i = 0; i < archive.keys.size(); ++i) {
+      auto entry = rows_.upper_bound(archive.keys[i]);
+      if (entry == rows_.begin()) continue;
+      const uint64_t row = archive.keys[i] - (--entry)->first;
+      if (row >= kMaxCursorBytes) continue;  // Far past any record's end.
+      const std::span<const float> values = archive.Row(i);
+      std::vector<float>& floats = entry->second;
+      floats.resize(std::max<size_t>(floats.size(), (row + 1) * values.size()));
+      std::ranges::copy(values, &floats[row * values.size()]);
+    }
+  }
+
+  void Fill(const pb::LedgerState& saved, pb::Command::Restore& finish) && {
+    for (const pb::WorkerRecord& worker : saved.workers()) {
+      if (rows_.erase(KeyOfWorker(worker.name())) > 0) *finish.add_positions() = PositionOf(worker);
+    }
+    for (const auto& [key, floats] : rows_) {
+      const std::optional<std::string> record = floats.empty() ? std::nullopt : RecordIn(floats);
+      pb::WorkerRecord worker;
+      if (record && worker.ParseFromString(*record)) *finish.add_positions() = PositionOf(worker);
+    }
+  }
+
+ private:
+  std::map<ArchiveKey, std::vector<float>> rows_;
+};
+
+// Sends rows a round's worth at a time.
+class Uploads {
+ public:
+  Uploads(pb::Command command, const RestoreScript::Target& target, const RestoreScript::Sink& sink)
+      : command_(std::move(command)),
+        round_bytes_(target.round_bytes),
+        sink_(sink),
+        slices_(target.shards) {}
+
+  SliceBuilder& WithRoom() {
+    if (slices_.bytes() >= round_bytes_) Flush();
+    return slices_;
+  }
+  void Flush() {
+    if (slices_.bytes() > 0) sink_.send(command_, slices_.Finish());
+  }
+
+ private:
+  pb::Command command_;
+  size_t round_bytes_;
+  const RestoreScript::Sink& sink_;
+  SliceBuilder slices_;
+};
+
+}  // namespace
+
+RestoreScript::RestoreScript(Source source, Target target)
+    : source_(std::move(source)), target_(target) {
+  pb::Command::Restore& restore = *first_.mutable_restore();
+  restore.set_checkpoint(source_.id);
+  restore.set_replace(target_.replace);
+  restore.set_bytes(source_.bytes);
+  pb::LedgerState& saved = *restore.mutable_begin() = source_.ledger;
+  saved.clear_events();
+  saved.clear_outcomes();
+  EndMemberships(saved);
+  // A rollback keeps the job's own records of workers, which tell each what became of its steps.
+  const int workers_kept = target_.replace ? 0 : kRecordsInCommand;
+  saved.set_archived_workers(saved.archived_workers() +
+                             MoveOldest(*saved.mutable_workers(), workers_kept, overflow_));
+  saved.set_archived_passes(saved.archived_passes() +
+                            MoveOldest(*saved.mutable_passes(), kRecordsInCommand, overflow_));
+}
+
+void RestoreScript::SendTheRest(const pb::Outcome& begun, const Sink& sink) const {
+  pb::Command command;
+  command.mutable_restore()->set_checkpoint(source_.id);
+  command.mutable_restore()->set_began_at(begun.restore_began_at());
+  pb::Command for_archive = command;
+  for_archive.mutable_restore()->set_archive(true);
+
+  Uploads tables(command, target_, sink);
+  Uploads archive(for_archive, target_, sink);
+  PositionFinder positions(begun.names());
+  source_.for_each_section([&](const Section& section) { tables.WithRoom().Add(section); },
+                           [&](const Section& section) {
+                             archive.WithRoom().Add(section);
+                             positions.Add(section);
+                           });
+  tables.Flush();
+  archive.Flush();
+  sink.settle();  // The saved ledger is newer than its archive.
+  for (const ArchiveEntry& entry : overflow_) AddRows(entry, archive.WithRoom());
+  archive.Flush();
+  sink.settle();
+
+  command.mutable_restore()->set_finish(true);
+  std::move(positions).Fill(source_.ledger, *command.mutable_restore());
+  sink.send(std::move(command), {});
+  sink.settle();
+}
+
+}  // namespace paceline

@@ -1,0 +1,255 @@
+#include "core/protocol/client/session.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/base/check.h"
+#include "core/protocol/wire/fleet_size.h"
+
+namespace paceline {
+
+Session::Steward::Steward(Session& session, StewardHost& steward_host)
+    : sums(session.host_, steward_host, session.job_, session.catalog(), session.stager_),
+      copies(session.host_, steward_host, session.job_, session.reader_) {}
+
+Session::Session(SessionConfig config, Host& host, StewardHost* steward_host)
+    : host_(host),
+      job_{.session = config.session,
+           .shards = config.shards,
+           .turn_free_bytes = config.turn_free_bytes},
+      stager_(host, job_),
+      reader_(host, job_),
+      commands_(job_, stager_, reader_),
+      neighbour_(host, steward_host, job_, stager_, [this] { Beat(); }),
+      started_(host.Now()) {
+  if (steward_host != nullptr) steward_.emplace(*this, *steward_host);
+  for (const pb::Node& coordinator : config.coordinators) {
+    host_.Introduce(coordinator);
+    coordinators_.push_back(PeerOfNode(coordinator.name()));
+  }
+  if (!config.worker_name.empty()) {
+    own_record_.emplace(config.worker_name, config.default_name, job_, reader_);
+    membership_.emplace(std::move(config.worker_name), host, job_, neighbour_, commands_,
+                        [this] { Beat(); });
+  }
+  Beat();
+}
+
+bool Session::OnMessage(Sender from, Message message) {
+  switch (message.envelope.body_case()) {
+    case pb::Envelope::kView:
+      OnView(from.peer, std::move(message));
+      return true;
+    case pb::Envelope::kReadReply:
+      if (!reader_.OnReply(from.peer, std::move(message))) return false;
+      if (steward_) steward_->copies.Review();
+      AdvanceLookups();
+      return true;
+    case pb::Envelope::kReceipt:
+      if (!stager_.OnReceipt(from.peer, message.envelope.receipt())) return false;
+      commands_.OnReceipts();
+      neighbour_.OnReceipts();
+      if (steward_) steward_->sums.Review();
+      Beat();
+      return true;
+    case pb::Envelope::kPreview:
+      if (membership_ && membership_->previews().OnMessage(from.peer, std::move(message))) Beat();
+      return true;
+    case pb::Envelope::kOffer:
+      steward().sums.OnOffer(from.peer, std::move(message));
+      return false;
+    case pb::Envelope::kSummed:
+      neighbour_.OnSummed(from.peer, message.envelope.summed());
+      return false;
+    case pb::Envelope::kCopyRequest:
+      steward().copies.OnRequest(from.peer, std::move(message));
+      return false;
+    case pb::Envelope::kCopyReply:
+      neighbour_.OnCopy(from.peer, std::move(message));
+      return true;
+    default:
+      throw InvalidArgument("a client cannot take this kind of message");
+  }
+}
+
+Session::Steward& Session::steward() {
+  if (!steward_) throw InvalidArgument("this client is in no host group");
+  return *steward_;
+}
+
+void Session::OnView(Peer from, Message message) {
+  pb::View& view = *message.envelope.mutable_view();
+  // Whatever any coordinator reports as committed is true, but only the newest is worth talking to.
+  bool answer = false;
+  if (view.generation() >= generation_ || CoordinatorLost()) {
+    answer = active_ != from || generation_ != view.generation();
+    active_ = from;
+    generation_ = view.generation();
+    heard_ = host_.Now();
+    job_waits_for_ = view.waiting_for();
+    job_.pace_seconds = view.pace_seconds();
+  }
+  if (!message.payload.empty()) {
+    auto placement = Parse<pb::Placement>(message.payload[0]);
+    if (placement.epoch() > job_.placement.epoch()) {
+      OnPlacement(std::move(placement));
+      answer = true;
+    }
+  }
+  // A worker sees a rollback all at once, when its cursor and its tables are whole again.
+  if (membership_ && view.ledger().replacing()) {
+    view.clear_ledger();
+    view.clear_outcomes();
+  }
+  tables_.Learn(view.ledger());
+  view.mutable_ledger()->clear_changed_tables();
+  if (TakeIn(std::move(view)) || answer) Beat();
+}
+
+bool Session::TakeIn(pb::View view) {
+  pb::LedgerView& ledger = *view.mutable_ledger();
+  const bool is_first = job_.ledger.version() == 0 && ledger.version() > 0;
+  if (ledger.version() > job_.ledger.version()) {
+    if (own_record_ && !own_record_->Complete(ledger)) {
+      incomplete_view_ = std::move(view);
+      return false;
+    }
+    job_.ledger = std::move(ledger);
+  }
+  for (const pb::Outcome& outcome : view.outcomes()) commands_.OnOutcome(outcome);
+  if (membership_) membership_->OnView(view.fleet());
+  if (view.has_hold()) neighbour_.OnHold(view.hold());
+  return is_first;
+}
+
+void Session::AdvanceLookups() {
+  const bool found_name = own_record_ && own_record_->Advance();
+  if (found_name) TakeIn(std::exchange(incomplete_view_, std::nullopt).value());
+  if (commands_.AdvanceLookups() || found_name) Beat();
+}
+
+void Session::OnPlacement(pb::Placement placement) {
+  if (static_cast<uint32_t>(placement.shards_size()) != job_.shards) {
+    throw InvalidArgument(fmt::format("the job has {} shards, but this client's job file has {}",
+                                      placement.shards_size(), job_.shards));
+  }
+  job_.replicas.resize(job_.shards);
+  for (int shard = 0; shard < placement.shards_size(); ++shard) {
+    if (placement.shards(shard).replicas().empty()) {
+      placement.mutable_shards(shard)->mutable_replicas()->Swap(
+          job_.placement.mutable_shards(shard)->mutable_replicas());
+      continue;
+    }
+    job_.replicas[shard].clear();
+    for (const pb::Node& node : placement.shards(shard).replicas()) {
+      host_.Introduce(node);
+      job_.replicas[shard].push_back(PeerOfNode(node.name()));
+    }
+  }
+  job_.placement = std::move(placement);
+  stager_.OnPlacement();
+  reader_.OnPlacement();
+  neighbour_.OnPlacement();
+  if (steward_) steward_->sums.Review();
+}
+
+void Session::OnDisconnect(Peer peer) {
+  if (peer == active_) active_ = 0;
+  stager_.OnDisconnect(peer);
+  reader_.OnDisconnect(peer);
+  neighbour_.OnDisconnect(peer);
+  if (!steward_) return;
+  steward_->sums.OnDisconnect(peer);
+  steward_->copies.OnDisconnect(peer);
+}
+
+void Session::Tick() {
+  stager_.Tick();
+  reader_.Tick();
+  neighbour_.Tick();
+  AdvanceLookups();
+  if (steward_) {
+    steward_->sums.Review();
+    steward_->copies.Review();
+  }
+  if (host_.Now() - beaten_ >= BeatInterval()) Beat();
+}
+
+Duration Session::BeatInterval() const {
+  // A newcomer cannot know how many others are starting with it, so it backs off.
+  if (job_.ledger.version() == 0) {
+    return std::clamp<Duration>((host_.Now() - started_) / 2, kCoordinatorSearchInterval,
+                                kSlowestCoordinatorSearch);
+  }
+  // A silent coordinator may only be overloaded, so only a broken connection quickens the beat.
+  return ForFleet(active_ == 0 ? kCoordinatorSearchInterval : kClientBeatInterval,
+                  job_.ledger.live_workers());
+}
+
+bool Session::CoordinatorLost() const {
+  return active_ == 0 ||
+         host_.Now() - heard_ > ForFleet(kCoordinatorSilenceForClient, job_.ledger.live_workers());
+}
+
+void Session::Beat() {
+  beaten_ = host_.Now();
+  Message message;
+  pb::ClientBeat& beat = *message.envelope.mutable_client_beat();
+  beat.set_sequence(++beats_);
+  beat.set_seen_version(job_.ledger.version());
+  beat.set_placement_epoch(job_.placement.epoch());
+  beat.set_catalog_version(tables_.version());
+  for (const uint32_t shard : stager_.SilentShards()) beat.add_silent_shards(shard);
+  for (const uint32_t shard : reader_.SilentShards()) beat.add_unread_shards(shard);
+  beat.set_transferring(stager_.Uploading() || reader_.Downloading() || neighbour_.Transferring());
+  beat.set_reading(reader_.UnansweredShard().has_value());
+  beat.set_waits_for_memory(stager_.WaitsForMemory());
+  commands_.FillBeat(beat);
+  if (membership_) membership_->FillBeat(*beat.mutable_worker());
+  if (own_record_) own_record_->FillBeat(beat);
+  if (!CoordinatorLost()) return host_.Send(active_, std::move(message));
+  for (const Peer coordinator : coordinators_) host_.Send(coordinator, message);
+}
+
+uint64_t Session::Submit(pb::Command command, std::vector<Payload> upload) {
+  if (command.has_declare() && catalog().contains(TableIdOf(command.declare().name()))) {
+    command.set_known_table(!upload.empty());
+    upload.clear();
+  }
+  const uint64_t sequence = commands_.Submit(std::move(command), std::move(upload));
+  Beat();
+  return sequence;
+}
+
+std::optional<pb::Outcome> Session::TakeOutcome(uint64_t command) {
+  return commands_.TakeOutcome(command);
+}
+
+uint64_t Session::StartRead(std::vector<Payload> queries, std::optional<Clock> clock) {
+  return reader_.Start(std::move(queries), membership_ ? membership_->member() : 0, clock,
+                       job_.ledger.version());
+}
+
+std::optional<ReadResult> Session::TakeRead(uint64_t read) { return reader_.Take(read); }
+
+void Session::CancelRead(uint64_t read) { reader_.Cancel(read); }
+
+Membership& Session::membership() {
+  PACELINE_CHECK(membership_.has_value());
+  return *membership_;
+}
+
+std::string Session::WaitingFor() const {
+  if (CoordinatorLost()) return "no coordinator is active or reachable";
+  std::string own;
+  if (const auto shard = reader_.UnansweredShard()) {
+    own = fmt::format("shard {} has not answered a read", *shard);
+  } else if (const auto unstaged = stager_.UnstagedShard()) {
+    own = fmt::format("shard {} has not taken a push", *unstaged);
+  }
+  if (own.empty()) return job_waits_for_.empty() ? "the next round to commit" : job_waits_for_;
+  return job_waits_for_.empty() ? own : fmt::format("{}; {}", job_waits_for_, own);
+}
+
+}  // namespace paceline

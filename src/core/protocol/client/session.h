@@ -1,0 +1,112 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/model/table_spec.h"
+#include "core/protocol/client/command_queue.h"
+#include "core/protocol/client/known_tables.h"
+#include "core/protocol/client/membership.h"
+#include "core/protocol/client/neighbours/copy_steward.h"
+#include "core/protocol/client/neighbours/sum_steward.h"
+#include "core/protocol/client/own_record.h"
+#include "core/protocol/client/reader.h"
+#include "core/protocol/client/stager.h"
+#include "core/protocol/host.h"
+#include "core/protocol/timing/views.h"
+
+namespace paceline {
+
+struct SessionConfig {
+  Peer session = 0;  // From PeerOfSession.
+  std::vector<pb::Node> coordinators;
+  uint32_t shards = 1;
+  std::string worker_name;  // Empty for an observer or an operator.
+  size_t turn_free_bytes = JobView().turn_free_bytes;
+  bool default_name = false;  // No other process will ever use the name, so the job may forget it.
+};
+
+// A client's side of the protocol. Nothing here waits: the caller asks again after each event.
+class Session {
+ public:
+  static constexpr Duration kTick = kSessionTick;
+
+  // With a `steward_host`, it serves any neighbours that turn to it.
+  Session(SessionConfig config, Host& host, StewardHost* steward_host = nullptr);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+
+  // False if the message cannot have ended any wait, as for one reply among many.
+  bool OnMessage(Sender from, Message message);
+  void OnDisconnect(Peer peer);
+  void Tick();
+
+  // Runs a command exactly once. `upload` is empty, or has one slice a shard.
+  uint64_t Submit(pb::Command command, std::vector<Payload> upload = {});
+  // Once this has a value, view() and catalog() are at least as new as the outcome.
+  std::optional<pb::Outcome> TakeOutcome(uint64_t command);
+
+  // Reads at the newest version seen, or later. An observer runs a barrier first and gives no
+  // clock.
+  uint64_t StartRead(std::vector<Payload> queries, std::optional<Clock> clock);
+  std::optional<ReadResult> TakeRead(uint64_t read);
+  void CancelRead(uint64_t read);
+  Reader& reader() { return reader_; }
+
+  // Only for a worker.
+  Membership& membership();
+  Neighbour& neighbour() { return neighbour_; }
+
+  // Its version is 0 until a coordinator has answered.
+  const pb::LedgerView& view() const { return job_.ledger; }
+  const pb::Placement& placement() const { return job_.placement; }
+  const Catalog& catalog() const { return tables_.catalog(); }
+  // Of a table in the catalog, for a step's tunings.
+  uint32_t TableNumber(TableId table) const { return tables_.NumberOf(table); }
+  // With its rates. Null if the table is not in the catalog.
+  const pb::TableRecord* RecordOf(TableId table) const { return tables_.RecordOf(table); }
+  // One sentence for a timeout's message, naming the shard or the workers at fault.
+  std::string WaitingFor() const;
+
+ private:
+  struct Steward {
+    Steward(Session& session, StewardHost& steward_host);
+
+    SumSteward sums;
+    CopySteward copies;
+  };
+
+  Steward& steward();
+  void OnView(Peer from, Message message);
+  // True if the coordinator should hear back at once.
+  bool TakeIn(pb::View view);
+  void AdvanceLookups();
+  void OnPlacement(pb::Placement placement);
+  void Beat();
+  Duration BeatInterval() const;
+  bool CoordinatorLost() const;
+
+  Host& host_;
+  std::vector<Peer> coordinators_;
+  JobView job_;
+  KnownTables tables_;
+  Stager stager_;
+  Reader reader_;
+  CommandQueue commands_;
+  Neighbour neighbour_;
+  std::optional<Steward> steward_;
+  std::optional<Membership> membership_;
+  std::optional<OwnRecord> own_record_;
+  std::optional<pb::View> incomplete_view_;  // The latest, while own_record_ looks the name up.
+
+  Peer active_ = 0;  // The coordinator of the highest generation seen; 0 once it is lost.
+  uint64_t generation_ = 0;
+  Time started_;
+  Time heard_;
+  Time beaten_;
+  uint64_t beats_ = 0;
+  std::string job_waits_for_;
+};
+
+}  // namespace paceline

@@ -1,0 +1,329 @@
+#include "core/protocol/client/stager.h"
+
+#include <algorithm>
+
+#include "core/model/slice_format.h"
+#include "core/protocol/timing/staging.h"
+#include "core/protocol/wire/packed_keys.h"
+
+namespace paceline {
+namespace {
+
+// A primary widens what comes in 16 bits.
+size_t BytesOncePushed(const Payload& slice, size_t turn_free_bytes) {
+  size_t bytes = SizeOf(slice);
+  if (bytes <= turn_free_bytes) return bytes;
+  for (const Section& section : DecodeSlice(slice)) {
+    if (section.encoding == Encoding::kBf16) bytes += section.values.size_bytes();
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Stager::Stager(Host& host, const JobView& job)
+    : host_(host),
+      job_(job),
+      primaries_(job.shards),
+      watch_(host, job.shards),
+      window_(kFewestClientTransfers) {}
+
+void Stager::Add(Key key, std::vector<Payload> slices, std::optional<pb::TableSpec> declares,
+                 Version seen_version) {
+  Item& item = items_[key];
+  item.key = key;
+  item.declares = std::move(declares);
+  item.seen_version = seen_version != 0 ? seen_version : job_.ledger.version();
+  item.priority = PriorityAt(job_.ledger, IsSession(key.first) ? 0 : ClockOf(key));
+  // A step that comes back from a steward must still rank before its worker's later ones.
+  if (const auto next = items_.upper_bound(key);
+      next != items_.end() && !IsGroup(key) && next->first.first == key.first) {
+    item.priority.set_version(next->second.priority.version());
+  }
+  if (IsGroup(key)) RankAfterOtherSums(item);
+  item.parts.resize(job_.shards);
+  for (uint32_t n = 0; n < slices.size(); ++n) {
+    const uint32_t shard = NthShard(job_.session, job_.shards, n);
+    if (slices[shard].empty()) continue;
+    Part& part = item.parts[shard];
+    part.bytes = BytesOncePushed(slices[shard], job_.turn_free_bytes);
+    part.slice = std::move(slices[shard]);
+    part.state = Part::State::kHeld;
+    ++item.unstaged;
+    item.has_large = item.has_large || IsLarge(part);
+    if (!IsLarge(part)) Send(item, shard, true);
+  }
+  if (item.has_large) FillWindow();
+}
+
+// A sum may hold the steps that follow those of an earlier one.
+void Stager::RankAfterOtherSums(Item& sum) const {
+  for (const auto& [key, earlier] : items_) {
+    if (!IsGroup(key) || key == sum.key || earlier.rank() < sum.rank()) continue;
+    sum.priority = earlier.priority;
+    sum.priority.set_version(earlier.priority.version() + 1);
+  }
+}
+
+void Stager::Remove(Key key) {
+  const auto node = items_.extract(key);
+  if (node.empty() || node.mapped().unstaged == 0) return;
+  for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+    const Part& part = node.mapped().parts[shard];
+    if (part.open() && IsLarge(part)) SendRelease(primaries_[shard].peer, key);
+  }
+  FillWindow();
+}
+
+// The window is counted afresh from the first step, so that no later one can keep it out.
+void Stager::FillWindow() {
+  std::vector<Item*> items;
+  for (auto& [key, item] : items_) {
+    if (item.has_large && item.unstaged > 0 && item.refusal.empty()) items.push_back(&item);
+  }
+  std::ranges::sort(items, {}, &Item::rank);
+  InFlight open;
+  std::vector<bool> in_use(job_.shards);
+  for (Item* item : items) {
+    for (uint32_t n = 0; n < job_.shards; ++n) {
+      const uint32_t shard = NthShard(job_.session, job_.shards, n);
+      Part& part = item->parts[shard];
+      if (!IsLarge(part) || part.state == Part::State::kStaged) continue;
+      if (!part.open()) {
+        // A second turn on one connection is worth having only to hide the round trip.
+        const bool admitted = in_use[shard] ? window_.HasBytesFor(open, part.bytes)
+                                            : window_.Admits(open, part.bytes);
+        if (!admitted) continue;
+        part.opened = host_.Now();
+        part.crowd = open.bytes + part.bytes;
+        part.patience = 0s;
+        Send(*item, shard, false);
+      }
+      in_use[shard] = true;
+      open.Add(part.bytes);
+    }
+  }
+  open_bytes_ = open.bytes;
+}
+
+void Stager::Send(Item& item, uint32_t shard, bool with_slice) {
+  const Peer primary = primaries_[shard].peer;
+  if (primary == 0) return;
+  Part& part = item.parts[shard];
+  if (with_slice || part.state == Part::State::kHeld) {
+    part.state = with_slice ? Part::State::kSent : Part::State::kAsked;
+  }
+  // A probe follows its slice down one connection, so that the answer tells whether it was lost.
+  Message message{.urgent = part.state == Part::State::kAsked};
+  pb::Stage& stage = *message.envelope.mutable_stage();
+  stage.set_source(item.key.first);
+  stage.set_index(item.key.second);
+  stage.set_seen_version(item.seen_version);
+  stage.set_attempt(++attempts_);
+  stage.set_bytes(part.bytes);
+  *stage.mutable_priority() = item.priority;
+  if (item.declares) *stage.mutable_declares() = *item.declares;
+  if (with_slice) {
+    message.payload = part.slice;
+    PackKeys(message);
+    part.slice_attempt = attempts_;
+    part.lacks_memory = false;
+  }
+  const Duration slowest = part.put_off ? timing::kQueuedProbe : timing::kSlowestProbe;
+  part.patience = with_slice ? timing::kFirstProbe
+                             : std::clamp(2 * part.patience, timing::kFirstProbe, slowest);
+  part.sent = host_.Now();
+  part.put_off = false;
+  watch_.OnAsked(shard);
+  if (with_slice && part.bytes <= kSmallPayloadBytes) {
+    return host_.SendSoon(primary, std::move(message));
+  }
+  host_.Send(primary, std::move(message));
+}
+
+void Stager::SendRelease(Peer to, Key key) {
+  Message message;
+  pb::Stage& stage = *message.envelope.mutable_stage();
+  stage.set_source(key.first);
+  stage.set_index(key.second);
+  stage.set_attempt(++attempts_);
+  stage.set_release(true);
+  host_.Send(to, std::move(message));
+}
+
+// No worker is member 0, so a primary says at once that it needs nothing from it.
+void Stager::SendPing(uint32_t shard) {
+  if (primaries_[shard].peer == 0) return;
+  Message message{.urgent = true};
+  message.envelope.mutable_stage()->set_attempt(++attempts_);
+  watch_.OnAsked(shard);
+  host_.Send(primaries_[shard].peer, std::move(message));
+}
+
+bool Stager::AgreesOnSilence(std::span<const uint32_t> shards) {
+  bool agrees = shards.empty();
+  for (const uint32_t shard : shards) {
+    if (shard >= job_.shards) throw InvalidArgument("a steward names an unknown shard");
+    agrees = watch_.OnHearsay(shard) || agrees;
+    if (!watch_.Owes(shard)) SendPing(shard);
+  }
+  return agrees;
+}
+
+bool Stager::StagesEarlier(Key key) const {
+  return std::ranges::any_of(items_, [&](const auto& entry) {
+    const auto& [other, item] = entry;
+    if (item.unstaged == 0 || IsGroup(other) != IsGroup(key)) return false;
+    return IsGroup(key) ? item.rank() < items_.at(key).rank()
+                        : other.first == key.first && other < key;
+  });
+}
+
+bool Stager::OnReceipt(Peer from, const pb::Receipt& receipt) {
+  const bool complained = watch_.IsSilent(from);
+  return TakeReceipt(from, receipt) || (complained && !watch_.IsSilent(from));
+}
+
+bool Stager::TakeReceipt(Peer from, const pb::Receipt& receipt) {
+  const Key key{receipt.source(), receipt.index()};
+  const auto found = items_.find(key);
+  const auto primary = std::ranges::find(primaries_, from, &Primary::peer);
+  const auto shard = static_cast<uint32_t>(primary - primaries_.begin());
+  const bool is_current =
+      primary != primaries_.end() && receipt.attempt() >= primary->first_attempt;
+  if (is_current) watch_.OnAnswer(shard);
+  const bool recalled = receipt.result() == pb::Receipt::RECALLED;
+  if (found == items_.end() || primary == primaries_.end()) {
+    const bool unwanted = receipt.result() == pb::Receipt::GRANTED || recalled;
+    if (unwanted && found == items_.end()) SendRelease(from, key);
+    return false;
+  }
+  Item& item = found->second;
+  if (recalled) OnRecall(item, shard);
+  Part& part = item.parts[shard];
+  if (recalled || !is_current || part.state == Part::State::kStaged) return false;
+  // What was said before the slice left, or before it was given up, is out of date.
+  const bool is_news = receipt.attempt() >= part.slice_attempt;
+  switch (receipt.result()) {
+    case pb::Receipt::STAGED:
+      return receipt.attempt() > part.released_attempt && OnStaged(item, part);
+    case pb::Receipt::GRANTED:
+      if (is_news) Send(item, shard, true);
+      return false;
+    case pb::Receipt::INVALID:
+      item.refusal = receipt.error();
+      FillWindow();
+      return true;
+    default:
+      if (!is_news || !part.open()) return false;
+      const bool knew = WaitsForMemory();
+      part.put_off = true;
+      part.lacks_memory = receipt.result() == pb::Receipt::FULL;
+      return part.lacks_memory && !knew;
+  }
+}
+
+bool Stager::OnStaged(Item& item, Part& part) {
+  const bool was_sent = std::exchange(part.state, Part::State::kStaged) == Part::State::kSent;
+  part.lacks_memory = false;
+  --item.unstaged;
+  if (IsLarge(part)) {
+    if (was_sent) window_.OnFinished(std::max(part.crowd, open_bytes_), host_.Now() - part.opened);
+    FillWindow();
+  }
+  return item.unstaged == 0;
+}
+
+// The coordinator may have heard of a step that is whole, unless an earlier one is not.
+void Stager::OnRecall(Item& item, uint32_t shard) {
+  const bool unheard_of = item.unstaged > 0 || StagesEarlier(item.key);
+  Part& part = item.parts[shard];
+  if (!unheard_of || part.slice.empty() || part.open()) return;
+  SendRelease(primaries_[shard].peer, item.key);
+  part.released_attempt = part.slice_attempt = attempts_;
+  if (std::exchange(part.state, Part::State::kHeld) == Part::State::kStaged) ++item.unstaged;
+  IsLarge(part) ? FillWindow() : Send(item, shard, false);
+}
+
+void Stager::OnPlacement() {
+  for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+    const Stamp term = job_.placement.shards(static_cast<int>(shard)).term();
+    Primary& primary = primaries_[shard];
+    if (term == primary.term) continue;
+    const bool moved = primary.peer != job_.PrimaryOf(shard);
+    primary = {.peer = job_.PrimaryOf(shard), .term = term, .first_attempt = attempts_ + 1};
+    watch_.OnNewTerm(shard, primary.peer);
+    for (auto& [key, item] : items_) {
+      Part& part = item.parts[shard];
+      if (part.slice.empty()) continue;
+      if (part.state == Part::State::kStaged) ++item.unstaged;
+      // The same primary most likely has the slice, or is receiving it.
+      const bool asks = !moved && part.state != Part::State::kHeld;
+      if (moved || part.state == Part::State::kStaged) part.state = Part::State::kHeld;
+      part.patience = 0s;
+      part.lacks_memory = false;
+      if (asks || !IsLarge(part)) Send(item, shard, !asks);
+    }
+  }
+  FillWindow();
+}
+
+void Stager::OnDisconnect(Peer peer) {
+  const auto primary = std::ranges::find(primaries_, peer, &Primary::peer);
+  if (primary == primaries_.end()) return;
+  for (auto& [key, item] : items_) item.parts[primary - primaries_.begin()].patience = 0s;
+}
+
+void Stager::Tick() {
+  watch_.Tick();
+  std::vector<bool> probed(job_.shards);
+  for (auto& [key, item] : items_) {
+    if (item.unstaged == 0 || !item.refusal.empty()) continue;
+    for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+      if (Probe(item, shard)) probed[shard] = true;
+    }
+  }
+  for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+    if (!probed[shard] && watch_.PingIsDue(shard)) SendPing(shard);
+  }
+}
+
+// Sends a probe if one is due. False if the part needs none.
+bool Stager::Probe(Item& item, uint32_t shard) {
+  const Part& part = item.parts[shard];
+  if (!part.open()) return false;
+  // Many missing receipts point to an overload, which probes would feed, and not to a loss.
+  const auto missing = item.has_large ? std::ranges::count_if(item.parts, &Part::open)
+                                      : static_cast<int64_t>(item.unstaged);
+  const int64_t stretch = std::min<int64_t>(missing, timing::kLongestProbeStretch);
+  const Time since = part.put_off ? part.sent : std::max(part.sent, watch_.moved(shard));
+  if (host_.Now() < since + part.patience * (part.put_off ? 1 : stretch)) return true;
+  if (host_.Backlog(primaries_[shard].peer) == 0) {
+    Send(item, shard, false);
+  } else {
+    watch_.OnAsked(shard);  // The bytes that are queued serve as one.
+  }
+  return true;
+}
+
+bool Stager::WaitsForMemory() const {
+  return std::ranges::any_of(items_, [](const auto& entry) {
+    const Item& item = entry.second;
+    return item.unstaged > 0 && std::ranges::any_of(item.parts, &Part::lacks_memory);
+  });
+}
+
+std::optional<uint32_t> Stager::UnstagedShard() const {
+  std::optional<uint32_t> held;
+  for (const auto& [key, item] : items_) {
+    for (uint32_t shard = 0; item.unstaged > 0 && shard < job_.shards; ++shard) {
+      const Part& part = item.parts[shard];
+      if (part.state == Part::State::kStaged) continue;
+      if (part.open() || primaries_[shard].peer == 0) return shard;
+      held = held.value_or(shard);
+    }
+  }
+  return held;
+}
+
+}  // namespace paceline

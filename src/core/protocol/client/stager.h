@@ -1,0 +1,111 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/protocol/client/job_view.h"
+#include "core/protocol/client/primary_watch.h"
+#include "core/protocol/flow/flow_window.h"
+#include "core/protocol/flow/rank.h"
+#include "core/protocol/host.h"
+
+namespace paceline {
+
+// Keeps each step's or upload's slices on the current primaries until it is removed. A small slice
+// is sent at once. For large ones it asks a few primaries at a time, and sends when they say.
+class Stager {
+ public:
+  using Key = StagingKey;
+
+  Stager(Host& host, const JobView& job);
+
+  // `seen_version` is when the slices were made, if not just now.
+  void Add(Key key, std::vector<Payload> slices, std::optional<pb::TableSpec> declares = {},
+           Version seen_version = 0);
+  void Remove(Key key);
+  // Whether every receipt is in hand, under the current placement.
+  bool Staged(Key key) const { return items_.at(key).unstaged == 0; }
+  // Why a primary refused a slice; empty if none did.
+  const std::string& Refusal(Key key) const { return items_.at(key).refusal; }
+
+  // True if it completed or refused an item, or if a primary has just run out of memory or ended
+  // its silence.
+  bool OnReceipt(Peer from, const pb::Receipt& receipt);
+  void OnPlacement();
+  void OnDisconnect(Peer peer);
+  void Tick();
+
+  // Shards whose primary owes an answer and shows no progress. They stay so, with or without steps,
+  // until it or its successor answers.
+  std::vector<uint32_t> SilentShards() const { return watch_.Silent(); }
+  std::optional<uint32_t> UnstagedShard() const;
+  // Whether something is queued or being sent, and no primary is silent.
+  bool Uploading() const { return UnstagedShard() && SilentShards().empty(); }
+  // Whether a primary has no memory left for a slice. Only a commit frees it.
+  bool WaitsForMemory() const;
+  // Whether one of the same worker's earlier steps is not staged yet, or for a sum an earlier sum.
+  bool StagesEarlier(Key key) const;
+  // Takes the shards that are silent to this host's steward, and asks them too. True unless they
+  // answer this client.
+  bool AgreesOnSilence(std::span<const uint32_t> shards);
+
+ private:
+  struct Part {
+    enum class State : uint8_t { kHeld, kAsked, kSent, kStaged };
+
+    Payload slice;     // Empty if the shard is untouched.
+    size_t bytes = 0;  // In the primary's memory.
+    State state = State::kStaged;
+    bool put_off = false;        // The primary has answered, but cannot take it yet.
+    bool lacks_memory = false;   // That is why.
+    uint64_t slice_attempt = 0;  // The last that carried the bytes, or gave them up.
+    uint64_t released_attempt = 0;
+    Time sent;
+    Duration patience{};  // Until the next probe.
+    Time opened;          // When it entered the window.
+    size_t crowd = 0;
+
+    bool open() const { return state == State::kAsked || state == State::kSent; }
+  };
+  struct Item {
+    Key key;
+    std::vector<Part> parts;
+    std::optional<pb::TableSpec> declares;
+    Version seen_version = 0;
+    pb::Priority priority;
+    size_t unstaged = 0;
+    bool has_large = false;
+    std::string refusal;
+
+    TurnRank rank() const { return RankOf(priority, key); }
+  };
+  struct Primary {
+    Peer peer = 0;
+    Stamp term = 0;
+    uint64_t first_attempt = 0;  // Receipts for earlier ones belong to another term.
+  };
+
+  bool IsLarge(const Part& part) const { return part.bytes > job_.turn_free_bytes; }
+  void RankAfterOtherSums(Item& sum) const;
+  void FillWindow();
+  void Send(Item& item, uint32_t shard, bool with_slice);
+  void SendRelease(Peer to, Key key);
+  void SendPing(uint32_t shard);
+  bool TakeReceipt(Peer from, const pb::Receipt& receipt);
+  bool OnStaged(Item& item, Part& part);
+  void OnRecall(Item& item, uint32_t shard);
+  bool Probe(Item& item, uint32_t shard);
+
+  Host& host_;
+  const JobView& job_;
+  std::vector<Primary> primaries_;
+  PrimaryWatch watch_;
+  FlowWindow window_;
+  size_t open_bytes_ = 0;  // As of the last FillWindow.
+  std::map<Key, Item> items_;
+  uint64_t attempts_ = 0;
+};
+
+}  // namespace paceline

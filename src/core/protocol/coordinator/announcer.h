@@ -1,0 +1,49 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/protocol/coordinator/client_roster.h"
+#include "core/protocol/coordinator/quorum.h"
+#include "core/protocol/coordinator/shard_director.h"
+#include "core/protocol/coordinator/worker_watch.h"
+
+namespace paceline {
+
+// Sends clients their views. It is the one place from which they can learn that anything is saved.
+class Announcer {
+ public:
+  // `tip` is the ledger that the next round builds on.
+  Announcer(Host& host, RecordKeeper& keeper, ShardDirector& director, const Ledger& tip,
+            ClientRoster& clients, const WorkerWatch& watch, const Quorum& quorum);
+
+  // The round is committed, and the tip has applied it.
+  void Acknowledge(const pb::Manifest& manifest);
+  // Answers if there is news, or if the client has had no view for a while.
+  void OnBeat(Client& client);
+  void SendViewsToAll();
+  void AnswerBarriers();
+  void set_waiting_for(std::string text) { waiting_for_ = std::move(text); }
+
+ private:
+  std::vector<pb::Outcome> OutcomesFor(Client& client);
+  void SendView(Client& client);
+  bool JoinsTooLate(const Client& client) const;
+  bool HeardLately(const Client& client) const;
+
+  Host& host_;
+  RecordKeeper& keeper_;
+  ShardDirector& director_;
+  const Ledger& tip_;
+  ClientRoster& clients_;
+  const WorkerWatch& watch_;
+  const Quorum& quorum_;
+  const uint64_t generation_;
+
+  bool has_acknowledged_ = false;  // Until then the tip may be an uncommitted round.
+  std::vector<Peer> at_barriers_;
+  std::string announced_news_;
+  std::string waiting_for_;
+};
+
+}  // namespace paceline

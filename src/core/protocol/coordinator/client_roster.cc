@@ -1,0 +1,256 @@
+#include "core/protocol/coordinator/client_roster.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "core/protocol/ledger/settings.h"
+#include "core/protocol/timing/workers.h"
+
+namespace paceline {
+
+ClientRoster::ClientRoster(Host& host, const Ledger& ledger) : host_(host), ledger_(ledger) {}
+
+Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat) {
+  // It has seen a later generation's rounds, so this ledger cannot judge it.
+  if (beat.seen_version() > ledger_.version()) return nullptr;
+  Check(from.peer, beat);
+  for (auto* shards : {beat.mutable_silent_shards(), beat.mutable_unread_shards()}) {
+    const auto unknown = [&](uint32_t shard) { return shard >= ledger_.state().shards(); };
+    shards->erase(std::remove_if(shards->begin(), shards->end(), unknown), shards->end());
+  }
+  Client& client = FindOrAdd(from.peer);
+  if (beat.sequence() <= client.beat.sequence()) return nullptr;
+  client.role = from.role;
+  client.beat = std::move(beat);
+  client.heard = host_.Now();
+  client.hung_up = false;
+  Recount(client);
+  return &client;
+}
+
+void ClientRoster::Check(Peer from, const pb::ClientBeat& beat) const {
+  const pb::WorkerBeat& worker = beat.worker();
+  if (!IsSession(from)) throw InvalidArgument("a node cannot be a client");
+  if (beat.has_worker() && (worker.name().empty() || worker.name().size() > kMaxNameBytes)) {
+    throw InvalidArgument(fmt::format("a worker needs a name of 1 to {} bytes", kMaxNameBytes));
+  }
+  for (const float seconds : {worker.step_seconds(), worker.cycle_seconds()}) {
+    if (!std::isfinite(seconds)) throw InvalidArgument("a step's time is not finite");
+  }
+  for (const pb::Command& command : beat.commands()) {
+    if (command.session() != from) throw InvalidArgument("a command names another session");
+  }
+  const pb::WorkerRecord* record = ledger_.FindLive(worker.member());
+  if (record == nullptr) return;
+  if (record->session() != from) throw InvalidArgument("a worker claims another's place");
+  const pb::Step* previous = nullptr;
+  for (const pb::Step& step : worker.ready()) {
+    std::string error = step.clock() < record->next_clock() ? "" : ledger_.StepError(step);
+    if (step.member() != worker.member() || (previous && previous->next_clock() != step.clock())) {
+      error = "it does not follow the one before";
+    }
+    if (!error.empty()) {
+      throw InvalidArgument(
+          fmt::format("{}'s step at clock {} is refused: {}", worker.name(), step.clock(), error));
+    }
+    previous = &step;
+  }
+}
+
+void ClientRoster::OnDisconnect(Peer peer) {
+  Client* client = Find(peer);
+  if (client == nullptr) return;
+  client->hung_up = true;
+  if (IsMember(*client)) return;
+  if (client->beat.sequence() == 0 || client->beat.worker().has_join_replacing()) return;
+  Erase(*client);
+}
+
+void ClientRoster::DropSilent() {
+  const Time expired = host_.Now() - timing::kClientForgottenAfter;
+  // Backwards, since Erase moves the last into the gap.
+  for (size_t position = clients_.size(); position-- > 0;) {
+    Client& client = *clients_[position];
+    if (client.heard <= expired && !IsMember(client)) Erase(client);
+  }
+}
+
+bool ClientRoster::IsMember(const Client& client) const {
+  const pb::WorkerRecord* record = ledger_.FindWorker(client.beat.worker().name());
+  return record != nullptr && record->session() == client.peer && !HasGone(*record);
+}
+
+bool ClientRoster::IsPresent(const Client& client) const {
+  return !client.hung_up && host_.Now() - client.heard < timing::kClientAbsentAfter;
+}
+
+std::optional<pb::Departure> ClientRoster::DepartureOf(const Client& client,
+                                                       MemberId member) const {
+  const pb::WorkerBeat& worker = client.beat.worker();
+  const bool dies = !client.death.empty() && client.judged_as == member;
+  const bool leaves = worker.member() == member && worker.leaving();
+  const bool parks = worker.member() == member && worker.parking();
+  if (!dies && !leaves && !parks) return std::nullopt;
+  const pb::WorkerRecord* live = ledger_.FindLive(member);
+  const pb::WorkerRecord* record = live != nullptr ? live : ledger_.FindParked(member);
+  if (record == nullptr || record->session() != client.peer) return std::nullopt;
+  pb::Departure departure;
+  departure.set_member(member);
+  if (leaves) return departure;
+  if (dies) {
+    departure.set_death(client.death);
+    departure.set_slow_items(client.slow_items);
+    return departure;
+  }
+  departure.set_parks(true);
+  return live != nullptr ? std::optional(departure) : std::nullopt;
+}
+
+const Client* ClientRoster::Find(Peer peer) const {
+  const auto found = positions_.find(peer);
+  return found == positions_.end() ? nullptr : clients_[found->second].get();
+}
+
+Client* ClientRoster::Find(Peer peer) {
+  return const_cast<Client*>(std::as_const(*this).Find(peer));
+}
+
+Client& ClientRoster::FindOrAdd(Peer peer) {
+  const auto [found, is_new] = positions_.try_emplace(peer, clients_.size());
+  if (is_new) clients_.push_back(std::make_unique<Client>(Client{.peer = peer}));
+  return *clients_[found->second];
+}
+
+void ClientRoster::Erase(Client& client) {
+  Retally(client, {});
+  const Peer peer = client.peer;
+  const size_t position = positions_.at(peer);
+  positions_.at(clients_.back()->peer) = position;
+  positions_.erase(peer);
+  std::swap(clients_[position], clients_.back());
+  clients_.pop_back();
+}
+
+Client& ClientRoster::Of(const pb::WorkerRecord& worker) {
+  if (Client* known = Find(worker.session())) return *known;
+  Client& client = FindOrAdd(worker.session());
+  client.heard = host_.Now();
+  client.beat.mutable_worker()->set_name(worker.name());
+  return client;
+}
+
+const pb::WorkerRecord* ClientRoster::WorkerOf(const Client& client) const {
+  const pb::WorkerRecord* worker = ledger_.FindLive(client.beat.worker().member());
+  return worker != nullptr && worker->session() == client.peer ? worker : nullptr;
+}
+
+ClientRoster::Steps ClientRoster::OfferedSteps(const Client& client) const {
+  const auto& ready = client.beat.worker().ready();
+  if (ready.empty() || client.beat.placement_epoch() < receipts_epoch_) return {};
+  const pb::WorkerRecord* worker = WorkerOf(client);
+  if (worker == nullptr) return {};
+  const Steps steps(ready.data(), ready.size());
+  return {std::ranges::find(steps, worker->next_clock(), &pb::Step::clock), steps.end()};
+}
+
+ClientRoster::Steps ClientRoster::ReadySteps(const Client& client) const {
+  const Steps steps = OfferedSteps(client);
+  if (!client.held_from) return steps;
+  return {steps.begin(), std::ranges::lower_bound(steps, *client.held_from, {}, &pb::Step::clock)};
+}
+
+bool ClientRoster::WaitsAtGate(const Client& client) const {
+  const pb::WorkerBeat& worker = client.beat.worker();
+  return worker.wait() == pb::WorkerBeat::GATE &&
+         worker.wanted_clock() > ledger_.state().horizon() && WorkerOf(client) != nullptr;
+}
+
+bool ClientRoster::HasYetToSee(Peer peer, Version version) const {
+  const Client* client = Find(peer);
+  return client != nullptr && IsPresent(*client) && client->beat.seen_version() < version;
+}
+
+std::optional<pb::Join> ClientRoster::JoinOf(const Client& client) const {
+  // One that is closing must join before it can leave.
+  if (client.kept_out && !client.beat.worker().leaving()) return std::nullopt;
+  return screen_.JoinOf(client.peer, client.beat);
+}
+
+bool ClientRoster::NeedsRound(const Client& client, const pb::Command& command) const {
+  if (command.has_upload() && client.beat.placement_epoch() < receipts_epoch_) return false;
+  return screen_.NeedsRound(client.role, command);
+}
+
+void ClientRoster::RequireReceiptsFrom(Stamp epoch) {
+  if (std::exchange(receipts_epoch_, epoch) == epoch) return;
+  for (const auto& client : clients_) client->named_below = 0;
+  Recount();
+}
+
+void ClientRoster::Recount() {
+  for (const auto& client : clients_) Recount(*client);
+}
+
+void ClientRoster::Recount(Client& client) {
+  // A verdict is on one incarnation, and must not outlive it.
+  if (!client.death.empty() && !DepartureOf(client, client.judged_as)) client.death.clear();
+  for (const auto& [peer, held_from] : groups_.Update(client.peer, OfferedSteps(client))) {
+    Client& linked = *clients_[positions_.at(peer)];
+    if (std::exchange(linked.held_from, held_from) == held_from) continue;
+    linked.held_since = host_.Now();
+    TakeStock(linked);
+  }
+  TakeStock(client);
+}
+
+void ClientRoster::TakeStock(Client& client) {
+  const pb::WorkerBeat& worker = client.beat.worker();
+  const Steps ready = ReadySteps(client);
+  client.ready_below = ready.empty() ? 0 : ready.back()->next_clock();
+  const auto steps = static_cast<int>(ready.size());
+  const pb::WorkerRecord* record = WorkerOf(client);
+  const pb::LedgerState& state = ledger_.state();
+  const auto needs_round = [&](const pb::Command& command) { return NeedsRound(client, command); };
+  const bool other_business = !client.death.empty() || DepartureOf(client, worker.member()) ||
+                              JoinOf(client) ||
+                              std::ranges::any_of(client.beat.commands(), needs_round);
+  // While its later steps still upload, a commit would not speed it up, and costs the links a
+  // delta.
+  const bool awaits_commit =
+      worker.wait() == pb::WorkerBeat::COMMIT && !worker.staging() && !client.AwaitsWave();
+  const Client::Tally tally = {
+      .ready_workers = steps > 0 ? 1 : 0,
+      .ready_steps = steps,
+      .holding_minimum = record && steps == 0 && record->next_clock() == state.minimum() ? 1 : 0,
+      .at_horizon = record && worker.wanted_clock() >= state.horizon() ? 1 : 0,
+      .at_gate = WaitsAtGate(client) ? 1 : 0,
+      .awaiting_commit = steps > 0 && awaits_commit ? 1 : 0,
+      .awaiting_memory = client.beat.waits_for_memory() ? 1 : 0,
+      .transferring = record && client.beat.transferring() ? 1 : 0,
+      .staging = record && worker.staging() ? 1 : 0,
+      .held = record && client.wave.held ? 1 : 0,
+      .needs_gate = WaitsAtGate(client) && !client.AwaitsWave() ? 1 : 0,
+      .other_business = other_business ? 1 : 0};
+  Retally(client, tally);
+}
+
+void ClientRoster::Retally(Client& client, Client::Tally tally) {
+  tally_.ready_workers += tally.ready_workers - client.tally.ready_workers;
+  tally_.ready_steps += tally.ready_steps - client.tally.ready_steps;
+  tally_.holding_minimum += tally.holding_minimum - client.tally.holding_minimum;
+  tally_.at_horizon += tally.at_horizon - client.tally.at_horizon;
+  tally_.at_gate += tally.at_gate - client.tally.at_gate;
+  tally_.awaiting_commit += tally.awaiting_commit - client.tally.awaiting_commit;
+  tally_.awaiting_memory += tally.awaiting_memory - client.tally.awaiting_memory;
+  tally_.transferring += tally.transferring - client.tally.transferring;
+  tally_.staging += tally.staging - client.tally.staging;
+  tally_.held += tally.held - client.tally.held;
+  tally_.needs_gate += tally.needs_gate - client.tally.needs_gate;
+  tally_.other_business += tally.other_business - client.tally.other_business;
+  client.tally = tally;
+}
+
+}  // namespace paceline

@@ -1,0 +1,157 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/protocol/coordinator/command_screen.h"
+#include "core/protocol/coordinator/group_book.h"
+#include "core/protocol/host.h"
+#include "core/protocol/ledger/ledger.h"
+
+namespace paceline {
+
+// One session, as the active coordinator knows it.
+struct Client {
+  struct Barrier {
+    uint64_t record_ticket = 0;
+    Stamp replicas_ticket = 0;
+  };
+
+  Peer peer = 0;
+  Role role = Role::kWorker;
+  pb::ClientBeat beat;  // The latest.
+  Time heard;
+  bool hung_up = false;
+  Time viewed;
+  Clock viewed_horizon = 0;
+  Clock viewed_median = 0;
+  std::map<uint64_t, Barrier> barriers;  // By command.
+
+  Clock named_below = 0;           // Its ready steps below this clock were sent in instalments.
+  Clock ready_below = 0;           // Saves a scan from looking at its steps.
+  std::optional<Clock> held_from;  // Its first offered step that waits for its group.
+  Time held_since;
+
+  // What the worker watch has seen of it.
+  using Task = std::pair<uint64_t, pb::WorkerBeat::Activity>;  // After so many steps.
+  struct Strikes {                                             // Deaths that held up the fleet.
+    MemberId last_as = 0;
+    std::optional<Time> last_at;
+    Duration keep_out{};
+  };
+  std::optional<Time> waited_on_since;
+  Clock waited_on_at = 0;
+  Task task;
+  Duration time_on_task{};     // Less any in which it waited for the job.
+  Duration longest_silence{};  // Of late: it fades.
+  std::optional<Time> complains_since;
+  std::optional<Time> last_live;
+  Strikes strikes;
+
+  // The watch's verdict.
+  MemberId judged_as = 0;
+  std::string death;  // Why the next round should declare it dead.
+  uint64_t slow_items = 0;
+  bool asked_to_park = false;
+  bool kept_out = false;
+
+  // Its place in the quorum's waves.
+  struct Wave {
+    uint64_t released = 0;  // It need not wait after this many steps.
+    bool held = false;      // Its step is ready, and it waits for the others'.
+    bool at_gate = false;
+    uint64_t number = 0;  // Of the wave in which its lap started.
+    std::optional<Time> started;
+    Duration lap{};  // From a release until its next step was ready.
+  } wave;
+  bool AwaitsWave() const { return beat.worker().awaits_wave() > wave.released; }
+  bool HasYetToHearOfRelease() const { return beat.worker().awaits_wave() > 0 && !AwaitsWave(); }
+
+  // Its part of the roster's tally.
+  struct Tally {
+    int ready_workers = 0;
+    int ready_steps = 0;
+    int holding_minimum = 0;  // At the lowest clock, with no step ready.
+    int at_horizon = 0;       // In the last clock that the gate allows, or at the gate.
+    int at_gate = 0;
+    int awaiting_commit = 0;  // Blocked until its own ready steps are saved.
+    int awaiting_memory = 0;
+    int transferring = 0;
+    int staging = 0;
+    int held = 0;
+    int needs_gate = 0;      // At the gate, and not waiting for a quorum anyway.
+    int other_business = 0;  // A join, a leave, a death or a command.
+
+    bool waits() const { return at_gate + awaiting_commit > 0; }
+  } tally;
+};
+
+// The clients, and what they have asked for that the ledger does not yet hold.
+class ClientRoster {
+ public:
+  using Steps = std::span<const pb::Step* const>;
+
+  ClientRoster(Host& host, const Ledger& ledger);
+
+  // Null if the beat is out of date. Throws InvalidArgument for a step that the ledger forbids.
+  Client* OnBeat(Sender from, pb::ClientBeat beat);
+  void OnDisconnect(Peer peer);
+  void DropSilent();
+
+  // Readys gathered under an older placement are void.
+  void RequireReceiptsFrom(Stamp epoch);
+  // Call when the ledger, or a client's death, has changed.
+  void Recount();
+  void Recount(Client& client);
+
+  std::span<const std::unique_ptr<Client>> all() { return clients_; }
+  Client* Find(Peer peer);
+  const Client* Find(Peer peer) const;
+  // Every live member has one, even if it has not yet spoken to this coordinator.
+  Client& Of(const pb::WorkerRecord& worker);
+  const Client::Tally& tally() const { return tally_; }
+  CommandScreen& screen() { return screen_; }
+  const CommandScreen& screen() const { return screen_; }
+
+  // Null unless the client's last beat is from a live member.
+  const pb::WorkerRecord* WorkerOf(const Client& client) const;
+  // What should become of that live or parked member in the next round, if anything.
+  std::optional<pb::Departure> DepartureOf(const Client& client, MemberId member) const;
+  // Whether it is connected, and was heard lately.
+  bool IsPresent(const Client& client) const;
+  // The steps that the ledger would admit now, in order.
+  Steps OfferedSteps(const Client& client) const;
+  // Those of them that are not held back for a group.
+  Steps ReadySteps(const Client& client) const;
+  bool WaitsAtGate(const Client& client) const;
+  // Whether that session is still there, and has yet to see `version`.
+  bool HasYetToSee(Peer peer, Version version) const;
+  std::optional<pb::Join> JoinOf(const Client& client) const;
+  bool NeedsRound(const Client& client, const pb::Command& command) const;
+
+ private:
+  Client& FindOrAdd(Peer peer);
+  bool IsMember(const Client& client) const;
+  void Erase(Client& client);
+  void Check(Peer from, const pb::ClientBeat& beat) const;
+  void TakeStock(Client& client);
+  void Retally(Client& client, Client::Tally tally);
+
+  Host& host_;
+  const Ledger& ledger_;
+  CommandScreen screen_{ledger_};
+  // Each round scans them all, which a tree makes several times slower.
+  std::vector<std::unique_ptr<Client>> clients_;
+  absl::flat_hash_map<Peer, size_t> positions_;
+  GroupBook groups_;
+  Client::Tally tally_;
+  Stamp receipts_epoch_ = 0;
+};
+
+}  // namespace paceline

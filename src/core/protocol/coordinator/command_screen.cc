@@ -1,0 +1,123 @@
+#include "core/protocol/coordinator/command_screen.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/protocol/ledger/pass_parts.h"
+
+namespace paceline {
+namespace {
+
+// Outcomes and events quote a command's text, and the ledger keeps thousands of them.
+constexpr size_t kMaxTextBytes = 2048;
+
+bool WorkersMaySend(const pb::Command& command) {
+  return command.has_barrier() || command.has_declare() || command.has_join_pass() ||
+         command.has_stop() || command.has_load() || command.has_assign() || command.has_pin();
+}
+
+size_t TextBytesOf(const pb::Command& command) {
+  return command.author().size() + command.refusal().size() + command.evict().size() +
+         command.set_rate().table().size() + command.declare().name().size() +
+         command.load().spec().name().size() + command.join_pass().name().size() +
+         command.join_pass().fingerprint().size() + command.drop().size() +
+         command.alter().name().size();
+}
+
+pb::Outcome OutcomeOf(std::string error) {
+  pb::Outcome outcome;
+  outcome.set_error(std::move(error));
+  return outcome;
+}
+
+}  // namespace
+
+std::optional<pb::Join> CommandScreen::JoinOf(Peer session, const pb::ClientBeat& beat) const {
+  const pb::WorkerBeat& worker = beat.worker();
+  if (!worker.has_join_replacing() || barred_.contains(session)) return std::nullopt;
+  pb::Join join;
+  join.set_name(worker.name());
+  join.set_session(session);
+  join.set_replaces(worker.join_replacing());
+  join.set_default_name(beat.default_name());
+  if (ledger_.FindWorker(join.name()) == nullptr) {
+    pb::Recollection recollection;
+    if (!recollection.ParseFromString(beat.recollection())) return std::nullopt;
+    join.set_absent_at(recollection.absent_at());
+    if (recollection.has_record()) *join.mutable_recalled() = recollection.record();
+  }
+  return ledger_.Admits(join) ? std::optional(join) : std::nullopt;
+}
+
+// A repeatable command always names the latest version that its client has seen. With an old one it
+// may be a late copy of a command whose refusal has been forgotten, or whose table was dropped.
+bool CommandScreen::IsOpen(const pb::Command& command) const {
+  const pb::LedgerState& state = ledger_.state();
+  const bool is_late =
+      command.seen_version() < std::max(state.forgotten_version(), state.reshaped_at());
+  const bool must_wait = ledger_.replacing() && !RunsDuringRestore(command);
+  return !command.has_barrier() && !(is_late && IsRepeatable(command)) && !must_wait &&
+         ledger_.FindOutcome(command.session(), command.sequence()) == nullptr;
+}
+
+bool CommandScreen::NeedsRound(Role role, const pb::Command& command) const {
+  return IsOpen(command) && !AnswerWithoutRound(role, command);
+}
+
+std::optional<pb::Outcome> CommandScreen::AnswerWithoutRound(Role role,
+                                                             const pb::Command& command) const {
+  if (!IsOpen(command)) return std::nullopt;
+  if (role == Role::kWorker && !WorkersMaySend(command)) {
+    return OutcomeOf("a worker's credentials do not allow this command");
+  }
+  if (TextBytesOf(command) > kMaxTextBytes) {
+    return OutcomeOf(fmt::format("a command's names take {} bytes at most", kMaxTextBytes));
+  }
+  if (command.seen_version() < ledger_.state().forgotten_version()) {
+    return OutcomeOf("the command is too old for the job to say whether it ran");
+  }
+  if (command.has_declare() && ledger_.catalog().contains(TableIdOf(command.declare().name()))) {
+    std::string error = ledger_.DeclarationError(command.declare());
+    // Primaries drop an upload once its table exists, so a command with one can take no round.
+    if (error.empty() && !command.has_upload() && ledger_.LacksShapeOf(command.declare())) {
+      return std::nullopt;
+    }
+    return OutcomeOf(std::move(error));
+  }
+  return command.has_join_pass() ? AnswerToJoinPass(command.join_pass()) : std::nullopt;
+}
+
+// A restarted worker goes through every finished pass, and holds the fleet's clock meanwhile. So
+// such a join gets no round, unless the worker has items of another pass to give back.
+std::optional<pb::Outcome> CommandScreen::AnswerToJoinPass(
+    const pb::Command::JoinPass& join) const {
+  const pb::WorkerRecord* worker = ledger_.FindLive(join.member());
+  if (worker == nullptr) return std::nullopt;
+  std::optional<pb::Outcome> answer = ledger_.TurnAway(join);
+  return answer && answer->pass_finished() && !worker->share().empty() ? std::nullopt : answer;
+}
+
+void ThinCommands(const Ledger& ledger, pb::Manifest& manifest) {
+  auto& commands = *manifest.mutable_commands();
+  if (const auto alone = std::ranges::find_if(commands, Reshapes); alone != commands.end()) {
+    commands.SwapElements(0, static_cast<int>(alone - commands.begin()));
+    return commands.DeleteSubrange(1, commands.size() - 1);
+  }
+  // A whole fleet may bring the same list. The first to run makes the others' needless.
+  std::set<std::string> bringing;
+  int kept = 0;
+  for (int place = 0; place < commands.size(); ++place) {
+    pb::Command& command = commands[place];
+    const pb::Command::JoinPass& join = command.join_pass();
+    if (const pb::PassRecord* pass = ledger.FindPass(join.name())) {
+      command.mutable_join_pass()->clear_recalled();
+      if (HasTakenIn(*pass, join.listing_hash())) command.mutable_join_pass()->clear_listing();
+    }
+    const bool is_large = join.has_listing() || Grows(join.recalled());
+    if (!is_large || bringing.insert(join.name()).second) commands.SwapElements(kept++, place);
+  }
+  commands.DeleteSubrange(kept, commands.size() - kept);
+}
+
+}  // namespace paceline

@@ -1,0 +1,176 @@
+#include "core/protocol/coordinator/coordinator.h"
+
+#include <fmt/core.h>
+
+#include "core/protocol/timing/views.h"
+
+namespace paceline {
+namespace {
+
+pb::Status::Replica Describe(const ReplicaRoster& roster, const ReplicaRoster::Seat& seat) {
+  pb::Status::Replica replica;
+  *replica.mutable_node() = seat.node;
+  replica.set_boot(seat.beat.boot());
+  replica.set_reachable(roster.Reachable(seat));
+  replica.set_caught_up(roster.Serving(seat));
+  replica.set_applied_version(seat.beat.applied_version());
+  *replica.mutable_totals() = seat.beat.totals();
+  return replica;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(CoordinatorConfig config, CoordinatorHost& host)
+    : config_(std::move(config)),
+      host_(host),
+      roster_(config_, host),
+      keeper_(config_, host, [this] { OnRecordChanged(); }),
+      ticked_(host.Now()) {}
+
+void Coordinator::OnMessage(Sender from, Message message) {
+  pb::Envelope& envelope = message.envelope;
+  if (envelope.has_client_beat()) {
+    if (generation_ == 0 && envelope.client_beat().has_worker())
+      strays_.OnBeat(from.peer, host_.Now());
+    if (sequencer_) sequencer_->OnClientBeat(from, std::move(*envelope.mutable_client_beat()));
+    if (recovery_) recovery_->ExplainDelay(from.peer);
+  } else if (envelope.has_status_request()) {
+    OnStatusRequest(from, envelope.status_request());
+  } else if (from.role == Role::kNode) {
+    OnNodeMessage(from.peer, message);
+  } else {
+    throw InvalidArgument("only a node may send this kind of message");
+  }
+}
+
+void Coordinator::OnStatusRequest(Sender from, const pb::StatusRequest& request) {
+  if (request.has_move() && from.role == Role::kWorker) {
+    throw InvalidArgument("only an operator may move a replica");
+  }
+  Message reply;
+  pb::Status& status = *reply.envelope.mutable_status() = Status(request);
+  if (request.has_move() && sequencer_) status.set_move_refusal(sequencer_->OnMove(request.move()));
+  host_.Send(from.peer, std::move(reply));
+}
+
+void Coordinator::OnNodeMessage(Peer from, Message& message) {
+  pb::Envelope& envelope = message.envelope;
+  switch (envelope.body_case()) {
+    case pb::Envelope::kReplicaBeat: {
+      const uint64_t promised = envelope.replica_beat().promised();
+      const auto at = roster_.OnBeat(from, std::move(*envelope.mutable_replica_beat()));
+      if (promised > generation_) return Resign(promised);
+      if (at && sequencer_) sequencer_->OnReplicaBeat(*at);
+      return;
+    }
+    case pb::Envelope::kFarewell:
+      return keeper_.OnFarewell(envelope.farewell());
+    case pb::Envelope::kSpareOffer:
+      return roster_.OnOffer(from, envelope.spare_offer());
+    case pb::Envelope::kPromiseReply:
+      if (recovery_) recovery_->OnReply(from, envelope.promise_reply());
+      return FollowGeneration();
+    case pb::Envelope::kLedgerReply:
+      if (message.payload.empty()) message.payload = {Serialize(envelope.ledger_reply())};
+      if (recovery_) recovery_->OnLedger(Parse<pb::LedgerState>(message.payload[0]));
+      return FollowGeneration();
+    case pb::Envelope::BODY_NOT_SET:  // A standby keeps its connection open.
+      return;
+    default:
+      throw InvalidArgument("a coordinator cannot take this kind of message");
+  }
+}
+
+void Coordinator::OnDisconnect(Peer peer) {
+  keeper_.OnDisconnect(peer);
+  roster_.OnDisconnect(peer);
+  if (sequencer_) sequencer_->OnDisconnect(peer);
+}
+
+void Coordinator::Tick() {
+  if (host_.Now() - std::exchange(ticked_, host_.Now()) > kCoordinatorStall) {
+    roster_.Forgive();
+    if (sequencer_) sequencer_->Forgive();
+  }
+  roster_.Tick(generation_ != 0);
+  keeper_.Tick(
+      {.cut_off = roster_.CutOff(),
+       .live_workers = sequencer_ ? sequencer_->live_workers() : keeper_.record().live_workers(),
+       .stray_workers = strays_.Count(host_.Now(), keeper_.record().live_workers()),
+       .holder_heard = roster_.holder_heard()});
+  if (recovery_) recovery_->Tick();
+  FollowGeneration();
+  if (sequencer_) sequencer_->Tick();
+  if (sequencer_ && sequencer_->Stranded()) Resign(generation_);
+}
+
+void Coordinator::SayFarewell() {
+  if (generation_ == 0) return;
+  Message message;
+  message.envelope.set_farewell(generation_);
+  for (const pb::Node& node : config_.coordinators) {
+    if (node.name() != config_.name) host_.Send(PeerOfNode(node.name()), message);
+  }
+}
+
+void Coordinator::OnRecordChanged() {
+  FollowGeneration();
+  if (sequencer_) sequencer_->OnRecordChanged();
+}
+
+void Coordinator::Resign(uint64_t generation_seen) {
+  keeper_.Resign(generation_seen);
+  FollowGeneration();
+}
+
+void Coordinator::FollowGeneration() {
+  if (recovery_ && recovery_->refused_by() != 0) keeper_.Resign(recovery_->refused_by());
+  if (generation_ != keeper_.generation()) {
+    if (generation_ != 0) host_.Log(fmt::format("generation {} is over", generation_));
+    generation_ = keeper_.generation();
+    sequencer_.reset();
+    recovery_.reset();
+  }
+  if (roster_.Follow(keeper_.record()) && sequencer_) sequencer_->OnSeatsChanged();
+  if (recovery_ && recovery_->forgotten_seating()) {
+    host_.Log("etcd has forgotten a move of a replica, which the ledger restores");
+    keeper_.Reinstate(*recovery_->forgotten_seating());
+    recovery_.reset();
+  }
+  if (generation_ != 0 && !sequencer_ && !recovery_ && keeper_.SeatingIsRecorded()) {
+    recovery_.emplace(keeper_.record(), host_, roster_);
+  }
+  if (!recovery_ || !recovery_->result()) return;
+  sequencer_.emplace(config_, host_, roster_, keeper_, *recovery_->result());
+  recovery_.reset();
+}
+
+pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
+  pb::Status status;
+  status.set_coordinator(config_.name);
+  status.set_active(generation_ != 0);
+  status.set_generation(keeper_.record().generation());
+  status.set_version(keeper_.record().version());
+  for (uint32_t shard = 0; shard < roster_.shards() && !request.brief(); ++shard) {
+    for (uint32_t index = 0; index < roster_.seats(shard).size(); ++index) {
+      pb::Status::Replica& replica = *status.add_replicas() =
+          Describe(roster_, roster_.seat({shard, index}));
+      replica.set_shard(shard);
+      replica.set_incoming(index == roster_.voters());
+    }
+  }
+  for (const auto& [name, spare] : roster_.spares())
+    *status.add_spares() = Describe(roster_, spare);
+  if (sequencer_) {
+    sequencer_->FillStatus(request, status);
+  } else if (recovery_) {
+    status.set_waiting_for(recovery_->WaitingFor());
+  } else {
+    status.set_waiting_for(keeper_.Silence() > timing::kNoticeableRecordSilence
+                               ? "etcd does not answer"
+                               : "an active coordinator");
+  }
+  return status;
+}
+
+}  // namespace paceline

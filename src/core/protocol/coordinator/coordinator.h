@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "core/protocol/coordinator/coordinator_host.h"
+#include "core/protocol/coordinator/record_keeper.h"
+#include "core/protocol/coordinator/recovery.h"
+#include "core/protocol/coordinator/replica_roster.h"
+#include "core/protocol/coordinator/sequencer.h"
+#include "core/protocol/coordinator/stray_workers.h"
+
+namespace paceline {
+
+// One coordinator, which stands by, recovers once it holds the commit record, and then sequences.
+class Coordinator {
+ public:
+  static constexpr Duration kTick = timing::kCoordinatorTick;
+
+  Coordinator(CoordinatorConfig config, CoordinatorHost& host);
+  Coordinator(const Coordinator&) = delete;
+  Coordinator& operator=(const Coordinator&) = delete;
+
+  void OnMessage(Sender from, Message message);
+  // A connection broke or was refused. A hint that saves waiting for a timeout.
+  void OnDisconnect(Peer peer);
+  void Tick();
+  // Call just before a planned stop. If it is active, a standby takes over at once.
+  void SayFarewell();
+
+  pb::Status Status(const pb::StatusRequest& request) const;
+
+ private:
+  void OnNodeMessage(Peer from, Message& message);
+  void OnStatusRequest(Sender from, const pb::StatusRequest& request);
+  void OnRecordChanged();
+  void Resign(uint64_t generation_seen);
+  void FollowGeneration();
+
+  const CoordinatorConfig config_;
+  CoordinatorHost& host_;
+  ReplicaRoster roster_;
+  RecordKeeper keeper_;
+  uint64_t generation_ = 0;
+  std::optional<Recovery> recovery_;
+  std::optional<Sequencer> sequencer_;
+  StrayWorkers strays_;
+  Time ticked_;
+};
+
+}  // namespace paceline

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/protocol/host.h"
+
+namespace paceline {
+
+// What etcd held once a request had run; empty if it held nothing. None if etcd did not answer in
+// time, in which case a swap may have happened, or may yet happen.
+using RecordAnswer = std::optional<std::string>;
+
+class CoordinatorHost : public Host {
+ public:
+  // Each calls `done` exactly once, later, as it would call the state machine. Both are
+  // linearizable.
+  virtual void ReadRecord(std::function<void(RecordAnswer)> done) = 0;
+  virtual void SwapRecord(std::string expected, std::string desired,
+                          std::function<void(RecordAnswer)> done) = 0;
+  // For the operator's list of events only.
+  virtual int64_t UnixMillis() const = 0;
+};
+
+struct CoordinatorConfig {
+  std::string name;
+  uint64_t boot = 0;  // Random, and new at each start.
+  std::vector<pb::Node> coordinators;
+  std::vector<std::vector<pb::Node>> shards;  // Each shard's replicas.
+  std::vector<pb::Node> spares;
+  int64_t initial_bound = 3;
+  pb::Settings initial_settings;  // Fields that are not set take their defaults.
+};
+
+}  // namespace paceline

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "core/protocol/coordinator/client_roster.h"
+
+namespace paceline {
+
+// Measures the fleet as a whole, which is what each worker is judged and weighed against.
+class FleetGauge {
+ public:
+  FleetGauge(Host& host, const Ledger& ledger, ClientRoster& clients);
+
+  // Silence counts only up to `listened_until`.
+  void Review(Time listened_until);
+
+  // The median step; 0 if unknown, or if there is no fleet to keep up with.
+  float pace_seconds() const { return pace_seconds_; }
+  // The median step with its input, as last known; 0 before that.
+  Duration cycle() const { return cycle_; }
+  // The lateness that a delay of the whole fleet excuses.
+  Duration allowance() const { return allowance_; }
+  void FillView(pb::View::Fleet& fleet) const;
+
+ private:
+  struct Start {
+    Time at;
+    Clock clock;
+  };
+
+  void MeasurePace(const std::vector<Client*>& live);
+  void MeasureSharedDelay(const std::vector<Client*>& live, Time listened_until);
+  void MeasureSize(const std::vector<Client*>& live);
+
+  Host& host_;
+  const Ledger& ledger_;
+  ClientRoster& clients_;
+  Time reviewed_;
+  float pace_seconds_ = 0;
+  Duration cycle_{};
+  Duration allowance_{};
+  uint32_t size_ = 0;
+  bool was_empty_;
+  std::optional<Start> start_;  // While the present run is new enough for latecomers to belong.
+};
+
+}  // namespace paceline

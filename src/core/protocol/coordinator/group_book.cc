@@ -1,0 +1,67 @@
+#include "core/protocol/coordinator/group_book.h"
+
+#include <algorithm>
+
+namespace paceline {
+
+GroupBook::Holds GroupBook::Update(Peer worker, std::span<const pb::Step* const> ready) {
+  std::vector<Entry> now;
+  for (const pb::Step* step : ready) {
+    if (step->has_group()) now.push_back({step->clock(), KeyOf(*step), step->group().size()});
+  }
+  const auto found = entries_.find(worker);
+  if (found == entries_.end() ? now.empty() : found->second == now) return {};
+
+  std::vector<StagingKey> changed;
+  for (const Entry& entry : entries_[worker]) {
+    changed.push_back(entry.group);
+    workers_[entry.group].erase(worker);
+    if (workers_[entry.group].empty()) workers_.erase(entry.group);
+  }
+  for (const Entry& entry : now) {
+    changed.push_back(entry.group);
+    workers_[entry.group].insert(worker);
+  }
+  entries_.erase(worker);
+  if (!now.empty()) entries_[worker] = std::move(now);
+
+  Holds holds = {{worker, std::nullopt}};
+  FindHolds(LinkedTo(std::move(changed)), holds);
+  return holds;
+}
+
+// Groups link only the workers of one host, so this is quick in a fleet of any size.
+GroupBook::Entries GroupBook::LinkedTo(std::vector<StagingKey> groups) const {
+  Entries linked;
+  while (!groups.empty()) {
+    const auto group = workers_.find(groups.back());
+    groups.pop_back();
+    if (group == workers_.end()) continue;
+    for (const Peer worker : group->second) {
+      if (!linked.emplace(worker, entries_.at(worker)).second) continue;
+      for (const Entry& entry : linked[worker]) groups.push_back(entry.group);
+    }
+  }
+  return linked;
+}
+
+void GroupBook::FindHolds(Entries sealable, Holds& holds) {
+  std::map<StagingKey, uint32_t> present;
+  for (const auto& [worker, entries] : sealable) {
+    holds[worker] = std::nullopt;
+    for (const Entry& entry : entries) ++present[entry.group];
+  }
+  const auto incomplete = [&](const Entry& entry) { return present[entry.group] != entry.size; };
+  for (bool shrunk = true; std::exchange(shrunk, false);) {
+    for (auto& [worker, entries] : sealable) {
+      const auto held = std::ranges::find_if(entries, incomplete);
+      if (held == entries.end()) continue;
+      holds[worker] = held->clock;
+      for (const Entry& entry : std::span(held, entries.end())) --present[entry.group];
+      entries = {entries.begin(), held};
+      shrunk = true;
+    }
+  }
+}
+
+}  // namespace paceline

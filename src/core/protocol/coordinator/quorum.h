@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/protocol/coordinator/client_roster.h"
+
+namespace paceline {
+
+// Keeps most of a bounded fleet in step, so that it computes on the newest tower. A worker that has
+// pushed is held until enough others have and their round has committed. Those that start again
+// together are a wave. Nobody waits for a laggard, whose step joins whichever round comes next.
+//
+// It only delays reads, so no promise depends on it.
+class Quorum {
+ public:
+  Quorum(Host& host, const Ledger& ledger, ClientRoster& clients);
+
+  void OnBeat(Client& client);
+  // Chooses the quorum and its deadlines from the workers' last laps.
+  void Review();
+
+  // Whether most of the fleet trains a tower under a bound. If not, nobody is held.
+  bool active() const { return size_ > 0; }
+  int size() const { return size_; }
+  // Whether the ready steps should be sealed, of which the oldest has waited for `oldest_ready`.
+  bool IsDue(Duration oldest_ready) const;
+  // Call when every ready step is in a round, the last of which makes `version`.
+  void OnAllSealed(Version version);
+  // True if it has released the wave.
+  bool OnAcknowledged(Version version);
+  // True if it has released the wave to read previews, ahead of its round.
+  bool TryPreview();
+  void FillView(const Client& client, pb::View::Fleet& fleet) const;
+
+ private:
+  bool IsMet() const;
+  bool PreviewedStepsAreIn() const;
+  void ChooseWhetherToPreview();
+  void StartWave();
+  void OnArrival(Client& client);
+  void Release(Client& client);
+  std::vector<Duration> LapsOfExpected() const;
+  Duration Patience() const;
+
+  Host& host_;
+  const Ledger& ledger_;
+  ClientRoster& clients_;
+
+  int expected_ = 0;    // All but the laggards.
+  int size_ = 0;        // This many fresh steps are enough at any time,
+  int least_size_ = 0;  // and this many once the wave is as old as `usual_wait_`.
+  Duration usual_wait_{};
+  Duration median_lap_{};
+  Duration commit_{};
+  bool has_followers_ = false;
+  bool wants_hints_ = false;
+
+  uint64_t wave_ = 0;
+  Time started_;
+  Time held_since_;
+  int held_stale_ = 0;  // With steps that began in an earlier wave.
+  std::optional<Version> closes_with_;
+  Time closed_;
+  uint64_t previewed_wave_ = 0;
+  bool owes_round_ = false;  // To the steps that the preview was made of.
+};
+
+}  // namespace paceline

@@ -1,0 +1,206 @@
+#include "core/protocol/coordinator/record_keeper.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/protocol/wire/fleet_size.h"
+
+namespace paceline {
+
+RecordKeeper::RecordKeeper(const CoordinatorConfig& config, CoordinatorHost& host,
+                           std::function<void()> changed)
+    : config_(config), host_(host), changed_(std::move(changed)), answered_at_(host.Now()) {
+  for (const pb::Node& node : config.coordinators) {
+    if (node.name() < config.name) ++rank_;
+    if (node.name() != config.name) host_.Introduce(node);
+  }
+}
+
+void RecordKeeper::Tick(const Standing& standing) {
+  standing_ = standing;
+  if (holding_) return WriteIfDue();
+  const bool eager =
+      holder_lost_at_ || record_.holder() == config_.name || given_up_ == record_.generation();
+  if (!busy_ &&
+      host_.Now() - asked_at_ >= (eager ? timing::kEagerRecordWatchGap : timing::kRecordWatchGap))
+    Watch();
+}
+
+void RecordKeeper::OnDisconnect(Peer peer) {
+  // A connection that had stalled may have been given up, with both ends alive.
+  if (holding_ || peer != PeerOfNode(record_.holder()) || holder_stalled_) return;
+  holder_lost_at_ = host_.Now();
+}
+
+void RecordKeeper::OnFarewell(uint64_t generation) {
+  given_up_ = generation;
+  if (!holding_ && !busy_) Watch();
+}
+
+Duration RecordKeeper::Silence() const { return busy_ ? host_.Now() - answered_at_ : 0s; }
+
+void RecordKeeper::Watch() {
+  busy_ = true;
+  asked_at_ = host_.Now();
+  // Keeps a connection open, so that the holder's death is noticed at once.
+  if (!record_.holder().empty() && record_.holder() != config_.name) {
+    const Peer holder = PeerOfNode(record_.holder());
+    const Progress progress = host_.ProgressWith(holder);
+    holder_stalled_ = progress.stalled > timing::kRecordSilence;
+    round_trip_.Add(progress.round_trip, asked_at_);
+    host_.Send(holder, {});
+  }
+  host_.ReadRecord(std::bind_front(&RecordKeeper::OnRead, this, asked_at_));
+}
+
+void RecordKeeper::OnRead(Time asked, RecordAnswer answer) {
+  busy_ = false;
+  DiscountSlowRead(host_.Now() - asked, answer.has_value());
+  if (!answer) return;
+  answered_at_ = host_.Now();
+  if (*answer != value_) NoteWriteGap();
+  if (*answer != value_ || !unchanged_since_) Learn(*std::move(answer));
+  if (!BetterPlaced()) {
+    better_placed_since_.reset();
+  } else if (!better_placed_since_) {
+    better_placed_since_ = host_.Now();
+  }
+  if (!ShouldClaim(asked)) return;
+  better_placed_since_.reset();
+  pb::CommitRecord claim = record_;
+  claim.set_format(kFormat);
+  claim.set_generation(highest_generation_ + 1);
+  claim.set_holder(config_.name);
+  claim.set_holder_boot(config_.boot);
+  seating_ = claim.seating();
+  Write(std::move(claim));
+}
+
+// Time in which etcd did not answer counts against no holder that is alive. For one that nobody
+// hears a part of it does, or on full links, where every read is slow, it would never be replaced.
+void RecordKeeper::DiscountSlowRead(Duration took, bool answered) {
+  constexpr Duration kSlowRead = timing::kRecordSilence / 2;
+  if (answered && took <= kSlowRead) return;
+  if (HolderIsHeard() || standing_.cut_off || !unchanged_since_) return unchanged_since_.reset();
+  *unchanged_since_ += took - std::min(took, kSlowRead / 2);
+}
+
+// The holder's own way to etcd may be the full one. A write takes a few round trips.
+void RecordKeeper::NoteWriteGap() {
+  constexpr Duration kUsualGap = timing::kRecordWriteGap + 2 * timing::kRecordWatchGap;
+  const Duration gap = host_.Now() - std::exchange(changed_at_, host_.Now());
+  if (gap < timing::kLongestStall) round_trip_.Add((gap - kUsualGap) / 4, host_.Now());
+}
+
+bool RecordKeeper::HolderIsHeard() const {
+  return standing_.holder_heard > host_.Now() - timing::kHolderSilence;
+}
+
+bool RecordKeeper::BetterPlaced() const {
+  const bool deserted =
+      2 * standing_.stray_workers > record_.live_workers() &&
+      host_.Now() - generation_since_ > ForFleet(timing::kShortestTerm, record_.live_workers());
+  return !standing_.cut_off && (record_.cut_off() || deserted);
+}
+
+bool RecordKeeper::ShouldClaim(Time asked) const {
+  if (given_up_ == record_.generation()) return true;
+  if (record_.holder() == config_.name) return asked >= unchanged_since_;
+  const Time turn = asked - rank_ * timing::kWaitForEachRank;
+  if (better_placed_since_ && turn - *better_placed_since_ >= timing::kWaitWithCutOffHolder)
+    return true;
+  const Duration unchanged = turn - unchanged_since_.value();
+  if (record_.holder().empty() || holder_lost_at_) {
+    return unchanged >= timing::kRecordSilenceWithLostHolder;
+  }
+  const Duration round_trip = HolderIsHeard() ? round_trip_.at(host_.Now()) : 0s;
+  return unchanged >= timing::StretchedBy(round_trip, timing::kRecordSilence);
+}
+
+void RecordKeeper::Learn(std::string value) {
+  const uint64_t generation_before = record_.generation();
+  if (!record_.ParseFromString(value) ||
+      (!value.empty() && (record_.format() == 0 || record_.format() > kFormat))) {
+    throw Error(
+        fmt::format("the commit record in etcd has format {}, and this release reads 1 to {}",
+                    record_.format(), kFormat));
+  }
+  value_ = std::move(value);
+  if (record_.generation() != generation_before) {
+    generation_since_ = host_.Now();
+    given_up_.reset();
+  }
+  highest_generation_ = std::max(highest_generation_, record_.generation());
+  unchanged_since_ = host_.Now();
+  if (holder_lost_at_ && host_.Now() - *holder_lost_at_ > timing::kRecordSilenceWithLostHolder) {
+    holder_lost_at_.reset();
+  }
+}
+
+void RecordKeeper::Commit(Version version, RoundId round) {
+  to_commit_ = {version, round};
+  WriteIfDue();
+}
+
+void RecordKeeper::Assign(Assignments assignments) {
+  const std::string before = seating_.SerializeAsString();
+  *seating_.mutable_assignments() = std::move(assignments);
+  if (seating_.SerializeAsString() == before) return;
+  seating_.set_stamp(std::max(seating_.stamp(), FirstStampOf(record_.generation())) + 1);
+}
+
+void RecordKeeper::Resign(uint64_t generation_seen) {
+  highest_generation_ = std::max(highest_generation_, generation_seen);
+  holding_ = false;
+  to_commit_.reset();
+}
+
+uint64_t RecordKeeper::RequestConfirmation() {
+  const uint64_t ticket = writes_wanted_ = writes_begun_ + 1;
+  WriteIfDue();
+  return ticket;
+}
+
+void RecordKeeper::WriteIfDue() {
+  if (!holding_ || busy_) return;
+  const Duration interval = standing_.cut_off && record_.cut_off()
+                                ? timing::kRecordWriteGapWhenCutOff
+                                : timing::kRecordWriteGap;
+  if (!to_commit_ && writes_wanted_ <= writes_begun_ && host_.Now() - asked_at_ < interval) return;
+  pb::CommitRecord desired = record_;
+  *desired.mutable_seating() = seating_;
+  if (const auto commit = std::exchange(to_commit_, std::nullopt)) {
+    desired.set_version(commit->first);
+    desired.set_round(commit->second);
+  }
+  Write(std::move(desired));
+}
+
+void RecordKeeper::Write(pb::CommitRecord desired) {
+  desired.set_write(++writes_begun_);  // No two values are equal, so a late swap finds no match.
+  desired.set_cut_off(standing_.cut_off);
+  desired.set_live_workers(static_cast<uint32_t>(standing_.live_workers));
+  busy_ = true;
+  Swap(desired);
+}
+
+void RecordKeeper::Swap(const pb::CommitRecord& desired) {
+  asked_at_ = host_.Now();
+  const bool is_claim = desired.generation() != record_.generation();
+  host_.SwapRecord(value_, desired.SerializeAsString(), [=, this](RecordAnswer answer) {
+    // A swap that timed out may still land after any read, so only repeating it settles it.
+    if (!answer) return Swap(desired);
+    busy_ = false;
+    answered_at_ = host_.Now();
+    const bool written = *answer == desired.SerializeAsString();
+    Learn(*std::move(answer));
+    holding_ = written && (holding_ || is_claim);
+    if (written) writes_done_ = desired.write();
+    if (!holding_) to_commit_.reset();
+    changed_();
+    WriteIfDue();
+  });
+}
+
+}  // namespace paceline

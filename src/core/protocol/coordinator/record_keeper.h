@@ -1,0 +1,103 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/protocol/coordinator/coordinator_host.h"
+#include "core/protocol/fading_peak.h"
+#include "core/protocol/timing/replication.h"
+
+namespace paceline {
+
+using Assignments = google::protobuf::RepeatedPtrField<pb::Assignment>;
+
+// A coordinator's dealings with the commit record. A standby watches it, and swaps in a new
+// generation once the holder has stopped writing, or has written that it is cut off. The holder
+// commits rounds by swapping it.
+class RecordKeeper {
+ public:
+  static constexpr uint32_t kFormat = 2;  // In format 1, etcd held the seating inside the record.
+
+  // `changed` is called after each answer from etcd.
+  RecordKeeper(const CoordinatorConfig& config, CoordinatorHost& host,
+               std::function<void()> changed);
+
+  // How well placed this coordinator is to run the job.
+  struct Standing {
+    bool cut_off = true;  // It reaches no majority of some shard.
+    size_t live_workers = 0;
+    size_t stray_workers = 0;
+    std::optional<Time> holder_heard;  // By any replica.
+  };
+
+  void Tick(const Standing& standing);
+  void OnDisconnect(Peer peer);
+  // Its holder has given this generation up, so there is no need to wait for its silence.
+  void OnFarewell(uint64_t generation);
+
+  // The generation that this coordinator holds; 0 while it stands by.
+  uint64_t generation() const { return holding_ ? record_.generation() : 0; }
+  // As last read or written.
+  const pb::CommitRecord& record() const { return record_; }
+  // How long etcd has left a request unanswered.
+  Duration Silence() const;
+
+  // Done once record() shows the round. It cannot be taken back.
+  void Commit(Version version, RoundId round);
+  // What the holder's next write will say. Done once record() shows it.
+  const Assignments& assignments() const { return seating_.assignments(); }
+  void Assign(Assignments assignments);
+  // Puts back a later seating, which etcd has forgotten.
+  void Reinstate(pb::Seating seating) { seating_ = std::move(seating); }
+  bool SeatingIsRecorded() const { return seating_.stamp() == record_.seating().stamp(); }
+  // Stands by, and tries for a generation above this one at once if nobody else has the record.
+  void Resign(uint64_t generation_seen);
+
+  // Passed once a write that began after the call has succeeded: the generation was current then.
+  uint64_t RequestConfirmation();
+  bool Confirmed(uint64_t ticket) const { return writes_done_ >= ticket; }
+
+ private:
+  void Watch();
+  void OnRead(Time asked, RecordAnswer answer);
+  void WriteIfDue();
+  void Write(pb::CommitRecord desired);
+  void Swap(const pb::CommitRecord& desired);
+  void Learn(std::string value);
+  void DiscountSlowRead(Duration took, bool answered);
+  void NoteWriteGap();
+  bool HolderIsHeard() const;
+  bool BetterPlaced() const;
+  bool ShouldClaim(Time asked) const;
+
+  const CoordinatorConfig& config_;
+  CoordinatorHost& host_;
+  std::function<void()> changed_;
+  int rank_ = 0;
+
+  std::string value_;
+  pb::CommitRecord record_;
+  bool holding_ = false;
+  bool busy_ = false;
+  Standing standing_;
+  Time generation_since_;
+  Time asked_at_;
+  Time answered_at_;
+  uint64_t highest_generation_ = 0;
+
+  std::optional<Time> unchanged_since_;
+  Time changed_at_;
+  FadingPeak round_trip_{timing::kRoundTripHalfLife};  // To the holder.
+  bool holder_stalled_ = false;
+  std::optional<Time> holder_lost_at_;
+  std::optional<uint64_t> given_up_;
+  std::optional<Time> better_placed_since_;
+
+  std::optional<std::pair<Version, RoundId>> to_commit_;
+  pb::Seating seating_;
+  uint64_t writes_begun_ = 0;
+  uint64_t writes_done_ = 0;
+  uint64_t writes_wanted_ = 0;
+};
+
+}  // namespace paceline

@@ -1,0 +1,177 @@
+#include "core/protocol/coordinator/recovery.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/protocol/timing/views.h"
+
+namespace paceline {
+
+Recovery::Recovery(const pb::CommitRecord& record, Host& host, const ReplicaRoster& roster)
+    : host_(host), roster_(roster), started_(host.Now()), asked_at_(started_ - kRecoveryRetry) {
+  promise_.set_generation(record.generation());
+  promise_.set_holder_boot(record.holder_boot());
+  seating_ = record.seating();
+  recorded_.set_round(record.round());
+  recorded_.set_version(record.version());
+  Tick();
+}
+
+// Everyone is asked again, since what a replica holds can change.
+void Recovery::Tick() {
+  if (host_.Now() - asked_at_ < kRecoveryRetry) return;
+  asked_at_ = host_.Now();
+  ForgetTheUnreachable();
+  Message request;
+  *request.envelope.mutable_promise_request() = promise_;
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    for (const ReplicaRoster::Seat& seat : roster_.seats(shard)) host_.Send(seat.peer, request);
+  }
+  if (base_) AskForLedger();
+}
+
+void Recovery::OnReply(Peer from, const pb::PromiseReply& reply) {
+  if (reply.asked().generation() != promise_.generation() ||
+      reply.asked().holder_boot() != promise_.holder_boot() || !roster_.Find(from)) {
+    return;
+  }
+  if (!reply.granted()) {
+    refused_by_ = std::max(refused_by_, reply.promised());
+    return;
+  }
+  CompareSeating(reply.seating());
+  replies_[from] = reply;
+  CountFenced();
+  if (shards_fenced_ == roster_.shards() && !base_) AskForLedger();
+}
+
+// Otherwise it could wait for ever for an uncommitted round that only a lost replica holds.
+void Recovery::ForgetTheUnreachable() {
+  std::erase_if(replies_, [this](const auto& reply) {
+    const auto at = roster_.Find(reply.first);
+    return !at || !roster_.Reachable(roster_.seat(*at));
+  });
+  shards_fenced_ = 0;
+  CountFenced();
+  if (shards_fenced_ < roster_.shards()) base_.reset();
+}
+
+void Recovery::CountFenced() {
+  while (shards_fenced_ < roster_.shards() && Fenced(shards_fenced_)) ++shards_fenced_;
+}
+
+void Recovery::CompareSeating(const pb::Seating& seating) {
+  const Stamp latest = forgotten_seating_ ? forgotten_seating_->stamp() : seating_.stamp();
+  if (seating.stamp() > latest) forgotten_seating_ = seating;
+}
+
+bool Recovery::Fenced(uint32_t shard) const {
+  const auto answered = [this](const auto& seat) { return replies_.contains(seat.peer); };
+  // A move that was closing may have been made and forgotten, with later rounds on its new holders.
+  return roster_.Majority(shard, answered) &&
+         (!IsClosing(seating_, shard) || roster_.MajorityOnceMoved(shard, answered));
+}
+
+bool Recovery::Holds(const ReplicaRoster::Seat& seat, RoundId round) const {
+  const auto reply = replies_.find(seat.peer);
+  return reply != replies_.end() &&
+         (reply->second.applied().round() == round ||
+          std::ranges::any_of(reply->second.logged(),
+                              [&](const Held& held) { return held.round() == round; }));
+}
+
+bool Recovery::Remembers(uint32_t shard, const Held& committed) const {
+  return std::ranges::any_of(roster_.seats(shard), [&](const ReplicaRoster::Seat& seat) {
+    const auto reply = replies_.find(seat.peer);
+    return Holds(seat, committed.round()) ||
+           (reply != replies_.end() && reply->second.applied().round() > committed.round());
+  });
+}
+
+bool Recovery::EveryShardHolds(RoundId round) const {
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    const auto holds = [&](const ReplicaRoster::Seat& seat) { return Holds(seat, round); };
+    if (std::ranges::none_of(roster_.seats(shard), holds)) return false;
+  }
+  return true;
+}
+
+// The record makes up for replicas that forget, and the replicas for an etcd that forgets.
+Recovery::Held Recovery::HighestCommitted() const {
+  Held highest = recorded_;
+  for (const auto& [peer, reply] : replies_) {
+    if (reply.applied().round() > highest.round()) highest = reply.applied();
+  }
+  return highest;
+}
+
+// A round that was committed is on a majority of every shard, so some answer from each lists it.
+RoundId Recovery::ChooseBase() const {
+  RoundId base = HighestCommitted().round();
+  for (const ReplicaRoster::Seat& seat : roster_.seats(0)) {
+    const auto reply = replies_.find(seat.peer);
+    if (reply == replies_.end()) continue;
+    for (const Held& held : reply->second.logged()) {
+      if (held.round() > base && EveryShardHolds(held.round())) base = held.round();
+    }
+  }
+  return base;
+}
+
+void Recovery::AskForLedger() {
+  const Time now = host_.Now();
+  if (const RoundId base = ChooseBase(); std::exchange(base_, base) != base) {
+    base_since_ = now;
+  } else if (now - ledger_asked_at_ < std::min((now - base_since_) / 2, kSlowestLedgerRetry)) {
+    return;
+  }
+  if (base_ == 0) return OnLedger({});
+  std::vector<Peer> holders;
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    for (const ReplicaRoster::Seat& seat : roster_.seats(shard)) {
+      if (Holds(seat, *base_) && roster_.Reachable(seat)) holders.push_back(seat.peer);
+    }
+  }
+  if (holders.empty()) return;
+  ledger_asked_at_ = now;
+  Message request;
+  request.envelope.mutable_ledger_request()->set_round(*base_);
+  host_.Send(holders[ledger_requests_++ % holders.size()], std::move(request));
+}
+
+void Recovery::OnLedger(pb::LedgerState ledger) {
+  if (!base_ || ledger.round() != *base_ || ChooseBase() != *base_) return;
+  CompareSeating(ledger.seating());
+  const Held committed = HighestCommitted();
+  result_ = {std::move(ledger), committed.version(), committed.round()};
+  for (const auto& [peer, reply] : replies_) {
+    const ReplicaRoster::Position at = roster_.Find(peer).value();
+    if (reply.was_primary() && at.index < roster_.voters()) result_->primaries[at.shard] = at.index;
+  }
+}
+
+void Recovery::ExplainDelay(Peer client) {
+  if (host_.Now() - started_ < kNoticeableRecovery) return;
+  Message message;
+  message.envelope.mutable_view()->set_generation(promise_.generation());
+  message.envelope.mutable_view()->set_waiting_for(WaitingFor());
+  host_.Send(client, std::move(message));
+}
+
+std::string Recovery::WaitingFor() const {
+  if (shards_fenced_ < roster_.shards()) {
+    return fmt::format("shard {} has no majority that answers", shards_fenced_);
+  }
+  const Held committed = HighestCommitted();
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    if (Remembers(shard, committed)) continue;
+    return fmt::format(
+        "a replica of shard {} that holds version {}, which was committed. If none is left, "
+        "restore a checkpoint into a new job",
+        shard, committed.version());
+  }
+  return "a replica to send the ledger";
+}
+
+}  // namespace paceline

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/protocol/coordinator/replica_roster.h"
+
+namespace paceline {
+
+// Where a new generation goes on from.
+struct Inheritance {
+  pb::LedgerState ledger;  // Its round may be uncommitted.
+  Version committed_version = 0;
+  RoundId committed_round = 0;
+  std::map<uint32_t, uint32_t> primaries;  // By shard: who was, and so has the staged slices.
+};
+
+// A new generation's first task: to fence off the older ones, and learn what they may have
+// committed.
+class Recovery {
+ public:
+  Recovery(const pb::CommitRecord& record, Host& host, const ReplicaRoster& roster);
+
+  void OnReply(Peer from, const pb::PromiseReply& reply);
+  void OnLedger(pb::LedgerState ledger);
+  void Tick();
+
+  std::optional<Inheritance>& result() { return result_; }
+  // A generation that a replica has promised to another coordinator; 0 if none is in the way.
+  uint64_t refused_by() const { return refused_by_; }
+  // Set if the replicas know a later seating than the record. Recovery must start again under it.
+  const std::optional<pb::Seating>& forgotten_seating() const { return forgotten_seating_; }
+  std::string WaitingFor() const;
+  // Once it has taken long, tells a client why, so that the client's timeouts name the cause.
+  void ExplainDelay(Peer client);
+
+ private:
+  using Held = pb::PromiseReply::Held;
+
+  void CompareSeating(const pb::Seating& seating);
+  void ForgetTheUnreachable();
+  void CountFenced();
+  bool Fenced(uint32_t shard) const;
+  bool Holds(const ReplicaRoster::Seat& seat, RoundId round) const;
+  bool Remembers(uint32_t shard, const Held& committed) const;
+  bool EveryShardHolds(RoundId round) const;
+  Held HighestCommitted() const;
+  RoundId ChooseBase() const;
+  void AskForLedger();
+
+  Host& host_;
+  const ReplicaRoster& roster_;
+  pb::Promise promise_;
+  Held recorded_;
+  pb::Seating seating_;
+  std::optional<pb::Seating> forgotten_seating_;
+  std::map<Peer, pb::PromiseReply> replies_;
+  uint32_t shards_fenced_ = 0;
+  uint64_t refused_by_ = 0;
+  std::optional<RoundId> base_;
+  Time started_;
+  Time asked_at_;
+  Time base_since_;
+  Time ledger_asked_at_;
+  size_t ledger_requests_ = 0;
+  std::optional<Inheritance> result_;
+};
+
+}  // namespace paceline

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/protocol/coordinator/coordinator_host.h"
+
+namespace paceline {
+
+// A replica this far behind is as good as up to date.
+constexpr Version kCloseVersions = 2;
+
+// Whether a newcomer to the shard may take its seat with the next round.
+bool IsClosing(const pb::Seating& seating, uint32_t shard);
+
+// What every coordinator, standby or active, has heard from the replicas.
+class ReplicaRoster {
+ public:
+  struct Position {
+    uint32_t shard = 0;
+    uint32_t index = 0;
+  };
+  struct Seat {
+    pb::Node node;
+    Peer peer = 0;
+    pb::ReplicaBeat beat;       // The latest.
+    std::optional<Time> heard;  // None once its connection broke.
+    std::optional<Time> heard_directly;
+    // When a peer last heard from it, and which.
+    std::optional<Time> sighted;
+    Peer witness = 0;
+  };
+  // A server without a seat.
+  struct Spare : Seat {
+    std::optional<uint32_t> shard;  // The only one that it can serve, once it has had one.
+  };
+
+  ReplicaRoster(const CoordinatorConfig& config, Host& host);
+
+  // Seats the servers as the commit record says. True if anything changed.
+  bool Follow(const pb::CommitRecord& record);
+  void OnOffer(Peer from, const pb::Node& node);
+  // None if the beat is out of date, or from a node without a seat.
+  std::optional<Position> OnBeat(Peer from, pb::ReplicaBeat beat);
+  void OnDisconnect(Peer peer);
+  // Greets the replicas. They beat only to coordinators that they hear, so a beat proves both ways.
+  void Tick(bool active);
+  // Also by way of a peer, if the seat's own connection is silent.
+  void Send(const Seat& seat, Message message) const;
+  // Silence before now counts against nobody, since this process was not listening.
+  void Forgive() { forgiven_ = host_.Now(); }
+
+  uint32_t shards() const { return seats_.size(); }
+  uint32_t voters() const { return config_.shards[0].size(); }
+  // The voters, and during a move the newcomer after them.
+  const std::vector<Seat>& seats(uint32_t shard) const { return seats_[shard]; }
+  const Seat& seat(Position at) const { return seats_[at.shard][at.index]; }
+  std::optional<Position> Find(Peer peer) const;
+  // The seat that the shard's newcomer is to take.
+  std::optional<uint32_t> SeatOnOffer(uint32_t shard) const;
+  const std::map<std::string, Spare>& spares() const { return spares_; }
+
+  // When any replica last beat. Since then this process may have been deaf.
+  Time last_heard() const { return last_heard_; }
+  // When a replica last heard the holder of the commit record.
+  std::optional<Time> holder_heard() const { return holder_heard_; }
+  // One connection can stall on a full link, so a peer's word counts too, for a while.
+  bool Reachable(const Seat& seat) const;
+  bool Serving(const Seat& seat) const { return seat.beat.caught_up() && Reachable(seat); }
+
+  template <typename Predicate>
+  bool Majority(uint32_t shard, Predicate holds) const {
+    const auto voting = std::span(seats_[shard]).first(voters());
+    return static_cast<size_t>(std::ranges::count_if(voting, holds)) > voting.size() / 2;
+  }
+  // The same, with the shard's newcomer in the seat that is on offer.
+  template <typename Predicate>
+  bool MajorityOnceMoved(uint32_t shard, Predicate holds) const {
+    const std::vector<Seat>& seats = seats_[shard];
+    const size_t leaver = holds(seats[SeatOnOffer(shard).value()]) ? 1 : 0;
+    return std::ranges::count_if(seats, holds) - leaver > voters() / 2;
+  }
+  bool HasMajority(uint32_t shard) const;
+  // Whether no majority of some shard is reachable, caught up or not.
+  bool CutOff() const;
+  // Between any reachable replica and its peers, lately.
+  Duration LongestRoundTrip() const;
+  // The least memory of any replica, and as much disk as a majority has: one full disk is a fault
+  // that the shard survives.
+  pb::Room RoomOf(uint32_t shard) const;
+  uint64_t TableBytes(uint32_t shard) const;
+  // Names the shards without a majority; empty if there are none.
+  std::string Outage() const;
+
+ private:
+  void Reseat();
+  const pb::Node& AsConfigured(const pb::Node& recorded) const;
+  void TakeTestimony(const Seat& witness, uint32_t shard);
+  bool IsRecent(std::optional<Time> heard, Duration grace = 0s) const;
+  bool NeedsRelay(const Seat& seat) const;
+
+  const CoordinatorConfig& config_;
+  Host& host_;
+  std::vector<pb::Assignment> assignments_;
+  std::map<std::string, Spare> spares_;
+  std::vector<std::vector<Seat>> seats_;
+  absl::flat_hash_map<Peer, Position> positions_;
+  Time forgiven_;
+  Time last_heard_;
+  Time greeted_;
+  bool active_ = false;
+  uint64_t generation_ = 0;
+  std::optional<Time> holder_heard_;
+};
+
+}  // namespace paceline

@@ -1,0 +1,154 @@
+#include "core/protocol/coordinator/round_tracker.h"
+
+#include <algorithm>
+
+#include "core/protocol/timing/replication.h"
+#include "core/protocol/wire/seal.h"
+
+namespace paceline {
+namespace {
+
+constexpr int kPatienceInOverload = 4;
+
+}  // namespace
+
+RoundTracker::RoundTracker(Host& host, const ReplicaRoster& roster, const Primaries& primaries)
+    : host_(host), roster_(roster), primaries_(primaries), shards_(roster.shards()) {}
+
+void RoundTracker::Open(const pb::Manifest& manifest) {
+  round_ = {manifest.round(), MakeSeal(manifest), host_.Now(), shards_.size()};
+  for (uint32_t index = 0; index < shards_.size(); ++index) {
+    shards_[index] = {.sealed_at = round_->since};
+    SendSeal(index);
+  }
+}
+
+RoundId RoundTracker::SummedRound(uint32_t shard) const {
+  return round_ && shards_[shard].summed ? round_->id : 0;
+}
+
+bool RoundTracker::OnPrimaryBeat(uint32_t index, const pb::ReplicaBeat& beat) {
+  Shard& shard = shards_[index];
+  if (!round_ || shard.prepared) return true;
+  if (beat.received_round() == round_->id && !shard.summed) {
+    shard.summed = true;
+    shard.moved_at = host_.Now();
+    shard.bytes = beat.received_bytes();
+  }
+  return beat.missing_round() != round_->id;
+}
+
+void RoundTracker::CountVotes(uint32_t shard, bool moving) {
+  if (!round_ || shards_[shard].prepared) return;
+  for (const ReplicaRoster::Seat& voter : roster_.seats(shard)) {
+    const auto agrees = [&](const ReplicaRoster::Seat& seat) {
+      return seat.beat.prepared_round() == round_->id &&
+             seat.beat.prepared_digest() == voter.beat.prepared_digest();
+    };
+    if (!roster_.Majority(shard, agrees)) continue;
+    if (moving && !roster_.MajorityOnceMoved(shard, agrees)) return;
+    shards_[shard].with_newcomer = moving;
+    shards_[shard].prepared = true;
+    shards_[shard].took = Age();
+    // Its backups may have voted before the primary has reported.
+    shards_[shard].bytes = std::max(shards_[shard].bytes, voter.beat.received_bytes());
+    if (--round_->shards_left == 0) usual_round_ = std::max(Age(), usual_round_ * 7 / 8);
+    return;
+  }
+}
+
+void RoundTracker::VoidVotes(uint32_t shard) {
+  if (round_ && std::exchange(shards_[shard].prepared, false)) ++round_->shards_left;
+}
+
+bool RoundTracker::Review(uint32_t index) {
+  Shard& shard = shards_[index];
+  if (!round_ || shard.prepared || !primaries_.of(index)) return false;
+  // A later primary would sum in another order, and one round must never have two deltas.
+  if (!roster_.HasMajority(index) || primaries_.term(index) > round_->id) {
+    Close();
+    return false;
+  }
+  ReviewProgress(index);
+  if (host_.Now() - shard.sealed_at <= timing::kRepeatSeal) return false;
+  shard.sealed_at = host_.Now();
+  if (PrimaryOf(index).beat.sealing_round() < round_->id) SendSeal(index);
+  return shard.summed;
+}
+
+void RoundTracker::ReviewProgress(uint32_t index) {
+  uint64_t progress = 0;
+  for (const ReplicaRoster::Seat& seat : roster_.seats(index)) {
+    if (roster_.Serving(seat) && !HasRound(seat)) progress += seat.beat.progress();
+  }
+  Shard& shard = shards_[index];
+  if (std::exchange(shard.progress, progress) == progress) return;
+  shard.moved_at = host_.Now();
+  moved_at_ = host_.Now();
+}
+
+bool RoundTracker::HasRound(const ReplicaRoster::Seat& seat) const {
+  return seat.beat.received_round() == round_.value().id;
+}
+
+std::vector<RoundTracker::Straggler> RoundTracker::Stragglers() const {
+  std::vector<Straggler> stragglers;
+  if (!round_ || Age() <= timing::kDeltaSilence) return stragglers;
+  // If most shards are slow, so is whatever they share, and new primaries would only add to it.
+  const bool overload = round_->shards_left > std::max<size_t>(2, shards_.size() / 2);
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    const int patience = (overload ? kPatienceInOverload : 1) * primaries_.Patience(shard);
+    if (const auto why = WhyStraggling(shard, patience)) stragglers.push_back({shard, *why});
+  }
+  return stragglers;
+}
+
+std::optional<std::string_view> RoundTracker::WhyStraggling(uint32_t index, int patience) const {
+  const Shard& shard = shards_[index];
+  if (shard.prepared || !primaries_.of(index)) return std::nullopt;
+  if (!shard.summed) {
+    if (Age() <= (timing::kSlownessMargin + 4 * usual_round_) * patience) return std::nullopt;
+    return "is slow";
+  }
+  if (roster_.Majority(index, std::bind_front(&RoundTracker::HasRound, this))) return std::nullopt;
+  if (host_.Now() - shard.moved_at > StallLimit(index) * patience)
+    return "cannot reach its backups";
+  if (round_.value().shards_left > 1 || shards_.size() == 1) return std::nullopt;
+  const Duration expected = std::max(usual_round_, TimeAtNeighboursPace(shard));
+  if (Age() <= (timing::kSlownessMargin + 8 * expected) * patience) return std::nullopt;
+  return "is much slower than its neighbours to reach its backups";
+}
+
+Duration RoundTracker::StallLimit(uint32_t shard) const {
+  Duration round_trip{};
+  for (const ReplicaRoster::Seat& seat : roster_.seats(shard)) {
+    round_trip = std::max<Duration>(round_trip, seat.beat.round_trip_micros() * 1us);
+  }
+  return timing::StretchedBy(
+      round_trip, std::clamp(2 * usual_round_, timing::kDeltaSilence, timing::kLongestStall));
+}
+
+// How long the slowest of the other shards would have taken with this shard's delta.
+Duration RoundTracker::TimeAtNeighboursPace(const Shard& shard) const {
+  constexpr uint64_t kLargestRatio = 1 << 16;
+  Duration longest{};
+  for (const Shard& other : shards_) {
+    const uint64_t ratio =
+        std::min(shard.bytes / std::max<uint64_t>(other.bytes, 1), kLargestRatio);
+    longest = std::max(longest, other.took * static_cast<int64_t>(ratio + 1));
+  }
+  return longest;
+}
+
+const ReplicaRoster::Seat& RoundTracker::PrimaryOf(uint32_t shard) const {
+  return roster_.seat({shard, primaries_.of(shard).value()});
+}
+
+void RoundTracker::SendSeal(uint32_t shard) {
+  const ReplicaRoster::Seat& primary = PrimaryOf(shard);
+  Message message = round_.value().seal;
+  message.envelope.mutable_seal()->set_boot(primary.beat.boot());
+  roster_.Send(primary, std::move(message));
+}
+
+}  // namespace paceline

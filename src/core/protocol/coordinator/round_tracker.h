@@ -1,0 +1,87 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "core/protocol/coordinator/primaries.h"
+
+namespace paceline {
+
+// Follows the one open round from its seal until a majority of every shard has logged it, alike.
+class RoundTracker {
+ public:
+  struct Straggler {
+    uint32_t shard = 0;
+    std::string_view why;
+  };
+
+  RoundTracker(Host& host, const ReplicaRoster& roster, const Primaries& primaries);
+
+  // Sends the seal to every primary.
+  void Open(const pb::Manifest& manifest);
+  void Close() { round_.reset(); }
+  bool open() const { return round_.has_value(); }
+  bool Prepared() const { return round_ && round_->shards_left == 0; }
+  // Whether the round is open, and the shard has yet to log it.
+  bool Awaits(uint32_t shard) const { return round_ && !shards_[shard].prepared; }
+  // Whether the shard would also have a majority with its newcomer seated.
+  bool PreparedWithNewcomer(uint32_t shard) const { return shards_[shard].with_newcomer; }
+  // The open round, once the shard's primary has summed it; else 0.
+  RoundId SummedRound(uint32_t shard) const;
+  // For how long the round has been open.
+  Duration Age() const { return host_.Now() - round_.value().since; }
+  // When a replica last came closer to having an open round.
+  Time moved_at() const { return moved_at_; }
+
+  // False if the primary lacks a step of the round.
+  bool OnPrimaryBeat(uint32_t shard, const pb::ReplicaBeat& beat);
+  // While `moving`, the seats as they will be after the move must agree too.
+  void CountVotes(uint32_t shard, bool moving);
+  void VoidVotes(uint32_t shard);
+  void OnSeatsChanged(uint32_t shard) { shards_[shard].with_newcomer = false; }
+  // Closes a round that the shard can no longer log, and repeats a lost seal. True if the backups
+  // are due a reminder, upon which one that lacks the round fetches it.
+  bool Review(uint32_t shard);
+
+  // The shards whose primaries have held the round up for too long.
+  std::vector<Straggler> Stragglers() const;
+  // Rounds may simply have become this slow, and one that is abandoned would never show it.
+  void ExpectRoundsOf(Duration length) { usual_round_ = std::max(usual_round_, length); }
+
+ private:
+  struct Shard {
+    bool prepared = false;
+    bool with_newcomer = false;
+    Time sealed_at;
+    bool summed = false;
+    uint64_t bytes = 0;
+    uint64_t progress = 0;  // Of the replicas that lack the round.
+    Time moved_at;
+    Duration took{};
+  };
+  struct Round {
+    RoundId id = 0;
+    Message seal;
+    Time since;
+    size_t shards_left = 0;
+  };
+
+  const ReplicaRoster::Seat& PrimaryOf(uint32_t shard) const;
+  void ReviewProgress(uint32_t shard);
+  bool HasRound(const ReplicaRoster::Seat& seat) const;
+  Duration StallLimit(uint32_t shard) const;
+  Duration TimeAtNeighboursPace(const Shard& shard) const;
+  void SendSeal(uint32_t shard);
+  std::optional<std::string_view> WhyStraggling(uint32_t shard, int patience) const;
+
+  Host& host_;
+  const ReplicaRoster& roster_;
+  const Primaries& primaries_;
+  std::vector<Shard> shards_;
+  std::optional<Round> round_;
+  Time moved_at_;
+  Duration usual_round_{};  // A slowly falling maximum.
+};
+
+}  // namespace paceline

@@ -1,0 +1,255 @@
+#include "core/protocol/coordinator/seat_planner.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "core/base/host_name.h"
+
+namespace paceline {
+namespace {
+
+pb::Assignment* FindByNode(Assignments& plan, const std::string& name) {
+  const auto found = std::ranges::find_if(
+      plan, [&](const pb::Assignment& entry) { return entry.node().name() == name; });
+  return found == plan.end() ? nullptr : &*found;
+}
+
+const pb::Assignment* NewcomerOf(const Assignments& plan, uint32_t shard) {
+  const auto found = std::ranges::find_if(plan, [&](const pb::Assignment& entry) {
+    return entry.shard() == shard && entry.stage() == pb::Assignment::INCOMING;
+  });
+  return found == plan.end() ? nullptr : &*found;
+}
+
+// The record may be ahead of what a spare has reported.
+bool IsFreeFor(const Assignments& plan, const ReplicaRoster::Spare& spare, uint32_t shard) {
+  return spare.shard.value_or(shard) == shard &&
+         std::ranges::none_of(plan, [&](const pb::Assignment& entry) {
+           return entry.node().name() == spare.node.name() &&
+                  (entry.shard() != shard || entry.stage() != pb::Assignment::RESERVE);
+         });
+}
+
+}  // namespace
+
+SeatPlanner::SeatPlanner(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper,
+                         Notebook& notebook)
+    : host_(host), roster_(roster), keeper_(keeper), notebook_(notebook) {}
+
+std::string SeatPlanner::OnRequest(const pb::MoveRequest& request) {
+  Assignments plan = keeper_.assignments();
+  for (const std::string& name : request.vacate()) {
+    const auto at = roster_.Find(PeerOfNode(name));
+    if (!at) continue;
+    if (at->index == roster_.voters()) return name + " is taking a seat; ask again once it has";
+    if (std::string refusal = Plan(*at, request, plan); !refusal.empty()) return refusal;
+  }
+  Adopt(std::move(plan), request.author() + " asked for it");
+  return "";
+}
+
+std::string SeatPlanner::Plan(Position at, const pb::MoveRequest& request,
+                              Assignments& plan) const {
+  const ReplicaRoster::Seat& holder = roster_.seat(at);
+  const std::string& name = holder.node.name();
+  const pb::Assignment* recorded = NewcomerOf(keeper_.record().seating().assignments(), at.shard);
+  if (const auto* newcomer = recorded != nullptr ? recorded : NewcomerOf(plan, at.shard)) {
+    if (newcomer->index() == at.index) return "";
+    return fmt::format("shard {} moves one replica at a time, and {} is to take another seat",
+                       at.shard, newcomer->node().name());
+  }
+  if (!roster_.HasMajority(at.shard)) {
+    return fmt::format("shard {} has no majority; start one of its replicas again first", at.shard);
+  }
+  const Spare* spare = BestSpare(at, request, plan);
+  if (spare == nullptr) {
+    return request.to().empty()
+               ? fmt::format("no running spare is free to take the seat of {}", name)
+               : fmt::format("{} is not a running spare that is free for shard {}", request.to(),
+                             at.shard);
+  }
+  // Two copies in one place still beat a missing one.
+  const auto [same_host, same_zone] = Crowding(at, spare->node);
+  const auto [host_now, zone_now] = Crowding(at, holder.node);
+  const auto decisive = [&](size_t others, size_t now) {
+    return others > now && IsDecisive(others);
+  };
+  if (roster_.Serving(holder) && (decisive(same_host, host_now) || decisive(same_zone, zone_now))) {
+    return fmt::format("{} in place of {} would put the majority of shard {} in one {}",
+                       spare->node.name(), name, at.shard, same_host > host_now ? "host" : "zone");
+  }
+  pb::Assignment* entry = FindByNode(plan, spare->node.name());
+  if (entry == nullptr) entry = plan.Add();
+  *entry->mutable_node() = spare->node;
+  entry->set_shard(at.shard);
+  entry->set_index(at.index);
+  entry->set_stage(pb::Assignment::INCOMING);
+  entry->set_closing(false);
+  return "";
+}
+
+const SeatPlanner::Spare* SeatPlanner::BestSpare(Position at, const pb::MoveRequest& request,
+                                                 const Assignments& plan) const {
+  // One that once held this shard has most of the data, and is of no use to another.
+  const auto cost = [&](const Spare& spare) {
+    return std::tuple(Crowding(at, spare.node), !spare.shard.has_value());
+  };
+  const Spare* best = nullptr;
+  for (const auto& [name, spare] : roster_.spares()) {
+    const bool allowed = request.to().empty()
+                             ? std::ranges::find(request.vacate(), name) == request.vacate().end()
+                             : name == request.to();
+    if (!allowed || !roster_.Reachable(spare) || !IsFreeFor(plan, spare, at.shard)) continue;
+    if (best == nullptr || cost(spare) < cost(*best)) best = &spare;
+  }
+  return best;
+}
+
+// How many of the shard's other seats are on the node's host, and in its zone.
+std::pair<size_t, size_t> SeatPlanner::Crowding(Position at, const pb::Node& node) const {
+  std::pair<size_t, size_t> crowding;
+  for (uint32_t index = 0; index < roster_.voters(); ++index) {
+    if (index == at.index) continue;
+    const pb::Node& other = roster_.seat({at.shard, index}).node;
+    crowding.first += OnOneHost(other.address(), node.address()) ? 1 : 0;
+    crowding.second += !node.zone().empty() && other.zone() == node.zone() ? 1 : 0;
+  }
+  return crowding;
+}
+
+void SeatPlanner::Review(Duration patience) {
+  Replace(patience);
+  std::map<Peer, Time> spare_since;
+  for (const auto& [name, spare] : roster_.spares()) {
+    if (!roster_.Reachable(spare)) continue;
+    spare_since[spare.peer] = spare_since_.try_emplace(spare.peer, host_.Now()).first->second;
+  }
+  spare_since_ = std::move(spare_since);
+  if (spare_since_.empty()) return;
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) Spread(shard, patience);
+}
+
+// Each move lessens the crowding, so they cannot go round in circles.
+void SeatPlanner::Spread(uint32_t shard, Duration patience) {
+  const auto serving = [this](const ReplicaRoster::Seat& seat) { return roster_.Serving(seat); };
+  if (!std::ranges::all_of(roster_.seats(shard), serving)) return;
+  std::optional<Position> vacated;
+  const Spare* newcomer = nullptr;
+  for (uint32_t index = 0; index < roster_.voters(); ++index) {
+    const Position at{shard, index};
+    const pb::Node& holder = roster_.seat(at).node;
+    const auto [host_now, zone_now] = Crowding(at, holder);
+    if (!IsDecisive(host_now) && !IsDecisive(zone_now)) continue;
+    const Spare* spare = BestSpare(at, {}, keeper_.assignments());
+    if (spare == nullptr || host_.Now() - spare_since_.at(spare->peer) < patience) continue;
+    const auto [host, zone] = Crowding(at, spare->node);
+    if (host > host_now || zone > zone_now || host + zone == host_now + zone_now) continue;
+    // The stand-in leaves, rather than a replica that the job file put there.
+    const bool stands_in = std::ranges::any_of(keeper_.assignments(), [&](const auto& entry) {
+      return entry.node().name() == holder.name();
+    });
+    if (vacated && !stands_in) continue;
+    vacated = at;
+    newcomer = spare;
+  }
+  if (!vacated) return;
+  pb::MoveRequest request;
+  request.set_to(newcomer->node.name());
+  Assignments plan = keeper_.assignments();
+  Plan(*vacated, request, plan);
+  Adopt(std::move(plan), "that spreads the shard better");
+}
+
+std::vector<std::string> SeatPlanner::Warnings() const {
+  constexpr size_t kShardsNamed = 3;
+  std::set<std::string_view> hosts;
+  std::set<std::string_view> zones;
+  const auto count = [&](const pb::Node& node) {
+    hosts.insert(HostOf(node.address()));
+    zones.insert(node.zone());
+  };
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    for (const ReplicaRoster::Seat& seat : roster_.seats(shard)) count(seat.node);
+  }
+  for (const auto& [name, spare] : roster_.spares()) count(spare.node);
+
+  std::vector<std::string> warnings;
+  size_t crowded = 0;
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    for (uint32_t index = 0; index < roster_.voters(); ++index) {
+      const pb::Node& node = roster_.seat({shard, index}).node;
+      const auto [same_host, same_zone] = Crowding({shard, index}, node);
+      const bool by_host = hosts.size() > 1 && IsDecisive(same_host);
+      if (!by_host && !(zones.size() > 1 && IsDecisive(same_zone))) continue;
+      if (++crowded > kShardsNamed) break;
+      warnings.push_back(fmt::format(
+          "losing {0} {1} would stop the job, since shard {2} has no majority without it; start a "
+          "spare in another {0}",
+          by_host ? "host" : "zone", by_host ? HostOf(node.address()) : node.zone(), shard));
+      break;
+    }
+  }
+  if (crowded > kShardsNamed) {
+    warnings.push_back(fmt::format("{} more shards are crowded likewise", crowded - kShardsNamed));
+  }
+  return warnings;
+}
+
+void SeatPlanner::Replace(Duration patience) {
+  std::map<Peer, Time> away_since;
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    for (uint32_t index = 0; index < roster_.seats(shard).size(); ++index) {
+      const ReplicaRoster::Seat& seat = roster_.seat({shard, index});
+      if (roster_.Reachable(seat)) continue;
+      const Time since = away_since_.try_emplace(seat.peer, host_.Now()).first->second;
+      away_since[seat.peer] = since;
+      if (host_.Now() - since < patience) continue;
+      Assignments plan = keeper_.assignments();
+      if (index < roster_.voters()) {
+        Plan({shard, index}, {}, plan);
+      } else if (pb::Assignment* newcomer = FindByNode(plan, seat.node.name());
+                 newcomer != nullptr && newcomer->stage() == pb::Assignment::INCOMING) {
+        newcomer->set_stage(pb::Assignment::RESERVE);
+        Note(fmt::format("shard {}: {} stays away, so its move is off", shard, seat.node.name()));
+      }
+      Adopt(std::move(plan), "that replica stays away");
+    }
+  }
+  away_since_ = std::move(away_since);
+}
+
+void SeatPlanner::Adopt(Assignments plan, std::string_view why) {
+  for (const pb::Assignment& entry : plan) {
+    if (entry.stage() != pb::Assignment::INCOMING) continue;
+    if (NewcomerOf(keeper_.assignments(), entry.shard()) != nullptr) continue;
+    Note(fmt::format("shard {}: {} is catching up to replace {}, since {}", entry.shard(),
+                     entry.node().name(), roster_.seat({entry.shard(), entry.index()}).node.name(),
+                     why));
+  }
+  keeper_.Assign(std::move(plan));
+}
+
+void SeatPlanner::Promote(uint32_t shard, const pb::Seating& logged) {
+  Assignments plan = keeper_.assignments();
+  pb::Assignment* newcomer = FindByNode(plan, roster_.seats(shard).back().node.name());
+  if (newcomer == nullptr || newcomer->stage() != pb::Assignment::INCOMING ||
+      newcomer->index() != roster_.SeatOnOffer(shard)) {
+    return;
+  }
+  // The old holders must have logged that the move is closing. Then no later coordinator can go on
+  // with them alone, whatever etcd forgets.
+  if (!newcomer->closing() || !IsClosing(logged, shard)) {
+    newcomer->set_closing(true);
+    return keeper_.Assign(std::move(plan));
+  }
+  newcomer->set_stage(pb::Assignment::SEATED);
+  const std::string& leaver = roster_.seat({shard, newcomer->index()}).node.name();
+  if (pb::Assignment* entry = FindByNode(plan, leaver)) entry->set_stage(pb::Assignment::RESERVE);
+  Note(fmt::format("shard {}: {} has replaced {}", shard, newcomer->node().name(), leaver));
+  keeper_.Assign(std::move(plan));
+}
+
+}  // namespace paceline

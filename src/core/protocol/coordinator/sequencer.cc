@@ -1,0 +1,304 @@
+#include "core/protocol/coordinator/sequencer.h"
+
+#include <fmt/core.h>
+
+#include "core/protocol/coordinator/sealing.h"
+#include "core/protocol/ledger/describe.h"
+#include "core/protocol/ledger/rules.h"
+#include "core/protocol/ledger/settings.h"
+#include "core/protocol/timing/views.h"
+#include "core/protocol/wire/fleet_size.h"
+
+namespace paceline {
+namespace {
+
+// Committed rounds that the replicas have yet to apply. More would only queue up in their memory.
+constexpr Version kMaxUnapplied = 2;
+
+}  // namespace
+
+Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
+                     const ReplicaRoster& roster, RecordKeeper& keeper,
+                     const Inheritance& inheritance)
+    : config_(config),
+      host_(host),
+      roster_(roster),
+      keeper_(keeper),
+      tip_(inheritance.ledger),
+      trial_(tip_),
+      notebook_(host),
+      capacity_(roster, notebook_),
+      director_(host, roster, keeper, capacity_, notebook_, inheritance),
+      savings_(roster, director_.primaries()),
+      planner_(host, roster, keeper, notebook_),
+      clients_(host, tip_),
+      watch_(host, tip_, clients_, roster, director_.primaries()),
+      quorum_(host, tip_, clients_),
+      announcer_(host, keeper, director_, tip_, clients_, watch_, quorum_),
+      unavailable_at_(host.Now()) {
+  notebook_.Note("coordinator",
+                 fmt::format("{} is active, in generation {}", config.name, keeper.generation()));
+  Advance();
+}
+
+void Sequencer::OnClientBeat(Sender from, pb::ClientBeat beat) {
+  Client* client = clients_.OnBeat(from, std::move(beat));
+  if (client == nullptr) return;
+  quorum_.OnBeat(*client);
+  announcer_.OnBeat(*client);
+  Advance();
+  SendInstalmentIfDue();
+}
+
+void Sequencer::OnReplicaBeat(ReplicaRoster::Position at) {
+  director_.OnBeat(at);
+  Advance();
+  if (at.shard == 0) announcer_.AnswerBarriers();
+}
+
+void Sequencer::OnRecordChanged() {
+  Advance();
+  announcer_.AnswerBarriers();
+}
+
+void Sequencer::OnDisconnect(Peer peer) {
+  if (IsSession(peer)) return clients_.OnDisconnect(peer);
+  ReviewShards();
+  Advance();
+}
+
+void Sequencer::Tick() {
+  ReviewShards();
+  const Time now = host_.Now();
+  if (now >= next_review_) {
+    next_review_ = now + ForFleet(kWorkerReviewInterval, tip_.live().size());
+    ReviewWorkers();
+    capacity_.Review();
+    if (has_committed_) planner_.Review(FromSeconds(tip_.state().settings().replace_timeout()));
+  }
+  Advance();
+  SendInstalmentIfDue();
+}
+
+void Sequencer::ReviewShards() {
+  director_.Review();
+  if (!director_.Available()) unavailable_at_ = host_.Now();
+  // A new primary is urgent. Other changes of placement can wait for each client's next beat.
+  if (std::exchange(announced_epoch_, director_.receipts_epoch()) != director_.receipts_epoch()) {
+    announcer_.SendViewsToAll();
+  }
+}
+
+void Sequencer::ReviewWorkers() {
+  watch_.set_placement_epoch(director_.placement().epoch());
+  watch_.Review(HasFault() || RoundOutlasts(sealed_at_, kSlowRound), roster_.last_heard());
+  for (const uint32_t shard : watch_.complaints().silent_shards()) director_.OnComplaints(shard);
+  clients_.DropSilent();
+  quorum_.Review();
+  announcer_.set_waiting_for(WaitingFor());
+}
+
+void Sequencer::Advance() {
+  clients_.RequireReceiptsFrom(director_.receipts_epoch());
+  FollowSealedRound();
+
+  if (quorum_.TryPreview()) announcer_.SendViewsToAll();
+  SealIfDue();
+  CloseWaveIfDue();
+}
+
+void Sequencer::CloseWaveIfDue() {
+  if (clients_.tally().ready_steps > (sealed_ ? sealed_->steps_size() : 0)) return;
+  quorum_.OnAllSealed(sealed_ ? sealed_->version() : tip_.version());
+  // Its steps may all have gone in earlier rounds.
+  if (quorum_.OnAcknowledged(tip_.version())) announcer_.SendViewsToAll();
+}
+
+void Sequencer::SealIfDue() {
+  const int sealed_steps = sealed_ ? sealed_->steps_size() : 0;
+  if (clients_.tally().ready_steps <= sealed_steps) {
+    ready_since_.reset();
+  } else if (!ready_since_) {
+    ready_since_ = host_.Now();
+  }
+  if (sealed_ || Unapplied() >= kMaxUnapplied || !director_.Available()) return;
+  if (host_.Now() < no_trial_before_) return;
+  // Every round costs messages to every replica, however little it holds.
+  const Duration shortest_round = kRoundTimePerShard * roster_.shards();
+  if (shortest_round > kShortestPacedRound && host_.Now() - sealed_at_ < shortest_round) return;
+  // An inherited round is committed only by committing a round of this generation on top of it.
+  if (!has_committed_ || !notebook_.pending().empty() || director_.NewcomerReady() ||
+      RoundIsDue(tip_, clients_, quorum_,
+                 {.oldest_ready = ready_since_ ? host_.Now() - *ready_since_ : 0s,
+                  .pace = FromSeconds(watch_.pace_seconds()),
+                  .last_round = last_round_,
+                  .worth_waiting = savings_.WorthWaiting()})) {
+    Seal();
+  }
+}
+
+void Sequencer::FollowSealedRound() {
+  // Once the swap is asked for, the round's fate is etcd's to tell.
+  if (sealed_ && !swapping_ && !director_.round().open()) sealed_.reset();
+  if (sealed_ && !swapping_ && director_.round().Prepared()) {
+    swapping_ = true;
+    const pb::Seating& logged =
+        sealed_->has_seating() ? sealed_->seating() : tip_.state().seating();
+    for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+      if (director_.round().PreparedWithNewcomer(shard)) planner_.Promote(shard, logged);
+    }
+    keeper_.Commit(sealed_->version(), sealed_->round());
+  }
+  if (sealed_ && swapping_ && keeper_.record().round() == sealed_->round()) {
+    Commit(std::exchange(sealed_, std::nullopt).value());
+  }
+}
+
+// A replica that has yet to apply the round holds a read of it until it has.
+void Sequencer::Commit(const pb::Manifest& manifest) {
+  if (!manifest.steps().empty()) last_round_ = host_.Now() - sealed_at_;
+  savings_.OnCommit(manifest);
+  freshness_.OnCommit(tip_, manifest);
+  tip_.Apply(manifest);
+  notebook_.OnCommit(manifest);
+  director_.AnnounceCommit(manifest.version(), manifest.round());
+  for (const pb::Departure& departure : manifest.departures()) {
+    if (!departure.death().empty()) host_.Log("a worker is dead: " + departure.death());
+  }
+  swapping_ = false;
+  has_committed_ = true;
+  clients_.Recount();
+  quorum_.OnAcknowledged(manifest.version());
+  announcer_.Acknowledge(manifest);
+}
+
+Version Sequencer::Unapplied() const {
+  if (!has_committed_) return 0;
+  return tip_.version() - std::min(tip_.version(), director_.AppliedEverywhere());
+}
+
+void Sequencer::Seal() {
+  pb::Manifest manifest = DraftManifest(tip_, clients_);
+  Complete(manifest);
+  while (const std::optional<ManifestTrial::Failure> failure = trial_.Try(manifest)) {
+    if (!Mend(manifest, *failure)) return;
+  }
+  trial_error_.clear();
+  if (!manifest.steps().empty()) {
+    last_round_with_steps_ = manifest.round();
+    ready_since_.reset();
+  }
+  sealed_at_ = host_.Now();
+  director_.Prepare(sealed_.emplace(std::move(manifest)));
+}
+
+// Only a bug leads here. The request at fault is refused, so that the job can go on without it.
+bool Sequencer::Mend(pb::Manifest& manifest, const ManifestTrial::Failure& failure) {
+  const std::string error = "the ledger failed on it, which is a bug in Paceline: " + failure.error;
+  notebook_.Note("bug", "a round was held back, as " + error);
+  for (const pb::Join& join : failure.culprit.joins()) {
+    clients_.screen().BarFromJoining(join.session());
+    clients_.Recount();
+  }
+  if (RemoveCulprit(manifest, failure.culprit, error)) return true;
+  trial_error_ = "the next round: " + error;
+  no_trial_before_ = host_.Now() + kFailedTrialPause;
+  return false;
+}
+
+void Sequencer::Complete(pb::Manifest& manifest) {
+  manifest.set_round(director_.NextStamp());
+  manifest.set_rules(kRules);
+  manifest.set_parent(tip_.round());
+  manifest.set_version(tip_.version() + 1);
+  manifest.set_unix_millis(host_.UnixMillis());
+  manifest.set_reshaped_at(tip_.state().reshaped_at());
+  ThinCommands(tip_, manifest);
+  for (const pb::Event& note : notebook_.pending()) *manifest.add_notes() = note;
+  if (keeper_.record().seating().stamp() != tip_.state().seating().stamp()) {
+    *manifest.mutable_seating() = keeper_.record().seating();
+  }
+  if (tip_.version() == 0) {
+    pb::Genesis& genesis = *manifest.mutable_genesis();
+    genesis.set_shards(roster_.shards());
+    genesis.set_bound(config_.initial_bound);
+    *genesis.mutable_settings() = DefaultSettings();
+    genesis.mutable_settings()->MergeFrom(config_.initial_settings);
+  }
+  const auto adds_tables = [](const pb::Command& command) {
+    return command.has_declare() || command.has_load() || command.restore().has_begin();
+  };
+  if (std::ranges::any_of(manifest.commands(), adds_tables)) {
+    manifest.set_free_bytes(capacity_.FreeBytes(tip_));
+    manifest.set_room_bytes(capacity_.RoomBytes());
+  }
+}
+
+// While many wait for a commit, whatever is summed ahead shortens their wait.
+void Sequencer::SendInstalmentIfDue() {
+  const Client::Tally& tally = clients_.tally();
+  const bool urgent =
+      4 * (tally.needs_gate + tally.awaiting_commit + tally.held) >= std::ssize(tip_.live());
+  const Duration interval = std::max(urgent ? kUrgentInstalmentInterval : kInstalmentInterval,
+                                     kInstalmentTimePerShard * roster_.shards());
+  if (tally.ready_steps == 0 || host_.Now() - instalment_at_ < interval) return;
+  instalment_at_ = host_.Now();
+  Message message;
+  pb::Instalment& instalment = *message.envelope.mutable_instalment() = DraftInstalment(clients_);
+  instalment.set_after_round(last_round_with_steps_);
+  if (!instalment.members().empty()) director_.SendToPrimaries(message);
+}
+
+bool Sequencer::HasFault() const {
+  return !director_.Available() || !trial_error_.empty() || keeper_.Silence() > kSlowRound ||
+         watch_.complaints().awaits_failover();
+}
+
+bool Sequencer::RoundOutlasts(Time since, Duration limit) const {
+  return (sealed_ || Unapplied() > 0) && host_.Now() - since > limit;
+}
+
+bool Sequencer::Stranded() const {
+  return !has_committed_ && !swapping_ && host_.Now() - unavailable_at_ > kStrandedAfter;
+}
+
+std::string Sequencer::WaitingFor() const {
+  if (std::string outage = roster_.Outage(); !outage.empty()) return outage;
+  if (keeper_.Silence() > kSlowRound) return "etcd does not answer";
+  if (std::string delay = director_.Delay(); !delay.empty()) return delay;
+  if (!trial_error_.empty()) return trial_error_;
+  if (tip_.restoring())
+    return "a restore to finish. If `paceline restore` has stopped, run it again";
+  const pb::LedgerState& state = tip_.state();
+  if (has_committed_ && !state.enough_workers()) {
+    return fmt::format("workers to join: {} of {}", tip_.live().size(),
+                       state.settings().min_workers());
+  }
+  return watch_.waiting_for();
+}
+
+void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status) const {
+  const pb::LedgerState& state = tip_.state();
+  status.set_pace_seconds(watch_.pace_seconds());
+  status.set_waiting_for(WaitingFor());
+  status.set_quorum(quorum_.size());
+  if (const auto share = freshness_.share()) status.set_fresh_share(*share);
+  // A round on a full link is slow, but it moves.
+  const Time moved_at = std::max(sealed_at_, director_.round().moved_at());
+  status.set_can_commit(has_committed_ && !HasFault() && !RoundOutlasts(moved_at, kStuckRound));
+  if (!status.can_commit() && status.waiting_for().empty())
+    status.set_waiting_for("the replicas to finish a round");
+  if (request.events()) *status.mutable_events() = state.events();
+  for (std::string& warning : planner_.Warnings()) status.add_warnings(std::move(warning));
+  if (request.brief()) return;
+  DescribeLedger(state, status);
+  for (pb::Status::Replica& replica : *status.mutable_replicas()) {
+    const auto at = roster_.Find(PeerOfNode(replica.node().name())).value();
+    replica.set_primary(director_.primaries().of(at.shard) == at.index);
+  }
+  for (int i = 0; i < state.workers_size(); ++i) {
+    watch_.FillStatus(state.workers(i), *status.mutable_workers(i));
+  }
+}
+
+}  // namespace paceline

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/protocol/coordinator/announcer.h"
+#include "core/protocol/coordinator/client_roster.h"
+#include "core/protocol/coordinator/freshness_gauge.h"
+#include "core/protocol/coordinator/manifest_trial.h"
+#include "core/protocol/coordinator/quorum.h"
+#include "core/protocol/coordinator/round_savings.h"
+#include "core/protocol/coordinator/seat_planner.h"
+#include "core/protocol/coordinator/shard_director.h"
+#include "core/protocol/coordinator/worker_watch.h"
+
+namespace paceline {
+
+// The active coordinator, once it has recovered: it turns what clients ask for into rounds, and
+// acknowledges them. A round goes sealed, prepared, committed, applied.
+class Sequencer {
+ public:
+  Sequencer(const CoordinatorConfig& config, CoordinatorHost& host, const ReplicaRoster& roster,
+            RecordKeeper& keeper, const Inheritance& inheritance);
+  Sequencer(const Sequencer&) = delete;
+  Sequencer& operator=(const Sequencer&) = delete;
+
+  void OnClientBeat(Sender from, pb::ClientBeat beat);
+  void OnReplicaBeat(ReplicaRoster::Position at);
+  void OnRecordChanged();
+  void OnSeatsChanged() { director_.OnSeatsChanged(); }
+  std::string OnMove(const pb::MoveRequest& request) { return planner_.OnRequest(request); }
+  void OnDisconnect(Peer peer);
+  void Tick();
+  void Forgive() { watch_.Forgive(); }
+
+  // Whether the inherited round seems lost, so that a new generation should choose again.
+  bool Stranded() const;
+  size_t live_workers() const { return tip_.live().size(); }
+  void FillStatus(const pb::StatusRequest& request, pb::Status& status) const;
+
+ private:
+  void Advance();
+  void FollowSealedRound();
+  void Commit(const pb::Manifest& manifest);
+  Version Unapplied() const;
+  void SealIfDue();
+  void CloseWaveIfDue();
+  void Seal();
+  void Complete(pb::Manifest& manifest);
+  // False if the round cannot be saved.
+  bool Mend(pb::Manifest& manifest, const ManifestTrial::Failure& failure);
+  void SendInstalmentIfDue();
+  void ReviewShards();
+  void ReviewWorkers();
+  bool HasFault() const;
+  // Whether a round is in flight, and `limit` has passed since that time.
+  bool RoundOutlasts(Time since, Duration limit) const;
+  std::string WaitingFor() const;
+
+  const CoordinatorConfig& config_;
+  CoordinatorHost& host_;
+  const ReplicaRoster& roster_;
+  RecordKeeper& keeper_;
+
+  Ledger tip_;  // What the next round builds on.
+  ManifestTrial trial_;
+  std::string trial_error_;  // While no round passes its trial.
+  Time no_trial_before_;
+  bool has_committed_ = false;
+  std::optional<pb::Manifest> sealed_;
+  bool swapping_ = false;
+  RoundId last_round_with_steps_ = 0;
+
+  Notebook notebook_;
+  CapacityWatch capacity_;
+  ShardDirector director_;
+  RoundSavings savings_;
+  SeatPlanner planner_;
+  ClientRoster clients_;
+  WorkerWatch watch_;
+  Quorum quorum_;
+  FreshnessGauge freshness_;
+  Announcer announcer_;
+
+  std::optional<Time> ready_since_;
+  Time sealed_at_;
+  Duration last_round_{};  // From the seal to the commit, of the last with steps.
+  Time unavailable_at_;
+  Time instalment_at_;
+  Time next_review_;
+  Stamp announced_epoch_ = 0;
+};
+
+}  // namespace paceline

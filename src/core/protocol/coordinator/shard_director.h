@@ -1,0 +1,110 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/protocol/coordinator/capacity_watch.h"
+#include "core/protocol/coordinator/placement_board.h"
+#include "core/protocol/coordinator/record_keeper.h"
+#include "core/protocol/coordinator/round_tracker.h"
+
+namespace paceline {
+
+// The active coordinator's side of the replicas: it hears their beats, carries out changes of
+// primary, and keeps each replica told of its role and of what is committed.
+class ShardDirector {
+ public:
+  ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper,
+                const CapacityWatch& capacity, Notebook& notebook, const Inheritance& inheritance);
+  ShardDirector(const ShardDirector&) = delete;
+  ShardDirector& operator=(const ShardDirector&) = delete;
+
+  Stamp NextStamp() { return ++stamp_; }
+
+  void OnBeat(ReplicaRoster::Position at);
+  // Call when the roster has changed who sits where.
+  void OnSeatsChanged();
+  // Many workers get no answer from the shard's primary.
+  void OnComplaints(uint32_t shard) { Name(primaries_.OnComplaints(shard)); }
+  // Acts on timeouts and lost connections.
+  void Review();
+
+  // Whether every shard has a primary and a majority.
+  bool Available() const { return available_; }
+  void SendToPrimaries(const Message& message);
+
+  void Prepare(const pb::Manifest& manifest) { round_.Open(manifest); }
+  // Closed again if it can never be prepared. Then Prepare may be called anew.
+  const RoundTracker& round() const { return round_; }
+  // Whether a newcomer has caught up, and needs only a round to take its seat.
+  bool NewcomerReady() const { return newcomer_ready_; }
+  void AnnounceCommit(Version version, RoundId id);
+  // The highest version that a majority of every shard has applied.
+  Version AppliedEverywhere() const;
+
+  // Passed once a majority of a shard has shown, since the call, that it obeys this generation.
+  Stamp RequestConfirmation();
+  bool Confirmed(Stamp ticket) const;
+
+  const Primaries& primaries() const { return primaries_; }
+  const PlacementBoard& placement() const { return placement_; }
+  // Receipts gathered under an earlier placement may be from a replica that is no longer primary.
+  Stamp receipts_epoch() const { return receipts_epoch_; }
+  // Names a shard that holds the round up; empty if none does.
+  std::string Delay() const;
+
+ private:
+  using Position = ReplicaRoster::Position;
+  struct Seat {
+    Peer peer = 0;
+    uint64_t boot = 0;
+    uint64_t boot_ticket = 0;  // From the record keeper.
+    bool told_confirmed = false;
+    bool rebuild = false;
+    Stamp directive = 0;  // The last that it must have seen.
+    Time directed_at;
+  };
+  struct Shard {
+    std::vector<Seat> seats;
+    bool has_majority = false;
+    Version applied = 0;
+  };
+
+  void ReviewSeat(Position at);
+  void ReviewMajority(uint32_t shard);
+  void CompareDigests(Position at);
+  void NoteRebuild(const ReplicaRoster::Seat& seat);
+  bool NewcomerIsClose(uint32_t shard) const;
+  void CountVotes(uint32_t shard) { round_.CountVotes(shard, NewcomerIsClose(shard)); }
+
+  void Name(const std::optional<Primaries::Change>& change);
+  // A new term makes the workers offer again what the primary lacks or has refused.
+  void RenewTerm(uint32_t shard) { Name(Primaries::Change{shard, primaries_.of(shard)}); }
+  void ReplaceStragglers();
+  void HandOverBetweenRounds();
+
+  void Direct(Position at, bool answer = false);
+  void DirectShard(uint32_t shard, bool answer = false);
+
+  Host& host_;
+  const ReplicaRoster& roster_;
+  RecordKeeper& keeper_;
+  const CapacityWatch& capacity_;
+  Notebook& notebook_;
+  Primaries primaries_;
+  RoundTracker round_;
+  PlacementBoard placement_;
+
+  Stamp stamp_;
+  std::vector<Shard> shards_;
+  std::map<Peer, std::pair<uint64_t, uint32_t>> rebuilds_noted_;  // A boot, and its count.
+  bool available_ = false;
+  bool newcomer_ready_ = false;
+  Version committed_version_;
+  RoundId committed_round_;
+  Stamp receipts_epoch_ = 0;
+};
+
+}  // namespace paceline

@@ -1,0 +1,70 @@
+#include "core/protocol/coordinator/views.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/protocol/ledger/pass_parts.h"
+
+namespace paceline {
+
+void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::LedgerView& view) {
+  const pb::LedgerState& state = ledger.state();
+  view.set_version(state.version());
+  view.set_minimum(state.minimum());
+  view.set_median(state.median());
+  view.set_horizon(state.horizon());
+  *view.mutable_schedule() = state.schedule();
+  view.set_window(state.settings().window());
+  view.set_live_workers(ledger.live().size());
+  view.set_catalog_version(state.catalog_version());
+  view.set_stops(state.stops());
+  view.set_rolled_back_at(state.rolled_back_at());
+  view.set_tables_changed(state.pins().tables_changed());
+  view.set_replacing(state.replacing());
+  view.set_reshaped_at(state.reshaped_at());
+  if (beat.catalog_version() < state.catalog_version()) {
+    for (const uint32_t number : ledger.TablesChangedAfter(beat.catalog_version())) {
+      pb::TableRecord& table = *view.add_changed_tables() = state.tables(static_cast<int>(number));
+      table.set_number(number);
+      table.clear_former_rates();
+      table.clear_former_options();
+    }
+  }
+  if (!beat.has_worker()) return;
+  const pb::WorkerRecord* worker = ledger.FindWorker(beat.worker().name());
+  if (worker == nullptr)
+    return view.set_forgotten_since(ledger.ForgottenSince(beat.worker().name()));
+  *view.mutable_worker() = *worker;
+  // A parked worker is in no pass, but waits for the end of one, or for items that come back to it.
+  const std::string& name = worker->pass().empty() ? beat.worker().pass() : worker->pass();
+  if (name.empty()) return;
+  // If the pass has been forgotten, only joining it again can tell.
+  const pb::PassRecord* pass = ledger.FindPass(name);
+  view.set_pass_unsaved(pass == nullptr ? 1 : pass->items() - pass->saved());
+  view.set_pass_unclaimed(pass == nullptr ? 1 : CountItems(pass->unclaimed()));
+  if (pass != nullptr) *view.mutable_parts() = PartsOf(*pass, worker->share());
+}
+
+bool ClocksConcern(const Client& client, const Ledger& ledger) {
+  const pb::WorkerBeat& worker = client.beat.worker();
+  if (worker.member() == 0) return false;
+  if (worker.activity() == pb::WorkerBeat::OUT_OF_ITEMS) {
+    const pb::PassRecord* pass = ledger.FindPass(worker.pass());
+    return pass == nullptr || !pass->unclaimed().empty();
+  }
+  const pb::LedgerState& state = ledger.state();
+  const Clock upcoming = std::max(worker.wanted_clock(), state.median()) + 1;
+  const bool near_gate =
+      upcoming > client.viewed_horizon && state.horizon() > client.viewed_horizon;
+  const bool would_skip = state.median() > std::max(worker.wanted_clock(), client.viewed_median);
+  return near_gate || would_skip;
+}
+
+std::string NewsForAll(const Ledger& ledger) {
+  const pb::LedgerState& state = ledger.state();
+  return fmt::format("{} {} {} {}", state.catalog_version(), ledger.pass_finished_at(),
+                     state.stops(), state.reshaped_at());
+}
+
+}  // namespace paceline

@@ -1,0 +1,315 @@
+#include "core/protocol/coordinator/worker_watch.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+#include "core/protocol/ledger/settings.h"
+#include "core/protocol/timing/replication.h"
+#include "core/protocol/timing/workers.h"
+#include "core/protocol/wire/fleet_size.h"
+
+namespace paceline {
+namespace {
+
+using Beat = pb::WorkerBeat;
+
+constexpr size_t kWorkersNamed = 3;
+// If more of the fleet than this has strikes, the data or the network is to blame.
+constexpr size_t kWorkersPerRepeatOffender = 10;
+
+// Only a new process needs time to start. One that rejoins has started already.
+bool IsStarting(const pb::WorkerRecord& record, const Beat& beat) {
+  return !record.has_pushed() && beat.totals().steps() == 0;
+}
+
+}  // namespace
+
+WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients,
+                         const ReplicaRoster& replicas, const Primaries& primaries)
+    : host_(host),
+      ledger_(ledger),
+      clients_(clients),
+      replicas_(replicas),
+      fleet_(host, ledger, clients),
+      complaints_(host, replicas, primaries),
+      forgiven_(host.Now() + ForFleet(timing::kWorkerTakeoverGrace, ledger.live().size())),
+      reviewed_(host.Now()) {}
+
+void WorkerWatch::Review(bool servers_at_fault, Time listened_until) {
+  const Time since = std::max(std::exchange(reviewed_, host_.Now()), forgiven_);
+  fleet_.Review(listened_until);
+  complaints_.Review(clients_, placement_epoch_, servers_at_fault);
+  servers_at_fault_ = servers_at_fault || complaints_.awaits_failover();
+  const std::vector<Worker> workers = Gather();
+  const std::vector<bool> waited_on = FindWaitedOn(workers);
+
+  const Clock minimum = ledger_.state().minimum();
+  const bool somebody_went_on = std::ranges::any_of(workers, [&](const Worker& worker) {
+    const Beat& beat = worker.beat();
+    return worker.clock > minimum && !(beat.has_paused_at() && beat.paused_at() == minimum);
+  });
+  std::vector<std::string> named;
+  size_t count = 0;
+  for (size_t i = 0; i < workers.size(); ++i) {
+    const auto [record, client, clock] = workers[i];
+    RunTimers(workers[i], waited_on[i], std::max(host_.Now() - since, Duration{}));
+    client->asked_to_park = ShouldPark(workers[i], somebody_went_on);
+    Sentence(*client, record->member(), Judge(workers[i], listened_until));
+    if (waited_on[i] && ++count <= kWorkersNamed) {
+      named.push_back(fmt::format("{} at clock {}", record->name(), clock));
+    }
+  }
+  for (const Ledger::Member member : ledger_.parked()) {
+    Client& client = clients_.Of(ledger_.record(member));
+    client.waited_on_since.reset();
+    client.asked_to_park = false;
+    Sentence(client, member.id, {JudgeSilence(client, listened_until)});
+  }
+  KeepOut(std::ranges::any_of(workers, [](const Worker& worker) {
+    return worker.beat().activity() != Beat::OUT_OF_ITEMS && worker.client->death.empty();
+  }));
+  if (std::exchange(needs_recount_, false)) clients_.Recount();
+  if (count > kWorkersNamed) named.push_back(fmt::format("and {} more", count - kWorkersNamed));
+  waiting_for_ = fmt::format("{}", fmt::join(named, ", "));
+}
+
+std::vector<WorkerWatch::Worker> WorkerWatch::Gather() {
+  std::vector<Worker> workers;
+  workers.reserve(ledger_.live().size());
+  for (const Ledger::Member member : ledger_.live()) {
+    const pb::WorkerRecord& record = ledger_.record(member);
+    Client& client = clients_.Of(record);
+    const ClientRoster::Steps ready = clients_.OfferedSteps(client);
+    workers.push_back(
+        {&record, &client, ready.empty() ? record.next_clock() : ready.back()->next_clock()});
+  }
+  return workers;
+}
+
+std::vector<bool> WorkerWatch::FindWaitedOn(const std::vector<Worker>& workers) const {
+  constexpr Clock kNone = std::numeric_limits<Clock>::max();
+  Clock lowest_wanted = kNone;
+  std::set<std::string_view> passes_with_idlers;
+  const pb::LedgerState& state = ledger_.state();
+  // One that has skipped past the window can go on only after a step of somebody else's.
+  bool window_holds = false;
+  const bool lockstep = ledger_.InLockstep();
+  for (const auto& [record, client, clock] : workers) {
+    // In lockstep, a ticket waits for everyone else's step too.
+    if (clients_.WaitsAtGate(*client) || (lockstep && client->tally.waits())) {
+      const Clock wanted = client->beat.worker().wanted_clock();
+      lowest_wanted = std::min(lowest_wanted, wanted);
+      window_holds = window_holds || (state.started() && wanted == record->next_clock() &&
+                                      wanted > state.highest_clock() + state.settings().window());
+    }
+    if (!record->pass().empty() && record->share().empty())
+      passes_with_idlers.insert(record->pass());
+  }
+  for (const Ledger::Member member : ledger_.parked()) {
+    const Beat& beat = clients_.Of(ledger_.record(member)).beat.worker();
+    if (beat.activity() == Beat::OUT_OF_ITEMS) passes_with_idlers.insert(beat.pass());
+  }
+  const int64_t bound = TightestBoundFrom(state.schedule(), state.minimum());
+  const bool gate_holds = state.started() && bound != kAsync && lowest_wanted != kNone;
+  std::vector<bool> waited_on;
+  waited_on.reserve(workers.size());
+  for (const auto& [record, client, clock] : workers) {
+    // One that is cut off waits in vain, and keeps its items and what it has staged elsewhere.
+    const bool is_cut_off = complaints_.IsCutOff(*client);
+    const bool holds_memory = is_cut_off && clients_.tally().awaiting_memory > 0;
+    const bool holds_last_items = !record->share().empty() &&
+                                  (is_cut_off || !client->tally.waits()) &&
+                                  passes_with_idlers.contains(record->pass());
+    const bool holds_gate =
+        (window_holds || (gate_holds && clock + bound < lowest_wanted)) && clock <= state.horizon();
+    waited_on.push_back(holds_gate || holds_memory || (state.started() && holds_last_items));
+  }
+  return waited_on;
+}
+
+// Time in which a worker's bytes move, or queue for a full link, is not its own.
+void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, Duration elapsed) {
+  Client& client = *worker.client;
+  const Beat& beat = worker.beat();
+  const bool is_new = client.judged_as != worker.record->member();
+  const bool moves_bytes =
+      (client.beat.transferring() || client.beat.reading() || beat.staging()) &&
+      !client.complains_since;
+  const bool excused = servers_at_fault_ || moves_bytes;
+
+  if (is_new || !waited_on) {
+    client.waited_on_since.reset();
+  } else if (!client.waited_on_since || client.waited_on_at != worker.clock || servers_at_fault_) {
+    client.waited_on_since = host_.Now();
+    client.waited_on_at = worker.clock;
+  } else if (moves_bytes) {
+    *client.waited_on_since += elapsed;
+  }
+
+  const Client::Task task{beat.totals().steps(), beat.activity()};
+  if (std::exchange(client.task, task) != task || is_new) {
+    client.time_on_task = {};
+  } else if (!excused && beat.wait() == Beat::NOTHING && !client.AwaitsWave()) {
+    client.time_on_task += elapsed;
+  }
+}
+
+Duration WorkerWatch::Waited(const Client& client) const {
+  return client.waited_on_since ? host_.Now() - std::max(*client.waited_on_since, forgiven_) : 0s;
+}
+
+// `somebody_went_on` means that a worker has pushed the lowest clock, and did not pause before it.
+bool WorkerWatch::ShouldPark(const Worker& worker, bool somebody_went_on) const {
+  const Client& client = *worker.client;
+  const pb::LedgerState& state = ledger_.state();
+  if (!state.started()) return false;
+  const bool lockstep = BoundAt(state.schedule(), worker.clock) == kLockstep;
+  const bool waited_on = client.waited_on_since.has_value();
+  switch (worker.beat().activity()) {
+    case Beat::PAUSED:
+      if (!lockstep) return waited_on || !worker.beat().step_open();
+      // Ranks that all pause before one lockstep clock take that clock together.
+      return (worker.clock == state.minimum() && somebody_went_on) ||
+             Waited(client) > FromSeconds(state.settings().start_timeout());
+    case Beat::STOPPED:
+      return waited_on;
+    case Beat::OUT_OF_ITEMS:
+      return waited_on && !lockstep;
+    case Beat::BETWEEN_STEPS: {
+      const bool skips = worker.beat().step_kind() != Beat::EVERY_CLOCK;
+      const Duration least = skips ? timing::kLeastWaitToPark : timing::kLeastWaitToSurprise;
+      return waited_on && !lockstep &&
+             client.time_on_task > std::max(least, timing::kCyclesToPark * fleet_.cycle());
+    }
+    default:
+      return false;
+  }
+}
+
+WorkerWatch::Verdict WorkerWatch::Judge(const Worker& worker, Time listened_until) const {
+  const Client& client = *worker.client;
+  if (std::string death = JudgeSilence(client, listened_until); !death.empty()) return {death};
+  if (!client.waited_on_since || servers_at_fault_) return {};
+  const Beat& beat = worker.beat();
+  const pb::Settings& settings = ledger_.state().settings();
+  const double waited = ToSeconds(Waited(client));
+  const double stuck =
+      std::max<double>(settings.stuck_timeout(), timing::kStepsToBeStuck * fleet_.pace_seconds());
+
+  if (client.complains_since) {
+    const bool at_once =
+        complaints_.IsCutOff(client) && !complaints_.MayBeStale() && !ledger_.InLockstep();
+    return {at_once || waited > stuck ? complaints_.Describe(client) : ""};
+  }
+  const bool in_step = beat.activity() == Beat::IN_STEP;
+  if (beat.activity() == Beat::PAUSED || (in_step && beat.step_kind() == Beat::RETRY)) return {};
+  // A step that would be lost is not given up for a stall that has cost nobody anything yet.
+  const bool costly =
+      beat.step_kind() == Beat::REDONE || Waited(client) > timing::kLeastWaitToSurprise;
+  const std::optional<Duration> longest = LongestStall(worker);
+  if (costly && longest && client.time_on_task > *longest) {
+    return {fmt::format("its step had taken {:.1f} s, and others waited",
+                        ToSeconds(client.time_on_task)),
+            true};
+  }
+  const bool starting = IsStarting(*worker.record, beat);
+  if (waited <= (starting ? std::max(stuck, settings.start_timeout()) : stuck)) return {};
+  return {fmt::format("others waited {:.1f} s for one step", waited), in_step};
+}
+
+std::string WorkerWatch::JudgeSilence(const Client& client, Time listened_until) const {
+  const pb::Settings& settings = ledger_.state().settings();
+  const double silence = ToSeconds(listened_until - std::max(client.heard, forgiven_));
+  const double timeout =
+      client.waited_on_since ? settings.silent_timeout() : settings.idle_timeout();
+  const bool may_be_queued = silence > timeout && client.beat.transferring();
+  const Duration grace = may_be_queued ? timing::GraceFor(replicas_.LongestRoundTrip()) : 0s;
+  const double excused = client.hung_up ? 0 : ToSeconds(fleet_.allowance() + grace);
+  if (silence <= timeout * ToSeconds(ForFleet(1s, ledger_.live().size())) + excused) return "";
+  return fmt::format("silent for {:.1f} s", silence);
+}
+
+// None if the open step gets the whole of `stuck_timeout`. An operator who raises that wants it.
+std::optional<Duration> WorkerWatch::LongestStall(const Worker& worker) const {
+  static const double kUsualStuckTimeout = DefaultSettings().stuck_timeout();
+  const Beat& beat = worker.beat();
+  const bool redone = beat.step_kind() == Beat::REDONE;
+  const bool skippable = beat.step_kind() == Beat::SKIPPABLE && !IsStarting(*worker.record, beat);
+  if (beat.activity() != Beat::IN_STEP || !(redone || skippable) || fleet_.cycle() == 0s ||
+      BoundAt(ledger_.state().schedule(), worker.clock) == kLockstep ||
+      ledger_.state().settings().stuck_timeout() > kUsualStuckTimeout) {
+    return std::nullopt;
+  }
+  return fleet_.allowance() +
+         std::max({redone ? timing::kLeastWaitToPassOver : timing::kLeastWaitToSurprise,
+                   timing::kCyclesToPassOver * fleet_.cycle(),
+                   timing::kOwnCyclesToPassOver * FromSeconds(beat.cycle_seconds())});
+}
+
+void WorkerWatch::Sentence(Client& client, MemberId member, Verdict verdict) {
+  needs_recount_ = needs_recount_ || verdict.death.empty() != client.death.empty();
+  client.judged_as = member;
+  client.death = std::move(verdict.death);
+  client.slow_items = verdict.for_slowness ? client.beat.worker().offered_items() : 0;
+  Client::Strikes& strikes = client.strikes;
+  if (client.death.empty() || !client.waited_on_since || strikes.last_as == member) return;
+  const bool repeats =
+      strikes.last_at && host_.Now() - *strikes.last_at < timing::kWorkerStrikeLifetime;
+  const Duration longer = std::clamp(timing::kKeepOutGrowth * strikes.keep_out,
+                                     timing::kFirstKeepOut, timing::kLongestKeepOut);
+  strikes = {.last_as = member, .last_at = host_.Now(), .keep_out = repeats ? longer : 0s};
+}
+
+// A live worker is judged too, so that the answer is there when it asks to join again.
+void WorkerWatch::KeepOut(bool fleet_is_working) {
+  const auto struck_within = [&](const Client& client, Duration time) {
+    return client.strikes.last_at && host_.Now() - *client.strikes.last_at < time;
+  };
+  const auto offenders =
+      static_cast<size_t>(std::ranges::count_if(clients_.all(), [&](const auto& client) {
+        return struck_within(*client, timing::kWorkerStrikeLifetime);
+      }));
+  const bool strikes_count =
+      fleet_is_working && !ledger_.InLockstep() &&
+      offenders <= std::max<size_t>(1, ledger_.live().size() / kWorkersPerRepeatOffender);
+  for (const auto& client : clients_.all()) {
+    const bool kept_out = complaints_.IsCutOff(*client) ||
+                          (strikes_count && struck_within(*client, client->strikes.keep_out));
+    needs_recount_ = std::exchange(client->kept_out, kept_out) != kept_out || needs_recount_;
+  }
+}
+
+void WorkerWatch::FillView(const Client& client, pb::View& view) const {
+  view.set_pace_seconds(fleet_.pace_seconds());
+  if (!client.beat.has_worker()) return;
+  fleet_.FillView(*view.mutable_fleet());
+  view.mutable_fleet()->set_park(client.asked_to_park &&
+                                 client.judged_as == client.beat.worker().member());
+  if (!client.kept_out || clients_.WorkerOf(client) != nullptr) return;
+  view.set_waiting_for("this worker is kept out for now: " + WhyKeptOut(client));
+}
+
+std::string WorkerWatch::WhyKeptOut(const Client& client) const {
+  return complaints_.IsCutOff(client) ? complaints_.Describe(client)
+                                      : "it has held up the others again and again";
+}
+
+void WorkerWatch::FillStatus(const pb::WorkerRecord& record, pb::Status::Worker& worker) const {
+  const Client* client = clients_.Find(record.session());
+  if (client == nullptr || client->beat.sequence() == 0) return;
+  const Beat& beat = client->beat.worker();
+  worker.set_begun(beat.begun());
+  worker.set_waited_for(client->waited_on_since && record.state() == pb::WorkerRecord::LIVE);
+  worker.set_step_seconds(beat.step_seconds());
+  *worker.mutable_totals() = beat.totals();
+  if (client->kept_out && record.state() != pb::WorkerRecord::LIVE) {
+    worker.set_kept_out(WhyKeptOut(*client));
+  }
+  if (!complaints_.IsCutOff(*client)) return;
+  for (std::string& node : complaints_.NodesCutFrom(*client)) worker.add_cut_from(std::move(node));
+}
+
+}  // namespace paceline

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/protocol/coordinator/client_roster.h"
+#include "core/protocol/coordinator/complaints.h"
+#include "core/protocol/coordinator/fleet_gauge.h"
+
+namespace paceline {
+
+// Works out whom the fleet is waiting for, and who of those should be parked, declared dead or
+// kept out.
+class WorkerWatch {
+ public:
+  WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients,
+              const ReplicaRoster& replicas, const Primaries& primaries);
+
+  // Writes each worker's verdict into the roster. While the servers are at fault, nobody counts as
+  // stuck. Silence counts only up to `listened_until`.
+  void Review(bool servers_at_fault, Time listened_until);
+  // Silence before now counts against nobody, since this process was not listening.
+  void Forgive() { forgiven_ = std::max(forgiven_, host_.Now()); }
+
+  float pace_seconds() const { return fleet_.pace_seconds(); }
+  // Such as "w3 at clock 5"; empty if nobody waits.
+  const std::string& waiting_for() const { return waiting_for_; }
+  const Complaints& complaints() const { return complaints_; }
+
+  void set_placement_epoch(Stamp epoch) { placement_epoch_ = epoch; }
+
+  // Call it last: it may say better what this client waits for.
+  void FillView(const Client& client, pb::View& view) const;
+  void FillStatus(const pb::WorkerRecord& record, pb::Status::Worker& worker) const;
+
+ private:
+  struct Worker {
+    const pb::WorkerRecord* record;
+    Client* client;
+    Clock clock;  // Its next, after its ready steps.
+
+    const pb::WorkerBeat& beat() const { return client->beat.worker(); }
+  };
+  struct Verdict {
+    std::string death;
+    bool for_slowness = false;
+  };
+
+  std::vector<Worker> Gather();
+  std::vector<bool> FindWaitedOn(const std::vector<Worker>& workers) const;
+  void RunTimers(const Worker& worker, bool waited_on, Duration elapsed);
+  bool ShouldPark(const Worker& worker, bool somebody_went_on) const;
+  Verdict Judge(const Worker& worker, Time listened_until) const;
+  std::string JudgeSilence(const Client& client, Time listened_until) const;
+  std::optional<Duration> LongestStall(const Worker& worker) const;
+  Duration Waited(const Client& client) const;
+  void Sentence(Client& client, MemberId member, Verdict verdict);
+  void KeepOut(bool fleet_is_working);
+  std::string WhyKeptOut(const Client& client) const;
+
+  Host& host_;
+  const Ledger& ledger_;
+  ClientRoster& clients_;
+  const ReplicaRoster& replicas_;
+  FleetGauge fleet_;
+  Complaints complaints_;
+  Time forgiven_;
+  Time reviewed_;
+  bool servers_at_fault_ = false;
+  bool needs_recount_ = false;
+  Stamp placement_epoch_ = 0;
+  std::string waiting_for_;
+};
+
+}  // namespace paceline

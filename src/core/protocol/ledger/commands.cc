@@ -1,0 +1,176 @@
+// The ledger's part that runs commands and remembers their outcomes.
+#include <fmt/core.h>
+
+#include <functional>
+
+#include "core/protocol/ledger/fault.h"
+#include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/pins.h"
+#include "core/protocol/ledger/settings.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+constexpr int kOutcomesKept = 4096;
+
+// A new snapshot must not bring back what was dropped or undone.
+pb::PinRequest Narrow(pb::PinRequest request, const pb::LedgerState& state) {
+  const auto& pins = state.pins().pins();
+  if (!pins.empty() && pins.rbegin()->version() < state.reshaped_at()) request.clear_may_be_older();
+  return request;
+}
+
+std::string DescribeBeginning(const pb::Command::Restore& restore) {
+  if (!restore.replace()) return "began a restore";
+  return fmt::format("began to roll the job back to a checkpoint of version {}",
+                     restore.begin().version());
+}
+
+}  // namespace
+
+void Ledger::Refuse(const std::string& error) {
+  if (!error.empty()) throw InvalidArgument(error);
+}
+
+void Ledger::ApplyCommands(const pb::Manifest& manifest, RoundEffect& effect) {
+  auto& outcomes = *state_.mutable_outcomes();
+  if (outcomes.size() >= 2 * kOutcomesKept) {
+    state_.set_forgotten_version(outcomes[kOutcomesKept - 1].version());
+    outcomes.DeleteSubrange(0, kOutcomesKept);
+    IndexOutcomes();
+  }
+  free_bytes_ = manifest.has_free_bytes() ? manifest.free_bytes() : UINT64_MAX;
+  room_bytes_ = manifest.has_room_bytes() ? manifest.room_bytes() : UINT64_MAX;
+  size_t position = 0;
+  for (const pb::Command& command : manifest.commands()) {
+    Insist(!Reshapes(command) || manifest.commands_size() == 1, "a reshaping command is alone");
+    outcomes_[{command.session(), command.sequence()}] = outcomes.size();
+    pb::Outcome& outcome = *outcomes.Add();
+    outcome.set_session(command.session());
+    outcome.set_sequence(command.sequence());
+    outcome.set_version(version());
+    outcome.set_boundary(Boundary());
+    try {
+      Run(command, position++, outcome, effect);
+    } catch (const InvalidArgument& error) {
+      outcome.set_error(error.what());
+    }
+  }
+}
+
+void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outcome,
+                 RoundEffect& effect) {
+  const auto note = std::bind_front(&Ledger::NoteCommand, this, std::cref(command));
+  Refuse(command.refusal());
+  if (restoring() && !RunsDuringRestore(command)) Refuse(kHalfRestored);
+  switch (command.action_case()) {
+    case pb::Command::kSetMode:
+      SetMode(command.set_mode().bound());
+      return note("mode", fmt::format("set {} from clock {}",
+                                      DescribeBound(command.set_mode().bound()), Boundary()));
+    case pb::Command::kSetRate: {
+      const pb::Command::SetRate& change = command.set_rate();
+      SetRate(change);
+      return note("rate", fmt::format("set the learning rate of {} to {} from clock {}",
+                                      change.table().empty() ? "every table" : change.table(),
+                                      change.lr(), Boundary()));
+    }
+    case pb::Command::kConfigure:
+      Refuse(SettingsError(command.configure()));
+      state_.mutable_settings()->MergeFrom(command.configure());
+      return note("settings", "set " + command.configure().ShortDebugString());
+    case pb::Command::kEvict: {
+      const pb::WorkerRecord* worker = FindWorker(command.evict());
+      if (worker == nullptr || HasGone(*worker)) {
+        Refuse(fmt::format("no live worker is named '{}'", command.evict()));
+      }
+      return Expel(worker->member(), "evicted by " + command.author());
+    }
+    case pb::Command::kJoinPass:
+      return JoinPass(command.join_pass(), outcome);
+    case pb::Command::kCheckpoint:
+      effect.checkpoint = true;
+      return note("checkpoint", "began a checkpoint");
+    case pb::Command::kPin:
+      NoteTablesChangedBy(effect);
+      return outcome.set_pinned(RunPinRequest(*state_.mutable_pins(), Narrow(command.pin(), state_),
+                                              {command.session(), command.sequence()},
+                                              MomentOf(state_)));
+    case pb::Command::kStop:
+      if (command.stop().seen() < state_.stops()) return;
+      state_.set_stops(state_.stops() + 1);
+      return note("stop", "stopped the workers' loops");
+    default:
+      if (ChangeTables(command, outcome, effect) && command.has_upload()) {
+        effect.uploads.push_back(position);
+      }
+  }
+}
+
+// Returns whether the command's upload counts.
+bool Ledger::ChangeTables(const pb::Command& command, pb::Outcome& outcome, RoundEffect& effect) {
+  const auto note = std::bind_front(&Ledger::NoteCommand, this, std::cref(command));
+  const auto declare = [&](const pb::TableSpec& spec, bool must_exist) {
+    if (must_exist) NumberOf(spec.name());  // It may have been dropped.
+    if (!Declare(spec)) return false;
+    effect.declared.push_back(spec);
+    note("table", "declared " + spec.name());
+    return true;
+  };
+  switch (command.action_case()) {
+    case pb::Command::kDeclare:
+      return declare(command.declare(), command.known_table());
+    case pb::Command::kLoad:
+      return Load(command.load(), command.session(),
+                  declare(command.load().spec(), command.load().finish()));
+    case pb::Command::kAssign:
+      return true;
+    case pb::Command::kDrop:
+      Drop(NumberOf(command.drop()));
+      effect.dropped = TableIdOf(command.drop());
+      note("table", "dropped " + command.drop());
+      return false;
+    case pb::Command::kAlter:
+      effect.altered = Alter(command.alter());
+      note("table",
+           fmt::format("changed {} to ({})", command.alter().name(), Describe(*effect.altered)));
+      return false;
+    case pb::Command::kRestore:
+      Restore(command.restore(), outcome, effect);
+      if (command.restore().has_begin()) note("restore", DescribeBeginning(command.restore()));
+      if (command.restore().finish()) note("restore", "finished a restore");
+      return !effect.cleared;
+    default:
+      throw InvalidArgument("unknown command");
+  }
+}
+
+void Ledger::NoteCommand(const pb::Command& command, std::string_view kind, std::string_view what) {
+  Note(kind, fmt::format("{} {}", command.author().empty() ? "someone" : command.author(), what));
+}
+
+void Ledger::NoteTablesChangedBy(const RoundEffect& effect) {
+  const bool trained = effect.scale && effect.scale->share > 0;
+  const Version described_at = std::max(state_.reshaped_at(), state_.catalog_version());
+  if (trained || described_at == version() || !effect.uploads.empty()) {
+    NoteTablesChanged(*state_.mutable_pins(), version());
+  }
+}
+
+void Ledger::SetMode(int64_t bound) {
+  if (bound < kAsync || bound > kMaxBound) {
+    Refuse(fmt::format("a bound must be between 0 and {}, not {}", kMaxBound, bound));
+  }
+  ScheduleBound(*state_.mutable_schedule(), Boundary(), bound, state_.minimum());
+  if (live_.empty()) state_.set_minimum(std::max(state_.minimum(), Boundary()));
+}
+
+void Ledger::IndexOutcomes() {
+  outcomes_.clear();
+  for (int i = 0; i < state_.outcomes_size(); ++i) {
+    outcomes_[{state_.outcomes(i).session(), state_.outcomes(i).sequence()}] = i;
+  }
+}
+
+}  // namespace paceline

@@ -1,0 +1,35 @@
+#include "core/protocol/ledger/describe.h"
+
+#include "core/protocol/ledger/tables.h"
+
+namespace paceline {
+
+void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
+  status.set_version(state.version());
+  *status.mutable_schedule() = state.schedule();
+  status.set_minimum(state.minimum());
+  status.set_median(state.median());
+  status.set_horizon(state.horizon());
+  status.set_examples(state.examples());
+  *status.mutable_settings() = state.settings();
+  for (const pb::TableRecord& table : state.tables()) {
+    if (!IsDropped(table)) *status.add_tables() = table;
+  }
+  for (const pb::PassRecord& pass : state.passes()) {
+    pb::PassRecord& brief = *status.add_passes() = pass;
+    brief.clear_parts();
+    brief.clear_earlier_parts();
+  }
+  status.set_unlisted_workers(state.archived_workers());
+  status.set_unlisted_passes(state.archived_passes());
+  for (const pb::WorkerRecord& record : state.workers()) {
+    pb::Status::Worker& worker = *status.add_workers();
+    worker.set_name(record.name());
+    worker.set_state(record.state());
+    worker.set_parked(record.state() == pb::WorkerRecord::PARKED);
+    worker.set_next_clock(record.next_clock());
+    worker.set_begun(record.next_clock() - 1);
+  }
+}
+
+}  // namespace paceline

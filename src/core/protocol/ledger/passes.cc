@@ -1,0 +1,207 @@
+// The ledger's part that lets workers into passes.
+#include <fmt/core.h>
+
+#include "core/model/size_limits.h"
+#include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/pass_parts.h"
+
+namespace paceline {
+namespace {
+
+bool IsFinished(const pb::PassRecord& pass) { return pass.saved() == pass.items(); }
+
+std::string MismatchOf(const pb::PassRecord& pass, const pb::Command::JoinPass& join) {
+  if (Grows(pass) != (join.listing_hash() != 0)) {
+    return fmt::format("pass '{}' is over {}, so this one needs another name", join.name(),
+                       Grows(pass) ? "files" : "numbered items");
+  }
+  if (!Grows(pass) && pass.items() != join.items()) {
+    return fmt::format("pass '{}' has {} items, not {}", join.name(), pass.items(), join.items());
+  }
+  if (!IsFinished(pass) &&
+      (pass.has_shuffle() != join.has_shuffle() || pass.shuffle() != join.shuffle())) {
+    return fmt::format("pass '{}' was begun {}, and every worker must take it in that order",
+                       join.name(),
+                       pass.has_shuffle() ? fmt::format("with shuffle={}", pass.shuffle())
+                                          : std::string("unshuffled"));
+  }
+  if (pass.fingerprint().empty() || join.fingerprint().empty() ||
+      pass.fingerprint() == join.fingerprint()) {
+    return "";
+  }
+  return fmt::format(
+      "pass '{}' {} on other data: its fingerprint differs from this one. Give new data a pass "
+      "with a new name",
+      join.name(), IsFinished(pass) ? "was finished" : "was begun");
+}
+
+bool MayBringParts(const pb::Command::JoinPass& join, const pb::PassRecord* pass) {
+  return join.listing_hash() != 0 && (pass == nullptr || !HasTakenIn(*pass, join.listing_hash()));
+}
+
+pb::PassRecord NewPass(const pb::Command::JoinPass& join) {
+  pb::PassRecord pass;
+  pass.set_name(join.name());
+  pass.set_items(join.items());
+  pass.set_chunk(join.chunk());
+  if (join.has_shuffle()) pass.set_shuffle(join.shuffle());
+  if (join.items() > 0) pass.add_unclaimed()->set_end(join.items());
+  return pass;
+}
+
+// Nobody was in it when it was forgotten, so each item is saved or unclaimed.
+bool IsWhole(const pb::PassRecord& pass) {
+  uint64_t next = 0;
+  for (const pb::Range& range : pass.unclaimed()) {
+    if (range.begin() < next || range.end() < range.begin()) return false;
+    next = range.end();
+  }
+  return next <= pass.items() && pass.saved() == pass.items() - CountItems(pass.unclaimed());
+}
+
+}  // namespace
+
+const pb::PassRecord* Ledger::PassOf(const pb::Command::JoinPass& join) const {
+  const pb::PassRecord* pass = FindPass(join.name());
+  return pass == nullptr && join.has_recalled() ? &join.recalled() : pass;
+}
+
+std::optional<pb::Outcome> Ledger::TurnAway(const pb::Command::JoinPass& join) const {
+  pb::Outcome outcome;
+  const bool is_known = FindPass(join.name()) != nullptr;
+  if (!is_known && join.absent_at() < ForgottenSince(join.name())) {
+    outcome.set_absent_at(version());
+    return outcome;
+  }
+  const pb::PassRecord* pass = PassOf(join);
+  const std::string mismatch = pass == nullptr ? "" : MismatchOf(*pass, join);
+  if (!is_known && pass != nullptr && (pass->name() != join.name() || !IsWhole(*pass))) {
+    outcome.set_error(fmt::format("the archive's record of pass '{}' is damaged", join.name()));
+  } else if (!mismatch.empty()) {
+    outcome.set_error(mismatch);
+  } else if (MayBringParts(join, pass)) {
+    if (join.has_listing()) return std::nullopt;
+    outcome.set_wants_listing(true);
+  } else if (pass != nullptr && IsFinished(*pass)) {
+    outcome.set_pass_finished(true);
+    outcome.set_pass_finished_unix_millis(pass->finished_unix_millis());
+    outcome.set_pass_verified(Grows(*pass) ||
+                              (!join.fingerprint().empty() && !pass->fingerprint().empty()));
+  } else {
+    return std::nullopt;
+  }
+  return outcome;
+}
+
+void Ledger::JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
+  if (join.name().empty() || join.name().size() > kMaxNameBytes) {
+    Refuse(fmt::format("a pass needs a name of 1 to {} bytes", kMaxNameBytes));
+  }
+  if (join.fingerprint().size() > kMaxNameBytes) {
+    Refuse(fmt::format("a pass's fingerprint has {} bytes at most", kMaxNameBytes));
+  }
+  if (join.listing_hash() != 0 && (join.items() > 0 || join.has_shuffle())) {
+    Refuse("a pass of parts has neither a number of items nor a shuffle");
+  }
+  const pb::WorkerRecord* asker = FindLive(join.member());
+  // It asks again once it rejoins.
+  if (asker == nullptr || asker->session() != outcome.session()) return;
+  // A late copy of one that was answered without a round. It would take the share from under steps.
+  if (outcome.sequence() < asker->pass_sequence()) return;
+  if (const std::optional<pb::Outcome> answer = TurnAway(join)) {
+    Refuse(answer->error());
+    // A later command of this round may bring the pass back.
+    if (answer->has_absent_at()) return outcome.set_absent_at(version() - 1);
+    if (!UnderFirstRules()) outcome.MergeFrom(*answer);
+    if (answer->wants_listing()) return;
+  }
+  if (MayBringParts(join, PassOf(join))) GrowPass(join, outcome);
+  pb::PassRecord* pass = MutablePass(join.name());
+  if (pass == nullptr) pass = &AddPass(join);
+  if (pass->fingerprint().empty() && !IsFinished(*pass)) pass->set_fingerprint(join.fingerprint());
+  pb::WorkerRecord& worker = Live(join.member());
+  if (!join.extend() || worker.pass() != join.name()) LeavePass(worker);
+  worker.set_pass(join.name());
+  if (!UnderFirstRules()) worker.set_pass_sequence(outcome.sequence());
+  TopUpShare(*pass, *worker.mutable_share(), join.want(), live_.size());
+}
+
+pb::PassRecord& Ledger::AddPass(const pb::Command::JoinPass& join) {
+  passes_by_name_[join.name()] = state_.passes_size();
+  pb::PassRecord& pass = *state_.add_passes();
+  if (join.has_recalled()) {
+    pass = join.recalled();
+    state_.set_archived_passes(std::max<uint64_t>(state_.archived_passes(), 1) - 1);
+  } else {
+    pass = NewPass(join);
+    NoteIfFinished(pass);
+  }
+  if (!UnderFirstRules()) pass.set_since_version(version());
+  return pass;
+}
+
+void Ledger::GrowPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
+  const pb::PassRecord* before = PassOf(join);
+  pb::PassRecord grown = before != nullptr ? *before : NewPass(join);
+  ShrinkParts(grown, FirstUnsavedItem(grown));
+  outcome.set_new_parts(TakeIn(grown, join.listing_hash(), join.listing()));
+  pb::PassRecord* pass = MutablePass(join.name());
+  if (pass == nullptr) pass = &AddPass(join);
+  grown.set_since_version(pass->since_version());
+  *pass = std::move(grown);
+}
+
+uint64_t Ledger::FirstUnsavedItem(const pb::PassRecord& pass) const {
+  uint64_t first = pass.unclaimed().empty() ? pass.items() : pass.unclaimed(0).begin();
+  for (const Member member : live_) {
+    if (record(member).pass() != pass.name()) continue;
+    for (const pb::Range& range : record(member).share()) first = std::min(first, range.begin());
+  }
+  return first;
+}
+
+void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
+  pb::PassRecord* pass = MutablePass(worker.pass());
+  if (pass == nullptr) return;
+  const bool was_finished = IsFinished(*pass);
+  SaveItems(*pass, *worker.mutable_share(), use.used());
+  if (!was_finished) NoteIfFinished(*pass);
+  if (use.release()) {
+    GiveBackShare(*pass, worker);
+  } else {
+    TopUpShare(*pass, *worker.mutable_share(), use.want(), live_.size());
+  }
+}
+
+void Ledger::NoteIfFinished(pb::PassRecord& pass) {
+  if (!IsFinished(pass)) return;
+  pass_finished_at_ = version();
+  ShrinkParts(pass, pass.items());
+  if (!UnderFirstRules()) pass.set_finished_unix_millis(unix_millis_);
+}
+
+void Ledger::LeavePass(pb::WorkerRecord& worker) {
+  if (pb::PassRecord* pass = MutablePass(worker.pass())) GiveBackShare(*pass, worker);
+  worker.clear_pass();
+}
+
+void Ledger::GiveBackShare(pb::PassRecord& pass, pb::WorkerRecord& worker) {
+  ReturnShare(pass, *worker.mutable_share());
+  if (!UnderFirstRules()) MergeRanges(*pass.mutable_unclaimed());
+}
+
+const pb::PassRecord* Ledger::FindPass(std::string_view name) const {
+  const auto found = passes_by_name_.find(absl::string_view(name.data(), name.size()));
+  return found == passes_by_name_.end() ? nullptr : &state_.passes(found->second);
+}
+
+pb::PassRecord* Ledger::MutablePass(std::string_view name) {
+  return const_cast<pb::PassRecord*>(FindPass(name));
+}
+
+void Ledger::IndexPasses() {
+  passes_by_name_.clear();
+  for (int i = 0; i < state_.passes_size(); ++i) passes_by_name_[state_.passes(i).name()] = i;
+}
+
+}  // namespace paceline

@@ -1,0 +1,217 @@
+// The ledger's part that takes over from a checkpoint. A restore spans many rounds: the first
+// brings the saved ledger, each may bring rows, and until the last the job is closed to everyone
+// else. A rollback is a restore into a job that is in use.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numeric>
+#include <set>
+
+#include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/pass_queue.h"
+#include "core/protocol/ledger/tables.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+void CheckSaved(const pb::LedgerState& saved) {
+  constexpr Clock kHighestClock = std::numeric_limits<Clock>::max() / 2;
+  const auto is_bound = [](const pb::ModeChange& change) {
+    return change.bound() >= kAsync && change.bound() <= kMaxBound;
+  };
+  bool sound = saved.minimum() <= kHighestClock && saved.highest_clock() <= kHighestClock &&
+               saved.last_member() <= kHighestClock && saved.progress() >= 0 &&
+               std::isfinite(saved.progress()) && std::ranges::all_of(saved.schedule(), is_bound) &&
+               std::ranges::is_sorted(saved.schedule(), {}, &pb::ModeChange::from_clock) &&
+               BoundAt(saved.schedule(), saved.minimum()).has_value();
+  std::set<TableId> tables;
+  for (const pb::TableRecord& table : saved.tables()) {
+    if (IsDropped(table)) continue;
+    CheckSpec(table.spec());
+    sound = sound && !table.rates().empty() && tables.insert(TableIdOf(table.spec().name())).second;
+  }
+  if (!sound) throw InvalidArgument("the checkpoint's ledger is malformed");
+}
+
+// As much as a shard's rows may pass its limit, so that a full job's checkpoint fits a job like it.
+uint64_t LessSlack(uint64_t bytes) { return bytes - bytes / 9; }
+
+uint64_t DenseBytesOf(const pb::LedgerState& saved, uint32_t shards) {
+  uint64_t bytes = 0;
+  for (const pb::TableRecord& table : saved.tables()) {
+    bytes += DenseBytesPerShard(table.spec(), shards);
+  }
+  return bytes;
+}
+
+Clock HighestTrainedClock(const pb::LedgerState& saved) {
+  return saved.rules() == kFirstRules ? saved.highest_clock() : saved.highest_trained_clock();
+}
+
+// No session has it, so the table's next loader must take over and begin afresh.
+constexpr Peer kLostLoader = 1;
+
+}  // namespace
+
+void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
+                     RoundEffect& effect) {
+  if (restore.checkpoint() == 0) Refuse("a restore names no checkpoint");
+  if (restore.began_at() != 0 && restore.began_at() != state_.restore_began_at()) {
+    Refuse("another restore has begun since this one");
+  }
+  if (replacing() && restore.has_begin() && !restore.replace()) {
+    Refuse("the job is half rolled back. Run the restore again with --replace");
+  }
+  if (restore.checkpoint() != state_.restoring()) {
+    if (restoring() && !restore.replace()) {
+      Refuse(
+          "the job is half restored from another checkpoint. Restore that one again, or this one "
+          "with --replace");
+    }
+    if (!restore.has_begin()) Refuse("no restore is under way");
+    restore.replace() ? BeginRollback(restore, effect) : BeginRestore(restore.begin(), effect);
+    state_.set_restoring(restore.checkpoint());
+    if (!UnderFirstRules()) state_.set_restore_began_at(version());
+  }
+  if (restore.has_begin()) {
+    outcome.set_restore_began_at(state_.restore_began_at());
+    for (const pb::WorkerRecord& worker : state_.workers()) {
+      if (replacing()) outcome.add_names(worker.name());
+    }
+  }
+  if (restore.archive()) VoidLookups(effect);
+  if (!restore.finish()) return;
+  for (const pb::WorkerRecord& position : restore.positions()) RestorePosition(position);
+  if (replacing()) NoteRollback();
+  state_.clear_restoring();
+  state_.clear_replacing();
+}
+
+void Ledger::BeginRestore(const pb::LedgerState& saved, RoundEffect& effect) {
+  const char* obstacle = !catalog_.empty()                    ? "tables"
+                         : !live_.empty() || !parked_.empty() ? "workers"
+                         : state_.highest_clock() >= 0        ? "saved steps"
+                                                              : nullptr;
+  if (obstacle != nullptr) {
+    Refuse(fmt::format(
+        "the job already has {}. Restore into a new job, or roll this one back with --replace",
+        obstacle));
+  }
+  CheckSaved(saved);
+  Reserve(LessSlack(DenseBytesOf(saved, state_.shards())), "the checkpoint");
+
+  TakeOver(saved, effect);
+  effect.scale = RoundScale{.clock = TrainingClock()};  // Rows expire by the saved clock.
+  *state_.mutable_schedule() = saved.schedule();
+  state_.set_enough_workers(false);
+  state_.set_started(false);
+  if (!UnderFirstRules()) {
+    // This job's earlier visitors must not hide the checkpoint's archive.
+    std::vector<int> visitors(state_.workers_size());
+    std::iota(visitors.begin(), visitors.end(), 0);
+    ArchiveWorkers(visitors, effect);
+    state_.set_archived_workers(saved.archived_workers());
+  }
+  for (const pb::WorkerRecord& worker : saved.workers()) RestoreWorker(worker);
+}
+
+// Every member dies. Staged slices, sums and caches all belong to a member, so none outlives this.
+void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& effect) {
+  const pb::LedgerState& saved = restore.begin();
+  CheckSaved(saved);
+  free_bytes_ = room_bytes_;
+  Reserve(
+      LessSlack(std::max(DenseBytesOf(saved, state_.shards()), restore.bytes() / state_.shards())),
+      "the checkpoint");
+
+  for (pb::WorkerRecord& worker : *state_.mutable_workers()) {
+    if (!HasGone(worker)) {
+      worker.set_state(pb::WorkerRecord::DEAD);
+      worker.set_gone_version(version());
+      worker.set_rolled_back(true);
+    }
+    worker.clear_pass();
+    worker.clear_share();
+    worker.clear_cursor();
+    worker.clear_trained_below();
+  }
+  IndexWorkers();
+  for (int number = 0; number < state_.tables_size(); ++number) {
+    if (!IsDropped(state_.tables(number))) Drop(number);
+  }
+  SetMode(saved.schedule().rbegin()->bound());
+
+  TakeOver(saved, effect);
+  effect.cleared = TrainingClock();
+  state_.set_archived_workers(saved.archived_workers());
+  if (!state_.marks().empty()) VoidLookups(effect);
+  state_.set_replacing(true);
+  NoteRollback();
+}
+
+void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
+  for (pb::TableRecord table : saved.tables()) {
+    if (IsDropped(table)) continue;
+    if (table.loader() != 0) table.set_loader(kLostLoader);
+    effect.declared.push_back(table.spec());
+    AddTable(std::move(table));
+  }
+  state_.set_catalog_version(version());
+
+  // The job's clocks never fall. The one that ages rows does, since the rows are the saved ones.
+  const Clock trained = std::max(state_.highest_trained_clock(), HighestTrainedClock(saved));
+  state_.set_highest_trained_clock(trained);
+  state_.set_idle_clocks(saved.idle_clocks() + (trained - HighestTrainedClock(saved)));
+  state_.set_minimum(
+      std::max({state_.minimum(), Boundary(), saved.minimum(), saved.highest_clock() + 1}));
+  state_.set_highest_clock(std::max(state_.highest_clock(), saved.highest_clock()));
+  state_.set_progress(saved.progress());
+  state_.set_examples(saved.examples());
+
+  *state_.mutable_passes() = saved.passes();
+  IndexPasses();
+  if (UnderFirstRules()) return;
+  for (pb::PassRecord& pass : *state_.mutable_passes()) pass.set_since_version(version());
+  state_.set_archived_passes(saved.archived_passes());
+  // The checkpoint's archive names members of its own.
+  state_.set_last_member(std::max(state_.last_member(), saved.last_member()));
+}
+
+void Ledger::VoidLookups(RoundEffect& effect) {
+  OpenArchive(effect);
+  std::ranges::fill(*state_.mutable_marks(), version());
+}
+
+void Ledger::NoteRollback() {
+  state_.set_rolled_back_at(version());
+  state_.set_reshaped_at(version());
+}
+
+void Ledger::RestorePosition(const pb::WorkerRecord& saved) {
+  const auto place = workers_by_name_.find(saved.name());
+  if (place == workers_by_name_.end()) return;
+  pb::WorkerRecord& worker = *state_.mutable_workers(place->second);
+  if (saved.has_cursor()) worker.set_cursor(saved.cursor());
+  worker.set_trained_below(saved.trained_below());
+}
+
+// Only its cursor goes on. It joins afresh, at the same clock as everyone else.
+void Ledger::RestoreWorker(pb::WorkerRecord saved) {
+  if (pb::PassRecord* pass = MutablePass(saved.pass())) ReturnShare(*pass, *saved.mutable_share());
+  if (!saved.has_cursor()) return;
+  if (FindWorker(saved.name()) == nullptr) {
+    state_.set_last_member(state_.last_member() + 1);
+    pb::WorkerRecord worker;
+    worker.set_name(saved.name());
+    worker.set_member(state_.last_member());
+    worker.set_state(pb::WorkerRecord::LEFT);
+    worker.set_next_clock(state_.minimum());
+    AddWorker(std::move(worker));
+  }
+  RestorePosition(saved);
+}
+
+}  // namespace paceline

@@ -1,0 +1,254 @@
+// The ledger's part that declares, changes and drops tables.
+#include "core/protocol/ledger/tables.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "core/model/optimizer.h"
+#include "core/model/row_layout.h"
+#include "core/model/size_limits.h"
+#include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/settings.h"
+#include "core/protocol/ledger/table_changes.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+// Of changes that a live worker has yet to reach. Only async lets them pile up.
+constexpr int kPendingRatesKept = 64;
+constexpr int kFormerRatesKept = 32;
+
+void AddRate(pb::TableRecord& table, Clock from, double lr) {
+  pb::TableRecord::Rate& rate = *table.add_rates();
+  rate.set_from_clock(from);
+  rate.set_lr(lr);
+}
+
+bool HasHadRate(const pb::TableRecord& table, double lr) {
+  return std::ranges::count(table.rates(), lr, &pb::TableRecord::Rate::lr) > 0 ||
+         std::ranges::count(table.former_rates(), lr) > 0;
+}
+
+// A script that names it may yet be restarted.
+void RememberLatestRate(pb::TableRecord& table) {
+  const double lr = table.rates().rbegin()->lr();
+  auto& former = *table.mutable_former_rates();
+  if (lr == table.spec().optimizer().lr() || std::ranges::count(former, lr) > 0) return;
+  if (former.size() == kFormerRatesKept) former.erase(former.begin());
+  former.Add(lr);
+}
+
+}  // namespace
+
+double RateAt(const pb::TableRecord& table, Clock clock) {
+  for (const pb::TableRecord::Rate& rate : std::views::reverse(table.rates())) {
+    if (rate.from_clock() <= clock) return rate.lr();
+  }
+  return table.rates(0).lr();
+}
+
+uint64_t DenseBytesPerShard(const pb::TableSpec& spec, uint32_t shards) {
+  return spec.size() / std::max(shards, 1U) * (1 + StatePlanes(spec)) * sizeof(float);
+}
+
+std::string Ledger::DeclarationError(const pb::TableSpec& spec) const {
+  const std::optional<uint32_t> number = TableNumber(TableIdOf(spec.name()));
+  if (!number) {
+    if (spec.name() == kArchiveTableName) return "that name is reserved";
+    return catalog_.size() < kMaxTables ? ""
+                                        : fmt::format("a job has {} tables at most", kMaxTables);
+  }
+  const pb::TableRecord& table = state_.tables(static_cast<int>(*number));
+  pb::TableSpec known = table.spec();
+  if (known.shape().empty() || spec.shape().empty()) *known.mutable_shape() = spec.shape();
+  AllowFormerOptions(table, spec, known);
+  if (known.SerializeAsString() == spec.SerializeAsString()) return "";
+  if (!UnderFirstRules() && Learns(known.optimizer())) {
+    const double lr = spec.optimizer().lr();
+    const bool names_a_rate_of_it = lr == known.optimizer().lr() || HasHadRate(table, lr);
+    known.mutable_optimizer()->set_lr(names_a_rate_of_it ? lr : table.rates().rbegin()->lr());
+    if (known.SerializeAsString() == spec.SerializeAsString()) return "";
+  }
+  return fmt::format("table '{}' is ({}), so it cannot be declared as ({})", spec.name(),
+                     Describe(known), Describe(spec));
+}
+
+bool Ledger::Declare(const pb::TableSpec& spec) {
+  CheckSpec(spec);
+  Refuse(DeclarationError(spec));
+  if (catalog_.contains(TableIdOf(spec.name()))) {
+    AdoptShape(spec);
+    return false;
+  }
+  Reserve(DenseBytesPerShard(spec, state_.shards()), fmt::format("table '{}'", spec.name()));
+  pb::TableRecord table;
+  *table.mutable_spec() = spec;
+  AddRate(table, 0, spec.optimizer().lr());
+  AddTable(std::move(table));
+  return true;
+}
+
+bool Ledger::LacksShapeOf(const pb::TableSpec& spec) const {
+  return !spec.shape().empty() && catalog_.at(TableIdOf(spec.name())).shape().empty();
+}
+
+// A shape only labels exports, so shards need not hear of it.
+void Ledger::AdoptShape(const pb::TableSpec& spec) {
+  if (!LacksShapeOf(spec)) return;
+  const int number = NumberOf(spec.name());
+  *state_.mutable_tables(number)->mutable_spec()->mutable_shape() = spec.shape();
+  NoteChange(number);
+  IndexTable(number);
+}
+
+// False if the command's rows are not wanted.
+bool Ledger::Load(const pb::Command::Load& load, Peer session, bool is_new) {
+  const auto number = static_cast<int>(table_numbers_.at(TableIdOf(load.spec().name())));
+  pb::TableRecord& table = *state_.mutable_tables(number);
+  if (!is_new && table.loader() != session) {
+    if (table.loader() == 0 || load.take_over_at() != table.changed_version()) return false;
+    table.set_takeovers(table.takeovers() + 1);
+  }
+  table.set_loader(load.finish() ? 0 : session);
+  NoteChange(number);
+  return true;
+}
+
+void Ledger::Reserve(uint64_t bytes, std::string_view what) {
+  if (bytes > free_bytes_) {
+    Refuse(fmt::format("{} needs {} MB on each shard, but one has room for only {} MB more", what,
+                       bytes >> 20, free_bytes_ >> 20));
+  }
+  free_bytes_ -= bytes;
+}
+
+void Ledger::AddTable(pb::TableRecord table) {
+  if (!UnderFirstRules()) {
+    table.set_declared_version(version());
+    table.set_changed_version(version());
+  }
+  int number = state_.tables_size();
+  if (vacant_numbers_.empty()) {
+    state_.add_tables();
+  } else {
+    number = static_cast<int>(vacant_numbers_.extract(vacant_numbers_.begin()).value());
+    table_changes_.erase({state_.tables(number).changed_version(), number});
+  }
+  *state_.mutable_tables(number) = std::move(table);
+  state_.set_catalog_version(version());
+  IndexTable(number);
+}
+
+int Ledger::NumberOf(const std::string& table) const {
+  const std::optional<uint32_t> number = TableNumber(TableIdOf(table));
+  if (!number) throw InvalidArgument(fmt::format("the job has no table named '{}'", table));
+  return static_cast<int>(*number);
+}
+
+void Ledger::Drop(int number) {
+  pb::TableRecord& table = *state_.mutable_tables(number);
+  catalog_.erase(TableIdOf(table.spec().name()));
+  table_numbers_.erase(TableIdOf(table.spec().name()));
+  table_changes_.erase({table.changed_version(), number});
+  table.Clear();
+  NoteChange(number);
+  IndexTable(number);
+  state_.set_reshaped_at(version());
+}
+
+pb::TableSpec Ledger::Alter(const pb::TableChange& change) {
+  const int number = NumberOf(change.name());
+  ChangeOptions(change, *state_.mutable_tables(number));
+  NoteChange(number);
+  IndexTable(number);
+  state_.set_reshaped_at(version());
+  return state_.tables(number).spec();
+}
+
+void Ledger::IndexTable(uint32_t number) {
+  const pb::TableRecord& table = state_.tables(static_cast<int>(number));
+  table_changes_.emplace(table.changed_version(), number);
+  if (IsDropped(table)) {
+    vacant_numbers_.insert(number);
+    return;
+  }
+  catalog_[TableIdOf(table.spec().name())] = table.spec();
+  table_numbers_[TableIdOf(table.spec().name())] = number;
+}
+
+void Ledger::SetRate(const pb::Command::SetRate& change) {
+  if (!std::isfinite(change.lr()) || change.lr() < 0) {
+    Refuse(fmt::format("a learning rate must be finite and not negative, not {}", change.lr()));
+  }
+  if (change.lr() > kMaxRate && !UnderFirstRules()) {
+    Refuse(fmt::format("a learning rate must be at most {}, not {}", kMaxRate, change.lr()));
+  }
+  bool found = false;
+  for (int number = 0; number < state_.tables_size(); ++number) {
+    const pb::TableSpec& spec = state_.tables(number).spec();
+    if (!Learns(spec.optimizer())) continue;
+    if (!change.table().empty() && change.table() != spec.name()) continue;
+    found = true;
+    SetRateOf(number, change.lr());
+  }
+  if (!found) {
+    Refuse(change.table().empty()
+               ? "no table has an optimizer"
+               : fmt::format("no table with an optimizer is named '{}'", change.table()));
+  }
+  if (live_.empty()) state_.set_minimum(std::max(state_.minimum(), Boundary()));
+}
+
+void Ledger::SetRateOf(int number, double lr) {
+  pb::TableRecord& table = *state_.mutable_tables(number);
+  if (!UnderFirstRules()) RememberLatestRate(table);
+  auto& rates = *table.mutable_rates();
+  while (!rates.empty() && rates.rbegin()->from_clock() >= Boundary()) rates.RemoveLast();
+  AddRate(table, Boundary(), lr);
+  while (rates.size() > 1 && rates[1].from_clock() <= state_.minimum()) rates.DeleteSubrange(0, 1);
+  if (UnderFirstRules()) return;
+  rates.DeleteSubrange(0, std::max(rates.size() - kPendingRatesKept, 0));
+  NoteChange(number);
+}
+
+void Ledger::NoteChange(int number) {
+  pb::TableRecord& table = *state_.mutable_tables(number);
+  table_changes_.erase({table.changed_version(), number});
+  table.set_changed_version(version());
+  table_changes_.emplace(version(), number);
+  state_.set_catalog_version(version());
+}
+
+std::optional<uint32_t> Ledger::TableNumber(TableId table) const {
+  const auto found = table_numbers_.find(table);
+  return found == table_numbers_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool Ledger::ReplacedAfter(TableId table, Version seen) const {
+  const std::optional<uint32_t> number = TableNumber(table);
+  if (!number) return true;
+  // The rows of a rollback itself are sent after its beginning.
+  return seen < state_.rolled_back_at() ||
+         seen < state_.tables(static_cast<int>(*number)).declared_version();
+}
+
+std::vector<uint32_t> Ledger::TablesChangedAfter(Version seen) const {
+  // The first rules kept no versions, so their tables count as changed at 0.
+  const auto first = seen == 0 ? table_changes_.begin() : table_changes_.lower_bound({seen + 1, 0});
+  const auto numbers = std::ranges::subrange(first, table_changes_.end()) | std::views::values;
+  return {numbers.begin(), numbers.end()};
+}
+
+uint64_t Ledger::DenseBytesDeclaredAfter(Version seen) const {
+  uint64_t bytes = 0;
+  for (const pb::TableRecord& table : state_.tables()) {
+    if (table.declared_version() > seen) bytes += DenseBytesPerShard(table.spec(), state_.shards());
+  }
+  return bytes;
+}
+
+}  // namespace paceline

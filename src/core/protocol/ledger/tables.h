@@ -1,0 +1,19 @@
+// What can be said of a table from its record alone.
+#pragma once
+
+#include <cstdint>
+
+#include "core/protocol/wire/ids.h"
+#include "core/protocol/wire/ledger.pb.h"
+
+namespace paceline {
+
+// Its number is free for another.
+inline bool IsDropped(const pb::TableRecord& table) { return !table.has_spec(); }
+
+// The learning rate of steps at that clock.
+double RateAt(const pb::TableRecord& table, Clock clock);
+// What a dense table takes on each shard, with its optimizer's state. 0 for a sparse one.
+uint64_t DenseBytesPerShard(const pb::TableSpec& spec, uint32_t shards);
+
+}  // namespace paceline

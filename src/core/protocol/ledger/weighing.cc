@@ -1,0 +1,146 @@
+#include "core/protocol/ledger/weighing.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <string>
+#include <tuple>
+
+#include "core/model/optimizer.h"
+#include "core/model/table_set.h"
+#include "core/protocol/ledger/rules.h"
+#include "core/protocol/ledger/tables.h"
+#include "core/protocol/wire/shard_set.h"
+
+namespace paceline {
+namespace {
+
+// Steps of one clock that push to the same tables with the same tunings. A round has few kinds.
+struct AlikeSteps {
+  const pb::Step* first = nullptr;
+  double weight = 0;
+  double scaled_weight = 0;
+};
+using Likeness = std::tuple<Clock, std::optional<std::string_view>, std::vector<std::string>>;
+using StepsByLikeness = std::map<Likeness, AlikeSteps>;
+
+Likeness LikenessOf(const pb::Step& step) {
+  Likeness likeness;
+  auto& [clock, tables, tunings] = likeness;
+  clock = step.clock();
+  if (step.has_tables()) tables = step.tables();
+  for (const pb::Tuning& tuning : step.tunings()) tunings.push_back(tuning.SerializeAsString());
+  return likeness;
+}
+
+template <typename Visit>
+void ForEachPushedTable(const pb::LedgerState& state, const pb::Step& step, const Visit& visit) {
+  const auto count = static_cast<uint32_t>(state.tables_size());
+  const auto visit_known = [&](uint32_t number) {
+    if (number >= count) return;
+    const pb::TableRecord& table = state.tables(static_cast<int>(number));
+    if (!IsDropped(table)) visit(number, table);
+  };
+  if (step.has_tables()) return ForEachTable(step.tables(), visit_known);
+  for (uint32_t number = 0; number < count; ++number) visit_known(number);
+}
+
+const pb::Tuning& TuningOf(const pb::Step& step, uint32_t number) {
+  const pb::Tuning* of_the_rest = &pb::Tuning::default_instance();
+  for (const pb::Tuning& tuning : step.tunings()) {
+    if (HasTable(tuning.tables(), number)) return tuning;
+    if (tuning.tables().empty()) of_the_rest = &tuning;
+  }
+  return *of_the_rest;
+}
+
+// A round that straddles a change of rate or momentum gets the mean of its steps'.
+std::map<TableId, TableScale> ScaleTables(const pb::LedgerState& state,
+                                          const StepsByLikeness& steps) {
+  std::map<uint32_t, TableScale> by_number;
+  for (const auto& [likeness, alike] : steps) {
+    ForEachPushedTable(state, *alike.first, [&, weight = alike.weight](uint32_t number, auto&) {
+      by_number.try_emplace(number, TableScale{.examples = 0}).first->second.examples += weight;
+    });
+  }
+  for (const auto& entry : steps) {
+    const AlikeSteps& alike = entry.second;
+    ForEachPushedTable(state, *alike.first, [&](uint32_t number, const pb::TableRecord& table) {
+      TableScale& scale = by_number[number];
+      const pb::Tuning& tuning = TuningOf(*alike.first, number);
+      scale.lr += RateAt(table, alike.first->clock()) * (alike.scaled_weight / scale.examples) *
+                  (tuning.has_lr_scale() ? tuning.lr_scale() : 1);
+      if (!tuning.has_momentum()) return;
+      const std::optional<double> declared = MomentumOf(table.spec().optimizer());
+      if (!declared) return;
+      const double shift = (tuning.momentum() - *declared) * (alike.weight / scale.examples);
+      scale.momentum =
+          std::clamp(scale.momentum.value_or(*declared) + shift, 0.0, std::nextafter(1.0, 0.0));
+    });
+  }
+  std::map<TableId, TableScale> by_id;
+  for (const auto& [number, scale] : by_number) {
+    by_id[TableIdOf(state.tables(static_cast<int>(number)).spec().name())] = scale;
+  }
+  return by_id;
+}
+
+// Workers that have yet to push, or have finished already, count as the mean of the others.
+double WeightOfClock(const Ledger& ledger, double fleet) {
+  double weight = 0;
+  double counted = 0;
+  for (const Ledger::Member member : ledger.live()) {
+    const pb::WorkerRecord& worker = ledger.record(member);
+    if (!worker.has_pushed()) continue;
+    weight += static_cast<double>(worker.last_examples());
+    ++counted;
+  }
+  return weight * (fleet / counted);
+}
+
+}  // namespace
+
+uint64_t WeightOf(const pb::Step& step, uint32_t shards) {
+  if (step.examples() > 0) return step.examples();
+  return TouchesAny(step.untouched(), shards) ? 1 : 0;
+}
+
+RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
+  const pb::LedgerState& state = ledger.state();
+  const auto live = static_cast<double>(ledger.live().size());
+  StepsByLikeness steps;
+  double total = 0;
+  double aged = 0;
+  double towers_aged = 0;
+  double absent = 0;
+  for (const pb::Step& step : manifest.steps()) {
+    const auto weight = static_cast<double>(WeightOf(step, state.shards()));
+    if (weight == 0) continue;
+    total += weight;
+    AlikeSteps& alike = steps.try_emplace(LikenessOf(step), AlikeSteps{&step}).first->second;
+    alike.weight += weight;
+    alike.scaled_weight += weight * (step.has_lr_scale() ? step.lr_scale() : 1);
+    absent += weight * std::max(step.fleet() - live, 0.0);
+    if (step.has_read_progress()) {
+      const auto age_of = [&](double read) {
+        return std::clamp(state.progress() - read, 0.0, state.progress());
+      };
+      aged += weight * age_of(step.read_progress());
+      towers_aged += weight * age_of(std::max(step.read_progress(), step.tower_progress()));
+    }
+  }
+
+  RoundScale scale{.tables = ScaleTables(state, steps), .clock = ledger.TrainingClock()};
+  if (total == 0) return scale;
+  const bool lockstep = manifest.steps(0).bound() == kLockstep;
+  const double clock_weight = lockstep ? total : WeightOfClock(ledger, live + absent / total);
+  // No worker has more than a window of steps in a round, whatever their sizes.
+  scale.clock_examples = std::max(clock_weight, total / state.settings().window());
+  scale.share = total / scale.clock_examples;
+  scale.age = lockstep ? 0 : aged / total;
+  if (!lockstep && towers_aged < aged) scale.dense_age = towers_aged / total;
+  if (state.rules() != kFirstRules) scale.progress = state.progress() + scale.share;
+  return scale;
+}
+
+}  // namespace paceline

@@ -1,0 +1,15 @@
+// How much a round counts for: its share of a clock, the age of its reads, and its learning rates.
+#pragma once
+
+#include "core/model/round_scale.h"
+#include "core/protocol/ledger/ledger.h"
+
+namespace paceline {
+
+// Its examples. A push that gives none counts as one, and an empty push as none.
+uint64_t WeightOf(const pb::Step& step, uint32_t shards);
+
+// `ledger` has applied the manifest's steps and nothing else of it.
+RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest);
+
+}  // namespace paceline

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/protocol/replica/served_shard.h"
+
+namespace paceline {
+
+// Writes a replica's log and snapshots. Each `done` is called once the writing would survive a
+// power cut.
+class Archive {
+ public:
+  using Done = std::function<void()>;
+
+  // Every log record carries the ledger's round and the promise, as they are when it is made.
+  Archive(const ReplicaConfig& config, ReplicaHost& host, Disk& disk, const Ledger& ledger,
+          const pb::Promise& promise, ServedShard& served);
+
+  // Visits the log's records in order, on the calling thread.
+  void Replay(const std::function<void(const pb::LogEntry&, std::vector<RoundPtr>)>& visit);
+
+  void Append(const std::vector<RoundPtr>& rounds, Done done);
+  void AfterAppends(Done done);
+
+  // Call for each round that the ledger applies.
+  void OnCommitted(const Round& round);
+  // Whether the committed rounds after `version` have not been dropped from the log.
+  bool HasAllAfter(Version version) const { return version >= dropped_through_; }
+  // Gives `done` the first of them, about `max_bytes`. None if the disk keeps no log.
+  void ReadAfter(Version version, size_t max_bytes,
+                 std::function<void(const std::vector<RoundPtr>&)> done);
+  // The ledger has been replaced by an image's.
+  void Restart();
+  // Drops what the last snapshot covers, unless a peer needs it and the disk has room. The next
+  // snapshot drops it in any case.
+  void TrimLog(Version needed_after, const pb::Room& room);
+
+  void SnapshotIfDue(const pb::Room& room);
+  void Snapshot(Done done);
+  // Makes a peer's image the snapshot. `done` must adopt it.
+  void Install(std::shared_ptr<const ImageLoader> image, Done done);
+
+  bool snapshotting() const { return snapshotting_; }
+  size_t queued_bytes() const { return queued_bytes_; }
+  size_t logged_bytes() const { return logged_bytes_; }
+  Duration busy_time() const { return busy_time_; }
+
+ private:
+  struct Cut {
+    Version version = 0;
+    size_t logged_bytes = 0;
+  };
+
+  void DropCovered();
+  void DropLogThrough(Version version);
+
+  const ReplicaConfig& config_;
+  ReplicaHost& host_;
+  Disk& disk_;
+  const Ledger& ledger_;
+  const pb::Promise& promise_;
+  ServedShard& served_;
+
+  Version dropped_through_ = 0;
+  std::deque<RoundId> committed_;  // From the version after that one.
+  std::optional<Cut> covered_;     // By the last snapshot, and not yet dropped.
+  size_t logged_at_drop_ = 0;
+  Time busy_since_;
+  Duration busy_time_{};
+  size_t queued_bytes_ = 0;
+  size_t logged_bytes_ = 0;
+  size_t logged_at_snapshot_ = 0;
+  bool snapshotting_ = false;
+};
+
+}  // namespace paceline

@@ -1,0 +1,85 @@
+#include "core/protocol/replica/front_desk.h"
+
+#include "core/protocol/timing/staging.h"
+
+namespace paceline {
+namespace {
+
+constexpr Version kVersionsWorthAwaiting = 3;
+
+}  // namespace
+
+FrontDesk::FrontDesk(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
+                     const pb::Directive& directive, Intake& intake, ServedShard& served,
+                     std::function<bool()> caught_up)
+    : host_(host),
+      ledger_(ledger),
+      directive_(directive),
+      served_(served),
+      caught_up_(std::move(caught_up)),
+      pushes_(config, host, ledger, directive, intake, served),
+      reads_(config, host, std::bind_front(&FrontDesk::Serve, this)) {}
+
+void FrontDesk::OnRequest(Sender from, Message message) {
+  const pb::Envelope& envelope = message.envelope;
+  if (envelope.stage().release()) return pushes_.OnRelease(from.peer, envelope.stage());
+  if (envelope.read_request().end() != pb::ReadRequest::OPEN) {
+    return reads_.OnEnd(from.peer, envelope.read_request());
+  }
+  if (envelope.has_stage() && !message.payload.empty()) pushes_.OnArrival(envelope.stage());
+  Try({from, std::move(message), host_.Now()});
+}
+
+void FrontDesk::RetryParked() {
+  pushes_.OnProgress();
+  for (Request& request : std::exchange(parked_, {})) Try(std::move(request));
+}
+
+void FrontDesk::Tick() {
+  const Time expired = host_.Now() - timing::kLongestPark;
+  std::erase_if(parked_, [&](const Request& request) { return request.since < expired; });
+  pushes_.Tick();
+  reads_.Tick();
+}
+
+void FrontDesk::Try(Request request) {
+  const bool handled = request.message.envelope.has_stage()
+                           ? TryStage(request.from, request.message)
+                           : TryRead(request.from, request.message);
+  if (!handled) parked_.push_back(std::move(request));
+}
+
+bool FrontDesk::TryStage(Sender from, Message& message) {
+  const pb::Stage& stage = message.envelope.stage();
+  if (directive_.no_majority()) {
+    pushes_.Conclude(from.peer, stage, pb::Receipt::LATER);
+    return true;
+  }
+  if (stage.seen_version() > ledger_.version()) return false;
+  pushes_.OnStage(from, std::move(message));
+  return true;
+}
+
+bool FrontDesk::TryRead(Sender from, Message& message) {
+  const pb::ReadRequest& request = message.envelope.read_request();
+  const Version served = served_.summary().version;
+  if (!caught_up_() || request.seen_version() > served + kVersionsWorthAwaiting) {
+    served_.Refuse(from.peer, request);
+    return true;
+  }
+  if (request.seen_version() > served) return false;
+  if (request.answer_bytes() > 0) {
+    reads_.OnRequest(from.peer, std::move(message));
+  } else {
+    served_.Read(from.peer, std::move(message));
+  }
+  return true;
+}
+
+// The replica may have fallen behind while the read waited for its turn.
+void FrontDesk::Serve(Peer reader, Message message) {
+  message.envelope.mutable_read_request()->clear_answer_bytes();
+  Try({{reader}, std::move(message), host_.Now()});
+}
+
+}  // namespace paceline

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "core/protocol/flow/push_turns.h"
+#include "core/protocol/flow/read_turns.h"
+#include "core/protocol/replica/intake.h"
+#include "core/protocol/replica/served_shard.h"
+
+namespace paceline {
+
+// Holds a client's slice or read until the replica is new enough for it, and then passes it on.
+class FrontDesk {
+ public:
+  FrontDesk(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
+            const pb::Directive& directive, Intake& intake, ServedShard& served,
+            std::function<bool()> caught_up);
+
+  // Takes a Stage or a ReadRequest.
+  void OnRequest(Sender from, Message message);
+  // Call when the ledger or the served tables have moved on.
+  void RetryParked();
+  void Tick();
+  // Deltas come first, since they free memory and open the gate.
+  void YieldToDeltas(bool in_transit) {
+    pushes_.set_yielding(in_transit);
+    reads_.set_yielding(in_transit);
+  }
+
+ private:
+  struct Request {
+    Sender from;
+    Message message;
+    Time since;
+  };
+
+  // Each is false if the client has seen a newer version, so that the request must wait.
+  bool TryStage(Sender from, Message& message);
+  bool TryRead(Sender from, Message& message);
+  void Try(Request request);
+  void Serve(Peer reader, Message message);
+
+  Host& host_;
+  const Ledger& ledger_;
+  const pb::Directive& directive_;
+  ServedShard& served_;
+  std::function<bool()> caught_up_;
+  PushTurns pushes_;
+  ReadTurns reads_;
+  std::vector<Request> parked_;
+};
+
+}  // namespace paceline

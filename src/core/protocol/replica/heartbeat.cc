@@ -1,0 +1,82 @@
+#include "core/protocol/replica/heartbeat.h"
+
+#include "core/protocol/timing/replication.h"
+#include "core/protocol/wire/fleet_size.h"
+
+namespace paceline {
+
+void Heartbeat::Start(const std::vector<pb::Node>& coordinators) {
+  for (const pb::Node& coordinator : coordinators) {
+    host_.Introduce(coordinator);
+    greeted_[PeerOfNode(coordinator.name())] = host_.Now();
+  }
+}
+
+void Heartbeat::OnGreeting(Peer from) {
+  const bool was_heard = Hears(from);
+  greeted_[from] = host_.Now();
+  if (was_heard) return;
+  ticks_since_wide_beat_ = timing::kTicksBetweenStandbyBeats;
+  Beat();
+}
+
+void Heartbeat::OnRelayed(Peer coordinator, Peer via) {
+  const bool is_new = !detour_;
+  detour_ = {coordinator, via, host_.Now()};
+  if (is_new) Beat();
+}
+
+void Heartbeat::Forward(const pb::Relay& relay) {
+  Message message;
+  if (!message.envelope.ParseFromString(relay.envelope()) ||
+      !message.envelope.replica_beat().relayed()) {
+    throw InvalidArgument("a replica may relay only its beat");
+  }
+  if (Hears(relay.coordinator())) host_.Send(relay.coordinator(), std::move(message));
+}
+
+void Heartbeat::Tick() {
+  ++ticks_since_wide_beat_;
+  if (detour_ && host_.Now() - detour_->used > ForShards(timing::kGreetingSilence, shards_)) {
+    detour_.reset();
+  }
+  if (host_.Now() - beaten_ >= timing::kReplicaBeatDue) Beat();
+}
+
+void Heartbeat::Beat() {
+  beaten_ = host_.Now();
+  Message message;
+  pb::ReplicaBeat& beat = *message.envelope.mutable_replica_beat() = report_();
+  beat.set_sequence(++beats_);
+  if (const auto greeted = greeted_.find(active_); greeted != greeted_.end()) {
+    beat.set_coordinator_millis_ago((beaten_ - greeted->second) / 1ms);
+  }
+  SendByDetour(message);
+  if (Hears(active_) && ticks_since_wide_beat_ < timing::kTicksBetweenStandbyBeats) {
+    return host_.Send(active_, std::move(message));
+  }
+  ticks_since_wide_beat_ = 0;
+  for (const auto& [coordinator, when] : greeted_) {
+    if (Hears(coordinator)) host_.Send(coordinator, message);
+  }
+}
+
+void Heartbeat::SendByDetour(const Message& direct) {
+  if (!detour_) return;
+  pb::Envelope beat = direct.envelope;
+  beat.mutable_replica_beat()->set_relayed(true);
+  Message message{.urgent = true};
+  pb::Relay& relay = *message.envelope.mutable_relay();
+  relay.set_coordinator(detour_->coordinator);
+  relay.set_envelope(beat.SerializeAsString());
+  host_.Send(detour_->via, std::move(message));
+}
+
+bool Heartbeat::Hears(Peer coordinator) const {
+  const auto greeted = greeted_.find(coordinator);
+  const Duration silence =
+      coordinator == active_ ? timing::kGreetingSilence : timing::kStandbyGreetingSilence;
+  return greeted != greeted_.end() && host_.Now() - greeted->second < ForShards(silence, shards_);
+}
+
+}  // namespace paceline

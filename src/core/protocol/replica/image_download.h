@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/protocol/host.h"
+
+namespace paceline {
+
+// Pulls one image from one replica, a few pieces ahead of the caller. Piece 0 is an ImageHeader.
+class ImageDownload {
+ public:
+  // Version 0 takes whichever the source has now.
+  ImageDownload(Host& host, Peer source, Version version);
+
+  void OnPiece(Peer from, Message message);
+  void Tick();
+
+  // The next piece in order, if it has arrived.
+  std::optional<Payload> Next();
+  bool done() const { return pieces_ > 0 && taken_ == pieces_; }
+  // The source has no such image, or has stopped answering.
+  bool failed() const { return failed_; }
+
+  Peer source() const { return source_; }
+  Version version() const { return version_; }
+
+  // Lets a replica drop an image now, and not when it expires.
+  static void Release(Host& host, Peer replica, Version version);
+
+ private:
+  void Request(uint64_t piece);
+  void RequestAhead();
+
+  Host& host_;
+  Peer source_;
+  Version version_;
+  uint64_t pieces_ = 0;
+  uint64_t requested_ = 1;
+  uint64_t taken_ = 0;
+  std::map<uint64_t, Payload> arrived_;
+  Time waiting_since_;
+  int retries_ = 0;
+  bool failed_ = false;
+};
+
+}  // namespace paceline

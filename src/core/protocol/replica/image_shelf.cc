@@ -1,0 +1,74 @@
+#include "core/protocol/replica/image_shelf.h"
+
+#include <algorithm>
+
+#include "core/protocol/timing/replication.h"
+
+namespace paceline {
+namespace {
+
+// An image can cost as much memory as the shard, once the shard has moved on.
+constexpr size_t kMaxImages = 3;
+
+}  // namespace
+
+void ImageShelf::Keep() {
+  const auto [entry, is_new] = entries_.try_emplace(ledger_.version());
+  entry->second.used = host_.Now();
+  if (!is_new) return;
+  served_.Freeze(ledger_, [this](Image image) {
+    const auto kept = entries_.find(image.version);
+    if (kept == entries_.end()) return;
+    kept->second.image = std::move(image.pieces);
+    for (const auto& [peer, piece] : std::exchange(kept->second.waiting, {})) {
+      SendPiece(peer, image.version, kept->second.image, piece);
+    }
+  });
+  if (entries_.size() <= kMaxImages) return;
+  Drop(std::ranges::min_element(entries_, {}, [](auto& e) { return e.second.used; })->first);
+}
+
+// Freeing a large image takes long enough for this replica to be taken for dead.
+void ImageShelf::Drop(Version version) {
+  auto dropped = entries_.extract(version);
+  if (dropped.empty()) return;
+  host_.Run(
+      Lane::kSnapshot, [image = std::move(dropped.mapped().image)]() mutable { image = {}; },
+      nullptr);
+}
+
+void ImageShelf::OnRequest(Peer from, const pb::ImageRequest& request) {
+  if (request.release()) return Drop(request.version());
+  if (request.version() > ledger_.version()) return;  // It will ask again.
+  if (request.version() == 0 && ledger_.version() > 0) Keep();
+  const auto found = entries_.find(request.version() == 0 ? ledger_.version() : request.version());
+  if (found == entries_.end()) return SendPiece(from, request.version(), {}, request.piece());
+  Entry& entry = found->second;
+  entry.used = host_.Now();
+  if (entry.image.pieces == 0) return void(entry.waiting.emplace_back(from, request.piece()));
+  SendPiece(from, found->first, entry.image, request.piece());
+}
+
+void ImageShelf::SendPiece(Peer to, Version version, const ShardImage& image, uint64_t piece) {
+  const auto send = [&host = host_, to, version, image, piece] {
+    Message message;
+    pb::ImagePiece& reply = *message.envelope.mutable_image_piece();
+    reply.set_version(version);
+    reply.set_piece(piece);
+    if (piece < image.pieces) {
+      reply.set_pieces(image.pieces);
+      message.payload = image.piece(piece);
+    }
+    host.Send(to, std::move(message));
+  };
+  host_.Run(Lane::kRead, send, nullptr);
+}
+
+void ImageShelf::Tick() {
+  const Time expired = host_.Now() - timing::kIdleImageLifetime;
+  const auto idle =
+      std::ranges::find_if(entries_, [&](auto& e) { return e.second.used < expired; });
+  if (idle != entries_.end()) Drop(idle->first);
+}
+
+}  // namespace paceline

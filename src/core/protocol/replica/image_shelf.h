@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "core/protocol/replica/served_shard.h"
+
+namespace paceline {
+
+// Keeps images while a rebuilding peer or a checkpoint downloads them.
+class ImageShelf {
+ public:
+  ImageShelf(ReplicaHost& host, ServedShard& served, const Ledger& ledger)
+      : host_(host), served_(served), ledger_(ledger) {}
+
+  // Keeps an image of the ledger's present version.
+  void Keep();
+  void OnRequest(Peer from, const pb::ImageRequest& request);
+  void Tick();
+
+ private:
+  struct Entry {
+    ShardImage image;  // Has no pieces until the apply lane has frozen it.
+    Time used;
+    std::vector<std::pair<Peer, uint64_t>> waiting;
+  };
+
+  void Drop(Version version);
+  void SendPiece(Peer to, Version version, const ShardImage& image, uint64_t piece);
+
+  ReplicaHost& host_;
+  ServedShard& served_;
+  const Ledger& ledger_;
+  std::map<Version, Entry> entries_;
+};
+
+}  // namespace paceline

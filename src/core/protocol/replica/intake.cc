@@ -1,0 +1,296 @@
+#include "core/protocol/replica/intake.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "core/model/bf16.h"
+#include "core/model/slice.h"
+#include "core/protocol/ledger/settings.h"
+#include "core/protocol/timing/staging.h"
+#include "core/protocol/wire/shard_set.h"
+
+namespace paceline {
+
+std::optional<TableId> DeclaredBy(const pb::Stage& stage) {
+  return stage.has_declares() ? std::optional(TableIdOf(stage.declares().name())) : std::nullopt;
+}
+
+Intake::Intake(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger)
+    : shard_(config.shard), host_(host), ledger_(ledger), sum_(config, host, ledger) {}
+
+void Intake::Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Result result,
+                    const std::string& error) {
+  Message message{.urgent = true};
+  pb::Receipt& receipt = *message.envelope.mutable_receipt();
+  receipt.set_source(stage.source());
+  receipt.set_index(stage.index());
+  receipt.set_attempt(stage.attempt());
+  receipt.set_result(result);
+  if (!error.empty()) receipt.set_error(error);
+  host.Send(to, std::move(message));
+}
+
+bool Intake::Vouch(const pb::Stage& stage) {
+  const auto found = staged_.find(KeyOf(stage));
+  if (found == staged_.end()) return IsSettled(KeyOf(stage)) || IsBeaten(DeclaredBy(stage));
+  found->second.attempt = std::max(found->second.attempt, stage.attempt());
+  return true;
+}
+
+bool Intake::PutsOff(const pb::Stage& stage) const {
+  return ledger_.replacing() && DeclaredBy(stage).value_or(ArchiveTable()) != ArchiveTable();
+}
+
+bool Intake::Add(Peer from, const pb::Stage& stage, Payload slice) {
+  const Key key = KeyOf(stage);
+  // Each step may also give its name to a sum.
+  const auto first = staged_.lower_bound({key.first, std::numeric_limits<int64_t>::min()});
+  const auto end = staged_.upper_bound({key.first, std::numeric_limits<int64_t>::max()});
+  if (std::distance(first, end) >= 2 * kMaxWindow) return false;
+  if (PutsOff(stage)) return false;
+  try {
+    if (stage.seen_version() < reshaped_at_) CheckTables(stage, slice);
+  } catch (const InvalidArgument&) {
+    return false;
+  }
+  const size_t bytes = SizeOf(slice);
+  staged_bytes_ += bytes;
+  pushed_bytes_ += bytes;
+  staged_[key] = {
+      std::move(slice), host_.Now(), DeclaredBy(stage), RankOf(stage.priority(), key), from,
+      stage.attempt()};
+  return true;
+}
+
+// Every worker may bring a table's initial values, and only one declaration gets a round.
+bool Intake::IsBeaten(std::optional<TableId> declares) const {
+  return declares && ledger_.catalog().contains(*declares);
+}
+
+bool Intake::IsSettled(Key key) const {
+  if (IsSession(key.first)) return ledger_.FindOutcome(key.first, key.second) != nullptr;
+  const pb::WorkerRecord* worker = ledger_.FindLive(key.first);
+  return worker == nullptr || ClockOf(key) < worker->next_clock();
+}
+
+void Intake::Check(Sender from, const pb::Stage& stage, const Payload& slice) const {
+  const bool is_upload = IsSession(stage.source());
+  // Any worker may be the steward that stages a sum.
+  if (!IsGroup({stage.source(), stage.index()}) &&
+      (is_upload ? stage.source() : ledger_.FindLive(stage.source())->session()) != from.peer) {
+    throw InvalidArgument("the slice names another client as its source");
+  }
+  if (!slice.empty()) CheckTables(stage, slice);
+}
+
+void Intake::CheckTables(const pb::Stage& stage, const Payload& slice) const {
+  if (stage.seen_version() < reshaped_at_ && !stage.has_declares()) {
+    for (const Section& section : DecodeSlice(slice)) {
+      if (!ledger_.ReplacedAfter(section.table, stage.seen_version())) continue;
+      throw InvalidArgument("one of its tables was dropped or rolled back while it was on its way");
+    }
+  }
+  if (!IsSession(stage.source())) return CheckGradientShapes(slice, ledger_.catalog(), shard_);
+  if (!stage.has_declares()) return CheckUploadShapes(slice, ledger_.catalog(), shard_);
+  CheckSpec(stage.declares());
+  CheckUploadShapes(slice, {{TableIdOf(stage.declares().name()), stage.declares()}}, shard_);
+}
+
+void Intake::SumAhead(const pb::Instalment& instalment) {
+  if (instalment.after_round() < std::max(last_summed_, named_after_)) return;
+  if (std::exchange(named_after_, instalment.after_round()) != instalment.after_round())
+    named_.clear();
+  for (int i = 0; i < std::min(instalment.members_size(), instalment.clocks_size()); ++i) {
+    named_.emplace_back(instalment.members(i), instalment.clocks(i));
+  }
+  SumNamed();
+}
+
+// An instalment can pass the seal of the round before it, whose sum it would spoil.
+void Intake::SumNamed() {
+  if (named_after_ < last_summed_) named_.clear();
+  if (named_after_ <= std::max(last_sealed_, ledger_.round())) Sum(std::exchange(named_, {}));
+  if (listener_.lacks_memory()) listener_.on_room();
+}
+
+void Intake::Sum(std::span<const Key> keys) {
+  sum_.Add(keys, [&](Key key) {
+    const auto staged = staged_.find(key);
+    return staged == staged_.end() ? nullptr : &staged->second.slice;
+  });
+}
+
+void Intake::ForgetSum() {
+  sum_.RestrictTo({});
+  DropLost();
+}
+
+void Intake::DropLost() {
+  DropIf([&](Key key, const Staged& staged) { return staged.slice.empty() && !sum_.Holds(key); });
+}
+
+bool Intake::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
+                  std::function<void(RoundPtr)> done) {
+  std::vector<Key> keys;
+  for (const pb::Step& step : manifest.steps()) {
+    if (Touches(step.untouched(), shard_.index)) keys.push_back(KeyOf(step));
+  }
+  // Instalments are only hints. The delta must be the sum of exactly the manifest's steps.
+  const bool has_steps = !manifest.steps().empty();
+  std::ranges::sort(keys);
+  if (std::exchange(last_sealed_, manifest.round()) > manifest.parent())
+    retried_ = manifest.round();
+  if (has_steps) sum_.RestrictTo(keys);
+  DropLost();
+  const auto is_usable = [&](Key key) {
+    return staged_.contains(key) && reshaped_at_ >= manifest.reshaped_at();
+  };
+  if (!std::ranges::all_of(keys, is_usable)) return false;
+  std::vector<Payload> uploads;
+  for (const pb::Command& command : manifest.commands()) {
+    uploads.emplace_back();
+    if (!command.has_upload() || !Touches(command.untouched(), shard_.index)) continue;
+    const Key key{command.session(), command.sequence()};
+    if (!is_usable(key)) return false;
+    uploads.back() = staged_.at(key).slice;
+  }
+
+  const auto round = std::make_shared<RoundPtr>();
+  auto make = [round, manifest = pb::Manifest(manifest), bytes = std::move(manifest_bytes),
+               uploads = std::move(uploads), bf16 = Bf16Tables()](const Payload& sum) mutable {
+    const Payload delta = NarrowSlice(sum, [&](TableId table) { return bf16->contains(table); });
+    *round = MakeRound(std::move(manifest), std::move(bytes), delta, uploads);
+  };
+  const auto deliver = [round, done = std::move(done)] { done(*round); };
+  if (!has_steps) {
+    host_.Run(
+        Lane::kSum, [make = std::move(make)]() mutable { make({}); }, deliver);
+    SumNamed();
+    return true;
+  }
+  Sum(keys);
+  last_summed_ = manifest.round();
+  const auto is_folded = [&](Key key) { return staged_.at(key).slice.empty(); };
+  sum_.Finish(listener_.lacks_memory() || std::ranges::any_of(keys, is_folded), std::move(make),
+              deliver);
+  SumNamed();
+  return true;
+}
+
+std::shared_ptr<const std::set<TableId>> Intake::Bf16Tables() {
+  const Version version = ledger_.state().catalog_version();
+  if (std::exchange(catalog_version_, version) == version) return bf16_tables_;
+  std::set<TableId> tables;
+  for (const auto& [id, spec] : ledger_.catalog()) {
+    if (spec.bf16()) tables.insert(id);
+  }
+  return bf16_tables_ = std::make_shared<const std::set<TableId>>(std::move(tables));
+}
+
+void Intake::DropSettled() {
+  const Time expired = host_.Now() - timing::kUploadLifetime;
+  // The next round that names one of these is abandoned. Its sender then has it checked again.
+  const bool reshaped =
+      std::exchange(reshaped_at_, ledger_.state().reshaped_at()) != ledger_.state().reshaped_at();
+  DropIf([&](Key key, const Staged& staged) {
+    return reshaped || IsSettled(key) || IsBeaten(staged.declares) ||
+           (IsSession(key.first) && staged.since < expired);
+  });
+}
+
+void Intake::DropIf(const std::function<bool(Key, const Staged&)>& which) {
+  bool spoils_sum = false;
+  std::erase_if(staged_, [&](const auto& entry) {
+    const auto& [key, staged] = entry;
+    if (!which(key, staged)) return false;
+    spoils_sum = spoils_sum || sum_.Holds(key);
+    sum_.Spoil(key);
+    staged_bytes_ -= SizeOf(staged.slice);
+    listener_.on_drop(key);
+    return true;
+  });
+  if (spoils_sum) DropLost();
+}
+
+bool Intake::SumUnnamed(size_t bytes) {
+  // The coordinator has named the summed ones, so they are the surest to be in the round.
+  std::vector<Key> keys;
+  size_t found = 0;
+  for (const bool summed : {true, false}) {
+    for (const auto& [key, staged] : staged_) {
+      if (IsSession(key.first) || staged.slice.empty() || sum_.Holds(key) != summed) continue;
+      if (found >= bytes) break;
+      keys.push_back(key);
+      found += SizeOf(staged.slice);
+    }
+  }
+  Sum(keys);
+  return !keys.empty();
+}
+
+void Intake::Fold(size_t most_bytes) {
+  if (folding_) return;
+  std::vector<Key> keys;
+  for (const auto& [key, staged] : staged_) {
+    if (!staged.slice.empty() && sum_.Holds(key)) keys.push_back(key);
+  }
+  if (keys.empty()) return;
+  folding_ = true;
+  sum_.Measure([this, most_bytes, keys = std::move(keys)](size_t bytes) {
+    folding_ = false;
+    if (bytes > most_bytes) return;
+    for (const Key& key : keys) {
+      if (!sum_.Holds(key)) continue;
+      staged_bytes_ -= SizeOf(std::exchange(staged_.at(key).slice, {}));
+      listener_.on_fold(key);
+    }
+    listener_.on_room();
+  });
+}
+
+std::set<Intake::Key> Intake::LastInRank(
+    size_t bytes, const std::function<bool(Key, const Staged&)>& among) const {
+  std::map<TurnRank, Key, std::greater<>> ranked;
+  for (const auto& [key, staged] : staged_) {
+    if (!staged.slice.empty() && among(key, staged)) ranked[staged.rank] = key;
+  }
+  std::set<Key> keys;
+  for (const auto& [rank, key] : ranked) {
+    if (bytes == 0) break;
+    keys.insert(key);
+    bytes -= std::min(bytes, SizeOf(staged_.at(key).slice));
+  }
+  return keys;
+}
+
+void Intake::Recall(const TurnRank& waiter, size_t bytes) {
+  const auto is_later = [&](Key, const Staged& staged) { return staged.rank > waiter; };
+  for (const Key& key : LastInRank(bytes, is_later)) {
+    pb::Stage stage;
+    stage.set_source(key.first);
+    stage.set_index(key.second);
+    stage.set_attempt(staged_.at(key).attempt);
+    Answer(host_, staged_.at(key).sender, stage, pb::Receipt::RECALLED);
+  }
+}
+
+void Intake::Release(Peer from, const pb::Stage& stage) {
+  if (!Holds(KeyOf(stage))) return;
+  DropIf([&](Key key, const Staged& staged) {
+    return key == KeyOf(stage) && staged.sender == from && staged.attempt < stage.attempt() &&
+           !staged.slice.empty();
+  });
+}
+
+void Intake::DropSumsOf(const std::function<bool(StagingKey)>& goes_alone) {
+  DropIf([&](Key key, const Staged& staged) {
+    return IsGroup(key) && !staged.slice.empty() && goes_alone({key.first, ClockOf(key)});
+  });
+}
+
+void Intake::Evict(size_t bytes) {
+  const std::set<Key> keys = LastInRank(bytes, [](Key, const Staged&) { return true; });
+  DropIf([&](Key key, const Staged&) { return keys.contains(key); });
+}
+
+}  // namespace paceline

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "core/protocol/flow/rank.h"
+#include "core/protocol/ledger/ledger.h"
+#include "core/protocol/replica/replica_host.h"
+#include "core/protocol/replica/round.h"
+#include "core/protocol/replica/running_sum.h"
+#include "core/protocol/wire/staging_key.h"
+
+namespace paceline {
+
+inline StagingKey KeyOf(const pb::Stage& stage) { return {stage.source(), stage.index()}; }
+std::optional<TableId> DeclaredBy(const pb::Stage& stage);
+
+// A primary's work: it keeps staged slices until the ledger settles them, and sums them into
+// rounds. A receipt promises nothing, so any replica may give one, and may lose the slice after it.
+class Intake {
+ public:
+  struct Listener {
+    std::function<void(StagingKey)> on_drop;
+    std::function<void(StagingKey)> on_fold;
+    std::function<bool()> lacks_memory;
+    std::function<void()> on_room;  // Slices have been folded, or more can be.
+  };
+
+  Intake(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger);
+  void Listen(Listener listener) { listener_ = std::move(listener); }
+
+  static void Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Result result,
+                     const std::string& error = "");
+  // Whether the slice is here already, or no longer needed. If so, older releases are void.
+  bool Vouch(const pb::Stage& stage);
+  bool Holds(StagingKey key) const { return staged_.contains(key); }
+  // Throws InvalidArgument. The ledger must be as new as the sender's, and the slice still needed.
+  void Check(Sender from, const pb::Stage& stage, const Payload& slice) const;
+  // A declaration waits for a rollback to end, so it must not take the memory that this needs.
+  bool PutsOff(const pb::Stage& stage) const;
+  // False if its source has too many here, or it should be offered again later.
+  bool Add(Peer from, const pb::Stage& stage, Payload slice);
+
+  void SumAhead(const pb::Instalment& instalment);
+  // False if a slice of the manifest is not here. Otherwise `done` gets the round, later.
+  bool Seal(const pb::Manifest& manifest, Bytes manifest_bytes, std::function<void(RoundPtr)> done);
+  void ForgetSum();
+  // Call when the ledger has changed, and now and then.
+  void DropSettled();
+
+  // Sums about this many bytes of steps that the coordinator has yet to name. False if there is
+  // nothing to fold then.
+  bool SumUnnamed(size_t bytes);
+  // Soon keeps summed steps only in their sum, unless that has more than `most_bytes`. They are
+  // lost if the next round does not hold them all.
+  void Fold(size_t most_bytes);
+  // Asks the senders of this many bytes that rank after `waiter` to release them.
+  void Recall(const TurnRank& waiter, size_t bytes);
+  void Release(Peer from, const pb::Stage& stage);
+  // Drops the sums of groups whose first step is being staged by itself.
+  void DropSumsOf(const std::function<bool(StagingKey)>& goes_alone);
+  // Drops the last in rank. A round that names one is abandoned, and its worker sends it again.
+  void Evict(size_t bytes);
+  bool AwaitsCommit() const { return last_summed_ > ledger_.round(); }
+  // Then the next round may hold any part of the last one's steps.
+  bool RoundsFail() const { return retried_ > ledger_.round(); }
+
+  size_t staged_bytes() const { return staged_bytes_; }
+  size_t pushed_bytes() const { return pushed_bytes_; }
+  // Whether pushes wait for a turn because the link is full.
+  bool WaitsForLink() const { return waits_for_link_; }
+  void set_waits_for_link(bool waits) { waits_for_link_ = waits; }
+
+ private:
+  using Key = StagingKey;
+  struct Staged {
+    Payload slice;  // Empty once it is folded.
+    Time since;
+    std::optional<TableId> declares;
+    TurnRank rank;
+    Peer sender = 0;
+    uint64_t attempt = 0;  // The last that was answered.
+  };
+
+  void CheckTables(const pb::Stage& stage, const Payload& slice) const;
+  bool IsSettled(Key key) const;
+  bool IsBeaten(std::optional<TableId> declares) const;
+  void Sum(std::span<const Key> keys);
+  void SumNamed();
+  void DropLost();
+  std::shared_ptr<const std::set<TableId>> Bf16Tables();
+  void DropIf(const std::function<bool(Key, const Staged&)>& which);
+  std::set<Key> LastInRank(size_t bytes,
+                           const std::function<bool(Key, const Staged&)>& among) const;
+
+  ShardIndex shard_;
+  ReplicaHost& host_;
+  const Ledger& ledger_;
+  Listener listener_;
+  std::map<Key, Staged> staged_;
+  Version reshaped_at_ = 0;  // All that is staged fits the tables of this version.
+  size_t staged_bytes_ = 0;
+  size_t pushed_bytes_ = 0;
+  bool waits_for_link_ = false;
+  std::optional<Version> catalog_version_;
+  std::shared_ptr<const std::set<TableId>> bf16_tables_;  // At that version.
+
+  RunningSum sum_;
+  bool folding_ = false;
+  RoundId last_summed_ = 0;  // With steps.
+  RoundId last_sealed_ = 0;  // Or asked for.
+  RoundId retried_ = 0;      // The last that took the place of an abandoned one.
+  RoundId named_after_ = 0;
+  std::vector<Key> named_;  // By instalments for the round after that, and not yet summed.
+};
+
+}  // namespace paceline

@@ -1,0 +1,322 @@
+#include "core/protocol/replica/replica.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/model/bf16.h"
+#include "core/model/slice.h"
+#include "core/protocol/replica/round_memory.h"
+#include "core/protocol/wire/seal.h"
+
+namespace paceline {
+
+Replica::Replica(ReplicaConfig config, ReplicaHost& host, Disk& disk)
+    : config_(std::move(config)),
+      host_(host),
+      served_(
+          config_, host,
+          [this](Lane lane, std::function<void()> work, std::function<void()> done) {
+            if (!loading_) return host_.Run(lane, std::move(work), std::move(done));
+            work();
+            done();
+          },
+          [this] { OnApplied(); }),
+      intake_(config_, host, ledger_),
+      desk_(config_, host, ledger_, directive_, intake_, served_, [this] { return CaughtUp(); }),
+      shelf_(host, served_, ledger_),
+      archive_(config_, host, disk, ledger_, promise_, served_),
+      watch_(host, peers_),
+      supplier_(config_, host, tree_, archive_, peers_),
+      fetcher_(host, ledger_, peers_, watch_),
+      rebuilder_(config_, host, ledger_, archive_, std::bind_front(&Replica::OnRebuildEnded, this)),
+      heartbeat_(host, config_.shard.count, [this] { return Report(); }) {
+  LoadFromDisk(disk);
+  heartbeat_.Start(config_.coordinators);
+}
+
+Replica::RoundSummary Replica::Summarize(const Round& round) {
+  return {round.id(), round.layout.digest(), SizeOf(round.parts)};
+}
+
+void Replica::LoadFromDisk(Disk& disk) {
+  if (ImageLoader image(config_); disk.ReadSnapshot([&](const Payload& p) { image.Add(p); })) {
+    Adopt(image);
+  }
+  archive_.Replay([this](const pb::LogEntry& entry, std::vector<RoundPtr> rounds) {
+    if (entry.promise().generation() >= promise_.generation()) promise_ = entry.promise();
+    for (RoundPtr& round : rounds) {
+      highest_seen_ = std::max(highest_seen_, round->id());
+      tree_.Add(std::move(round));
+    }
+    Commit(entry.committed_round());
+  });
+  if (!tree_.above().empty()) received_ = logged_ = Summarize(*tree_.above().rbegin()->second);
+  loading_ = false;
+}
+
+void Replica::SaveEverything(std::function<void()> done) {
+  std::vector<RoundPtr> uncommitted;
+  for (const auto& [id, round] : tree_.above()) uncommitted.push_back(round);
+  if (ledger_.version() == 0) return archive_.Append(uncommitted, std::move(done));
+  archive_.Append(uncommitted, nullptr);
+  archive_.Snapshot([this, done = std::move(done)] { archive_.AfterAppends(done); });
+}
+
+bool Replica::Screen(Sender from, Message& message) const {
+  if (message.envelope.has_rounds()) {
+    CheckRoundDigests(message.envelope.rounds().rounds(), message.payload);
+  }
+  if (message.envelope.preview().has_hint()) CheckSliceContents(message.payload, config_.shard);
+  if (!message.envelope.has_stage() || message.payload.empty()) return true;
+  try {
+    message.payload = WidenSlice(message.payload);
+    CheckSliceContents(message.payload, config_.shard);
+    return true;
+  } catch (const InvalidArgument& error) {
+    Intake::Answer(host_, from.peer, message.envelope.stage(), pb::Receipt::INVALID, error.what());
+    return false;
+  }
+}
+
+void Replica::OnMessage(Sender from, Message message) {
+  if (message.envelope.has_stage() || message.envelope.has_read_request()) {
+    const bool brings_slice = message.envelope.has_stage() && !message.payload.empty();
+    desk_.OnRequest(from, std::move(message));
+    if (brings_slice) TrySeal();
+    return;
+  }
+  if (message.envelope.has_preview()) {
+    return previewer_.OnMessage(from, std::move(message), CaughtUp());
+  }
+  if (message.envelope.has_image_request() && from.role != Role::kWorker) {
+    return OnImageRequest(from, message.envelope.image_request());
+  }
+  if (message.envelope.has_status_request())
+    return OnStatusRequest(from.peer, message.envelope.status_request());
+  if (from.role != Role::kNode) throw InvalidArgument("only a node may send this kind of message");
+  OnNodeMessage(from.peer, std::move(message));
+}
+
+void Replica::OnNodeMessage(Peer from, Message message) {
+  const pb::Envelope& envelope = message.envelope;
+  switch (envelope.body_case()) {
+    case pb::Envelope::BODY_NOT_SET:
+    case pb::Envelope::kDirective:
+      OnCoordinatorMessage(from, message);
+      return heartbeat_.OnGreeting(from);
+    case pb::Envelope::kRelay:
+      return OnRelay(from, std::move(message));
+    case pb::Envelope::kPulse:
+      return OnPulse(from, envelope.pulse());
+    case pb::Envelope::kAssignment:  // A late answer to its offer, from when it was a spare.
+      return;
+    case pb::Envelope::kPromiseRequest:
+      return OnPromiseRequest(from, envelope.promise_request());
+    case pb::Envelope::kLedgerRequest:
+      return OnLedgerRequest(from, envelope.ledger_request().round());
+    case pb::Envelope::kRounds:
+      return OnRounds(from, message);
+    case pb::Envelope::kFetch:
+      if (!distrusts_tables_) supplier_.OnFetch(from, envelope.fetch());
+      return;
+    case pb::Envelope::kImagePiece:
+      return rebuilder_.OnPiece(from, std::move(message));
+    default:
+      return OnCoordinatorMessage(from, message);
+  }
+}
+
+// These may also come by way of a peer.
+void Replica::OnCoordinatorMessage(Peer from, const Message& message) {
+  const pb::Envelope& envelope = message.envelope;
+  switch (envelope.body_case()) {
+    case pb::Envelope::BODY_NOT_SET:
+      return;
+    case pb::Envelope::kDirective:
+      OnDirective(from, envelope.directive());
+      // Cut off from the primary, it must fetch every round, and readers are waiting.
+      if (!IsPrimary() && watch_.HearsAny() && !watch_.Hears(peers_.front())) CatchUp();
+      return;
+    case pb::Envelope::kInstalment:
+      if (!held_seal_) intake_.SumAhead(envelope.instalment());
+      return;
+    case pb::Envelope::kSeal:
+      return OnSeal(message);
+    default:
+      throw InvalidArgument("a replica cannot take this kind of message");
+  }
+}
+
+void Replica::Tick() {
+  WatchPeers();
+  heartbeat_.Tick();
+  CatchUp();
+  shelf_.Tick();
+  supplier_.Trim(served_.summary().bytes, room_);
+  archive_.TrimLog(supplier_.NeededFromLog(), room_);
+  intake_.DropSettled();
+  desk_.Tick();
+  previewer_.DropSettled();
+  TrySeal();
+}
+
+void Replica::OnImageRequest(Sender from, const pb::ImageRequest& request) {
+  const bool starts_rebuild =
+      from.role == Role::kNode && request.version() == 0 && !request.release();
+  if (starts_rebuild) supplier_.OnStraggler(from.peer, ledger_.version());
+  shelf_.OnRequest(from.peer, request);
+}
+
+void Replica::OnSeal(const Message& message) {
+  const Bytes bytes = ManifestIn(message);
+  auto manifest = Parse<pb::Manifest>(bytes);
+  const RoundId id = manifest.round();
+  // Sums depend on their order, so one boot of one replica makes a round's only delta.
+  if (message.envelope.seal().boot() != config_.boot || id <= sealing_ || IsStale(id)) return;
+  sealing_ = id;
+  held_seal_ = {std::move(manifest), bytes, host_.Now()};
+  TrySeal();
+}
+
+// A small step's slices may come just after the seal that names it.
+void Replica::TrySeal() {
+  if (!held_seal_) return;
+  const RoundId id = held_seal_->manifest.round();
+  const auto on_summed = [this](const RoundPtr& round) {
+    if (IsStale(round->id())) return;
+    supplier_.Broadcast(round);
+    highest_seen_ = round->id();
+    Hold(tree_.Add(round));
+  };
+  if (IsStale(id) || intake_.Seal(held_seal_->manifest, held_seal_->bytes, on_summed)) {
+    return held_seal_.reset();
+  }
+  if (host_.Now() - held_seal_->since < timing::kLongestHeldSeal) return;
+  held_seal_.reset();
+  missing_ = id;
+  heartbeat_.Beat();
+}
+
+void Replica::OnRounds(Peer from, const Message& message) {
+  const pb::Rounds& rounds = message.envelope.rounds();
+  // A spare can be listed in a second shard, if etcd has forgotten its first.
+  if (rounds.shard() != config_.shard.index) return;
+  if (Overloaded()) return;
+  if (rounds.too_old()) {
+    if (!Lacking() || !fetcher_.OnRefusal(from)) return;
+    far_behind_ = true;
+    return rebuilder_.Start(from);
+  }
+  if (rounds.fetched()) fetcher_.OnAnswer(from, rounds.has_more());
+  std::vector<RoundPtr> held;
+  for (RoundPtr& round : DecodeRounds(rounds.rounds(), message.payload)) {
+    // On a slow link every round is old when it arrives. Holding it is harmless. Voting for it is
+    // not, and Report never does.
+    highest_seen_ = std::max(highest_seen_, round->id());
+    std::ranges::move(tree_.Add(std::move(round)), std::back_inserter(held));
+  }
+  const Version before = ledger_.version();
+  Hold(held);
+  Commit(rounds.committed_round());
+  if (rounds.fetched() && !rounds.has_more() && !rebuilder_.running()) OnNothingMissing();
+  const bool progressed = !held.empty() || ledger_.version() > before;
+  if (!rounds.fetched() && !progressed && Lacking()) fetcher_.OnGap(from);
+  if (rounds.fetched() && progressed && !Overloaded()) Fetch();
+}
+
+void Replica::Hold(const std::vector<RoundPtr>& rounds) {
+  if (rounds.empty()) return;
+  // Not always the last: an abandoned round may follow one that had waited for its parent.
+  const RoundSummary summary = Summarize(**std::ranges::max_element(rounds, {}, &Round::id));
+  if (summary.id > received_.id) received_ = summary;
+  fetcher_.OnProgress();
+  if (!IsStale(summary.id)) tree_.DropRivalsOf(summary.id);
+  archive_.Append(rounds, [this, summary] {
+    if (summary.id <= logged_.id) return;
+    logged_ = summary;
+    heartbeat_.Beat();
+  });
+  Commit(committed_);
+}
+
+void Replica::Commit(RoundId id) {
+  committed_ = std::max(committed_, id);
+  highest_seen_ = std::max(highest_seen_, id);
+  if (rebuilder_.running()) return;
+  const std::vector<RoundPtr> rounds = tree_.Commit(tree_.Holds(committed_) ? committed_ : id);
+  if (rounds.empty()) return;
+  for (const RoundPtr& round : rounds) {
+    RoundEffect effect = ledger_.Apply(round->manifest);
+    archive_.OnCommitted(*round);
+    const bool checkpoint = effect.checkpoint && floor_ && ledger_.version() > *floor_;
+    served_.Apply(round, std::move(effect), ledger_);
+    if (checkpoint) shelf_.Keep();
+  }
+  supplier_.Trim(served_.summary().bytes, room_);
+  intake_.DropSettled();
+  desk_.RetryParked();
+}
+
+void Replica::OnApplied() {
+  if (loading_) return;
+  heartbeat_.Beat();
+  desk_.RetryParked();
+  TrySeal();
+  if (!rebuilder_.running()) archive_.SnapshotIfDue(room_);
+}
+
+bool Replica::Lacking() const {
+  return highest_seen_ > tree_.root() && !tree_.Holds(highest_seen_);
+}
+
+bool Replica::Overloaded() const {
+  return std::max(archive_.queued_bytes(), served_.queued_bytes()) >
+         MostQueuedBytes(config_, room_);
+}
+
+void Replica::CatchUp() {
+  if (rebuilder_.running()) return rebuilder_.Tick();
+  if (distrusts_tables_) {
+    if (const auto source = fetcher_.NextSource()) rebuilder_.Start(*source);
+  } else if (!Lacking()) {
+    fetcher_.OnProgress();
+    fetcher_.ForgetLender();
+    OnNothingMissing();
+  } else if (fetcher_.FetchIsDue(/*in_a_hurry=*/!CaughtUp()) && !Overloaded()) {
+    Fetch();
+  }
+}
+
+void Replica::Fetch() {
+  if (Lacking() && !rebuilder_.running()) fetcher_.Fetch(highest_seen_);
+}
+
+void Replica::OnNothingMissing() {
+  if (!std::exchange(far_behind_, false)) return;
+  host_.Log(fmt::format("caught up after rebuilding, at version {}", ledger_.version()));
+}
+
+void Replica::OnRebuildEnded(const ImageLoader* image, Peer source) {
+  if (image == nullptr) return Commit(committed_);
+  Adopt(*image);
+  if (distrusts_tables_) {
+    // The old tables are served until the apply lane has swapped them.
+    const auto nothing = [] {};
+    host_.Run(Lane::kApply, nothing, [this] { distrusts_tables_ = false; });
+  }
+  fetcher_.OnProgress();
+  fetcher_.OnAnswer(source, /*has_more=*/true);
+  Fetch();
+}
+
+void Replica::Adopt(const ImageLoader& image) {
+  ledger_ = Ledger(image.ledger());
+  intake_.DropSettled();
+  archive_.Restart();
+  served_.Replace(image.shard(), ledger_);
+  Hold(tree_.Restart(ledger_.round(), ledger_.version()));
+  Commit(ledger_.round());
+}
+
+}  // namespace paceline

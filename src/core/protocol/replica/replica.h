@@ -1,0 +1,135 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/protocol/ledger/ledger.h"
+#include "core/protocol/replica/archive.h"
+#include "core/protocol/replica/front_desk.h"
+#include "core/protocol/replica/heartbeat.h"
+#include "core/protocol/replica/image_shelf.h"
+#include "core/protocol/replica/intake.h"
+#include "core/protocol/replica/peer_watch.h"
+#include "core/protocol/replica/previewer.h"
+#include "core/protocol/replica/rebuilder.h"
+#include "core/protocol/replica/replica_host.h"
+#include "core/protocol/replica/round_fetcher.h"
+#include "core/protocol/replica/round_supplier.h"
+#include "core/protocol/replica/round_tree.h"
+#include "core/protocol/replica/served_shard.h"
+#include "core/protocol/timing/replication.h"
+
+namespace paceline {
+
+// One replica of one shard.
+class Replica {
+ public:
+  static constexpr Duration kTick = timing::kReplicaTick;
+
+  // Loads the snapshot and replays the log, on the calling thread.
+  Replica(ReplicaConfig config, ReplicaHost& host, Disk& disk);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+
+  // The slow checks of a message. Call it first, on any thread and without the lock. It answers a
+  // bad slice itself, and then returns false. It widens a slice that came in bf16.
+  bool Screen(Sender from, Message& message) const;
+  void OnMessage(Sender from, Message message);
+  void Tick();
+  // What this server has room for. The coordinator works out the shard's limit from it.
+  void SetRoom(pb::Room room) {
+    room_ = std::move(room);
+    served_.SetRoom(room_);
+  }
+  // Writes all that it holds, as if the disk had kept nothing so far, and then calls `done`.
+  void SaveEverything(std::function<void()> done);
+
+  // What it last told the coordinator, for metrics and health checks.
+  pb::ReplicaBeat Report() const;
+
+ private:
+  struct RoundSummary {
+    RoundId id = 0;
+    uint64_t digest = 0;
+    size_t bytes = 0;
+  };
+
+  struct HeldSeal {
+    pb::Manifest manifest;
+    Bytes bytes;
+    Time since;
+  };
+
+  // replica.cc: the life of a round.
+  void LoadFromDisk(Disk& disk);
+  void OnNodeMessage(Peer from, Message message);
+  void OnCoordinatorMessage(Peer from, const Message& message);
+  void OnImageRequest(Sender from, const pb::ImageRequest& request);
+  void OnSeal(const Message& message);
+  void TrySeal();
+  void OnRounds(Peer from, const Message& message);
+  void Hold(const std::vector<RoundPtr>& rounds);
+  void Commit(RoundId id);
+  void OnApplied();
+  void CatchUp();
+  void Fetch();
+  void OnNothingMissing();
+  void OnRebuildEnded(const ImageLoader* image, Peer source);
+  void Adopt(const ImageLoader& image);
+  bool Lacking() const;
+  bool Overloaded() const;
+  static RoundSummary Summarize(const Round& round);
+
+  // replica_votes.cc: what it tells its peers, and tells and promises the coordinator.
+  void OnDirective(Peer from, const pb::Directive& directive);
+  void OnRelay(Peer from, Message message);
+  void OnPulse(Peer from, const pb::Pulse& pulse);
+  void WatchPeers();
+  void OnPromiseRequest(Peer from, const pb::Promise& asked);
+  void OnLedgerRequest(Peer from, RoundId round);
+  void OnStatusRequest(Peer from, const pb::StatusRequest& request);
+  void MeetPeers();
+  void Obey(uint64_t generation);
+  bool IsStale(RoundId id) const;
+  bool IsPrimary() const;
+  bool CaughtUp() const;
+
+  const ReplicaConfig config_;
+  ReplicaHost& host_;
+  bool loading_ = true;
+
+  pb::Promise promise_;
+  pb::Directive directive_;
+  std::vector<Peer> peers_;  // The shard's other replicas, the primary first.
+  pb::Room room_;
+  std::optional<Version> floor_;   // What was committed when the coordinator confirmed this boot.
+  bool distrusts_tables_ = false;  // They differ from the majority's.
+  bool far_behind_ =
+      false;  // It needs an image, or the rounds that were committed since its image.
+
+  RoundId highest_seen_ = 0;
+  RoundId committed_ = 0;
+  RoundId sealing_ = 0;
+  std::optional<HeldSeal> held_seal_;
+  RoundId missing_ = 0;
+  RoundSummary received_;
+  RoundSummary logged_;
+  Time ticked_;
+  Duration link_time_{};
+
+  Ledger ledger_;  // At the tree's root. The served tables follow a little behind.
+  RoundTree tree_;
+  ServedShard served_;
+  Intake intake_;
+  FrontDesk desk_;
+  Previewer previewer_{config_, host_, ledger_, served_};
+  ImageShelf shelf_;
+  Archive archive_;
+  PeerWatch watch_;
+  RoundSupplier supplier_;
+  RoundFetcher fetcher_;
+  Rebuilder rebuilder_;
+  Heartbeat heartbeat_;
+};
+
+}  // namespace paceline

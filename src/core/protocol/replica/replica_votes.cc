@@ -1,0 +1,192 @@
+// The part of a replica that reports to its peers and the coordinator, and makes promises.
+#include <algorithm>
+#include <utility>
+
+#include "core/protocol/ledger/describe.h"
+#include "core/protocol/replica/replica.h"
+
+namespace paceline {
+
+void Replica::OnDirective(Peer from, const pb::Directive& directive) {
+  if (directive.shard() != config_.shard.index) {
+    throw InvalidArgument("the coordinator takes this replica for another shard's");
+  }
+  const uint64_t generation = GenerationOf(directive.stamp());
+  if (generation >= promise_.generation() && directive.stamp() > directive_.stamp()) {
+    Obey(generation);
+    heartbeat_.Follow(from);
+    directive_ = directive;
+    highest_seen_ = std::max(highest_seen_, directive.sealed_round());
+    MeetPeers();
+    if (!IsPrimary()) intake_.ForgetSum();
+    if (directive.boot() == config_.boot) {
+      if (directive.confirmed() && !floor_) floor_ = directive.committed_version();
+      if (directive.rebuild()) distrusts_tables_ = true;
+    }
+    if (directive.answer()) heartbeat_.Beat();
+  }
+  Commit(directive.committed_round());  // True, whoever says it.
+}
+
+void Replica::OnRelay(Peer from, Message message) {
+  const pb::Relay& relay = message.envelope.relay();
+  if (relay.replica() == 0) return heartbeat_.Forward(relay);
+  if (relay.replica() != PeerOfNode(config_.node.name())) {
+    const auto peer = std::ranges::find(peers_, relay.replica());
+    message.urgent = true;
+    if (peer != peers_.end()) host_.Send(*peer, std::move(message));
+    return;
+  }
+  Message inner{.payload = std::move(message.payload)};
+  if (!inner.envelope.ParseFromString(relay.envelope())) throw InvalidArgument("malformed relay");
+  heartbeat_.OnRelayed(relay.coordinator(), from);
+  OnCoordinatorMessage(relay.coordinator(), inner);
+}
+
+void Replica::OnPulse(Peer from, const pb::Pulse& pulse) {
+  if (pulse.shard() != config_.shard.index) return;
+  watch_.OnPulse(from, pulse);
+  supplier_.OnPulse(from, pulse.have_version());
+}
+
+void Replica::WatchPeers() {
+  pb::Pulse pulse;
+  pulse.set_shard(config_.shard.index);
+  pulse.set_deaf(!heartbeat_.HearsActive() && !watch_.HearsAny());
+  pulse.set_have_version(ledger_.version());
+  watch_.Tick(std::move(pulse));
+  desk_.YieldToDeltas(watch_.in_transit());
+  const Duration tick = std::min(host_.Now() - std::exchange(ticked_, host_.Now()), 2 * kTick);
+  if (watch_.in_transit() || intake_.WaitsForLink()) link_time_ += tick;
+}
+
+void Replica::MeetPeers() {
+  peers_.clear();
+  const int count = directive_.replicas_size();
+  for (int i = 0; i < count; ++i) {
+    const pb::Node& node =
+        directive_.replicas(static_cast<int>((directive_.primary() + i) % count));
+    if (node.name() == config_.node.name()) continue;
+    host_.Introduce(node);
+    peers_.push_back(PeerOfNode(node.name()));
+  }
+}
+
+// A directive comes only from a coordinator that has its promises, so this needs no sync.
+void Replica::Obey(uint64_t generation) {
+  if (generation == promise_.generation()) return;
+  promise_.set_generation(generation);
+  promise_.clear_holder_boot();
+}
+
+void Replica::OnPromiseRequest(Peer from, const pb::Promise& asked) {
+  // After etcd rolls back, two coordinators can hold one generation. Only the first gets a promise.
+  const bool granted =
+      asked.generation() > promise_.generation() || (asked.generation() == promise_.generation() &&
+                                                     asked.holder_boot() == promise_.holder_boot());
+  const auto answer = [this, from, asked, granted] {
+    Message message;
+    pb::PromiseReply& reply = *message.envelope.mutable_promise_reply();
+    *reply.mutable_asked() = asked;
+    reply.set_promised(promise_.generation());
+    reply.set_granted(granted && promise_.generation() == asked.generation());
+    reply.mutable_applied()->set_round(ledger_.round());
+    reply.mutable_applied()->set_version(ledger_.version());
+    for (const auto& [id, round] : tree_.above()) {
+      pb::PromiseReply::Held& held = *reply.add_logged();
+      held.set_round(id);
+      held.set_version(round->version());
+    }
+    *reply.mutable_seating() = ledger_.state().seating();
+    reply.set_was_primary(IsPrimary());
+    host_.Send(from, std::move(message));
+  };
+  if (!granted) return answer();
+  const bool is_new = asked.generation() > promise_.generation();
+  promise_ = asked;
+  heartbeat_.Follow(from);
+  heartbeat_.Beat();
+  if (is_new) return archive_.Append({}, answer);
+  archive_.AfterAppends(answer);  // The first answer's sync may still be under way.
+}
+
+void Replica::OnLedgerRequest(Peer from, RoundId round) {
+  constexpr size_t kLedgerMayBeQueued = size_t{64} << 10;
+  if (!tree_.Holds(round) || host_.Backlog(from) > kLedgerMayBeQueued) return;
+  Ledger ledger = ledger_;
+  for (const RoundPtr& next : tree_.PathTo(round)) ledger.Apply(next->manifest);
+  Message message;
+  message.envelope.mutable_ledger_reply();
+  message.payload = {Serialize(ledger.state())};
+  host_.Send(from, std::move(message));
+}
+
+// For an operator whose job has no active coordinator.
+void Replica::OnStatusRequest(Peer from, const pb::StatusRequest& request) {
+  Message message;
+  pb::Status& status = *message.envelope.mutable_status();
+  pb::Status::Replica& self = *status.add_replicas();
+  *self.mutable_node() = config_.node;
+  self.set_shard(config_.shard.index);
+  self.set_reachable(true);
+  self.set_caught_up(CaughtUp());
+  self.set_applied_version(served_.summary().version);
+  if (request.table_sizes())
+    return served_.SendWithSizes(from, std::move(message), ledger_.catalog());
+  DescribeLedger(ledger_.state(), status);
+  host_.Send(from, std::move(message));
+}
+
+bool Replica::IsStale(RoundId id) const {
+  return id < highest_seen_ || GenerationOf(id) < promise_.generation();
+}
+
+bool Replica::IsPrimary() const {
+  const auto primary = static_cast<int>(directive_.primary());
+  return primary < directive_.replicas_size() &&
+         directive_.replicas(primary).name() == config_.node.name();
+}
+
+// Its disk may be old or empty, and have forgotten rounds and promises. The floor makes up for
+// both. One that is far behind would make a primary that holds up every round.
+bool Replica::CaughtUp() const {
+  return floor_ && served_.summary().version >= *floor_ && !distrusts_tables_ && !far_behind_;
+}
+
+pb::ReplicaBeat Replica::Report() const {
+  const ServedShard::Summary& served = served_.summary();
+  pb::ReplicaBeat beat;
+  *beat.mutable_node() = config_.node;
+  beat.set_shard(config_.shard.index);
+  beat.set_boot(config_.boot);
+  beat.set_promised(promise_.generation());
+  beat.set_directive_seen(directive_.stamp());
+  beat.set_caught_up(CaughtUp());
+  beat.set_applied_version(served.version);
+  beat.set_state_digest(served.digest);
+  if (CaughtUp() && !IsStale(logged_.id)) {
+    beat.set_prepared_round(logged_.id);
+    beat.set_prepared_digest(logged_.digest);
+  }
+  beat.set_sealing_round(sealing_);
+  beat.set_missing_round(missing_);
+  beat.set_received_round(received_.id);
+  beat.set_received_bytes(received_.bytes);
+  beat.set_rebuilds(rebuilder_.images());
+  // A backup that is busy with earlier rounds is on its way to this one too.
+  beat.set_progress(archive_.logged_bytes() + served.version);
+  watch_.Report(beat);
+  pb::ReplicaTotals& totals = *beat.mutable_totals();
+  *totals.mutable_room() = room_;
+  totals.set_rows(served.rows);
+  totals.set_table_bytes(served.bytes);
+  totals.set_staged_bytes(intake_.staged_bytes());
+  totals.set_pushed_bytes(intake_.pushed_bytes());
+  totals.set_logged_bytes(archive_.logged_bytes());
+  totals.set_disk_seconds(ToSeconds(archive_.busy_time()));
+  totals.set_link_seconds(ToSeconds(link_time_));
+  totals.set_reads(served_.reads());
+  return beat;
+}
+
+}  // namespace paceline

@@ -1,0 +1,248 @@
+#include "core/protocol/replica/served_shard.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/model/bf16.h"
+#include "core/protocol/ledger/archive_rows.h"
+#include "core/protocol/ledger/pins.h"
+
+namespace paceline {
+namespace {
+
+Image MakeImage(uint32_t index, pb::LedgerState ledger, const Shard& shard) {
+  const Version version = ledger.version();
+  pb::ImageHeader header;
+  header.set_shard(index);
+  *header.mutable_ledger() = std::move(ledger);
+  const ShardImage tables = shard.Freeze();
+  const auto piece = [tables, first = Serialize(header)](size_t i) {
+    return i == 0 ? Payload{first} : tables.piece(i - 1);
+  };
+  return {version, {tables.pieces + 1, piece}};
+}
+
+pb::Pin WithoutHolds(const pb::Pin& held) {
+  pb::Pin pin;
+  pin.set_version(held.version());
+  pin.set_minimum(held.minimum());
+  pin.set_progress(held.progress());
+  if (held.has_bound()) pin.set_bound(held.bound());
+  return pin;
+}
+
+}  // namespace
+
+ImageLoader::ImageLoader(const ReplicaConfig& config)
+    : index_(config.shard), shard_(std::make_shared<Shard>(config.shard, config.parallel)) {}
+
+void ImageLoader::Add(const Payload& piece) {
+  if (std::exchange(has_header_, true)) return shard_->Load(piece);
+  if (piece.size() != 1) throw InvalidArgument("an image has no header");
+  auto header = Parse<pb::ImageHeader>(piece[0]);
+  if (header.shard() != index_.index || header.ledger().shards() != index_.count) {
+    throw InvalidArgument("an image is of another shard");
+  }
+  ledger_ = std::move(*header.mutable_ledger());
+}
+
+Image ImageLoader::Freeze() const { return MakeImage(index_.index, ledger_, *shard_); }
+
+ServedShard::ServedShard(const ReplicaConfig& config, Host& host, Run run,
+                         std::function<void()> changed)
+    : index_(config.shard),
+      host_(host),
+      run_(std::move(run)),
+      changed_(std::move(changed)),
+      shard_(std::make_shared<Shard>(config.shard, config.parallel)) {}
+
+void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger) {
+  const size_t bytes = SizeOf(round->parts);
+  Change(ledger, bytes, [this, round = std::move(round), effect = std::move(effect)] {
+    if (effect.scale) shard_->Apply(round->Delta(), *effect.scale);
+    if (effect.cleared) {
+      shard_->Clear();
+      shard_->Apply({}, {.clock = *effect.cleared});
+    }
+    if (effect.dropped) shard_->Drop(*effect.dropped);
+    if (effect.altered) shard_->Alter(*effect.altered);
+    for (const pb::TableSpec& spec : effect.declared) shard_->Declare(spec);
+    WriteArchive(effect.archived, index_, *shard_);
+    for (const size_t command : effect.uploads) {
+      if (const Payload upload = round->Upload(command); !upload.empty()) shard_->Assign(upload);
+    }
+  });
+}
+
+void ServedShard::Replace(std::shared_ptr<Shard> shard, const Ledger& ledger) {
+  Change(ledger, 0, [this, shard = std::move(shard)] { shard_ = shard; });
+}
+
+void ServedShard::Change(const Ledger& ledger, size_t bytes, std::function<void()> work) {
+  const pb::LedgerState& state = ledger.state();
+  Clocks clocks{state.version(), state.minimum(), state.progress(), state.schedule()};
+  clocks.restoring = ledger.restoring();
+  clocks.replacing = ledger.replacing();
+  clocks.next_clocks.reserve(ledger.live().size());
+  for (const Ledger::Member member : ledger.live()) {
+    clocks.next_clocks.emplace_back(member.id, ledger.record(member).next_clock());
+  }
+  clocks.ledger_digest = ledger.digest();
+  clocks.tables_changed = state.pins().tables_changed();
+  for (const pb::Pin& pin : state.pins().pins()) clocks.pins.push_back(WithoutHolds(pin));
+  queued_bytes_ += bytes;
+  const auto summary = std::make_shared<Summary>();
+  run_(
+      Lane::kApply,
+      [this, summary, most_bytes = most_bytes_, work = std::move(work),
+       clocks = std::move(clocks)]() mutable {
+        work();
+        clocks_ = std::move(clocks);
+        FollowPins(most_bytes);
+        *summary = {clocks_.version, shard_->digest() ^ clocks_.ledger_digest,
+                    shard_->rows() - shard_->RowsOf(ArchiveTable()), shard_->bytes()};
+      },
+      [this, summary, bytes] {
+        queued_bytes_ -= bytes;
+        summary_ = *summary;
+        changed_();
+      });
+}
+
+// A replica that starts from an image can still pin a version, if no weight has changed since.
+void ServedShard::FollowPins(size_t most_bytes) {
+  std::vector<Version> versions;
+  for (const pb::Pin& pin : clocks_.pins) {
+    versions.push_back(pin.version());
+    if (pin.version() >= clocks_.tables_changed) shard_->Pin(pin.version());
+  }
+  shard_->UnpinAllBut(versions);
+  shard_->LimitPins(most_bytes);
+}
+
+void ServedShard::SetRoom(const pb::Room& room) {
+  // A quarter over the tables' own limit, so that a full shard can keep some too.
+  most_bytes_ = room.has_memory() ? room.memory() + room.memory() / 4 : SIZE_MAX;
+}
+
+void ServedShard::Freeze(const Ledger& ledger, std::function<void(Image)> done) {
+  const auto image = std::make_shared<Image>();
+  run_(
+      Lane::kApply,
+      [this, image, state = ledger.state()]() mutable {
+        *image = MakeImage(index_.index, std::move(state), *shard_);
+      },
+      [image, done = std::move(done)] { done(std::move(*image)); });
+}
+
+void ServedShard::Inspect(std::function<void(const Shard&)> work, std::function<void()> done) {
+  run_(
+      Lane::kApply, [this, work = std::move(work)] { work(*shard_); }, std::move(done));
+}
+
+void ServedShard::Read(Peer from, Message request) {
+  ++reads_;
+  run_(
+      Lane::kRead,
+      [this, from, request = std::move(request)] { host_.Send(from, Answer(request)); }, nullptr);
+}
+
+void ServedShard::SendWithSizes(Peer to, Message message, const Catalog& catalog) {
+  for (const auto& [id, spec] : catalog)
+    message.envelope.mutable_status()->add_table_sizes()->set_table(id);
+  run_(
+      Lane::kRead,
+      [this, to, message = std::move(message)]() mutable {
+        for (pb::Status::TableSize& size :
+             *message.envelope.mutable_status()->mutable_table_sizes()) {
+          size.set_rows(shard_->RowsOf(size.table()));
+          size.set_bytes(shard_->BytesOf(size.table()));
+        }
+        host_.Send(to, std::move(message));
+      },
+      nullptr);
+}
+
+void ServedShard::MeasureGrowth(Payload slice, std::function<void(size_t)> done) {
+  const auto bytes = std::make_shared<size_t>();
+  run_(
+      Lane::kRead, [this, bytes, slice = std::move(slice)] { *bytes = shard_->GrowthFrom(slice); },
+      [bytes, done = std::move(done)] { done(*bytes); });
+}
+
+Message ServedShard::Answer(const Message& request) const {
+  const pb::ReadRequest& read = request.envelope.read_request();
+  Message message;
+  pb::ReadReply& reply = *message.envelope.mutable_read_reply();
+  reply.set_id(read.id());
+  reply.set_shard(index_.index);
+  if (clocks_.replacing && read.pinned() == 0) {
+    reply.set_unavailable(true);
+    return message;
+  }
+  try {
+    const std::optional<pb::ListQuery> listing = DecodeListQuery(request.payload);
+    if (listing && listing->since() != 0) DescribePin(listing->since(), reply);
+    std::optional<Version> pinned;
+    if (read.pinned() != 0 || listing) {
+      DescribePin(pinned.emplace(read.pinned()), reply);
+    } else {
+      DescribePresent(read, reply);
+    }
+    if (clocks_.restoring && !clocks_.replacing) throw InvalidArgument(kHalfRestored);
+    message.payload = listing ? EncodeListedRows(shard_->List(*listing, read.pinned()))
+                              : shard_->Read(request.payload, pinned);
+    if (!pinned && read.member() != 0) {  // An observer reads exactly.
+      message.payload =
+          NarrowSlice(message.payload, [&](TableId table) { return shard_->IsBf16(table); });
+    }
+  } catch (const InvalidArgument& error) {
+    reply.set_error(error.what());
+  }
+  return message;
+}
+
+void ServedShard::DescribePresent(const pb::ReadRequest& read, pb::ReadReply& reply) const {
+  reply.set_version(clocks_.version);
+  reply.set_minimum(clocks_.minimum);
+  reply.set_progress(clocks_.progress);
+  const auto next_clock_of = [&](MemberId member) -> Clock {
+    const auto found = std::ranges::lower_bound(clocks_.next_clocks, std::pair(member, Clock{0}));
+    return found != clocks_.next_clocks.end() && found->first == member ? found->second : -1;
+  };
+  if (const Clock own = next_clock_of(read.member()); own >= 0) reply.set_own_next_clock(own);
+  for (const MemberId member : read.neighbours()) {
+    reply.add_neighbours_next_clocks(next_clock_of(member));
+  }
+  const auto bound = BoundAt(clocks_.schedule, read.has_clock() ? read.clock() : clocks_.minimum);
+  if (bound) reply.set_bound(*bound);
+}
+
+void ServedShard::DescribePin(Version version, pb::ReadReply& reply) const {
+  const auto pin = std::ranges::find(clocks_.pins, version, &pb::Pin::version);
+  reply.set_of_snapshot(true);
+  reply.set_lost(!shard_->IsPinned(version));
+  if (pin == clocks_.pins.end()) throw InvalidArgument(kSnapshotLapsed);
+  if (reply.lost()) {
+    throw InvalidArgument(
+        fmt::format("the snapshot of version {} is lost: the replicas of shard {} have restarted, "
+                    "or dropped it to save memory. Take another",
+                    version, index_.index));
+  }
+  reply.set_version(version);
+  reply.set_minimum(pin->minimum());
+  reply.set_progress(pin->progress());
+  if (pin->has_bound()) reply.set_bound(pin->bound());
+}
+
+void ServedShard::Refuse(Peer from, const pb::ReadRequest& request) {
+  Message message;
+  pb::ReadReply& reply = *message.envelope.mutable_read_reply();
+  reply.set_id(request.id());
+  reply.set_shard(index_.index);
+  reply.set_unavailable(true);
+  host_.Send(from, std::move(message));
+}
+
+}  // namespace paceline

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/model/shard.h"
+#include "core/protocol/ledger/ledger.h"
+#include "core/protocol/replica/replica_host.h"
+#include "core/protocol/replica/round.h"
+#include "core/protocol/wire/status.pb.h"
+
+namespace paceline {
+
+// The ledger and the tables at one version. Piece 0 is an ImageHeader; the tables' pieces follow.
+struct Image {
+  Version version = 0;
+  ShardImage pieces;
+};
+
+// Builds the ledger and the tables again from an image's pieces. Throws InvalidArgument.
+class ImageLoader {
+ public:
+  explicit ImageLoader(const ReplicaConfig& config);
+  void Add(const Payload& piece);
+
+  const pb::LedgerState& ledger() const { return ledger_; }
+  const std::shared_ptr<Shard>& shard() const { return shard_; }
+  Image Freeze() const;
+
+ private:
+  ShardIndex index_;
+  bool has_header_ = false;
+  pb::LedgerState ledger_;
+  std::shared_ptr<Shard> shard_;
+};
+
+// The committed tables, with what a reply must say of them. They change on the apply lane and are
+// read on the read lane, so every reply is of exactly one version.
+class ServedShard {
+ public:
+  struct Summary {
+    Version version = 0;
+    uint64_t digest = 0;
+    size_t rows = 0;
+    size_t bytes = 0;
+  };
+  using Run = std::function<void(Lane, std::function<void()>, std::function<void()>)>;
+
+  // `changed` is called after each change of summary().
+  ServedShard(const ReplicaConfig& config, Host& host, Run run, std::function<void()> changed);
+
+  // In each, `ledger` is at the version concerned: the last that was queued.
+  void Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger);
+  void Replace(std::shared_ptr<Shard> shard, const Ledger& ledger);
+  void Freeze(const Ledger& ledger, std::function<void(Image)> done);
+  // Shows `work` the tables at the last version that was queued, on a lane.
+  void Inspect(std::function<void(const Shard&)> work, std::function<void()> done);
+
+  // Snapshots give way before they exhaust the replica's memory.
+  void SetRoom(const pb::Room& room);
+
+  void Read(Peer from, Message request);
+  // Adds each table's size to the message's status.
+  void SendWithSizes(Peer to, Message message, const Catalog& catalog);
+  void MeasureGrowth(Payload slice, std::function<void(size_t)> done);
+  void Refuse(Peer from, const pb::ReadRequest& request);
+
+  const Summary& summary() const { return summary_; }
+  size_t queued_bytes() const { return queued_bytes_; }
+  uint64_t reads() const { return reads_; }
+
+ private:
+  struct Clocks {
+    Version version = 0;
+    Clock minimum = 0;
+    double progress = 0;
+    Schedule schedule;
+    std::vector<std::pair<MemberId, Clock>> next_clocks;
+    bool restoring = false;
+    bool replacing = false;
+    std::vector<pb::Pin> pins;  // Without their holds.
+    Version tables_changed = 0;
+    uint64_t ledger_digest = 0;
+  };
+
+  void Change(const Ledger& ledger, size_t bytes, std::function<void()> work);
+  void FollowPins(size_t most_bytes);
+  Message Answer(const Message& request) const;
+  void DescribePresent(const pb::ReadRequest& read, pb::ReadReply& reply) const;
+  void DescribePin(Version version, pb::ReadReply& reply) const;
+
+  ShardIndex index_;
+  Host& host_;
+  Run run_;
+  std::function<void()> changed_;
+  Summary summary_;
+  size_t queued_bytes_ = 0;
+  uint64_t reads_ = 0;
+  size_t most_bytes_ = SIZE_MAX;  // Of tables and pins together.
+
+  // The lanes' own.
+  std::shared_ptr<Shard> shard_;
+  Clocks clocks_;
+};
+
+}  // namespace paceline

@@ -1,0 +1,35 @@
+// How long the workers of one host wait for each other.
+#pragma once
+
+#include "core/base/time.h"
+#include "core/protocol/timing/staging.h"
+#include "core/protocol/timing/views.h"
+
+namespace paceline::timing {
+
+// A steward waits for more of its workers for half of a transfer's time, within these.
+inline constexpr Duration kShortestGathering = 1ms;
+inline constexpr Duration kLongestGathering = 2s;
+// The steps of a group that has broken up are offered again after this, and all within the window.
+inline constexpr Duration kRegroupPause = 5ms;
+inline constexpr Duration kRegroupWindow = 4 * kRegroupPause;
+// If batches save too little, workers go alone for so many times as long as it took to find out.
+inline constexpr int kRestPerTrial = 16;
+inline constexpr Duration kLongestRest = 10s;
+
+// How often a steward says that it is still at work.
+inline constexpr Duration kStewardNotice = kClientBeatInterval;
+inline constexpr Duration kStewardSilence = 300ms;
+// Added to that, since a false alarm has the bytes sent again.
+inline constexpr Duration kStewardTimePerByte = 10ns;
+// How long steps wait for a lost steward's successor.
+inline constexpr Duration kStewardSearch = 100ms;
+// With no progress for this long, each worker reads for itself, and reports the shard itself.
+inline constexpr Duration kStewardGivesUpRead = kShardSilence;
+// A staged sum that nobody has mentioned for this long, or a worker that has gone.
+inline constexpr Duration kStewardForgets = 60s;
+
+static_assert(3 * kStewardNotice < kStewardSilence, "one lost notice must not blame a steward");
+static_assert(2 * kSessionTick < kStewardSilence / 2, "a late tick is no pause");
+
+}  // namespace paceline::timing

@@ -1,0 +1,129 @@
+// How quickly servers notice each other's failures. journal/full-links.md has the reasons.
+#pragma once
+
+#include <algorithm>
+
+#include "core/base/time.h"
+
+namespace paceline::timing {
+
+inline constexpr Duration kReplicaTick = 50ms;
+inline constexpr Duration kCoordinatorTick = 5ms;
+// The least for which TCP stands still when a lone packet is lost.
+inline constexpr Duration kRetransmission = 200ms;
+
+// ---- Stalls of one connection
+
+// A node that others can vouch for is given this long: until the transport has given up its
+// connection, and made another.
+inline constexpr Duration kConnectionUnanswered = 7 * kRetransmission;
+inline constexpr Duration kLongestStall = 2500ms;
+static_assert(kLongestStall > kConnectionUnanswered + 4 * kRetransmission);
+
+// Full queues drop packets, and show in round trips. On idle links this adds next to nothing.
+constexpr Duration StretchedBy(Duration round_trip, Duration patience) {
+  return std::max(patience, std::min(patience + 16 * round_trip, kLongestStall));
+}
+inline constexpr Duration kRoundTripHalfLife = 4s;
+
+// ---- Replicas and the coordinator
+
+// Beats and pulses leave at every second tick, even if ticks come a little early.
+inline constexpr Duration kReplicaBeatGap = 2 * kReplicaTick;
+inline constexpr Duration kReplicaBeatDue = kReplicaBeatGap - kReplicaTick * 3 / 5;
+inline constexpr int kTicksBetweenStandbyBeats = 4;
+inline constexpr Duration kStandbyBeatGap = kTicksBetweenStandbyBeats * kReplicaTick;
+inline constexpr Duration kGreetingGap = 80ms;
+inline constexpr Duration kStandbyGreetingGap = 300ms;
+// A replica that has missed three greetings stops beating, and one that hears nobody says so.
+inline constexpr Duration kGreetingSilence = 3 * kGreetingGap + 2 * kCoordinatorTick;
+inline constexpr Duration kStandbyGreetingSilence = 3 * kStandbyGreetingGap;
+static_assert(kGreetingSilence > 2 * kReplicaBeatGap);
+
+// After this silence, the coordinator also sends by way of a replica's peer.
+inline constexpr Duration kRelayAfter = kReplicaBeatGap + kReplicaTick * 3 / 2;
+// Neither the replica nor a peer on its behalf has been heard.
+inline constexpr Duration kReplicaSilence = 450ms;
+// A peer's word is up to two beats old, and must survive one loss.
+static_assert(kReplicaSilence > 2 * kReplicaBeatGap + kRetransmission);
+static_assert(kReplicaSilence > 2 * kStandbyBeatGap);
+static_assert(kReplicaSilence > kRelayAfter + kGreetingGap + kReplicaBeatGap);
+// A queue that overflows can drop a connection twice running, and every witness's with it. So a
+// node or a worker gets longer while round trips show such a queue.
+inline constexpr Duration kFullQueueRoundTrip = 8ms;
+inline constexpr Duration kFullQueueGrace = 300ms;
+static_assert(kReplicaSilence + kFullQueueGrace > kReplicaBeatGap + 3 * kRetransmission);
+constexpr Duration GraceFor(Duration round_trip) {
+  return round_trip >= kFullQueueRoundTrip ? kFullQueueGrace : 0s;
+}
+inline constexpr Duration kRepeatDirective = 60ms;
+
+// ---- Rounds
+
+inline constexpr Duration kRepeatSeal = kReplicaBeatGap + 20ms;
+// A small step may be called ready for this long while its slices are still on their way, and a
+// primary holds a seal for longer than that before it reports one missing.
+inline constexpr Duration kLongestEarlyReady = 50ms;
+inline constexpr Duration kLongestHeldSeal = 2 * kLongestEarlyReady;
+static_assert(kLongestHeldSeal + kReplicaTick < kReplicaSilence);
+// No byte of a summed round has reached the backups that lack it.
+inline constexpr Duration kDeltaSilence = kReplicaSilence;
+// A primary may be this much slower than its neighbours, or than earlier rounds, on top of a
+// factor.
+inline constexpr Duration kSlownessMargin = 2s;
+// From then on `status` names the shard that a round waits for.
+inline constexpr Duration kNoticeableRound = 500ms;
+
+// ---- Naming primaries
+
+// At the start, the preferred replica gets a moment to report, so that primaries stay spread.
+inline constexpr Duration kWaitForPreferred = kReplicaBeatGap;
+inline constexpr Duration kWaitForPreferredInNewJob = 2s;
+// Complaints about a new primary may still be about the old one.
+inline constexpr Duration kComplaintHoldDown = 500ms;
+inline constexpr Duration kStrikeLifetime = 20s;
+inline constexpr Duration kHomeHoldDown = 15s;
+
+// ---- Catching up
+
+// For a round that is known to exist, before it is fetched; and for the answer to a fetch.
+inline constexpr Duration kRoundArrival = kReplicaTick / 2;
+inline constexpr Duration kFetchSilence = 3 * kReplicaTick;
+// For a silent peer, once another has refused. A lender is known to have the rounds.
+inline constexpr Duration kRefusalWait = 500ms;
+inline constexpr Duration kRefusalWaitWithLender = 2 * kLongestStall;
+static_assert(kRefusalWait > 2 * kFetchSilence);
+inline constexpr Duration kImagePieceSilence = 250ms;  // It doubles with each retry.
+// An image that nobody asks for is let go.
+inline constexpr Duration kIdleImageLifetime = 60s;
+// Rounds are kept for a peer until it has been silent for this long.
+inline constexpr Duration kLendingSilence = 30s;
+inline constexpr Duration kLendingReminder = 1s;
+static_assert(kLendingSilence > kLendingReminder + 4 * kLongestStall);
+
+// ---- The commit record
+
+inline constexpr Duration kRecordWriteGap = 40ms;
+inline constexpr Duration kRecordWatchGap = 50ms;
+inline constexpr Duration kEagerRecordWatchGap = 15ms;
+// Leaves room for a successor's swap to find the value that it read.
+inline constexpr Duration kRecordWriteGapWhenCutOff = 3 * kRecordWatchGap;
+inline constexpr Duration kEtcdRequest = 150ms;  // It stretches while etcd is slow.
+// The record has not changed. The holder has time to pass over one member of etcd, and a handshake.
+inline constexpr Duration kRecordSilence = 400ms;
+static_assert(kRecordSilence > kRecordWriteGap + kRecordWatchGap + kEtcdRequest * 3 / 2);
+static_assert(kRecordSilence > kRecordWriteGapWhenCutOff + kRecordWatchGap);
+// From then on a standby's `status` blames etcd.
+inline constexpr Duration kNoticeableRecordSilence = 1s;
+static_assert(kNoticeableRecordSilence > 2 * kRecordSilence);
+// A holder that a replica has heard more recently than this is alive.
+inline constexpr Duration kHolderSilence = kGreetingGap + kStandbyBeatGap + 20ms;
+static_assert(kHolderSilence < kRecordSilence);
+// A broken connection is only a hint: the holder keeps the record if it goes on writing.
+inline constexpr Duration kRecordSilenceWithLostHolder = 2 * kRecordWriteGap;
+inline constexpr Duration kWaitWithCutOffHolder = 2 * kRecordWatchGap;
+inline constexpr Duration kWaitForEachRank = 20ms;
+// Workers need a moment to find a new holder, and those that can hear none must not keep it moving.
+inline constexpr Duration kShortestTerm = 2s;
+
+}  // namespace paceline::timing

@@ -1,0 +1,61 @@
+// When rounds are sealed, and how long the fleet waits for a worker.
+#pragma once
+
+#include "core/base/time.h"
+
+namespace paceline::timing {
+
+// Sealing.
+inline constexpr Duration kShortestRoundDelay = 50ms;
+inline constexpr int kCommitsPerLongestRound = 20;  // While the links are full.
+
+// A worker stops waiting for a quorum after this many of its own steps, or this long, unless the
+// coordinator has said that quorums take longer.
+inline constexpr int kCyclesToAwaitQuorum = 2;
+inline constexpr Duration kLeastWaitForQuorum = 2 * kShortestRoundDelay;
+
+// Silence.
+inline constexpr Duration kUsualWorkerSilence = 150ms;  // Between two heartbeats.
+inline constexpr Duration kWorkerTakeoverGrace = 1s;    // To find a new coordinator.
+inline constexpr Duration kLongestSharedDelay = 1500ms;
+// In an overload the unluckiest worker is about twice as late as the median one.
+inline constexpr int kAllowancePerSharedDelay = 3;
+inline constexpr int kSilencesToFade = 4;
+inline constexpr Duration kClientAbsentAfter = 2s;
+inline constexpr Duration kClientForgottenAfter = 10s;
+static_assert(kUsualWorkerSilence + kLongestSharedDelay < kClientAbsentAfter);
+static_assert(kClientAbsentAfter < kClientForgottenAfter);
+
+// A worker that others wait for. Cycles are the fleet's median step with its input. Parking loses
+// nothing, so it comes sooner than dropping a step.
+inline constexpr int kCyclesOfALaggard = 3;  // Such a worker is always waited for.
+inline constexpr int kCyclesToPark = 4;
+inline constexpr int kCyclesToPassOver = 6;
+inline constexpr int kOwnCyclesToPassOver = 3;  // A worker that is always slow has not stalled.
+inline constexpr int kStepsToBeStuck = 20;
+inline constexpr Duration kLeastWaitToPark = 200ms;
+inline constexpr Duration kLeastWaitToPassOver = 500ms;
+// For a step that no loop would redo, and between the steps of a loop that skips no clock. It is
+// under a twentieth of a minute.
+inline constexpr Duration kLeastWaitToSurprise = 2s;
+static_assert(kCyclesOfALaggard < kCyclesToPark && kCyclesToPark < kCyclesToPassOver &&
+              kCyclesToPassOver < kStepsToBeStuck);
+static_assert(kUsualWorkerSilence < kLeastWaitToPark && kLeastWaitToPark < kLeastWaitToPassOver &&
+              kLeastWaitToPassOver < kLeastWaitToSurprise);
+
+// A worker that holds the fleet again and again is kept out for longer each time.
+inline constexpr Duration kFirstKeepOut = 2s;
+inline constexpr int kKeepOutGrowth = 4;
+inline constexpr Duration kLongestKeepOut = 30s;
+inline constexpr Duration kWorkerStrikeLifetime = 2 * kLongestKeepOut;
+
+// A cut that several workers share gets this long to be mended by a change of primary, and then
+// they are kept out. Changes are tried for a while more.
+inline constexpr Duration kTimeToRouteAround = 1500ms;
+inline constexpr Duration kLongestRoutingAround = 10s;
+static_assert(kTimeToRouteAround < kLongestRoutingAround);
+
+// Added to a step's deadline, so that a timer's noise trims nothing.
+inline constexpr Duration kTrimJitter = 2ms;
+
+}  // namespace paceline::timing

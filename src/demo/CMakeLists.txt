@@ -1,1 +1,0 @@
-paceline_library(demo paceline_train paceline_cluster)

@@ -1,1 +1,0 @@
-paceline_library(host paceline_cluster paceline_monitor)

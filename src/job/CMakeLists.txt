@@ -1,1 +1,0 @@
-paceline_library(job paceline_net paceline_storage PkgConfig::tomlplusplus)

@@ -1,0 +1,1 @@
+paceline_library(coordinator paceline_config paceline_etcd paceline_dashboard)

@@ -1,0 +1,115 @@
+#include "nodes/coordinator/coordinator_process.h"
+
+#include <mutex>
+#include <thread>
+
+#include "admin/dashboard/dashboard.h"
+#include "core/base/cores.h"
+#include "core/base/wall_clock.h"
+#include "core/protocol/coordinator/coordinator.h"
+#include "nodes/coordinator/etcd_record.h"
+#include "runtime/metrics/monitor.h"
+#include "runtime/net/network_host.h"
+#include "runtime/net/process.h"
+
+namespace paceline {
+namespace {
+
+// Besides one for each node and worker.
+constexpr size_t kSpareFiles = 128;
+// A coordinator's messages are small, and each supersedes the one before.
+constexpr size_t kMaxBacklogBytes = size_t{16} << 20;
+constexpr Duration kTimeToSend = 5ms;
+// In lockstep every worker waits for its view, and one thread takes 35 ms to send 800.
+constexpr uint32_t kMostClientThreads = 4;
+
+// The nodes have a thread of their own, so a round never queues behind heartbeats.
+NetworkOptions NetworkOptionsFor(const Job& job, const NodeSpec& node) {
+  std::vector<pb::Node> nodes = job.CoordinatorNodes();
+  for (const ServerSpec& server : job.servers) nodes.push_back(server.ToProto());
+  return {.credentials = job.credentials,
+          .role = Role::kNode,
+          .self = PeerOfNode(node.name),
+          .listen = node.ListenAddress(),
+          .data_threads = std::min(UsableCores(), kMostClientThreads),
+          .control_nodes = std::move(nodes),
+          .hand_over_writes = true,
+          .tick = Coordinator::kTick,
+          .max_backlog_bytes = kMaxBacklogBytes};
+}
+
+CoordinatorConfig ConfigFor(const Job& job, const NodeSpec& node) {
+  return {.name = node.name,
+          .boot = RandomId(),
+          .coordinators = job.CoordinatorNodes(),
+          .shards = job.ShardNodes(),
+          .spares = job.SpareNodes(),
+          .initial_bound = job.initial_bound,
+          .initial_settings = job.initial_settings};
+}
+
+class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
+ public:
+  CoordinatorProcess(const Job& job, const NodeSpec& node)
+      : NetworkHost(NetworkOptionsFor(job, node)),
+        record_(job.etcd, job.credentials.job_id),
+        coordinator_(ConfigFor(job, node), *this) {
+    network().Start(HandlersFor(coordinator_, mutex_));
+  }
+
+  ~CoordinatorProcess() override {
+    std::unique_lock lock(mutex_);
+    coordinator_.SayFarewell();
+    lock.unlock();
+    std::this_thread::sleep_for(kTimeToSend);
+    network().Stop();
+    record_.Stop();
+  }
+
+  void ReadRecord(EtcdRecord::Done done) override { record_.Read(Locked(std::move(done))); }
+
+  void SwapRecord(std::string expected, std::string desired, EtcdRecord::Done done) override {
+    record_.Swap(std::move(expected), std::move(desired), Locked(std::move(done)));
+  }
+
+  int64_t UnixMillis() const override { return UnixMillisNow(); }
+
+  Health Probe(Metrics& metrics) {
+    std::unique_lock lock(mutex_);
+    const pb::Status status = coordinator_.Status({});
+    lock.unlock();
+    return probe_(status, record_.reachable(), metrics);
+  }
+
+ private:
+  EtcdRecord::Done Locked(EtcdRecord::Done done) {
+    return [this, done = std::move(done)](RecordAnswer answer) {
+      const std::scoped_lock lock(mutex_);
+      done(std::move(answer));
+    };
+  }
+
+  EtcdRecord record_;
+  CoordinatorProbe probe_;
+  std::mutex mutex_;
+  Coordinator coordinator_;
+};
+
+}  // namespace
+
+void RunCoordinator(const Job& job, const std::string& name) {
+  const NodeSpec& node = job.FindCoordinator(name);
+  BecomeNode(name);
+  RequireOpenFiles(job.servers.size() + job.initial_settings.min_workers() + kSpareFiles);
+  CoordinatorProcess process(job, node);
+  std::optional<Dashboard> dashboard;
+  if (!node.http.empty()) dashboard.emplace(job);
+  const Monitor monitor(
+      job, node, process.network(), [&](Metrics& metrics) { return process.Probe(metrics); },
+      [&](httplib::Server& routes) { dashboard->AddRoutes(routes); });
+  spdlog::info("listening on {}", process.network().address());
+  WaitForStopSignal();
+  spdlog::info("stopping");
+}
+
+}  // namespace paceline

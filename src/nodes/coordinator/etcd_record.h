@@ -1,0 +1,47 @@
+#pragma once
+
+#include <asio/thread_pool.hpp>
+#include <atomic>
+#include <functional>
+#include <set>
+#include <string>
+
+#include "core/protocol/coordinator/coordinator_host.h"
+#include "runtime/etcd/client.h"
+
+namespace paceline {
+
+// Reads and swaps a job's commit record in etcd, one request at a time, on a thread of its own.
+//
+// The record changes with every round, and its seating only when a replica moves. So the seating
+// has a key of its own, written in the same transaction, and the record's key holds its hash.
+class EtcdRecord {
+ public:
+  using Done = std::function<void(RecordAnswer)>;
+
+  EtcdRecord(const EtcdOptions& etcd, const std::string& job_id);
+
+  // `done` is called on the record's thread.
+  void Read(Done done);
+  void Swap(std::string expected, std::string desired, Done done);
+  // Returns once no `done` runs. Requests that have not begun are dropped.
+  void Stop();
+
+  // Whether the last request was answered.
+  bool reachable() const { return reachable_; }
+
+ private:
+  void Ask(std::function<std::string()> request, Done done);
+  std::string Store(const std::string& expected, const std::string& desired);
+  std::string WithSeating(std::string stored);
+
+  EtcdClient etcd_;
+  const std::string key_;
+  const std::string seating_key_;
+  std::string seating_;  // As last read or written.
+  std::atomic<bool> reachable_ = true;
+  std::set<std::string> logged_failures_;  // Since the last answer.
+  asio::thread_pool thread_{1};
+};
+
+}  // namespace paceline

@@ -1,0 +1,1 @@
+paceline_program(paceline_node paceline-node paceline_replica paceline_coordinator)

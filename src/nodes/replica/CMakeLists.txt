@@ -1,0 +1,1 @@
+paceline_library(replica paceline_storage paceline_net paceline_config paceline_metrics)

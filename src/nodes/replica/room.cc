@@ -1,0 +1,84 @@
+#include "nodes/replica/room.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "core/base/host_name.h"
+#include "core/protocol/wire/room.h"
+#include "runtime/config/cgroup.h"
+#include "runtime/storage/folder_disk.h"
+
+namespace paceline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The other half is for staged slices, and for the old rows that a snapshot keeps.
+constexpr uint64_t kMemoryPerTableByte = 2;
+constexpr uint64_t kMemoryPerStagedByte = 4;
+// The log is dropped in whole segments.
+constexpr uint64_t kDiskReserve = 2 * FolderDisk::kSegmentBytes;
+
+uint64_t Memory(const Job& job, const ServerSpec& spec) {
+  if (job.resources.memory_bytes > 0) return job.resources.memory_bytes;
+  const uint64_t machine = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const uint64_t neighbours = ServersOnHost(job, spec);
+  const uint64_t group = CgroupMemoryLimit().value_or(machine);
+  return job.IsLocal() || job.resources.shared_cgroup ? std::min(machine, group) / neighbours
+                                                      : std::min(machine / neighbours, group);
+}
+
+// Where the folder is, or will be once its server has started.
+dev_t DeviceOf(fs::path folder) {
+  struct stat status {};
+  while (stat(folder.c_str(), &status) != 0 && folder.has_relative_path()) {
+    folder = folder.parent_path();
+  }
+  return status.st_dev;
+}
+
+size_t ServersOnDisk(const Job& job, const ServerSpec& spec) {
+  const dev_t device = DeviceOf(spec.data_dir);
+  return std::ranges::count_if(job.servers, [&](const ServerSpec& server) {
+    return OnOneHost(server.address, spec.address) && DeviceOf(server.data_dir) == device;
+  });
+}
+
+// What the folder holds, and its share of what is free. Files come and go while they are counted.
+uint64_t DiskSpace(const fs::path& folder, size_t sharers) {
+  std::error_code error;
+  uint64_t bytes = fs::space(folder, error).available / sharers;
+  if (error) return 0;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
+    const uint64_t size = entry.file_size(error);
+    if (!error) bytes += size;
+  }
+  return bytes;
+}
+
+}  // namespace
+
+size_t ServersOnHost(const Job& job, const ServerSpec& spec) {
+  return std::ranges::count_if(job.servers, [&](const ServerSpec& server) {
+    return OnOneHost(server.address, spec.address);
+  });
+}
+
+size_t StagingBytes(const Job& job, const ServerSpec& spec) {
+  return Memory(job, spec) / kMemoryPerStagedByte;
+}
+
+RoomGauge::RoomGauge(const Job& job, const ServerSpec& spec)
+    : job_(job), spec_(spec), servers_on_disk_(ServersOnDisk(job, spec)) {}
+
+pb::Room RoomGauge::Measure() const {
+  pb::Room room;
+  room.set_memory(Memory(job_, spec_) / kMemoryPerTableByte);
+  const uint64_t disk = DiskSpace(spec_.data_dir, servers_on_disk_);
+  room.set_disk((disk - std::min(disk / 2, kDiskReserve)) / kDiskPerTableByte);
+  return room;
+}
+
+}  // namespace paceline

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "core/protocol/wire/status.pb.h"
+#include "runtime/config/job.h"
+
+namespace paceline {
+
+// Counts this one too.
+size_t ServersOnHost(const Job& job, const ServerSpec& spec);
+// How much of its memory a server may fill with pushes that are arriving or staged.
+size_t StagingBytes(const Job& job, const ServerSpec& spec);
+
+// How large a server's tables may grow, given its share of the host's memory and of its disk.
+class RoomGauge {
+ public:
+  // Both must outlive it.
+  RoomGauge(const Job& job, const ServerSpec& spec);
+
+  pb::Room Measure() const;
+
+ private:
+  const Job& job_;
+  const ServerSpec& spec_;
+  size_t servers_on_disk_;
+};
+
+}  // namespace paceline

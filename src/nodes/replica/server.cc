@@ -1,0 +1,142 @@
+#include "nodes/replica/server.h"
+
+#include <algorithm>
+#include <future>
+
+#include "core/base/cores.h"
+#include "core/base/host_name.h"
+#include "nodes/replica/room.h"
+#include "nodes/replica/spare.h"
+#include "runtime/net/process.h"
+
+#include "core/protocol/wire/packed_keys.h"
+
+namespace paceline {
+namespace {
+
+// Unless the job says otherwise, the cores are divided among the shards that have a replica on this
+// host: it is their primaries that do most of the work.
+size_t Threads(uint32_t configured, const Job& job, const ServerSpec& spec) {
+  constexpr size_t kMostByDefault = 8;
+  if (configured > 0) return configured;
+  const auto is_here = [&](const pb::Node& node) {
+    return OnOneHost(node.address(), spec.address);
+  };
+  const size_t shards_here = std::ranges::count_if(job.ShardNodes(), [&](const auto& replicas) {
+    return std::ranges::any_of(replicas, is_here);
+  });
+  const size_t cores = UsableCores();
+  return std::clamp<size_t>(cores / std::max<size_t>(shards_here, 1), 1, kMostByDefault);
+}
+
+ShardIndex ShardOf(const Job& job, const ServerSpec& spec) {
+  if (!spec.shard) throw InvalidArgument(spec.name + " has no shard in the job file");
+  return {*spec.shard, job.ShardCount()};
+}
+
+NetworkOptions NetworkOptionsFor(const Job& job, const ServerSpec& spec) {
+  return {.credentials = job.credentials,
+          .role = Role::kNode,
+          .self = PeerOfNode(spec.name),
+          .listen = spec.ListenAddress(),
+          .data_threads = Threads(job.resources.network_threads, job, spec),
+          .control_nodes = job.CoordinatorNodes(),
+          .tick = Replica::kTick};
+}
+
+sigset_t ServerSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGINT, SIGTERM, kSaveSignal}) sigaddset(&signals, signal);
+  return signals;
+}
+
+}  // namespace
+
+Server::Server(const Job& job, const ServerSpec& spec)
+    : folder_(spec.data_dir, job.credentials.job_id, ShardOf(job, spec), FolderDisk::kSegmentBytes,
+              job.former_ids),
+      host_(NetworkOptionsFor(job, spec), Threads(job.resources.compute_threads, job, spec)) {
+  ReplicaConfig config{.node = spec.ToProto(),
+                       .boot = RandomId(),
+                       .shard = ShardOf(job, spec),
+                       .coordinators = job.CoordinatorNodes(),
+                       .parallel = host_.parallel()};
+  config.staging_bytes = StagingBytes(job, spec);
+  config.servers_on_host = ServersOnHost(job, spec);
+  Disk* disk = &folder_;
+  if (job.durability == Durability::kMemory) disk = &exit_disk_.emplace(folder_);
+  host_.TakeTurn([&] { replica_ = std::make_unique<Replica>(std::move(config), host_, *disk); });
+  if (exit_disk_) save_reporter_.emplace(ShardOf(job, spec).index);
+  SetRoom(RoomGauge(job, spec).Measure());
+  monitor_.emplace(job, spec, host_.network(), [this](Metrics& metrics) {
+    pb::ReplicaBeat report;
+    host_.TakeTurn([&] { report = replica_->Report(); });
+    return ProbeReplica(report, metrics);
+  });
+  host_.network().Start({.on_message = std::bind_front(&Server::OnMessage, this),
+                         .on_tick = [this] { host_.TakeTurn([this] { replica_->Tick(); }); }});
+}
+
+std::string Server::Save() {
+  if (!exit_disk_) return "";
+  save_reporter_->Begin();
+  std::promise<void> saved;
+  exit_disk_->BeginSave();
+  host_.TakeTurn([&] { replica_->SaveEverything([&] { saved.set_value(); }); });
+  saved.get_future().wait();
+  std::string failure = exit_disk_->EndSave();
+  save_reporter_->End(failure);
+  return failure;
+}
+
+void Server::Stop() {
+  host_.network().Stop();
+  if (exit_disk_) {
+    // A round that has just come in may not have reached the disk's lane yet.
+    std::promise<void> drained;
+    host_.TakeTurn([&] {
+      host_.Run(
+          Lane::kLog, [] {}, [&] { drained.set_value(); });
+    });
+    drained.get_future().wait();
+    if (const std::string failure = exit_disk_->IsCurrent() ? "" : Save(); !failure.empty()) {
+      throw Error("this replica stops without having saved what it holds: " + failure);
+    }
+  }
+  host_.Stop();
+}
+
+void Server::OnMessage(Sender from, Message message) {
+  UnpackKeys(message);
+  if (!replica_->Screen(from, message)) return;
+  // A coordinator's message arrives on the control thread, which must not stop to read rows.
+  const auto reads =
+      IsSession(from.peer) ? ThreadedHost::Reads::kHereIfFree : ThreadedHost::Reads::kInPool;
+  host_.TakeTurn([&] { replica_->OnMessage(from, std::move(message)); }, reads);
+}
+
+void RunServer(const Job& job, const std::string& name) {
+  ServerSpec spec = job.FindServer(name);
+  BecomeNode(name);
+  const sigset_t signals = ServerSignals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  if (!spec.shard) spec.shard = AwaitShard(job, spec);
+  if (!spec.shard) return;
+  Server server(job, spec);
+  spdlog::info("listening on {}, with durability {}", spec.ListenAddress(), NameOf(job.durability));
+  const RoomGauge room(job, spec);
+  constexpr timespec kRoomInterval = {.tv_sec = 1};
+  for (int signal = 0; signal != SIGINT && signal != SIGTERM;
+       signal = sigtimedwait(&signals, nullptr, &kRoomInterval)) {
+    if (signal == kSaveSignal) {
+      const std::string failure = server.Save();
+      spdlog::info("{}", failure.empty() ? "saved" : "not saved: " + failure);
+    }
+    spec.data_dir = server.folder();  // The gauge must follow a rename too.
+    server.SetRoom(room.Measure());
+  }
+  server.Stop();
+}
+
+}  // namespace paceline

@@ -1,1 +1,0 @@
-paceline_library(ops paceline_client paceline_etcd paceline_process nlohmann_json::nlohmann_json)

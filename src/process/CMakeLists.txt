@@ -1,1 +1,0 @@
-paceline_library(process paceline_job absl::cleanup)

@@ -1,0 +1,1 @@
+paceline_library(config paceline_net paceline_storage PkgConfig::tomlplusplus)

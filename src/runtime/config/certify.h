@@ -1,0 +1,19 @@
+// Makes and renews a job's certificates, with authorities that are kept beside the job file.
+#pragma once
+
+#include <optional>
+
+#include "runtime/config/job.h"
+
+namespace paceline {
+
+constexpr const char* kEtcdTlsFolder = "etcd-tls";
+
+// Returns the nodes' files. Throws InvalidArgument if the job has some that were made elsewhere.
+TlsFiles CertifyNodes(const Job& job);
+// Returns the client's files. None if etcd has no TLS, or certificates that were made elsewhere.
+std::optional<TlsFiles> CertifyEtcd(const Job& job);
+// Where CertifyEtcd puts the certificate that etcd's members share.
+TlsFiles EtcdMemberTls(const Job& job);
+
+}  // namespace paceline

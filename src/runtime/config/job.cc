@@ -1,0 +1,204 @@
+#include "runtime/config/job.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <regex>
+#include <set>
+
+#include "core/protocol/ledger/schedule.h"
+#include "runtime/net/address.h"
+
+namespace paceline {
+namespace {
+
+template <typename Spec>
+const Spec& FindByName(const std::vector<Spec>& nodes, std::string_view name, const char* kind) {
+  const auto found = std::ranges::find(nodes, name, &Spec::name);
+  if (found == nodes.end()) {
+    throw InvalidArgument(fmt::format("the job has no {} named '{}'", kind, name));
+  }
+  return *found;
+}
+
+// Names end up in paths, metric labels and etcd keys.
+void CheckName(const std::string& place, const std::string& name, const char* kind) {
+  constexpr size_t kMaxLength = 64;
+  static const std::regex kName("[A-Za-z0-9][A-Za-z0-9._-]*");
+  if (name.size() > kMaxLength || !std::regex_match(name, kName)) {
+    throw JobMistake(place, fmt::format("{} '{}' must be 1 to {} letters, digits, '.', '_' or '-'",
+                                        kind, name, kMaxLength));
+  }
+}
+
+void CheckAddress(const std::string& place, const std::string& address, std::string_view owner) {
+  try {
+    ParseAddress(address);
+  } catch (const InvalidArgument& error) {
+    throw JobMistake(place, fmt::format("{}: {}", owner, error.what()));
+  }
+}
+
+void CheckNodes(const Job& job) {
+  std::set<std::string> names;
+  std::set<std::string> addresses;
+  const auto check = [&](const NodeSpec& node, const char* list, size_t index) {
+    const auto at = [&](const char* key) { return fmt::format("{}[{}].{}", list, index, key); };
+    CheckName(at("name"), node.name, "the node name");
+    CheckAddress(at("address"), node.address, node.name);
+    CheckAddress(at("listen"), node.ListenAddress(), node.name);
+    if (!node.http.empty()) CheckAddress(at("http"), node.http, node.name);
+    if (!names.insert(node.name).second) {
+      throw JobMistake(at("name"), fmt::format("two nodes are named '{}'", node.name));
+    }
+    if (!addresses.insert(node.address).second) {
+      throw JobMistake(at("address"), fmt::format("two nodes have the address {}", node.address));
+    }
+  };
+  for (size_t i = 0; i < job.etcd_members.size(); ++i) {
+    const EtcdMemberSpec& member = job.etcd_members[i];
+    const std::string at = fmt::format("etcd.member[{}].", i);
+    check(member, "etcd.member", i);
+    if (job.etcd_on_hosts && member.http.empty()) {
+      throw JobMistake(
+          at + "name",
+          member.name + " needs an 'http' address, where the other members' hosts ask about it");
+    }
+    CheckAddress(at + "peer_address", member.peer_address, member.name);
+    CheckAddress(at + "peer_listen", member.PeerListenAddress(), member.name);
+  }
+  for (size_t i = 0; i < job.coordinators.size(); ++i) check(job.coordinators[i], "coordinator", i);
+  for (size_t i = 0; i < job.servers.size(); ++i) check(job.servers[i], "server", i);
+}
+
+void CheckEndpoints(const std::vector<std::string>& urls) {
+  for (size_t i = 0; i < urls.size(); ++i) {
+    const std::string place = fmt::format("etcd.endpoints[{}]", i);
+    const std::string& url = urls[i];
+    if (!url.starts_with("http://") && !url.starts_with("https://")) {
+      throw JobMistake(place, fmt::format("the etcd endpoint '{}' must be https://HOST:PORT", url));
+    }
+    CheckAddress(place, url.substr(url.find("//") + 2), "etcd");
+  }
+}
+
+void CheckShards(const Job& job) {
+  // The first server of the shard, or else of a higher one.
+  const auto place_of = [&](uint32_t shard) {
+    auto server = std::ranges::find(job.servers, std::optional(shard), &ServerSpec::shard);
+    if (server == job.servers.end()) {
+      server = std::ranges::find_if(job.servers, [&](const auto& s) { return s.shard > shard; });
+    }
+    return fmt::format("server[{}].shard", server - job.servers.begin());
+  };
+  for (const ServerSpec& server : job.servers) {
+    if (server.shard >= Job::kMaxShards) {
+      throw JobMistake(place_of(Job::kMaxShards),
+                       fmt::format("a job has at most {} shards", Job::kMaxShards));
+    }
+  }
+  const auto shards = job.ShardNodes();
+  if (shards.empty()) throw JobMistake("server", "a job needs a server for shard 0");
+  for (size_t shard = 0; shard < shards.size(); ++shard) {
+    if (shards[shard].size() != shards[0].size() || shards[shard].empty() ||
+        shards[shard].size() > Job::kMaxReplicas) {
+      throw JobMistake(
+          place_of(shard),
+          fmt::format("shard {} has {} servers, but each needs the same number, from 1 to {}",
+                      shard, shards[shard].size(), Job::kMaxReplicas));
+    }
+  }
+}
+
+}  // namespace
+
+pb::Node NodeSpec::ToProto() const {
+  pb::Node node;
+  node.set_name(name);
+  node.set_address(address);
+  node.set_zone(zone);
+  return node;
+}
+
+std::vector<std::string> Job::EtcdMemberUrls() const {
+  std::vector<std::string> urls(etcd_members.size());
+  std::ranges::transform(etcd_members, urls.begin(),
+                         [](const NodeSpec& member) { return "https://" + member.address; });
+  return urls;
+}
+
+uint32_t Job::ShardCount() const {
+  uint32_t count = 0;
+  for (const ServerSpec& server : servers) {
+    if (server.shard) count = std::max(count, *server.shard + 1);
+  }
+  return count;
+}
+
+std::vector<pb::Node> Job::CoordinatorNodes() const {
+  std::vector<pb::Node> nodes(coordinators.size());
+  std::ranges::transform(coordinators, nodes.begin(), &NodeSpec::ToProto);
+  return nodes;
+}
+
+std::vector<std::vector<pb::Node>> Job::ShardNodes() const {
+  std::vector<std::vector<pb::Node>> shards(ShardCount());
+  for (const ServerSpec& server : servers) {
+    if (server.shard) shards[*server.shard].push_back(server.ToProto());
+  }
+  return shards;
+}
+
+std::vector<pb::Node> Job::SpareNodes() const {
+  std::vector<pb::Node> spares;
+  for (const ServerSpec& server : servers) {
+    if (!server.shard) spares.push_back(server.ToProto());
+  }
+  return spares;
+}
+
+const ServerSpec& Job::FindServer(std::string_view name) const {
+  return FindByName(servers, name, "server");
+}
+
+const NodeSpec& Job::FindCoordinator(std::string_view name) const {
+  return FindByName(coordinators, name, "coordinator");
+}
+
+void CheckJob(const Job& job) {
+  CheckName("id", job.credentials.job_id, "the job id");
+  if (job.coordinators.empty()) throw JobMistake("coordinator", "a job needs a coordinator");
+  CheckNodes(job);
+  CheckEndpoints(job.etcd.endpoints);
+  CheckShards(job);
+}
+
+int64_t ParseMode(std::string_view text) {
+  if (text == "lockstep") return kLockstep;
+  if (text == "async") return kAsync;
+  int64_t bound = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), bound);
+  if (error != std::errc() || end != text.end() || bound < 0 || bound > kMaxBound) {
+    throw InvalidArgument(fmt::format("a mode is lockstep, async or a bound from 0 to {}, not '{}'",
+                                      kMaxBound, text));
+  }
+  return bound;
+}
+
+std::string FormatMode(int64_t bound) {
+  if (bound == kLockstep) return "lockstep";
+  return bound == kAsync ? "async" : std::to_string(bound);
+}
+
+Durability ParseDurability(std::string_view text) {
+  if (text == "disk") return Durability::kDisk;
+  if (text == "memory") return Durability::kMemory;
+  throw InvalidArgument(fmt::format("durability is disk or memory, not '{}'", text));
+}
+
+std::string_view NameOf(Durability durability) {
+  return durability == Durability::kDisk ? "disk" : "memory";
+}
+
+}  // namespace paceline

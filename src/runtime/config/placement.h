@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/config/job.h"
+
+namespace paceline {
+
+struct HostSpec {
+  std::string host;
+  std::string zone;
+};
+
+// One "HOST ZONE" a line. A host without a zone is a zone of its own. '#' starts a comment.
+std::vector<HostSpec> ParseHosts(std::string_view text);
+
+struct Layout {
+  uint32_t shards = 2;
+  uint32_t replicas = 3;
+  uint32_t spares = 0;
+  uint16_t first_port = 7100;  // Each node takes two on its host.
+  std::filesystem::path data_dir = "/var/lib/paceline";
+};
+
+// Throws InvalidArgument for a count that is out of range.
+void CheckLayout(const Layout& layout);
+
+// Gives the job three coordinators, its servers, and with `etcd_on_hosts` its etcd. Each shard is
+// spread over as many zones as there are, and the hosts get even shares of replicas and of
+// primaries. Throws InvalidArgument if one host, or one of several zones, would hold half of a
+// shard or more.
+void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& job);
+
+}  // namespace paceline

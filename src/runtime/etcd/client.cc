@@ -1,0 +1,196 @@
+#include "runtime/etcd/client.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <future>
+
+#include "runtime/etcd/api.pb.h"
+#include "runtime/etcd/grpc_connection.h"
+#include "runtime/net/address.h"
+#include "runtime/net/resolver.h"
+
+namespace paceline {
+namespace {
+
+namespace api = etcd_api;
+using google::protobuf::MessageLite;
+
+constexpr Duration kLongestTimeout = 2s;
+
+std::string ValueIn(const api::Got& got) {
+  return got.entries().empty() ? "" : got.entries(0).value();
+}
+
+bool IsAlarm(const std::string& error) { return error.find("alarm:") != std::string::npos; }
+
+Address AddressOf(const std::string& endpoint, const EtcdOptions& options) {
+  const std::string_view scheme = options.tls ? "https://" : "http://";
+  if (!endpoint.starts_with(scheme)) {
+    throw InvalidArgument(fmt::format(
+        "etcd's endpoint '{}' must start with https:// if it has TLS files, and otherwise http://",
+        endpoint));
+  }
+  return ParseAddress(endpoint.substr(scheme.size()));
+}
+
+}  // namespace
+
+class EtcdClient::Connections {
+ public:
+  explicit Connections(EtcdOptions options) : options_(std::move(options)) {
+    if (options_.endpoints.empty()) throw InvalidArgument("the job names no etcd endpoints");
+    for (const std::string& endpoint : options_.endpoints) {
+      members_.push_back({AddressOf(endpoint, options_)});
+      resolver_.Prefetch(members_.back().address.host);
+    }
+    if (options_.tls) tls_.emplace(*options_.tls, TlsContext::Peers::kGrpcServers);
+  }
+
+  // The timeout follows etcd's pace, or a slow disk would keep every request from being answered.
+  template <typename Reply>
+  Reply Call(const std::string& method, const MessageLite& request) {
+    const Time start = Time::clock::now();
+    try {
+      auto reply = CallMember<Reply>(current_, method, request);
+      stretched_ = std::max(2 * (Time::clock::now() - start), stretched_ * 3 / 4);
+      return reply;
+    } catch (const Unavailable&) {
+      if (Time::clock::now() - start >= Timeout() / 2) stretched_ = Timeout() * 9 / 8;
+      current_ = (current_ + 1) % members_.size();
+      throw;
+    }
+  }
+
+  template <typename Reply>
+  Reply CallMember(size_t index, const std::string& method, const MessageLite& request) {
+    const auto [ok, text] = Exchange(members_.at(index), "/etcdserverpb." + method, request);
+    Reply reply;
+    if (ok && reply.ParseFromString(text)) return reply;
+    throw Unavailable(fmt::format("etcd at {}: {}", options_.endpoints[index],
+                                  ok ? "its reply is malformed" : text));
+  }
+
+ private:
+  struct Member {
+    Address address;
+    std::unique_ptr<GrpcConnection> connection;
+  };
+
+  GrpcConnection::Reply Exchange(Member& member, const std::string& method,
+                                 const MessageLite& request) {
+    try {
+      if (!member.connection || !member.connection->IsOpen()) {
+        const Endpoint endpoint(Resolve(member.address.host), member.address.port);
+        // A handshake needs no quorum, so a paused member is passed over sooner than a slow one.
+        member.connection =
+            std::make_unique<GrpcConnection>(endpoint, member.address.host, tls_ ? &*tls_ : nullptr,
+                                             Time::clock::now() + Timeout() / 2);
+      }
+      return member.connection->Call(method, request.SerializeAsString(),
+                                     Time::clock::now() + Timeout());
+    } catch (const Error& error) {
+      member.connection.reset();
+      return {false, error.what()};
+    }
+  }
+
+  asio::ip::address Resolve(const std::string& host) {
+    const auto promise = std::make_shared<std::promise<Resolver::Answer>>();
+    std::future<Resolver::Answer> pending = promise->get_future();
+    resolver_.Find(host, [promise](const Resolver::Answer& found) { promise->set_value(found); });
+    if (pending.wait_for(Timeout()) != std::future_status::ready)
+      throw Broken("no name server has answered yet");
+    const Resolver::Answer answer = pending.get();
+    if (!answer.ip) throw Broken(answer.error);
+    return *answer.ip;
+  }
+
+  Duration Timeout() const {
+    return std::max(options_.timeout, std::min(stretched_, kLongestTimeout));
+  }
+
+  EtcdOptions options_;
+  std::optional<TlsContext> tls_;
+  Resolver resolver_;
+  std::vector<Member> members_;
+  size_t current_ = 0;
+  Duration stretched_{};
+};
+
+EtcdClient::EtcdClient(EtcdOptions options)
+    : connections_(std::make_unique<Connections>(std::move(options))) {}
+
+EtcdClient::~EtcdClient() = default;
+
+std::string EtcdClient::Read(const std::string& key) {
+  api::Get get;
+  get.set_key(key);
+  return ValueIn(connections_->Call<api::Got>("KV/Range", get));
+}
+
+std::string EtcdClient::Swap(const std::string& key, const std::string& expected,
+                             const std::string& desired,
+                             const std::map<std::string, std::string>& others) {
+  api::Transaction swap;
+  api::Transaction::Condition& unchanged = *swap.add_conditions();
+  unchanged.set_key(key);
+  if (expected.empty()) {  // No value compares equal to an absent key's.
+    unchanged.set_subject(api::Transaction::Condition::CREATED);
+    unchanged.set_created(0);
+  } else {
+    unchanged.set_subject(api::Transaction::Condition::VALUE);
+    unchanged.set_value(expected);
+  }
+  const auto put = [&](const std::string& name, const std::string& value) {
+    api::Transaction::Put& operation = *swap.add_then()->mutable_put();
+    operation.set_key(name);
+    operation.set_value(value);
+  };
+  put(key, desired);
+  for (const auto& [other, value] : others) put(other, value);
+  swap.add_otherwise()->mutable_get()->set_key(key);
+  const auto result = connections_->Call<api::TransactionResult>("KV/Txn", swap);
+  if (result.succeeded()) return desired;
+  if (result.results().empty()) throw Unavailable("etcd did not say what the key holds");
+  return ValueIn(result.results(0).got());
+}
+
+std::vector<EtcdMember> EtcdClient::Members() {
+  const auto list = connections_->Call<api::MemberList>("Cluster/MemberList", api::Empty());
+  std::vector<EtcdMember> members;
+  for (const auto& member : list.members()) {
+    members.push_back({.id = member.id(),
+                       .name = member.name(),
+                       .peer_urls = {member.peer_urls().begin(), member.peer_urls().end()}});
+  }
+  return members;
+}
+
+void EtcdClient::AddMember(const std::string& peer_url) {
+  api::AddMember request;
+  request.add_peer_urls(peer_url);
+  connections_->Call<api::Empty>("Cluster/MemberAdd", request);
+}
+
+void EtcdClient::RemoveMember(uint64_t id) {
+  api::RemoveMember request;
+  request.set_id(id);
+  connections_->Call<api::Empty>("Cluster/MemberRemove", request);
+}
+
+EtcdHealth EtcdClient::Health(size_t index) {
+  try {
+    const auto status =
+        connections_->CallMember<api::Status>(index, "Maintenance/Status", api::Empty());
+    return {.reachable = true,
+            .has_leader = status.leader() != 0,
+            .is_leader = status.leader() == status.header().member(),
+            .alarmed = std::ranges::any_of(status.errors(), IsAlarm),
+            .cluster = status.header().cluster()};
+  } catch (const Unavailable&) {
+    return {};
+  }
+}
+
+}  // namespace paceline

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/time.h"
+#include "core/protocol/timing/replication.h"
+#include "runtime/net/credentials.h"
+
+namespace paceline {
+
+struct EtcdOptions {
+  std::vector<std::string> endpoints;  // Each http://HOST:PORT or https://HOST:PORT.
+  std::optional<TlsFiles> tls;
+  Duration timeout = timing::kEtcdRequest;  // For one request. It stretches while etcd is slow.
+};
+
+struct EtcdMember {
+  uint64_t id = 0;
+  std::string name;  // Empty until it has started.
+  std::vector<std::string> peer_urls;
+};
+
+struct EtcdHealth {
+  bool reachable = false;
+  bool has_leader = false;
+  bool is_leader = false;
+  bool alarmed = false;  // Its quota is full, or it is corrupt. It takes no writes until disarmed.
+  uint64_t cluster = 0;
+};
+
+// Talks to etcd, for one thread at a time. Each call blocks for one request to one
+// member. If that fails it throws Unavailable, and the next call goes to the next member.
+class EtcdClient {
+ public:
+  explicit EtcdClient(EtcdOptions options);
+  ~EtcdClient();
+  EtcdClient(const EtcdClient&) = delete;
+  EtcdClient& operator=(const EtcdClient&) = delete;
+
+  // Both return what the key then holds, and take an absent key as empty. Only the swap is sure to
+  // be linearizable: some releases of etcd may give a stale read after a member was paused.
+  // After a throw, the swap may have happened or may yet happen.
+  std::string Read(const std::string& key);
+  // The swap writes `others` too, if it happens.
+  std::string Swap(const std::string& key, const std::string& expected, const std::string& desired,
+                   const std::map<std::string, std::string>& others = {});
+
+  std::vector<EtcdMember> Members();
+  void AddMember(const std::string& peer_url);
+  void RemoveMember(uint64_t id);
+
+  // What the member at endpoints[index] says of itself. Never throws.
+  EtcdHealth Health(size_t index);
+
+ private:
+  class Connections;
+  std::unique_ptr<Connections> connections_;
+};
+
+}  // namespace paceline

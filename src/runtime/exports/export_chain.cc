@@ -1,0 +1,123 @@
+#include "runtime/exports/export_chain.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ranges>
+#include <tuple>
+
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool Follows(const ExportHead& later, const ExportMark& earlier) {
+  return later.since && later.since->version == earlier.version &&
+         (!earlier.checksum || later.since->checksum == earlier.checksum);
+}
+
+void CheckFollows(const ExportFile& later, const ExportFile& earlier) {
+  const ExportMark& mark = earlier.head().mark;
+  if (Follows(later.head(), mark)) return;
+  const std::optional<ExportMark>& since = later.head().since;
+  if (!since) {
+    throw InvalidArgument(
+        fmt::format("{} is a full export and no increment, so it must come first, not after {}",
+                    later.path().string(), earlier.path().string()));
+  }
+  throw InvalidArgument(
+      fmt::format("{} holds the changes since version {}, but {} {}", later.path().string(),
+                  since->version, earlier.path().string(),
+                  since->version == mark.version
+                      ? "is of another model"
+                      : fmt::format("is of version {}: an increment is missing or out of order",
+                                    mark.version)));
+}
+
+struct Neighbour {
+  fs::path path;
+  ExportHead head;
+};
+
+// Full exports come first, and of those the ones with a checksum.
+std::vector<Neighbour> ExportsBeside(const fs::path& file) {
+  std::vector<Neighbour> exports;
+  for (const fs::path& path : fs::directory_iterator(absolute(file).parent_path())) {
+    if (path.extension() == ".partial") continue;
+    try {
+      exports.push_back({path, ExportFile(path).head()});
+    } catch (const Error&) {
+      continue;  // The folder may hold anything.
+    }
+  }
+  std::ranges::sort(exports, {}, [](const Neighbour& each) {
+    return std::tuple(!each.head.mark.checksum, each.head.since.has_value(),
+                      each.head.since ? each.head.since->version : 0, each.path);
+  });
+  return exports;
+}
+
+}  // namespace
+
+ExportChain::ExportChain(const std::vector<fs::path>& paths) {
+  if (paths.empty()) throw InvalidArgument("no export was named");
+  for (const fs::path& path : paths) files_.emplace_back(path);
+  if (const std::optional<ExportMark>& since = files_.front().head().since) {
+    throw InvalidArgument(fmt::format(
+        "{} is an increment, and the export of version {} that it builds on is missing. Name a "
+        "full export first, then each increment in order",
+        paths.front().string(), since->version));
+  }
+  for (size_t i = 1; i < files_.size(); ++i) CheckFollows(files_[i], files_[i - 1]);
+}
+
+ExportChain ExportChain::Complete(std::vector<fs::path> paths) {
+  ExportHead first = ExportFile(paths.at(0)).head();
+  std::vector<Neighbour> others;
+  if (first.since) others = ExportsBeside(paths.front());
+  while (true) {
+    const auto before = std::ranges::find_if(
+        others, [&](const Neighbour& each) { return Follows(first, each.head.mark); });
+    if (before == others.end()) return ExportChain(paths);
+    paths.insert(paths.begin(), before->path);
+    first = std::move(before->head);
+    others.erase(before);
+  }
+}
+
+bool ExportChain::Holds(const fs::path& path) const {
+  return exists(path) && std::ranges::any_of(files_, [&](const ExportFile& file) {
+           return equivalent(file.path(), path);
+         });
+}
+
+uint64_t ExportChain::ForEachSection(const VisitSection& visit) const {
+  uint64_t checksum = 0;
+  const VisitSection count = [&](const Section& section) {
+    checksum += ChecksumOf(section);
+    visit(section);
+  };
+  for (const auto& [id, table] : head().catalog) {
+    const SectionHeader weights = WeightsOf(table);
+    Overlay overlay;
+    for (const ExportFile& file : std::views::reverse(files_)) {
+      const auto then = file.head().catalog.find(id);
+      if (then == file.head().catalog.end() || WeightsOf(then->second) != weights) break;
+      file.ForEachSection(table, [&](const Section& section) {
+        overlay.VisitUncovered(section, &file == files_.data(), count);
+      });
+      overlay.Hide(StreamOf(weights), file.Removed(table));
+    }
+  }
+  if (head().mark.checksum.value_or(checksum) != checksum) {
+    throw InvalidArgument(fmt::format(
+        "the weights do not match the checksum in {}: it {}is damaged",
+        files_.back().path().string(),
+        files_.size() > 1 ? "builds on another model, or it or a file before it " : ""));
+  }
+  return checksum;
+}
+
+}  // namespace paceline

@@ -1,0 +1,140 @@
+#include "runtime/exports/export_format.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <regex>
+
+#include "core/base/check.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+constexpr uint64_t kFormat = 2;
+constexpr std::string_view kDescription = "paceline.table.";
+constexpr std::string_view kSpec = "paceline.spec.";
+
+template <typename Integer>
+Integer IntegerOf(const std::string& text) {
+  Integer number = 0;
+  if (!absl::SimpleAtoi(text, &number)) throw InvalidArgument("its metadata has a bad number");
+  return number;
+}
+
+double RealOf(const std::string& text) {
+  double number = 0;
+  if (!absl::SimpleAtod(text, &number)) throw InvalidArgument("its metadata has a bad number");
+  return number;
+}
+
+const std::string& Entry(const Metadata& metadata, const std::string& key) {
+  const auto found = metadata.find(key);
+  if (found == metadata.end()) throw InvalidArgument(fmt::format("its metadata lacks {}", key));
+  return found->second;
+}
+
+void AddMark(const std::string& prefix, const ExportMark& mark, Metadata& metadata) {
+  metadata[prefix + "version"] = std::to_string(mark.version);
+  if (mark.checksum) metadata[prefix + "checksum"] = std::to_string(*mark.checksum);
+}
+
+std::string JsonOf(const pb::TableSpec& spec) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  std::string json;
+  PACELINE_CHECK(google::protobuf::util::MessageToJsonString(spec, &json, options).ok());
+  return json;
+}
+
+pb::TableSpec SpecOfJson(const std::string& json) {
+  pb::TableSpec spec;
+  if (!google::protobuf::util::JsonStringToMessage(json, &spec).ok()) {
+    throw InvalidArgument("a table's options are malformed");
+  }
+  return spec;
+}
+
+// Format 1 has only a text for people, such as `sparse, dim 16, SGD(lr=0.1), Normal(0.01, seed=3)`.
+pb::TableSpec SpecOfDescription(const std::string& name, const std::string& text) {
+  static const std::regex kForm(
+      R"(^\w+, (dim|size) (\d+), .*(Constant|Normal|Uniform)\(([^,)]+)(?:, (?:mean=)?([^s,)]+))?(?:, seed=(\d+))?\))");
+  constexpr size_t kLongestText = 1000;  // The matcher recurses for each character.
+  std::smatch parts;
+  if (text.size() > kLongestText || !std::regex_search(text, parts, kForm)) {
+    throw InvalidArgument(fmt::format("the options of table '{}' are malformed", name));
+  }
+  pb::TableSpec spec;
+  spec.set_name(name);
+  if (parts[1] == "dim") {
+    spec.set_dim(IntegerOf<uint32_t>(parts[2]));
+  } else {
+    spec.set_size(IntegerOf<uint64_t>(parts[2]));
+  }
+  pb::Initializer& init = *spec.mutable_init();
+  if (parts[6].matched) init.set_seed(IntegerOf<uint64_t>(parts[6]));
+  if (parts[3] == "Normal") {
+    init.set_kind(pb::Initializer::NORMAL);
+    init.set_scale(RealOf(parts[4]));
+    if (parts[5].matched) init.set_offset(RealOf(parts[5]));
+    return spec;
+  }
+  init.set_offset(RealOf(parts[4]));
+  if (parts[3] == "Uniform") {
+    init.set_kind(pb::Initializer::UNIFORM);
+    init.set_scale(RealOf(parts[5]) - init.offset());
+  }
+  return spec;
+}
+
+}  // namespace
+
+SectionHeader WeightsOf(const pb::TableSpec& spec) {
+  const TableId table = TableIdOf(spec.name());
+  if (spec.dim() != 0) return {.table = table, .shape = spec.dim(), .width = spec.dim()};
+  return {.table = table,
+          .kind = SectionKind::kDense,
+          .shape = static_cast<uint32_t>(spec.size()),
+          .width = 1};
+}
+
+Metadata EncodeExportHead(const ExportHead& head) {
+  Metadata metadata = {{"format", "pt"},
+                       {"paceline.format", std::to_string(kFormat)},
+                       {"paceline.clock", std::to_string(head.clock)}};
+  AddMark("paceline.", head.mark, metadata);
+  if (head.since) AddMark("paceline.since.", *head.since, metadata);
+  for (const auto& [table, spec] : head.catalog) {
+    metadata[std::string(kDescription) + spec.name()] = Describe(spec);
+    metadata[std::string(kSpec) + spec.name()] = JsonOf(spec);
+  }
+  return metadata;
+}
+
+ExportHead DecodeExportHead(const Metadata& metadata) {
+  const auto format = IntegerOf<uint64_t>(Entry(metadata, "paceline.format"));
+  if (format > kFormat) {
+    throw InvalidArgument(
+        fmt::format("it is in format {}, and this release reads up to {}", format, kFormat));
+  }
+  const auto mark = [&](const std::string& prefix) {
+    ExportMark read{IntegerOf<uint64_t>(Entry(metadata, prefix + "version"))};
+    if (format > 1) read.checksum = IntegerOf<uint64_t>(Entry(metadata, prefix + "checksum"));
+    return read;
+  };
+  ExportHead head{.mark = mark("paceline."),
+                  .clock = IntegerOf<int64_t>(Entry(metadata, "paceline.clock"))};
+  if (metadata.contains("paceline.since.version")) head.since = mark("paceline.since.");
+  for (const auto& [key, text] : metadata) {
+    if (!key.starts_with(kDescription)) continue;
+    const std::string name = key.substr(kDescription.size());
+    const pb::TableSpec spec = format > 1 ? SpecOfJson(Entry(metadata, std::string(kSpec) + name))
+                                          : SpecOfDescription(name, text);
+    CheckSpec(spec);
+    head.catalog[TableIdOf(spec.name())] = spec;
+  }
+  return head;
+}
+
+}  // namespace paceline

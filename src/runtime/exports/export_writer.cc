@@ -1,0 +1,130 @@
+#include "runtime/exports/export_writer.h"
+
+#include <algorithm>
+
+namespace paceline {
+namespace {
+
+void ForEachWeights(const ExportSource& source, const VisitSection& visit) {
+  std::vector<float> weights;
+  source.for_each_section([&](Section section) {
+    if (!source.catalog.contains(section.table)) return;
+    if (section.kind == SectionKind::kDense && section.plane == 0) return visit(section);
+    if (section.kind != SectionKind::kSparse) return;
+    if (section.width != section.shape) {
+      weights.resize(size_t{section.rows} * section.shape);
+      for (size_t row = 0; row < section.rows; ++row) {
+        std::ranges::copy(section.Row(row).first(section.shape), &weights[row * section.shape]);
+      }
+      section.width = section.shape;
+      section.values = weights;
+      section.values_part = nullptr;
+    }
+    visit(section);
+  });
+}
+
+// Compares the source with the earlier export, which for a full export is empty. A dense table
+// is written whole or not at all.
+class ExportWriter {
+ public:
+  ExportWriter(const ExportSource& source, const ExportChain* earlier)
+      : source_(source), head_{{source.version, 0}, {}, source.clock, source.catalog} {
+    if (earlier == nullptr) return;
+    const uint64_t checksum = earlier->ForEachSection([&](const Section& section) {
+      if (section.kind == SectionKind::kSparse) return old_rows_.AddOld(section);
+      old_dense_[StreamOf(section)] += ChecksumOf(section);
+    });
+    head_.since = {earlier->head().mark.version, checksum};
+  }
+
+  Exported Write(const File& file) {
+    Survey();
+    const KeysByStream removed = old_rows_.Removed();
+    SafetensorsWriter out(file, Tensors(removed), EncodeExportHead(head_));
+    Exported exported{.version = source_.version, .weights = WriteWeights(out)};
+    if (head_.since) exported.since = head_.since->version;
+    for (const auto& [id, table] : source_.catalog) {
+      const auto keys = removed.find(StreamOf(WeightsOf(table)));
+      if (keys == removed.end()) continue;
+      out.Write<uint64_t>(RemovedName(table), 0, keys->second);
+      exported.removed_rows += keys->second.size();
+    }
+    return exported;
+  }
+
+ private:
+  // The header comes first, and must count the rows.
+  void Survey() {
+    uint64_t total = 0;
+    ForEachWeights(source_, [&](const Section& section) {
+      const uint64_t checksum = ChecksumOf(section);
+      total += checksum;
+      if (section.kind == SectionKind::kDense) return void(dense_[StreamOf(section)] += checksum);
+      old_rows_.MarkPresent(section);
+      old_rows_.VisitChanged(
+          section, [&](const Section& new_rows) { rows_[section.table] += new_rows.rows; });
+    });
+    head_.mark.checksum = total;
+  }
+
+  bool DenseChanged(Stream stream) const {
+    const auto old = old_dense_.find(stream);
+    return old == old_dense_.end() || old->second != dense_.at(stream);
+  }
+
+  std::vector<Tensor> Tensors(const KeysByStream& removed) {
+    std::vector<Tensor> tensors;
+    for (const auto& [id, table] : source_.catalog) {
+      const Stream stream = StreamOf(WeightsOf(table));
+      if (table.dim() == 0 && DenseChanged(stream)) {
+        std::vector<uint64_t> shape(table.shape().begin(), table.shape().end());
+        if (shape.empty()) shape.push_back(table.size());
+        tensors.push_back({table.name(), TensorType::kFloat32, shape});
+      } else if (table.dim() != 0 && (!head_.since || rows_[id] > 0)) {
+        tensors.push_back({KeysName(table), TensorType::kInt64, {rows_[id]}});
+        tensors.push_back({ValuesName(table), TensorType::kFloat32, {rows_[id], table.dim()}});
+      }
+      if (const auto keys = removed.find(stream); keys != removed.end()) {
+        tensors.push_back({RemovedName(table), TensorType::kInt64, {keys->second.size()}});
+      }
+    }
+    return tensors;
+  }
+
+  uint64_t WriteWeights(SafetensorsWriter& out) const {
+    std::map<TableId, uint64_t> rows_written;
+    uint64_t weights = 0;
+    ForEachWeights(source_, [&](const Section& section) {
+      const pb::TableSpec& table = source_.catalog.at(section.table);
+      if (table.dim() != 0) {
+        old_rows_.VisitChanged(section, [&](const Section& new_rows) {
+          uint64_t& first = rows_written[section.table];
+          out.Write(KeysName(table), first, new_rows.keys);
+          out.Write(ValuesName(table), first * table.dim(), new_rows.values);
+          first += new_rows.rows;
+          weights += new_rows.values.size();
+        });
+      } else if (DenseChanged(StreamOf(section))) {
+        out.Write(table.name(), section.first, section.values);
+        weights += section.rows;
+      }
+    });
+    return weights;
+  }
+
+  const ExportSource& source_;
+  ExportHead head_;
+  RowDigests old_rows_;
+  std::map<Stream, uint64_t> old_dense_;  // Checksums.
+  std::map<Stream, uint64_t> dense_;
+  std::map<TableId, uint64_t> rows_;  // To be written.
+};
+
+}  // namespace
+
+Exported WriteExport(const ExportSource& source, const ExportChain* earlier, const File& file) {
+  return ExportWriter(source, earlier).Write(file);
+}
+
+}  // namespace paceline

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "runtime/exports/export_chain.h"
+#include "runtime/storage/file.h"
+
+namespace paceline {
+
+struct ExportSource {
+  uint64_t version = 0;
+  int64_t clock = 0;
+  Catalog catalog;
+  // Is called twice. It may give optimizer state and other tables too, which are left out.
+  std::function<void(const VisitSection&)> for_each_section;
+};
+
+struct Exported {
+  uint64_t version = 0;
+  uint64_t weights = 0;
+  uint64_t removed_rows = 0;
+  std::optional<uint64_t> since;
+};
+
+// With `earlier`, it writes an increment.
+Exported WriteExport(const ExportSource& source, const ExportChain* earlier, const File& file);
+
+}  // namespace paceline

@@ -1,0 +1,91 @@
+#include "runtime/exports/safetensors.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "core/base/check.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+
+SafetensorsWriter::SafetensorsWriter(const File& file, std::vector<Tensor> tensors,
+                                     const std::map<std::string, std::string>& metadata)
+    : file_(file) {
+  // The format allows no gaps, so the wider type goes first to keep every tensor aligned.
+  std::ranges::stable_sort(tensors, {}, &Tensor::type);
+  nlohmann::json header = {{"__metadata__", metadata}};
+  uint64_t end = 0;
+  for (const Tensor& tensor : tensors) {
+    if (header.contains(tensor.name)) {
+      throw InvalidArgument(fmt::format("the tensor name \"{}\" is taken twice", tensor.name));
+    }
+    const bool wide = tensor.type == TensorType::kInt64;
+    uint64_t bytes = wide ? sizeof(int64_t) : sizeof(float);
+    for (const uint64_t length : tensor.shape) bytes *= length;
+    header[tensor.name] = {{"dtype", wide ? "I64" : "F32"},
+                           {"shape", tensor.shape},
+                           {"data_offsets", {end, end + bytes}}};
+    extents_[tensor.name] = {end, end + bytes};
+    end += bytes;
+  }
+
+  std::string text = header.dump();
+  while (text.size() % sizeof(int64_t) != 0) text += ' ';
+  const uint64_t text_bytes = text.size();
+  file_.Write(0, std::as_bytes(std::span(&text_bytes, 1)));
+  file_.Write(sizeof text_bytes, std::as_bytes(std::span(text)));
+  data_start_ = sizeof text_bytes + text_bytes;
+}
+
+void SafetensorsWriter::WriteBytes(const std::string& tensor, uint64_t offset,
+                                   std::span<const std::byte> bytes) {
+  const TensorExtent& extent = extents_.at(tensor);
+  PACELINE_CHECK(extent.begin + offset + bytes.size() <= extent.end);
+  file_.Write(data_start_ + extent.begin + offset, bytes);
+}
+
+SafetensorsReader::SafetensorsReader(const std::filesystem::path& path) : file_(path, O_RDONLY) {
+  constexpr uint64_t kLongestHeader = 100'000'000;  // The format's own limit.
+  const uint64_t size = file_.Size();
+  uint64_t text_bytes = UINT64_MAX;
+  if (size >= sizeof text_bytes) file_.Read(0, std::as_writable_bytes(std::span(&text_bytes, 1)));
+  data_start_ = sizeof text_bytes + text_bytes;
+  if (text_bytes > kLongestHeader || data_start_ > size) {
+    throw InvalidArgument("it does not start like a safetensors file");
+  }
+  std::string text(text_bytes, ' ');
+  file_.Read(sizeof text_bytes, std::as_writable_bytes(std::span(text)));
+  try {
+    const nlohmann::json header = nlohmann::json::parse(text);
+    for (const auto& [name, entry] : header.items()) {
+      if (name == "__metadata__") {
+        entry.get_to(metadata_);
+        continue;
+      }
+      const nlohmann::json& offsets = entry.at("data_offsets");
+      const TensorExtent extent = extents_[name] = {offsets.at(0), offsets.at(1)};
+      if (extent.begin > extent.end || extent.end > size - data_start_) {
+        throw InvalidArgument("it is cut short");
+      }
+    }
+  } catch (const nlohmann::json::exception&) {
+    throw InvalidArgument("its header is malformed");
+  }
+}
+
+const TensorExtent& SafetensorsReader::ExtentOf(const std::string& tensor) const {
+  if (!Has(tensor)) throw InvalidArgument(fmt::format("it lacks the tensor \"{}\"", tensor));
+  return extents_.at(tensor);
+}
+
+void SafetensorsReader::ReadBytes(const std::string& tensor, uint64_t offset,
+                                  std::span<std::byte> bytes) const {
+  const TensorExtent& extent = ExtentOf(tensor);
+  PACELINE_CHECK(extent.begin + offset + bytes.size() <= extent.end);
+  file_.Read(data_start_ + extent.begin + offset, bytes);
+}
+
+}  // namespace paceline

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "runtime/storage/file.h"
+
+namespace paceline {
+
+enum class TensorType : uint8_t { kInt64, kFloat32 };
+
+struct Tensor {
+  std::string name;
+  TensorType type = TensorType::kFloat32;
+  std::vector<uint64_t> shape;
+};
+
+// Where a tensor's bytes lie, from the end of the header.
+struct TensorExtent {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
+// Writes a safetensors file whose shapes are known ahead, and whose values come in any order.
+class SafetensorsWriter {
+ public:
+  // Throws InvalidArgument if two tensors share a name.
+  SafetensorsWriter(const File& file, std::vector<Tensor> tensors,
+                    const std::map<std::string, std::string>& metadata);
+
+  // `first` counts elements from the tensor's start.
+  template <typename T>
+  void Write(const std::string& tensor, uint64_t first, std::span<const T> values) {
+    WriteBytes(tensor, first * sizeof(T), std::as_bytes(values));
+  }
+
+ private:
+  void WriteBytes(const std::string& tensor, uint64_t offset, std::span<const std::byte> bytes);
+
+  const File& file_;
+  std::map<std::string, TensorExtent> extents_;
+  uint64_t data_start_ = 0;
+};
+
+// Throws InvalidArgument for a malformed file, and leaves it to the caller to name the file.
+class SafetensorsReader {
+ public:
+  explicit SafetensorsReader(const std::filesystem::path& path);
+
+  const std::map<std::string, std::string>& metadata() const { return metadata_; }
+  bool Has(const std::string& tensor) const { return extents_.contains(tensor); }
+
+  template <typename T>
+  uint64_t Count(const std::string& tensor) const {
+    const TensorExtent& extent = ExtentOf(tensor);
+    return (extent.end - extent.begin) / sizeof(T);
+  }
+  template <typename T>
+  void Read(const std::string& tensor, uint64_t first, std::span<T> values) const {
+    ReadBytes(tensor, first * sizeof(T), std::as_writable_bytes(values));
+  }
+
+ private:
+  const TensorExtent& ExtentOf(const std::string& tensor) const;
+  void ReadBytes(const std::string& tensor, uint64_t offset, std::span<std::byte> bytes) const;
+
+  File file_;
+  std::map<std::string, std::string> metadata_;
+  std::map<std::string, TensorExtent> extents_;
+  uint64_t data_start_ = 0;
+};
+
+}  // namespace paceline

@@ -1,0 +1,2 @@
+find_package(prometheus-cpp REQUIRED)
+paceline_library(metrics paceline_config paceline_net prometheus-cpp::core PkgConfig::httplib)

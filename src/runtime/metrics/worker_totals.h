@@ -1,0 +1,19 @@
+#pragma once
+
+#include "core/protocol/wire/status.pb.h"
+
+namespace paceline {
+
+inline void AddGrowth(const pb::WorkerTotals& from, const pb::WorkerTotals& to,
+                      pb::WorkerTotals& sum) {
+  sum.set_steps(sum.steps() + to.steps() - from.steps());
+  sum.set_busy_seconds(sum.busy_seconds() + (to.busy_seconds() - from.busy_seconds()));
+  sum.set_blocked_seconds(sum.blocked_seconds() + (to.blocked_seconds() - from.blocked_seconds()));
+  sum.set_input_seconds(sum.input_seconds() + (to.input_seconds() - from.input_seconds()));
+  sum.set_reads(sum.reads() + to.reads() - from.reads());
+  sum.set_read_age(sum.read_age() + (to.read_age() - from.read_age()));
+  sum.set_loss_examples(sum.loss_examples() + to.loss_examples() - from.loss_examples());
+  sum.set_loss(sum.loss() + (to.loss() - from.loss()));
+}
+
+}  // namespace paceline

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "core/protocol/progress.h"
+#include "runtime/net/frame.h"
+#include "runtime/net/io_thread.h"
+#include "runtime/net/outbox.h"
+#include "runtime/net/stream.h"
+
+namespace paceline {
+
+// An authenticated connection. Any thread may send, and ask about its progress. The rest is for its
+// own thread.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  static constexpr Duration kCheckPeriod = 250ms;
+
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void OnMessage(Sender from, Message message) = 0;
+    // Called once. `bad_message` tells that one end rejected what the other sent.
+    virtual void OnEnd(Connection& connection, const std::string& reason, bool bad_message) = 0;
+
+    PlacesFor places_for;
+    bool hand_over_writes = false;
+    std::atomic<uint64_t> sent_bytes = 0;
+    std::atomic<uint64_t> received_bytes = 0;
+  };
+
+  Connection(IoThread& thread, Stream stream, Sender peer, Owner& owner);
+
+  // Reads until the connection ends.
+  void Read();
+  // `pieces` are whole frames.
+  void Send(Payload pieces, bool urgent = false);
+  // Any thread may call it. The connection then ends as if its peer had closed it.
+  void Break() const { stream_.socket.Shutdown(); }
+  // Call it every kCheckPeriod. It ends a connection whose packets vanish.
+  void Check();
+  void Close();
+
+  Progress Outgoing();
+  void AddIncoming(Progress& progress) const;
+  size_t backlog() const { return backlog_; }
+  Sender peer() const { return peer_; }
+  bool closed() const { return state_ == State::kClosed; }
+
+ private:
+  static constexpr size_t kMinTurnBytes = size_t{32} << 10;
+
+  // While leaving, it discards what it reads: closing at once could overtake its farewell.
+  enum class State : uint8_t { kOpen, kLeaving, kClosed };
+
+  bool ReadOnce();
+  void Deliver(std::optional<Frame> frame);
+  void Reject(const std::string& reason);
+  void End(const std::string& reason, bool bad_message);
+
+  bool TakeRightToWrite();
+  void Write();
+  void WriteWhenPossible();
+  void Consume(size_t count);
+  bool Refill();
+  void MeasureTurn();
+
+  IoThread& thread_;
+  Owner& owner_;
+  const Sender peer_;
+  Stream stream_;
+  Readiness readiness_;
+  FrameDecoder decoder_;
+  State state_ = State::kOpen;
+  uint32_t quiet_checks_ = 0;
+
+  std::atomic<size_t> backlog_ = 0;
+  std::atomic<bool> unconfirmed_ = false;  // The kernel may still hold bytes that it was given.
+
+  std::atomic<Time> heard_ = Time::clock::now();
+  std::atomic<uint64_t> received_bytes_ = 0;
+  std::atomic<bool> receiving_ = false;
+
+  std::mutex mutex_;
+  uint64_t delivered_bytes_ = 0;
+  std::optional<Time> stalled_since_;
+  Outbox outbox_;
+  bool writing_ = false;
+
+  // These belong to whoever set `writing_`, who so writes without the lock.
+  Payload batch_;
+  size_t next_piece_ = 0;
+  size_t piece_offset_ = 0;
+  size_t turn_bytes_ = kMinTurnBytes;
+  Time turn_measured_;
+};
+
+}  // namespace paceline

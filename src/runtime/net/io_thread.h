@@ -1,0 +1,57 @@
+#pragma once
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <functional>
+#include <thread>
+
+#include "core/base/time.h"
+#include "runtime/net/socket.h"
+
+namespace paceline {
+
+// A thread that runs an event loop, and takes no signals.
+class IoThread {
+ public:
+  void Start(const char* name);
+  void Stop();
+
+  void Post(auto task) { asio::post(context_, std::move(task)); }
+  void After(Duration delay, std::function<void()> task);
+  void Every(Duration period, std::function<void()> task);
+
+  asio::io_context& context() { return context_; }
+
+ private:
+  asio::io_context context_{1};
+  std::thread thread_;
+};
+
+// Tells one thread when a socket, which must outlive it, is ready.
+class Readiness {
+ public:
+  Readiness(IoThread& thread, int fd) : descriptor_(thread.context(), fd) {}
+  Readiness(IoThread& thread, const Socket& socket) : Readiness(thread, socket.fd()) {}
+  ~Readiness() { descriptor_.release(); }
+  Readiness(const Readiness&) = delete;
+  Readiness& operator=(const Readiness&) = delete;
+
+  void WhenReadable(auto task) { When(Descriptor::wait_read, std::move(task)); }
+  void WhenWritable(auto task) { When(Descriptor::wait_write, std::move(task)); }
+
+ private:
+  using Descriptor = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
+
+  void When(Descriptor::wait_type ready, auto task) {
+    descriptor_.async_wait(ready, [task = std::move(task)](asio::error_code cancelled) {
+      if (!cancelled) task();
+    });
+  }
+
+  Descriptor descriptor_;
+};
+
+}  // namespace paceline

@@ -1,0 +1,65 @@
+#include "runtime/net/listener.h"
+
+#include <fmt/core.h>
+
+#include "runtime/net/resolver.h"
+
+namespace paceline {
+namespace {
+
+// In a crowd, strangers get less time, so that silent ones cannot keep the rest out for long.
+constexpr size_t kMaxStrangers = 1024;
+constexpr size_t kCrowd = kMaxStrangers / 2;
+constexpr Duration kPatience = 5s;
+constexpr Duration kPatienceInCrowd = 1s;
+constexpr Duration kPause = 10ms;
+constexpr int kAcceptsPerTurn = 32;
+
+Socket Listen(const Address& address) {
+  try {
+    const Resolver::Answer answer = Resolver::LookUp(address.host);
+    if (!answer.ip) throw Broken(answer.error);
+    return Socket::Listen({*answer.ip, address.port});
+  } catch (const std::runtime_error& error) {
+    throw Error(fmt::format("cannot listen on {}: {}", ToString(address), error.what()));
+  }
+}
+
+}  // namespace
+
+void CheckMayListen(const Address& address, const Credentials& credentials) {
+  if (IsLoopback(address.host) || credentials.tls || credentials.trusted_network) return;
+  throw InvalidArgument(fmt::format(
+      "{} is beyond loopback, so the job needs TLS: run `paceline certs`, or put "
+      "`trusted_network = true` in the job file if nobody else can read or alter its traffic",
+      ToString(address)));
+}
+
+Listener::Listener(IoThread& thread, const Address& address, Handlers handlers)
+    : thread_(thread),
+      handlers_(std::move(handlers)),
+      socket_(Listen(address)),
+      readiness_(thread, socket_),
+      address_{address.host, socket_.local_endpoint().port()} {
+  readiness_.WhenReadable([this] { Accept(); });
+}
+
+void Listener::Accept() {
+  const auto again = [this] { Accept(); };
+  try {
+    for (int i = 0; i < kAcceptsPerTurn; ++i) {
+      if (strangers_ >= kMaxStrangers) return thread_.After(kPause, again);
+      Endpoint from;
+      Socket socket = socket_.Accept(from);
+      if (!socket.is_open()) break;
+      const bool crowd = ++strangers_ > kCrowd;
+      handlers_.on_accept(std::move(socket), from, crowd ? kPatienceInCrowd : kPatience);
+    }
+  } catch (const Broken& error) {
+    handlers_.on_error(fmt::format("cannot accept a connection: {}", error.what()));
+    return thread_.After(kPause, again);
+  }
+  readiness_.WhenReadable(again);
+}
+
+}  // namespace paceline

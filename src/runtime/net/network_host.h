@@ -1,0 +1,57 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+#include <utility>
+
+#include "core/protocol/host.h"
+#include "runtime/net/network.h"
+
+namespace paceline {
+
+// The part of a Host that every process shares: the real clock, the network and the log.
+// `Interface` is Host, or a class that extends it.
+template <typename Interface = Host>
+class NetworkHost : public Interface {
+ public:
+  explicit NetworkHost(const NetworkOptions& options) : network_(options) {}
+
+  Time Now() const override { return std::chrono::steady_clock::now(); }
+  void Introduce(const pb::Node& node) override { network_.Introduce(node); }
+  void Send(Peer to, Message message) override { network_.Send(to, std::move(message)); }
+  void SendSoon(Peer to, Message message) override { network_.SendSoon(to, std::move(message)); }
+  void Disconnect(Peer peer) override { network_.Disconnect(peer); }
+  size_t Backlog(Peer to) const override { return network_.Backlog(to); }
+  Progress ProgressWith(Peer peer) const override { return network_.ProgressWith(peer); }
+  void Log(std::string_view text) override { spdlog::info("{}", text); }
+
+  // Its owner must Stop it before destroying what the handlers use.
+  Network& network() { return network_; }
+  const Network& network() const { return network_; }
+
+ private:
+  Network network_;
+};
+
+// Handlers that hand each event to a state machine, one at a time, under `mutex`.
+template <typename Machine>
+NetworkHandlers HandlersFor(Machine& machine, std::mutex& mutex) {
+  return {.on_message =
+              [&](Sender from, Message message) {
+                const std::scoped_lock lock(mutex);
+                machine.OnMessage(from, std::move(message));
+              },
+          .on_disconnect =
+              [&](Peer peer) {
+                const std::scoped_lock lock(mutex);
+                machine.OnDisconnect(peer);
+              },
+          .on_tick =
+              [&] {
+                const std::scoped_lock lock(mutex);
+                machine.Tick();
+              }};
+}
+
+}  // namespace paceline

@@ -1,0 +1,162 @@
+#include "runtime/net/socket.h"
+
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "core/protocol/timing/replication.h"
+#include "runtime/net/tcp_state.h"
+
+namespace paceline {
+namespace {
+
+// Later retransmissions are ever further apart, so a new connection notices a healed partition
+// sooner than this one would. A full queue can swallow a few tries in much less time.
+constexpr int kMaxIgnoredTries = 3;
+// Linux has this option since 6.15, and keeps to 200 ms before that.
+constexpr int kTcpRtoMinUs = 45;
+constexpr Duration kShortestRetransmission = 20ms;
+
+void Require(bool succeeded) {
+  if (!succeeded) throw Broken(DescribeSocketError(errno));
+}
+
+size_t Transferred(ssize_t result) {
+  Require(result >= 0 || errno == EAGAIN || errno == EINTR);
+  return result < 0 ? 0 : result;
+}
+
+}  // namespace
+
+std::string DescribeSocketError(int error) {
+  std::string text = std::generic_category().message(error);
+  if (error == EMFILE) text += " (raise `ulimit -n`)";
+  if (error == ENFILE) text += " (raise fs.file-max)";
+  return text;
+}
+
+Socket& Socket::operator=(Socket&& other) noexcept {
+  std::swap(fd_, other.fd_);
+  return *this;
+}
+
+Socket::~Socket() {
+  if (is_open()) close(fd_);
+}
+
+// Accepted sockets inherit these options from their listener.
+Socket Socket::Open(const Endpoint& endpoint) {
+  Socket socket(
+      ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  Require(socket.is_open());
+  socket.Set(IPPROTO_TCP, TCP_NODELAY, 1);
+  // A heartbeat that is lost twice is tried again as soon as the first time.
+  socket.Set(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  // A fleet's burst loses some last packets, and a whole clock waits for each.
+  socket.Set(IPPROTO_TCP, kTcpRtoMinUs, kShortestRetransmission / 1us);
+  // On a dialled socket too, or its port would be barred to a node that restarts there.
+  socket.Set(SOL_SOCKET, SO_REUSEADDR, 1);
+  // Ends idle connections with machines that have vanished.
+  socket.Set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  socket.Set(IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  socket.Set(IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  // Within one machine nothing is congested, and pacing, as BBR does, only costs timers.
+  if (constexpr std::string_view kUnpaced = "reno"; endpoint.address().is_loopback()) {
+    setsockopt(socket.fd_, IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
+  }
+  return socket;
+}
+
+Socket Socket::Listen(const Endpoint& endpoint) {
+  Socket socket = Open(endpoint);
+  Require(bind(socket.fd_, endpoint.data(), endpoint.size()) == 0);
+  Require(listen(socket.fd_, SOMAXCONN) == 0);
+  return socket;
+}
+
+Socket Socket::Accept(Endpoint& from) const {
+  socklen_t size = from.capacity();
+  Socket socket(accept4(fd_, from.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  Require(socket.is_open() || errno == EAGAIN || errno == ECONNABORTED);
+  return socket;
+}
+
+Socket Socket::Connect(const Endpoint& endpoint) {
+  Socket socket = Open(endpoint);
+  if (connect(socket.fd_, endpoint.data(), endpoint.size()) != 0) {
+    if (errno == EADDRNOTAVAIL) {
+      throw Broken("no local port is free (widen net.ipv4.ip_local_port_range)");
+    }
+    Require(errno == EINPROGRESS);
+  }
+  return socket;
+}
+
+void Socket::FinishConnect() const {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(fd_, SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error != 0) throw Broken(DescribeSocketError(error));
+  // Dialling a local port that nobody listens on may draw that very port, and reach itself.
+  Endpoint remote;
+  size = remote.capacity();
+  Require(getpeername(fd_, remote.data(), &size) == 0);
+  if (remote == local_endpoint()) throw Broken(DescribeSocketError(ECONNREFUSED));
+}
+
+size_t Socket::Read(std::span<iovec> into) const {
+  msghdr message{.msg_iov = into.data(), .msg_iovlen = into.size()};
+  const ssize_t result = recvmsg(fd_, &message, 0);
+  if (result == 0) throw Broken("it closed the connection");
+  return Transferred(result);
+}
+
+size_t Socket::Write(std::span<iovec> from) const {
+  const msghdr message{.msg_iov = from.data(), .msg_iovlen = from.size()};
+  return Transferred(sendmsg(fd_, &message, MSG_NOSIGNAL));
+}
+
+void Socket::Shutdown() const { shutdown(fd_, SHUT_RDWR); }
+
+void Socket::SetDeliveryTimeout(Duration timeout) const {
+  Set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+}
+
+Socket::Delivery Socket::delivery() const {
+  int undelivered = 0;
+  ioctl(fd_, SIOCOUTQ, &undelivered);
+  const TcpState state = TcpStateOf(fd_);
+  return {.delivered_bytes = state.acknowledged_bytes,
+          .undelivered_bytes = static_cast<uint64_t>(undelivered),
+          .round_trip = state.round_trip,
+          .lost = undelivered > 0 && state.ignored_tries >= kMaxIgnoredTries &&
+                  state.unanswered >= timing::kConnectionUnanswered};
+}
+
+uint64_t Socket::bytes_per_second() const { return TcpStateOf(fd_).bytes_per_second; }
+
+void Socket::LimitUnsent(size_t bytes) const {
+  Set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
+}
+
+void Socket::DiscardUnsentOnClose() const {
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  setsockopt(fd_, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
+Endpoint Socket::local_endpoint() const {
+  Endpoint endpoint;
+  socklen_t size = endpoint.capacity();
+  Require(getsockname(fd_, endpoint.data(), &size) == 0);
+  return endpoint;
+}
+
+void Socket::Set(int level, int option, int value) const {
+  setsockopt(fd_, level, option, &value, sizeof value);
+}
+
+}  // namespace paceline

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <asio/ip/tcp.hpp>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "core/base/time.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+
+using Endpoint = asio::ip::tcp::endpoint;
+
+// A connection ended, or could not be made.
+struct Broken : Error {
+  using Error::Error;
+};
+
+// The text for an errno value, with the limit to raise if one is the cause.
+std::string DescribeSocketError(int error);
+
+// A non-blocking TCP socket. Asio's own are inherited by child processes, and belong to one thread.
+// Failures throw Broken.
+class Socket {
+ public:
+  Socket() = default;
+  Socket(Socket&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Socket& operator=(Socket&& other) noexcept;
+  ~Socket();
+
+  static Socket Listen(const Endpoint& endpoint);
+  // Closed if nobody is waiting.
+  Socket Accept(Endpoint& from) const;
+  // Once the socket is writable, call FinishConnect.
+  static Socket Connect(const Endpoint& endpoint);
+  void FinishConnect() const;
+
+  // Both return 0 if they would block.
+  size_t Read(std::span<iovec> into) const;
+  size_t Write(std::span<iovec> from) const;
+  void Shutdown() const;
+
+  // The kernel gives up on bytes that stay undelivered this long. Zero restores its default.
+  void SetDeliveryTimeout(Duration timeout) const;
+  struct Delivery {
+    uint64_t delivered_bytes = 0;
+    uint64_t undelivered_bytes = 0;
+    Duration round_trip{};
+    // The peer's machine has ignored several tries, which a slow or paused process on a reachable
+    // machine never causes.
+    bool lost = false;
+  };
+  Delivery delivery() const;
+  // How fast the peer has lately been taking bytes.
+  uint64_t bytes_per_second() const;
+  // Writes block while the kernel holds this much that it has not begun to send.
+  void LimitUnsent(size_t bytes) const;
+  void DiscardUnsentOnClose() const;
+
+  Endpoint local_endpoint() const;
+  int fd() const { return fd_; }
+  bool is_open() const { return fd_ >= 0; }
+
+ private:
+  explicit Socket(int fd) : fd_(fd) {}
+  static Socket Open(const Endpoint& endpoint);
+  void Set(int level, int option, int value) const;
+
+  int fd_ = -1;
+};
+
+}  // namespace paceline

@@ -1,0 +1,73 @@
+#include "runtime/storage/folder_disk.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/storage/piece_file.h"
+
+namespace paceline {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string OwnerName(std::string_view job_id, ShardIndex shard) {
+  return fmt::format("shard {} of {} in job {}", shard.index, shard.count, job_id);
+}
+
+// None if the file is missing or too damaged to tell. The first of `owners` is this replica.
+std::optional<FileHeader> CheckOwner(const fs::path& file, const std::vector<std::string>& owners) {
+  if (!fs::exists(file)) return std::nullopt;
+  std::optional<FileHeader> header = RecordReader(file).ReadHeader();
+  if (header && std::ranges::find(owners, header->owner) == owners.end()) {
+    throw Error(fmt::format("{} belongs to {}, but this replica is {}. Give it an empty folder",
+                            file.string(), header->owner, owners[0]));
+  }
+  return header;
+}
+
+}  // namespace
+
+FolderDisk::FolderDisk(const fs::path& folder, std::string_view job_id, ShardIndex shard,
+                       uint64_t segment_bytes, const std::vector<std::string>& former_ids)
+    : owner_(OwnerName(job_id, shard)),
+      folder_(OpenFolder(folder)),
+      log_(folder_, owner_, segment_bytes) {
+  if (!folder_.TryLock()) {
+    throw Error(fmt::format("{} is in use by another Paceline process", folder.string()));
+  }
+  std::vector<std::string> owners = {owner_};
+  for (const std::string& id : former_ids) owners.push_back(OwnerName(id, shard));
+  // Every file names its owner, so a damaged identity file neither stops the replica nor opens the
+  // folder to another job.
+  const fs::path identity = folder / "identity";
+  const std::optional<FileHeader> found = CheckOwner(identity, owners);
+  CheckOwner(SnapshotFile(), owners);
+  for (const fs::path& segment : log_.SegmentFiles()) CheckOwner(segment, owners);
+  // From here on, earlier releases and former owners refuse the folder.
+  if (!found || found->owner != owner_ || found->version != kStorageFormat.version) {
+    PieceWriter(identity, {.kind = "identity", .owner = owner_}).Finish();
+  }
+}
+
+void FolderDisk::WriteSnapshot(const ShardImage& image) {
+  PieceWriter writer(SnapshotFile(), {.kind = "snapshot", .owner = owner_});
+  for (size_t i = 0; i < image.pieces; ++i) writer.Append(image.piece(i));
+  writer.Finish();
+}
+
+bool FolderDisk::ReadSnapshot(const std::function<void(Payload)>& visit) {
+  const fs::path snapshot = SnapshotFile();
+  if (!fs::exists(snapshot)) return false;
+  PieceReader reader(snapshot);
+  while (std::optional<Payload> piece = reader.Next()) visit(std::move(*piece));
+  if (reader.checksum()) return true;
+
+  const std::string aside = snapshot.string() + ".damaged";
+  spdlog::warn("the snapshot is damaged: setting it aside as {}", aside);
+  Rename(snapshot, aside);
+  return false;
+}
+
+}  // namespace paceline

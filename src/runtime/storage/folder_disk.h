@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/protocol/replica/replica_host.h"
+#include "runtime/storage/file.h"
+#include "runtime/storage/log.h"
+
+namespace paceline {
+
+// A replica's log and snapshot, in a folder of its own.
+class FolderDisk final : public Disk {
+ public:
+  static constexpr uint64_t kSegmentBytes = uint64_t{16} << 20;
+
+  // Creates the folder if need be. Throws Error, and changes nothing, if another process uses it or
+  // it belongs to another job or shard, or to a later release. It takes over files of `former_ids`:
+  // the jobs that this one was copied from.
+  FolderDisk(const std::filesystem::path& folder, std::string_view job_id, ShardIndex shard,
+             uint64_t segment_bytes = kSegmentBytes,
+             const std::vector<std::string>& former_ids = {});
+
+  // It follows the folder through renames.
+  std::filesystem::path path() const { return folder_.CurrentPath(); }
+
+  void Append(Version version, const Payload& record) override { log_.Append(version, record); }
+  void DropThrough(Version version) override { log_.DropThrough(version); }
+  void ReadLog(const std::function<void(Payload)>& visit) override { log_.Recover(visit); }
+  void ScanLog(Version after, const std::function<bool(Payload)>& visit) override {
+    log_.Scan(after, visit);
+  }
+  void WriteSnapshot(const ShardImage& image) override;
+  bool ReadSnapshot(const std::function<void(Payload)>& visit) override;
+
+ private:
+  std::filesystem::path SnapshotFile() const { return path() / "snapshot"; }
+
+  const std::string owner_;
+  const File folder_;  // Holds the lock.
+  Log log_;
+};
+
+}  // namespace paceline

@@ -1,0 +1,169 @@
+#include "runtime/storage/log.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kLive = "log";
+constexpr std::string_view kSpare = "spare";
+
+// A sync that grows a file also commits the file system's journal. So a small record that grows its
+// segment writes zeros ahead, for the next ones to overwrite. fallocate would not do: the first
+// write to each of its blocks goes through the journal too.
+constexpr size_t kSmallRecordBytes = size_t{64} << 10;
+constexpr size_t kPreallocatedBytes = size_t{512} << 10;
+
+std::string LinkTo(RecordPosition end) { return fmt::format("{:016x}", end.checksum); }
+
+}  // namespace
+
+Log::Tail::Tail(const fs::path& path, RecordPosition start)
+    : file(path, O_WRONLY | O_CREAT), records(file, start), file_bytes(file.Size()) {}
+
+Log::Log(const File& folder, std::string owner, uint64_t segment_bytes)
+    : folder_(folder), owner_(std::move(owner)), segment_bytes_(segment_bytes) {}
+
+void Log::Recover(const std::function<void(Payload)>& visit) {
+  segments_.clear();
+  spares_ = NumbersOf(kSpare);
+  std::vector<uint64_t> numbers = NumbersOf(kLive);
+  for (const uint64_t number : numbers) {
+    if (!ReadSegment(number, visit)) break;
+  }
+  // Newest first, so that a crash cannot leave a later segment looking like the log's start.
+  for (; numbers.size() > segments_.size(); numbers.pop_back()) {
+    const fs::path path = PathOf(kLive, numbers.back());
+    spdlog::warn("the log is damaged: dropping {}, which lies beyond the cut", path.string());
+    fs::remove(path);
+    File::SyncFolder(folder_.CurrentPath());
+  }
+  if (!segments_.empty()) {
+    tail_ = std::make_unique<Tail>(PathOf(kLive, segments_.back().number), end_);
+    tail_->file_bytes = end_.offset;
+    tail_->file.Truncate(end_.offset);
+    // The last process may have died before its sync, and this one will vouch for what it read.
+    tail_->file.SyncData();
+    File::SyncFolder(folder_.CurrentPath());
+  }
+  writable_ = true;
+}
+
+bool Log::ReadSegment(uint64_t number, const std::function<void(Payload)>& visit) {
+  RecordReader reader(PathOf(kLive, number));
+  const std::optional<FileHeader> header = reader.ReadHeader();
+  if (!header || header->kind != kLive) return false;
+  if (!segments_.empty() && header->link != LinkTo(end_)) return false;
+
+  Segment& segment = segments_.emplace_back(Segment{.number = number});
+  tail_is_outdated_ = header->version < kStorageFormat.version;
+  reader.EndBlock();
+  while (std::optional<Record> record = reader.Next()) {
+    reader.EndBlock();
+    segment.highest = std::max(segment.highest, record->label);
+    visit(std::move(record->parts));
+  }
+  end_ = reader.position();
+  return true;
+}
+
+void Log::Append(Version version, const Payload& record) {
+  // After a failed sync the kernel may drop the pages and report the next sync as a success.
+  if (!std::exchange(writable_, false)) {
+    throw Error(fmt::format("the log in {} is unread, or has failed", folder_.path().string()));
+  }
+  if (std::exchange(tail_is_outdated_, false) || segments_.empty() ||
+      end_.offset >= segment_bytes_) {
+    StartSegment(version, record);
+  } else {
+    WriteToTail(version, record);
+    tail_->file.SyncData();
+  }
+  segments_.back().highest = std::max(segments_.back().highest, version);
+  writable_ = true;
+}
+
+// The file keeps a spare's name until its new header is on disk, so the old one is never read.
+void Log::StartSegment(Version version, const Payload& record) {
+  const uint64_t number = segments_.empty() ? 1 : segments_.back().number + 1;
+  if (spares_.empty()) spares_.push_back(number);
+  tail_ = std::make_unique<Tail>(PathOf(kSpare, spares_.back()), RecordPosition{});
+  spares_.pop_back();
+  tail_->records.AppendHeader({.kind = std::string(kLive), .owner = owner_, .link = LinkTo(end_)});
+  tail_->records.EndBlock();
+  WriteToTail(version, record);
+  tail_->file.Publish(PathOf(kLive, number));
+  segments_.push_back({.number = number});
+}
+
+void Log::WriteToTail(Version version, const Payload& record) {
+  tail_->records.Append(version, record);
+  const uint64_t end = tail_->records.position().offset;
+  if (end > tail_->file_bytes && SizeOf(record) <= kSmallRecordBytes) {
+    tail_->file_bytes = std::min(end + kPreallocatedBytes, segment_bytes_);
+    tail_->records.Flush(tail_->file_bytes);
+  } else {
+    tail_->records.Flush();
+  }
+  end_ = tail_->records.position();
+}
+
+void Log::DropThrough(Version version) {
+  const auto droppable = [&] { return segments_.size() > 1 && segments_[0].highest <= version; };
+  if (!droppable()) return;
+  // Spares that went unused since the last drop are not needed.
+  for (const uint64_t number : std::exchange(spares_, {})) fs::remove(PathOf(kSpare, number));
+  // Each rename is synced before the next, because a gap would cut off all that follows it.
+  for (; droppable(); segments_.pop_front()) {
+    const uint64_t number = segments_[0].number;
+    Rename(PathOf(kLive, number), PathOf(kSpare, number));
+    spares_.push_back(number);
+  }
+}
+
+void Log::Scan(Version after, const std::function<bool(Payload)>& visit) const {
+  for (const Segment& segment : segments_) {
+    if (segment.highest <= after) continue;
+    RecordReader reader(PathOf(kLive, segment.number));
+    if (!reader.ReadHeader()) return;
+    reader.EndBlock();
+    while (std::optional<Record> record = reader.Next()) {
+      reader.EndBlock();
+      if (record->label > after && !visit(std::move(record->parts))) return;
+    }
+  }
+}
+
+std::vector<fs::path> Log::SegmentFiles() const {
+  std::vector<fs::path> paths;
+  for (const uint64_t number : NumbersOf(kLive)) paths.push_back(PathOf(kLive, number));
+  return paths;
+}
+
+std::vector<uint64_t> Log::NumbersOf(std::string_view kind) const {
+  std::vector<uint64_t> numbers;
+  for (const fs::path& path : fs::directory_iterator(folder_.CurrentPath())) {
+    uint64_t number = 0;
+    if (absl::SimpleAtoi(path.stem().string(), &number) && path == PathOf(kind, number)) {
+      numbers.push_back(number);
+    }
+  }
+  std::ranges::sort(numbers);
+  return numbers;
+}
+
+fs::path Log::PathOf(std::string_view kind, uint64_t number) const {
+  return folder_.CurrentPath() / fmt::format("{:010}.{}", number, kind);
+}
+
+}  // namespace paceline

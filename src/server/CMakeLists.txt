@@ -1,1 +1,0 @@
-paceline_library(server paceline_storage paceline_net paceline_job paceline_monitor)

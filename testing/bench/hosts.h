@@ -1,0 +1,64 @@
+// Hosts with capped links, on one machine: each is a network namespace, joined to the others by a
+// switch with a queue for each port.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "admin/process/process.h"
+#include "runtime/config/job.h"
+
+namespace paceline::bench {
+
+struct HostsOptions {
+  uint32_t servers = 6;
+  uint32_t workers = 8;
+  uint32_t control = 1;  // For the coordinators and etcd. With 0 they share the servers' hosts.
+  double mbit = 1000;
+  double queue_ms = 20;
+  std::string congestion = "cubic";
+
+  double BytesPerSecond() const { return mbit * 1e6 / 8; }
+};
+
+struct Traffic {
+  uint64_t sent = 0;
+  uint64_t received = 0;
+};
+
+class Hosts {
+ public:
+  static constexpr uint32_t kMaxOfAKind = 80;
+
+  // Needs a private network; see EnterPrivateNetwork.
+  explicit Hosts(HostsOptions options);
+  ~Hosts();
+  Hosts(const Hosts&) = delete;
+  Hosts& operator=(const Hosts&) = delete;
+
+  // Moves a new local job's nodes to the hosts' addresses.
+  void Place(Job& job) const;
+  void LaunchNode(const NodeSpec& node, Launch& launch) const;
+  void LaunchWorker(uint32_t worker, uint32_t workers, Launch& launch) const;
+
+  // Bytes so far, without most packet headers, by names such as "server2". Any thread may ask.
+  std::map<std::string, Traffic> Count() const;
+
+ private:
+  struct Host {
+    std::string name;
+    std::string address;
+    Process holder;  // Keeps the namespace alive.
+
+    void Wrap(Launch& launch) const;
+  };
+
+  void Add(std::string name);
+
+  HostsOptions options_;
+  std::vector<Host> hosts_;  // Servers, then control, then workers.
+};
+
+}  // namespace paceline::bench

@@ -1,0 +1,134 @@
+#include "testing/bench/workload.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+
+namespace paceline::bench {
+namespace {
+
+constexpr int kRowsToCheck = 4;
+constexpr uint64_t kDrawsPerKey = 20;
+
+// Inverts the integral of rank^-skew.
+uint64_t ZipfRank(double uniform, uint64_t ranks, double skew) {
+  const double end = static_cast<double>(ranks) + 1;
+  const double power = 1 - skew;
+  const double rank = std::abs(power) < 1e-9
+                          ? std::pow(end, uniform)
+                          : std::pow(1 + uniform * (std::pow(end, power) - 1), 1 / power);
+  return std::min(static_cast<uint64_t>(rank), ranks);
+}
+
+bool IsReal(const TableLoad& table, uint64_t column) {
+  return table.real_gradients && column % 64 != 0;
+}
+
+uint64_t KeyOfRank(const TableLoad& table, uint64_t rank) {
+  constexpr __uint128_t kPrime = (uint64_t{1} << 61) - 1;
+  return table.hashed_keys ? Mix(rank) : static_cast<uint64_t>(rank * kPrime % table.size);
+}
+
+}  // namespace
+
+float PatternAt(const TableLoad& table, uint64_t key, uint64_t column) {
+  constexpr uint32_t kSignAndFraction = 0x807fffff;
+  const auto random = static_cast<uint32_t>(Mix(key * 0x9e3779b97f4a7c15 + column + 1));
+  const auto real =
+      std::bit_cast<float>((random & kSignAndFraction) | std::bit_cast<uint32_t>(1.0F));
+  return IsReal(table, column) ? real : std::copysign(1.0F, real);
+}
+
+// Each addition rounds once. In 16 bits so do the push, the round's sum and the read.
+float SlackAt(const TableLoad& table, uint64_t column, float multiple, bool bf16) {
+  multiple = std::abs(multiple);
+  if (!IsReal(table, column)) return bf16 ? std::floor(multiple / 256) : 0;
+  const float share =
+      (multiple + 4) * std::numeric_limits<float>::epsilon() + (bf16 ? 1.0F / 64 : 0);
+  return multiple * std::min(share, 0.5F);
+}
+
+std::vector<uint64_t> KeySet(const Scenario& scenario, size_t table, uint32_t worker,
+                             uint32_t set) {
+  const TableLoad& load = scenario.tables[table];
+  const uint64_t stream = Mix(Mix(Mix(Mix(scenario.seed) + table) + worker) + set);
+  absl::flat_hash_set<uint64_t> seen(load.keys);
+  std::vector<uint64_t> keys;
+  keys.reserve(load.keys);
+  uint64_t next_hottest = 1;
+  for (uint64_t draw = 0; keys.size() < load.keys; ++draw) {
+    // Under a steep skew new keys become too rare to wait for.
+    const uint64_t rank = draw < kDrawsPerKey * load.keys
+                              ? ZipfRank(UnitInterval(Mix(stream + draw)), load.size, load.skew)
+                              : next_hottest++;
+    if (seen.insert(rank).second) keys.push_back(KeyOfRank(load, rank));
+  }
+  return keys;
+}
+
+std::vector<float> GradientOf(const TableLoad& table, std::span<const uint64_t> keys) {
+  std::vector<float> values;
+  values.reserve(table.dim == 0 ? table.size : keys.size() * table.dim);
+  if (table.dim == 0) {
+    for (uint64_t i = 0; i < table.size; ++i) values.push_back(PatternAt(table, 0, i));
+  }
+  for (const uint64_t key : keys) {
+    for (uint32_t column = 0; column < table.dim; ++column)
+      values.push_back(PatternAt(table, key, column));
+  }
+  return values;
+}
+
+std::string SpotCheck(const TableLoad& table, std::span<const uint64_t> keys,
+                      std::span<const float> values, uint64_t salt, bool bf16) {
+  // Optimizers step against the gradient.
+  const float direction = std::holds_alternative<Add>(table.optimizer) ? 1 : -1;
+  for (int i = 0; i < kRowsToCheck; ++i) {
+    // A dense table's shards may answer at different versions, so each element stands alone.
+    const uint64_t row = Mix(salt * kRowsToCheck + i) % (table.dim == 0 ? table.size : keys.size());
+    const uint64_t key = table.dim == 0 ? 0 : keys[row];
+    const uint32_t width = std::max(table.dim, 1U);
+    const std::span<const float> found = values.subspan(row * width, width);
+    const float multiple = found[0] / PatternAt(table, key, table.dim == 0 ? row : 0);
+    bool sound = multiple * direction >= 0;
+    for (uint32_t column = 1; column < width; ++column) {
+      const float slack = IsReal(table, column) ? SlackAt(table, column, multiple, bf16) : 0;
+      sound = sound && std::abs(found[column] / PatternAt(table, key, column) - multiple) <= slack;
+    }
+    if (!sound) {
+      return fmt::format("no set of pushes gives [{}] at {} of table {}", fmt::join(found, ", "),
+                         table.dim == 0 ? row : key, table.name);
+    }
+  }
+  return {};
+}
+
+PatternRun PatternsOf(const Plan& plan) {
+  const Scenario& scenario = plan.scenario;
+  PatternRun run{.key_sets = scenario.key_sets, .alone = plan.run.parts == 1};
+  for (uint32_t i = 0; i < plan.workers(); ++i)
+    run.workers[NameOfWorker(plan.first_worker() + i)] = plan.first_worker() + i;
+  for (size_t i = 0; i < scenario.tables.size(); ++i) {
+    const TableLoad& table = scenario.tables[i];
+    run.tables.push_back(
+        {.name = NameOfTable(table, plan.run.name),
+         .additive = std::holds_alternative<Add>(table.optimizer),
+         .pattern = [&](uint64_t key, uint64_t column) { return PatternAt(table, key, column); },
+         .slack = [&](uint64_t column,
+                      float multiple) { return SlackAt(table, column, multiple, scenario.bf16); },
+         .keys = std::bind_front(KeySet, std::cref(scenario), i)});
+  }
+  return run;
+}
+
+std::string NameOfTable(const TableLoad& table, const std::string& run) {
+  return fmt::format("{}-{}", table.name, run);
+}
+
+std::string NameOfWorker(uint32_t worker) { return fmt::format("w{}", worker); }
+
+}  // namespace paceline::bench

@@ -1,0 +1,1 @@
+paceline_program(paceline_lab paceline-lab paceline_chaos)

@@ -1,0 +1,1 @@
+paceline_test(config paceline_local_cluster)

@@ -1,0 +1,1 @@
+paceline_test(metrics paceline_dashboard paceline_test_support)

@@ -1,1 +1,0 @@
-paceline_test(monitor paceline_dashboard paceline_test_support)

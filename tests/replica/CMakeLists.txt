@@ -1,0 +1,1 @@
+paceline_test(replica paceline_replica paceline_test_support)

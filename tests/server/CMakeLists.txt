@@ -1,1 +1,0 @@
-paceline_test(server paceline_server paceline_test_support)
