@@ -15,7 +15,7 @@ namespace {
 
 constexpr Duration kFirstComplaint = 20s;
 constexpr Duration kAskAgain = 1s;
-constexpr uint32_t kStewardDataThreads = 4;  // It carries a whole host's traffic.
+constexpr uint32_t kAggregatorDataThreads = 4;  // It carries a whole host's traffic.
 constexpr std::chrono::years kForever{10};
 
 std::function<bool()>& InterruptCheck() {
@@ -28,7 +28,7 @@ NetworkOptions OptionsFor(const Job& job, Role role, Peer session) {
           .role = role,
           .self = session,
           .data_threads = 1,
-          .spare_data_threads = kStewardDataThreads - 1,
+          .spare_data_threads = kAggregatorDataThreads - 1,
           .control_nodes = job.CoordinatorNodes(),
           .tick = Session::kTick};
 }

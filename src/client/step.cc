@@ -37,7 +37,7 @@ void CheckOptions(const PushOptions& options) {
   }
 }
 
-// Null unless a steward is to sum the rows.
+// Null unless an aggregator is to sum the rows.
 BufferSource* SharedMemoryFor(std::span<const TableRows> rows, Driver& driver) {
   Load load;
   for (const TableRows& table : rows) load.Add(*table.spec, table.keys.size());

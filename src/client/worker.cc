@@ -18,7 +18,7 @@ namespace paceline {
 namespace {
 
 constexpr Duration kLeaveTimeout = 10s;
-constexpr Duration kForerunnerTimeout = 5s;
+constexpr Duration kPredecessorTimeout = 5s;
 constexpr Duration kHurriedLeaveTimeout = 1s;
 
 // torchrun's number for this process. It may differ after a restart, and other programs inherit it.
@@ -37,12 +37,12 @@ std::string NewName() {
 }
 
 // Waits until a worker that this one replaces knows it, so that its very next call fails.
-void LetForerunnerHear(Driver& driver, Deadline deadline) {
-  const Peer forerunner =
-      driver.With([](Session& session) { return session.membership().forerunner(); });
-  const Time latest = std::min(deadline.value_or(Time::max()), *DeadlineAfter(kForerunnerTimeout));
+void LetPredecessorHear(Driver& driver, Deadline deadline) {
+  const Peer predecessor =
+      driver.With([](Session& session) { return session.membership().predecessor(); });
+  const Time latest = std::min(deadline.value_or(Time::max()), *DeadlineAfter(kPredecessorTimeout));
   try {
-    if (forerunner != 0) driver.Barrier(latest, forerunner);
+    if (predecessor != 0) driver.Barrier(latest, predecessor);
   } catch (const Unavailable&) {
     return;  // The join stands all the same.
   }
@@ -159,7 +159,7 @@ Worker connect(const std::string& job, std::string_view name, Timeout timeout,
   state->driver.Await("to join the job", deadline, [&](Session& session) {
     return state->Usable(session).state() != Membership::State::kJoining;
   });
-  LetForerunnerHear(state->driver, deadline);
+  LetPredecessorHear(state->driver, deadline);
   return Worker(std::move(state));
 }
 
@@ -188,7 +188,8 @@ std::shared_ptr<float> Worker::allocate(size_t floats) const {
     throw InvalidArgument(
         fmt::format("{} floats are over a step's limit of {} GiB", floats, kMaxStepBytes >> 30));
   }
-  // Once a steward has closed, its memory is no longer kept for the neighbours that still read it.
+  // Once an aggregator has closed, its memory is no longer kept for the neighbours that still read
+  // it.
   state_->With([](Membership&) {});
   // If only dense tables are shared, other gradients are better off in ordinary memory.
   const bool fits_dense_table = state_->driver.With([&](const Session& session) {

@@ -219,7 +219,7 @@ class Episodes:
         self.record("gentle", began=began)
 
     def move(self):
-        """There and back, because etcd may be emptied later, and seats are then the job file's."""
+        """There and back, because etcd may be emptied later, and slots are then the job file's."""
         (node,) = self.victims("replica", shard=0)
         self.job.run("move", node["name"], "--to", "spare0", "--timeout", 90)
         self.job.heal()

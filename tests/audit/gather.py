@@ -99,7 +99,7 @@ def quorums(witnesses, group, machine):
 def outages(witnesses, statuses, role, shard=None):
     """When a group of three had no quorum at any coordinator that etcd could elect.
 
-    Its seats may move between two statuses.
+    Its slots may move between two statuses.
     """
     periods = defaultdict(list)
     for before, after in pairwise(statuses):

@@ -60,9 +60,9 @@ TEST_F(TakeTest, StartsAgainIfItsSourceDiesHalfWay) {
   constexpr size_t kFloats = 40'000'000;
   StartCluster({.shards = 1});
   connect(job(), "w", 60s).dense("large", kFloats, {.init = Constant{7}});
-  const std::map<std::string, std::string> next_seat = {
+  const std::map<std::string, std::string> next_slot = {
       {"shard0-a", "shard0-b"}, {"shard0-b", "shard0-c"}, {"shard0-c", "shard0-a"}};
-  const std::string source = next_seat.at(cluster().Primary(0));
+  const std::string source = next_slot.at(cluster().Primary(0));
 
   auto taking =
       std::async(std::launch::async, TakeCheckpoint, AccessTo(job()), scratch() / "out", nullptr);

@@ -120,7 +120,7 @@ TEST_F(HostGroupTest, LargeDenseTablesAreSharedUnlessGroupsAreOff) {
 TEST_F(HostGroupTest, AllocatedRowsInOrderAreLentAndSummed) {
   constexpr size_t kDim = 5;
   Start(kLockstep, 2);
-  std::array workers = {Join("steward", "host"), Join("neighbour", "host")};
+  std::array workers = {Join("aggregator", "host"), Join("neighbour", "host")};
   Keys unordered(20'000);
   std::iota(unordered.begin(), unordered.end(), 0);
   Keys keys;
@@ -144,14 +144,14 @@ TEST_F(HostGroupTest, AllocatedRowsInOrderAreLentAndSummed) {
 
 TEST_F(HostGroupTest, AReadIsSharedUntilItIsChanged) {
   Start(kAsync);
-  std::array workers = {Join("steward", "host"), Join("neighbour", "host")};
+  std::array workers = {Join("aggregator", "host"), Join("neighbour", "host")};
   const Floats ones(kFloats, 1);
   const Table dense = workers[0].dense("dense", kFloats, {.initial_values = ones});
   workers[1].table("dense");
   for (Worker& worker : workers) {
     Step step = worker.begin(kPatient);
     Read read = step.read({{dense}});
-    // A worker reads alone until it has found its steward.
+    // A worker reads alone until it has found its aggregator.
     while (read.writable(dense).data() == read[dense].data()) read = step.read({{dense}});
     EXPECT_EQ(Copy(read.writable(dense)), ones);
     std::ranges::fill(read.writable(dense), 2);
@@ -160,23 +160,23 @@ TEST_F(HostGroupTest, AReadIsSharedUntilItIsChanged) {
   }
 }
 
-TEST_F(HostGroupTest, AReadOutlivesItsWorkerAndTheSteward) {
+TEST_F(HostGroupTest, AReadOutlivesItsWorkerAndTheAggregator) {
   Start(kAsync);
-  std::optional<Worker> steward = Join("steward", "host");
-  const Table dense = steward->dense("dense", kFloats);
+  std::optional<Worker> aggregator = Join("aggregator", "host");
+  const Table dense = aggregator->dense("dense", kFloats);
   const auto add_one = [&](Worker& worker) {
     Step step = worker.begin(kPatient);
     Read read = step.read({{dense}});
     step.push({{dense, {}, Floats(kFloats, 1)}}).wait(kPatient);
     return read;
   };
-  add_one(*steward);
+  add_one(*aggregator);
   std::optional<Worker> neighbour = Join("neighbour", "host");
   neighbour->table("dense");
   const Read kept = add_one(*neighbour);
   neighbour.reset();
-  for (int i = 0; i < 10; ++i) add_one(*steward);
-  steward.reset();
+  for (int i = 0; i < 10; ++i) add_one(*aggregator);
+  aggregator.reset();
   EXPECT_THAT(Copy(kept[dense]), Each(1));
 }
 

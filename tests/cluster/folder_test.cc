@@ -152,7 +152,7 @@ TEST_F(Folder, AJobRunsOnAndIsSavedThroughARename) {
   EXPECT_EQ(Sum(renamed), 2);
 }
 
-TEST_F(Folder, ACopyKeepsSeatsThatHaveMoved) {
+TEST_F(Folder, ACopyKeepsSlotsThatHaveMoved) {
   Must(job(), {"up", "--shards", "1", "--spares", "2"});
   Add(job(), 1);
   Must(job(), {"move", "shard0-a"});

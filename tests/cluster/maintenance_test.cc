@@ -17,7 +17,7 @@ class Maintenance : public CliTest {
     return shape;
   }
 
-  // Each shard's seats are in the zones a, b and c.
+  // Each shard's slots are in the zones a, b and c.
   static ClusterShape Zoned(uint32_t shards, const std::vector<std::string>& spare_zones) {
     const auto edit = [=](Job& job) {
       size_t spare = 0;
@@ -70,7 +70,7 @@ TEST_F(Maintenance, NothingIsStoppedAtTheCostOfAMajority) {
   EXPECT_EQ(cluster().Pid("shard0-b"), pid);
 }
 
-TEST_F(Maintenance, EverySeatCanMoveUnderLoadAndStaysMoved) {
+TEST_F(Maintenance, EverySlotCanMoveUnderLoadAndStaysMoved) {
   StartWithSpares(Patient({.shards = 2, .spares = 3}));
   Load load(job());
   const std::vector<std::string> originals = {"shard1-a", "shard1-b", "shard1-c"};
@@ -165,7 +165,7 @@ TEST_F(Maintenance, DrainMovesAllOfAZoneOrNone) {
     return std::ranges::count(cluster().Status().spares(), true, &pb::Status::Replica::reachable) ==
            2;
   }));
-  ExpectRefusal({"drain", "b"}, "no running spare is free to take the seat of shard1-b");
+  ExpectRefusal({"drain", "b"}, "no running spare is free to take the slot of shard1-b");
   load.AwaitProgress();
   EXPECT_EQ(NodeStatus("spare0")["shard"], nullptr);
   ExpectCount(load.Finish());

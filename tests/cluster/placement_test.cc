@@ -29,7 +29,7 @@ class Placement : public CliTest, public testing::WithParamInterface<bool> {
     return shape;
   }
 
-  bool Seated(const std::string& name) {
+  bool Assigned(const std::string& name) {
     const pb::Status status = cluster().Status();
     return std::ranges::any_of(status.replicas(), [&](const pb::Status::Replica& replica) {
       return replica.node().name() == name && !replica.incoming() && replica.caught_up();
@@ -44,13 +44,13 @@ TEST_P(Placement, ACrowdedShardIsNamedAndSpreadsOutOnceItCan) {
   Load load(job());
 
   cluster().Kill("shard0-c");
-  ASSERT_TRUE(Eventually([&] { return Seated("spare0"); }));
+  ASSERT_TRUE(Eventually([&] { return Assigned("spare0"); }));
   EXPECT_THAT(cluster().Status().warnings(),
               ElementsAre(HasSubstr(GetParam() ? "losing host 127." : "losing zone 1 ")));
 
   cluster().Start("shard0-c");
-  ASSERT_TRUE(Eventually([&] { return Seated("shard0-c"); }));
-  EXPECT_TRUE(Seated("shard0-a"));
+  ASSERT_TRUE(Eventually([&] { return Assigned("shard0-c"); }));
+  EXPECT_TRUE(Assigned("shard0-a"));
   EXPECT_THAT(cluster().Status().warnings(), ElementsAre());
 
   cluster().Kill("shard0-a");

@@ -61,7 +61,7 @@ TEST_F(EtcdTest, SwapsOnlyTheExpectedValueAndTellsWhatIsThere) {
   EXPECT_EQ(etcd.Read("other"), "");
 }
 
-TEST_F(EtcdTest, ACommitDoesNotWriteTheSeatingAgain) {
+TEST_F(EtcdTest, ACommitDoesNotWriteTheSlotMapAgain) {
   const auto ask = [](auto request) {
     std::promise<RecordAnswer> answer;
     request([&](RecordAnswer given) { answer.set_value(std::move(given)); });
@@ -81,18 +81,18 @@ TEST_F(EtcdTest, ACommitDoesNotWriteTheSeatingAgain) {
     value = desired;
     return etcd.Read("/paceline/job/record").size();
   };
-  for (int seat = 0; seat < 200; ++seat) {
-    record.mutable_seating()->add_assignments()->mutable_node()->set_name(std::to_string(seat));
+  for (int slot = 0; slot < 200; ++slot) {
+    record.mutable_slot_map()->add_assignments()->mutable_node()->set_name(std::to_string(slot));
   }
   record.set_format(1);
   EXPECT_GT(write(), 1000);
   record.set_format(2);
   EXPECT_LT(write(), 100);
-  record.mutable_seating()->mutable_assignments(7)->set_closing(true);
+  record.mutable_slot_map()->mutable_assignments(7)->set_closing(true);
   write();
 
-  const std::string seating = etcd.Read("/paceline/job/seating");
-  etcd.Swap("/paceline/job/seating", seating, "untouched");
+  const std::string slot_map = etcd.Read("/paceline/job/seating");
+  etcd.Swap("/paceline/job/seating", slot_map, "untouched");
   write();
   EXPECT_EQ(etcd.Read("/paceline/job/seating"), "untouched");
   writer.Stop();

@@ -9,7 +9,7 @@ constexpr uint32_t kWorkers = 4;
 
 class HostGroupFault : public FaultTest {
  protected:
-  // Flat out, so that a fault finds the steward summing or fetching.
+  // Flat out, so that a fault finds the aggregator summing or fetching.
   void StartIn(const std::string& mode) {
     Start({fmt::format("workers={}", kWorkers), fmt::format("workers_per_host={}", kWorkers),
            "step_seconds=0", "mode=" + mode},
@@ -24,11 +24,11 @@ class HostGroupFault : public FaultTest {
     return count;
   }
 
-  // Only the steward maps everyone's memory.
-  uint32_t Steward() {
-    uint32_t steward = 0;
-    EXPECT_TRUE(Eventually([&] { return ArenasMappedBy(++steward %= kWorkers) == kWorkers; }));
-    return steward;
+  // Only the aggregator maps everyone's memory.
+  uint32_t Aggregator() {
+    uint32_t aggregator = 0;
+    EXPECT_TRUE(Eventually([&] { return ArenasMappedBy(++aggregator %= kWorkers) == kWorkers; }));
+    return aggregator;
   }
 
   void Strike(FaultKind kind, uint32_t worker) {
@@ -39,25 +39,25 @@ class HostGroupFault : public FaultTest {
   }
 };
 
-TEST_F(HostGroupFault, KilledStewardsAreReplaced) {
+TEST_F(HostGroupFault, KilledAggregatorsAreReplaced) {
   StartIn("3");
-  for (int i = 0; i < 3; ++i) Strike(FaultKind::kKill, Steward());
+  for (int i = 0; i < 3; ++i) Strike(FaultKind::kKill, Aggregator());
 }
 
-TEST_F(HostGroupFault, APausedStewardHoldsNobodyBack) {
+TEST_F(HostGroupFault, APausedAggregatorHoldsNobodyBack) {
   StartIn("async");
-  Strike(FaultKind::kPause, Steward());
+  Strike(FaultKind::kPause, Aggregator());
 }
 
 TEST_F(HostGroupFault, LockstepOutlivesAPausedNeighbourAndAKilledOne) {
   StartIn("lockstep");
-  Strike(FaultKind::kPause, (Steward() + 1) % kWorkers);
-  Strike(FaultKind::kKill, (Steward() + 1) % kWorkers);
+  Strike(FaultKind::kPause, (Aggregator() + 1) % kWorkers);
+  Strike(FaultKind::kKill, (Aggregator() + 1) % kWorkers);
 }
 
 TEST_F(HostGroupFault, SumsOutliveTheirPrimary) {
   StartIn("3");
-  Steward();
+  Aggregator();
   injector().Inject({FaultKind::kKill, Victim::kPrimary});
   AwaitSteps(20);
 }

@@ -70,7 +70,7 @@ def train(job, reshape):
 
 
 def record_disk(job):
-    """Shard 0 keeps its whole log, but for a moved seat. Shard 1 has a snapshot, then rounds."""
+    """Shard 0 keeps its whole log, but for a moved slot. Shard 1 has a snapshot, then rounds."""
     run(job, "up", "--shards", 2, "--spares", 2, "--mode", 5, *SETTINGS)
     run(job, "down")
     run(job, "certs")
@@ -79,8 +79,8 @@ def record_disk(job):
 
     def reshape():
         run(job, "move", "shard0-c", "--to", "spare0")
-        for seat in "abc":
-            rebuild(job, f"shard1-{seat}")
+        for slot in "abc":
+            rebuild(job, f"shard1-{slot}")
 
     train(job, reshape)
     run(job, "checkpoint", "checkpoint")

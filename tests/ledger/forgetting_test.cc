@@ -6,7 +6,7 @@
 
 #include "core/model/read_plan.h"
 #include "core/protocol/client/restore_script.h"
-#include "core/protocol/coordinator/command_screen.h"
+#include "core/protocol/coordinator/command_filter.h"
 #include "core/protocol/ledger/pass_queue.h"
 #include "ledger/rounds.h"
 
@@ -168,7 +168,7 @@ TEST_F(Forgetting, AForgottenFinishedPassIsAnsweredWithoutARound) {
 
   pb::Command::JoinPass& join = AskForPass("resident", "first", 2);
   const auto answer = [&] {
-    return CommandScreen(ledger_).AnswerWithoutRound(Role::kWorker, next_.commands(0)).value();
+    return CommandFilter(ledger_).AnswerWithoutRound(Role::kWorker, next_.commands(0)).value();
   };
   join.set_absent_at(answer().absent_at());
   *join.mutable_recalled() = LookUp<pb::PassRecord>(KeyOfPass("first")).value();
@@ -202,9 +202,9 @@ TEST_F(Forgetting, ALateCopyOfARefusedDeclarationGetsNoRound) {
     for (int i = 0; i < 1000; ++i) Command().mutable_configure();
     Round();
   }
-  EXPECT_FALSE(CommandScreen(ledger_).NeedsRound(Role::kOperator, refused));
+  EXPECT_FALSE(CommandFilter(ledger_).NeedsRound(Role::kOperator, refused));
   // Its client may only be behind, and will ask again.
-  EXPECT_FALSE(CommandScreen(ledger_).AnswerWithoutRound(Role::kOperator, refused));
+  EXPECT_FALSE(CommandFilter(ledger_).AnswerWithoutRound(Role::kOperator, refused));
 }
 
 TEST_F(Forgetting, ALargeSavedLedgerIsSlimmedWithoutLosingACursor) {

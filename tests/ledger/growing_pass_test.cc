@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "core/protocol/coordinator/command_screen.h"
+#include "core/protocol/coordinator/command_filter.h"
 #include "core/protocol/ledger/pass_parts.h"
 #include "ledger/rounds.h"
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/protocol/client/known_tables.h"
-#include "core/protocol/coordinator/command_screen.h"
+#include "core/protocol/coordinator/command_filter.h"
 #include "core/protocol/coordinator/views.h"
 #include "ledger/rounds.h"
 
@@ -77,7 +77,7 @@ TEST_F(TableChanges, ALateCopyOfADeclarationDoesNotBringADroppedTableBack) {
   *Command().mutable_declare() = Spec("a", 1);
   const pb::Command late = std::exchange(next_, {}).commands(0);
   Drop("a");
-  EXPECT_FALSE(CommandScreen(ledger_).NeedsRound(Role::kWorker, late));
+  EXPECT_FALSE(CommandFilter(ledger_).NeedsRound(Role::kWorker, late));
 }
 
 TEST_F(TableChanges, ALoaderDoesNotFinishATableThatWasDroppedUnderIt) {
@@ -123,7 +123,7 @@ TEST_F(TableChanges, ARollbackThatCannotFitIsRefusedBeforeItChangesAnything) {
   restore.set_replace(true);
   restore.set_bytes(100 << 20);
   *restore.mutable_begin() = state();
-  next_.set_room_bytes(10 << 20);
+  next_.set_capacity_bytes(10 << 20);
   Commit();
   EXPECT_THAT(LastOutcome().error(), HasSubstr("has room for only 10 MB"));
   EXPECT_EQ(ledger_.live().size(), 1);

@@ -38,12 +38,12 @@ TEST(Admission, CountsStepsAndNeitherRoundsNorRepeatedKeys) {
 TEST(Admission, CountsEachStepOfAHostGroupsSum) {
   const auto spec = Admitting(4);
   ShardedModel model(1, {spec});
-  Summer steward({0, 1}, RunInTurn);
+  Summer aggregator({0, 1}, RunInTurn);
   for (const Keys& keys : {Keys{1, 2}, Keys{1, 2}, Keys{1}}) {
     const Floats ones(keys.size(), 1);
-    steward.Add(SplitIntoSlices({{{&spec, keys, ones}}}, 1), {TableIdOf("t")});
+    aggregator.Add(SplitIntoSlices({{{&spec, keys, ones}}}, 1), {TableIdOf("t")});
   }
-  model.PushSlices({steward.Finish()});
+  model.PushSlices({aggregator.Finish()});
   Round(model, spec, {1, 2});
   EXPECT_THAT(model.Read(spec, {1, 2}), ElementsAre(4, 0));
 }

@@ -89,8 +89,8 @@ def test_a_job_goes_on_in_its_folder(stored, job):
         assert status[field] == recorded["status"][field], field
     assert status["settings"].items() >= recorded["status"]["settings"].items()
     if job.name == "disk":
-        seated = {node["name"] for node in status["nodes"] if node["shard"] == 0}
-        assert seated == {"shard0-a", "shard0-b", "spare0"}
+        assigned = {node["name"] for node in status["nodes"] if node["shard"] == 0}
+        assert assigned == {"shard0-a", "shard0-b", "spare0"}
         assert story.weights(stored / "workers") == recorded["weights"]
         story.run(job, "export", stored / "again.safetensors")
         assert_same_tensors(stored / "again.safetensors", stored / "model.safetensors")

@@ -7,14 +7,14 @@ import pytest
 
 @contextlib.contextmanager
 def host_group(cluster, size):
-    """A steward and its neighbour, with a table of ones."""
+    """An aggregator and its neighbour, with a table of ones."""
     with (
-        cluster.connect("steward", host_group="host") as steward,
+        cluster.connect("aggregator", host_group="host") as aggregator,
         cluster.connect("neighbour", host_group="host") as neighbour,
     ):
-        for worker in (steward, neighbour):
+        for worker in (aggregator, neighbour):
             worker.dense("t", size, values=np.ones(size))
-        yield steward, neighbour
+        yield aggregator, neighbour
 
 
 @pytest.mark.parametrize("size", [100, 2_000_000])

@@ -113,8 +113,8 @@ TEST_F(Forgetting, ARebuiltReplicaHasTheArchive) {
   Start(2);
   worker(1).Leave();
   AwaitForgotten("w1");
-  for (size_t seat = 0; seat < plan_.replicas; ++seat) {
-    ReplicaProcess& replica = job_->replica(0, seat);
+  for (size_t slot = 0; slot < plan_.replicas; ++slot) {
+    ReplicaProcess& replica = job_->replica(0, slot);
     replica.Kill();
     replica.disk().contents() = {};
     replica.Start();

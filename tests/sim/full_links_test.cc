@@ -227,9 +227,9 @@ TEST_F(LaggingBackup, IsKeptTheLogPastOneSnapshot) {
 TEST_F(LaggingBackup, RebuildsOnceItsRoundsOutgrowMemoryAndSaysSo) {
   Start(3);
   HideLogs();
-  pb::Room room;
-  room.set_memory(100'000);
-  for (ReplicaProcess& replica : job_->replicas()) replica.set_room(room);
+  pb::Capacity capacity;
+  capacity.set_memory(100'000);
+  for (ReplicaProcess& replica : job_->replicas()) replica.set_capacity(capacity);
   PauseABackupFor(20s);
   EXPECT_EQ(Events("rebuild"), 1);
   job_->ActiveCoordinator().Kill();

@@ -1,4 +1,4 @@
-// Workers that share a steward.
+// Workers that share an aggregator.
 #include "sim/story.h"
 
 namespace paceline::sim {
@@ -30,7 +30,8 @@ class HostGroups : public Story {
     Deliver();
     return slices;
   }
-  // Flat out on one machine, whose link takes far longer for a sum than a steward may be silent.
+  // Flat out on one machine, whose link takes far longer for a sum than an aggregator may be
+  // silent.
   void StartBehindAFullLink(int workers) {
     plan_.turn_free_bytes = 0;
     plan_.habits.step_time = 10ms;
@@ -40,17 +41,17 @@ class HostGroups : public Story {
     job_->network().set_bandwidth(worker(0), {.bytes_per_second = 600});
     RunFor(20s);
   }
-  // The steward, or with an offset another worker.
-  Worker& Steward(size_t offset = 0) {
-    const Process* steward = nullptr;
+  // The aggregator, or with an offset another worker.
+  Worker& Aggregator(size_t offset = 0) {
+    const Process* aggregator = nullptr;
     job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
-      if (message.envelope.has_summed()) steward = &from;
+      if (message.envelope.has_summed()) aggregator = &from;
       return Network::Verdict::kPass;
     });
-    Await("a word from the steward", [&] { return steward != nullptr; });
+    Await("a word from the aggregator", [&] { return aggregator != nullptr; });
     Deliver();
     size_t index = 0;
-    while (&worker(index) != steward) ++index;
+    while (&worker(index) != aggregator) ++index;
     return worker((index + offset) % job_->workers().size());
   }
   void AwaitSteps(const Worker& saver, Duration limit) {
@@ -69,24 +70,24 @@ TEST_F(HostGroups, SumEveryClockOfLockstepOnAFullLink) {
   Observe();
 }
 
-TEST_F(HostGroups, GoOnWhileTheStewardIsPausedAndShareAgainAfter) {
+TEST_F(HostGroups, GoOnWhileTheAggregatorIsPausedAndShareAgainAfter) {
   plan_.bound = kAsync;
   Start(3);
   AwaitGroup();
-  Worker& neighbour = Steward(1);
-  Worker& steward = Steward();
-  steward.Pause();
+  Worker& neighbour = Aggregator(1);
+  Worker& aggregator = Aggregator();
+  aggregator.Pause();
   AwaitSteps(neighbour, 1500ms);
-  steward.Resume();
+  aggregator.Resume();
   RunFor(1s);
   AwaitGroup();
   Observe();
 }
 
-TEST_F(HostGroups, FindAnotherStewardWhenTheirsIsKilled) {
+TEST_F(HostGroups, FindAnotherAggregatorWhenTheirsIsKilled) {
   Start(3);
   AwaitGroup();
-  Steward().Kill();
+  Aggregator().Kill();
   Await("its death", [&] { return deaths() == 1; });
   AwaitGroup();
   Observe();
@@ -120,7 +121,7 @@ TEST_F(HostGroups, SendANewPrimaryTheSums) {
   EXPECT_EQ(deaths(), 0);
 }
 
-// The steward, and another.
+// The aggregator, and another.
 class OneOfAGroup : public HostGroups, public testing::WithParamInterface<int> {
  protected:
   void ExpectTheOthersToRegroup() {
@@ -133,13 +134,13 @@ class OneOfAGroup : public HostGroups, public testing::WithParamInterface<int> {
 
 TEST_P(OneOfAGroup, IsKilledOnAFullLink) {
   StartBehindAFullLink(8);
-  Steward(GetParam()).Kill();
+  Aggregator(GetParam()).Kill();
   ExpectTheOthersToRegroup();
 }
 
 TEST_P(OneOfAGroup, IsPausedOnAFullLink) {
   StartBehindAFullLink(8);
-  Steward(GetParam()).Pause();
+  Aggregator(GetParam()).Pause();
   ExpectTheOthersToRegroup();
 }
 
@@ -156,14 +157,14 @@ TEST_F(HostGroups, GoAloneWhileSumsSaveNothing) {
   EXPECT_LT(grouped() - before, (worker(0).saved() - saved) / 4);
 }
 
-TEST_F(HostGroups, StageAgainWhenThePrimaryAndTheStewardAreLost) {
+TEST_F(HostGroups, StageAgainWhenThePrimaryAndTheAggregatorAreLost) {
   plan_.bound = kLockstep;
   Start(3);
   AwaitGroup();
-  Worker& steward = Steward();
+  Worker& aggregator = Aggregator();
   Lose(pb::Envelope::kSeal);
   RunFor(300ms);
-  steward.Kill();
+  aggregator.Kill();
   job_->Primary(0).Kill();
   Deliver();
   AwaitProgress();

@@ -1,4 +1,4 @@
-// How primaries are replaced on complaints, and go back to their own seats afterwards.
+// How primaries are replaced on complaints, and go back to their own slots afterwards.
 #include <vector>
 
 #include "sim/story.h"

@@ -24,12 +24,12 @@ TEST_F(Replicas, AWipedReplicaRebuildsUnderLoadAndThenStandsInForAnother) {
   Observe();
 }
 
-TEST_F(Replicas, ASpareTakesALostSeatAndThenStandsInForAnother) {
+TEST_F(Replicas, ASpareTakesALostSlotAndThenStandsInForAnother) {
   plan_.spares = 1;
   Start(2);
   job_->Primary(0).CutPower();
   Await(
-      "the move", [&] { return world_.counted("seat moved") == 1; }, 40s);
+      "the move", [&] { return world_.counted("slot moved") == 1; }, 40s);
   job_->Backup(0, job_->Primary(0).name() == "xa" ? 1 : 0).CutPower();
   AwaitProgress();
   Observe();
@@ -41,7 +41,7 @@ TEST_F(Replicas, TheOldHoldersCannotGoOnAloneAfterEtcdForgetsAMove) {
   Start(2);
   auto& replicas = job_->replicas();
   job_->admin().Vacate(replicas[0].name());
-  Await("the move", [&] { return world_.counted("seat moved") == 1; });
+  Await("the move", [&] { return world_.counted("slot moved") == 1; });
   // The first two, a majority of the old holders, now miss every later round.
   replicas[1].CutPower();
   AwaitProgress();
@@ -66,12 +66,12 @@ TEST_F(Replicas, AMoveStandsAfterEtcdForgetsOnlyItsLastStage) {
   plan_.spares = 1;
   Start(2);
   job_->admin().Vacate("s0a");
-  Await("the move", [&] { return world_.counted("seat moved") == 1; });
+  Await("the move", [&] { return world_.counted("slot moved") == 1; });
   AwaitProgress();
   while (world_.counted("etcd forgot a move") == 0) job_->etcd().RollBack(1);
   AwaitProgress();
   EXPECT_EQ(job_->replica(0, 0).name(), "xa");
-  EXPECT_EQ(world_.counted("seat moved"), 1);
+  EXPECT_EQ(world_.counted("slot moved"), 1);
   Observe();
 }
 
@@ -113,10 +113,10 @@ TEST_F(Replicas, ASpareThatServesOneShardIsNotDirectedAsAnothers) {
   spare.CutPower();
   spare.disk().contents().shard = 1;
   job_->admin().Vacate("s0b");
-  Await("the plan", [&] { return job_->etcd().record().seating().assignments_size() == 1; });
+  Await("the plan", [&] { return job_->etcd().record().slot_map().assignments_size() == 1; });
   spare.Start();
   RunFor(2s);
-  EXPECT_EQ(world_.counted("seat moved"), 0);
+  EXPECT_EQ(world_.counted("slot moved"), 0);
   AwaitProgress();
 }
 

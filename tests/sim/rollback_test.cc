@@ -191,7 +191,7 @@ TEST_F(Dropping, AStepThatLeavesTheTableAloneIsSaved) {
   EXPECT_EQ(worker(0).dropped() + worker(1).dropped(), 0);
 }
 
-TEST_F(Dropping, AStewardSumsNoStepFromBeforeItWithOneFromAfter) {
+TEST_F(Dropping, AAggregatorSumsNoStepFromBeforeItWithOneFromAfter) {
   plan_.bound = kLockstep;
   plan_.habits.host_group = 1;
   Start(2);

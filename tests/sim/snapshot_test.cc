@@ -27,7 +27,7 @@ class Snapshots : public Story {
     }
     oracle_.emplace(job_->history(), /*limited=*/false);
     surroundings_.emplace(Surroundings{world_, job_->network(), job_->history(), *oracle_, plan_,
-                                       coordinators, stewards_});
+                                       coordinators, aggregators_});
     scorer_.emplace(*surroundings_).Start();
     RunFor(100ms);
   }
@@ -77,7 +77,7 @@ class Snapshots : public Story {
     RunFor(2s);
   }
 
-  Stewards stewards_;
+  Aggregators aggregators_;
   std::optional<ClientOracle> oracle_;
   std::optional<Surroundings> surroundings_;
   std::optional<Scorer> scorer_;
@@ -105,9 +105,9 @@ TEST_F(Snapshots, LastWhileOneReplicaHasThemAndThenSaySo) {
   Begin();
   const Version pinned = Ask().pinned();
   RunFor(3s);
-  for (size_t seat = 0; seat < plan_.replicas; ++seat) {
+  for (size_t slot = 0; slot < plan_.replicas; ++slot) {
     EXPECT_EQ(Read(pinned), "");
-    Rebuild(job_->replica(0, seat));
+    Rebuild(job_->replica(0, slot));
   }
   EXPECT_THAT(Read(pinned), HasSubstr("is lost"));
   EXPECT_EQ(Read(Ask().pinned()), "");
@@ -120,7 +120,7 @@ TEST_F(Snapshots, OfAnIdleJobShareAVersionThatNewReplicasServeToo) {
   Quiesce();
   const pb::Outcome first = Ask();
   for (int i = 0; i < 50; ++i) Ask(first.sequence());
-  for (size_t seat = 0; seat < plan_.replicas; ++seat) Rebuild(job_->replica(0, seat));
+  for (size_t slot = 0; slot < plan_.replicas; ++slot) Rebuild(job_->replica(0, slot));
   EXPECT_EQ(Ask().pinned(), first.pinned());
   EXPECT_EQ(Read(first.pinned()), "");
 }

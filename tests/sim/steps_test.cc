@@ -1,7 +1,7 @@
 // Races in the life of one step.
 #include <utility>
 
-#include "core/protocol/replica/intake.h"
+#include "core/protocol/replica/staging_area.h"
 #include "sim/story.h"
 
 namespace paceline::sim {
@@ -120,7 +120,7 @@ TEST_F(Steps, AReceiptPromisesNothing) {
     if (&to != &primary || !message.envelope.has_stage() || std::exchange(forgot, true)) {
       return Network::Verdict::kPass;
     }
-    Intake::Answer(primary, from.peer(), message.envelope.stage(), pb::Receipt::STAGED);
+    StagingArea::Answer(primary, from.peer(), message.envelope.stage(), pb::Receipt::STAGED);
     return Network::Verdict::kDrop;
   });
   LetWorkersGoOn();

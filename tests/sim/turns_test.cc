@@ -142,8 +142,8 @@ TEST_F(Turns, AWorkerThatIsCutFromOnePrimaryDoesNotKeepTheOthersMemory) {
   plan_.bound = kAsync;
   plan_.limits.staging_bytes = 1;
   Start(6);
-  for (size_t seat = 0; seat < 3; ++seat)
-    job_->network().CutLink(worker(0), job_->replica(1, seat));
+  for (size_t slot = 0; slot < 3; ++slot)
+    job_->network().CutLink(worker(0), job_->replica(1, slot));
   worker(0).habits().read_percent = 0;
   RunFor(5s);
   for (int second = 0; second < 10; ++second) {

@@ -56,7 +56,7 @@ class Tally:
             new_examples = not self._averages or self._are_new(examples)
         if new_examples:
             if self._averages and self._averaged:
-                self._make_room(gradients, examples)
+                self._make_capacity(gradients, examples)
             self.examples += examples
             self._averaged += examples
             self._counts.append(examples)
@@ -87,7 +87,7 @@ class Tally:
             "new_examples=True"
         )
 
-    def _make_room(self, gradients: list[Tensor], examples: int) -> None:
+    def _make_capacity(self, gradients: list[Tensor], examples: int) -> None:
         if self.examples != self._averaged or _stamps(gradients) != self._left:
             raise InvalidArgument(
                 "the parts of a batch are averaged, so the gradient must hold nothing else. Give "

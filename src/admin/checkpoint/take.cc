@@ -27,8 +27,8 @@ std::vector<pb::Node> SourcesOf(const pb::Placement::Shard& shard) {
   std::vector<pb::Node> sources;
   for (const bool serving : {true, false}) {
     for (int step = 1; step <= shard.replicas_size(); ++step) {
-      const int seat = (static_cast<int>(shard.primary()) + step) % shard.replicas_size();
-      if (((shard.serving() >> seat & 1) != 0) == serving) sources.push_back(shard.replicas(seat));
+      const int slot = (static_cast<int>(shard.primary()) + step) % shard.replicas_size();
+      if (((shard.serving() >> slot & 1) != 0) == serving) sources.push_back(shard.replicas(slot));
     }
   }
   return sources;

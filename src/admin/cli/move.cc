@@ -14,10 +14,10 @@ struct MoveOptions : ActionOptions {
 int Move(const MoveOptions& options, bool one_replica) {
   Reporter reporter(options.job);
   const Report report = reporter.Take();
-  const auto holds_seat = [&](const NodeReport& node) {
+  const auto holds_slot = [&](const NodeReport& node) {
     return node.name == options.place && node.shard;
   };
-  if (one_replica && std::ranges::none_of(report.nodes, holds_seat)) {
+  if (one_replica && std::ranges::none_of(report.nodes, holds_slot)) {
     throw InvalidArgument(fmt::format("no shard has a replica named '{}'", options.place));
   }
   pb::MoveRequest request;
@@ -29,7 +29,7 @@ int Move(const MoveOptions& options, bool one_replica) {
   Vacate(reporter.connection(), request, FromSeconds(options.timeout),
          [&](const std::string& name) {
            vacated.push_back(name);
-           if (!options.json) fmt::print("{} has given up its seat\n", name);
+           if (!options.json) fmt::print("{} has given up its slot\n", name);
          });
   if (options.json) {
     PrintJson({{"vacated", vacated}});

@@ -32,7 +32,7 @@ struct ClusterShape {
 // Nodes are named etcd0, coordinator0, shard0-a (-b, -c) and spare0.
 struct LocalNode : NodeSpec {
   NodeKind kind = NodeKind::kServer;
-  std::optional<uint32_t> shard;  // In the job file. The status says who holds a seat now.
+  std::optional<uint32_t> shard;  // In the job file. The status says who holds a slot now.
   std::filesystem::path log;
 };
 

@@ -38,7 +38,7 @@ std::vector<std::string> RestartOrder(Report report) {
 
 void Restart(LocalCluster& cluster, Reporter& reporter, const std::string& name, Duration timeout) {
   const auto boot_of = [&](const Report& report) {
-    const pb::Status::Replica* replica = FindSeated(report.status, name);
+    const pb::Status::Replica* replica = FindAssigned(report.status, name);
     return replica != nullptr ? std::optional(replica->boot()) : std::nullopt;
   };
   const std::optional<uint64_t> old_boot = boot_of(reporter.Take());

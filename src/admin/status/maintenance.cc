@@ -25,7 +25,7 @@ std::string GroupOf(const NodeReport& node) {
 
 }  // namespace
 
-const pb::Status::Replica* FindSeated(const pb::Status& status, const std::string& name) {
+const pb::Status::Replica* FindAssigned(const pb::Status& status, const std::string& name) {
   for (const pb::Status::Replica& replica : status.replicas()) {
     if (replica.node().name() == name) return &replica;
   }
@@ -73,20 +73,20 @@ std::string CostOfStopping(const Report& report, const std::set<std::string>& no
 
 void Vacate(Operator& connection, const pb::MoveRequest& request, Duration timeout,
             const Narrate& narrate) {
-  std::set<std::string> seated;
+  std::set<std::string> assigned;
   const auto vacated = [&] {
     // Asked each time, since a coordinator may die before it has recorded the move.
     const pb::Status status = connection.RequestMove(request, timeout);
     if (!status.has_move_refusal()) return false;
     for (const std::string& name : request.vacate()) {
-      if (FindSeated(status, name) != nullptr) {
-        seated.insert(name);
-      } else if (seated.erase(name) > 0) {
+      if (FindAssigned(status, name) != nullptr) {
+        assigned.insert(name);
+      } else if (assigned.erase(name) > 0) {
         narrate(name);
       }
     }
     if (!status.move_refusal().empty()) throw InvalidArgument(status.move_refusal());
-    return seated.empty();
+    return assigned.empty();
   };
   if (PollUntil(vacated, timeout)) return;
   throw Unavailable(

@@ -11,8 +11,8 @@ namespace paceline {
 
 using Narrate = std::function<void(const std::string&)>;
 
-// Null if it holds no seat.
-const pb::Status::Replica* FindSeated(const pb::Status& status, const std::string& name);
+// Null if it holds no slot.
+const pb::Status::Replica* FindAssigned(const pb::Status& status, const std::string& name);
 
 // The nodes that have one of these names, hosts or zones. Throws InvalidArgument if one has none.
 std::set<std::string> SelectNodes(const Report& report, const std::vector<std::string>& places);
@@ -20,7 +20,7 @@ std::set<std::string> SelectNodes(const Report& report, const std::vector<std::s
 // What the job would be left without if these nodes stopped now; empty if it would go on.
 std::string CostOfStopping(const Report& report, const std::set<std::string>& nodes);
 
-// Returns once spares hold all of the seats that the request names.
+// Returns once spares hold all of the slots that the request names.
 void Vacate(Operator& connection, const pb::MoveRequest& request, Duration timeout,
             const Narrate& narrate);
 

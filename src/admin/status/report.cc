@@ -10,8 +10,8 @@
 
 #include "admin/process/pid_file.h"
 #include "core/protocol/ledger/schedule.h"
+#include "core/protocol/wire/capacity.h"
 #include "core/protocol/wire/laggard.h"
-#include "core/protocol/wire/room.h"
 
 namespace paceline {
 namespace {
@@ -109,10 +109,10 @@ std::vector<std::string> Report::NearlyFull() const {
   std::vector<std::string> warnings;
   for (const auto& replica : status.replicas()) {
     const pb::ReplicaTotals& totals = replica.totals();
-    if (!replica.reachable() || !IsNearlyFull(totals.table_bytes(), totals.room())) continue;
+    if (!replica.reachable() || !IsNearlyFull(totals.table_bytes(), totals.capacity())) continue;
     warnings.push_back(
         fmt::format("on {}, {}", replica.node().name(),
-                    DescribeFill(replica.shard(), totals.table_bytes(), totals.room())));
+                    DescribeFill(replica.shard(), totals.table_bytes(), totals.capacity())));
   }
   return warnings;
 }
@@ -183,9 +183,9 @@ void Reporter::AskServers(Report& report) {
   std::vector<pb::Node> servers(job_.servers.size());
   std::ranges::transform(job_.servers, servers.begin(), &NodeSpec::ToProto);
   pb::Status& status = report.status;
-  const bool seats_known = !status.replicas().empty();
+  const bool slots_known = !status.replicas().empty();
   for (const auto& [name, answer] : connection_.Survey(servers, kPatience)) {
-    if (!seats_known) status.mutable_replicas()->MergeFrom(answer.replicas());
+    if (!slots_known) status.mutable_replicas()->MergeFrom(answer.replicas());
     if (!status.schedule().empty() && answer.version() <= status.version()) continue;
     status.set_version(answer.version());
     status.set_minimum(answer.minimum());

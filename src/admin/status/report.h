@@ -25,12 +25,12 @@ std::string_view NameOf(NodeState state);
 
 struct NodeReport : NodeSpec {
   NodeKind kind = NodeKind::kServer;
-  std::optional<uint32_t> shard;  // Whose seat it holds now.
+  std::optional<uint32_t> shard;  // Whose slot it holds now.
   bool leader = false;
   NodeState state = NodeState::kUnreachable;
   std::optional<pid_t> pid;  // Known only in a local cluster.
   std::optional<Version> version;
-  bool incoming = false;  // It is catching up to take a seat.
+  bool incoming = false;  // It is catching up to take a slot.
 };
 
 // A job at one moment, from whichever of its nodes answer.

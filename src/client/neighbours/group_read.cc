@@ -8,7 +8,7 @@
 namespace paceline {
 namespace {
 
-// Their names must fit one packet to the steward.
+// Their names must fit one packet to the aggregator.
 constexpr size_t kMostSharedTables = 400;
 
 }  // namespace

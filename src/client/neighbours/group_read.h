@@ -10,7 +10,7 @@
 
 namespace paceline {
 
-// A worker's read. Its host's steward supplies the dense tables and the sparse rows where that
+// A worker's read. Its host's aggregator supplies the dense tables and the sparse rows where that
 // gains, and the shards the rest. Destroying it cancels it.
 class GroupRead {
  public:
@@ -29,7 +29,7 @@ class GroupRead {
   struct Part {
     std::vector<TableKeys> tables;
     std::vector<size_t> indices;   // Among the caller's tables.
-    std::optional<uint64_t> copy;  // While the steward has it.
+    std::optional<uint64_t> copy;  // While the aggregator has it.
     std::optional<PendingRead> read;
     std::optional<PendingRead::Answer> answer;
 

@@ -16,7 +16,7 @@ namespace {
 
 constexpr int kFormat = 2;
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
-constexpr uint32_t kMostStewardThreads = 12;
+constexpr uint32_t kMostAggregatorThreads = 12;
 constexpr size_t kMostMembers = 32;
 constexpr Duration kQuickRetry = 5ms;
 constexpr Duration kRetry = 100ms;
@@ -60,12 +60,12 @@ HostGroup::Post::Post(IoThread& thread, Descriptor socket)
     : listener(std::move(socket)), arrivals(thread, listener.fd()) {}
 
 HostGroup::HostGroup(const Job& job, std::string_view name, Peer self, WithSession with_session,
-                     std::function<void()> on_steward)
+                     std::function<void()> on_aggregator)
     : named_(!name.empty()),
       fewest_(FewestBytes(job, named_)),
       self_(self),
       with_session_(std::move(with_session)),
-      on_steward_(std::move(on_steward)),
+      on_aggregator_(std::move(on_aggregator)),
       address_(fmt::format("paceline-{}-{}-{:016x}", kFormat, geteuid(),
                            HashOf(name, HashOf(job.credentials.job_id)))) {}
 
@@ -85,19 +85,19 @@ bool HostGroup::Join() {
   if (!std::exchange(may_join_, false)) return joined_;
   try {
     arena_ = std::make_shared<Arena>();
-    seat_ = NewSocket();
-    size_t seat = 0;
-    for (; !AtName(bind, seat_, fmt::format("{}-seat{}", address_, seat)); ++seat) {
+    slot_ = NewSocket();
+    size_t slot = 0;
+    for (; !AtName(bind, slot_, fmt::format("{}-slot{}", address_, slot)); ++slot) {
       if (errno != EADDRINUSE)
         throw Error("cannot join the host group: " + DescribeSocketError(errno));
     }
-    address_ += fmt::format("-group{}", seat / kMostMembers);
+    address_ += fmt::format("-group{}", slot / kMostMembers);
   } catch (const Error&) {
     if (named_) throw;
     return false;
   }
   thread_.emplace();
-  SeekStewards(1);
+  SeekAggregators(1);
   thread_->Start("pl-neighbours");
   return joined_ = true;
 }
@@ -108,13 +108,13 @@ void HostGroup::Stop() {
   if (!thread_) return;
   thread_->Stop();
   if (pool_) pool_->Stop();
-  // The session may still hold what a steward has borrowed, but will not read it again.
+  // The session may still hold what an aggregator has borrowed, but will not read it again.
   for (const Link& link : links_) {
     if (posts_.contains(link.rank)) shutdown(link.channel->fd(), SHUT_RDWR);
   }
   posts_.clear();
   links_.clear();
-  seat_ = Descriptor();
+  slot_ = Descriptor();
   {
     const std::scoped_lock lock(mutex_);
     channels_.clear();
@@ -122,25 +122,25 @@ void HostGroup::Stop() {
   thread_.reset();
 }
 
-void HostGroup::SeekStewards(size_t ranks) {
+void HostGroup::SeekAggregators(size_t ranks) {
   thread_->Post([this, ranks] {
-    while (ranks_ < ranks) FindSteward(ranks_++);
+    while (ranks_ < ranks) FindAggregator(ranks_++);
   });
 }
 
-void HostGroup::FindSteward(size_t rank) {
-  const std::string name = fmt::format("{}-steward{}", address_, rank);
+void HostGroup::FindAggregator(size_t rank) {
+  const std::string name = fmt::format("{}-aggregator{}", address_, rank);
   Descriptor socket = NewSocket();
   if (AtName(bind, socket, name) && listen(socket.fd(), SOMAXCONN) == 0) {
     posts_.try_emplace(rank, *thread_, std::move(socket));
-    if (!pool_) pool_.emplace("pl-steward", std::min(kMostStewardThreads, UsableCores()));
-    with_session_([this](Session&) { on_steward_(); });
+    if (!pool_) pool_.emplace("pl-aggregator", std::min(kMostAggregatorThreads, UsableCores()));
+    with_session_([this](Session&) { on_aggregator_(); });
     return Accept(rank);
   }
   const bool connected = AtName(::connect, socket, name);
   const bool is_changing = !connected && errno == ECONNREFUSED;
   if (connected && Open(std::move(socket), rank)) return;
-  thread_->After(is_changing ? kQuickRetry : kRetry, [this, rank] { FindSteward(rank); });
+  thread_->After(is_changing ? kQuickRetry : kRetry, [this, rank] { FindAggregator(rank); });
 }
 
 void HostGroup::Accept(size_t rank) {
@@ -174,14 +174,14 @@ void HostGroup::Serve(std::list<Link>::iterator link) {
   }
 }
 
-// A steward serves itself only while it has company.
+// An aggregator serves itself only while it has company.
 void HostGroup::Greet(const Link& link) {
   {
     const std::scoped_lock lock(mutex_);
     channels_[link.channel->neighbour()] = link.channel;
   }
-  const Peer steward = posts_.contains(link.rank) ? self_ : link.channel->neighbour();
-  with_session_([&](Session& session) { session.neighbour().OnSteward(steward, link.rank); });
+  const Peer aggregator = posts_.contains(link.rank) ? self_ : link.channel->neighbour();
+  with_session_([&](Session& session) { session.neighbour().OnAggregator(aggregator, link.rank); });
 }
 
 void HostGroup::Part(std::list<Link>::iterator link) {
@@ -192,13 +192,13 @@ void HostGroup::Part(std::list<Link>::iterator link) {
     with_session_([&](Session& session) {
       session.OnDisconnect(gone);
       if (std::ranges::count(links_, rank, &Link::rank) == 0)
-        session.neighbour().OnSteward(0, rank);
+        session.neighbour().OnAggregator(0, rank);
     });
     const std::scoped_lock lock(mutex_);
     channels_.erase(gone);
   }
   if (posts_.contains(rank)) return;
-  thread_->After(kQuickRetry, [this, rank] { FindSteward(rank); });
+  thread_->After(kQuickRetry, [this, rank] { FindAggregator(rank); });
 }
 
 void HostGroup::Deliver(Peer from, Message message) {

@@ -29,17 +29,17 @@ struct Load {
 };
 
 // Connects one user's workers of a job on this machine, in groups of a limited size. Whichever
-// binds a group's abstract socket is its steward, until it ends; the others connect to it.
-class HostGroup final : public StewardHost {
+// binds a group's abstract socket is its aggregator, until it ends; the others connect to it.
+class HostGroup final : public AggregatorHost {
  public:
   // Calls its argument under the session's lock.
   using WithSession = std::function<void(const std::function<void(Session&)>&)>;
   static constexpr std::string_view kOff = "off";
 
-  // Without a name, it shares only loads that are large enough to gain. `on_steward` runs under the
-  // session's lock when this worker becomes one.
+  // Without a name, it shares only loads that are large enough to gain. `on_aggregator` runs under
+  // the session's lock when this worker becomes one.
   HostGroup(const Job& job, std::string_view name, Peer self, WithSession with_session,
-            std::function<void()> on_steward);
+            std::function<void()> on_aggregator);
   ~HostGroup() override { Stop(); }
 
   // Throws Error if a named group cannot be joined. Any other is then done without.
@@ -57,7 +57,7 @@ class HostGroup final : public StewardHost {
 
   void Run(std::function<void()> work, std::function<void()> done) override;
   void Schedule(Duration delay, std::function<void()> event) override;
-  void SeekStewards(size_t ranks) override;
+  void SeekAggregators(size_t ranks) override;
   Parallel parallel() override { return std::bind_front(&TaskPool::ForEach, &*pool_); }
   // Once the group has been joined.
   BufferSource* shared_memory() override { return arena_.get(); }
@@ -70,7 +70,7 @@ class HostGroup final : public StewardHost {
     Readiness readiness;
     size_t rank;
   };
-  // Where this worker is the steward.
+  // Where this worker is the aggregator.
   struct Post {
     Post(IoThread& thread, Descriptor socket);
 
@@ -79,7 +79,7 @@ class HostGroup final : public StewardHost {
   };
 
   bool Join();
-  void FindSteward(size_t rank);
+  void FindAggregator(size_t rank);
   void Accept(size_t rank);
   bool Open(Descriptor socket, size_t rank);
   void Serve(std::list<Link>::iterator link);
@@ -91,13 +91,13 @@ class HostGroup final : public StewardHost {
   const Load fewest_;
   const Peer self_;
   const WithSession with_session_;
-  const std::function<void()> on_steward_;
+  const std::function<void()> on_aggregator_;
   std::string address_;
 
   std::mutex joining_;
   bool may_join_ = true;
   std::atomic<bool> joined_ = false;
-  Descriptor seat_;
+  Descriptor slot_;
   std::shared_ptr<Arena> arena_;
 
   std::mutex mutex_;

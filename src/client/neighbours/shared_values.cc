@@ -51,8 +51,8 @@ class SharedValues::Mapping {
     std::set<Mapping*> attached;  // Those with pages that are still the arena's.
   };
 
-  // A forked child inherits the mappings but not the loans, so the steward could reuse the memory
-  // under it. Every page is therefore made private before a fork.
+  // A forked child inherits the mappings but not the loans, so the aggregator could reuse the
+  // memory under it. Every page is therefore made private before a fork.
   static Registry& All() {
     static Registry* const registry = [] {
       const auto before = [] {

@@ -9,7 +9,7 @@
 
 namespace paceline {
 
-// A table's values as the steward read them for the whole host group.
+// A table's values as the aggregator read them for the whole host group.
 class SharedValues {
  public:
   // Without a `place`, Private() copies them.
@@ -23,7 +23,7 @@ class SharedValues {
  private:
   class Mapping;
 
-  const Bytes values_;  // While these are held, the steward leaves their memory as it is.
+  const Bytes values_;  // While these are held, the aggregator leaves their memory as it is.
   const std::optional<ArenaPlace> place_;
   std::mutex mutex_;
   std::unique_ptr<Mapping> mapping_;

@@ -14,21 +14,21 @@ constexpr Duration kRetryInterval = 10ms;
 
 struct Stored {
   std::string record;
-  std::string seating;
+  std::string slot_map;
 };
 
-uint64_t HashOfSeating(const std::string& seating) { return HashOf(seating) | 1; }
+uint64_t HashOfSlotMap(const std::string& slot_map) { return HashOf(slot_map) | 1; }
 
 Stored Split(const std::string& value) {
   pb::CommitRecord record;
   if (!record.ParseFromString(value) || record.format() == 1 ||
-      record.seating().assignments().empty()) {
+      record.slot_map().assignments().empty()) {
     return {value, ""};
   }
-  std::string seating = record.seating().SerializeAsString();
-  record.clear_seating();
-  record.set_seating_hash(HashOfSeating(seating));
-  return {record.SerializeAsString(), std::move(seating)};
+  std::string slot_map = record.slot_map().SerializeAsString();
+  record.clear_slot_map();
+  record.set_slot_map_hash(HashOfSlotMap(slot_map));
+  return {record.SerializeAsString(), std::move(slot_map)};
 }
 
 }  // namespace
@@ -36,10 +36,10 @@ Stored Split(const std::string& value) {
 EtcdRecord::EtcdRecord(const EtcdOptions& etcd, const std::string& job_id)
     : etcd_(etcd),
       key_("/paceline/" + job_id + "/record"),
-      seating_key_("/paceline/" + job_id + "/seating") {}
+      slot_map_key_("/paceline/" + job_id + "/seating") {}
 
 void EtcdRecord::Read(Done done) {
-  Ask([this] { return WithSeating(etcd_.Read(key_)); }, std::move(done));
+  Ask([this] { return WithSlotMap(etcd_.Read(key_)); }, std::move(done));
 }
 
 void EtcdRecord::Swap(std::string expected, std::string desired, Done done) {
@@ -52,20 +52,20 @@ std::string EtcdRecord::Store(const std::string& expected, const std::string& de
   const Stored before = Split(expected);
   const Stored after = Split(desired);
   std::map<std::string, std::string> others;
-  if (after.seating != before.seating) others[seating_key_] = after.seating;
-  if (!after.seating.empty()) seating_ = after.seating;
-  return WithSeating(etcd_.Swap(key_, before.record, after.record, others));
+  if (after.slot_map != before.slot_map) others[slot_map_key_] = after.slot_map;
+  if (!after.slot_map.empty()) slot_map_ = after.slot_map;
+  return WithSlotMap(etcd_.Swap(key_, before.record, after.record, others));
 }
 
-std::string EtcdRecord::WithSeating(std::string stored) {
+std::string EtcdRecord::WithSlotMap(std::string stored) {
   pb::CommitRecord record;
-  if (!record.ParseFromString(stored) || record.seating_hash() == 0) return stored;
-  if (HashOfSeating(seating_) != record.seating_hash()) seating_ = etcd_.Read(seating_key_);
-  if (HashOfSeating(seating_) != record.seating_hash() ||
-      !record.mutable_seating()->ParseFromString(seating_)) {
-    throw Unavailable("etcd's key " + seating_key_ + " does not match the commit record");
+  if (!record.ParseFromString(stored) || record.slot_map_hash() == 0) return stored;
+  if (HashOfSlotMap(slot_map_) != record.slot_map_hash()) slot_map_ = etcd_.Read(slot_map_key_);
+  if (HashOfSlotMap(slot_map_) != record.slot_map_hash() ||
+      !record.mutable_slot_map()->ParseFromString(slot_map_)) {
+    throw Unavailable("etcd's key " + slot_map_key_ + " does not match the commit record");
   }
-  record.clear_seating_hash();
+  record.clear_slot_map_hash();
   return record.SerializeAsString();
 }
 

@@ -13,7 +13,7 @@ namespace paceline {
 
 // Reads and swaps a job's commit record in etcd, one request at a time, on a thread of its own.
 //
-// The record changes with every round, and its seating only when a replica moves. So the seating
+// The record changes with every round, and its slot map only when a replica moves. So the slot_map
 // has a key of its own, written in the same transaction, and the record's key holds its hash.
 class EtcdRecord {
  public:
@@ -33,12 +33,12 @@ class EtcdRecord {
  private:
   void Ask(std::function<std::string()> request, Done done);
   std::string Store(const std::string& expected, const std::string& desired);
-  std::string WithSeating(std::string stored);
+  std::string WithSlotMap(std::string stored);
 
   EtcdClient etcd_;
   const std::string key_;
-  const std::string seating_key_;
-  std::string seating_;  // As last read or written.
+  const std::string slot_map_key_;
+  std::string slot_map_;  // As last read or written.
   std::atomic<bool> reachable_ = true;
   std::set<std::string> logged_failures_;  // Since the last answer.
   asio::thread_pool thread_{1};

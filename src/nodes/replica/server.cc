@@ -5,7 +5,7 @@
 
 #include "core/base/cores.h"
 #include "core/base/host_name.h"
-#include "nodes/replica/room.h"
+#include "nodes/replica/capacity.h"
 #include "nodes/replica/spare.h"
 #include "runtime/net/process.h"
 
@@ -68,7 +68,7 @@ Server::Server(const Job& job, const ServerSpec& spec)
   if (job.durability == Durability::kMemory) disk = &exit_disk_.emplace(folder_);
   host_.TakeTurn([&] { replica_ = std::make_unique<Replica>(std::move(config), host_, *disk); });
   if (exit_disk_) save_reporter_.emplace(ShardOf(job, spec).index);
-  SetRoom(RoomGauge(job, spec).Measure());
+  SetCapacity(CapacityGauge(job, spec).Measure());
   monitor_.emplace(job, spec, host_.network(), [this](Metrics& metrics) {
     pb::ReplicaBeat report;
     host_.TakeTurn([&] { report = replica_->Report(); });
@@ -125,16 +125,16 @@ void RunServer(const Job& job, const std::string& name) {
   if (!spec.shard) return;
   Server server(job, spec);
   spdlog::info("listening on {}, with durability {}", spec.ListenAddress(), NameOf(job.durability));
-  const RoomGauge room(job, spec);
-  constexpr timespec kRoomInterval = {.tv_sec = 1};
+  const CapacityGauge capacity(job, spec);
+  constexpr timespec kCapacityInterval = {.tv_sec = 1};
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;
-       signal = sigtimedwait(&signals, nullptr, &kRoomInterval)) {
+       signal = sigtimedwait(&signals, nullptr, &kCapacityInterval)) {
     if (signal == kSaveSignal) {
       const std::string failure = server.Save();
       spdlog::info("{}", failure.empty() ? "saved" : "not saved: " + failure);
     }
     spec.data_dir = server.folder();  // The gauge must follow a rename too.
-    server.SetRoom(room.Measure());
+    server.SetCapacity(capacity.Measure());
   }
   server.Stop();
 }

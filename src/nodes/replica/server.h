@@ -26,8 +26,8 @@ class Server {
   // Stops serving, and saves. Throws Error if it could not.
   void Stop();
   std::filesystem::path folder() const { return folder_.path(); }
-  void SetRoom(const pb::Room& room) {
-    host_.TakeTurn([&] { replica_->SetRoom(room); });
+  void SetCapacity(const pb::Capacity& capacity) {
+    host_.TakeTurn([&] { replica_->SetCapacity(capacity); });
   }
 
  private:

@@ -82,7 +82,7 @@ struct Job {
   std::vector<std::string> EtcdMemberUrls() const;
   uint32_t ShardCount() const;
   std::vector<pb::Node> CoordinatorNodes() const;
-  std::vector<std::vector<pb::Node>> ShardNodes() const;  // Each shard's replicas, by seat.
+  std::vector<std::vector<pb::Node>> ShardNodes() const;  // Each shard's replicas, by slot.
   std::vector<pb::Node> SpareNodes() const;
   // Each throws InvalidArgument if there is no such node.
   const ServerSpec& FindServer(std::string_view name) const;

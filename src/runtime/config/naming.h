@@ -9,8 +9,8 @@ namespace paceline {
 
 // The names in the job files that Paceline writes. A job file may use any others.
 
-inline std::string ReplicaName(uint32_t shard, uint32_t seat) {
-  return fmt::format("shard{}-{:c}", shard, 'a' + seat);
+inline std::string ReplicaName(uint32_t shard, uint32_t slot) {
+  return fmt::format("shard{}-{:c}", shard, 'a' + slot);
 }
 inline std::string SpareName(size_t index) { return fmt::format("spare{}", index); }
 inline std::string CoordinatorName(size_t index) { return fmt::format("coordinator{}", index); }

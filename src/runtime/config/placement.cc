@@ -118,11 +118,11 @@ void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& j
     RequireSurvivable(group, hosts.size(), zones.size());
     std::ranges::stable_sort(group, {}, &Site::primaries);
     ++group[0]->primaries;
-    // The coordinator prefers this seat for the shard's primary.
+    // The coordinator prefers this slot for the shard's primary.
     std::swap(group[0], group[shard % layout.replicas]);
-    for (uint32_t seat = 0; seat < layout.replicas; ++seat) {
-      job.servers.push_back({NodeOn(*group[seat], ReplicaName(shard, seat), layout), shard});
-      ++group[seat]->servers;
+    for (uint32_t slot = 0; slot < layout.replicas; ++slot) {
+      job.servers.push_back({NodeOn(*group[slot], ReplicaName(shard, slot), layout), shard});
+      ++group[slot]->servers;
     }
   }
   size_t spare = 0;

@@ -2,7 +2,7 @@
 #include <map>
 
 #include "core/protocol/ledger/schedule.h"
-#include "core/protocol/wire/room.h"
+#include "core/protocol/wire/capacity.h"
 #include "runtime/metrics/monitor.h"
 #include "runtime/metrics/worker_totals.h"
 
@@ -82,7 +82,7 @@ Health ProbeReplica(const pb::ReplicaBeat& report, Metrics& metrics) {
   metrics.Gauge("rows", "Rows in its sparse tables", totals.rows());
   metrics.Gauge("table_bytes", "Memory in its tables", totals.table_bytes());
   metrics.Gauge("table_limit_bytes", "What its memory and disk allow its tables",
-                LimitOf(totals.room()));
+                LimitOf(totals.capacity()));
   metrics.Gauge("staged_bytes", "Slices that wait for a commit", totals.staged_bytes());
   metrics.Counter("pushed_bytes", "Slices that it has taken", totals.pushed_bytes());
   metrics.Counter("logged_bytes", "Bytes written to its log", totals.logged_bytes());

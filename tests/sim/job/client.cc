@@ -13,7 +13,7 @@ Client::Client(const Surroundings& job, std::string name, Role role, std::string
 void Client::Boot() {
   session_.emplace(SessionConfig{peer(), job_.coordinators, job_.plan.shards, worker_name_,
                                  job_.plan.turn_free_bytes, worker_name_.starts_with("unnamed")},
-                   *this, static_cast<StewardHost*>(this));
+                   *this, static_cast<AggregatorHost*>(this));
 }
 
 void Client::Run(std::function<void()> work, std::function<void()> done) {

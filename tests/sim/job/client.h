@@ -13,7 +13,7 @@
 namespace paceline::sim {
 
 // By host group and rank.
-using Stewards = std::map<std::pair<int, size_t>, const Process*>;
+using Aggregators = std::map<std::pair<int, size_t>, const Process*>;
 
 // What all clients of one job share.
 struct Surroundings {
@@ -23,11 +23,11 @@ struct Surroundings {
   ClientOracle& oracle;
   const Plan& plan;
   std::vector<pb::Node> coordinators;
-  Stewards& stewards;
+  Aggregators& aggregators;
 };
 
 // A program with a real session, which shows the oracle all that it is told. It runs only once.
-class Client : public Hosted<Host>, private StewardHost {
+class Client : public Hosted<Host>, private AggregatorHost {
  public:
   const Session& session() const { return *session_; }
 
@@ -62,7 +62,7 @@ class Client : public Hosted<Host>, private StewardHost {
 
   const Surroundings& job_;
   std::optional<Session> session_;
-  size_t steward_ranks_ = 1;
+  size_t aggregator_ranks_ = 1;
 
  private:
   void Boot() override;
@@ -74,7 +74,9 @@ class Client : public Hosted<Host>, private StewardHost {
   void Schedule(Duration delay, std::function<void()> event) override {
     After(delay, std::move(event));
   }
-  void SeekStewards(size_t ranks) override { steward_ranks_ = std::max(steward_ranks_, ranks); }
+  void SeekAggregators(size_t ranks) override {
+    aggregator_ranks_ = std::max(aggregator_ranks_, ranks);
+  }
   void Wake();
 
   std::string worker_name_;

@@ -19,13 +19,13 @@ std::vector<pb::Node> NodesOfShard(const Plan& plan, uint32_t shard) {
   return MakeNodes(fmt::format("s{}", shard), plan.replicas);
 }
 
-Seating FirstSeating(const Plan& plan) {
-  Seating seating;
+SlotMap FirstSlotMap(const Plan& plan) {
+  SlotMap slot_map;
   for (uint32_t shard = 0; shard < plan.shards; ++shard) {
-    size_t seat = 0;
-    for (const pb::Node& node : NodesOfShard(plan, shard)) seating[{shard, seat++}] = node.name();
+    size_t slot = 0;
+    for (const pb::Node& node : NodesOfShard(plan, shard)) slot_map[{shard, slot++}] = node.name();
   }
-  return seating;
+  return slot_map;
 }
 
 }  // namespace
@@ -35,12 +35,12 @@ Cluster::Cluster(World& world, Plan plan)
       plan_(std::move(plan)),
       network_(world),
       history_(world),
-      server_oracle_(world, history_, FirstSeating(plan_)),
-      client_oracle_(history_, plan_.room_bytes > 0),
+      server_oracle_(world, history_, FirstSlotMap(plan_)),
+      client_oracle_(history_, plan_.capacity_bytes > 0),
       etcd_(world, [this](const pb::CommitRecord& record) { server_oracle_.OnRecord(record); }),
       surroundings_{world,          network_, history_,
                     client_oracle_, plan_,    MakeNodes("c", plan_.coordinators),
-                    stewards_},
+                    aggregators_},
       admin_(surroundings_) {
   network_.set_tap(std::bind_front(&ServerOracle::OnSend, &server_oracle_));
   CoordinatorConfig config{.coordinators = surroundings_.coordinators,
@@ -55,7 +55,7 @@ Cluster::Cluster(World& world, Plan plan)
     config.name = node.name();
     coordinators_.emplace_back(world_, network_, etcd_, config);
   }
-  if (plan_.room_bytes > 0) SetRoom(plan_.room_bytes);
+  if (plan_.capacity_bytes > 0) SetCapacity(plan_.capacity_bytes);
   for (Process* server : Servers()) server->Start();
   admin_.Start();
 }
@@ -111,18 +111,18 @@ std::vector<Worker*> Cluster::RunningWorkers() {
   return running;
 }
 
-void Cluster::SetRoom(std::optional<uint64_t> bytes) {
-  pb::Room room;
-  if (bytes) room.set_memory(*bytes);
-  for (ReplicaProcess& replica : replicas_) replica.set_room(room);
+void Cluster::SetCapacity(std::optional<uint64_t> bytes) {
+  pb::Capacity capacity;
+  if (bytes) capacity.set_memory(*bytes);
+  for (ReplicaProcess& replica : replicas_) replica.set_capacity(capacity);
 }
 
-ReplicaProcess& Cluster::replica(uint32_t shard, size_t seat) {
-  return *std::ranges::find(replicas_, server_oracle_.seating().at({shard, seat}), &Process::name);
+ReplicaProcess& Cluster::replica(uint32_t shard, size_t slot) {
+  return *std::ranges::find(replicas_, server_oracle_.slot_map().at({shard, slot}), &Process::name);
 }
 
 ReplicaProcess& Cluster::Backup(uint32_t shard, size_t offset) {
-  return replica(shard, (server_oracle_.PrimarySeat(shard) + offset) % plan_.replicas);
+  return replica(shard, (server_oracle_.PrimarySlot(shard) + offset) % plan_.replicas);
 }
 
 CoordinatorProcess& Cluster::ActiveCoordinator() {

@@ -25,7 +25,7 @@ class Cluster {
   Restorer& StartRestorer(const SavedJob& saved);
 
   // What every server has room for, if there is a limit.
-  void SetRoom(std::optional<uint64_t> bytes);
+  void SetCapacity(std::optional<uint64_t> bytes);
 
   World& world() { return world_; }
   const Plan& plan() const { return plan_; }
@@ -44,10 +44,10 @@ class Cluster {
   std::vector<Process*> Servers();
   std::vector<Worker*> RunningWorkers();
 
-  // Whoever holds the seat now.
-  ReplicaProcess& replica(uint32_t shard, size_t seat);
+  // Whoever holds the slot now.
+  ReplicaProcess& replica(uint32_t shard, size_t slot);
   ReplicaProcess& Primary(uint32_t shard) { return Backup(shard, 0); }
-  // The one that sits `offset` seats after the primary.
+  // The one that sits `offset` slots after the primary.
   ReplicaProcess& Backup(uint32_t shard, size_t offset);
   // The one that the commit record names.
   CoordinatorProcess& ActiveCoordinator();
@@ -63,7 +63,7 @@ class Cluster {
   ServerOracle server_oracle_;
   ClientOracle client_oracle_;
   Etcd etcd_;
-  Stewards stewards_;
+  Aggregators aggregators_;
   Surroundings surroundings_;
   std::deque<CoordinatorProcess> coordinators_;
   std::deque<ReplicaProcess> replicas_;

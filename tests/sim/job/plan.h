@@ -42,7 +42,7 @@ struct Plan {
   int host_groups = 0;
   size_t turn_free_bytes = size_t{64} << 10;  // With 0, every slice and answer waits for a turn.
   int64_t expire_after = 0;                   // Of kWeights.
-  uint64_t room_bytes = 0;                    // If positive, the limit on each shard's tables.
+  uint64_t capacity_bytes = 0;                // If positive, the limit on each shard's tables.
   Habits habits;
 };
 

@@ -26,25 +26,26 @@ void Worker::Leave() {
   membership().Leave();
 }
 
-// As with a socket's name, the first to come is a rank's steward for as long as it runs.
-void Worker::FindStewards() {
-  for (size_t rank = 0; habits_.host_group != 0 && rank < steward_ranks_; ++rank) {
-    const Process*& steward = job_.stewards[{habits_.host_group, rank}];
-    if (steward == nullptr || !steward->running()) steward = this;
-    if (std::exchange(stewards_.at(rank), steward->peer()) == steward->peer()) continue;
-    if (rank > 0) world().Count("steward stood in");
-    Meet(steward->peer());
-    session_->neighbour().OnSteward(steward->peer(), rank);
+// As with a socket's name, the first to come is a rank's aggregator for as long as it runs.
+void Worker::FindAggregators() {
+  for (size_t rank = 0; habits_.host_group != 0 && rank < aggregator_ranks_; ++rank) {
+    const Process*& aggregator = job_.aggregators[{habits_.host_group, rank}];
+    if (aggregator == nullptr || !aggregator->running()) aggregator = this;
+    if (std::exchange(aggregators_.at(rank), aggregator->peer()) == aggregator->peer()) continue;
+    if (rank > 0) world().Count("aggregator stood in");
+    Meet(aggregator->peer());
+    session_->neighbour().OnAggregator(aggregator->peer(), rank);
   }
 }
 
 void Worker::Advance() {
-  FindStewards();
+  FindAggregators();
   SettleTickets();
   const Membership::State state = membership().state();
   const bool refused = !membership().refusal().empty();
-  Require(!refused || job_.plan.room_bytes > 0 || job_.history.ledger().state().reshaped_at() > 0,
-          "a good push of {} was refused: {}", name(), membership().refusal());
+  Require(
+      !refused || job_.plan.capacity_bytes > 0 || job_.history.ledger().state().reshaped_at() > 0,
+      "a good push of {} was refused: {}", name(), membership().refusal());
   if (state == Membership::State::kReplaced) world().Count("worker replaced under its name");
   if (state == Membership::State::kReplaced || state == Membership::State::kLeft) {
     Require(tickets_.empty(), "{} ended with a ticket pending", name());
@@ -298,8 +299,8 @@ bool Worker::TryFinishCopy() {
     const Bytes values = PickValues(copied_, copy->parts).front();
     job_.oracle.OnSharedCopy(step_, copied_.front(), values.As<float>(), *copy, copy_floor_);
     read_progress_ = FreshnessOf(copy->replies)->progress;
-    world().Count(copied_.front().keys.empty() ? "read served by a steward"
-                                               : "rows served by a steward");
+    world().Count(copied_.front().keys.empty() ? "read served by an aggregator"
+                                               : "rows served by an aggregator");
   }
   Compute(kMicroBatches);
   return true;

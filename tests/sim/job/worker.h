@@ -74,7 +74,7 @@ class Worker : public Client {
   void Advance() override;
   // Returns false if the phase has to wait.
   bool TryPhase();
-  void FindStewards();
+  void FindAggregators();
   void SettleTickets();
   void DeclareTables();
   std::vector<std::string> KnownTables() const;
@@ -110,7 +110,7 @@ class Worker : public Client {
   Phase phase_ = Phase::kConnecting;
   OpenStep step_{.clock = -1};
   bool trimmed_ = false;
-  std::array<Peer, kStewardRanks> stewards_{};
+  std::array<Peer, kAggregatorRanks> aggregators_{};
   std::optional<PendingRead> read_;
   std::optional<uint64_t> copy_;
   std::vector<TableKeys> copied_;

@@ -8,11 +8,11 @@
 
 namespace paceline::sim {
 
-ServerOracle::ServerOracle(World& world, History& history, Seating first_seating)
+ServerOracle::ServerOracle(World& world, History& history, SlotMap first_slot_map)
     : world_(world),
       history_(history),
-      first_seating_(std::move(first_seating)),
-      seating_(first_seating_) {}
+      first_slot_map_(std::move(first_slot_map)),
+      slot_map_(first_slot_map_) {}
 
 void ServerOracle::OnSend(const Process& from, const Process& to, const Message& message) {
   const pb::Envelope& envelope = message.envelope;
@@ -71,7 +71,7 @@ void ServerOracle::OnSeal(const Process& to, const Message& message) {
   const uint64_t boot = message.envelope.seal().boot();
   Require(round->second.summed_by.try_emplace(shard, boot).first->second == boot,
           "two primaries of shard {} may each make a sum for round {}", shard, round->first);
-  if (manifest.has_seating()) sealed_seatings_.insert(manifest.seating().SerializeAsString());
+  if (manifest.has_slot_map()) sealed_slot_maps_.insert(manifest.slot_map().SerializeAsString());
   if (is_new && manifest.version() <= highest_sealed_) world_.Count("round abandoned");
   highest_sealed_ = std::max(highest_sealed_, manifest.version());
 }
@@ -107,7 +107,7 @@ void ServerOracle::OnBeat(const Process& from, const pb::ReplicaBeat& beat) {
 void ServerOracle::OnDirective(const pb::Directive& directive) {
   Primary& primary = primaries_[directive.shard()];
   if (directive.stamp() < primary.since) return;
-  if (history_.latest() > 0 && primary.seat != directive.primary()) world_.Count("primary changed");
+  if (history_.latest() > 0 && primary.slot != directive.primary()) world_.Count("primary changed");
   primary = {directive.stamp(), directive.primary()};
 }
 
@@ -149,22 +149,22 @@ void ServerOracle::OnRecord(const pb::CommitRecord& record) {
   Require(history_.at(version).round == round, "P1: version {} is both round {} and round {}",
           version, history_.at(version).round, round);
   if (!chain.empty()) RequireDurable(*chain.front());
-  FollowSeats(record, /*commits=*/!chain.empty());
+  FollowSlots(record, /*commits=*/!chain.empty());
   if (chain.size() > 1) world_.Count("round committed by a successor");
   for (const Round* next : std::views::reverse(chain)) {
     const pb::Manifest& manifest = next->manifest;
-    Require(!manifest.has_seating() ||
-                manifest.seating().stamp() > history_.ledger().state().seating().stamp(),
-            "version {} brings back an earlier seating", manifest.version());
+    Require(!manifest.has_slot_map() ||
+                manifest.slot_map().stamp() > history_.ledger().state().slot_map().stamp(),
+            "version {} brings back an earlier slot_map", manifest.version());
     history_.Commit(manifest);
   }
-  if (!chain.empty()) RequireSeatsOfLedger();
+  if (!chain.empty()) RequireSlotsOfLedger();
 }
 
 void ServerOracle::RequireDurable(const Round& round) const {
   std::map<uint32_t, int> leads;
-  for (const auto& [seat, name] : seating_) {
-    leads[seat.first] += round.synced.contains(PeerOfNode(name)) ? 1 : -1;
+  for (const auto& [slot, name] : slot_map_) {
+    leads[slot.first] += round.synced.contains(PeerOfNode(name)) ? 1 : -1;
   }
   for (const auto& [shard, lead] : leads) {
     Require(lead > 0, "P5: no majority of shard {} has synced version {}", shard,
@@ -172,40 +172,40 @@ void ServerOracle::RequireDurable(const Round& round) const {
   }
 }
 
-Seating ServerOracle::HoldersIn(const pb::Seating& seating) const {
-  Seating holders = MovedSeats(seating);
-  holders.insert(first_seating_.begin(), first_seating_.end());
+SlotMap ServerOracle::HoldersIn(const pb::SlotMap& slot_map) const {
+  SlotMap holders = MovedSlots(slot_map);
+  holders.insert(first_slot_map_.begin(), first_slot_map_.end());
   return holders;
 }
 
-// The seats' new holders must have a majority for the recorded round, as the old ones had.
-void ServerOracle::FollowSeats(const pb::CommitRecord& record, bool commits) {
+// The slots' new holders must have a majority for the recorded round, as the old ones had.
+void ServerOracle::FollowSlots(const pb::CommitRecord& record, bool commits) {
   const bool held_before = !records_.emplace(record.holder_boot(), record.write()).second;
-  const Stamp stamp_before = std::exchange(seating_stamp_, record.seating().stamp());
-  const Seating seating = HoldersIn(record.seating());
-  if (std::exchange(seating_, seating) == seating) return;
+  const Stamp stamp_before = std::exchange(slot_map_stamp_, record.slot_map().stamp());
+  const SlotMap slot_map = HoldersIn(record.slot_map());
+  if (std::exchange(slot_map_, slot_map) == slot_map) return;
   if (commits) {
-    world_.Count("seat moved");
+    world_.Count("slot moved");
     return RequireDurable(rounds_.at(record.round()));
   }
   // etcd has gone back to an earlier value, or a coordinator has put back what a round recorded.
-  const bool put_back = seating_stamp_ > stamp_before &&
-                        sealed_seatings_.contains(record.seating().SerializeAsString());
-  Require(held_before || put_back, "a seat moved without a round");
+  const bool put_back = slot_map_stamp_ > stamp_before &&
+                        sealed_slot_maps_.contains(record.slot_map().SerializeAsString());
+  Require(held_before || put_back, "a slot moved without a round");
 }
 
 // Whatever etcd has forgotten, no round commits on other holders than those that it names itself.
-void ServerOracle::RequireSeatsOfLedger() const {
-  const pb::Seating& logged = history_.ledger().state().seating();
-  for (const auto& [seat, holder] : HoldersIn(logged)) {
-    const std::string& recorded = seating_.at(seat);
-    const auto closes_move = [&, seat = seat](const pb::Assignment& entry) {
+void ServerOracle::RequireSlotsOfLedger() const {
+  const pb::SlotMap& logged = history_.ledger().state().slot_map();
+  for (const auto& [slot, holder] : HoldersIn(logged)) {
+    const std::string& recorded = slot_map_.at(slot);
+    const auto closes_move = [&, slot = slot](const pb::Assignment& entry) {
       return entry.stage() == pb::Assignment::INCOMING && entry.closing() &&
-             entry.shard() == seat.first && entry.index() == seat.second &&
+             entry.shard() == slot.first && entry.index() == slot.second &&
              entry.node().name() == recorded;
     };
     Require(recorded == holder || std::ranges::any_of(logged.assignments(), closes_move),
-            "version {} commits with {} in the seat of {}", history_.latest(), recorded, holder);
+            "version {} commits with {} in the slot of {}", history_.latest(), recorded, holder);
   }
 }
 

@@ -14,7 +14,7 @@ namespace paceline::sim {
 // Judges the servers by what they put on the wire, on their disks and in etcd.
 class ServerOracle {
  public:
-  ServerOracle(World& world, History& history, Seating first_seating);
+  ServerOracle(World& world, History& history, SlotMap first_slot_map);
 
   void OnSend(const Process& from, const Process& to, const Message& message);
   void OnBoot(Peer replica, uint32_t shard);
@@ -23,10 +23,10 @@ class ServerOracle {
 
   Version highest_sealed() const { return highest_sealed_; }
   size_t rounds_sealed() const { return rounds_.size(); }
-  size_t PrimarySeat(uint32_t shard) { return primaries_[shard].seat; }
+  size_t PrimarySlot(uint32_t shard) { return primaries_[shard].slot; }
   // None for a spare that never had one.
   std::optional<uint32_t> ShardOf(Peer replica) const;
-  const Seating& seating() const { return seating_; }
+  const SlotMap& slot_map() const { return slot_map_; }
 
  private:
   struct Replica {
@@ -41,7 +41,7 @@ class ServerOracle {
   };
   struct Primary {
     Stamp since = 0;
-    size_t seat = 0;
+    size_t slot = 0;
   };
 
   void OnSeal(const Process& to, const Message& message);
@@ -50,17 +50,17 @@ class ServerOracle {
   void OnReadReply(const Process& from, const pb::ReadReply& reply);
   void OnBeat(const Process& from, const pb::ReplicaBeat& beat);
   void OnDirective(const pb::Directive& directive);
-  Seating HoldersIn(const pb::Seating& seating) const;
-  void FollowSeats(const pb::CommitRecord& record, bool commits);
-  void RequireSeatsOfLedger() const;
+  SlotMap HoldersIn(const pb::SlotMap& slot_map) const;
+  void FollowSlots(const pb::CommitRecord& record, bool commits);
+  void RequireSlotsOfLedger() const;
   void RequireDurable(const Round& round) const;
 
   World& world_;
   History& history_;
-  const Seating first_seating_;
-  Seating seating_;
-  Stamp seating_stamp_ = 0;
-  std::set<std::string> sealed_seatings_;
+  const SlotMap first_slot_map_;
+  SlotMap slot_map_;
+  Stamp slot_map_stamp_ = 0;
+  std::set<std::string> sealed_slot_maps_;
   // All that etcd has held, by the writer's boot and count. It starts empty.
   std::set<std::pair<uint64_t, uint64_t>> records_{{0, 0}};
   std::map<Peer, Replica> replicas_;

@@ -19,7 +19,7 @@ constexpr uint64_t kRowsBytes = 16 << 10;
 Plan PlanWithLimits(Random& random) {
   Plan plan = RandomPlan(random);
   plan.expire_after = random.OneOf<int64_t>({0, 0, 1, 5});
-  plan.room_bytes = random.OneOf<uint64_t>({0, 0, 0, 1 << 20});
+  plan.capacity_bytes = random.OneOf<uint64_t>({0, 0, 0, 1 << 20});
   plan.turn_free_bytes = random.OneOf<size_t>({0, 100, 1 << 16});
   plan.limits.staging_bytes = random.OneOf<size_t>({1, 300, 2000, 1 << 30});
   return plan;
@@ -38,7 +38,7 @@ class Run {
     for (int workers = random_.Between(1, 4); workers > 0; --workers) AddWorker();
     random_.OneIn(10) ? Calm() : Storm();
     RequireTablesWithinRoom();
-    cluster_.SetRoom(std::nullopt);
+    cluster_.SetCapacity(std::nullopt);
     RequireProgress();
     if (has_cut_link_) cluster_.network().MendAll();
     RequireOrderlyEnd();
@@ -92,7 +92,7 @@ class Run {
       case 12:
         if (random_.OneIn(2)) return admin.SetExpiry(random_.OneOf<int64_t>({0, 1, 5}));
         // Ballast could take the room of a table that the workers need.
-        if (cluster_.plan().room_bytes == 0)
+        if (cluster_.plan().capacity_bytes == 0)
           admin.Drop(random_.OneOf<std::string>({kMarks, kStripes, "table1"}));
         return;
       default:
@@ -115,7 +115,7 @@ class Run {
 
   // Several at once, which race for the last room. The workers' own tables come first.
   void DeclareTables() {
-    const uint64_t room = cluster_.plan().room_bytes;
+    const uint64_t room = cluster_.plan().capacity_bytes;
     if (room == 0) return cluster_.admin().DeclareTable();
     if (history().ledger().catalog().size() < 3) return;
     for (int tables = random_.Between(1, 5); tables > 0; --tables) {
@@ -137,7 +137,7 @@ class Run {
     AddEnoughWorkers();
     Require(world_.counted("worker declared dead") == 0, "a death without any fault");
     Require(world_.counted("coordinator changed") == 0, "a takeover without any fault");
-    Require(world_.counted("primary changed") <= world_.counted("seat moved"),
+    Require(world_.counted("primary changed") <= world_.counted("slot moved"),
             "a failover without any fault");
   }
 
@@ -174,7 +174,7 @@ class Run {
   }
 
   void RequireTablesWithinRoom() {
-    const uint64_t room = cluster_.plan().room_bytes;
+    const uint64_t room = cluster_.plan().capacity_bytes;
     for (const ReplicaProcess& replica : cluster_.replicas()) {
       const uint64_t bytes = replica.Report().totals().table_bytes();
       Require(room == 0 || bytes <= room + kRowsBytes,
@@ -221,9 +221,9 @@ class Run {
     cluster_.admin().SetWindow(1);  // A last round, which settles all that is still staged.
     Observe();
     const Version version = cluster_.history().latest();
-    for (const auto& [seat, name] : Seating(cluster_.server_oracle().seating())) {
-      Await(fmt::format("{} to catch up and to keep no slice", name), [&, seat = seat] {
-        const ReplicaProcess& replica = cluster_.replica(seat.first, seat.second);
+    for (const auto& [slot, name] : SlotMap(cluster_.server_oracle().slot_map())) {
+      Await(fmt::format("{} to catch up and to keep no slice", name), [&, slot = slot] {
+        const ReplicaProcess& replica = cluster_.replica(slot.first, slot.second);
         const pb::ReplicaBeat report = replica.Report();
         return std::ranges::count(lost_, &replica) > 0 ||
                (report.applied_version() >= version && report.totals().staged_bytes() == 0);

@@ -11,10 +11,10 @@ pb::CommitRecord ParseRecord(const std::string& value) {
   return record;
 }
 
-Seating MovedSeats(const pb::Seating& seating) {
-  Seating moved;
-  for (const pb::Assignment& entry : seating.assignments()) {
-    if (entry.stage() != pb::Assignment::SEATED) continue;
+SlotMap MovedSlots(const pb::SlotMap& slot_map) {
+  SlotMap moved;
+  for (const pb::Assignment& entry : slot_map.assignments()) {
+    if (entry.stage() != pb::Assignment::ASSIGNED) continue;
     moved[{entry.shard(), entry.index()}] = entry.node().name();
   }
   return moved;
@@ -72,9 +72,9 @@ bool Etcd::Run(const std::optional<Swap>& swap) {
 pb::CommitRecord Etcd::record() const { return ParseRecord(values_.back()); }
 
 void Etcd::RollBack(size_t writes) {
-  const auto moved = MovedSeats(record().seating());
+  const auto moved = MovedSlots(record().slot_map());
   values_.resize(values_.size() - std::min(writes, values_.size() - 1));
-  if (MovedSeats(record().seating()) != moved) world_.Count("etcd forgot a move");
+  if (MovedSlots(record().slot_map()) != moved) world_.Count("etcd forgot a move");
   if (world_.tracing()) world_.Trace("etcd", "rolls back to {}", record().ShortDebugString());
   on_change_(record());
 }

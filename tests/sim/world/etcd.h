@@ -12,11 +12,11 @@
 
 namespace paceline::sim {
 
-// Servers' names, by shard and seat.
-using Seating = std::map<std::pair<uint32_t, size_t>, std::string>;
+// Servers' names, by shard and slot.
+using SlotMap = std::map<std::pair<uint32_t, size_t>, std::string>;
 
 pb::CommitRecord ParseRecord(const std::string& value);
-Seating MovedSeats(const pb::Seating& seating);
+SlotMap MovedSlots(const pb::SlotMap& slot_map);
 
 // The commit record's key: one linearizable value, behind requests that may time out.
 class Etcd {

@@ -60,12 +60,12 @@ void ReplicaProcess::Boot() {
   config_.boot = random().Next();
   on_boot_(config_.shard.index);
   replica_.emplace(config_, *this, disk_);
-  replica_->SetRoom(room_);
+  replica_->SetCapacity(capacity_);
 }
 
-void ReplicaProcess::set_room(pb::Room room) {
-  room_ = std::move(room);
-  if (replica_) replica_->SetRoom(room_);
+void ReplicaProcess::set_capacity(pb::Capacity capacity) {
+  capacity_ = std::move(capacity);
+  if (replica_) replica_->SetCapacity(capacity_);
 }
 
 void ReplicaProcess::Halt() {

@@ -48,7 +48,7 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
 
   pb::ReplicaBeat Report() const { return replica_ ? replica_->Report() : pb::ReplicaBeat(); }
   // It holds after restarts too.
-  void set_room(pb::Room room);
+  void set_capacity(pb::Capacity capacity);
   SimulatedDisk& disk() { return disk_; }
   // The longest that one piece of work on a lane takes.
   void set_slowness(Lane lane, Duration slowness) { LaneOf(lane).slowness = slowness; }
@@ -83,7 +83,7 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
   bool is_spare_;
   std::function<void(uint32_t shard)> on_boot_;
   SimulatedDisk disk_;
-  pb::Room room_;
+  pb::Capacity capacity_;
   std::optional<Replica> replica_;
   std::array<LaneState, static_cast<size_t>(Lane::kSnapshot) + 1> lanes_;
 };

@@ -47,7 +47,7 @@ void Membership::FollowRecord() {
   const pb::WorkerRecord& record = job_.ledger.worker();
   if (record.session() != job_.session) {
     if (member_ == 0) {
-      forerunner_ = record.session();
+      predecessor_ = record.session();
       return;
     }
     state_ = State::kReplaced;

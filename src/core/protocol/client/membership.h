@@ -13,8 +13,8 @@
 #include "core/protocol/client/neighbours/neighbour.h"
 #include "core/protocol/client/pass_share.h"
 #include "core/protocol/client/previews.h"
+#include "core/protocol/client/quorum_wait.h"
 #include "core/protocol/client/step_timer.h"
-#include "core/protocol/client/wave_seat.h"
 #include "core/protocol/host.h"
 
 namespace paceline {
@@ -66,7 +66,7 @@ class Membership {
   State state() const { return state_; }
   MemberId member() const { return member_; }
   // The session that had the name before this one, if any did.
-  Peer forerunner() const { return forerunner_; }
+  Peer predecessor() const { return predecessor_; }
   // A step that a shard refuses ends the membership, as a death does. Until the worker rejoins,
   // this says why.
   const std::string& refusal() const { return refusal_; }
@@ -166,7 +166,7 @@ class Membership {
   std::string refusal_;
   bool leaving_ = false;
   MemberId member_ = 0;
-  Peer forerunner_ = 0;
+  Peer predecessor_ = 0;
   Clock next_clock_ = 0;
   Clock highest_begun_ = -1;
   std::optional<OpenStep> open_;
@@ -185,7 +185,7 @@ class Membership {
   uint64_t stops_at_begin_ = 0;
   bool asked_to_stop_ = false;
 
-  WaveSeat wave_;
+  QuorumWait wave_;
   Previews previews_{host_, job_};
   FleetHistory fleet_;
   Clock own_clock_ = 0;  // Its next clock, had it never skipped one.

@@ -128,9 +128,9 @@ void Reader::Watch(Ask& ask, Peer replica) {
   }
 }
 
-void Reader::Send(Read& read, uint32_t shard, size_t seat) {
+void Reader::Send(Read& read, uint32_t shard, size_t slot) {
   Ask& ask = read.asks[shard];
-  ask.seat = seat;
+  ask.slot = slot;
   ask.quiet = ask.tries++ > 0;
   ask.moved = host_.Now();
   Message message{.payload = ask.query};
@@ -139,45 +139,45 @@ void Reader::Send(Read& read, uint32_t shard, size_t seat) {
   message.urgent = SizeOf(ask.query) <= kSmallPayloadBytes;
   if (IsLarge(ask)) {
     request.set_answer_bytes(ask.bytes);
-    ask.turns |= 1U << seat;
+    ask.turns |= 1U << slot;
   }
-  host_.Send(job_.replicas[shard][seat], std::move(message));
+  host_.Send(job_.replicas[shard][slot], std::move(message));
 }
 
 void Reader::SendFirst(Read& read, uint32_t shard) {
   if (job_.replicas.empty()) return;
   const Ask& ask = read.asks[shard];
-  // Stewards are too few to spread evenly, so they change backups from read to read.
+  // Aggregators are too few to spread evenly, so they change backups from read to read.
   const uint64_t salt = read.request.neighbours().empty() ? 0 : Mix(read.request.id());
   Send(read, shard, choice_.First(shard, IsLarge(ask) || ask.bytes > kSmallPayloadBytes, salt));
 }
 
 void Reader::EndTurns(Read& read, uint32_t shard, std::optional<size_t> answered_by) {
   const uint32_t turns = std::exchange(read.asks[shard].turns, 0);
-  for (size_t seat = 0; turns != 0 && seat < job_.replicas[shard].size(); ++seat) {
-    if ((turns >> seat & 1U) == 0) continue;
+  for (size_t slot = 0; turns != 0 && slot < job_.replicas[shard].size(); ++slot) {
+    if ((turns >> slot & 1U) == 0) continue;
     Message message{.urgent = true};
     pb::ReadRequest& request = *message.envelope.mutable_read_request();
     request.set_id(read.request.id());
-    request.set_end(seat == answered_by ? pb::ReadRequest::RECEIVED : pb::ReadRequest::CANCELLED);
-    host_.Send(job_.replicas[shard][seat], std::move(message));
+    request.set_end(slot == answered_by ? pb::ReadRequest::RECEIVED : pb::ReadRequest::CANCELLED);
+    host_.Send(job_.replicas[shard][slot], std::move(message));
   }
 }
 
 void Reader::OnUnavailable(Peer peer, Read& read, uint32_t shard) {
   const Ask& ask = read.asks[shard];
-  if (!ask.open() || job_.replicas[shard][ask.seat] != peer) return;
-  if (ask.tries < job_.replicas[shard].size()) Send(read, shard, choice_.After(shard, ask.seat));
+  if (!ask.open() || job_.replicas[shard][ask.slot] != peer) return;
+  if (ask.tries < job_.replicas[shard].size()) Send(read, shard, choice_.After(shard, ask.slot));
 }
 
 // False if no replica is left to ask.
-bool Reader::SeekSnapshot(Read& read, uint32_t shard, size_t lacking_seat) {
+bool Reader::SeekSnapshot(Read& read, uint32_t shard, size_t lacking_slot) {
   Ask& ask = read.asks[shard];
-  ask.lost |= 1U << lacking_seat;
-  for (size_t seat = 0; seat < job_.replicas[shard].size(); ++seat) {
-    if ((ask.lost >> seat & 1U) != 0 || !choice_.Serving(shard, seat)) continue;
+  ask.lost |= 1U << lacking_slot;
+  for (size_t slot = 0; slot < job_.replicas[shard].size(); ++slot) {
+    if ((ask.lost >> slot & 1U) != 0 || !choice_.Serving(shard, slot)) continue;
     EndTurns(read, shard, {});
-    Send(read, shard, seat);
+    Send(read, shard, slot);
     return true;
   }
   return false;
@@ -187,9 +187,9 @@ bool Reader::OnReply(Peer from, Message message) {
   const pb::ReadReply& reply = message.envelope.read_reply();
   const uint32_t shard = reply.shard();
   if (shard >= job_.replicas.size()) return false;
-  const size_t seat = std::ranges::find(job_.replicas[shard], from) - job_.replicas[shard].begin();
-  if (seat == job_.replicas[shard].size()) return false;  // It may answer another shard's query.
-  choice_.OnReply(shard, seat, !reply.unavailable());
+  const size_t slot = std::ranges::find(job_.replicas[shard], from) - job_.replicas[shard].begin();
+  if (slot == job_.replicas[shard].size()) return false;  // It may answer another shard's query.
+  choice_.OnReply(shard, slot, !reply.unavailable());
   const auto found = reads_.find(reply.id());
   if (found == reads_.end() || !found->second.asks[shard].open()) return false;
   Read& read = found->second;
@@ -198,11 +198,11 @@ bool Reader::OnReply(Peer from, Message message) {
     ask.moved = host_.Now();
     ask.quiet = false;
     // It keeps its place with the first replica to show life, and so is answered once.
-    if ((ask.turns >> seat & 1U) != 0 && ask.turns != 1U << seat) {
-      ask.turns &= ~(1U << seat);
+    if ((ask.turns >> slot & 1U) != 0 && ask.turns != 1U << slot) {
+      ask.turns &= ~(1U << slot);
       EndTurns(read, shard, {});
-      ask.turns = 1U << seat;
-      ask.seat = seat;
+      ask.turns = 1U << slot;
+      ask.slot = slot;
     }
     return false;
   }
@@ -210,11 +210,11 @@ bool Reader::OnReply(Peer from, Message message) {
     OnUnavailable(from, read, shard);
     return false;
   }
-  if (reply.lost() && SeekSnapshot(read, shard, seat)) return false;
-  return OnAnswer(read, seat, std::move(message));
+  if (reply.lost() && SeekSnapshot(read, shard, slot)) return false;
+  return OnAnswer(read, slot, std::move(message));
 }
 
-bool Reader::OnAnswer(Read& read, size_t seat, Message message) {
+bool Reader::OnAnswer(Read& read, size_t slot, Message message) {
   pb::ReadReply& reply = *message.envelope.mutable_read_reply();
   const uint32_t shard = reply.shard();
   Ask& ask = read.asks[shard];
@@ -224,7 +224,7 @@ bool Reader::OnAnswer(Read& read, size_t seat, Message message) {
   read.result.answers[shard] = std::move(message.payload);
   read.last_answer = host_.Now();
   if (IsLarge(ask)) {
-    EndTurns(read, shard, seat);
+    EndTurns(read, shard, slot);
     window_.OnFinished(std::max(ask.crowd, open_bytes_), read.last_answer - ask.opened);
     FillWindow();
   }
@@ -250,7 +250,7 @@ void Reader::OnPlacement() {
       // A large answer that is on its way would only be sent twice.
       if (IsLarge(ask) && !ask.quiet && (is_new || host_.Now() - ask.moved < timing::kQueueNotice))
         continue;
-      if (ask.open() && !is_new && (steady >> ask.seat & 1U) != 0) continue;
+      if (ask.open() && !is_new && (steady >> ask.slot & 1U) != 0) continue;
       SendFirst(read, shard);
     }
   }
@@ -261,8 +261,8 @@ void Reader::OnDisconnect(Peer peer) {
   for (auto& [id, read] : reads_) {
     for (uint32_t shard = 0; shard < job_.shards; ++shard) {
       const Ask& ask = read.asks[shard];
-      if (!ask.open() || job_.replicas[shard][ask.seat] != peer) continue;
-      choice_.OnSilence(shard, ask.seat);
+      if (!ask.open() || job_.replicas[shard][ask.slot] != peer) continue;
+      choice_.OnSilence(shard, ask.slot);
       OnUnavailable(peer, read, shard);
     }
   }
@@ -291,10 +291,10 @@ void Reader::Tick() {
       const bool overdue =
           IsLarge(ask) ? now - ask.moved > timing::kQueueNotice : now >= HedgeTime(read, shard);
       if (!overdue) continue;
-      Watch(ask, job_.replicas[shard][ask.seat]);
+      Watch(ask, job_.replicas[shard][ask.slot]);
       if (now < HedgeTime(read, shard)) continue;
-      choice_.OnSilence(shard, ask.seat);
-      Send(read, shard, choice_.After(shard, ask.seat));
+      choice_.OnSilence(shard, ask.slot);
+      Send(read, shard, choice_.After(shard, ask.slot));
     }
   }
   FillWindow();

@@ -51,7 +51,7 @@ class Reader {
   struct Ask {
     Payload query;     // Empty once answered.
     size_t bytes = 0;  // Of the answer.
-    size_t seat = 0;
+    size_t slot = 0;
     size_t tries = 0;
     uint32_t lost = 0;   // Bit i is set if replica i lacks the snapshot.
     uint32_t turns = 0;  // Bit i is set if replica i may have a turn for it.
@@ -78,12 +78,12 @@ class Reader {
   void FollowRollback();
   Time HedgeTime(const Read& read, uint32_t shard) const;
   void Watch(Ask& ask, Peer replica);
-  void Send(Read& read, uint32_t shard, size_t seat);
+  void Send(Read& read, uint32_t shard, size_t slot);
   void SendFirst(Read& read, uint32_t shard);
   void EndTurns(Read& read, uint32_t shard, std::optional<size_t> answered_by);
-  bool SeekSnapshot(Read& read, uint32_t shard, size_t lacking_seat);
+  bool SeekSnapshot(Read& read, uint32_t shard, size_t lacking_slot);
   void OnUnavailable(Peer peer, Read& read, uint32_t shard);
-  bool OnAnswer(Read& read, size_t seat, Message message);
+  bool OnAnswer(Read& read, size_t slot, Message message);
 
   Host& host_;
   const JobView& job_;

@@ -8,12 +8,12 @@
 
 namespace paceline {
 
-bool ReplicaChoice::Serving(uint32_t shard, size_t seat) const {
-  return (job_.placement.shards(static_cast<int>(shard)).serving() >> seat & 1U) != 0;
+bool ReplicaChoice::Serving(uint32_t shard, size_t slot) const {
+  return (job_.placement.shards(static_cast<int>(shard)).serving() >> slot & 1U) != 0;
 }
 
-bool ReplicaChoice::Fit(uint32_t shard, size_t seat) const {
-  return Serving(shard, seat) && (shards_[shard].avoided >> seat & 1U) == 0;
+bool ReplicaChoice::Fit(uint32_t shard, size_t slot) const {
+  return Serving(shard, slot) && (shards_[shard].avoided >> slot & 1U) == 0;
 }
 
 // Backups take the bulky reads, since the primary takes the pushes.
@@ -23,9 +23,9 @@ size_t ReplicaChoice::First(uint32_t shard, bool is_bulky, uint64_t salt) const 
     return primary;
   }
   absl::InlinedVector<size_t, 4> backups;
-  const size_t seats = job_.replicas[shard].size();
-  for (size_t step = 1; step < seats; ++step) {
-    if (const size_t seat = (primary + step) % seats; Fit(shard, seat)) backups.push_back(seat);
+  const size_t slots = job_.replicas[shard].size();
+  for (size_t step = 1; step < slots; ++step) {
+    if (const size_t slot = (primary + step) % slots; Fit(shard, slot)) backups.push_back(slot);
   }
   if (backups.empty()) return primary;
   // Members are numbered in a row, so they spread more evenly than any hash would. Each takes the
@@ -34,27 +34,27 @@ size_t ReplicaChoice::First(uint32_t shard, bool is_bulky, uint64_t salt) const 
   return backups[((member != 0 ? member : job_.session) + salt) % backups.size()];
 }
 
-size_t ReplicaChoice::After(uint32_t shard, size_t seat) const {
-  const size_t seats = job_.replicas[shard].size();
+size_t ReplicaChoice::After(uint32_t shard, size_t slot) const {
+  const size_t slots = job_.replicas[shard].size();
   // With none serving, as far as we know, this still moves on by one.
-  for (size_t step = 0; step <= seats; ++step) {
-    seat = (seat + 1) % seats;
-    if (Serving(shard, seat)) break;
+  for (size_t step = 0; step <= slots; ++step) {
+    slot = (slot + 1) % slots;
+    if (Serving(shard, slot)) break;
   }
-  return seat;
+  return slot;
 }
 
-void ReplicaChoice::OnReply(uint32_t index, size_t seat, bool available) {
+void ReplicaChoice::OnReply(uint32_t index, size_t slot, bool available) {
   Shard& shard = shards_[index];
   if (!available && shard.avoided == 0) shard.pinged = host_.Now();
   shard.unanswered_since.reset();
-  shard.avoided = available ? shard.avoided & ~(1U << seat) : shard.avoided | 1U << seat;
+  shard.avoided = available ? shard.avoided & ~(1U << slot) : shard.avoided | 1U << slot;
 }
 
-void ReplicaChoice::OnSilence(uint32_t index, size_t seat) {
+void ReplicaChoice::OnSilence(uint32_t index, size_t slot) {
   Shard& shard = shards_[index];
   if (shard.avoided == 0) shard.pinged = host_.Now();
-  shard.avoided |= 1U << seat;
+  shard.avoided |= 1U << slot;
   if (!shard.unanswered_since) shard.unanswered_since = host_.Now();
 }
 
@@ -63,9 +63,9 @@ void ReplicaChoice::Tick() {
     Shard& shard = shards_[index];
     if (shard.avoided == 0 || host_.Now() - shard.pinged < timing::kReplicaPing) continue;
     const Time last_pinged = std::exchange(shard.pinged, host_.Now());
-    for (size_t seat = 0; seat < job_.replicas[index].size(); ++seat) {
-      const Peer replica = job_.replicas[index][seat];
-      if (!Serving(index, seat) || Fit(index, seat)) continue;
+    for (size_t slot = 0; slot < job_.replicas[index].size(); ++slot) {
+      const Peer replica = job_.replicas[index][slot];
+      if (!Serving(index, slot) || Fit(index, slot)) continue;
       // Its answer may only be queued, or the question behind a slice.
       const Progress progress = host_.ProgressWith(replica);
       const bool arrives = progress.receiving && progress.heard > last_pinged;

@@ -13,12 +13,12 @@ class ReplicaChoice {
  public:
   ReplicaChoice(Host& host, const JobView& job) : host_(host), job_(job), shards_(job.shards) {}
 
-  bool Serving(uint32_t shard, size_t seat) const;
+  bool Serving(uint32_t shard, size_t slot) const;
   size_t First(uint32_t shard, bool is_bulky, uint64_t salt) const;
-  size_t After(uint32_t shard, size_t seat) const;
+  size_t After(uint32_t shard, size_t slot) const;
 
-  void OnReply(uint32_t shard, size_t seat, bool available);
-  void OnSilence(uint32_t shard, size_t seat);
+  void OnReply(uint32_t shard, size_t slot, bool available);
+  void OnSilence(uint32_t shard, size_t slot);
   void Tick();
 
   // Shards of which no replica answers.
@@ -26,12 +26,12 @@ class ReplicaChoice {
 
  private:
   struct Shard {
-    uint32_t avoided = 0;  // A bit for each seat.
+    uint32_t avoided = 0;  // A bit for each slot.
     std::optional<Time> unanswered_since;
     Time pinged;
   };
 
-  bool Fit(uint32_t shard, size_t seat) const;
+  bool Fit(uint32_t shard, size_t slot) const;
 
   Host& host_;
   const JobView& job_;

@@ -90,7 +90,7 @@ class Uploads {
         sink_(sink),
         slices_(target.shards) {}
 
-  SliceBuilder& WithRoom() {
+  SliceBuilder& WithCapacity() {
     if (slices_.bytes() >= round_bytes_) Flush();
     return slices_;
   }
@@ -135,15 +135,15 @@ void RestoreScript::SendTheRest(const pb::Outcome& begun, const Sink& sink) cons
   Uploads tables(command, target_, sink);
   Uploads archive(for_archive, target_, sink);
   PositionFinder positions(begun.names());
-  source_.for_each_section([&](const Section& section) { tables.WithRoom().Add(section); },
+  source_.for_each_section([&](const Section& section) { tables.WithCapacity().Add(section); },
                            [&](const Section& section) {
-                             archive.WithRoom().Add(section);
+                             archive.WithCapacity().Add(section);
                              positions.Add(section);
                            });
   tables.Flush();
   archive.Flush();
   sink.settle();  // The saved ledger is newer than its archive.
-  for (const ArchiveEntry& entry : overflow_) AddRows(entry, archive.WithRoom());
+  for (const ArchiveEntry& entry : overflow_) AddRows(entry, archive.WithCapacity());
   archive.Flush();
   sink.settle();
 

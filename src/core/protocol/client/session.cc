@@ -9,11 +9,11 @@
 
 namespace paceline {
 
-Session::Steward::Steward(Session& session, StewardHost& steward_host)
-    : sums(session.host_, steward_host, session.job_, session.catalog(), session.stager_),
-      copies(session.host_, steward_host, session.job_, session.reader_) {}
+Session::Aggregator::Aggregator(Session& session, AggregatorHost& aggregator_host)
+    : sums(session.host_, aggregator_host, session.job_, session.catalog(), session.stager_),
+      copies(session.host_, aggregator_host, session.job_, session.reader_) {}
 
-Session::Session(SessionConfig config, Host& host, StewardHost* steward_host)
+Session::Session(SessionConfig config, Host& host, AggregatorHost* aggregator_host)
     : host_(host),
       job_{.session = config.session,
            .shards = config.shards,
@@ -21,9 +21,9 @@ Session::Session(SessionConfig config, Host& host, StewardHost* steward_host)
       stager_(host, job_),
       reader_(host, job_),
       commands_(job_, stager_, reader_),
-      neighbour_(host, steward_host, job_, stager_, [this] { Beat(); }),
+      neighbour_(host, aggregator_host, job_, stager_, [this] { Beat(); }),
       started_(host.Now()) {
-  if (steward_host != nullptr) steward_.emplace(*this, *steward_host);
+  if (aggregator_host != nullptr) aggregator_.emplace(*this, *aggregator_host);
   for (const pb::Node& coordinator : config.coordinators) {
     host_.Introduce(coordinator);
     coordinators_.push_back(PeerOfNode(coordinator.name()));
@@ -43,27 +43,27 @@ bool Session::OnMessage(Sender from, Message message) {
       return true;
     case pb::Envelope::kReadReply:
       if (!reader_.OnReply(from.peer, std::move(message))) return false;
-      if (steward_) steward_->copies.Review();
+      if (aggregator_) aggregator_->copies.Review();
       AdvanceLookups();
       return true;
     case pb::Envelope::kReceipt:
       if (!stager_.OnReceipt(from.peer, message.envelope.receipt())) return false;
       commands_.OnReceipts();
       neighbour_.OnReceipts();
-      if (steward_) steward_->sums.Review();
+      if (aggregator_) aggregator_->sums.Review();
       Beat();
       return true;
     case pb::Envelope::kPreview:
       if (membership_ && membership_->previews().OnMessage(from.peer, std::move(message))) Beat();
       return true;
     case pb::Envelope::kOffer:
-      steward().sums.OnOffer(from.peer, std::move(message));
+      aggregator().sums.OnOffer(from.peer, std::move(message));
       return false;
     case pb::Envelope::kSummed:
       neighbour_.OnSummed(from.peer, message.envelope.summed());
       return false;
     case pb::Envelope::kCopyRequest:
-      steward().copies.OnRequest(from.peer, std::move(message));
+      aggregator().copies.OnRequest(from.peer, std::move(message));
       return false;
     case pb::Envelope::kCopyReply:
       neighbour_.OnCopy(from.peer, std::move(message));
@@ -73,9 +73,9 @@ bool Session::OnMessage(Sender from, Message message) {
   }
 }
 
-Session::Steward& Session::steward() {
-  if (!steward_) throw InvalidArgument("this client is in no host group");
-  return *steward_;
+Session::Aggregator& Session::aggregator() {
+  if (!aggregator_) throw InvalidArgument("this client is in no host group");
+  return *aggregator_;
 }
 
 void Session::OnView(Peer from, Message message) {
@@ -151,7 +151,7 @@ void Session::OnPlacement(pb::Placement placement) {
   stager_.OnPlacement();
   reader_.OnPlacement();
   neighbour_.OnPlacement();
-  if (steward_) steward_->sums.Review();
+  if (aggregator_) aggregator_->sums.Review();
 }
 
 void Session::OnDisconnect(Peer peer) {
@@ -159,9 +159,9 @@ void Session::OnDisconnect(Peer peer) {
   stager_.OnDisconnect(peer);
   reader_.OnDisconnect(peer);
   neighbour_.OnDisconnect(peer);
-  if (!steward_) return;
-  steward_->sums.OnDisconnect(peer);
-  steward_->copies.OnDisconnect(peer);
+  if (!aggregator_) return;
+  aggregator_->sums.OnDisconnect(peer);
+  aggregator_->copies.OnDisconnect(peer);
 }
 
 void Session::Tick() {
@@ -169,9 +169,9 @@ void Session::Tick() {
   reader_.Tick();
   neighbour_.Tick();
   AdvanceLookups();
-  if (steward_) {
-    steward_->sums.Review();
-    steward_->copies.Review();
+  if (aggregator_) {
+    aggregator_->sums.Review();
+    aggregator_->copies.Review();
   }
   if (host_.Now() - beaten_ >= BeatInterval()) Beat();
 }

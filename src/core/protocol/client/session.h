@@ -8,8 +8,8 @@
 #include "core/protocol/client/command_queue.h"
 #include "core/protocol/client/known_tables.h"
 #include "core/protocol/client/membership.h"
-#include "core/protocol/client/neighbours/copy_steward.h"
-#include "core/protocol/client/neighbours/sum_steward.h"
+#include "core/protocol/client/neighbours/push_aggregator.h"
+#include "core/protocol/client/neighbours/read_aggregator.h"
 #include "core/protocol/client/own_record.h"
 #include "core/protocol/client/reader.h"
 #include "core/protocol/client/stager.h"
@@ -32,8 +32,8 @@ class Session {
  public:
   static constexpr Duration kTick = kSessionTick;
 
-  // With a `steward_host`, it serves any neighbours that turn to it.
-  Session(SessionConfig config, Host& host, StewardHost* steward_host = nullptr);
+  // With a `aggregator_host`, it serves any neighbours that turn to it.
+  Session(SessionConfig config, Host& host, AggregatorHost* aggregator_host = nullptr);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
 
@@ -70,14 +70,14 @@ class Session {
   std::string WaitingFor() const;
 
  private:
-  struct Steward {
-    Steward(Session& session, StewardHost& steward_host);
+  struct Aggregator {
+    Aggregator(Session& session, AggregatorHost& aggregator_host);
 
-    SumSteward sums;
-    CopySteward copies;
+    PushAggregator sums;
+    ReadAggregator copies;
   };
 
-  Steward& steward();
+  Aggregator& aggregator();
   void OnView(Peer from, Message message);
   // True if the coordinator should hear back at once.
   bool TakeIn(pb::View view);
@@ -95,7 +95,7 @@ class Session {
   Reader reader_;
   CommandQueue commands_;
   Neighbour neighbour_;
-  std::optional<Steward> steward_;
+  std::optional<Aggregator> aggregator_;
   std::optional<Membership> membership_;
   std::optional<OwnRecord> own_record_;
   std::optional<pb::View> incomplete_view_;  // The latest, while own_record_ looks the name up.

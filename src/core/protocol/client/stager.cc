@@ -35,7 +35,7 @@ void Stager::Add(Key key, std::vector<Payload> slices, std::optional<pb::TableSp
   item.declares = std::move(declares);
   item.seen_version = seen_version != 0 ? seen_version : job_.ledger.version();
   item.priority = PriorityAt(job_.ledger, IsSession(key.first) ? 0 : ClockOf(key));
-  // A step that comes back from a steward must still rank before its worker's later ones.
+  // A step that comes back from an aggregator must still rank before its worker's later ones.
   if (const auto next = items_.upper_bound(key);
       next != items_.end() && !IsGroup(key) && next->first.first == key.first) {
     item.priority.set_version(next->second.priority.version());
@@ -163,7 +163,7 @@ void Stager::SendPing(uint32_t shard) {
 bool Stager::AgreesOnSilence(std::span<const uint32_t> shards) {
   bool agrees = shards.empty();
   for (const uint32_t shard : shards) {
-    if (shard >= job_.shards) throw InvalidArgument("a steward names an unknown shard");
+    if (shard >= job_.shards) throw InvalidArgument("an aggregator names an unknown shard");
     agrees = watch_.OnHearsay(shard) || agrees;
     if (!watch_.Owes(shard)) SendPing(shard);
   }

@@ -47,7 +47,7 @@ class Stager {
   bool WaitsForMemory() const;
   // Whether one of the same worker's earlier steps is not staged yet, or for a sum an earlier sum.
   bool StagesEarlier(Key key) const;
-  // Takes the shards that are silent to this host's steward, and asks them too. True unless they
+  // Takes the shards that are silent to this host's aggregator, and asks them too. True unless they
   // answer this client.
   bool AgreesOnSilence(std::span<const uint32_t> shards);
 

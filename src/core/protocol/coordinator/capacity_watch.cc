@@ -3,47 +3,47 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/protocol/wire/room.h"
+#include "core/protocol/wire/capacity.h"
 
 namespace paceline {
 
-CapacityWatch::CapacityWatch(const ReplicaRoster& roster, Notebook& notebook)
-    : roster_(roster), notebook_(notebook), shards_(roster.shards()) {
+CapacityWatch::CapacityWatch(const ReplicaRoster& roster, EventLog& event_log)
+    : roster_(roster), event_log_(event_log), shards_(roster.shards()) {
   Review();
 }
 
 void CapacityWatch::Review() {
   for (uint32_t index = 0; index < shards_.size(); ++index) {
     Shard& shard = shards_[index];
-    shard.room = roster_.RoomOf(index);
+    shard.capacity = roster_.CapacityOf(index);
     const uint64_t bytes = roster_.TableBytes(index);
     // With a margin, so that a shard that hovers at the mark is reported once.
-    if (!IsNearlyFull(bytes + bytes / 10, shard.room)) shard.nearly_full = false;
-    if (IsNearlyFull(bytes, shard.room) && !std::exchange(shard.nearly_full, true)) {
-      notebook_.Note("capacity", DescribeFill(index, bytes, shard.room));
+    if (!IsNearlyFull(bytes + bytes / 10, shard.capacity)) shard.nearly_full = false;
+    if (IsNearlyFull(bytes, shard.capacity) && !std::exchange(shard.nearly_full, true)) {
+      event_log_.Note("capacity", DescribeFill(index, bytes, shard.capacity));
     }
   }
 }
 
-uint64_t CapacityWatch::RoomBytes() const {
-  uint64_t room = UINT64_MAX;
+uint64_t CapacityWatch::CapacityBytes() const {
+  uint64_t capacity = UINT64_MAX;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-    room = std::min(room, LimitOf(roster_.RoomOf(shard)));
+    capacity = std::min(capacity, LimitOf(roster_.CapacityOf(shard)));
   }
-  return room;
+  return capacity;
 }
 
 uint64_t CapacityWatch::FreeBytes(const Ledger& ledger) const {
   uint64_t free = UINT64_MAX;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-    const auto version = [](const ReplicaRoster::Seat& seat) {
-      return seat.beat.applied_version();
+    const auto version = [](const ReplicaRoster::Slot& slot) {
+      return slot.beat.applied_version();
     };
     const pb::ReplicaBeat& newest =
-        std::ranges::max_element(roster_.seats(shard), {}, version)->beat;
+        std::ranges::max_element(roster_.slots(shard), {}, version)->beat;
     const uint64_t bytes =
         newest.totals().table_bytes() + ledger.DenseBytesDeclaredAfter(newest.applied_version());
-    free = std::min(free, std::max(LimitOf(roster_.RoomOf(shard)), bytes) - bytes);
+    free = std::min(free, std::max(LimitOf(roster_.CapacityOf(shard)), bytes) - bytes);
   }
   return free;
 }

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "core/protocol/coordinator/notebook.h"
+#include "core/protocol/coordinator/event_log.h"
 #include "core/protocol/coordinator/replica_roster.h"
 #include "core/protocol/ledger/ledger.h"
 
@@ -11,23 +11,23 @@ namespace paceline {
 // Works out each shard's limit on its tables, and warns of those that are near it.
 class CapacityWatch {
  public:
-  CapacityWatch(const ReplicaRoster& roster, Notebook& notebook);
+  CapacityWatch(const ReplicaRoster& roster, EventLog& event_log);
 
   void Review();
-  const pb::Room& room(uint32_t shard) const { return shards_[shard].room; }
+  const pb::Capacity& capacity(uint32_t shard) const { return shards_[shard].capacity; }
   // The smallest shard's limit.
-  uint64_t RoomBytes() const;
+  uint64_t CapacityBytes() const;
   // What the fullest shard can still take, once it has made every table in the ledger.
   uint64_t FreeBytes(const Ledger& ledger) const;
 
  private:
   struct Shard {
-    pb::Room room;
+    pb::Capacity capacity;
     bool nearly_full = false;
   };
 
   const ReplicaRoster& roster_;
-  Notebook& notebook_;
+  EventLog& event_log_;
   std::vector<Shard> shards_;
 };
 

@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "core/protocol/coordinator/command_screen.h"
-#include "core/protocol/coordinator/group_book.h"
+#include "core/protocol/coordinator/command_filter.h"
+#include "core/protocol/coordinator/group_barrier.h"
 #include "core/protocol/host.h"
 #include "core/protocol/ledger/ledger.h"
 
@@ -116,8 +116,8 @@ class ClientRoster {
   // Every live member has one, even if it has not yet spoken to this coordinator.
   Client& Of(const pb::WorkerRecord& worker);
   const Client::Tally& tally() const { return tally_; }
-  CommandScreen& screen() { return screen_; }
-  const CommandScreen& screen() const { return screen_; }
+  CommandFilter& screen() { return screen_; }
+  const CommandFilter& screen() const { return screen_; }
 
   // Null unless the client's last beat is from a live member.
   const pb::WorkerRecord* WorkerOf(const Client& client) const;
@@ -145,11 +145,11 @@ class ClientRoster {
 
   Host& host_;
   const Ledger& ledger_;
-  CommandScreen screen_{ledger_};
+  CommandFilter screen_{ledger_};
   // Each round scans them all, which a tree makes several times slower.
   std::vector<std::unique_ptr<Client>> clients_;
   absl::flat_hash_map<Peer, size_t> positions_;
-  GroupBook groups_;
+  GroupBarrier groups_;
   Client::Tally tally_;
   Stamp receipts_epoch_ = 0;
 };

@@ -63,8 +63,8 @@ bool Complaints::HasLasted(const Client& client) const {
   Duration round_trip{};
   for (const auto* shards : {&client.beat.silent_shards(), &client.beat.unread_shards()}) {
     for (const uint32_t shard : *shards) {
-      for (const ReplicaRoster::Seat& seat : replicas_.seats(shard)) {
-        round_trip = std::max<Duration>(round_trip, seat.beat.round_trip_micros() * 1us);
+      for (const ReplicaRoster::Slot& slot : replicas_.slots(shard)) {
+        round_trip = std::max<Duration>(round_trip, slot.beat.round_trip_micros() * 1us);
       }
     }
   }
@@ -76,14 +76,14 @@ bool Complaints::MayBeStale() const {
 }
 
 std::string Complaints::PrimaryName(uint32_t shard) const {
-  return replicas_.seat({shard, primaries_.of(shard).value_or(0)}).node.name();
+  return replicas_.slot({shard, primaries_.of(shard).value_or(0)}).node.name();
 }
 
 std::vector<std::string> Complaints::NodesCutFrom(const Client& client) const {
   std::set<std::string> nodes;
   for (const uint32_t shard : client.beat.silent_shards()) nodes.insert(PrimaryName(shard));
   for (const uint32_t shard : client.beat.unread_shards()) {
-    for (const auto& seat : replicas_.seats(shard)) nodes.insert(seat.node.name());
+    for (const auto& slot : replicas_.slots(shard)) nodes.insert(slot.node.name());
   }
   return {nodes.begin(), nodes.end()};
 }

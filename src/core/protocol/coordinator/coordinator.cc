@@ -7,14 +7,14 @@
 namespace paceline {
 namespace {
 
-pb::Status::Replica Describe(const ReplicaRoster& roster, const ReplicaRoster::Seat& seat) {
+pb::Status::Replica Describe(const ReplicaRoster& roster, const ReplicaRoster::Slot& slot) {
   pb::Status::Replica replica;
-  *replica.mutable_node() = seat.node;
-  replica.set_boot(seat.beat.boot());
-  replica.set_reachable(roster.Reachable(seat));
-  replica.set_caught_up(roster.Serving(seat));
-  replica.set_applied_version(seat.beat.applied_version());
-  *replica.mutable_totals() = seat.beat.totals();
+  *replica.mutable_node() = slot.node;
+  replica.set_boot(slot.beat.boot());
+  replica.set_reachable(roster.Reachable(slot));
+  replica.set_caught_up(roster.Serving(slot));
+  replica.set_applied_version(slot.beat.applied_version());
+  *replica.mutable_totals() = slot.beat.totals();
   return replica;
 }
 
@@ -89,8 +89,8 @@ void Coordinator::OnDisconnect(Peer peer) {
 
 void Coordinator::Tick() {
   if (host_.Now() - std::exchange(ticked_, host_.Now()) > kCoordinatorStall) {
-    roster_.Forgive();
-    if (sequencer_) sequencer_->Forgive();
+    roster_.ExcuseSilence();
+    if (sequencer_) sequencer_->ExcuseSilence();
   }
   roster_.Tick(generation_ != 0);
   keeper_.Tick(
@@ -131,13 +131,13 @@ void Coordinator::FollowGeneration() {
     sequencer_.reset();
     recovery_.reset();
   }
-  if (roster_.Follow(keeper_.record()) && sequencer_) sequencer_->OnSeatsChanged();
-  if (recovery_ && recovery_->forgotten_seating()) {
+  if (roster_.Follow(keeper_.record()) && sequencer_) sequencer_->OnSlotsChanged();
+  if (recovery_ && recovery_->forgotten_slot_map()) {
     host_.Log("etcd has forgotten a move of a replica, which the ledger restores");
-    keeper_.Reinstate(*recovery_->forgotten_seating());
+    keeper_.Reinstate(*recovery_->forgotten_slot_map());
     recovery_.reset();
   }
-  if (generation_ != 0 && !sequencer_ && !recovery_ && keeper_.SeatingIsRecorded()) {
+  if (generation_ != 0 && !sequencer_ && !recovery_ && keeper_.SlotMapIsRecorded()) {
     recovery_.emplace(keeper_.record(), host_, roster_);
   }
   if (!recovery_ || !recovery_->result()) return;
@@ -152,9 +152,9 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
   status.set_generation(keeper_.record().generation());
   status.set_version(keeper_.record().version());
   for (uint32_t shard = 0; shard < roster_.shards() && !request.brief(); ++shard) {
-    for (uint32_t index = 0; index < roster_.seats(shard).size(); ++index) {
+    for (uint32_t index = 0; index < roster_.slots(shard).size(); ++index) {
       pb::Status::Replica& replica = *status.add_replicas() =
-          Describe(roster_, roster_.seat({shard, index}));
+          Describe(roster_, roster_.slot({shard, index}));
       replica.set_shard(shard);
       replica.set_incoming(index == roster_.voters());
     }

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "core/protocol/coordinator/notebook.h"
+#include "core/protocol/coordinator/event_log.h"
 #include "core/protocol/coordinator/recovery.h"
 #include "core/protocol/coordinator/replica_roster.h"
 
@@ -22,11 +22,11 @@ class Primaries {
     std::string_view kind = "failover";
   };
 
-  Primaries(const Host& host, const ReplicaRoster& roster, Notebook& notebook,
+  Primaries(const Host& host, const ReplicaRoster& roster, EventLog& event_log,
             const Inheritance& inheritance);
 
   std::optional<uint32_t> of(uint32_t shard) const { return shards_[shard].primary; }
-  // The primary, or else the seat that is expected to become it.
+  // The primary, or else the slot that is expected to become it.
   uint32_t Likely(uint32_t shard) const { return of(shard).value_or(shards_[shard].preferred); }
   // When the primary was named; 0 if there is none.
   Stamp term(uint32_t shard) const { return shards_[shard].term; }
@@ -40,10 +40,10 @@ class Primaries {
   std::optional<Change> Review(uint32_t shard);
   // The replica has started, or is heard for the first time.
   std::optional<Change> OnBoot(ReplicaRoster::Position at);
-  std::optional<Change> OnSeatsChanged(uint32_t shard);
+  std::optional<Change> OnSlotsChanged(uint32_t shard);
   std::optional<Change> OnComplaints(uint32_t shard);
   std::optional<Change> Suspect(uint32_t shard, std::string_view why);
-  // Failovers and restarts bunch the primaries up, so each goes back to its own seat once that has
+  // Failovers and restarts bunch the primaries up, so each goes back to its own slot once that has
   // been well for a while. Any change makes every worker say again what is ready, so they go
   // together.
   std::vector<Change> Handovers();
@@ -68,12 +68,12 @@ class Primaries {
   Candidate CandidateAt(ReplicaRoster::Position at) const;
   std::optional<uint32_t> BestCandidate(uint32_t shard, std::optional<uint32_t> other_than) const;
   uint32_t HomeOf(uint32_t shard) const { return shard % roster_.voters(); }
-  // For how long the shard's own seat has been fit to take over from a stand-in.
+  // For how long the shard's own slot has been fit to take over from a stand-in.
   Duration ReviewHome(uint32_t shard);
 
   const Host& host_;
   const ReplicaRoster& roster_;
-  Notebook& notebook_;
+  EventLog& event_log_;
   const Time started_;
   Version committed_version_;
   std::vector<Shard> shards_;

@@ -73,7 +73,7 @@ void RecordKeeper::OnRead(Time asked, RecordAnswer answer) {
   claim.set_generation(highest_generation_ + 1);
   claim.set_holder(config_.name);
   claim.set_holder_boot(config_.boot);
-  seating_ = claim.seating();
+  slot_map_ = claim.slot_map();
   Write(std::move(claim));
 }
 
@@ -144,10 +144,10 @@ void RecordKeeper::Commit(Version version, RoundId round) {
 }
 
 void RecordKeeper::Assign(Assignments assignments) {
-  const std::string before = seating_.SerializeAsString();
-  *seating_.mutable_assignments() = std::move(assignments);
-  if (seating_.SerializeAsString() == before) return;
-  seating_.set_stamp(std::max(seating_.stamp(), FirstStampOf(record_.generation())) + 1);
+  const std::string before = slot_map_.SerializeAsString();
+  *slot_map_.mutable_assignments() = std::move(assignments);
+  if (slot_map_.SerializeAsString() == before) return;
+  slot_map_.set_stamp(std::max(slot_map_.stamp(), FirstStampOf(record_.generation())) + 1);
 }
 
 void RecordKeeper::Resign(uint64_t generation_seen) {
@@ -169,7 +169,7 @@ void RecordKeeper::WriteIfDue() {
                                 : timing::kRecordWriteGap;
   if (!to_commit_ && writes_wanted_ <= writes_begun_ && host_.Now() - asked_at_ < interval) return;
   pb::CommitRecord desired = record_;
-  *desired.mutable_seating() = seating_;
+  *desired.mutable_slot_map() = slot_map_;
   if (const auto commit = std::exchange(to_commit_, std::nullopt)) {
     desired.set_version(commit->first);
     desired.set_round(commit->second);

@@ -16,7 +16,7 @@ using Assignments = google::protobuf::RepeatedPtrField<pb::Assignment>;
 // commits rounds by swapping it.
 class RecordKeeper {
  public:
-  static constexpr uint32_t kFormat = 2;  // In format 1, etcd held the seating inside the record.
+  static constexpr uint32_t kFormat = 2;  // In format 1, etcd held the slot map inside the record.
 
   // `changed` is called after each answer from etcd.
   RecordKeeper(const CoordinatorConfig& config, CoordinatorHost& host,
@@ -45,11 +45,11 @@ class RecordKeeper {
   // Done once record() shows the round. It cannot be taken back.
   void Commit(Version version, RoundId round);
   // What the holder's next write will say. Done once record() shows it.
-  const Assignments& assignments() const { return seating_.assignments(); }
+  const Assignments& assignments() const { return slot_map_.assignments(); }
   void Assign(Assignments assignments);
-  // Puts back a later seating, which etcd has forgotten.
-  void Reinstate(pb::Seating seating) { seating_ = std::move(seating); }
-  bool SeatingIsRecorded() const { return seating_.stamp() == record_.seating().stamp(); }
+  // Puts back a later slot map, which etcd has forgotten.
+  void Reinstate(pb::SlotMap slot_map) { slot_map_ = std::move(slot_map); }
+  bool SlotMapIsRecorded() const { return slot_map_.stamp() == record_.slot_map().stamp(); }
   // Stands by, and tries for a generation above this one at once if nobody else has the record.
   void Resign(uint64_t generation_seen);
 
@@ -94,7 +94,7 @@ class RecordKeeper {
   std::optional<Time> better_placed_since_;
 
   std::optional<std::pair<Version, RoundId>> to_commit_;
-  pb::Seating seating_;
+  pb::SlotMap slot_map_;
   uint64_t writes_begun_ = 0;
   uint64_t writes_done_ = 0;
   uint64_t writes_wanted_ = 0;

@@ -12,7 +12,7 @@ Recovery::Recovery(const pb::CommitRecord& record, Host& host, const ReplicaRost
     : host_(host), roster_(roster), started_(host.Now()), asked_at_(started_ - kRecoveryRetry) {
   promise_.set_generation(record.generation());
   promise_.set_holder_boot(record.holder_boot());
-  seating_ = record.seating();
+  slot_map_ = record.slot_map();
   recorded_.set_round(record.round());
   recorded_.set_version(record.version());
   Tick();
@@ -26,7 +26,7 @@ void Recovery::Tick() {
   Message request;
   *request.envelope.mutable_promise_request() = promise_;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-    for (const ReplicaRoster::Seat& seat : roster_.seats(shard)) host_.Send(seat.peer, request);
+    for (const ReplicaRoster::Slot& slot : roster_.slots(shard)) host_.Send(slot.peer, request);
   }
   if (base_) AskForLedger();
 }
@@ -40,7 +40,7 @@ void Recovery::OnReply(Peer from, const pb::PromiseReply& reply) {
     refused_by_ = std::max(refused_by_, reply.promised());
     return;
   }
-  CompareSeating(reply.seating());
+  CompareSlotMap(reply.slot_map());
   replies_[from] = reply;
   CountFenced();
   if (shards_fenced_ == roster_.shards() && !base_) AskForLedger();
@@ -50,7 +50,7 @@ void Recovery::OnReply(Peer from, const pb::PromiseReply& reply) {
 void Recovery::ForgetTheUnreachable() {
   std::erase_if(replies_, [this](const auto& reply) {
     const auto at = roster_.Find(reply.first);
-    return !at || !roster_.Reachable(roster_.seat(*at));
+    return !at || !roster_.Reachable(roster_.slot(*at));
   });
   shards_fenced_ = 0;
   CountFenced();
@@ -61,20 +61,20 @@ void Recovery::CountFenced() {
   while (shards_fenced_ < roster_.shards() && Fenced(shards_fenced_)) ++shards_fenced_;
 }
 
-void Recovery::CompareSeating(const pb::Seating& seating) {
-  const Stamp latest = forgotten_seating_ ? forgotten_seating_->stamp() : seating_.stamp();
-  if (seating.stamp() > latest) forgotten_seating_ = seating;
+void Recovery::CompareSlotMap(const pb::SlotMap& slot_map) {
+  const Stamp latest = forgotten_slot_map_ ? forgotten_slot_map_->stamp() : slot_map_.stamp();
+  if (slot_map.stamp() > latest) forgotten_slot_map_ = slot_map;
 }
 
 bool Recovery::Fenced(uint32_t shard) const {
-  const auto answered = [this](const auto& seat) { return replies_.contains(seat.peer); };
+  const auto answered = [this](const auto& slot) { return replies_.contains(slot.peer); };
   // A move that was closing may have been made and forgotten, with later rounds on its new holders.
   return roster_.Majority(shard, answered) &&
-         (!IsClosing(seating_, shard) || roster_.MajorityOnceMoved(shard, answered));
+         (!IsClosing(slot_map_, shard) || roster_.MajorityOnceMoved(shard, answered));
 }
 
-bool Recovery::Holds(const ReplicaRoster::Seat& seat, RoundId round) const {
-  const auto reply = replies_.find(seat.peer);
+bool Recovery::Holds(const ReplicaRoster::Slot& slot, RoundId round) const {
+  const auto reply = replies_.find(slot.peer);
   return reply != replies_.end() &&
          (reply->second.applied().round() == round ||
           std::ranges::any_of(reply->second.logged(),
@@ -82,17 +82,17 @@ bool Recovery::Holds(const ReplicaRoster::Seat& seat, RoundId round) const {
 }
 
 bool Recovery::Remembers(uint32_t shard, const Held& committed) const {
-  return std::ranges::any_of(roster_.seats(shard), [&](const ReplicaRoster::Seat& seat) {
-    const auto reply = replies_.find(seat.peer);
-    return Holds(seat, committed.round()) ||
+  return std::ranges::any_of(roster_.slots(shard), [&](const ReplicaRoster::Slot& slot) {
+    const auto reply = replies_.find(slot.peer);
+    return Holds(slot, committed.round()) ||
            (reply != replies_.end() && reply->second.applied().round() > committed.round());
   });
 }
 
 bool Recovery::EveryShardHolds(RoundId round) const {
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-    const auto holds = [&](const ReplicaRoster::Seat& seat) { return Holds(seat, round); };
-    if (std::ranges::none_of(roster_.seats(shard), holds)) return false;
+    const auto holds = [&](const ReplicaRoster::Slot& slot) { return Holds(slot, round); };
+    if (std::ranges::none_of(roster_.slots(shard), holds)) return false;
   }
   return true;
 }
@@ -109,8 +109,8 @@ Recovery::Held Recovery::HighestCommitted() const {
 // A round that was committed is on a majority of every shard, so some answer from each lists it.
 RoundId Recovery::ChooseBase() const {
   RoundId base = HighestCommitted().round();
-  for (const ReplicaRoster::Seat& seat : roster_.seats(0)) {
-    const auto reply = replies_.find(seat.peer);
+  for (const ReplicaRoster::Slot& slot : roster_.slots(0)) {
+    const auto reply = replies_.find(slot.peer);
     if (reply == replies_.end()) continue;
     for (const Held& held : reply->second.logged()) {
       if (held.round() > base && EveryShardHolds(held.round())) base = held.round();
@@ -129,8 +129,8 @@ void Recovery::AskForLedger() {
   if (base_ == 0) return OnLedger({});
   std::vector<Peer> holders;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-    for (const ReplicaRoster::Seat& seat : roster_.seats(shard)) {
-      if (Holds(seat, *base_) && roster_.Reachable(seat)) holders.push_back(seat.peer);
+    for (const ReplicaRoster::Slot& slot : roster_.slots(shard)) {
+      if (Holds(slot, *base_) && roster_.Reachable(slot)) holders.push_back(slot.peer);
     }
   }
   if (holders.empty()) return;
@@ -142,7 +142,7 @@ void Recovery::AskForLedger() {
 
 void Recovery::OnLedger(pb::LedgerState ledger) {
   if (!base_ || ledger.round() != *base_ || ChooseBase() != *base_) return;
-  CompareSeating(ledger.seating());
+  CompareSlotMap(ledger.slot_map());
   const Held committed = HighestCommitted();
   result_ = {std::move(ledger), committed.version(), committed.round()};
   for (const auto& [peer, reply] : replies_) {

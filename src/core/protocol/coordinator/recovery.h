@@ -30,8 +30,8 @@ class Recovery {
   std::optional<Inheritance>& result() { return result_; }
   // A generation that a replica has promised to another coordinator; 0 if none is in the way.
   uint64_t refused_by() const { return refused_by_; }
-  // Set if the replicas know a later seating than the record. Recovery must start again under it.
-  const std::optional<pb::Seating>& forgotten_seating() const { return forgotten_seating_; }
+  // Set if the replicas know a later slot map than the record. Recovery must start again under it.
+  const std::optional<pb::SlotMap>& forgotten_slot_map() const { return forgotten_slot_map_; }
   std::string WaitingFor() const;
   // Once it has taken long, tells a client why, so that the client's timeouts name the cause.
   void ExplainDelay(Peer client);
@@ -39,11 +39,11 @@ class Recovery {
  private:
   using Held = pb::PromiseReply::Held;
 
-  void CompareSeating(const pb::Seating& seating);
+  void CompareSlotMap(const pb::SlotMap& slot_map);
   void ForgetTheUnreachable();
   void CountFenced();
   bool Fenced(uint32_t shard) const;
-  bool Holds(const ReplicaRoster::Seat& seat, RoundId round) const;
+  bool Holds(const ReplicaRoster::Slot& slot, RoundId round) const;
   bool Remembers(uint32_t shard, const Held& committed) const;
   bool EveryShardHolds(RoundId round) const;
   Held HighestCommitted() const;
@@ -54,8 +54,8 @@ class Recovery {
   const ReplicaRoster& roster_;
   pb::Promise promise_;
   Held recorded_;
-  pb::Seating seating_;
-  std::optional<pb::Seating> forgotten_seating_;
+  pb::SlotMap slot_map_;
+  std::optional<pb::SlotMap> forgotten_slot_map_;
   std::map<Peer, pb::PromiseReply> replies_;
   uint32_t shards_fenced_ = 0;
   uint64_t refused_by_ = 0;

@@ -15,8 +15,8 @@ namespace paceline {
 // A replica this far behind is as good as up to date.
 constexpr Version kCloseVersions = 2;
 
-// Whether a newcomer to the shard may take its seat with the next round.
-bool IsClosing(const pb::Seating& seating, uint32_t shard);
+// Whether a newcomer to the shard may take its slot with the next round.
+bool IsClosing(const pb::SlotMap& slot_map, uint32_t shard);
 
 // What every coordinator, standby or active, has heard from the replicas.
 class ReplicaRoster {
@@ -25,7 +25,7 @@ class ReplicaRoster {
     uint32_t shard = 0;
     uint32_t index = 0;
   };
-  struct Seat {
+  struct Slot {
     pb::Node node;
     Peer peer = 0;
     pb::ReplicaBeat beat;       // The latest.
@@ -35,34 +35,34 @@ class ReplicaRoster {
     std::optional<Time> sighted;
     Peer witness = 0;
   };
-  // A server without a seat.
-  struct Spare : Seat {
+  // A server without a slot.
+  struct Spare : Slot {
     std::optional<uint32_t> shard;  // The only one that it can serve, once it has had one.
   };
 
   ReplicaRoster(const CoordinatorConfig& config, Host& host);
 
-  // Seats the servers as the commit record says. True if anything changed.
+  // Slots the servers as the commit record says. True if anything changed.
   bool Follow(const pb::CommitRecord& record);
   void OnOffer(Peer from, const pb::Node& node);
-  // None if the beat is out of date, or from a node without a seat.
+  // None if the beat is out of date, or from a node without a slot.
   std::optional<Position> OnBeat(Peer from, pb::ReplicaBeat beat);
   void OnDisconnect(Peer peer);
   // Greets the replicas. They beat only to coordinators that they hear, so a beat proves both ways.
   void Tick(bool active);
-  // Also by way of a peer, if the seat's own connection is silent.
-  void Send(const Seat& seat, Message message) const;
+  // Also by way of a peer, if the slot's own connection is silent.
+  void Send(const Slot& slot, Message message) const;
   // Silence before now counts against nobody, since this process was not listening.
-  void Forgive() { forgiven_ = host_.Now(); }
+  void ExcuseSilence() { excused_until_ = host_.Now(); }
 
-  uint32_t shards() const { return seats_.size(); }
+  uint32_t shards() const { return slots_.size(); }
   uint32_t voters() const { return config_.shards[0].size(); }
   // The voters, and during a move the newcomer after them.
-  const std::vector<Seat>& seats(uint32_t shard) const { return seats_[shard]; }
-  const Seat& seat(Position at) const { return seats_[at.shard][at.index]; }
+  const std::vector<Slot>& slots(uint32_t shard) const { return slots_[shard]; }
+  const Slot& slot(Position at) const { return slots_[at.shard][at.index]; }
   std::optional<Position> Find(Peer peer) const;
-  // The seat that the shard's newcomer is to take.
-  std::optional<uint32_t> SeatOnOffer(uint32_t shard) const;
+  // The slot that the shard's newcomer is to take.
+  std::optional<uint32_t> SlotOnOffer(uint32_t shard) const;
   const std::map<std::string, Spare>& spares() const { return spares_; }
 
   // When any replica last beat. Since then this process may have been deaf.
@@ -70,20 +70,20 @@ class ReplicaRoster {
   // When a replica last heard the holder of the commit record.
   std::optional<Time> holder_heard() const { return holder_heard_; }
   // One connection can stall on a full link, so a peer's word counts too, for a while.
-  bool Reachable(const Seat& seat) const;
-  bool Serving(const Seat& seat) const { return seat.beat.caught_up() && Reachable(seat); }
+  bool Reachable(const Slot& slot) const;
+  bool Serving(const Slot& slot) const { return slot.beat.caught_up() && Reachable(slot); }
 
   template <typename Predicate>
   bool Majority(uint32_t shard, Predicate holds) const {
-    const auto voting = std::span(seats_[shard]).first(voters());
+    const auto voting = std::span(slots_[shard]).first(voters());
     return static_cast<size_t>(std::ranges::count_if(voting, holds)) > voting.size() / 2;
   }
-  // The same, with the shard's newcomer in the seat that is on offer.
+  // The same, with the shard's newcomer in the slot that is on offer.
   template <typename Predicate>
   bool MajorityOnceMoved(uint32_t shard, Predicate holds) const {
-    const std::vector<Seat>& seats = seats_[shard];
-    const size_t leaver = holds(seats[SeatOnOffer(shard).value()]) ? 1 : 0;
-    return std::ranges::count_if(seats, holds) - leaver > voters() / 2;
+    const std::vector<Slot>& slots = slots_[shard];
+    const size_t leaver = holds(slots[SlotOnOffer(shard).value()]) ? 1 : 0;
+    return std::ranges::count_if(slots, holds) - leaver > voters() / 2;
   }
   bool HasMajority(uint32_t shard) const;
   // Whether no majority of some shard is reachable, caught up or not.
@@ -92,25 +92,25 @@ class ReplicaRoster {
   Duration LongestRoundTrip() const;
   // The least memory of any replica, and as much disk as a majority has: one full disk is a fault
   // that the shard survives.
-  pb::Room RoomOf(uint32_t shard) const;
+  pb::Capacity CapacityOf(uint32_t shard) const;
   uint64_t TableBytes(uint32_t shard) const;
   // Names the shards without a majority; empty if there are none.
   std::string Outage() const;
 
  private:
-  void Reseat();
+  void Reassign();
   const pb::Node& AsConfigured(const pb::Node& recorded) const;
-  void TakeTestimony(const Seat& witness, uint32_t shard);
+  void TakeTestimony(const Slot& witness, uint32_t shard);
   bool IsRecent(std::optional<Time> heard, Duration grace = 0s) const;
-  bool NeedsRelay(const Seat& seat) const;
+  bool NeedsRelay(const Slot& slot) const;
 
   const CoordinatorConfig& config_;
   Host& host_;
   std::vector<pb::Assignment> assignments_;
   std::map<std::string, Spare> spares_;
-  std::vector<std::vector<Seat>> seats_;
+  std::vector<std::vector<Slot>> slots_;
   absl::flat_hash_map<Peer, Position> positions_;
-  Time forgiven_;
+  Time excused_until_;
   Time last_heard_;
   Time greeted_;
   bool active_ = false;

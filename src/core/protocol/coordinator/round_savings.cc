@@ -17,9 +17,9 @@ void RoundSavings::OnCommit(const pb::Manifest& manifest) {
   uint64_t delta = 0;
   uint64_t pushed = 0;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-    delta += roster_.seat({shard, primaries_.Likely(shard)}).beat.received_bytes();
-    for (const ReplicaRoster::Seat& seat : roster_.seats(shard)) {
-      pushed += seat.beat.totals().pushed_bytes();
+    delta += roster_.slot({shard, primaries_.Likely(shard)}).beat.received_bytes();
+    for (const ReplicaRoster::Slot& slot : roster_.slots(shard)) {
+      pushed += slot.beat.totals().pushed_bytes();
     }
   }
   const std::optional<uint64_t> before = std::exchange(pushed_so_far_, pushed);

@@ -40,10 +40,10 @@ bool RoundTracker::OnPrimaryBeat(uint32_t index, const pb::ReplicaBeat& beat) {
 
 void RoundTracker::CountVotes(uint32_t shard, bool moving) {
   if (!round_ || shards_[shard].prepared) return;
-  for (const ReplicaRoster::Seat& voter : roster_.seats(shard)) {
-    const auto agrees = [&](const ReplicaRoster::Seat& seat) {
-      return seat.beat.prepared_round() == round_->id &&
-             seat.beat.prepared_digest() == voter.beat.prepared_digest();
+  for (const ReplicaRoster::Slot& voter : roster_.slots(shard)) {
+    const auto agrees = [&](const ReplicaRoster::Slot& slot) {
+      return slot.beat.prepared_round() == round_->id &&
+             slot.beat.prepared_digest() == voter.beat.prepared_digest();
     };
     if (!roster_.Majority(shard, agrees)) continue;
     if (moving && !roster_.MajorityOnceMoved(shard, agrees)) return;
@@ -78,8 +78,8 @@ bool RoundTracker::Review(uint32_t index) {
 
 void RoundTracker::ReviewProgress(uint32_t index) {
   uint64_t progress = 0;
-  for (const ReplicaRoster::Seat& seat : roster_.seats(index)) {
-    if (roster_.Serving(seat) && !HasRound(seat)) progress += seat.beat.progress();
+  for (const ReplicaRoster::Slot& slot : roster_.slots(index)) {
+    if (roster_.Serving(slot) && !HasRound(slot)) progress += slot.beat.progress();
   }
   Shard& shard = shards_[index];
   if (std::exchange(shard.progress, progress) == progress) return;
@@ -87,8 +87,8 @@ void RoundTracker::ReviewProgress(uint32_t index) {
   moved_at_ = host_.Now();
 }
 
-bool RoundTracker::HasRound(const ReplicaRoster::Seat& seat) const {
-  return seat.beat.received_round() == round_.value().id;
+bool RoundTracker::HasRound(const ReplicaRoster::Slot& slot) const {
+  return slot.beat.received_round() == round_.value().id;
 }
 
 std::vector<RoundTracker::Straggler> RoundTracker::Stragglers() const {
@@ -121,8 +121,8 @@ std::optional<std::string_view> RoundTracker::WhyStraggling(uint32_t index, int 
 
 Duration RoundTracker::StallLimit(uint32_t shard) const {
   Duration round_trip{};
-  for (const ReplicaRoster::Seat& seat : roster_.seats(shard)) {
-    round_trip = std::max<Duration>(round_trip, seat.beat.round_trip_micros() * 1us);
+  for (const ReplicaRoster::Slot& slot : roster_.slots(shard)) {
+    round_trip = std::max<Duration>(round_trip, slot.beat.round_trip_micros() * 1us);
   }
   return timing::StretchedBy(
       round_trip, std::clamp(2 * usual_round_, timing::kDeltaSilence, timing::kLongestStall));
@@ -140,12 +140,12 @@ Duration RoundTracker::TimeAtNeighboursPace(const Shard& shard) const {
   return longest;
 }
 
-const ReplicaRoster::Seat& RoundTracker::PrimaryOf(uint32_t shard) const {
-  return roster_.seat({shard, primaries_.of(shard).value()});
+const ReplicaRoster::Slot& RoundTracker::PrimaryOf(uint32_t shard) const {
+  return roster_.slot({shard, primaries_.of(shard).value()});
 }
 
 void RoundTracker::SendSeal(uint32_t shard) {
-  const ReplicaRoster::Seat& primary = PrimaryOf(shard);
+  const ReplicaRoster::Slot& primary = PrimaryOf(shard);
   Message message = round_.value().seal;
   message.envelope.mutable_seal()->set_boot(primary.beat.boot());
   roster_.Send(primary, std::move(message));

@@ -25,7 +25,7 @@ class RoundTracker {
   bool Prepared() const { return round_ && round_->shards_left == 0; }
   // Whether the round is open, and the shard has yet to log it.
   bool Awaits(uint32_t shard) const { return round_ && !shards_[shard].prepared; }
-  // Whether the shard would also have a majority with its newcomer seated.
+  // Whether the shard would also have a majority with its newcomer assigned.
   bool PreparedWithNewcomer(uint32_t shard) const { return shards_[shard].with_newcomer; }
   // The open round, once the shard's primary has summed it; else 0.
   RoundId SummedRound(uint32_t shard) const;
@@ -36,10 +36,10 @@ class RoundTracker {
 
   // False if the primary lacks a step of the round.
   bool OnPrimaryBeat(uint32_t shard, const pb::ReplicaBeat& beat);
-  // While `moving`, the seats as they will be after the move must agree too.
+  // While `moving`, the slots as they will be after the move must agree too.
   void CountVotes(uint32_t shard, bool moving);
   void VoidVotes(uint32_t shard);
-  void OnSeatsChanged(uint32_t shard) { shards_[shard].with_newcomer = false; }
+  void OnSlotsChanged(uint32_t shard) { shards_[shard].with_newcomer = false; }
   // Closes a round that the shard can no longer log, and repeats a lost seal. True if the backups
   // are due a reminder, upon which one that lacks the round fetches it.
   bool Review(uint32_t shard);
@@ -67,9 +67,9 @@ class RoundTracker {
     size_t shards_left = 0;
   };
 
-  const ReplicaRoster::Seat& PrimaryOf(uint32_t shard) const;
+  const ReplicaRoster::Slot& PrimaryOf(uint32_t shard) const;
   void ReviewProgress(uint32_t shard);
-  bool HasRound(const ReplicaRoster::Seat& seat) const;
+  bool HasRound(const ReplicaRoster::Slot& slot) const;
   Duration StallLimit(uint32_t shard) const;
   Duration TimeAtNeighboursPace(const Shard& shard) const;
   void SendSeal(uint32_t shard);

@@ -26,18 +26,18 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       keeper_(keeper),
       tip_(inheritance.ledger),
       trial_(tip_),
-      notebook_(host),
-      capacity_(roster, notebook_),
-      director_(host, roster, keeper, capacity_, notebook_, inheritance),
+      event_log_(host),
+      capacity_(roster, event_log_),
+      director_(host, roster, keeper, capacity_, event_log_, inheritance),
       savings_(roster, director_.primaries()),
-      planner_(host, roster, keeper, notebook_),
+      planner_(host, roster, keeper, event_log_),
       clients_(host, tip_),
       watch_(host, tip_, clients_, roster, director_.primaries()),
       quorum_(host, tip_, clients_),
       announcer_(host, keeper, director_, tip_, clients_, watch_, quorum_),
       unavailable_at_(host.Now()) {
-  notebook_.Note("coordinator",
-                 fmt::format("{} is active, in generation {}", config.name, keeper.generation()));
+  event_log_.Note("coordinator",
+                  fmt::format("{} is active, in generation {}", config.name, keeper.generation()));
   Advance();
 }
 
@@ -127,7 +127,7 @@ void Sequencer::SealIfDue() {
   const Duration shortest_round = kRoundTimePerShard * roster_.shards();
   if (shortest_round > kShortestPacedRound && host_.Now() - sealed_at_ < shortest_round) return;
   // An inherited round is committed only by committing a round of this generation on top of it.
-  if (!has_committed_ || !notebook_.pending().empty() || director_.NewcomerReady() ||
+  if (!has_committed_ || !event_log_.pending().empty() || director_.NewcomerReady() ||
       RoundIsDue(tip_, clients_, quorum_,
                  {.oldest_ready = ready_since_ ? host_.Now() - *ready_since_ : 0s,
                   .pace = FromSeconds(watch_.pace_seconds()),
@@ -142,8 +142,8 @@ void Sequencer::FollowSealedRound() {
   if (sealed_ && !swapping_ && !director_.round().open()) sealed_.reset();
   if (sealed_ && !swapping_ && director_.round().Prepared()) {
     swapping_ = true;
-    const pb::Seating& logged =
-        sealed_->has_seating() ? sealed_->seating() : tip_.state().seating();
+    const pb::SlotMap& logged =
+        sealed_->has_slot_map() ? sealed_->slot_map() : tip_.state().slot_map();
     for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
       if (director_.round().PreparedWithNewcomer(shard)) planner_.Promote(shard, logged);
     }
@@ -160,7 +160,7 @@ void Sequencer::Commit(const pb::Manifest& manifest) {
   savings_.OnCommit(manifest);
   freshness_.OnCommit(tip_, manifest);
   tip_.Apply(manifest);
-  notebook_.OnCommit(manifest);
+  event_log_.OnCommit(manifest);
   director_.AnnounceCommit(manifest.version(), manifest.round());
   for (const pb::Departure& departure : manifest.departures()) {
     if (!departure.death().empty()) host_.Log("a worker is dead: " + departure.death());
@@ -195,7 +195,7 @@ void Sequencer::Seal() {
 // Only a bug leads here. The request at fault is refused, so that the job can go on without it.
 bool Sequencer::Mend(pb::Manifest& manifest, const ManifestTrial::Failure& failure) {
   const std::string error = "the ledger failed on it, which is a bug in Paceline: " + failure.error;
-  notebook_.Note("bug", "a round was held back, as " + error);
+  event_log_.Note("bug", "a round was held back, as " + error);
   for (const pb::Join& join : failure.culprit.joins()) {
     clients_.screen().BarFromJoining(join.session());
     clients_.Recount();
@@ -214,9 +214,9 @@ void Sequencer::Complete(pb::Manifest& manifest) {
   manifest.set_unix_millis(host_.UnixMillis());
   manifest.set_reshaped_at(tip_.state().reshaped_at());
   ThinCommands(tip_, manifest);
-  for (const pb::Event& note : notebook_.pending()) *manifest.add_notes() = note;
-  if (keeper_.record().seating().stamp() != tip_.state().seating().stamp()) {
-    *manifest.mutable_seating() = keeper_.record().seating();
+  for (const pb::Event& note : event_log_.pending()) *manifest.add_notes() = note;
+  if (keeper_.record().slot_map().stamp() != tip_.state().slot_map().stamp()) {
+    *manifest.mutable_slot_map() = keeper_.record().slot_map();
   }
   if (tip_.version() == 0) {
     pb::Genesis& genesis = *manifest.mutable_genesis();
@@ -230,7 +230,7 @@ void Sequencer::Complete(pb::Manifest& manifest) {
   };
   if (std::ranges::any_of(manifest.commands(), adds_tables)) {
     manifest.set_free_bytes(capacity_.FreeBytes(tip_));
-    manifest.set_room_bytes(capacity_.RoomBytes());
+    manifest.set_capacity_bytes(capacity_.CapacityBytes());
   }
 }
 

@@ -9,8 +9,8 @@
 #include "core/protocol/coordinator/manifest_trial.h"
 #include "core/protocol/coordinator/quorum.h"
 #include "core/protocol/coordinator/round_savings.h"
-#include "core/protocol/coordinator/seat_planner.h"
 #include "core/protocol/coordinator/shard_director.h"
+#include "core/protocol/coordinator/slot_planner.h"
 #include "core/protocol/coordinator/worker_watch.h"
 
 namespace paceline {
@@ -27,11 +27,11 @@ class Sequencer {
   void OnClientBeat(Sender from, pb::ClientBeat beat);
   void OnReplicaBeat(ReplicaRoster::Position at);
   void OnRecordChanged();
-  void OnSeatsChanged() { director_.OnSeatsChanged(); }
+  void OnSlotsChanged() { director_.OnSlotsChanged(); }
   std::string OnMove(const pb::MoveRequest& request) { return planner_.OnRequest(request); }
   void OnDisconnect(Peer peer);
   void Tick();
-  void Forgive() { watch_.Forgive(); }
+  void ExcuseSilence() { watch_.ExcuseSilence(); }
 
   // Whether the inherited round seems lost, so that a new generation should choose again.
   bool Stranded() const;
@@ -71,11 +71,11 @@ class Sequencer {
   bool swapping_ = false;
   RoundId last_round_with_steps_ = 0;
 
-  Notebook notebook_;
+  EventLog event_log_;
   CapacityWatch capacity_;
   ShardDirector director_;
   RoundSavings savings_;
-  SeatPlanner planner_;
+  SlotPlanner planner_;
   ClientRoster clients_;
   WorkerWatch watch_;
   Quorum quorum_;

@@ -9,14 +9,14 @@
 namespace paceline {
 
 ShardDirector::ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper,
-                             const CapacityWatch& capacity, Notebook& notebook,
+                             const CapacityWatch& capacity, EventLog& event_log,
                              const Inheritance& inheritance)
     : host_(host),
       roster_(roster),
       keeper_(keeper),
       capacity_(capacity),
-      notebook_(notebook),
-      primaries_(host, roster, notebook, inheritance),
+      event_log_(event_log),
+      primaries_(host, roster, event_log, inheritance),
       round_(host, roster, primaries_),
       placement_(roster, primaries_),
       stamp_(FirstStampOf(keeper.generation())),
@@ -24,9 +24,9 @@ ShardDirector::ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeep
       committed_version_(inheritance.committed_version),
       committed_round_(inheritance.committed_round) {
   for (uint32_t shard = 0; shard < roster.shards(); ++shard) {
-    for (const auto& seat : roster.seats(shard)) {
-      shards_[shard].seats.push_back({seat.peer});
-      rebuilds_noted_[seat.peer] = {seat.beat.boot(), seat.beat.rebuilds()};
+    for (const auto& slot : roster.slots(shard)) {
+      shards_[shard].slots.push_back({slot.peer});
+      rebuilds_noted_[slot.peer] = {slot.beat.boot(), slot.beat.rebuilds()};
     }
   }
   Review();
@@ -34,12 +34,12 @@ ShardDirector::ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeep
 
 void ShardDirector::OnBeat(Position at) {
   Shard& shard = shards_[at.shard];
-  const pb::ReplicaBeat& beat = roster_.seat(at).beat;
-  ReviewSeat(at);
+  const pb::ReplicaBeat& beat = roster_.slot(at).beat;
+  ReviewSlot(at);
   CompareDigests(at);
-  NoteRebuild(roster_.seat(at));
-  const auto has_applied = [&](const auto& seat) {
-    return seat.beat.applied_version() >= beat.applied_version() && seat.beat.caught_up();
+  NoteRebuild(roster_.slot(at));
+  const auto has_applied = [&](const auto& slot) {
+    return slot.beat.applied_version() >= beat.applied_version() && slot.beat.caught_up();
   };
   if (roster_.Majority(at.shard, has_applied)) {
     shard.applied = std::max(shard.applied, beat.applied_version());
@@ -49,20 +49,20 @@ void ShardDirector::OnBeat(Position at) {
   CountVotes(at.shard);
 }
 
-void ShardDirector::OnSeatsChanged() {
+void ShardDirector::OnSlotsChanged() {
   for (uint32_t index = 0; index < shards_.size(); ++index) {
     Shard& shard = shards_[index];
-    const auto& seats = roster_.seats(index);
-    if (std::ranges::equal(shard.seats, seats, {}, &Seat::peer, &ReplicaRoster::Seat::peer))
+    const auto& slots = roster_.slots(index);
+    if (std::ranges::equal(shard.slots, slots, {}, &Slot::peer, &ReplicaRoster::Slot::peer))
       continue;
-    const std::vector<Seat> before = std::exchange(shard.seats, {});
-    for (const ReplicaRoster::Seat& seat : seats) {
-      const auto known = std::ranges::find(before, seat.peer, &Seat::peer);
-      shard.seats.push_back(known != before.end() ? *known : Seat{seat.peer});
+    const std::vector<Slot> before = std::exchange(shard.slots, {});
+    for (const ReplicaRoster::Slot& slot : slots) {
+      const auto known = std::ranges::find(before, slot.peer, &Slot::peer);
+      shard.slots.push_back(known != before.end() ? *known : Slot{slot.peer});
     }
-    round_.OnSeatsChanged(index);
+    round_.OnSlotsChanged(index);
     placement_.Outdate();
-    if (const auto change = primaries_.OnSeatsChanged(index)) {
+    if (const auto change = primaries_.OnSlotsChanged(index)) {
       Name(change);
     } else {
       DirectShard(index);
@@ -74,8 +74,8 @@ void ShardDirector::Review() {
   available_ = true;
   newcomer_ready_ = false;
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    for (uint32_t index = 0; index < shards_[shard].seats.size(); ++index)
-      ReviewSeat({shard, index});
+    for (uint32_t index = 0; index < shards_[shard].slots.size(); ++index)
+      ReviewSlot({shard, index});
     placement_.Review(shard);
     ReviewMajority(shard);
     Name(primaries_.Review(shard));
@@ -88,13 +88,13 @@ void ShardDirector::Review() {
   if (placement_.outdated()) placement_.Publish(NextStamp());
 }
 
-void ShardDirector::ReviewSeat(Position at) {
-  const ReplicaRoster::Seat& heard = roster_.seat(at);
-  Seat& seat = shards_[at.shard].seats[at.index];
+void ShardDirector::ReviewSlot(Position at) {
+  const ReplicaRoster::Slot& heard = roster_.slot(at);
+  Slot& slot = shards_[at.shard].slots[at.index];
   if (!heard.heard) return;
-  if (seat.boot != heard.beat.boot()) {
+  if (slot.boot != heard.beat.boot()) {
     // A restarted replica may have lost its disk, so its earlier votes are void.
-    seat = {.peer = heard.peer,
+    slot = {.peer = heard.peer,
             .boot = heard.beat.boot(),
             .boot_ticket = keeper_.RequestConfirmation()};
     Name(primaries_.OnBoot(at));
@@ -102,10 +102,10 @@ void ShardDirector::ReviewSeat(Position at) {
     CountVotes(at.shard);
     Direct(at);
   }
-  if (!heard.beat.caught_up()) seat.rebuild = false;
-  const bool newly_confirmed = !seat.told_confirmed && keeper_.Confirmed(seat.boot_ticket);
-  const bool overdue = *heard.heard - seat.directed_at > timing::kRepeatDirective;
-  const bool unheard = overdue && heard.beat.directive_seen() < seat.directive;
+  if (!heard.beat.caught_up()) slot.rebuild = false;
+  const bool newly_confirmed = !slot.told_confirmed && keeper_.Confirmed(slot.boot_ticket);
+  const bool overdue = *heard.heard - slot.directed_at > timing::kRepeatDirective;
+  const bool unheard = overdue && heard.beat.directive_seen() < slot.directive;
   if (newly_confirmed || unheard) Direct(at, true);
 }
 
@@ -140,36 +140,36 @@ void ShardDirector::HandOverBetweenRounds() {
 }
 
 void ShardDirector::Direct(Position at, bool answer) {
-  Seat& seat = shards_[at.shard].seats[at.index];
-  if (seat.boot == 0) return;
-  seat.directive = NextStamp();
-  seat.directed_at = host_.Now();
-  seat.told_confirmed = keeper_.Confirmed(seat.boot_ticket);
+  Slot& slot = shards_[at.shard].slots[at.index];
+  if (slot.boot == 0) return;
+  slot.directive = NextStamp();
+  slot.directed_at = host_.Now();
+  slot.told_confirmed = keeper_.Confirmed(slot.boot_ticket);
 
   Message message;
   pb::Directive& directive = *message.envelope.mutable_directive();
-  directive.set_stamp(seat.directive);
-  directive.set_boot(seat.boot);
-  directive.set_confirmed(seat.told_confirmed);
+  directive.set_stamp(slot.directive);
+  directive.set_boot(slot.boot);
+  directive.set_confirmed(slot.told_confirmed);
   directive.set_committed_round(committed_round_);
   directive.set_committed_version(committed_version_);
   directive.set_sealed_round(round_.SummedRound(at.shard));
   directive.set_no_majority(!shards_[at.shard].has_majority);
   directive.set_shard(at.shard);
-  for (const auto& other : roster_.seats(at.shard)) *directive.add_replicas() = other.node;
+  for (const auto& other : roster_.slots(at.shard)) *directive.add_replicas() = other.node;
   directive.set_primary(primaries_.Likely(at.shard));
-  directive.set_rebuild(seat.rebuild);
+  directive.set_rebuild(slot.rebuild);
   directive.set_answer(answer);
-  *directive.mutable_room() = capacity_.room(at.shard);
-  roster_.Send(roster_.seat(at), std::move(message));
+  *directive.mutable_capacity() = capacity_.capacity(at.shard);
+  roster_.Send(roster_.slot(at), std::move(message));
 }
 
 void ShardDirector::DirectShard(uint32_t shard, bool answer) {
-  for (uint32_t index = 0; index < shards_[shard].seats.size(); ++index) {
-    if (roster_.Reachable(roster_.seat({shard, index}))) {
+  for (uint32_t index = 0; index < shards_[shard].slots.size(); ++index) {
+    if (roster_.Reachable(roster_.slot({shard, index}))) {
       Direct({shard, index}, answer);
     } else {
-      shards_[shard].seats[index].directive = NextStamp();  // It is told when it is back.
+      shards_[shard].slots[index].directive = NextStamp();  // It is told when it is back.
     }
   }
 }
@@ -177,43 +177,43 @@ void ShardDirector::DirectShard(uint32_t shard, bool answer) {
 void ShardDirector::SendToPrimaries(const Message& message) {
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
     if (const auto index = primaries_.of(shard)) {
-      roster_.Send(roster_.seat({shard, *index}), message);
+      roster_.Send(roster_.slot({shard, *index}), message);
     }
   }
 }
 
 bool ShardDirector::NewcomerIsClose(uint32_t shard) const {
-  const ReplicaRoster::Seat& last = roster_.seats(shard).back();
-  return roster_.seats(shard).size() > roster_.voters() && roster_.Serving(last) &&
+  const ReplicaRoster::Slot& last = roster_.slots(shard).back();
+  return roster_.slots(shard).size() > roster_.voters() && roster_.Serving(last) &&
          last.beat.applied_version() + kCloseVersions >= committed_version_;
 }
 
 void ShardDirector::CompareDigests(Position at) {
-  const pb::ReplicaBeat& beat = roster_.seat(at).beat;
-  const auto comparable = [&](const ReplicaRoster::Seat& seat) {
-    return seat.beat.caught_up() && seat.beat.applied_version() == beat.applied_version();
+  const pb::ReplicaBeat& beat = roster_.slot(at).beat;
+  const auto comparable = [&](const ReplicaRoster::Slot& slot) {
+    return slot.beat.caught_up() && slot.beat.applied_version() == beat.applied_version();
   };
-  const auto agrees = [&](const ReplicaRoster::Seat& seat) {
-    return comparable(seat) && seat.beat.state_digest() == beat.state_digest();
+  const auto agrees = [&](const ReplicaRoster::Slot& slot) {
+    return comparable(slot) && slot.beat.state_digest() == beat.state_digest();
   };
   if (!roster_.Majority(at.shard, agrees)) return;
-  for (uint32_t index = 0; index < shards_[at.shard].seats.size(); ++index) {
-    const ReplicaRoster::Seat& other = roster_.seat({at.shard, index});
+  for (uint32_t index = 0; index < shards_[at.shard].slots.size(); ++index) {
+    const ReplicaRoster::Slot& other = roster_.slot({at.shard, index});
     if (!comparable(other) || agrees(other)) continue;
-    if (std::exchange(shards_[at.shard].seats[index].rebuild, true)) continue;
-    notebook_.Note("divergence",
-                   fmt::format("{} differs from its peers at version {}, and will rebuild",
-                               other.node.name(), beat.applied_version()));
+    if (std::exchange(shards_[at.shard].slots[index].rebuild, true)) continue;
+    event_log_.Note("divergence",
+                    fmt::format("{} differs from its peers at version {}, and will rebuild",
+                                other.node.name(), beat.applied_version()));
     Direct({at.shard, index});
   }
 }
 
-void ShardDirector::NoteRebuild(const ReplicaRoster::Seat& seat) {
-  const std::pair rebuilds(seat.beat.boot(), seat.beat.rebuilds());
-  if (std::exchange(rebuilds_noted_[seat.peer], rebuilds) == rebuilds || rebuilds.second == 0)
+void ShardDirector::NoteRebuild(const ReplicaRoster::Slot& slot) {
+  const std::pair rebuilds(slot.beat.boot(), slot.beat.rebuilds());
+  if (std::exchange(rebuilds_noted_[slot.peer], rebuilds) == rebuilds || rebuilds.second == 0)
     return;
-  notebook_.Note("rebuild", fmt::format("shard {}: {} is rebuilding from a peer's image",
-                                        seat.beat.shard(), seat.node.name()));
+  event_log_.Note("rebuild", fmt::format("shard {}: {} is rebuilding from a peer's image",
+                                         slot.beat.shard(), slot.node.name()));
 }
 
 void ShardDirector::AnnounceCommit(Version version, RoundId id) {
@@ -237,8 +237,8 @@ Stamp ShardDirector::RequestConfirmation() {
 }
 
 bool ShardDirector::Confirmed(Stamp ticket) const {
-  return roster_.Majority(0, [&](const ReplicaRoster::Seat& seat) {
-    return seat.beat.directive_seen() >= ticket && seat.beat.promised() == GenerationOf(ticket);
+  return roster_.Majority(0, [&](const ReplicaRoster::Slot& slot) {
+    return slot.beat.directive_seen() >= ticket && slot.beat.promised() == GenerationOf(ticket);
   });
 }
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/protocol/coordinator/capacity_watch.h"
-#include "core/protocol/coordinator/placement_board.h"
+#include "core/protocol/coordinator/placement_publisher.h"
 #include "core/protocol/coordinator/record_keeper.h"
 #include "core/protocol/coordinator/round_tracker.h"
 
@@ -17,7 +17,7 @@ namespace paceline {
 class ShardDirector {
  public:
   ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper,
-                const CapacityWatch& capacity, Notebook& notebook, const Inheritance& inheritance);
+                const CapacityWatch& capacity, EventLog& event_log, const Inheritance& inheritance);
   ShardDirector(const ShardDirector&) = delete;
   ShardDirector& operator=(const ShardDirector&) = delete;
 
@@ -25,7 +25,7 @@ class ShardDirector {
 
   void OnBeat(ReplicaRoster::Position at);
   // Call when the roster has changed who sits where.
-  void OnSeatsChanged();
+  void OnSlotsChanged();
   // Many workers get no answer from the shard's primary.
   void OnComplaints(uint32_t shard) { Name(primaries_.OnComplaints(shard)); }
   // Acts on timeouts and lost connections.
@@ -38,7 +38,7 @@ class ShardDirector {
   void Prepare(const pb::Manifest& manifest) { round_.Open(manifest); }
   // Closed again if it can never be prepared. Then Prepare may be called anew.
   const RoundTracker& round() const { return round_; }
-  // Whether a newcomer has caught up, and needs only a round to take its seat.
+  // Whether a newcomer has caught up, and needs only a round to take its slot.
   bool NewcomerReady() const { return newcomer_ready_; }
   void AnnounceCommit(Version version, RoundId id);
   // The highest version that a majority of every shard has applied.
@@ -49,7 +49,7 @@ class ShardDirector {
   bool Confirmed(Stamp ticket) const;
 
   const Primaries& primaries() const { return primaries_; }
-  const PlacementBoard& placement() const { return placement_; }
+  const PlacementPublisher& placement() const { return placement_; }
   // Receipts gathered under an earlier placement may be from a replica that is no longer primary.
   Stamp receipts_epoch() const { return receipts_epoch_; }
   // Names a shard that holds the round up; empty if none does.
@@ -57,7 +57,7 @@ class ShardDirector {
 
  private:
   using Position = ReplicaRoster::Position;
-  struct Seat {
+  struct Slot {
     Peer peer = 0;
     uint64_t boot = 0;
     uint64_t boot_ticket = 0;  // From the record keeper.
@@ -67,15 +67,15 @@ class ShardDirector {
     Time directed_at;
   };
   struct Shard {
-    std::vector<Seat> seats;
+    std::vector<Slot> slots;
     bool has_majority = false;
     Version applied = 0;
   };
 
-  void ReviewSeat(Position at);
+  void ReviewSlot(Position at);
   void ReviewMajority(uint32_t shard);
   void CompareDigests(Position at);
-  void NoteRebuild(const ReplicaRoster::Seat& seat);
+  void NoteRebuild(const ReplicaRoster::Slot& slot);
   bool NewcomerIsClose(uint32_t shard) const;
   void CountVotes(uint32_t shard) { round_.CountVotes(shard, NewcomerIsClose(shard)); }
 
@@ -92,10 +92,10 @@ class ShardDirector {
   const ReplicaRoster& roster_;
   RecordKeeper& keeper_;
   const CapacityWatch& capacity_;
-  Notebook& notebook_;
+  EventLog& event_log_;
   Primaries primaries_;
   RoundTracker round_;
-  PlacementBoard placement_;
+  PlacementPublisher placement_;
 
   Stamp stamp_;
   std::vector<Shard> shards_;

@@ -35,11 +35,11 @@ WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients
       replicas_(replicas),
       fleet_(host, ledger, clients),
       complaints_(host, replicas, primaries),
-      forgiven_(host.Now() + ForFleet(timing::kWorkerTakeoverGrace, ledger.live().size())),
+      excused_until_(host.Now() + ForFleet(timing::kWorkerTakeoverGrace, ledger.live().size())),
       reviewed_(host.Now()) {}
 
 void WorkerWatch::Review(bool servers_at_fault, Time listened_until) {
-  const Time since = std::max(std::exchange(reviewed_, host_.Now()), forgiven_);
+  const Time since = std::max(std::exchange(reviewed_, host_.Now()), excused_until_);
   fleet_.Review(listened_until);
   complaints_.Review(clients_, placement_epoch_, servers_at_fault);
   servers_at_fault_ = servers_at_fault || complaints_.awaits_failover();
@@ -158,7 +158,8 @@ void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, Duration elaps
 }
 
 Duration WorkerWatch::Waited(const Client& client) const {
-  return client.waited_on_since ? host_.Now() - std::max(*client.waited_on_since, forgiven_) : 0s;
+  return client.waited_on_since ? host_.Now() - std::max(*client.waited_on_since, excused_until_)
+                                : 0s;
 }
 
 // `somebody_went_on` means that a worker has pushed the lowest clock, and did not pause before it.
@@ -222,7 +223,7 @@ WorkerWatch::Verdict WorkerWatch::Judge(const Worker& worker, Time listened_unti
 
 std::string WorkerWatch::JudgeSilence(const Client& client, Time listened_until) const {
   const pb::Settings& settings = ledger_.state().settings();
-  const double silence = ToSeconds(listened_until - std::max(client.heard, forgiven_));
+  const double silence = ToSeconds(listened_until - std::max(client.heard, excused_until_));
   const double timeout =
       client.waited_on_since ? settings.silent_timeout() : settings.idle_timeout();
   const bool may_be_queued = silence > timeout && client.beat.transferring();

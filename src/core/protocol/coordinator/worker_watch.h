@@ -21,7 +21,7 @@ class WorkerWatch {
   // stuck. Silence counts only up to `listened_until`.
   void Review(bool servers_at_fault, Time listened_until);
   // Silence before now counts against nobody, since this process was not listening.
-  void Forgive() { forgiven_ = std::max(forgiven_, host_.Now()); }
+  void ExcuseSilence() { excused_until_ = std::max(excused_until_, host_.Now()); }
 
   float pace_seconds() const { return fleet_.pace_seconds(); }
   // Such as "w3 at clock 5"; empty if nobody waits.
@@ -65,7 +65,7 @@ class WorkerWatch {
   const ReplicaRoster& replicas_;
   FleetGauge fleet_;
   Complaints complaints_;
-  Time forgiven_;
+  Time excused_until_;
   Time reviewed_;
   bool servers_at_fault_ = false;
   bool needs_recount_ = false;

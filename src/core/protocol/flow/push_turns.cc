@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "core/protocol/wire/room.h"
+#include "core/protocol/wire/capacity.h"
 
 namespace paceline {
 namespace {
@@ -14,20 +14,21 @@ using State = TurnQueue::Turn::State;
 }  // namespace
 
 PushTurns::PushTurns(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
-                     const pb::Directive& directive, Intake& intake, ServedShard& served)
+                     const pb::Directive& directive, StagingArea& staging_area, ServedShard& served)
     : shard_(config.shard.index),
       staging_bytes_(config.staging_bytes),
       host_(host),
       ledger_(ledger),
       directive_(directive),
-      intake_(intake),
+      staging_area_(staging_area),
       served_(served),
       turns_(host, TurnQueue::Direction::kIn, FewestTurns(config.servers_on_host)),
       rows_(host, served) {
-  intake_.Listen({.on_drop = [this](StagingKey key) { rows_.ReleaseAt(key, ledger_.version()); },
-                  .on_fold = [this](StagingKey key) { rows_.KeepOnlyKeys(key); },
-                  .lacks_memory = [this] { return shortage_.has_value(); },
-                  .on_room = [this] { GrantTurns(); }});
+  staging_area_.Listen(
+      {.on_drop = [this](StagingKey key) { rows_.ReleaseAt(key, ledger_.version()); },
+       .on_fold = [this](StagingKey key) { rows_.KeepOnlyKeys(key); },
+       .lacks_memory = [this] { return shortage_.has_value(); },
+       .on_room = [this] { GrantTurns(); }});
 }
 
 void PushTurns::OnArrival(const pb::Stage& stage) {
@@ -40,12 +41,12 @@ void PushTurns::OnArrival(const pb::Stage& stage) {
 void PushTurns::OnStage(Sender from, Message message) {
   const pb::Stage& stage = message.envelope.stage();
   // A settled step needs no bytes, and the coordinator ignores its Ready.
-  if (intake_.Vouch(stage)) return Conclude(from.peer, stage, pb::Receipt::STAGED);
-  if (intake_.PutsOff(stage)) return Conclude(from.peer, stage, pb::Receipt::LATER);
+  if (staging_area_.Vouch(stage)) return Conclude(from.peer, stage, pb::Receipt::STAGED);
+  if (staging_area_.PutsOff(stage)) return Conclude(from.peer, stage, pb::Receipt::LATER);
   try {
-    intake_.Check(from, stage, message.payload);
+    staging_area_.Check(from, stage, message.payload);
   } catch (const InvalidArgument& error) {
-    return Intake::Answer(host_, from.peer, stage, pb::Receipt::INVALID, error.what());
+    return StagingArea::Answer(host_, from.peer, stage, pb::Receipt::INVALID, error.what());
   }
   if (message.payload.empty()) return OnAsk(from.peer, std::move(message));
   const Turn* turn = turns_.Find(KeyOf(stage));
@@ -62,10 +63,11 @@ void PushTurns::OnAsk(Peer from, Message ask) {
   const pb::Stage stage = ask.envelope.stage();
   const StagingKey key = KeyOf(stage);
   // Receiving it could end the process before its rows were counted.
-  if (directive_.room().has_memory() && stage.bytes() > WithHeadroom(directive_.room().memory())) {
+  if (directive_.capacity().has_memory() &&
+      stage.bytes() > WithHeadroom(directive_.capacity().memory())) {
     return Conclude(from, stage, pb::Receipt::INVALID,
                     fmt::format("a push of {} MB to shard {} was refused: its memory allows {} MB",
-                                stage.bytes() >> 20, shard_, directive_.room().memory() >> 20));
+                                stage.bytes() >> 20, shard_, directive_.capacity().memory() >> 20));
   }
   Turn* turn = turns_.Find(key);
   if (turn == nullptr) {
@@ -75,13 +77,14 @@ void PushTurns::OnAsk(Peer from, Message ask) {
   }
   if (turn->state != State::kWaiting) {
     const bool here = turn->state == State::kArrived;
-    return Intake::Answer(host_, from, stage, here ? pb::Receipt::QUEUED : pb::Receipt::GRANTED);
+    return StagingArea::Answer(host_, from, stage,
+                               here ? pb::Receipt::QUEUED : pb::Receipt::GRANTED);
   }
   turn->moved = host_.Now();
   GrantTurns();
   turn = turns_.Find(key);
   if (turn == nullptr || turn->state != State::kWaiting) return;
-  Intake::Answer(host_, from, stage, shortage_ ? pb::Receipt::FULL : pb::Receipt::QUEUED);
+  StagingArea::Answer(host_, from, stage, shortage_ ? pb::Receipt::FULL : pb::Receipt::QUEUED);
 }
 
 void PushTurns::OnSlice(Sender from, Message message) {
@@ -89,29 +92,30 @@ void PushTurns::OnSlice(Sender from, Message message) {
   RowReservations::Claim claim{KeyOf(stage), message.payload, DeclaredBy(stage), LimitFor(stage)};
   claim.verdict = [this, from, message = std::move(message)](bool fits) {
     const pb::Stage& stage = message.envelope.stage();
-    if (intake_.Vouch(stage) || (fits && intake_.Add(from.peer, stage, message.payload))) {
-      if (!intake_.Holds(KeyOf(stage))) rows_.ReleaseAt(KeyOf(stage), 0);
+    if (staging_area_.Vouch(stage) ||
+        (fits && staging_area_.Add(from.peer, stage, message.payload))) {
+      if (!staging_area_.Holds(KeyOf(stage))) rows_.ReleaseAt(KeyOf(stage), 0);
       return Conclude(from.peer, stage, pb::Receipt::STAGED);
     }
     rows_.ReleaseAt(KeyOf(stage), 0);
     if (fits) return Conclude(from.peer, stage, pb::Receipt::LATER);
     Conclude(from.peer, stage, pb::Receipt::INVALID,
              "a push with new rows was refused: " +
-                 DescribeFill(shard_, served_.summary().bytes, directive_.room()));
+                 DescribeFill(shard_, served_.summary().bytes, directive_.capacity()));
   };
   rows_.Reserve(std::move(claim));
 }
 
 void PushTurns::Conclude(Peer from, const pb::Stage& stage, pb::Receipt::Result result,
                          const std::string& error) {
-  Intake::Answer(host_, from, stage, result, error);
+  StagingArea::Answer(host_, from, stage, result, error);
   turns_.Drop(KeyOf(stage));
   GrantTurns();
 }
 
 uint64_t PushTurns::LimitFor(const pb::Stage& stage) const {
   const bool restores = IsSession(stage.source()) && (!stage.has_declares() || ledger_.restoring());
-  return restores ? WithHeadroom(LimitOf(directive_.room())) : LimitOf(directive_.room());
+  return restores ? WithHeadroom(LimitOf(directive_.capacity())) : LimitOf(directive_.capacity());
 }
 
 void PushTurns::OnRelease(Peer from, const pb::Stage& stage) {
@@ -120,7 +124,7 @@ void PushTurns::OnRelease(Peer from, const pb::Stage& stage) {
       turn->request.envelope.stage().attempt() < stage.attempt()) {
     turns_.Drop(turn->id);
   }
-  intake_.Release(from, stage);
+  staging_area_.Release(from, stage);
   GrantTurns();
 }
 
@@ -129,7 +133,9 @@ void PushTurns::OnProgress() {
   GrantTurns();
 }
 
-size_t PushTurns::HeldBytes() const { return intake_.staged_bytes() + turns_.reserved_bytes(); }
+size_t PushTurns::HeldBytes() const {
+  return staging_area_.staged_bytes() + turns_.reserved_bytes();
+}
 
 // A slice that is larger than the budget is taken alone.
 bool PushTurns::HasMemoryFor(size_t bytes) const {
@@ -139,26 +145,26 @@ bool PushTurns::HasMemoryFor(size_t bytes) const {
 void PushTurns::GrantTurns() {
   while (Turn* turn = turns_.Next()) {
     const pb::Stage& ask = turn->request.envelope.stage();
-    if (intake_.Vouch(ask)) {
-      Intake::Answer(host_, turn->peer, ask, pb::Receipt::STAGED);
+    if (staging_area_.Vouch(ask)) {
+      StagingArea::Answer(host_, turn->peer, ask, pb::Receipt::STAGED);
       turns_.Drop(turn->id);
     } else if (HasMemoryFor(turn->bytes)) {
       turns_.Grant(*turn);
       largest_slice_ = std::max(largest_slice_, turn->bytes);
       shortage_.reset();
-      Intake::Answer(host_, turn->peer, ask, pb::Receipt::GRANTED);
+      StagingArea::Answer(host_, turn->peer, ask, pb::Receipt::GRANTED);
     } else {
       // Nothing commits before the whole clock is here, and it may be larger than memory.
-      if (ledger_.InLockstep() && intake_.SumUnnamed(turn->bytes)) {
-        intake_.Fold(SIZE_MAX);
+      if (ledger_.InLockstep() && staging_area_.SumUnnamed(turn->bytes)) {
+        staging_area_.Fold(SIZE_MAX);
         break;
       }
       // Or else every round would be as small as memory, and its delta would cost the link as much.
-      if (!intake_.RoundsFail()) {
-        intake_.Fold(std::max(staging_bytes_ / 2, kSlicesInSmallSum * largest_slice_));
+      if (!staging_area_.RoundsFail()) {
+        staging_area_.Fold(std::max(staging_bytes_ / 2, kSlicesInSmallSum * largest_slice_));
       }
       if (shortage_ && shortage_->held_bytes == HeldBytes()) return;
-      if (!shortage_) Intake::Answer(host_, turn->peer, ask, pb::Receipt::FULL);
+      if (!shortage_) StagingArea::Answer(host_, turn->peer, ask, pb::Receipt::FULL);
       shortage_ = {host_.Now(), host_.Now(), HeldBytes()};
       return;
     }
@@ -169,10 +175,10 @@ void PushTurns::GrantTurns() {
 void PushTurns::Tick() {
   turns_.Review();
   OnProgress();
-  intake_.set_waits_for_link(!turns_.waiting().empty() && turns_.Next() == nullptr);
+  staging_area_.set_waits_for_link(!turns_.waiting().empty() && turns_.Next() == nullptr);
   if (shortage_) {
-    intake_.DropSumsOf(
-        [this](StagingKey key) { return intake_.Holds(key) || turns_.Find(key) != nullptr; });
+    staging_area_.DropSumsOf(
+        [this](StagingKey key) { return staging_area_.Holds(key) || turns_.Find(key) != nullptr; });
     GrantTurns();
   }
   if (const Turn* waiter = turns_.Next(); waiter != nullptr && shortage_) RelieveShortage(*waiter);
@@ -186,13 +192,13 @@ void PushTurns::RelieveShortage(const Turn& waiter) {
   shortage_->recalled_at = now;
   const size_t lacking = HeldBytes() + waiter.bytes - staging_bytes_;
   if (now - shortage_->since >=
-      (intake_.AwaitsCommit() ? timing::kEvictAfterSeal : timing::kEvictAfter)) {
-    intake_.Evict(lacking);
+      (staging_area_.AwaitsCommit() ? timing::kEvictAfterSeal : timing::kEvictAfter)) {
+    staging_area_.Evict(lacking);
     return GrantTurns();
   }
   // Steps that are whole keep their memory, so each recall goes to more.
   constexpr size_t kMostDoublings = 16;
-  intake_.Recall(waiter.rank, waiter.bytes << std::min(shortage_->recalls++, kMostDoublings));
+  staging_area_.Recall(waiter.rank, waiter.bytes << std::min(shortage_->recalls++, kMostDoublings));
 }
 
 }  // namespace paceline

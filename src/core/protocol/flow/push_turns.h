@@ -4,7 +4,7 @@
 
 #include "core/protocol/flow/row_reservations.h"
 #include "core/protocol/flow/turn_queue.h"
-#include "core/protocol/replica/intake.h"
+#include "core/protocol/replica/staging_area.h"
 
 namespace paceline {
 
@@ -13,7 +13,7 @@ namespace paceline {
 class PushTurns {
  public:
   PushTurns(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
-            const pb::Directive& directive, Intake& intake, ServedShard& served);
+            const pb::Directive& directive, StagingArea& staging_area, ServedShard& served);
 
   // Call it as soon as a slice is here, even if OnStage must wait.
   void OnArrival(const pb::Stage& stage);
@@ -51,7 +51,7 @@ class PushTurns {
   ReplicaHost& host_;
   const Ledger& ledger_;
   const pb::Directive& directive_;
-  Intake& intake_;
+  StagingArea& staging_area_;
   ServedShard& served_;
   TurnQueue turns_;
   RowReservations rows_;

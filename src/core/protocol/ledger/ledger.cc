@@ -96,7 +96,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest) {
     state_.set_highest_trained_clock(-1);
     ScheduleBound(*state_.mutable_schedule(), 0, manifest.genesis().bound(), 0);
   }
-  if (manifest.has_seating()) *state_.mutable_seating() = manifest.seating();
+  if (manifest.has_slot_map()) *state_.mutable_slot_map() = manifest.slot_map();
   for (const pb::Event& note : manifest.notes()) Note(note.kind(), note.text());
 
   // The order matters: a departing worker's steps count, a joiner starts among those who stay, and

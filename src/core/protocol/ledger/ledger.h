@@ -187,7 +187,7 @@ class Ledger {
   // Of the round being applied.
   int64_t unix_millis_ = 0;
   uint64_t free_bytes_ = 0;
-  uint64_t room_bytes_ = 0;
+  uint64_t capacity_bytes_ = 0;
 
   Catalog catalog_;
   absl::flat_hash_map<TableId, uint32_t> table_numbers_;

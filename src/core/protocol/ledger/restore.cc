@@ -122,7 +122,7 @@ void Ledger::BeginRestore(const pb::LedgerState& saved, RoundEffect& effect) {
 void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& effect) {
   const pb::LedgerState& saved = restore.begin();
   CheckSaved(saved);
-  free_bytes_ = room_bytes_;
+  free_bytes_ = capacity_bytes_;
   Reserve(
       LessSlack(std::max(DenseBytesOf(saved, state_.shards()), restore.bytes() / state_.shards())),
       "the checkpoint");

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/protocol/wire/room.h"
+#include "core/protocol/wire/capacity.h"
 
 namespace paceline {
 namespace {
@@ -102,10 +102,10 @@ void Archive::Restart() {
   covered_.reset();
 }
 
-void Archive::TrimLog(Version needed_after, const pb::Room& room) {
+void Archive::TrimLog(Version needed_after, const pb::Capacity& capacity) {
   if (!covered_) return;
-  const bool full = room.has_disk() &&
-                    logged_bytes_ - logged_at_drop_ > RoomForLog(served_.summary().bytes, room);
+  const bool full = capacity.has_disk() && logged_bytes_ - logged_at_drop_ >
+                                               LogCapacity(served_.summary().bytes, capacity);
   if (needed_after >= covered_->version || full) DropCovered();
 }
 
@@ -116,14 +116,15 @@ void Archive::DropCovered() {
   DropLogThrough(cut->version);
 }
 
-void Archive::SnapshotIfDue(const pb::Room& room) {
+void Archive::SnapshotIfDue(const pb::Capacity& capacity) {
   // A snapshot adds to the disk's writes, so it is put off while the log fits and replays quickly.
   constexpr size_t kQuicklyReplayed = size_t{1} << 30;
   const size_t tables = served_.summary().bytes;
   size_t limit = std::max(config_.min_log_bytes, 3 * tables);
-  if (room.has_disk()) {
+  if (capacity.has_disk()) {
     const size_t put_off = std::max(limit, std::min(12 * tables, kQuicklyReplayed));
-    limit = std::min(put_off, RoomForLog(tables, room) / 3 * 2);  // The rest is for staggering.
+    limit =
+        std::min(put_off, LogCapacity(tables, capacity) / 3 * 2);  // The rest is for staggering.
   }
   // Replicas log the same bytes, so each has its own limit, or all would write at once.
   const size_t staggered = limit + limit / 16 * (HashOf(config_.node.name()) % 8);

@@ -37,9 +37,9 @@ class Archive {
   void Restart();
   // Drops what the last snapshot covers, unless a peer needs it and the disk has room. The next
   // snapshot drops it in any case.
-  void TrimLog(Version needed_after, const pb::Room& room);
+  void TrimLog(Version needed_after, const pb::Capacity& capacity);
 
-  void SnapshotIfDue(const pb::Room& room);
+  void SnapshotIfDue(const pb::Capacity& capacity);
   void Snapshot(Done done);
   // Makes a peer's image the snapshot. `done` must adopt it.
   void Install(std::shared_ptr<const ImageLoader> image, Done done);

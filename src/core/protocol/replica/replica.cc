@@ -22,9 +22,10 @@ Replica::Replica(ReplicaConfig config, ReplicaHost& host, Disk& disk)
             done();
           },
           [this] { OnApplied(); }),
-      intake_(config_, host, ledger_),
-      desk_(config_, host, ledger_, directive_, intake_, served_, [this] { return CaughtUp(); }),
-      shelf_(host, served_, ledger_),
+      staging_area_(config_, host, ledger_),
+      dispatcher_(config_, host, ledger_, directive_, staging_area_, served_,
+                  [this] { return CaughtUp(); }),
+      images_(host, served_, ledger_),
       archive_(config_, host, disk, ledger_, promise_, served_),
       watch_(host, peers_),
       supplier_(config_, host, tree_, archive_, peers_),
@@ -74,7 +75,8 @@ bool Replica::Screen(Sender from, Message& message) const {
     CheckSliceContents(message.payload, config_.shard);
     return true;
   } catch (const InvalidArgument& error) {
-    Intake::Answer(host_, from.peer, message.envelope.stage(), pb::Receipt::INVALID, error.what());
+    StagingArea::Answer(host_, from.peer, message.envelope.stage(), pb::Receipt::INVALID,
+                        error.what());
     return false;
   }
 }
@@ -82,7 +84,7 @@ bool Replica::Screen(Sender from, Message& message) const {
 void Replica::OnMessage(Sender from, Message message) {
   if (message.envelope.has_stage() || message.envelope.has_read_request()) {
     const bool brings_slice = message.envelope.has_stage() && !message.payload.empty();
-    desk_.OnRequest(from, std::move(message));
+    dispatcher_.OnRequest(from, std::move(message));
     if (brings_slice) TrySeal();
     return;
   }
@@ -139,7 +141,7 @@ void Replica::OnCoordinatorMessage(Peer from, const Message& message) {
       if (!IsPrimary() && watch_.HearsAny() && !watch_.Hears(peers_.front())) CatchUp();
       return;
     case pb::Envelope::kInstalment:
-      if (!held_seal_) intake_.SumAhead(envelope.instalment());
+      if (!held_seal_) staging_area_.SumAhead(envelope.instalment());
       return;
     case pb::Envelope::kSeal:
       return OnSeal(message);
@@ -152,11 +154,11 @@ void Replica::Tick() {
   WatchPeers();
   heartbeat_.Tick();
   CatchUp();
-  shelf_.Tick();
-  supplier_.Trim(served_.summary().bytes, room_);
-  archive_.TrimLog(supplier_.NeededFromLog(), room_);
-  intake_.DropSettled();
-  desk_.Tick();
+  images_.Tick();
+  supplier_.Trim(served_.summary().bytes, capacity_);
+  archive_.TrimLog(supplier_.NeededFromLog(), capacity_);
+  staging_area_.DropSettled();
+  dispatcher_.Tick();
   previewer_.DropSettled();
   TrySeal();
 }
@@ -165,7 +167,7 @@ void Replica::OnImageRequest(Sender from, const pb::ImageRequest& request) {
   const bool starts_rebuild =
       from.role == Role::kNode && request.version() == 0 && !request.release();
   if (starts_rebuild) supplier_.OnStraggler(from.peer, ledger_.version());
-  shelf_.OnRequest(from.peer, request);
+  images_.OnRequest(from.peer, request);
 }
 
 void Replica::OnSeal(const Message& message) {
@@ -189,7 +191,7 @@ void Replica::TrySeal() {
     highest_seen_ = round->id();
     Hold(tree_.Add(round));
   };
-  if (IsStale(id) || intake_.Seal(held_seal_->manifest, held_seal_->bytes, on_summed)) {
+  if (IsStale(id) || staging_area_.Seal(held_seal_->manifest, held_seal_->bytes, on_summed)) {
     return held_seal_.reset();
   }
   if (host_.Now() - held_seal_->since < timing::kLongestHeldSeal) return;
@@ -251,19 +253,19 @@ void Replica::Commit(RoundId id) {
     archive_.OnCommitted(*round);
     const bool checkpoint = effect.checkpoint && floor_ && ledger_.version() > *floor_;
     served_.Apply(round, std::move(effect), ledger_);
-    if (checkpoint) shelf_.Keep();
+    if (checkpoint) images_.Keep();
   }
-  supplier_.Trim(served_.summary().bytes, room_);
-  intake_.DropSettled();
-  desk_.RetryParked();
+  supplier_.Trim(served_.summary().bytes, capacity_);
+  staging_area_.DropSettled();
+  dispatcher_.RetryParked();
 }
 
 void Replica::OnApplied() {
   if (loading_) return;
   heartbeat_.Beat();
-  desk_.RetryParked();
+  dispatcher_.RetryParked();
   TrySeal();
-  if (!rebuilder_.running()) archive_.SnapshotIfDue(room_);
+  if (!rebuilder_.running()) archive_.SnapshotIfDue(capacity_);
 }
 
 bool Replica::Lacking() const {
@@ -272,7 +274,7 @@ bool Replica::Lacking() const {
 
 bool Replica::Overloaded() const {
   return std::max(archive_.queued_bytes(), served_.queued_bytes()) >
-         MostQueuedBytes(config_, room_);
+         MostQueuedBytes(config_, capacity_);
 }
 
 void Replica::CatchUp() {
@@ -312,7 +314,7 @@ void Replica::OnRebuildEnded(const ImageLoader* image, Peer source) {
 
 void Replica::Adopt(const ImageLoader& image) {
   ledger_ = Ledger(image.ledger());
-  intake_.DropSettled();
+  staging_area_.DropSettled();
   archive_.Restart();
   served_.Replace(image.shard(), ledger_);
   Hold(tree_.Restart(ledger_.round(), ledger_.version()));

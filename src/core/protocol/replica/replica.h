@@ -5,18 +5,18 @@
 
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/replica/archive.h"
-#include "core/protocol/replica/front_desk.h"
 #include "core/protocol/replica/heartbeat.h"
-#include "core/protocol/replica/image_shelf.h"
-#include "core/protocol/replica/intake.h"
+#include "core/protocol/replica/image_cache.h"
 #include "core/protocol/replica/peer_watch.h"
 #include "core/protocol/replica/previewer.h"
 #include "core/protocol/replica/rebuilder.h"
 #include "core/protocol/replica/replica_host.h"
+#include "core/protocol/replica/request_dispatcher.h"
 #include "core/protocol/replica/round_fetcher.h"
 #include "core/protocol/replica/round_supplier.h"
 #include "core/protocol/replica/round_tree.h"
 #include "core/protocol/replica/served_shard.h"
+#include "core/protocol/replica/staging_area.h"
 #include "core/protocol/timing/replication.h"
 
 namespace paceline {
@@ -37,9 +37,9 @@ class Replica {
   void OnMessage(Sender from, Message message);
   void Tick();
   // What this server has room for. The coordinator works out the shard's limit from it.
-  void SetRoom(pb::Room room) {
-    room_ = std::move(room);
-    served_.SetRoom(room_);
+  void SetCapacity(pb::Capacity capacity) {
+    capacity_ = std::move(capacity);
+    served_.SetCapacity(capacity_);
   }
   // Writes all that it holds, as if the disk had kept nothing so far, and then calls `done`.
   void SaveEverything(std::function<void()> done);
@@ -101,7 +101,7 @@ class Replica {
   pb::Promise promise_;
   pb::Directive directive_;
   std::vector<Peer> peers_;  // The shard's other replicas, the primary first.
-  pb::Room room_;
+  pb::Capacity capacity_;
   std::optional<Version> floor_;   // What was committed when the coordinator confirmed this boot.
   bool distrusts_tables_ = false;  // They differ from the majority's.
   bool far_behind_ =
@@ -120,10 +120,10 @@ class Replica {
   Ledger ledger_;  // At the tree's root. The served tables follow a little behind.
   RoundTree tree_;
   ServedShard served_;
-  Intake intake_;
-  FrontDesk desk_;
+  StagingArea staging_area_;
+  RequestDispatcher dispatcher_;
   Previewer previewer_{config_, host_, ledger_, served_};
-  ImageShelf shelf_;
+  ImageCache images_;
   Archive archive_;
   PeerWatch watch_;
   RoundSupplier supplier_;

@@ -18,7 +18,7 @@ void Replica::OnDirective(Peer from, const pb::Directive& directive) {
     directive_ = directive;
     highest_seen_ = std::max(highest_seen_, directive.sealed_round());
     MeetPeers();
-    if (!IsPrimary()) intake_.ForgetSum();
+    if (!IsPrimary()) staging_area_.ForgetSum();
     if (directive.boot() == config_.boot) {
       if (directive.confirmed() && !floor_) floor_ = directive.committed_version();
       if (directive.rebuild()) distrusts_tables_ = true;
@@ -55,9 +55,9 @@ void Replica::WatchPeers() {
   pulse.set_deaf(!heartbeat_.HearsActive() && !watch_.HearsAny());
   pulse.set_have_version(ledger_.version());
   watch_.Tick(std::move(pulse));
-  desk_.YieldToDeltas(watch_.in_transit());
+  dispatcher_.YieldToDeltas(watch_.in_transit());
   const Duration tick = std::min(host_.Now() - std::exchange(ticked_, host_.Now()), 2 * kTick);
-  if (watch_.in_transit() || intake_.WaitsForLink()) link_time_ += tick;
+  if (watch_.in_transit() || staging_area_.WaitsForLink()) link_time_ += tick;
 }
 
 void Replica::MeetPeers() {
@@ -97,7 +97,7 @@ void Replica::OnPromiseRequest(Peer from, const pb::Promise& asked) {
       held.set_round(id);
       held.set_version(round->version());
     }
-    *reply.mutable_seating() = ledger_.state().seating();
+    *reply.mutable_slot_map() = ledger_.state().slot_map();
     reply.set_was_primary(IsPrimary());
     host_.Send(from, std::move(message));
   };
@@ -177,11 +177,11 @@ pb::ReplicaBeat Replica::Report() const {
   beat.set_progress(archive_.logged_bytes() + served.version);
   watch_.Report(beat);
   pb::ReplicaTotals& totals = *beat.mutable_totals();
-  *totals.mutable_room() = room_;
+  *totals.mutable_capacity() = capacity_;
   totals.set_rows(served.rows);
   totals.set_table_bytes(served.bytes);
-  totals.set_staged_bytes(intake_.staged_bytes());
-  totals.set_pushed_bytes(intake_.pushed_bytes());
+  totals.set_staged_bytes(staging_area_.staged_bytes());
+  totals.set_pushed_bytes(staging_area_.pushed_bytes());
   totals.set_logged_bytes(archive_.logged_bytes());
   totals.set_disk_seconds(ToSeconds(archive_.busy_time()));
   totals.set_link_seconds(ToSeconds(link_time_));

@@ -7,29 +7,30 @@
 
 namespace paceline {
 
-inline size_t EighthOfMemory(const pb::Room& room) {
-  return room.has_memory() ? room.memory() / 4 : SIZE_MAX / 2;
+inline size_t EighthOfMemory(const pb::Capacity& capacity) {
+  return capacity.has_memory() ? capacity.memory() / 4 : SIZE_MAX / 2;
 }
 
 // Rounds that have yet to be logged, or to be applied. Past this, a backup skips new ones.
-inline size_t MostQueuedBytes(const ReplicaConfig& config, const pb::Room& room) {
-  return std::min(config.max_backlog_bytes, EighthOfMemory(room));
+inline size_t MostQueuedBytes(const ReplicaConfig& config, const pb::Capacity& capacity) {
+  return std::min(config.max_backlog_bytes, EighthOfMemory(capacity));
 }
 
 // Applied rounds, while no peer is known to need them.
 inline size_t UsuallyKeptBytes(const ReplicaConfig& config, size_t table_bytes,
-                               const pb::Room& room) {
+                               const pb::Capacity& capacity) {
   return std::min(std::clamp(table_bytes, config.min_recent_bytes, config.max_recent_bytes),
-                  EighthOfMemory(room));
+                  EighthOfMemory(capacity));
 }
 
 // The same for a peer that lags, with half of what the tables do not use yet. One that takes bytes
 // faster than the job writes them falls behind by less than the tables' size while it downloads
 // them, and as much again while it saves them.
-inline size_t MostKeptBytes(const ReplicaConfig& config, size_t table_bytes, const pb::Room& room) {
-  const size_t unused = room.memory() - std::min(room.memory(), table_bytes);
+inline size_t MostKeptBytes(const ReplicaConfig& config, size_t table_bytes,
+                            const pb::Capacity& capacity) {
+  const size_t unused = capacity.memory() - std::min(capacity.memory(), table_bytes);
   return std::min(std::max(config.max_recent_bytes, 2 * table_bytes),
-                  EighthOfMemory(room) + unused / 2);
+                  EighthOfMemory(capacity) + unused / 2);
 }
 
 }  // namespace paceline

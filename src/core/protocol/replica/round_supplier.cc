@@ -105,7 +105,7 @@ void RoundSupplier::OnStraggler(Peer peer, Version version) {
   borrower.straggles = true;
 }
 
-void RoundSupplier::Trim(size_t table_bytes, const pb::Room& room) {
+void RoundSupplier::Trim(size_t table_bytes, const pb::Capacity& capacity) {
   const Time expired = host_.Now() - timing::kLendingSilence;
   std::erase_if(borrowers_, [&](const auto& entry) { return entry.second.heard < expired; });
   Version needed_after = UINT64_MAX;
@@ -114,10 +114,10 @@ void RoundSupplier::Trim(size_t table_bytes, const pb::Room& room) {
       needed_after = std::min(needed_after, borrower.version);
     }
   }
-  const size_t usual = UsuallyKeptBytes(config_, table_bytes, room);
+  const size_t usual = UsuallyKeptBytes(config_, table_bytes, capacity);
   const size_t held = tree_.recent_bytes();
   tree_.TrimRecent(std::max(usual, held - std::min(held, kMostFreedAtOnce)), needed_after);
-  most_kept_bytes_ = MostKeptBytes(config_, table_bytes, room);
+  most_kept_bytes_ = MostKeptBytes(config_, table_bytes, capacity);
   tree_.TrimRecent(most_kept_bytes_);
 }
 

@@ -121,9 +121,9 @@ void ServedShard::FollowPins(size_t most_bytes) {
   shard_->LimitPins(most_bytes);
 }
 
-void ServedShard::SetRoom(const pb::Room& room) {
+void ServedShard::SetCapacity(const pb::Capacity& capacity) {
   // A quarter over the tables' own limit, so that a full shard can keep some too.
-  most_bytes_ = room.has_memory() ? room.memory() + room.memory() / 4 : SIZE_MAX;
+  most_bytes_ = capacity.has_memory() ? capacity.memory() + capacity.memory() / 4 : SIZE_MAX;
 }
 
 void ServedShard::Freeze(const Ledger& ledger, std::function<void(Image)> done) {

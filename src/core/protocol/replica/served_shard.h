@@ -57,7 +57,7 @@ class ServedShard {
   void Inspect(std::function<void(const Shard&)> work, std::function<void()> done);
 
   // Snapshots give way before they exhaust the replica's memory.
-  void SetRoom(const pb::Room& room);
+  void SetCapacity(const pb::Capacity& capacity);
 
   void Read(Peer from, Message request);
   // Adds each table's size to the message's status.

@@ -7,7 +7,7 @@
 
 namespace paceline::timing {
 
-// A steward waits for more of its workers for half of a transfer's time, within these.
+// An aggregator waits for more of its workers for half of a transfer's time, within these.
 inline constexpr Duration kShortestGathering = 1ms;
 inline constexpr Duration kLongestGathering = 2s;
 // The steps of a group that has broken up are offered again after this, and all within the window.
@@ -17,19 +17,20 @@ inline constexpr Duration kRegroupWindow = 4 * kRegroupPause;
 inline constexpr int kRestPerTrial = 16;
 inline constexpr Duration kLongestRest = 10s;
 
-// How often a steward says that it is still at work.
-inline constexpr Duration kStewardNotice = kClientBeatInterval;
-inline constexpr Duration kStewardSilence = 300ms;
+// How often an aggregator says that it is still at work.
+inline constexpr Duration kAggregatorNotice = kClientBeatInterval;
+inline constexpr Duration kAggregatorSilence = 300ms;
 // Added to that, since a false alarm has the bytes sent again.
-inline constexpr Duration kStewardTimePerByte = 10ns;
-// How long steps wait for a lost steward's successor.
-inline constexpr Duration kStewardSearch = 100ms;
+inline constexpr Duration kAggregatorTimePerByte = 10ns;
+// How long steps wait for a lost aggregator's successor.
+inline constexpr Duration kAggregatorSearch = 100ms;
 // With no progress for this long, each worker reads for itself, and reports the shard itself.
-inline constexpr Duration kStewardGivesUpRead = kShardSilence;
+inline constexpr Duration kAggregatorGivesUpRead = kShardSilence;
 // A staged sum that nobody has mentioned for this long, or a worker that has gone.
-inline constexpr Duration kStewardForgets = 60s;
+inline constexpr Duration kAggregatorForgets = 60s;
 
-static_assert(3 * kStewardNotice < kStewardSilence, "one lost notice must not blame a steward");
-static_assert(2 * kSessionTick < kStewardSilence / 2, "a late tick is no pause");
+static_assert(3 * kAggregatorNotice < kAggregatorSilence,
+              "one lost notice must not blame an aggregator");
+static_assert(2 * kSessionTick < kAggregatorSilence / 2, "a late tick is no pause");
 
 }  // namespace paceline::timing

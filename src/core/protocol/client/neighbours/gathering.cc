@@ -18,9 +18,9 @@ constexpr size_t kLeastSavedPercent = 10;
 
 }  // namespace
 
-Gathering::Gathering(Host& host, StewardHost& steward_host, const JobView& job,
+Gathering::Gathering(Host& host, AggregatorHost& aggregator_host, const JobView& job,
                      std::function<void()> close)
-    : host_(host), steward_host_(steward_host), job_(job), close_(std::move(close)) {}
+    : host_(host), aggregator_host_(aggregator_host), job_(job), close_(std::move(close)) {}
 
 void Gathering::Add(Peer peer, Clock clock, size_t keyed_bytes, bool again) {
   Worker& worker = workers_[peer];
@@ -68,7 +68,7 @@ void Gathering::Review() {
   if (!due) return;
   if (const Time now = host_.Now(); now < *due) {
     if (std::exchange(alarm_, *due) != *due)
-      steward_host_.Schedule(*due - now, [this] { Review(); });
+      aggregator_host_.Schedule(*due - now, [this] { Review(); });
     return;
   }
   // One that keeps missing batches is waited for ever more rarely.
@@ -106,7 +106,7 @@ void Gathering::OnFinished(Duration took, size_t asked_bytes, size_t moved_bytes
 void Gathering::OnAbandoned() {
   --under_way_;
   last_ended_ = host_.Now();
-  steward_host_.Schedule({}, [this] { Review(); });
+  aggregator_host_.Schedule({}, [this] { Review(); });
 }
 
 float Gathering::RestSeconds() const {

@@ -6,17 +6,19 @@
 #include <utility>
 
 #include "core/protocol/client/job_view.h"
-#include "core/protocol/client/neighbours/steward_host.h"
+#include "core/protocol/client/neighbours/aggregator_host.h"
 #include "core/protocol/host.h"
 
 namespace paceline {
 
-// Decides when a steward stops waiting for more of its workers, and sends what it has as one batch.
-// A wait is worth a part of the time that transfers take, so batches grow just when links are full.
+// Decides when an aggregator stops waiting for more of its workers, and sends what it has as one
+// batch. A wait is worth a part of the time that transfers take, so batches grow just when links
+// are full.
 class Gathering {
  public:
   // `close` must start the batch's transfer, and that must end in OnFinished or OnAbandoned.
-  Gathering(Host& host, StewardHost& steward_host, const JobView& job, std::function<void()> close);
+  Gathering(Host& host, AggregatorHost& aggregator_host, const JobView& job,
+            std::function<void()> close);
 
   // `keyed_bytes` are those that make the batch larger. A step that comes `again` has left a group,
   // and the rest of that group is about to follow.
@@ -55,7 +57,7 @@ class Gathering {
   void Review();
 
   Host& host_;
-  StewardHost& steward_host_;
+  AggregatorHost& aggregator_host_;
   const JobView& job_;
   std::function<void()> close_;
   std::map<Peer, Worker> workers_;

@@ -6,17 +6,17 @@
 
 namespace paceline {
 
-Neighbour::Neighbour(Host& host, StewardHost* steward_host, const JobView& job, Stager& stager,
-                     std::function<void()> beat)
+Neighbour::Neighbour(Host& host, AggregatorHost* aggregator_host, const JobView& job,
+                     Stager& stager, std::function<void()> beat)
     : host_(host),
-      steward_host_(steward_host),
+      aggregator_host_(aggregator_host),
       job_(job),
       stager_(stager),
-      stewards_(host, steward_host),
-      offers_(host, steward_host, job, stager, stewards_, std::move(beat)) {}
+      aggregators_(host, aggregator_host),
+      offers_(host, aggregator_host, job, stager, aggregators_, std::move(beat)) {}
 
 bool Neighbour::IsShared(const std::vector<Payload>& slices) const {
-  const BufferSource* memory = steward_host_->shared_memory();
+  const BufferSource* memory = aggregator_host_->shared_memory();
   const auto is_shared = [&](const Bytes& part) { return !memory || memory->Holds(part.data()); };
   return !std::ranges::all_of(slices, &Payload::empty) &&
          std::ranges::all_of(
@@ -48,16 +48,16 @@ bool Neighbour::Transferring() const {
 
 std::optional<uint64_t> Neighbour::StartCopy(std::span<const TableKeys> tables, MemberId member,
                                              Clock clock) {
-  const Peer steward = stewards_.Best();
+  const Peer aggregator = aggregators_.Best();
   const bool of_rows = tables.front().spec->dim() > 0;
-  if (steward == 0 || (of_rows && host_.Now() < rows_rest_until_)) return std::nullopt;
+  if (aggregator == 0 || (of_rows && host_.Now() < rows_rest_until_)) return std::nullopt;
   Message message;
   pb::CopyRequest& request = *message.envelope.mutable_copy_request();
   request.set_id(++last_copy_);
   request.set_seen_version(job_.ledger.version());
   request.set_member(member);
   request.set_clock(clock);
-  const BufferScope scope(steward_host_->shared_memory());
+  const BufferScope scope(aggregator_host_->shared_memory());
   size_t floats = 0;
   for (const TableKeys& table : tables) {
     *request.add_tables() = ShapeOf(*table.spec);
@@ -67,13 +67,13 @@ std::optional<uint64_t> Neighbour::StartCopy(std::span<const TableKeys> tables, 
     std::ranges::copy(table.keys, keys.As<uint64_t>().begin());
     message.payload.push_back(keys.Share());
   }
-  copies_[last_copy_] = {stewards_.WaitFor(steward, floats * sizeof(float))};
-  host_.Send(steward, std::move(message));
+  copies_[last_copy_] = {aggregators_.WaitFor(aggregator, floats * sizeof(float))};
+  host_.Send(aggregator, std::move(message));
   return last_copy_;
 }
 
 void Neighbour::OnCopy(Peer from, Message message) {
-  stewards_.OnHeard(from);
+  aggregators_.OnHeard(from);
   const pb::CopyReply& reply = message.envelope.copy_reply();
   const auto found = copies_.find(reply.id());
   if (found == copies_.end()) return;
@@ -89,38 +89,38 @@ std::optional<SharedCopy> Neighbour::TakeCopy(uint64_t id) {
   return std::move(copies_.extract(id).mapped().answer);
 }
 
-void Neighbour::OnSteward(Peer steward, size_t rank) {
-  stewards_.OnFound(rank, steward);
+void Neighbour::OnAggregator(Peer aggregator, size_t rank) {
+  aggregators_.OnFound(rank, aggregator);
   offers_.Dispatch();
 }
 
 void Neighbour::OnSummed(Peer from, const pb::Summed& summed) {
-  stewards_.OnHeard(from);
+  aggregators_.OnHeard(from);
   offers_.OnSummed(from, summed);
 }
 
 void Neighbour::OnDisconnect(Peer peer) {
-  stewards_.OnGone(peer);
+  aggregators_.OnGone(peer);
   StopWaitingFor(peer);
 }
 
-void Neighbour::StopWaitingFor(Peer steward) {
-  offers_.OnStewardLost(steward);
+void Neighbour::StopWaitingFor(Peer aggregator) {
+  offers_.OnAggregatorLost(aggregator);
   for (auto& [id, copy] : copies_) {
-    if (!copy.answer && copy.wait.steward == steward) copy.answer = SharedCopy{};
+    if (!copy.answer && copy.wait.aggregator == aggregator) copy.answer = SharedCopy{};
   }
 }
 
 void Neighbour::Tick() {
-  stewards_.Tick();
-  std::optional<StewardList::Wait> overdue = offers_.FindOverdue();
+  aggregators_.Tick();
+  std::optional<AggregatorList::Wait> overdue = offers_.FindOverdue();
   for (const auto& [id, copy] : copies_) {
-    if (!copy.answer && stewards_.HasRunOut(copy.wait)) overdue = copy.wait;
+    if (!copy.answer && aggregators_.HasRunOut(copy.wait)) overdue = copy.wait;
   }
   if (overdue) {
-    host_.Log("the host group's steward is late, so this worker does without it for a while");
-    stewards_.OnLate(*overdue);
-    StopWaitingFor(overdue->steward);
+    host_.Log("the host group's aggregator is late, so this worker does without it for a while");
+    aggregators_.OnLate(*overdue);
+    StopWaitingFor(overdue->aggregator);
   }
   offers_.Dispatch();
 }

@@ -11,23 +11,23 @@
 
 namespace paceline {
 
-// Tables, as the steward read them.
+// Tables, as the aggregator read them.
 struct SharedCopy {
   Payload parts;  // For PickValues. None if the worker must read them itself.
   std::vector<std::optional<pb::ReadReply>> replies;
 };
 
-// Takes a worker's steps and reads to the steward of its host. If there is none, or if it keeps the
-// worker waiting, they go alone.
+// Takes a worker's steps and reads to the aggregator of its host. If there is none, or if it keeps
+// the worker waiting, they go alone.
 class Neighbour {
  public:
   using Key = Stager::Key;
 
   // `beat` sends the session's heartbeat at once.
-  Neighbour(Host& host, StewardHost* steward_host, const JobView& job, Stager& stager,
+  Neighbour(Host& host, AggregatorHost* aggregator_host, const JobView& job, Stager& stager,
             std::function<void()> beat);
 
-  // Whether a step would now go to a steward, if it lay in shared memory.
+  // Whether a step would now go to an aggregator, if it lay in shared memory.
   bool OffersSteps() const { return offers_.Open(); }
   // As a Stager's, for steps.
   void Add(Key key, std::vector<Payload> slices);
@@ -36,17 +36,17 @@ class Neighbour {
   std::string Refusal(Key key) const;
   // Null unless the step is staged as part of a sum.
   const pb::Group* GroupOf(Key key) const { return offers_.GroupOf(key); }
-  // Whether a step or a copy is with a steward that is making progress.
+  // Whether a step or a copy is with an aggregator that is making progress.
   bool Transferring() const;
 
-  // The tables are all dense, or all sparse with some keys. None if there is no steward to ask.
+  // The tables are all dense, or all sparse with some keys. None if there is no aggregator to ask.
   std::optional<uint64_t> StartCopy(std::span<const TableKeys> tables, MemberId member,
                                     Clock clock);
   std::optional<SharedCopy> TakeCopy(uint64_t id);
   void CancelCopy(uint64_t id) { copies_.erase(id); }
 
-  // A steward of 0 is given nothing more.
-  void OnSteward(Peer steward, size_t rank = 0);
+  // An aggregator of 0 is given nothing more.
+  void OnAggregator(Peer aggregator, size_t rank = 0);
   void OnSummed(Peer from, const pb::Summed& summed);
   void OnCopy(Peer from, Message message);
   void OnReceipts() { offers_.Dispatch(); }
@@ -57,18 +57,18 @@ class Neighbour {
 
  private:
   struct Copy {
-    StewardList::Wait wait;
+    AggregatorList::Wait wait;
     std::optional<SharedCopy> answer;
   };
 
   bool IsShared(const std::vector<Payload>& slices) const;
-  void StopWaitingFor(Peer steward);
+  void StopWaitingFor(Peer aggregator);
 
   Host& host_;
-  StewardHost* steward_host_;
+  AggregatorHost* aggregator_host_;
   const JobView& job_;
   Stager& stager_;
-  StewardList stewards_;
+  AggregatorList aggregators_;
   Offers offers_;
   std::map<uint64_t, Copy> copies_;
   uint64_t last_copy_ = 0;

@@ -6,17 +6,17 @@
 
 namespace paceline {
 
-Offers::Offers(Host& host, StewardHost* steward_host, const JobView& job, Stager& stager,
-               StewardList& stewards, std::function<void()> beat)
+Offers::Offers(Host& host, AggregatorHost* aggregator_host, const JobView& job, Stager& stager,
+               AggregatorList& aggregators, std::function<void()> beat)
     : host_(host),
-      steward_host_(steward_host),
+      aggregator_host_(aggregator_host),
       job_(job),
       stager_(stager),
-      stewards_(stewards),
+      aggregators_(aggregators),
       beat_(std::move(beat)) {}
 
 bool Offers::Open() const {
-  return host_.Now() >= rest_until_ && (stewards_.Best() != 0 || stewards_.Seeking());
+  return host_.Now() >= rest_until_ && (aggregators_.Best() != 0 || aggregators_.Seeking());
 }
 
 void Offers::Add(Key key, std::vector<Payload> slices, bool is_shared) {
@@ -28,21 +28,21 @@ void Offers::Add(Key key, std::vector<Payload> slices, bool is_shared) {
 // A step takes another way than the one before it only once that one is staged. Or else it could
 // fill a primary's memory, and hold up its group, while the earlier step waits.
 void Offers::Dispatch() {
-  Peer busy_steward = 0;
+  Peer busy_aggregator = 0;
   for (auto next = steps_.begin(); next != steps_.end();) {
     auto& [key, step] = *next;
-    if (step.wait.steward != 0 || step.summed) {
-      if (!step.summed) busy_steward = step.wait.steward;
+    if (step.wait.aggregator != 0 || step.summed) {
+      if (!step.summed) busy_aggregator = step.wait.aggregator;
       ++next;
     } else if (step.offers == kOffersOfOneStep || !Open()) {
-      if (busy_steward != 0) return;
+      if (busy_aggregator != 0) return;
       stager_.Add(key, std::move(step.slices), {}, step.seen_version);
       next = steps_.erase(next);
     } else {
-      const Peer steward = stewards_.Best();
-      if (steward == 0 || host_.Now() < paused_until_ || stager_.StagesEarlier(key)) return;
-      if (busy_steward != 0 && busy_steward != steward) return;
-      Offer(key, step, steward);
+      const Peer aggregator = aggregators_.Best();
+      if (aggregator == 0 || host_.Now() < paused_until_ || stager_.StagesEarlier(key)) return;
+      if (busy_aggregator != 0 && busy_aggregator != aggregator) return;
+      Offer(key, step, aggregator);
     }
   }
 }
@@ -56,7 +56,7 @@ Message Offers::OfferOf(Key key, uint32_t attempt) const {
   return message;
 }
 
-void Offers::Offer(Key key, Step& step, Peer steward) {
+void Offers::Offer(Key key, Step& step, Peer aggregator) {
   Message message = OfferOf(key, step.offers++);
   message.envelope.mutable_offer()->set_seen_version(step.seen_version);
   message.envelope.mutable_offer()->set_reshaped_at(step.reshaped_at);
@@ -64,17 +64,17 @@ void Offers::Offer(Key key, Step& step, Peer steward) {
     message.envelope.mutable_offer()->add_parts(slice.size());
     message.payload.insert(message.payload.end(), slice.begin(), slice.end());
   }
-  step.wait = stewards_.WaitFor(steward, SizeOf(message.payload));
-  host_.Send(steward, std::move(message));
+  step.wait = aggregators_.WaitFor(aggregator, SizeOf(message.payload));
+  host_.Send(aggregator, std::move(message));
 }
 
 void Offers::End(Key key, Step& step, pb::Offer::End end) {
   step.summed.reset();
   step.announced = false;
-  if (step.wait.steward == 0) return;
+  if (step.wait.aggregator == 0) return;
   Message message = OfferOf(key, step.offers - 1);
   message.envelope.mutable_offer()->set_end(end);
-  host_.Send(std::exchange(step.wait.steward, 0), std::move(message));
+  host_.Send(std::exchange(step.wait.aggregator, 0), std::move(message));
 }
 
 void Offers::Remove(Key key) {
@@ -89,7 +89,7 @@ void Offers::Regroup(Steps::iterator first) {
   for (; first != steps_.end(); ++first) End(first->first, first->second, pb::Offer::WITHDRAWN);
   // Its earlier steps' groups may be breaking up too, and each offer in vain uses up an attempt.
   paused_until_ = host_.Now() + timing::kRegroupPause;
-  steward_host_->Schedule(timing::kRegroupPause, [this] { Dispatch(); });
+  aggregator_host_->Schedule(timing::kRegroupPause, [this] { Dispatch(); });
   Dispatch();
 }
 
@@ -102,28 +102,29 @@ bool Offers::Transferring() const {
   return std::ranges::any_of(steps_, [](const auto& step) { return !step.second.summed; });
 }
 
-// The steward has missed the end of an offer, and would stage its sum again for each new primary.
-void Offers::Disown(Peer steward, Key key, uint32_t attempt) {
+// The aggregator has missed the end of an offer, and would stage its sum again for each new
+// primary.
+void Offers::Disown(Peer aggregator, Key key, uint32_t attempt) {
   const pb::WorkerRecord& worker = job_.ledger.worker();
   const bool is_saved = worker.member() == key.first && key.second < worker.next_clock();
   Message message = OfferOf(key, attempt);
   message.envelope.mutable_offer()->set_end(is_saved ? pb::Offer::SETTLED : pb::Offer::WITHDRAWN);
-  host_.Send(steward, std::move(message));
+  host_.Send(aggregator, std::move(message));
 }
 
 void Offers::OnSummed(Peer from, const pb::Summed& summed) {
   const Key key{summed.member(), summed.clock()};
   const auto found = steps_.find(key);
-  if (found == steps_.end() || found->second.wait.steward != from ||
+  if (found == steps_.end() || found->second.wait.aggregator != from ||
       summed.attempt() + 1 != found->second.offers) {
     if (summed.pending() || summed.has_group()) Disown(from, key, summed.attempt());
     return;
   }
   Step& step = found->second;
-  // A steward that no coordinator reaches may wait for a primary that is none.
+  // An aggregator that no coordinator reaches may wait for a primary that is none.
   const bool is_current = summed.placement_epoch() >= job_.placement.epoch();
   if (summed.pending()) {
-    // Going alone helps only if this worker reaches a primary that the steward does not.
+    // Going alone helps only if this worker reaches a primary that the aggregator does not.
     if (is_current && stager_.AgreesOnSilence({summed.silent_shards().data(),
                                                static_cast<size_t>(summed.silent_shards_size())}))
       step.wait.since = host_.Now();
@@ -131,7 +132,7 @@ void Offers::OnSummed(Peer from, const pb::Summed& summed) {
   }
   if (!summed.has_group()) {
     if (!summed.disbanded()) step.offers = kOffersOfOneStep;
-    step.wait.steward = 0;
+    step.wait.aggregator = 0;
     return Regroup(found);
   }
   step.wait.since = host_.Now();
@@ -143,12 +144,12 @@ void Offers::OnSummed(Peer from, const pb::Summed& summed) {
   beat_();
 }
 
-// A beat vouches for receipts under its placement, so the steward must have them anew.
+// A beat vouches for receipts under its placement, so the aggregator must have them anew.
 void Offers::OnPlacement() {
   for (auto next = steps_.begin(); next != steps_.end(); ++next) {
     Step& step = next->second;
     if (!step.summed || step.summed->placement_epoch() >= job_.placement.epoch()) continue;
-    if (step.wait.steward == 0) return Regroup(next);
+    if (step.wait.aggregator == 0) return Regroup(next);
     step.summed.reset();
     step.wait.since = host_.Now();
   }
@@ -163,19 +164,20 @@ void Offers::OnHold(const pb::View::Hold& hold) {
   if (time >= held->second.wait.patience / 2) Regroup(held);
 }
 
-// A sum that is staged needs its steward only for a new primary.
-void Offers::OnStewardLost(Peer steward) {
+// A sum that is staged needs its aggregator only for a new primary.
+void Offers::OnAggregatorLost(Peer aggregator) {
   for (auto next = steps_.begin(); next != steps_.end(); ++next) {
     Step& step = next->second;
-    if (step.wait.steward != steward) continue;
+    if (step.wait.aggregator != aggregator) continue;
     if (!step.summed) return Regroup(next);
-    step.wait.steward = 0;
+    step.wait.aggregator = 0;
   }
 }
 
-std::optional<StewardList::Wait> Offers::FindOverdue() const {
+std::optional<AggregatorList::Wait> Offers::FindOverdue() const {
   for (const auto& [key, step] : steps_) {
-    if (step.wait.steward != 0 && !step.summed && stewards_.HasRunOut(step.wait)) return step.wait;
+    if (step.wait.aggregator != 0 && !step.summed && aggregators_.HasRunOut(step.wait))
+      return step.wait;
   }
   return std::nullopt;
 }

@@ -5,22 +5,22 @@
 #include <optional>
 #include <vector>
 
-#include "core/protocol/client/neighbours/steward_list.h"
+#include "core/protocol/client/neighbours/aggregator_list.h"
 #include "core/protocol/client/stager.h"
 
 namespace paceline {
 
-// A worker's steps on their way through a steward. It keeps each step's slices, so that a step
+// A worker's steps on their way through an aggregator. It keeps each step's slices, so that a step
 // whose group breaks up can join another, or be staged alone.
 class Offers {
  public:
   using Key = Stager::Key;
 
   // `beat` sends the session's heartbeat at once.
-  Offers(Host& host, StewardHost* steward_host, const JobView& job, Stager& stager,
-         StewardList& stewards, std::function<void()> beat);
+  Offers(Host& host, AggregatorHost* aggregator_host, const JobView& job, Stager& stager,
+         AggregatorList& aggregators, std::function<void()> beat);
 
-  // Whether a steward would be offered a step now.
+  // Whether an aggregator would be offered a step now.
   bool Open() const;
   // Only a step that lies in shared memory can be offered.
   void Add(Key key, std::vector<Payload> slices, bool is_shared);
@@ -34,9 +34,9 @@ class Offers {
   void OnSummed(Peer from, const pb::Summed& summed);
   void OnHold(const pb::View::Hold& hold);
   void OnPlacement();
-  void OnStewardLost(Peer steward);
-  std::optional<StewardList::Wait> FindOverdue() const;
-  // Call when a steward has been found, when a receipt completes an item, and on each tick.
+  void OnAggregatorLost(Peer aggregator);
+  std::optional<AggregatorList::Wait> FindOverdue() const;
+  // Call when an aggregator has been found, when a receipt completes an item, and on each tick.
   void Dispatch();
 
  private:
@@ -45,23 +45,23 @@ class Offers {
     uint32_t offers = 0;
     Version seen_version = 0;  // When it was pushed, which says what tables it means.
     Version reshaped_at = 0;
-    StewardList::Wait wait;  // Names no steward unless an offer stands.
+    AggregatorList::Wait wait;  // Names no aggregator unless an offer stands.
     std::optional<pb::Summed> summed;
     bool announced = false;  // It has had a `summed` since it was offered.
   };
   using Steps = std::map<Key, Step>;
 
   Message OfferOf(Key key, uint32_t attempt) const;
-  void Disown(Peer steward, Key key, uint32_t attempt);
-  void Offer(Key key, Step& step, Peer steward);
+  void Disown(Peer aggregator, Key key, uint32_t attempt);
+  void Offer(Key key, Step& step, Peer aggregator);
   void End(Key key, Step& step, pb::Offer::End end);
   void Regroup(Steps::iterator first);
 
   Host& host_;
-  StewardHost* steward_host_;
+  AggregatorHost* aggregator_host_;
   const JobView& job_;
   Stager& stager_;
-  StewardList& stewards_;
+  AggregatorList& aggregators_;
   std::function<void()> beat_;
   Steps steps_;
   Time rest_until_;

@@ -15,9 +15,9 @@ namespace paceline {
 // Reads each value once for all of a host's workers. A fetch serves a worker only if it holds the
 // newest version that the worker has seen, which is all that a replica would promise. Sparse rows
 // are gathered before their fetch. Dense tables also serve those who ask later.
-class CopySteward {
+class ReadAggregator {
  public:
-  CopySteward(Host& host, StewardHost& steward_host, const JobView& job, Reader& reader);
+  ReadAggregator(Host& host, AggregatorHost& aggregator_host, const JobView& job, Reader& reader);
 
   void OnRequest(Peer from, Message message);
   void OnDisconnect(Peer peer);
@@ -60,7 +60,7 @@ class CopySteward {
   void SendNotices(const std::vector<Asker>& askers);
 
   Host& host_;
-  StewardHost& steward_host_;
+  AggregatorHost& aggregator_host_;
   const JobView& job_;
   Reader& reader_;
   Gathering gathering_;

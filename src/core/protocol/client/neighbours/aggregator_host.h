@@ -8,20 +8,20 @@
 
 namespace paceline {
 
-// While a steward is late, that of the next rank stands in.
-constexpr size_t kStewardRanks = 3;
+// While an aggregator is late, that of the next rank stands in.
+constexpr size_t kAggregatorRanks = 3;
 
 // What the worker that serves its host's neighbours needs, besides a Host. `done` and `event` run
 // as any other call to the session does.
-class StewardHost {
+class AggregatorHost {
  public:
-  virtual ~StewardHost() = default;
+  virtual ~AggregatorHost() = default;
 
   // Runs `work` beside the session and other work.
   virtual void Run(std::function<void()> work, std::function<void()> done) = 0;
   virtual void Schedule(Duration delay, std::function<void()> event) = 0;
-  // Finds or becomes the steward of each of so many ranks, from now on.
-  virtual void SeekStewards(size_t ranks) = 0;
+  // Finds or becomes the aggregator of each of so many ranks, from now on.
+  virtual void SeekAggregators(size_t ranks) = 0;
   virtual Parallel parallel() { return RunInTurn; }
   // Where a payload for neighbours must lie. Null if anywhere will do.
   virtual BufferSource* shared_memory() { return nullptr; }

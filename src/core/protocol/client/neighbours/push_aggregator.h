@@ -14,10 +14,10 @@
 namespace paceline {
 
 // Sums the steps that a host's workers offer, keeps the sum staged, and tells them its group.
-class SumSteward {
+class PushAggregator {
  public:
-  SumSteward(Host& host, StewardHost& steward_host, const JobView& job, const Catalog& catalog,
-             Stager& stager);
+  PushAggregator(Host& host, AggregatorHost& aggregator_host, const JobView& job,
+                 const Catalog& catalog, Stager& stager);
 
   void OnOffer(Peer from, Message message);
   void OnDisconnect(Peer peer);
@@ -62,7 +62,7 @@ class SumSteward {
   void Tell(const std::vector<Step>& steps, pb::Summed summed);
 
   Host& host_;
-  StewardHost& steward_host_;
+  AggregatorHost& aggregator_host_;
   const JobView& job_;
   const Catalog& catalog_;
   Stager& stager_;

@@ -1,4 +1,4 @@
-#include "core/protocol/client/neighbours/copy_steward.h"
+#include "core/protocol/client/neighbours/read_aggregator.h"
 
 #include <algorithm>
 
@@ -16,7 +16,7 @@ size_t BytesOf(std::span<const TableKeys> tables) {
 
 }  // namespace
 
-std::vector<TableKeys> CopySteward::Asker::tables() const {
+std::vector<TableKeys> ReadAggregator::Asker::tables() const {
   std::vector<TableKeys> tables;
   for (const pb::TableSpec& spec : request().tables()) {
     const size_t index = tables.size();
@@ -26,17 +26,18 @@ std::vector<TableKeys> CopySteward::Asker::tables() const {
   return tables;
 }
 
-CopySteward::CopySteward(Host& host, StewardHost& steward_host, const JobView& job, Reader& reader)
+ReadAggregator::ReadAggregator(Host& host, AggregatorHost& aggregator_host, const JobView& job,
+                               Reader& reader)
     : host_(host),
-      steward_host_(steward_host),
+      aggregator_host_(aggregator_host),
       job_(job),
       reader_(reader),
-      gathering_(host, steward_host, job, [this] {
+      gathering_(host, aggregator_host, job, [this] {
         if (awaiting_rows_.empty()) return gathering_.OnAbandoned();
         Start(std::exchange(awaiting_rows_, {}));
       }) {}
 
-void CopySteward::OnRequest(Peer from, Message message) {
+void ReadAggregator::OnRequest(Peer from, Message message) {
   Asker asker{from, std::move(message)};
   if (asker.wants_rows() &&
       std::cmp_not_equal(asker.message.payload.size(), asker.request().tables_size())) {
@@ -52,13 +53,13 @@ void CopySteward::OnRequest(Peer from, Message message) {
   }
 }
 
-void CopySteward::OnDisconnect(Peer peer) {
+void ReadAggregator::OnDisconnect(Peer peer) {
   if (members_.erase(peer) == 0) return;
   std::erase_if(awaiting_rows_, [&](const Asker& asker) { return asker.peer == peer; });
   gathering_.OnGone(peer);
 }
 
-bool CopySteward::TryJoin(Asker& asker) {
+bool ReadAggregator::TryJoin(Asker& asker) {
   const std::vector<TableKeys> tables = asker.tables();
   for (Fetch& fetch : fetches_) {
     if (fetch.of_rows || fetch.state == Fetch::State::kFailed || !fetch.joint.Covers(tables) ||
@@ -81,7 +82,7 @@ bool CopySteward::TryJoin(Asker& asker) {
 }
 
 // One at a time, so that a full link carries a table once for all the versions that pass meanwhile.
-void CopySteward::FetchDense() {
+void ReadAggregator::FetchDense() {
   if (fetching_dense_) return;
   std::vector<Asker> unserved;
   for (Asker& asker : std::exchange(awaiting_dense_, {})) {
@@ -92,7 +93,7 @@ void CopySteward::FetchDense() {
   Start(std::move(unserved));
 }
 
-void CopySteward::Start(std::vector<Asker> askers) {
+void ReadAggregator::Start(std::vector<Asker> askers) {
   std::vector<std::vector<TableKeys>> reads;
   Version version = job_.ledger.version();
   Clock clock = askers.front().request().clock();
@@ -106,8 +107,9 @@ void CopySteward::Start(std::vector<Asker> askers) {
       Fetch{of_rows, std::move(askers), JointRead(reads), version, {}, host_.Now()});
   for (const auto& [peer, member] : members_) fetch.members.push_back(member);
   const auto places = std::make_shared<std::optional<Places>>();
-  steward_host_.Run(
-      [places, &joint = fetch.joint, shards = job_.shards, memory = steward_host_.shared_memory()] {
+  aggregator_host_.Run(
+      [places, &joint = fetch.joint, shards = job_.shards,
+       memory = aggregator_host_.shared_memory()] {
         try {
           *places = joint.Plan(shards, memory);
         } catch (const InvalidArgument&) {
@@ -120,7 +122,7 @@ void CopySteward::Start(std::vector<Asker> askers) {
       });
 }
 
-void CopySteward::Read(Fetch& fetch, Clock clock, Places places) {
+void ReadAggregator::Read(Fetch& fetch, Clock clock, Places places) {
   fetch.state = Fetch::State::kReading;
   fetch.moved = host_.Now();
   pb::ReadRequest request;
@@ -132,7 +134,7 @@ void CopySteward::Read(Fetch& fetch, Clock clock, Places places) {
   reader_.SetPlaces(fetch.read, std::move(places));
 }
 
-void CopySteward::Review() {
+void ReadAggregator::Review() {
   const Time now = host_.Now();
   for (Fetch& fetch : fetches_) {
     if (fetch.state != Fetch::State::kReading) continue;
@@ -140,7 +142,7 @@ void CopySteward::Review() {
       Assemble(fetch, *std::move(result));
     } else if (reader_.Downloading()) {
       fetch.moved = now;
-    } else if (now - fetch.moved > timing::kStewardGivesUpRead) {
+    } else if (now - fetch.moved > timing::kAggregatorGivesUpRead) {
       reader_.Cancel(fetch.read);
       Finish(fetch, Fetch::State::kFailed);
     }
@@ -150,7 +152,7 @@ void CopySteward::Review() {
     return fetch.state == Fetch::State::kFailed ||
            (fetch.state == Fetch::State::kDone && !is_of_use);
   });
-  if (now - noticed_ < timing::kStewardNotice) return;
+  if (now - noticed_ < timing::kAggregatorNotice) return;
   noticed_ = now;
   SendNotices(awaiting_rows_);
   SendNotices(awaiting_dense_);
@@ -158,16 +160,16 @@ void CopySteward::Review() {
 }
 
 // After an error each worker reads for itself, and so learns what the error is.
-void CopySteward::Assemble(Fetch& fetch, ReadResult result) {
+void ReadAggregator::Assemble(Fetch& fetch, ReadResult result) {
   const std::optional<Freshness> freshness = FreshnessOf(result.replies);
   if (!result.error.empty() || !freshness) return Finish(fetch, Fetch::State::kFailed);
   fetch.state = Fetch::State::kAssembling;
   fetch.version = freshness->version;
   fetch.replies = std::move(result.replies);
   const auto state = std::make_shared<Fetch::State>(Fetch::State::kDone);
-  steward_host_.Run(
+  aggregator_host_.Run(
       [state, &joint = fetch.joint, answers = std::move(result.answers),
-       memory = steward_host_.shared_memory()] {
+       memory = aggregator_host_.shared_memory()] {
         try {
           joint.Assemble(answers, memory);
         } catch (const Error&) {
@@ -177,7 +179,7 @@ void CopySteward::Assemble(Fetch& fetch, ReadResult result) {
       [this, state, &fetch] { Finish(fetch, *state); });
 }
 
-void CopySteward::Finish(Fetch& fetch, Fetch::State state) {
+void ReadAggregator::Finish(Fetch& fetch, Fetch::State state) {
   fetch.state = state;
   const std::vector<Asker> askers = std::exchange(fetch.askers, {});
   if (fetch.of_rows && state == Fetch::State::kDone) {
@@ -193,14 +195,14 @@ void CopySteward::Finish(Fetch& fetch, Fetch::State state) {
   FetchDense();
 }
 
-void CopySteward::Answer(const Asker& asker, const Fetch& fetch, size_t index) {
+void ReadAggregator::Answer(const Asker& asker, const Fetch& fetch, size_t index) {
   Message message;
   pb::CopyReply& answer = *message.envelope.mutable_copy_reply();
   answer.set_id(asker.request().id());
   if (fetch.state == Fetch::State::kDone) {
     message.payload = fetch.joint.ShareOf(asker.tables(), index);
     if (fetch.of_rows) answer.set_rest_seconds(gathering_.RestSeconds());
-    const auto seat = static_cast<int>(std::ranges::find(fetch.members, asker.request().member()) -
+    const auto slot = static_cast<int>(std::ranges::find(fetch.members, asker.request().member()) -
                                        fetch.members.begin());
     for (const std::optional<pb::ReadReply>& shards_reply : fetch.replies) {
       if (!shards_reply) continue;
@@ -209,15 +211,15 @@ void CopySteward::Answer(const Asker& asker, const Fetch& fetch, size_t index) {
       reply.clear_own_next_clock();
       reply.clear_neighbours_next_clocks();
       const auto& next_clocks = shards_reply->neighbours_next_clocks();
-      if (seat < next_clocks.size() && next_clocks[seat] >= 0) {
-        reply.set_own_next_clock(next_clocks[seat]);
+      if (slot < next_clocks.size() && next_clocks[slot] >= 0) {
+        reply.set_own_next_clock(next_clocks[slot]);
       }
     }
   }
   host_.Send(asker.peer, std::move(message));
 }
 
-void CopySteward::SendNotices(const std::vector<Asker>& askers) {
+void ReadAggregator::SendNotices(const std::vector<Asker>& askers) {
   for (const Asker& asker : askers) {
     Message notice;
     notice.envelope.mutable_copy_reply()->set_id(asker.request().id());

@@ -1,4 +1,4 @@
-#include "core/protocol/replica/image_shelf.h"
+#include "core/protocol/replica/image_cache.h"
 
 #include <algorithm>
 
@@ -12,7 +12,7 @@ constexpr size_t kMaxImages = 3;
 
 }  // namespace
 
-void ImageShelf::Keep() {
+void ImageCache::Keep() {
   const auto [entry, is_new] = entries_.try_emplace(ledger_.version());
   entry->second.used = host_.Now();
   if (!is_new) return;
@@ -29,7 +29,7 @@ void ImageShelf::Keep() {
 }
 
 // Freeing a large image takes long enough for this replica to be taken for dead.
-void ImageShelf::Drop(Version version) {
+void ImageCache::Drop(Version version) {
   auto dropped = entries_.extract(version);
   if (dropped.empty()) return;
   host_.Run(
@@ -37,7 +37,7 @@ void ImageShelf::Drop(Version version) {
       nullptr);
 }
 
-void ImageShelf::OnRequest(Peer from, const pb::ImageRequest& request) {
+void ImageCache::OnRequest(Peer from, const pb::ImageRequest& request) {
   if (request.release()) return Drop(request.version());
   if (request.version() > ledger_.version()) return;  // It will ask again.
   if (request.version() == 0 && ledger_.version() > 0) Keep();
@@ -49,7 +49,7 @@ void ImageShelf::OnRequest(Peer from, const pb::ImageRequest& request) {
   SendPiece(from, found->first, entry.image, request.piece());
 }
 
-void ImageShelf::SendPiece(Peer to, Version version, const ShardImage& image, uint64_t piece) {
+void ImageCache::SendPiece(Peer to, Version version, const ShardImage& image, uint64_t piece) {
   const auto send = [&host = host_, to, version, image, piece] {
     Message message;
     pb::ImagePiece& reply = *message.envelope.mutable_image_piece();
@@ -64,7 +64,7 @@ void ImageShelf::SendPiece(Peer to, Version version, const ShardImage& image, ui
   host_.Run(Lane::kRead, send, nullptr);
 }
 
-void ImageShelf::Tick() {
+void ImageCache::Tick() {
   const Time expired = host_.Now() - timing::kIdleImageLifetime;
   const auto idle =
       std::ranges::find_if(entries_, [&](auto& e) { return e.second.used < expired; });

@@ -7,9 +7,9 @@
 namespace paceline {
 
 // What clients are told of the servers: where each replica is, which serve, and which is primary.
-class PlacementBoard {
+class PlacementPublisher {
  public:
-  PlacementBoard(const ReplicaRoster& roster, const Primaries& primaries);
+  PlacementPublisher(const ReplicaRoster& roster, const Primaries& primaries);
 
   // Notices replicas of the shard that have begun or ceased to serve.
   void Review(uint32_t shard);
@@ -24,7 +24,7 @@ class PlacementBoard {
  private:
   const ReplicaRoster& roster_;
   const Primaries& primaries_;
-  std::vector<uint32_t> serving_;  // A bit for each seat, by shard.
+  std::vector<uint32_t> serving_;  // A bit for each slot, by shard.
   bool outdated_ = true;
 
   Bytes full_;

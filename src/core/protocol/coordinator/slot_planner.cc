@@ -1,4 +1,4 @@
-#include "core/protocol/coordinator/seat_planner.h"
+#include "core/protocol/coordinator/slot_planner.h"
 
 #include <fmt/core.h>
 
@@ -35,30 +35,30 @@ bool IsFreeFor(const Assignments& plan, const ReplicaRoster::Spare& spare, uint3
 
 }  // namespace
 
-SeatPlanner::SeatPlanner(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper,
-                         Notebook& notebook)
-    : host_(host), roster_(roster), keeper_(keeper), notebook_(notebook) {}
+SlotPlanner::SlotPlanner(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper,
+                         EventLog& event_log)
+    : host_(host), roster_(roster), keeper_(keeper), event_log_(event_log) {}
 
-std::string SeatPlanner::OnRequest(const pb::MoveRequest& request) {
+std::string SlotPlanner::OnRequest(const pb::MoveRequest& request) {
   Assignments plan = keeper_.assignments();
   for (const std::string& name : request.vacate()) {
     const auto at = roster_.Find(PeerOfNode(name));
     if (!at) continue;
-    if (at->index == roster_.voters()) return name + " is taking a seat; ask again once it has";
+    if (at->index == roster_.voters()) return name + " is taking a slot; ask again once it has";
     if (std::string refusal = Plan(*at, request, plan); !refusal.empty()) return refusal;
   }
   Adopt(std::move(plan), request.author() + " asked for it");
   return "";
 }
 
-std::string SeatPlanner::Plan(Position at, const pb::MoveRequest& request,
+std::string SlotPlanner::Plan(Position at, const pb::MoveRequest& request,
                               Assignments& plan) const {
-  const ReplicaRoster::Seat& holder = roster_.seat(at);
+  const ReplicaRoster::Slot& holder = roster_.slot(at);
   const std::string& name = holder.node.name();
-  const pb::Assignment* recorded = NewcomerOf(keeper_.record().seating().assignments(), at.shard);
+  const pb::Assignment* recorded = NewcomerOf(keeper_.record().slot_map().assignments(), at.shard);
   if (const auto* newcomer = recorded != nullptr ? recorded : NewcomerOf(plan, at.shard)) {
     if (newcomer->index() == at.index) return "";
-    return fmt::format("shard {} moves one replica at a time, and {} is to take another seat",
+    return fmt::format("shard {} moves one replica at a time, and {} is to take another slot",
                        at.shard, newcomer->node().name());
   }
   if (!roster_.HasMajority(at.shard)) {
@@ -67,7 +67,7 @@ std::string SeatPlanner::Plan(Position at, const pb::MoveRequest& request,
   const Spare* spare = BestSpare(at, request, plan);
   if (spare == nullptr) {
     return request.to().empty()
-               ? fmt::format("no running spare is free to take the seat of {}", name)
+               ? fmt::format("no running spare is free to take the slot of {}", name)
                : fmt::format("{} is not a running spare that is free for shard {}", request.to(),
                              at.shard);
   }
@@ -91,7 +91,7 @@ std::string SeatPlanner::Plan(Position at, const pb::MoveRequest& request,
   return "";
 }
 
-const SeatPlanner::Spare* SeatPlanner::BestSpare(Position at, const pb::MoveRequest& request,
+const SlotPlanner::Spare* SlotPlanner::BestSpare(Position at, const pb::MoveRequest& request,
                                                  const Assignments& plan) const {
   // One that once held this shard has most of the data, and is of no use to another.
   const auto cost = [&](const Spare& spare) {
@@ -108,19 +108,19 @@ const SeatPlanner::Spare* SeatPlanner::BestSpare(Position at, const pb::MoveRequ
   return best;
 }
 
-// How many of the shard's other seats are on the node's host, and in its zone.
-std::pair<size_t, size_t> SeatPlanner::Crowding(Position at, const pb::Node& node) const {
+// How many of the shard's other slots are on the node's host, and in its zone.
+std::pair<size_t, size_t> SlotPlanner::Crowding(Position at, const pb::Node& node) const {
   std::pair<size_t, size_t> crowding;
   for (uint32_t index = 0; index < roster_.voters(); ++index) {
     if (index == at.index) continue;
-    const pb::Node& other = roster_.seat({at.shard, index}).node;
+    const pb::Node& other = roster_.slot({at.shard, index}).node;
     crowding.first += OnOneHost(other.address(), node.address()) ? 1 : 0;
     crowding.second += !node.zone().empty() && other.zone() == node.zone() ? 1 : 0;
   }
   return crowding;
 }
 
-void SeatPlanner::Review(Duration patience) {
+void SlotPlanner::Review(Duration patience) {
   Replace(patience);
   std::map<Peer, Time> spare_since;
   for (const auto& [name, spare] : roster_.spares()) {
@@ -133,14 +133,14 @@ void SeatPlanner::Review(Duration patience) {
 }
 
 // Each move lessens the crowding, so they cannot go round in circles.
-void SeatPlanner::Spread(uint32_t shard, Duration patience) {
-  const auto serving = [this](const ReplicaRoster::Seat& seat) { return roster_.Serving(seat); };
-  if (!std::ranges::all_of(roster_.seats(shard), serving)) return;
+void SlotPlanner::Spread(uint32_t shard, Duration patience) {
+  const auto serving = [this](const ReplicaRoster::Slot& slot) { return roster_.Serving(slot); };
+  if (!std::ranges::all_of(roster_.slots(shard), serving)) return;
   std::optional<Position> vacated;
   const Spare* newcomer = nullptr;
   for (uint32_t index = 0; index < roster_.voters(); ++index) {
     const Position at{shard, index};
-    const pb::Node& holder = roster_.seat(at).node;
+    const pb::Node& holder = roster_.slot(at).node;
     const auto [host_now, zone_now] = Crowding(at, holder);
     if (!IsDecisive(host_now) && !IsDecisive(zone_now)) continue;
     const Spare* spare = BestSpare(at, {}, keeper_.assignments());
@@ -163,7 +163,7 @@ void SeatPlanner::Spread(uint32_t shard, Duration patience) {
   Adopt(std::move(plan), "that spreads the shard better");
 }
 
-std::vector<std::string> SeatPlanner::Warnings() const {
+std::vector<std::string> SlotPlanner::Warnings() const {
   constexpr size_t kShardsNamed = 3;
   std::set<std::string_view> hosts;
   std::set<std::string_view> zones;
@@ -172,7 +172,7 @@ std::vector<std::string> SeatPlanner::Warnings() const {
     zones.insert(node.zone());
   };
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-    for (const ReplicaRoster::Seat& seat : roster_.seats(shard)) count(seat.node);
+    for (const ReplicaRoster::Slot& slot : roster_.slots(shard)) count(slot.node);
   }
   for (const auto& [name, spare] : roster_.spares()) count(spare.node);
 
@@ -180,7 +180,7 @@ std::vector<std::string> SeatPlanner::Warnings() const {
   size_t crowded = 0;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
     for (uint32_t index = 0; index < roster_.voters(); ++index) {
-      const pb::Node& node = roster_.seat({shard, index}).node;
+      const pb::Node& node = roster_.slot({shard, index}).node;
       const auto [same_host, same_zone] = Crowding({shard, index}, node);
       const bool by_host = hosts.size() > 1 && IsDecisive(same_host);
       if (!by_host && !(zones.size() > 1 && IsDecisive(same_zone))) continue;
@@ -198,22 +198,22 @@ std::vector<std::string> SeatPlanner::Warnings() const {
   return warnings;
 }
 
-void SeatPlanner::Replace(Duration patience) {
+void SlotPlanner::Replace(Duration patience) {
   std::map<Peer, Time> away_since;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-    for (uint32_t index = 0; index < roster_.seats(shard).size(); ++index) {
-      const ReplicaRoster::Seat& seat = roster_.seat({shard, index});
-      if (roster_.Reachable(seat)) continue;
-      const Time since = away_since_.try_emplace(seat.peer, host_.Now()).first->second;
-      away_since[seat.peer] = since;
+    for (uint32_t index = 0; index < roster_.slots(shard).size(); ++index) {
+      const ReplicaRoster::Slot& slot = roster_.slot({shard, index});
+      if (roster_.Reachable(slot)) continue;
+      const Time since = away_since_.try_emplace(slot.peer, host_.Now()).first->second;
+      away_since[slot.peer] = since;
       if (host_.Now() - since < patience) continue;
       Assignments plan = keeper_.assignments();
       if (index < roster_.voters()) {
         Plan({shard, index}, {}, plan);
-      } else if (pb::Assignment* newcomer = FindByNode(plan, seat.node.name());
+      } else if (pb::Assignment* newcomer = FindByNode(plan, slot.node.name());
                  newcomer != nullptr && newcomer->stage() == pb::Assignment::INCOMING) {
         newcomer->set_stage(pb::Assignment::RESERVE);
-        Note(fmt::format("shard {}: {} stays away, so its move is off", shard, seat.node.name()));
+        Note(fmt::format("shard {}: {} stays away, so its move is off", shard, slot.node.name()));
       }
       Adopt(std::move(plan), "that replica stays away");
     }
@@ -221,22 +221,22 @@ void SeatPlanner::Replace(Duration patience) {
   away_since_ = std::move(away_since);
 }
 
-void SeatPlanner::Adopt(Assignments plan, std::string_view why) {
+void SlotPlanner::Adopt(Assignments plan, std::string_view why) {
   for (const pb::Assignment& entry : plan) {
     if (entry.stage() != pb::Assignment::INCOMING) continue;
     if (NewcomerOf(keeper_.assignments(), entry.shard()) != nullptr) continue;
     Note(fmt::format("shard {}: {} is catching up to replace {}, since {}", entry.shard(),
-                     entry.node().name(), roster_.seat({entry.shard(), entry.index()}).node.name(),
+                     entry.node().name(), roster_.slot({entry.shard(), entry.index()}).node.name(),
                      why));
   }
   keeper_.Assign(std::move(plan));
 }
 
-void SeatPlanner::Promote(uint32_t shard, const pb::Seating& logged) {
+void SlotPlanner::Promote(uint32_t shard, const pb::SlotMap& logged) {
   Assignments plan = keeper_.assignments();
-  pb::Assignment* newcomer = FindByNode(plan, roster_.seats(shard).back().node.name());
+  pb::Assignment* newcomer = FindByNode(plan, roster_.slots(shard).back().node.name());
   if (newcomer == nullptr || newcomer->stage() != pb::Assignment::INCOMING ||
-      newcomer->index() != roster_.SeatOnOffer(shard)) {
+      newcomer->index() != roster_.SlotOnOffer(shard)) {
     return;
   }
   // The old holders must have logged that the move is closing. Then no later coordinator can go on
@@ -245,8 +245,8 @@ void SeatPlanner::Promote(uint32_t shard, const pb::Seating& logged) {
     newcomer->set_closing(true);
     return keeper_.Assign(std::move(plan));
   }
-  newcomer->set_stage(pb::Assignment::SEATED);
-  const std::string& leaver = roster_.seat({shard, newcomer->index()}).node.name();
+  newcomer->set_stage(pb::Assignment::ASSIGNED);
+  const std::string& leaver = roster_.slot({shard, newcomer->index()}).node.name();
   if (pb::Assignment* entry = FindByNode(plan, leaver)) entry->set_stage(pb::Assignment::RESERVE);
   Note(fmt::format("shard {}: {} has replaced {}", shard, newcomer->node().name(), leaver));
   keeper_.Assign(std::move(plan));

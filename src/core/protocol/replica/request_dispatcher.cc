@@ -1,4 +1,4 @@
-#include "core/protocol/replica/front_desk.h"
+#include "core/protocol/replica/request_dispatcher.h"
 
 #include "core/protocol/timing/staging.h"
 
@@ -9,18 +9,19 @@ constexpr Version kVersionsWorthAwaiting = 3;
 
 }  // namespace
 
-FrontDesk::FrontDesk(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
-                     const pb::Directive& directive, Intake& intake, ServedShard& served,
-                     std::function<bool()> caught_up)
+RequestDispatcher::RequestDispatcher(const ReplicaConfig& config, ReplicaHost& host,
+                                     const Ledger& ledger, const pb::Directive& directive,
+                                     StagingArea& staging_area, ServedShard& served,
+                                     std::function<bool()> caught_up)
     : host_(host),
       ledger_(ledger),
       directive_(directive),
       served_(served),
       caught_up_(std::move(caught_up)),
-      pushes_(config, host, ledger, directive, intake, served),
-      reads_(config, host, std::bind_front(&FrontDesk::Serve, this)) {}
+      pushes_(config, host, ledger, directive, staging_area, served),
+      reads_(config, host, std::bind_front(&RequestDispatcher::Serve, this)) {}
 
-void FrontDesk::OnRequest(Sender from, Message message) {
+void RequestDispatcher::OnRequest(Sender from, Message message) {
   const pb::Envelope& envelope = message.envelope;
   if (envelope.stage().release()) return pushes_.OnRelease(from.peer, envelope.stage());
   if (envelope.read_request().end() != pb::ReadRequest::OPEN) {
@@ -30,26 +31,26 @@ void FrontDesk::OnRequest(Sender from, Message message) {
   Try({from, std::move(message), host_.Now()});
 }
 
-void FrontDesk::RetryParked() {
+void RequestDispatcher::RetryParked() {
   pushes_.OnProgress();
   for (Request& request : std::exchange(parked_, {})) Try(std::move(request));
 }
 
-void FrontDesk::Tick() {
+void RequestDispatcher::Tick() {
   const Time expired = host_.Now() - timing::kLongestPark;
   std::erase_if(parked_, [&](const Request& request) { return request.since < expired; });
   pushes_.Tick();
   reads_.Tick();
 }
 
-void FrontDesk::Try(Request request) {
+void RequestDispatcher::Try(Request request) {
   const bool handled = request.message.envelope.has_stage()
                            ? TryStage(request.from, request.message)
                            : TryRead(request.from, request.message);
   if (!handled) parked_.push_back(std::move(request));
 }
 
-bool FrontDesk::TryStage(Sender from, Message& message) {
+bool RequestDispatcher::TryStage(Sender from, Message& message) {
   const pb::Stage& stage = message.envelope.stage();
   if (directive_.no_majority()) {
     pushes_.Conclude(from.peer, stage, pb::Receipt::LATER);
@@ -60,7 +61,7 @@ bool FrontDesk::TryStage(Sender from, Message& message) {
   return true;
 }
 
-bool FrontDesk::TryRead(Sender from, Message& message) {
+bool RequestDispatcher::TryRead(Sender from, Message& message) {
   const pb::ReadRequest& request = message.envelope.read_request();
   const Version served = served_.summary().version;
   if (!caught_up_() || request.seen_version() > served + kVersionsWorthAwaiting) {
@@ -77,7 +78,7 @@ bool FrontDesk::TryRead(Sender from, Message& message) {
 }
 
 // The replica may have fallen behind while the read waited for its turn.
-void FrontDesk::Serve(Peer reader, Message message) {
+void RequestDispatcher::Serve(Peer reader, Message message) {
   message.envelope.mutable_read_request()->clear_answer_bytes();
   Try({{reader}, std::move(message), host_.Now()});
 }

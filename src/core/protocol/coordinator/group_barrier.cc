@@ -1,10 +1,10 @@
-#include "core/protocol/coordinator/group_book.h"
+#include "core/protocol/coordinator/group_barrier.h"
 
 #include <algorithm>
 
 namespace paceline {
 
-GroupBook::Holds GroupBook::Update(Peer worker, std::span<const pb::Step* const> ready) {
+GroupBarrier::Holds GroupBarrier::Update(Peer worker, std::span<const pb::Step* const> ready) {
   std::vector<Entry> now;
   for (const pb::Step* step : ready) {
     if (step->has_group()) now.push_back({step->clock(), KeyOf(*step), step->group().size()});
@@ -31,7 +31,7 @@ GroupBook::Holds GroupBook::Update(Peer worker, std::span<const pb::Step* const>
 }
 
 // Groups link only the workers of one host, so this is quick in a fleet of any size.
-GroupBook::Entries GroupBook::LinkedTo(std::vector<StagingKey> groups) const {
+GroupBarrier::Entries GroupBarrier::LinkedTo(std::vector<StagingKey> groups) const {
   Entries linked;
   while (!groups.empty()) {
     const auto group = workers_.find(groups.back());
@@ -45,7 +45,7 @@ GroupBook::Entries GroupBook::LinkedTo(std::vector<StagingKey> groups) const {
   return linked;
 }
 
-void GroupBook::FindHolds(Entries sealable, Holds& holds) {
+void GroupBarrier::FindHolds(Entries sealable, Holds& holds) {
   std::map<StagingKey, uint32_t> present;
   for (const auto& [worker, entries] : sealable) {
     holds[worker] = std::nullopt;

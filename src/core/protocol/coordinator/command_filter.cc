@@ -1,4 +1,4 @@
-#include "core/protocol/coordinator/command_screen.h"
+#include "core/protocol/coordinator/command_filter.h"
 
 #include <fmt/core.h>
 
@@ -33,7 +33,7 @@ pb::Outcome OutcomeOf(std::string error) {
 
 }  // namespace
 
-std::optional<pb::Join> CommandScreen::JoinOf(Peer session, const pb::ClientBeat& beat) const {
+std::optional<pb::Join> CommandFilter::JoinOf(Peer session, const pb::ClientBeat& beat) const {
   const pb::WorkerBeat& worker = beat.worker();
   if (!worker.has_join_replacing() || barred_.contains(session)) return std::nullopt;
   pb::Join join;
@@ -52,7 +52,7 @@ std::optional<pb::Join> CommandScreen::JoinOf(Peer session, const pb::ClientBeat
 
 // A repeatable command always names the latest version that its client has seen. With an old one it
 // may be a late copy of a command whose refusal has been forgotten, or whose table was dropped.
-bool CommandScreen::IsOpen(const pb::Command& command) const {
+bool CommandFilter::IsOpen(const pb::Command& command) const {
   const pb::LedgerState& state = ledger_.state();
   const bool is_late =
       command.seen_version() < std::max(state.forgotten_version(), state.reshaped_at());
@@ -61,11 +61,11 @@ bool CommandScreen::IsOpen(const pb::Command& command) const {
          ledger_.FindOutcome(command.session(), command.sequence()) == nullptr;
 }
 
-bool CommandScreen::NeedsRound(Role role, const pb::Command& command) const {
+bool CommandFilter::NeedsRound(Role role, const pb::Command& command) const {
   return IsOpen(command) && !AnswerWithoutRound(role, command);
 }
 
-std::optional<pb::Outcome> CommandScreen::AnswerWithoutRound(Role role,
+std::optional<pb::Outcome> CommandFilter::AnswerWithoutRound(Role role,
                                                              const pb::Command& command) const {
   if (!IsOpen(command)) return std::nullopt;
   if (role == Role::kWorker && !WorkersMaySend(command)) {
@@ -90,7 +90,7 @@ std::optional<pb::Outcome> CommandScreen::AnswerWithoutRound(Role role,
 
 // A restarted worker goes through every finished pass, and holds the fleet's clock meanwhile. So
 // such a join gets no round, unless the worker has items of another pass to give back.
-std::optional<pb::Outcome> CommandScreen::AnswerToJoinPass(
+std::optional<pb::Outcome> CommandFilter::AnswerToJoinPass(
     const pb::Command::JoinPass& join) const {
   const pb::WorkerRecord* worker = ledger_.FindLive(join.member());
   if (worker == nullptr) return std::nullopt;

@@ -1,4 +1,4 @@
-#include "nodes/replica/room.h"
+#include "nodes/replica/capacity.h"
 
 #include <gtest/gtest.h>
 

@@ -11,9 +11,9 @@ namespace paceline {
 // Decides which of the clients' joins and commands go into a round, and which are answered without.
 // A refusal without a round must hold at every later version, or a successor could still commit the
 // command. Any other is left to the ledger.
-class CommandScreen {
+class CommandFilter {
  public:
-  explicit CommandScreen(const Ledger& ledger) : ledger_(ledger) {}
+  explicit CommandFilter(const Ledger& ledger) : ledger_(ledger) {}
 
   // The join that the beat asks for, if the ledger would admit it now.
   std::optional<pb::Join> JoinOf(Peer session, const pb::ClientBeat& beat) const;

@@ -5,29 +5,29 @@
 #include <string>
 #include <vector>
 
-#include "core/protocol/coordinator/notebook.h"
+#include "core/protocol/coordinator/event_log.h"
 #include "core/protocol/coordinator/record_keeper.h"
 #include "core/protocol/coordinator/replica_roster.h"
 
 namespace paceline {
 
-// Decides who holds each seat. A move starts with a newcomer that follows the shard without a vote,
+// Decides who holds each slot. A move starts with a newcomer that follows the shard without a vote,
 // and ends in the very write that commits a round which a majority of the new holders has logged.
 // Every stage is in the commit record, so another coordinator carries on where this one stops.
-class SeatPlanner {
+class SlotPlanner {
  public:
-  SeatPlanner(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper, Notebook& notebook);
+  SlotPlanner(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper, EventLog& event_log);
 
   // Starts all of the moves or none. Returns why not; empty if they are under way or done.
   std::string OnRequest(const pb::MoveRequest& request);
-  // Sends spares to the seats of replicas that have been away for this long, and to those that
+  // Sends spares to the slots of replicas that have been away for this long, and to those that
   // crowd a shard into one host or zone.
   void Review(Duration patience);
   // A sentence for each shard that one host or zone could stop, in a job that has others.
   std::vector<std::string> Warnings() const;
-  // Takes the shard's move one stage on, with the record's next write. `logged` is the seating that
-  // the prepared round holds.
-  void Promote(uint32_t shard, const pb::Seating& logged);
+  // Takes the shard's move one stage on, with the record's next write. `logged` is the slot map
+  // that the prepared round holds.
+  void Promote(uint32_t shard, const pb::SlotMap& logged);
 
  private:
   using Position = ReplicaRoster::Position;
@@ -43,12 +43,12 @@ class SeatPlanner {
   void Replace(Duration patience);
   void Spread(uint32_t shard, Duration patience);
   void Adopt(Assignments plan, std::string_view why);
-  void Note(std::string text) { notebook_.Note("move", std::move(text)); }
+  void Note(std::string text) { event_log_.Note("move", std::move(text)); }
 
   Host& host_;
   const ReplicaRoster& roster_;
   RecordKeeper& keeper_;
-  Notebook& notebook_;
+  EventLog& event_log_;
   std::map<Peer, Time> away_since_;
   std::map<Peer, Time> spare_since_;  // Reachable ever since.
 };

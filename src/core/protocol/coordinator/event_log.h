@@ -9,9 +9,9 @@ namespace paceline {
 
 // Things that happened to the servers. Each is logged, and kept until a manifest has carried it
 // into the job's events.
-class Notebook {
+class EventLog {
  public:
-  explicit Notebook(Host& host) : host_(host) {}
+  explicit EventLog(Host& host) : host_(host) {}
 
   void Note(std::string_view kind, std::string text) {
     host_.Log(text);

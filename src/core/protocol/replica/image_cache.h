@@ -7,9 +7,9 @@
 namespace paceline {
 
 // Keeps images while a rebuilding peer or a checkpoint downloads them.
-class ImageShelf {
+class ImageCache {
  public:
-  ImageShelf(ReplicaHost& host, ServedShard& served, const Ledger& ledger)
+  ImageCache(ReplicaHost& host, ServedShard& served, const Ledger& ledger)
       : host_(host), served_(served), ledger_(ledger) {}
 
   // Keeps an image of the ledger's present version.

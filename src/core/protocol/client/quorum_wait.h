@@ -10,7 +10,7 @@ namespace paceline {
 
 // A worker's side of the coordinator's Quorum. After a step that read the tower, the next read of
 // it waits until the coordinator releases the worker, or until a deadline.
-class WaveSeat {
+class QuorumWait {
  public:
   void OnBegin() {
     read_tower_ = asked_for_preview_ = false;

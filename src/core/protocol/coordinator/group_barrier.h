@@ -12,7 +12,7 @@ namespace paceline {
 
 // Steps that were summed before the network can only be sealed together. So a ready step is held
 // back until all of its group is ready, and none of those is behind a step that is held back.
-class GroupBook {
+class GroupBarrier {
  public:
   // For each worker, the clock of its first step that is held back.
   using Holds = std::map<Peer, std::optional<Clock>>;

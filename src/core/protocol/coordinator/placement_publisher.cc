@@ -1,21 +1,21 @@
-#include "core/protocol/coordinator/placement_board.h"
+#include "core/protocol/coordinator/placement_publisher.h"
 
 #include <utility>
 
 namespace paceline {
 
-PlacementBoard::PlacementBoard(const ReplicaRoster& roster, const Primaries& primaries)
+PlacementPublisher::PlacementPublisher(const ReplicaRoster& roster, const Primaries& primaries)
     : roster_(roster), primaries_(primaries), serving_(roster.shards()) {}
 
-void PlacementBoard::Review(uint32_t shard) {
+void PlacementPublisher::Review(uint32_t shard) {
   uint32_t serving = 0;
-  for (uint32_t seat = 0; seat < roster_.seats(shard).size(); ++seat) {
-    if (roster_.Serving(roster_.seat({shard, seat}))) serving |= 1U << seat;
+  for (uint32_t slot = 0; slot < roster_.slots(shard).size(); ++slot) {
+    if (roster_.Serving(roster_.slot({shard, slot}))) serving |= 1U << slot;
   }
   if (std::exchange(serving_[shard], serving) != serving) Outdate();
 }
 
-void PlacementBoard::Publish(Stamp epoch) {
+void PlacementPublisher::Publish(Stamp epoch) {
   pb::Placement placement;
   placement.set_epoch(epoch_ = epoch);
   for (uint32_t index = 0; index < roster_.shards(); ++index) {
@@ -27,9 +27,9 @@ void PlacementBoard::Publish(Stamp epoch) {
   brief_ = Serialize(placement);
   std::vector<Peer> peers;
   for (uint32_t index = 0; index < roster_.shards(); ++index) {
-    for (const auto& seat : roster_.seats(index)) {
-      *placement.mutable_shards(static_cast<int>(index))->add_replicas() = seat.node;
-      peers.push_back(seat.peer);
+    for (const auto& slot : roster_.slots(index)) {
+      *placement.mutable_shards(static_cast<int>(index))->add_replicas() = slot.node;
+      peers.push_back(slot.peer);
     }
   }
   if (std::exchange(peers_, peers) != peers) nodes_epoch_ = epoch;

@@ -14,14 +14,14 @@ namespace paceline {
 constexpr uint64_t kDiskPerTableByte = 4;
 
 // How much log a replica's disk can take before a snapshot must begin.
-uint64_t RoomForLog(uint64_t table_bytes, const pb::Room& room);
-uint64_t LimitOf(const pb::Room& room);
+uint64_t LogCapacity(uint64_t table_bytes, const pb::Capacity& capacity);
+uint64_t LimitOf(const pb::Capacity& capacity);
 // A shard stops a little past its limit, since it grows by pages. Its checkpoint must still fit.
 inline uint64_t WithHeadroom(uint64_t limit) { return std::max(limit, limit + limit / 8); }
-inline bool IsNearlyFull(uint64_t table_bytes, const pb::Room& room) {
-  return table_bytes >= LimitOf(room) / 5 * 4;
+inline bool IsNearlyFull(uint64_t table_bytes, const pb::Capacity& capacity) {
+  return table_bytes >= LimitOf(capacity) / 5 * 4;
 }
 // Such as "shard 3 holds 81 of the 100 MB of tables that its memory allows".
-std::string DescribeFill(uint32_t shard, uint64_t table_bytes, const pb::Room& room);
+std::string DescribeFill(uint32_t shard, uint64_t table_bytes, const pb::Capacity& capacity);
 
 }  // namespace paceline

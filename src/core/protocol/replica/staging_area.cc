@@ -1,4 +1,4 @@
-#include "core/protocol/replica/intake.h"
+#include "core/protocol/replica/staging_area.h"
 
 #include <algorithm>
 #include <limits>
@@ -15,11 +15,11 @@ std::optional<TableId> DeclaredBy(const pb::Stage& stage) {
   return stage.has_declares() ? std::optional(TableIdOf(stage.declares().name())) : std::nullopt;
 }
 
-Intake::Intake(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger)
+StagingArea::StagingArea(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger)
     : shard_(config.shard), host_(host), ledger_(ledger), sum_(config, host, ledger) {}
 
-void Intake::Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Result result,
-                    const std::string& error) {
+void StagingArea::Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Result result,
+                         const std::string& error) {
   Message message{.urgent = true};
   pb::Receipt& receipt = *message.envelope.mutable_receipt();
   receipt.set_source(stage.source());
@@ -30,18 +30,18 @@ void Intake::Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Re
   host.Send(to, std::move(message));
 }
 
-bool Intake::Vouch(const pb::Stage& stage) {
+bool StagingArea::Vouch(const pb::Stage& stage) {
   const auto found = staged_.find(KeyOf(stage));
   if (found == staged_.end()) return IsSettled(KeyOf(stage)) || IsBeaten(DeclaredBy(stage));
   found->second.attempt = std::max(found->second.attempt, stage.attempt());
   return true;
 }
 
-bool Intake::PutsOff(const pb::Stage& stage) const {
+bool StagingArea::PutsOff(const pb::Stage& stage) const {
   return ledger_.replacing() && DeclaredBy(stage).value_or(ArchiveTable()) != ArchiveTable();
 }
 
-bool Intake::Add(Peer from, const pb::Stage& stage, Payload slice) {
+bool StagingArea::Add(Peer from, const pb::Stage& stage, Payload slice) {
   const Key key = KeyOf(stage);
   // Each step may also give its name to a sum.
   const auto first = staged_.lower_bound({key.first, std::numeric_limits<int64_t>::min()});
@@ -63,19 +63,19 @@ bool Intake::Add(Peer from, const pb::Stage& stage, Payload slice) {
 }
 
 // Every worker may bring a table's initial values, and only one declaration gets a round.
-bool Intake::IsBeaten(std::optional<TableId> declares) const {
+bool StagingArea::IsBeaten(std::optional<TableId> declares) const {
   return declares && ledger_.catalog().contains(*declares);
 }
 
-bool Intake::IsSettled(Key key) const {
+bool StagingArea::IsSettled(Key key) const {
   if (IsSession(key.first)) return ledger_.FindOutcome(key.first, key.second) != nullptr;
   const pb::WorkerRecord* worker = ledger_.FindLive(key.first);
   return worker == nullptr || ClockOf(key) < worker->next_clock();
 }
 
-void Intake::Check(Sender from, const pb::Stage& stage, const Payload& slice) const {
+void StagingArea::Check(Sender from, const pb::Stage& stage, const Payload& slice) const {
   const bool is_upload = IsSession(stage.source());
-  // Any worker may be the steward that stages a sum.
+  // Any worker may be the aggregator that stages a sum.
   if (!IsGroup({stage.source(), stage.index()}) &&
       (is_upload ? stage.source() : ledger_.FindLive(stage.source())->session()) != from.peer) {
     throw InvalidArgument("the slice names another client as its source");
@@ -83,7 +83,7 @@ void Intake::Check(Sender from, const pb::Stage& stage, const Payload& slice) co
   if (!slice.empty()) CheckTables(stage, slice);
 }
 
-void Intake::CheckTables(const pb::Stage& stage, const Payload& slice) const {
+void StagingArea::CheckTables(const pb::Stage& stage, const Payload& slice) const {
   if (stage.seen_version() < reshaped_at_ && !stage.has_declares()) {
     for (const Section& section : DecodeSlice(slice)) {
       if (!ledger_.ReplacedAfter(section.table, stage.seen_version())) continue;
@@ -96,7 +96,7 @@ void Intake::CheckTables(const pb::Stage& stage, const Payload& slice) const {
   CheckUploadShapes(slice, {{TableIdOf(stage.declares().name()), stage.declares()}}, shard_);
 }
 
-void Intake::SumAhead(const pb::Instalment& instalment) {
+void StagingArea::SumAhead(const pb::Instalment& instalment) {
   if (instalment.after_round() < std::max(last_summed_, named_after_)) return;
   if (std::exchange(named_after_, instalment.after_round()) != instalment.after_round())
     named_.clear();
@@ -107,30 +107,30 @@ void Intake::SumAhead(const pb::Instalment& instalment) {
 }
 
 // An instalment can pass the seal of the round before it, whose sum it would spoil.
-void Intake::SumNamed() {
+void StagingArea::SumNamed() {
   if (named_after_ < last_summed_) named_.clear();
   if (named_after_ <= std::max(last_sealed_, ledger_.round())) Sum(std::exchange(named_, {}));
   if (listener_.lacks_memory()) listener_.on_room();
 }
 
-void Intake::Sum(std::span<const Key> keys) {
+void StagingArea::Sum(std::span<const Key> keys) {
   sum_.Add(keys, [&](Key key) {
     const auto staged = staged_.find(key);
     return staged == staged_.end() ? nullptr : &staged->second.slice;
   });
 }
 
-void Intake::ForgetSum() {
+void StagingArea::ForgetSum() {
   sum_.RestrictTo({});
   DropLost();
 }
 
-void Intake::DropLost() {
+void StagingArea::DropLost() {
   DropIf([&](Key key, const Staged& staged) { return staged.slice.empty() && !sum_.Holds(key); });
 }
 
-bool Intake::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
-                  std::function<void(RoundPtr)> done) {
+bool StagingArea::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
+                       std::function<void(RoundPtr)> done) {
   std::vector<Key> keys;
   for (const pb::Step& step : manifest.steps()) {
     if (Touches(step.untouched(), shard_.index)) keys.push_back(KeyOf(step));
@@ -177,7 +177,7 @@ bool Intake::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
   return true;
 }
 
-std::shared_ptr<const std::set<TableId>> Intake::Bf16Tables() {
+std::shared_ptr<const std::set<TableId>> StagingArea::Bf16Tables() {
   const Version version = ledger_.state().catalog_version();
   if (std::exchange(catalog_version_, version) == version) return bf16_tables_;
   std::set<TableId> tables;
@@ -187,7 +187,7 @@ std::shared_ptr<const std::set<TableId>> Intake::Bf16Tables() {
   return bf16_tables_ = std::make_shared<const std::set<TableId>>(std::move(tables));
 }
 
-void Intake::DropSettled() {
+void StagingArea::DropSettled() {
   const Time expired = host_.Now() - timing::kUploadLifetime;
   // The next round that names one of these is abandoned. Its sender then has it checked again.
   const bool reshaped =
@@ -198,7 +198,7 @@ void Intake::DropSettled() {
   });
 }
 
-void Intake::DropIf(const std::function<bool(Key, const Staged&)>& which) {
+void StagingArea::DropIf(const std::function<bool(Key, const Staged&)>& which) {
   bool spoils_sum = false;
   std::erase_if(staged_, [&](const auto& entry) {
     const auto& [key, staged] = entry;
@@ -212,7 +212,7 @@ void Intake::DropIf(const std::function<bool(Key, const Staged&)>& which) {
   if (spoils_sum) DropLost();
 }
 
-bool Intake::SumUnnamed(size_t bytes) {
+bool StagingArea::SumUnnamed(size_t bytes) {
   // The coordinator has named the summed ones, so they are the surest to be in the round.
   std::vector<Key> keys;
   size_t found = 0;
@@ -228,7 +228,7 @@ bool Intake::SumUnnamed(size_t bytes) {
   return !keys.empty();
 }
 
-void Intake::Fold(size_t most_bytes) {
+void StagingArea::Fold(size_t most_bytes) {
   if (folding_) return;
   std::vector<Key> keys;
   for (const auto& [key, staged] : staged_) {
@@ -248,7 +248,7 @@ void Intake::Fold(size_t most_bytes) {
   });
 }
 
-std::set<Intake::Key> Intake::LastInRank(
+std::set<StagingArea::Key> StagingArea::LastInRank(
     size_t bytes, const std::function<bool(Key, const Staged&)>& among) const {
   std::map<TurnRank, Key, std::greater<>> ranked;
   for (const auto& [key, staged] : staged_) {
@@ -263,7 +263,7 @@ std::set<Intake::Key> Intake::LastInRank(
   return keys;
 }
 
-void Intake::Recall(const TurnRank& waiter, size_t bytes) {
+void StagingArea::Recall(const TurnRank& waiter, size_t bytes) {
   const auto is_later = [&](Key, const Staged& staged) { return staged.rank > waiter; };
   for (const Key& key : LastInRank(bytes, is_later)) {
     pb::Stage stage;
@@ -274,7 +274,7 @@ void Intake::Recall(const TurnRank& waiter, size_t bytes) {
   }
 }
 
-void Intake::Release(Peer from, const pb::Stage& stage) {
+void StagingArea::Release(Peer from, const pb::Stage& stage) {
   if (!Holds(KeyOf(stage))) return;
   DropIf([&](Key key, const Staged& staged) {
     return key == KeyOf(stage) && staged.sender == from && staged.attempt < stage.attempt() &&
@@ -282,13 +282,13 @@ void Intake::Release(Peer from, const pb::Stage& stage) {
   });
 }
 
-void Intake::DropSumsOf(const std::function<bool(StagingKey)>& goes_alone) {
+void StagingArea::DropSumsOf(const std::function<bool(StagingKey)>& goes_alone) {
   DropIf([&](Key key, const Staged& staged) {
     return IsGroup(key) && !staged.slice.empty() && goes_alone({key.first, ClockOf(key)});
   });
 }
 
-void Intake::Evict(size_t bytes) {
+void StagingArea::Evict(size_t bytes) {
   const std::set<Key> keys = LastInRank(bytes, [](Key, const Staged&) { return true; });
   DropIf([&](Key key, const Staged&) { return keys.contains(key); });
 }

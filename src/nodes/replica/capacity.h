@@ -11,12 +11,12 @@ size_t ServersOnHost(const Job& job, const ServerSpec& spec);
 size_t StagingBytes(const Job& job, const ServerSpec& spec);
 
 // How large a server's tables may grow, given its share of the host's memory and of its disk.
-class RoomGauge {
+class CapacityGauge {
  public:
   // Both must outlive it.
-  RoomGauge(const Job& job, const ServerSpec& spec);
+  CapacityGauge(const Job& job, const ServerSpec& spec);
 
-  pb::Room Measure() const;
+  pb::Capacity Measure() const;
 
  private:
   const Job& job_;

@@ -1,4 +1,4 @@
-#include "core/protocol/coordinator/group_book.h"
+#include "core/protocol/coordinator/group_barrier.h"
 
 #include <gtest/gtest.h>
 
@@ -17,16 +17,16 @@ pb::Step StepInPair(uint64_t member, Clock clock) {
   return step;
 }
 
-TEST(GroupBook, HoldsAWholeGroupBackWhileOneOfItsStepsWaitsBehindAnother) {
+TEST(GroupBarrier, HoldsAWholeGroupBackWhileOneOfItsStepsWaitsBehindAnother) {
   const pb::Step unmatched = StepInPair(1, 0);
   const pb::Step behind = StepInPair(1, 1);
   const pb::Step partner = StepInPair(2, 1);
   const pb::Step late = StepInPair(3, 0);
-  GroupBook book;
+  GroupBarrier book;
   book.Update(1, std::array{&unmatched, &behind});
-  EXPECT_EQ(book.Update(2, std::array{&partner}), (GroupBook::Holds{{1, 0}, {2, 1}}));
+  EXPECT_EQ(book.Update(2, std::array{&partner}), (GroupBarrier::Holds{{1, 0}, {2, 1}}));
   EXPECT_EQ(book.Update(3, std::array{&late}),
-            (GroupBook::Holds{{1, std::nullopt}, {2, std::nullopt}, {3, std::nullopt}}));
+            (GroupBarrier::Holds{{1, std::nullopt}, {2, std::nullopt}, {3, std::nullopt}}));
 }
 
 }  // namespace

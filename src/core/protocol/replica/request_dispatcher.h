@@ -5,17 +5,17 @@
 
 #include "core/protocol/flow/push_turns.h"
 #include "core/protocol/flow/read_turns.h"
-#include "core/protocol/replica/intake.h"
 #include "core/protocol/replica/served_shard.h"
+#include "core/protocol/replica/staging_area.h"
 
 namespace paceline {
 
 // Holds a client's slice or read until the replica is new enough for it, and then passes it on.
-class FrontDesk {
+class RequestDispatcher {
  public:
-  FrontDesk(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
-            const pb::Directive& directive, Intake& intake, ServedShard& served,
-            std::function<bool()> caught_up);
+  RequestDispatcher(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
+                    const pb::Directive& directive, StagingArea& staging_area, ServedShard& served,
+                    std::function<bool()> caught_up);
 
   // Takes a Stage or a ReadRequest.
   void OnRequest(Sender from, Message message);

@@ -1,4 +1,4 @@
-#include "core/protocol/client/neighbours/sum_steward.h"
+#include "core/protocol/client/neighbours/push_aggregator.h"
 
 #include <algorithm>
 #include <numeric>
@@ -23,16 +23,16 @@ size_t KeyedBytes(const Payload& slice) {
 
 }  // namespace
 
-SumSteward::SumSteward(Host& host, StewardHost& steward_host, const JobView& job,
-                       const Catalog& catalog, Stager& stager)
+PushAggregator::PushAggregator(Host& host, AggregatorHost& aggregator_host, const JobView& job,
+                               const Catalog& catalog, Stager& stager)
     : host_(host),
-      steward_host_(steward_host),
+      aggregator_host_(aggregator_host),
       job_(job),
       catalog_(catalog),
       stager_(stager),
-      gathering_(host, steward_host, job, [this] { Close(); }) {}
+      gathering_(host, aggregator_host, job, [this] { Close(); }) {}
 
-void SumSteward::OnOffer(Peer from, Message message) {
+void PushAggregator::OnOffer(Peer from, Message message) {
   const pb::Offer& offer = message.envelope.offer();
   const OfferId id{{offer.member(), offer.clock()}, offer.attempt()};
   const bool is_new = IsNew(from, id);
@@ -44,7 +44,7 @@ void SumSteward::OnOffer(Peer from, Message message) {
 }
 
 // An offer in two groups could give two sums one key.
-bool SumSteward::IsNew(Peer from, OfferId id) {
+bool PushAggregator::IsNew(Peer from, OfferId id) {
   Offerer& offerer = offerers_[from];
   offerer.gone.reset();
   if (!offerer.seen.insert(id).second) return false;
@@ -52,7 +52,7 @@ bool SumSteward::IsNew(Peer from, OfferId id) {
   return offerer.seen.extract(offerer.seen.begin()).value() != id;
 }
 
-void SumSteward::Accept(Peer from, OfferId id, Message message) {
+void PushAggregator::Accept(Peer from, OfferId id, Message message) {
   const pb::Offer& offer = message.envelope.offer();
   if (std::cmp_not_equal(offer.parts_size(), job_.shards) ||
       std::accumulate(offer.parts().begin(), offer.parts().end(), size_t{0}) !=
@@ -77,7 +77,7 @@ void SumSteward::Accept(Peer from, OfferId id, Message message) {
 }
 
 // If the coordinator has not heard of a step that goes, the rest of its group can never be sealed.
-void SumSteward::Remove(const std::function<bool(const Step&)>& which, bool breaks_group) {
+void PushAggregator::Remove(const std::function<bool(const Step&)>& which, bool breaks_group) {
   std::erase_if(open_, which);
   for (auto next = batches_.begin(); next != batches_.end();) {
     Batch& batch = **next;
@@ -86,7 +86,7 @@ void SumSteward::Remove(const std::function<bool(const Step&)>& which, bool brea
   }
 }
 
-void SumSteward::OnDisconnect(Peer peer) {
+void PushAggregator::OnDisconnect(Peer peer) {
   const auto offerer = offerers_.find(peer);
   if (offerer == offerers_.end()) return;
   offerer->second.gone = host_.Now();
@@ -94,7 +94,7 @@ void SumSteward::OnDisconnect(Peer peer) {
   gathering_.OnGone(peer);
 }
 
-void SumSteward::Close() {
+void PushAggregator::Close() {
   // One name may stand for two tables in these, even of different shapes. Each goes alone.
   if (std::ranges::adjacent_find(open_, std::not_equal_to(), &Step::reshaped_at) != open_.end()) {
     Tell(std::exchange(open_, {}), {});
@@ -123,8 +123,8 @@ void SumSteward::Close() {
   Sum(batch, std::move(by_shard));
 }
 
-void SumSteward::Sum(const std::shared_ptr<Batch>& batch,
-                     std::vector<std::vector<Payload>> by_shard) {
+void PushAggregator::Sum(const std::shared_ptr<Batch>& batch,
+                         std::vector<std::vector<Payload>> by_shard) {
   struct Work {
     std::vector<std::vector<Payload>> by_shard;
     std::set<TableId> counted;
@@ -146,7 +146,7 @@ void SumSteward::Sum(const std::shared_ptr<Batch>& batch,
   };
   for (uint32_t index = 0; index < job_.shards; ++index) {
     const auto sum = [work, shard = ShardIndex{index, job_.shards},
-                      parallel = steward_host_.parallel()] {
+                      parallel = aggregator_host_.parallel()] {
       std::vector<Payload> slices = std::move(work->by_shard[shard.index]);
       if (slices.size() > 1) {
         Summer summer(shard, parallel);
@@ -156,11 +156,11 @@ void SumSteward::Sum(const std::shared_ptr<Batch>& batch,
       work->sums[shard.index] =
           NarrowSlice(slices[0], [&](TableId id) { return work->bf16.contains(id); });
     };
-    steward_host_.Run(sum, stage);
+    aggregator_host_.Run(sum, stage);
   }
 }
 
-void SumSteward::Review() {
+void PushAggregator::Review() {
   const Time now = host_.Now();
   // In order, since a step is not ready before its worker's earlier ones, and would hold its group.
   bool earlier_staged = true;
@@ -177,18 +177,18 @@ void SumSteward::Review() {
     if (refused) Tell(batch.steps, {});
     earlier_staged = earlier_staged && stager_.Staged(key);
     if (earlier_staged && batch.announced != job_.placement.epoch()) Announce(batch);
-    const bool forgotten = earlier_staged && now - batch.since > timing::kStewardForgets;
+    const bool forgotten = earlier_staged && now - batch.since > timing::kAggregatorForgets;
     next = refused || forgotten ? Drop(next) : std::next(next);
   }
-  if (now - noticed_ < timing::kStewardNotice) return;
+  if (now - noticed_ < timing::kAggregatorNotice) return;
   noticed_ = now;
   SendNotices();
   std::erase_if(offerers_, [&](const auto& offerer) {
-    return offerer.second.gone && now - *offerer.second.gone > timing::kStewardForgets;
+    return offerer.second.gone && now - *offerer.second.gone > timing::kAggregatorForgets;
   });
 }
 
-void SumSteward::Announce(Batch& batch) {
+void PushAggregator::Announce(Batch& batch) {
   if (!batch.announced) {
     gathering_.OnFinished(host_.Now() - batch.since, batch.offered_bytes, batch.sum_bytes);
   }
@@ -201,7 +201,7 @@ void SumSteward::Announce(Batch& batch) {
   Tell(batch.steps, std::move(summed));
 }
 
-SumSteward::Batches::iterator SumSteward::Disband(Batches::iterator batch) {
+PushAggregator::Batches::iterator PushAggregator::Disband(Batches::iterator batch) {
   pb::Summed summed;
   summed.set_disbanded(true);
   Tell((*batch)->steps, std::move(summed));
@@ -215,13 +215,13 @@ SumSteward::Batches::iterator SumSteward::Disband(Batches::iterator batch) {
   return Drop(batch);
 }
 
-SumSteward::Batches::iterator SumSteward::Drop(Batches::iterator batch) {
+PushAggregator::Batches::iterator PushAggregator::Drop(Batches::iterator batch) {
   if (!(*batch)->announced) gathering_.OnAbandoned();
   stager_.Remove(KeyOf((*batch)->group));
   return batches_.erase(batch);
 }
 
-void SumSteward::SendNotices() {
+void PushAggregator::SendNotices() {
   if (open_.empty() && batches_.empty()) return;
   pb::Summed notice;
   notice.set_pending(true);
@@ -233,7 +233,7 @@ void SumSteward::SendNotices() {
   }
 }
 
-void SumSteward::Tell(const std::vector<Step>& steps, pb::Summed summed) {
+void PushAggregator::Tell(const std::vector<Step>& steps, pb::Summed summed) {
   for (const Step& step : steps) {
     summed.set_member(step.id.first.first);
     summed.set_clock(step.id.first.second);

@@ -20,7 +20,7 @@ std::optional<TableId> DeclaredBy(const pb::Stage& stage);
 
 // A primary's work: it keeps staged slices until the ledger settles them, and sums them into
 // rounds. A receipt promises nothing, so any replica may give one, and may lose the slice after it.
-class Intake {
+class StagingArea {
  public:
   struct Listener {
     std::function<void(StagingKey)> on_drop;
@@ -29,7 +29,7 @@ class Intake {
     std::function<void()> on_room;  // Slices have been folded, or more can be.
   };
 
-  Intake(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger);
+  StagingArea(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger);
   void Listen(Listener listener) { listener_ = std::move(listener); }
 
   static void Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Result result,

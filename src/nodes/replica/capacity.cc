@@ -1,4 +1,4 @@
-#include "nodes/replica/room.h"
+#include "nodes/replica/capacity.h"
 
 #include <sys/stat.h>
 #include <unistd.h>
@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "core/base/host_name.h"
-#include "core/protocol/wire/room.h"
+#include "core/protocol/wire/capacity.h"
 #include "runtime/config/cgroup.h"
 #include "runtime/storage/folder_disk.h"
 
@@ -70,15 +70,15 @@ size_t StagingBytes(const Job& job, const ServerSpec& spec) {
   return Memory(job, spec) / kMemoryPerStagedByte;
 }
 
-RoomGauge::RoomGauge(const Job& job, const ServerSpec& spec)
+CapacityGauge::CapacityGauge(const Job& job, const ServerSpec& spec)
     : job_(job), spec_(spec), servers_on_disk_(ServersOnDisk(job, spec)) {}
 
-pb::Room RoomGauge::Measure() const {
-  pb::Room room;
-  room.set_memory(Memory(job_, spec_) / kMemoryPerTableByte);
+pb::Capacity CapacityGauge::Measure() const {
+  pb::Capacity capacity;
+  capacity.set_memory(Memory(job_, spec_) / kMemoryPerTableByte);
   const uint64_t disk = DiskSpace(spec_.data_dir, servers_on_disk_);
-  room.set_disk((disk - std::min(disk / 2, kDiskReserve)) / kDiskPerTableByte);
-  return room;
+  capacity.set_disk((disk - std::min(disk / 2, kDiskReserve)) / kDiskPerTableByte);
+  return capacity;
 }
 
 }  // namespace paceline
