@@ -10,7 +10,7 @@ endif()
 include(CMakePackageConfigHelpers)
 set_target_properties(paceline_shared PROPERTIES SOVERSION
                                                  ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
-write_basic_package_version_file(PacelineConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(PacelineConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS paceline_shared EXPORT Paceline DESTINATION lib)
 install(DIRECTORY include/paceline TYPE INCLUDE)
 install(EXPORT Paceline NAMESPACE Paceline:: FILE PacelineConfig.cmake
