@@ -13,7 +13,7 @@ namespace paceline {
 
 // Reads and swaps a job's commit record in etcd, one request at a time, on a thread of its own.
 //
-// The record changes with every round, and its slot map only when a replica moves. So the slot_map
+// The record changes with every round, and its slot map only when a replica moves. So the slot map
 // has a key of its own, written in the same transaction, and the record's key holds its hash.
 class EtcdRecord {
  public:

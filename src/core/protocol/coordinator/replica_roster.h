@@ -42,7 +42,7 @@ class ReplicaRoster {
 
   ReplicaRoster(const CoordinatorConfig& config, Host& host);
 
-  // Slots the servers as the commit record says. True if anything changed.
+  // Places the servers as the commit record says. True if anything changed.
   bool Follow(const pb::CommitRecord& record);
   void OnOffer(Peer from, const pb::Node& node);
   // None if the beat is out of date, or from a node without a slot.
