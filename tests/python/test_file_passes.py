@@ -239,6 +239,26 @@ def test_a_rollback_trains_again_the_files_that_are_still_there(up, folder, tmp_
     assert_array_equal(cluster.observe("seen", range(300)).ravel(), np.repeat([1, 0, 1], 100))
 
 
+@pytest.mark.parametrize("seen_between_steps", [False, True])
+def test_a_rollback_with_the_same_files_does_not_end_the_loop(
+    up, folder, tmp_path, seen_between_steps
+):
+    cluster = up()
+    write_table(folder / "a.parquet", np.arange(200))
+    with cluster.connect("w") as worker:
+        seen = worker.sparse("seen", 1)
+        for count, (step, batch) in enumerate(worker.steps(paceline.FilePass("p", folder, 10))):
+            step.push({seen: (ids_of(batch), np.ones(len(batch)))}).wait()
+            if count == 3:
+                paceline.checkpoint(tmp_path / "saved", cluster.job)
+            if count == 9:
+                paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+                if seen_between_steps:
+                    worker.tables()
+                    assert worker.rolled_back_at
+    assert_array_equal(cluster.observe("seen", range(200)), 1)
+
+
 def test_what_a_job_remembers_of_a_file_never_changes(up, folder):
     """A pass that one release began must go on in the next: same names, items and order."""
     write_old(folder / "a.txt", "".join(f"{id}\n" for id in range(12)).encode())

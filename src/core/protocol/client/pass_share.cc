@@ -27,7 +27,9 @@ uint64_t FairlyAhead(const JobView& job, uint64_t wanted) {
 bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch,
                        std::shared_ptr<const pb::Listing> listing) {
   std::string choice = pass.SerializeAsString();
-  if (choice == choice_ && batch == batch_) return false;
+  // A listing that was made anew after a rollback may well name the same parts.
+  const bool relisted = listing != listing_ && ListingIsOutdated();
+  if (choice == choice_ && batch == batch_ && !relisted) return false;
   Leave();
   choice_ = std::move(choice);
   join_ = std::move(pass);
