@@ -176,3 +176,14 @@ def test_a_pytorch_loop_ends_as_if_the_bad_steps_had_never_been(up, tmp_path):
             optimizer.step()
     ids = torch.arange(8)
     torch.testing.assert_close(model.eval()(ids), plain.eval()(ids), atol=1e-4, rtol=0)
+
+
+def test_a_pytorch_loop_says_that_its_tables_are_gone(up, tmp_path):
+    cluster = up()
+    paceline.checkpoint(tmp_path / "empty", cluster.job)
+    model = nn.Linear(2, 1)
+    with cluster.connect("w") as worker:
+        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 0.1), model, worker)
+        paceline.restore(tmp_path / "empty", cluster.job, replace=True)
+        with pytest.raises(ValueError, match="no longer has the tables"):
+            next(optimizer.steps(range(2)))

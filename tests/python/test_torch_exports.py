@@ -95,3 +95,12 @@ def test_an_export_that_does_not_fit_is_refused(worker, tmp_path):
         pt.load(nn.Sequential(Table(), nn.Linear(4, 2)), path)
     with pytest.raises(ValueError, match="does not fit"):
         pt.load(nn.Sequential(Table(), nn.Linear(1, 4, bias=False)), path)
+
+
+@pytest.mark.parametrize("device", ["cpu", "meta"])
+def test_a_table_that_is_too_short_for_the_export_is_refused(worker, tmp_path, device):
+    model = pt.convert(nn.Embedding(12, 4))
+    pt.Optimizer(sgd(model), model, worker)
+    paceline.export(tmp_path / "model", worker.job)
+    with pytest.raises(ValueError, match="has 11 rows, but the export has one for id 11"):
+        pt.load(pt.convert(nn.Embedding(11, 4, device=device)), tmp_path / "model")

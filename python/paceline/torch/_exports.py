@@ -36,6 +36,8 @@ def load(
         inventory.require_stored(stored, str(path), strict)
         if any(isinstance(it, StandIn) and it.tables.source for it in model.parameters()):
             raise InvalidArgument("this model is connected to a job: load into a fresh one")
+        for name, converted in inventory.converted.items():
+            _require_room(export, name, rows=converted.weight.shape[0])
         for copies in (Parameters(inventory.parameters), Buffers(inventory.buffers, {})):
             copies.load(export.read(Packed.dense(copies.all)), copies.all)
         for name, converted in inventory.converted.items():
@@ -47,6 +49,12 @@ def load(
         for weight in inventory.collections:
             _hold(export, weight.tables)
     make_traceable(model)
+
+
+def _require_room(export: paceline.Model, table: str, rows: int) -> None:
+    keys = export.keys(table)
+    if len(keys) and int(keys[-1]) >= rows:
+        raise InvalidArgument(f"{table} has {rows} rows, but the export has one for id {keys[-1]}")
 
 
 @torch.no_grad()

@@ -115,6 +115,11 @@ class Groups:
 
     def show_job_rates(self, stored: Mapping[str, paceline.TableInfo]) -> None:
         """Puts a rate that `paceline lr` has set into param_groups."""
+        if gone := [name for name in self._tables if name not in stored]:
+            raise InvalidArgument(
+                f"the job no longer has the tables {gone}: they were dropped, or it was rolled "
+                "back to before them. Start again with a fresh model and optimizer"
+            )
         for group in self._groups:
             tables = {
                 name: table
