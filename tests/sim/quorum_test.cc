@@ -58,6 +58,17 @@ TEST_F(QuorumRounds, WaitForNoLaggard) {
   EXPECT_EQ(deaths(), 0);
 }
 
+// Its steps end between waves, where waiting for the next would cost it a sixth of its pace.
+TEST_F(QuorumRounds, HoldNoLaggardBack) {
+  constexpr Duration kSlowStep = 330ms;
+  Start(24);
+  worker(0).habits().step_time = kSlowStep;
+  RunFor(10 * kStep);
+  const uint64_t saved = worker(0).saved();
+  RunFor(100 * kSlowStep);
+  EXPECT_GT(worker(0).saved() - saved, 91);
+}
+
 // With half, the median clock would be a laggard's, and the gate would set the pace.
 TEST_F(QuorumRounds, ShrinkWhenOverAQuarterOfTheFleetLags) {
   Start(8);

@@ -183,11 +183,11 @@ TEST_P(CutWorker, FromABackupOrACoordinatorCostsTheOthersLittle) {
 
 INSTANTIATE_TEST_SUITE_P(Fleets, CutWorker, testing::Values(3, 8));
 
-using CutLink = WorkerStory;
+class ShortPass : public WorkerStory, public testing::WithParamInterface<int> {};
 
-TEST_F(CutLink, DoesNotLeaveAPassesLastItemsWithAWorkerAtTheGate) {
+TEST_P(ShortPass, DoesNotLeaveItsLastItemsWithACutWorkerAtTheGate) {
   plan_.bound = kAsync;
-  plan_.pass_items = 2;
+  plan_.pass_items = GetParam();
   plan_.settings.set_window(1);
   job_.emplace(world_, plan_);
   for (int i = 0; i < 5; ++i) job_->StartWorker(fmt::format("w{}", i), plan_.habits);
@@ -200,6 +200,10 @@ TEST_F(CutLink, DoesNotLeaveAPassesLastItemsWithAWorkerAtTheGate) {
       "more passes", [&] { return world_.counted("pass finished") >= passes + 10; }, 15s);
   Observe();
 }
+
+INSTANTIATE_TEST_SUITE_P(Items, ShortPass, testing::Range(1, 5));
+
+using CutLink = WorkerStory;
 
 TEST_F(CutLink, ToTheCoordinatorDoesNotHideAShardsOnlyCurrentCopy) {
   plan_.coordinators = 1;
