@@ -7,8 +7,8 @@ namespace paceline {
 namespace {
 
 constexpr double kFading = 0.75;
-// A fifteenth of a gigabit link, and 0.7 TB a day on a disk.
-constexpr double kBytesWorthASecond = 8e6;
+// Half of a gigabit link, and 5.5 TB a day on a disk.
+constexpr double kBytesWorthASecond = 64e6;
 
 }  // namespace
 
@@ -30,8 +30,8 @@ void RoundSavings::OnCommit(const pb::Manifest& manifest) {
 }
 
 // Two rounds overlap about as much as the steps within one do.
-Duration RoundSavings::WorthWaiting() const {
-  if (pushed_bytes_ <= delta_bytes_) return 0s;
+Duration RoundSavings::WorthWaiting(Time now) const {
+  if (now < hurry_until_ || pushed_bytes_ <= delta_bytes_) return 0s;
   const double overlap = 1 - delta_bytes_ / pushed_bytes_;
   return FromSeconds(overlap * delta_bytes_ / rounds_ / roster_.shards() / kBytesWorthASecond);
 }

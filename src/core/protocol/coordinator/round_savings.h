@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/protocol/coordinator/primaries.h"
+#include "core/protocol/timing/workers.h"
 
 namespace paceline {
 
@@ -13,11 +14,14 @@ class RoundSavings {
 
   void OnCommit(const pb::Manifest& manifest);
   // For how long steps may wait, for the bytes that one round fewer would spare each replica.
-  Duration WorthWaiting() const;
+  Duration WorthWaiting(Time now) const;
+  // Long rounds use up the bound, which a fleet that reaches the gate needs for its laggards.
+  void OnWorkerAtGate(Time now) { hurry_until_ = now + timing::kShortRoundsAfterGate; }
 
  private:
   const ReplicaRoster& roster_;
   const Primaries& primaries_;
+  Time hurry_until_;
   std::optional<uint64_t> pushed_so_far_;
   // Fading sums over the last few rounds.
   double rounds_ = 0;

@@ -115,6 +115,7 @@ void Sequencer::CloseWaveIfDue() {
 }
 
 void Sequencer::SealIfDue() {
+  if (clients_.tally().at_gate > 0) savings_.OnWorkerAtGate(host_.Now());
   const int sealed_steps = sealed_ ? sealed_->steps_size() : 0;
   if (clients_.tally().ready_steps <= sealed_steps) {
     ready_since_.reset();
@@ -132,7 +133,7 @@ void Sequencer::SealIfDue() {
                  {.oldest_ready = ready_since_ ? host_.Now() - *ready_since_ : 0s,
                   .pace = FromSeconds(watch_.pace_seconds()),
                   .last_round = last_round_,
-                  .worth_waiting = savings_.WorthWaiting()})) {
+                  .worth_waiting = savings_.WorthWaiting(host_.Now())})) {
     Seal();
   }
 }

@@ -7,6 +7,7 @@ namespace paceline::timing {
 
 // Sealing.
 inline constexpr Duration kShortestRoundDelay = 50ms;
+inline constexpr Duration kShortRoundsAfterGate = 5s;
 inline constexpr int kCommitsPerLongestRound = 20;  // While the links are full.
 
 // A worker stops waiting for a quorum after this many of its own steps, or this long, unless the
