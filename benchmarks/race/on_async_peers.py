@@ -9,6 +9,7 @@ import threading
 from collections.abc import Callable, Iterator
 
 import torch
+from laggards import slow_down
 from logs import Layout, Log
 from models import make_tower
 from race import ROW_RANGE, Race, Site, on_the_mark, wait_for
@@ -18,8 +19,6 @@ from torch.distributed import rpc
 from torch.nn.functional import binary_cross_entropy_with_logits as log_loss
 from torch.nn.functional import embedding
 from torch.nn.utils import parameters_to_vector, vector_to_parameters
-
-from laggards import slow_down
 
 Push = tuple[Tensor, Tensor, Tensor]  # The tower's gradient, ids, and their rows' gradients.
 Exchange = Callable[[Tensor, Push | None], tuple[Tensor, Tensor]]  # Pushes, then reads.

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import torch
 from jobs import command, fresh_job
+from laggards import slow_down
 from logs import Layout, Log
 from models import make_tower
 from race import ROW_RANGE, Race, Site, on_the_mark, wait_for
@@ -15,7 +16,6 @@ from torch.nn.functional import binary_cross_entropy_with_logits as log_loss
 
 import paceline
 import paceline.torch as pt
-from laggards import slow_down
 
 _TOUR = ["lockstep", "async", "3", "async", "lockstep", "3"]  # All six switches.
 _TOUR_SECONDS = 4

@@ -8,14 +8,13 @@ from collections.abc import Callable
 
 import torch
 import torch.distributed as dist
+from laggards import slow_down
 from logs import HELD_OUT, Layout, Log
 from models import make_tower
 from race import ROW_RANGE, Race, Site, publish, wait_for
 from torch import Tensor, nn
 from torch.nn.functional import binary_cross_entropy_with_logits as log_loss
 from torch.nn.parallel import DistributedDataParallel
-
-from laggards import slow_down
 
 
 class JoinedTable(nn.Module):

@@ -7,9 +7,9 @@ import json
 import sys
 
 import torch
+from model import FEATURES, ClickModel
 
 import paceline.torch as pt
-from model import FEATURES, ClickModel
 
 
 def main() -> None:

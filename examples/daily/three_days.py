@@ -18,12 +18,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import torch
+from model import FEATURES, ClickModel, clicks_in, ids_in
 from torch import Tensor
 from torch.nn.functional import binary_cross_entropy
 
 import paceline
 import paceline.torch as pt
-from model import FEATURES, ClickModel, clicks_in, ids_in
 
 USERS, ADS_A_DAY, ROWS_A_FILE = 200, 50, 10_000
 APPEAL = np.random.default_rng(0).normal(0, 1.5, USERS + 4 * ADS_A_DAY)

@@ -7,11 +7,11 @@ import math
 import sys
 
 import torch
+from model import ClickModel, clicks_in, ids_in
 from torch.nn.functional import binary_cross_entropy_with_logits as log_loss
 
 import paceline
 import paceline.torch as pt
-from model import ClickModel, clicks_in, ids_in
 
 
 def main(folder: str) -> None:

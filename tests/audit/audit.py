@@ -10,13 +10,13 @@ from contextlib import suppress
 from pathlib import Path
 
 import doctor
+import faults
 import judge
 import marks
 from history import History, load
 from rig import CLIENTS, Broken, Fleet, Job
 from steering import Steering
 
-import faults
 import paceline
 
 

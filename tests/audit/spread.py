@@ -8,11 +8,10 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import faults
 import marks
 from rig import Broken, Fleet, Job, wait_until
 from steering import Steering
-
-import faults
 
 HARMS = [name for name in faults.WORKER_FAULTS if name != "worker_evict"]  # That takes an operator.
 
