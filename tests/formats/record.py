@@ -1,9 +1,11 @@
 """Stores what the installed release writes, as the archive that is named. Run it once a release.
 
-    python tests/formats/record.py tests/formats/jobs-VERSION.tar.xz
+    unshare --uts sh -c 'hostname recorder &&
+        python tests/formats/record.py tests/formats/jobs-VERSION.tar.xz'
 
 The archive holds two whole job folders, a checkpoint, an export, and what the release read from
-them and made of more training. Its keys and secrets guard nothing but these jobs.
+them and made of more training. Its keys and secrets guard nothing but these jobs. Events name the
+host, hence the `unshare`.
 """
 
 import json
@@ -17,12 +19,13 @@ import time
 from pathlib import Path
 
 import numpy as np
+import sequel
 import story
 from story import run
 
 import paceline
 
-SETTINGS = "--set", "window=6", "--set", "replace_timeout=600"
+SETTINGS = "--set", "window=6", "--set", "replace_timeout=600", "--set", "departed_kept=2"
 
 
 def push_ballast(worker):
@@ -44,10 +47,9 @@ def rebuild(job, name):
     run(job, "up")
     while any(node["state"] != "ok" for node in nodes(job).values()):
         time.sleep(0.1)
-    assert Path(job, "data", name, "snapshot").exists()
 
 
-def train(job, reshape):
+def train(job, move=lambda: None, rebuild_shard=lambda: None):
     with paceline.connect(job, name="w") as worker:
         story.declare(worker)
         push_ballast(worker)
@@ -56,7 +58,13 @@ def train(job, reshape):
         run(job, "mode", "lockstep")
         run(job, "lr", 0.03, "--table", "adam.sparse")
         story.train(worker, range(6, 12))
-    reshape()
+    restored, early, late = sequel.CHAPTERS
+    sequel.tell(job, restored)
+    move()
+    sequel.roll_back(job)  # It overwrites every row, so it would hide a fault in reading them.
+    sequel.tell(job, early)
+    rebuild_shard()
+    sequel.tell(job, late)
     with paceline.connect(job, name="other") as worker:
         story.train(worker, [12])
         run(job, "mode", "async")
@@ -70,19 +78,22 @@ def train(job, reshape):
 
 
 def record_disk(job):
-    """Shard 0 keeps its whole log, but for a moved slot. Shard 1 has a snapshot, then rounds."""
+    """Shard 0 keeps its whole log, but for a moved slot, whose snapshot is from before the
+    rollback. Shard 1 has a snapshot from after it, then rounds.
+    """
     run(job, "up", "--shards", 2, "--spares", 2, "--mode", 5, *SETTINGS)
     run(job, "down")
     run(job, "certs")
     run(job, "credentials", "workers")
     run(job, "up")
 
-    def reshape():
-        run(job, "move", "shard0-c", "--to", "spare0")
+    def rebuild_shard():
         for slot in "abc":
             rebuild(job, f"shard1-{slot}")
 
-    train(job, reshape)
+    train(job, lambda: run(job, "move", "shard0-c", "--to", "spare0"), rebuild_shard)
+    snapshots = {file.parent.name for file in Path(job).glob("data/*/snapshot")}
+    assert snapshots == {"spare0", "shard1-a", "shard1-b", "shard1-c"}, snapshots
     run(job, "checkpoint", "checkpoint")
     run(job, "export", "model.safetensors")
 
@@ -90,26 +101,40 @@ def record_disk(job):
 def record_memory(job):
     options = "--durability", "memory", "--checkpoint-every", 0
     run(job, "up", "--shards", 2, "--mode", 5, *options, *SETTINGS)
-    train(job, lambda: None)
+    train(job)
+
+
+def go_on_unstopped(job):
+    """What a job makes of the same training if it never reads its files."""
+    try:
+        record_memory(job)
+        return sequel.go_on(job)
+    finally:
+        run(job, "down")
 
 
 def main(archive):
     stored = Path("stored")
     stored.mkdir()
+    sequel.write_files(Path("files"))
+    unstopped = go_on_unstopped("unstopped")
     expected = {}
     for job, record in {"disk": record_disk, "memory": record_memory}.items():
         try:
             record(job)
-            expected[job] = {"weights": story.weights(job), "status": story.status(job)}
+            expected[job] = {"weights": sequel.weights(job), "status": story.status(job)}
             del expected[job]["status"]["nodes"]
             run(job, "down")
             subprocess.run(["cp", "-a", "--sparse=always", job, stored], check=True)
             shutil.rmtree(stored / job / "logs")
+            for file in [*stored.glob(f"{job}/run/*.pid"), stored / job / "home"]:
+                file.unlink()  # It names the machine's boot or disk.
             run(job, "up")
-            expected[job]["going on"] = story.go_on(job)
+            expected[job]["going on"] = sequel.go_on(job)
+            np.testing.assert_equal(expected[job]["going on"], unstopped)
         finally:
             run(job, "down")
-    for name in ("checkpoint", "model.safetensors", "workers"):
+    for name in ("checkpoint", "model.safetensors", "workers", "files"):
         shutil.move(name, stored)
     (stored / "expected.json").write_text(json.dumps(expected))
     anonymous = "--sort=name", "--numeric-owner", "--owner=0", "--group=0"

@@ -16,9 +16,11 @@ import paceline
 FORMATS = Path(__file__).parents[1] / "formats"
 sys.path.append(str(FORMATS))
 
+import sequel  # noqa: E402
 import story  # noqa: E402
 
 ARCHIVES = sorted(FORMATS.glob("jobs-*.tar.xz"))
+TRAININGS = {"jobs-0.1.0.tar.xz": story, "jobs-2.tar.xz": sequel}
 
 
 def x509(pem, *options):
@@ -36,8 +38,18 @@ def renew(folder, authority):
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda archive: archive.name.removesuffix(".tar.xz"))
-def stored(request, tmp_path):
-    subprocess.run(["tar", "-xf", request.param, "-C", tmp_path], check=True)
+def archive(request):
+    return request.param
+
+
+@pytest.fixture
+def training(archive):
+    return TRAININGS[archive.name]
+
+
+@pytest.fixture
+def stored(archive, tmp_path):
+    subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
     for key in tmp_path.glob("*/*/ca.key"):
         renew(key.parent, key.parent)
     renew(tmp_path / "workers", tmp_path / "disk/tls")
@@ -57,8 +69,8 @@ def expected(stored, name="disk"):
     return json.loads((stored / "expected.json").read_text())[name]
 
 
-def assert_goes_on(job, recorded):
-    results = story.go_on(job)
+def assert_goes_on(training, job, recorded):
+    results = training.go_on(job)
     weights = results.pop("weights")
     for name, values in recorded.pop("weights").items():
         np.testing.assert_allclose(weights[name], values, rtol=1e-6, err_msg=name)
@@ -78,23 +90,25 @@ def assert_same_tensors(file, recorded_file):
         np.testing.assert_array_equal(tensors[name], values, err_msg=name)
 
 
-def test_a_job_goes_on_in_its_folder(stored, job):
+def test_a_job_goes_on_in_its_folder(stored, training, job):
     recorded = expected(stored, job.name)
     job_file = (job / "job.toml").read_text()
     story.run(job, "up")
 
-    assert story.weights(job) == recorded["weights"]
+    assert training.weights(job) == recorded["weights"]
     status = story.status(job)
     for field in ("bound", "examples", "min_clock"):
         assert status[field] == recorded["status"][field], field
+    for field in ("unlisted_workers", "unlisted_passes"):
+        assert status[field] == recorded["status"].get(field, 0), field
     assert status["settings"].items() >= recorded["status"]["settings"].items()
     if job.name == "disk":
         assigned = {node["name"] for node in status["nodes"] if node["shard"] == 0}
         assert assigned == {"shard0-a", "shard0-b", "spare0"}
-        assert story.weights(stored / "workers") == recorded["weights"]
+        assert training.weights(stored / "workers") == recorded["weights"]
         story.run(job, "export", stored / "again.safetensors")
         assert_same_tensors(stored / "again.safetensors", stored / "model.safetensors")
-    assert_goes_on(job, recorded["going on"])
+    assert_goes_on(training, job, recorded["going on"])
 
     # Every replica read its own files, and etcd its record.
     assert (job / "job.toml").read_text() == job_file
@@ -104,17 +118,17 @@ def test_a_job_goes_on_in_its_folder(stored, job):
                 assert word not in log.read_text(), log.name
 
     # Its files now mix both releases' records.
-    weights = story.weights(job)
+    weights = training.weights(job)
     story.run(job, "down")
     story.run(job, "up")
-    assert story.weights(job) == weights
+    assert training.weights(job) == weights
 
 
-def test_a_checkpoint_is_restored(stored, up):
+def test_a_checkpoint_is_restored(stored, training, up):
     job = up(shards=3).job
     story.run(job, "restore", stored / "checkpoint")
-    assert story.weights(job) == expected(stored)["weights"]
-    assert_goes_on(job, expected(stored)["going on"])
+    assert training.weights(job) == expected(stored)["weights"]
+    assert_goes_on(training, job, expected(stored)["going on"])
 
 
 def test_a_checkpoint_is_exported(stored):
@@ -137,10 +151,10 @@ def test_an_export_is_loaded_with_its_initial_rows_and_takes_increments(stored, 
         chain.append(stored / increment)
 
 
-@pytest.mark.parametrize("archive", sorted(FORMATS.glob("layers-*.tar.xz")), ids=lambda it: it.name)
-def test_shared_checkpoints_and_increments_open(archive, up, tmp_path):
+@pytest.mark.parametrize("layers", sorted(FORMATS.glob("layers-*.tar.xz")), ids=lambda it: it.name)
+def test_shared_checkpoints_and_increments_open(layers, up, tmp_path):
     """See tests/formats/record_layers.py."""
-    subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
+    subprocess.run(["tar", "-xf", layers, "-C", tmp_path], check=True)
     assert list(tmp_path.glob("series/*/shard-0001.2"))
     cluster = up(shards=3)
     cluster.run("restore", tmp_path / "series")
