@@ -92,3 +92,87 @@ and 197 ms. The three tours ended at 0.48275, 0.48283 and 0.48257. The other sui
   slowest worker, which reached 125, say little about that.
 - Cached and prefetched reads bought no speed here, since a read takes a few milliseconds of a
   250 ms step, and caching cost 0.06% of loss. Reads stay fresh by default.
+
+## The figures that release 0.1.0 published
+
+They date from before quorum rounds. We took them as the answer to the customer's question, and they were not: compute was
+sleep, the model was small, and the only rivals were our own modes. [The race](race.md) replaced them. "Plain" means with
+neither catch-up nor trim.
+
+![Held-out loss against seconds. The default, async and lockstep with trim reach the target in 65 to 67 seconds, plain SSP in 169 and plain lockstep in 186.](loss-by-time.svg)
+
+128 worker processes train one pass over 4.2 million synthetic examples, in steps of 0.25 s, on 4
+shards of 3 durable replicas. At any moment 6 workers run three times slower, in spells of 30 s.
+The target is a held-out log loss of 0.4925. Figures are means of 5 seeds, with their range.
+
+| setting | seconds to target | final loss | goodput |
+|---|---|---|---|
+| Plain lockstep | 186 (180 to 192) | 0.48281 (0.48272 to 0.48290) | 34% |
+| Plain SSP, s = 3 | 169 (163 to 179) | 0.48280 (0.48262 to 0.48313) | 36% |
+| Lockstep with trim | 67 (66 to 71) | 0.48274 (0.48258 to 0.48288) | 91% |
+| Async | 65 (63 to 68) | 0.48293 (0.48272 to 0.48318) | 99% |
+| **s = 3, the default** | **67** (66 to 67) | 0.48310 (0.48303 to 0.48315) | 99% |
+
+The default is 2.8 times as fast as plain lockstep (the goal is 2.5) and 2.5 times as fast as plain
+SSP (the goal is 2). Its final loss is 0.06% above plain lockstep's (the limit is 0.25%, the aim 0.1%).
+There is no warm-up. Of four learning rates, 0.07 was the best for all three.
+
+```sh
+sudo apt install python3-matplotlib
+/usr/bin/python3 benchmarks/modes run/modes --parallel 7     # this table, and run/modes/headline.svg
+```
+
+That takes about 16 minutes on a 32-core AMD EPYC virtual machine. Up to seven runs, each with its own
+cluster, shared that machine and its one disk, which may slow lockstep's commits most. Compute is
+padded with sleep. The picture shows a point every 6 to 12 s.
+
+`--suite` gives the figures below. The two tables have 3 seeds, and come from an earlier build with
+rounds of 50 ms, two or three runs to an 8-core machine.
+
+### Other lengths of spell
+
+Seconds to the target (`--suite spells`). Every final loss is from 0.4826 to 0.4833.
+
+| spells of | plain lockstep | plain SSP, s = 3 | the default |
+|---|---|---|---|
+| 0.4 s | 164 | 70 | 66 |
+| 3 s | 195 | 122 | 68 |
+| Permanent | 193 | 178 | 67 |
+
+Plain SSP is enough if spells are shorter than the bound's three steps.
+
+### Switching, and the length of rounds
+
+A pass through all six switches at one rate (`--suite tour`, 3 seeds) ends at 0.4827. After the
+first tenth its loss, taken every 2 s, never rises by more than 0.0001; plain lockstep's rises by 0.0003.
+
+With rounds back to back, every 0.05 s, twice a clock (the default) and once a clock (`--suite rounds`,
+7 seeds), the pass ends at 0.4830, 0.4829, 0.4831 and 0.4830, each under 0.1% above lockstep.
+
+### Where old reads hurt
+
+`--suite ages` and `--suite extremes`; the loss is against plain lockstep's.
+
+| setting | seconds to target | final loss |
+|---|---|---|
+| s = 3, catch-up without trim | 67 | +0.03% |
+| s = 3, prefetched reads | 66 | +0.04% |
+| s = 3, cached reads | 69 | +0.11% |
+| s = 10, cached reads | 68 | +0.07% |
+| Async, cached reads | 67 | +0.08% |
+| Async, 5% of workers 30 times slower | 68 | +0.05% |
+| Async, half of them 30 times slower | 118, on half the compute | +0.01% |
+| Async, 5% of workers stall for 50 s | | +0.07% |
+| Async, steps of 5 ms, cached reads | | +0.14% |
+| s = 3, **age-aware steps off** | Never | **+5%** |
+
+- **Long pauses cost little loss.** A stalled worker's gradient is very old, but it sends few. In
+  async nothing trims its step, though, so the pass ended 10 to 16 s late, waiting for it.
+- **Caches cost a little.** A worker fetches again each row that it has pushed, so the hot rows
+  stay fresh whatever the bound.
+- **It hurts when every gradient is old**, as in a loop that reads many steps ahead. In a simulation
+  of this job the final loss rose by 0.3% when all were 2 clocks old, by 0.8% at 4, and by 2% when
+  half the pass ran at 32. If your loop is like that, run the first tenth in lockstep: at an age of
+  4 that brought the cost down to 0.3%.
+
+All of this is for one model, with Adagrad.
