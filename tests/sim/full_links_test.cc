@@ -192,6 +192,27 @@ class LaggingBackup : public ServerLinks {
   }
 };
 
+TEST_F(LaggingBackup, GivesNoTurnToAReadThatWasCancelledWhileItWaited) {
+  plan_.shards = 1;
+  Start(2);
+  Quiesce();
+  ReplicaProcess& backup = job_->Backup(0, 1);
+  const uint64_t reads = backup.Report().totals().reads();
+  Message read;
+  pb::ReadRequest& request = *read.envelope.mutable_read_request();
+  request.set_id(1'000'000);
+  request.set_seen_version(version() + 1);
+  request.set_answer_bytes(1);
+  job_->network().Send(worker(0), backup.peer(), read);
+  RunFor(10ms);
+  request.set_end(pb::ReadRequest::CANCELLED);
+  job_->network().Send(worker(0), backup.peer(), read);
+  RunFor(10ms);
+  LetWorkersGoOn();
+  AwaitProgress();
+  EXPECT_EQ(backup.Report().totals().reads(), reads);
+}
+
 TEST_F(LaggingBackup, IsKeptItsRoundsInMemory) {
   Start(3);
   HideLogs();

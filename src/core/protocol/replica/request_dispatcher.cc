@@ -25,6 +25,11 @@ void RequestDispatcher::OnRequest(Sender from, Message message) {
   const pb::Envelope& envelope = message.envelope;
   if (envelope.stage().release()) return pushes_.OnRelease(from.peer, envelope.stage());
   if (envelope.read_request().end() != pb::ReadRequest::OPEN) {
+    // Or it would get a turn later, which nobody ends.
+    std::erase_if(parked_, [&](const Request& parked) {
+      return parked.from.peer == from.peer && parked.message.envelope.has_read_request() &&
+             parked.message.envelope.read_request().id() == envelope.read_request().id();
+    });
     return reads_.OnEnd(from.peer, envelope.read_request());
   }
   if (envelope.has_stage() && !message.payload.empty()) pushes_.OnArrival(envelope.stage());
