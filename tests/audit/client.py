@@ -80,15 +80,21 @@ class Client:
                 except paceline.SnapshotLost:
                     self.record("snapshot_lost")
 
+    def newest(self, follower):
+        """A model, and the time at which it was fresh. A second wait would ask for a later one."""
+        began = time.time()
+        if self.random.random() < 0.3:
+            try:
+                return follower.wait(marks.TIMEOUT), began
+            except paceline.Unavailable as error:
+                self.record("timeout", began=began, call="wait", text=str(error))
+        began = time.time() - follower.staleness
+        return follower.latest(), began
+
     def follow(self):
         with paceline.follow(self.job) as follower:
             while not self.stopping:
-                began = time.time()
-                if self.random.random() < 0.3:
-                    model = self.patiently(follower.wait)
-                else:
-                    began -= follower.staleness
-                    model = follower.latest()
+                model, began = self.newest(follower)
                 time.sleep(0.1)  # A model must not change while it is held.
                 self.read_whole(model.read(marks.QUERIES), began, model.version)
 

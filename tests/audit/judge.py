@@ -366,7 +366,9 @@ def the_job_resumes_by_itself(history):
         successes[step.lane] += [step.settled_at] if step.ticket == "saved" else []
     for read in history.events["read"]:
         if read["by"] and not read["begun"]:
-            successes[history.lane_of[read["by"]]].append(read["at"])
+            # A follower always answers, so what counts is when its answer was fresh.
+            when = "began" if history.style_of[read["by"]] == "follow" else "at"
+            successes[history.lane_of[read["by"]]].append(read[when])
     for number in set(history.lane_of.values()):
         hindered = history.events["stall"] + [
             event
