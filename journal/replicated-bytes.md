@@ -44,8 +44,11 @@ Two clocks a round would cut the deltas by a quarter. It would also make every g
 ## The length of a round
 
 Two rounds overlap about as much as the steps within one, which the coordinator knows from the bytes pushed and summed. A round waits
-a second for each 8 MB that this would save a replica, up to three times its usual length and never past the gate. Small sums wait for
-nothing.
+a second for each 64 MB that this would save a replica, up to three times its usual length and never past the gate.
+
+The first rule waited a second for each 8 MB, and the table below is from it. That also stretched the 3 MB sums of `laggards`, whose goodput
+fell from 97% to between 85 and 94%: long rounds use up the bound that laggards need. So the price is higher, and rounds stay short for 5 s
+after any worker has waited at the gate. That gave 95 to 98%. With half the customer's workers, the first rule wrote 96 to 106 MB/s against 160.
 
 | `customer-shard`, three runs each | MB/s a replica | goodput | read age | acknowledgement, p50 |
 |---|---|---|---|---|

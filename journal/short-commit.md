@@ -18,7 +18,8 @@ That is 13 to 15 crossings before and 9 to 11 now. If etcd shares the coordinato
 ## What each wait was for
 
 **Applied.** Nothing. A read names the version that it must hold, and a replica keeps it until it has that. The coordinator still lets
-only two rounds be unapplied. Its second copy of the ledger went with this wait.
+only two rounds be unapplied. Its second copy of the ledger went with this wait. We suspected that reads which then queue at the replicas cost
+`small` its throughput, and tried holding the news back unless somebody waits: 4,430 to 4,920 steps a second, against 4,240 to 4,810. Not kept.
 
 **The swap.** It stays. A round on a majority of every shard is found by any successor, unless one of that majority has lost its disk. Only
 etcd then knows of the round (P7).
