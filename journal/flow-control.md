@@ -56,3 +56,12 @@ may hold any subset, so nothing is freed until one commits.
 
 A full queue drops packets, and two retransmission timeouts silence a sound connection for 0.6 s. The worker cannot tell that from
 a cut, but the replicas' round trips show the queue. So the coordinator believes a complaint only after 16 of those, which on an idle link is no delay.
+
+## BBR on a short queue
+
+On fifteen machines at 100 Mbit/s, whose tunnel has packets of 60 KB, cubic ran clean for five minutes, but under BBR 64 and 200 workers committed next to
+nothing: 128 false changes of primary in 16 minutes, and 178 in three. Connections had repeated half of their bytes, heartbeats included. A queue of 50 ms
+holds ten such packets, and BBR keeps at least four in flight on each connection, so we take three turns to be enough to overflow it. 64 workers in namespaces had not shown it.
+
+Fewer turns would leave faster links idle, and smaller packets cost this tunnel most of its speed. Choosing Reno for every socket would overrule the operator on
+paths where BBR is better. So a process leaves BBR only once one of its connections has repeated an eighth of its bytes, and 128 KB.

@@ -103,6 +103,7 @@ void Connection::Close() {
 
 void Connection::Check() {
   ++quiet_checks_;
+  if (state_ == State::kOpen && !yields_) yields_ = stream_.socket.YieldIfLinksOverflow();
   if (state_ == State::kLeaving && quiet_checks_ >= kChecksWhileLeaving) Close();
   if (state_ != State::kOpen || quiet_checks_ < kChecksBeforeProbing) return;
   if (!unconfirmed_.exchange(false)) return;

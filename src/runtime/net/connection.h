@@ -75,6 +75,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   FrameDecoder decoder_;
   State state_ = State::kOpen;
   uint32_t quiet_checks_ = 0;
+  bool yields_ = false;
 
   std::atomic<size_t> backlog_ = 0;
   std::atomic<bool> unconfirmed_ = false;  // The kernel may still hold bytes that it was given.

@@ -6,6 +6,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <array>
+#include <atomic>
 #include <system_error>
 
 #include "core/protocol/timing/replication.h"
@@ -20,6 +22,26 @@ constexpr int kMaxIgnoredTries = 3;
 // Linux has this option since 6.15, and keeps to 200 ms before that.
 constexpr int kTcpRtoMinUs = 45;
 constexpr Duration kShortestRetransmission = 20ms;
+
+// BBR ignores loss, so a few of its connections can keep a short queue overflowing, and heartbeats
+// are then lost with the rest. Once one has had to repeat much, this process yields to loss
+// instead.
+constexpr uint64_t kLeastResentBytes = uint64_t{128} << 10;
+constexpr uint64_t kSentPerResentByte = 8;
+std::atomic<bool> links_overflow = false;
+
+// Linux always has it, and lets anyone choose it.
+void UseReno(int fd) {
+  constexpr std::string_view kReno = "reno";
+  setsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
+}
+
+bool UsesBbr(int fd) {
+  std::array<char, 16> name{};
+  socklen_t size = name.size() - 1;
+  getsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  return std::string_view(name.data()).starts_with("bbr");
+}
 
 void Require(bool succeeded) {
   if (!succeeded) throw Broken(DescribeSocketError(errno));
@@ -65,9 +87,7 @@ Socket Socket::Open(const Endpoint& endpoint) {
   socket.Set(IPPROTO_TCP, TCP_KEEPIDLE, 30);
   socket.Set(IPPROTO_TCP, TCP_KEEPINTVL, 5);
   // Within one machine nothing is congested, and pacing, as BBR does, only costs timers.
-  if (constexpr std::string_view kUnpaced = "reno"; endpoint.address().is_loopback()) {
-    setsockopt(socket.fd_, IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
-  }
+  if (endpoint.address().is_loopback() || links_overflow) UseReno(socket.fd_);
   return socket;
 }
 
@@ -130,11 +150,21 @@ Socket::Delivery Socket::delivery() const {
   int undelivered = 0;
   ioctl(fd_, SIOCOUTQ, &undelivered);
   const TcpState state = TcpStateOf(fd_);
+  if (!links_overflow && state.resent_bytes >= kLeastResentBytes &&
+      state.resent_bytes > state.sent_bytes / kSentPerResentByte && UsesBbr(fd_)) {
+    links_overflow = true;
+  }
   return {.delivered_bytes = state.acknowledged_bytes,
           .undelivered_bytes = static_cast<uint64_t>(undelivered),
           .round_trip = state.round_trip,
           .lost = undelivered > 0 && state.ignored_tries >= kMaxIgnoredTries &&
                   state.unanswered >= timing::kConnectionUnanswered};
+}
+
+bool Socket::YieldIfLinksOverflow() const {
+  if (!links_overflow) return false;
+  UseReno(fd_);
+  return true;
 }
 
 uint64_t Socket::bytes_per_second() const { return TcpStateOf(fd_).bytes_per_second; }

@@ -54,6 +54,8 @@ class Socket {
     bool lost = false;
   };
   Delivery delivery() const;
+  // Leaves BBR, once any connection of this process has lost much under it. True if so.
+  bool YieldIfLinksOverflow() const;
   // How fast the peer has lately been taking bytes.
   uint64_t bytes_per_second() const;
   // Writes block while the kernel holds this much that it has not begun to send.

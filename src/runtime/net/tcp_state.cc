@@ -16,7 +16,9 @@ TcpState TcpStateOf(int fd) {
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
           .bytes_per_second = info.tcpi_delivery_rate,
           .ignored_tries = std::max(info.tcpi_retransmits, info.tcpi_probes),
-          .unanswered = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
+          .unanswered = std::chrono::milliseconds(info.tcpi_last_ack_recv),
+          .sent_bytes = info.tcpi_bytes_sent,
+          .resent_bytes = info.tcpi_bytes_retrans};
 }
 
 }  // namespace paceline

@@ -14,6 +14,8 @@ struct TcpState {
   uint64_t bytes_per_second = 0;
   int ignored_tries = 0;
   Duration unanswered{};  // Since the last acknowledgement.
+  uint64_t sent_bytes = 0;
+  uint64_t resent_bytes = 0;
 };
 
 TcpState TcpStateOf(int fd);
