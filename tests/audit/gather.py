@@ -126,16 +126,26 @@ def stalls(witnesses, statuses):
         yield {"event": "stall", "began": began + MARGIN, "at": ended - MARGIN, "shards": down}
 
 
-def hindrances(witnesses, statuses, name, life):
-    """When a client's machine stood still, and when it was apart from another that ran."""
+def hindrances(witnesses, statuses, name, life, homes):
+    """When a client's machine stood still, and when it was apart from another that ran.
+
+    One server that no client can reach hinders nobody: the job must go round it.
+    """
+
+    def in_touch(ones, others, began, ended):
+        met = witnesses.met(ones, others)
+        return np.any((began + MARGIN < met) & (met < ended - MARGIN))
+
     for began, ended in silences(witnesses.ticks[name]):
         yield {"event": "held", "life": life, "began": began, "until": ended, "at": ended}
-    coordinators = hosts(statuses[0], "coordinator")
-    for peer in {node["address"].rpartition(":")[0] for node in statuses[0]["nodes"]}:
-        busy = witnesses.met([peer], coordinators)
-        for began, ended in silences(witnesses.met([name], [peer])):
-            if np.any((began + MARGIN < busy) & (busy < ended - MARGIN)):
-                yield {"event": "cut_off", "life": life, "began": began, "at": ended}
+    servers = {node["address"].rpartition(":")[0] for node in statuses[0]["nodes"]}
+    for peer in servers:
+        for span in silences(witnesses.met([name], [peer])):
+            avoidable = not in_touch(homes, [peer], *span) and all(
+                in_touch([name], [other], *span) for other in servers - {peer}
+            )
+            if in_touch([peer], hosts(statuses[0], "coordinator"), *span) and not avoidable:
+                yield {"event": "cut_off", "life": life, "began": span[0], "at": span[1]}
 
 
 def gather(witnesses, folders, run):
@@ -157,7 +167,7 @@ def gather(witnesses, folders, run):
         *stalls(witnesses, statuses),
     ]
     for life, name in homes.items():
-        derived += hindrances(witnesses, statuses, name, life)
+        derived += hindrances(witnesses, statuses, name, life, set(homes.values()))
     events += [{"by": 0, **event} for event in derived]
     return sorted(events, key=lambda event: event["at"])
 
