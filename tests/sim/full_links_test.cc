@@ -209,7 +209,8 @@ TEST_F(LaggingBackup, GivesNoTurnToAReadThatWasCancelledWhileItWaited) {
   job_->network().Send(worker(0), backup.peer(), read);
   RunFor(10ms);
   LetWorkersGoOn();
-  AwaitProgress();
+  RunFor(1s);
+  ASSERT_GT(backup.Report().applied_version(), request.seen_version());
   EXPECT_EQ(backup.Report().totals().reads(), reads);
 }
 
