@@ -110,5 +110,21 @@ TEST_F(Complaints, SpareASlowPrimaryWhileOthersAreSlowToo) {
   AwaitProgress();
 }
 
+TEST_F(Complaints, ReplaceThePrimariesOfAHostThatLeadsMostShardsAndReachesNoWorker) {
+  plan_.shards = 3;
+  plan_.shards_share_hosts = true;
+  Start(4);
+  RunFor(2s);
+  for (uint32_t shard = 0; shard < plan_.shards; ++shard) {
+    ASSERT_EQ(&job_->Primary(shard), &job_->replica(shard, shard));
+    for (int i = 0; i < 4; ++i) job_->network().CutLink(job_->Primary(shard), worker(i));
+  }
+  RunFor(500ms);
+  const uint64_t saved = worker(0).saved();
+  Await(
+      "steps through other primaries", [&] { return worker(0).saved() > saved + 4; }, 3s);
+  EXPECT_EQ(deaths(), 0);
+}
+
 }  // namespace
 }  // namespace paceline::sim

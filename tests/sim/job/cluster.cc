@@ -16,7 +16,11 @@ std::vector<pb::Node> MakeNodes(const std::string& prefix, size_t count) {
 }
 
 std::vector<pb::Node> NodesOfShard(const Plan& plan, uint32_t shard) {
-  return MakeNodes(fmt::format("s{}", shard), plan.replicas);
+  std::vector<pb::Node> nodes = MakeNodes(fmt::format("s{}", shard), plan.replicas);
+  for (size_t i = 0; plan.shards_share_hosts && i < nodes.size(); ++i) {
+    nodes[(shard + i) % nodes.size()].set_address(fmt::format("host{}:{}", i, shard + 1));
+  }
+  return nodes;
 }
 
 SlotMap FirstSlotMap(const Plan& plan) {

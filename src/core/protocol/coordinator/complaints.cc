@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "core/base/host_name.h"
 #include "core/protocol/timing/replication.h"
 #include "core/protocol/timing/staging.h"
 #include "core/protocol/timing/workers.h"
@@ -50,11 +51,26 @@ void Complaints::Review(ClientRoster& clients, Stamp placement_epoch, bool serve
       awaits_failover_ = true;
     }
   }
-  // If most shards seem silent, the workers are overloaded, and new primaries would only add to it.
-  if (silent_shards_.size() > std::max<size_t>(1, replicas_.shards() / 2)) {
+  // The workers are then overloaded, and new primaries would only add to it.
+  if (MostPrimariesSeemSilent()) {
     silent_shards_.clear();
     awaits_failover_ = false;
   }
+}
+
+// One host's primaries count as one, since they share its link. Not so if it is the only host.
+bool Complaints::MostPrimariesSeemSilent() const {
+  if (silent_shards_.size() <= 1) return false;
+  std::set<std::string_view> all;
+  std::set<std::string_view> leading;
+  std::set<std::string_view> silent;
+  for (uint32_t shard = 0; shard < replicas_.shards(); ++shard) {
+    for (const auto& slot : replicas_.slots(shard)) all.insert(HostOf(slot.node.address()));
+    leading.insert(HostOf(PrimaryOf(shard).address()));
+  }
+  for (const uint32_t shard : silent_shards_) silent.insert(HostOf(PrimaryOf(shard).address()));
+  return all.size() == 1 ? silent_shards_.size() > replicas_.shards() / 2
+                         : silent.size() > std::max<size_t>(1, leading.size() / 2);
 }
 
 // A full queue drops packets, and TCP then keeps a sound connection silent for a while.
@@ -75,13 +91,13 @@ bool Complaints::MayBeStale() const {
   return host_.Now() - outage_at_ < timing::kSlowestProbe + timing::kUsualWorkerSilence;
 }
 
-std::string Complaints::PrimaryName(uint32_t shard) const {
-  return replicas_.slot({shard, primaries_.of(shard).value_or(0)}).node.name();
+const pb::Node& Complaints::PrimaryOf(uint32_t shard) const {
+  return replicas_.slot({shard, primaries_.of(shard).value_or(0)}).node;
 }
 
 std::vector<std::string> Complaints::NodesCutFrom(const Client& client) const {
   std::set<std::string> nodes;
-  for (const uint32_t shard : client.beat.silent_shards()) nodes.insert(PrimaryName(shard));
+  for (const uint32_t shard : client.beat.silent_shards()) nodes.insert(PrimaryOf(shard).name());
   for (const uint32_t shard : client.beat.unread_shards()) {
     for (const auto& slot : replicas_.slots(shard)) nodes.insert(slot.node.name());
   }
@@ -96,7 +112,8 @@ std::string Complaints::Describe(const Client& client) const {
   std::string text;
   if (beat.unread_shards().empty()) {
     const uint32_t shard = beat.silent_shards(0);
-    text = fmt::format("it cannot reach {}, the primary of shard {}", PrimaryName(shard), shard);
+    text =
+        fmt::format("it cannot reach {}, the primary of shard {}", PrimaryOf(shard).name(), shard);
   } else {
     text = fmt::format("it cannot reach any replica of shard {}", beat.unread_shards(0));
   }

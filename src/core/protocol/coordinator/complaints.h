@@ -17,7 +17,7 @@ class Complaints {
 
   void Review(ClientRoster& clients, Stamp placement_epoch, bool servers_at_fault);
 
-  // Shards whose primaries fail many workers, while most other shards do not.
+  // Shards whose primaries fail many workers, while those on most other hosts do not.
   const std::vector<uint32_t>& silent_shards() const { return silent_shards_; }
   // Whether a new primary for one of them may yet help, so that no worker is to blame.
   bool awaits_failover() const { return awaits_failover_; }
@@ -32,7 +32,8 @@ class Complaints {
 
  private:
   bool HasLasted(const Client& client) const;
-  std::string PrimaryName(uint32_t shard) const;
+  bool MostPrimariesSeemSilent() const;
+  const pb::Node& PrimaryOf(uint32_t shard) const;
 
   Host& host_;
   const ReplicaRoster& replicas_;
