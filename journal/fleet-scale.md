@@ -95,7 +95,7 @@ slow answer delays, for 5 s, the complaints about another shard. A dead or pause
 
 ## What real machines found
 
-No fault broke a promise; [the figures](../docs/scale.md) are in the manual. Two things were wrong that
+No fault broke a promise; the figures are [below](#the-runs-of-version-01). Two things were wrong that
 one machine had hidden.
 
 - `train` named its workers after its process id. Reading the code before the first run on 25 like
@@ -131,3 +131,127 @@ To test that, we stopped all 192 replicas for 0.2 s, twice in a run of 9 or 10 s
 | After | 89, 90, 89% | 0.5, 0.5, 0.5 s | 0, 0, 0 | 13 and 13,000, with the probes not yet changed |
 
 Connecting to every replica at the start would have spared the dials, but not the doubled reads, and triples the sockets.
+
+## The whole job at once
+
+400 workers, the whole model, laggards, a switch and a power cut ran together once, at e0e80c5 ([figures](../docs/scale.md#the-whole-model)). We wanted no gap
+between acknowledgements longer than a clock's transfer and 1.5 s, which is 9.8 s. The switch and the power cut stayed within that. But two of the three worker
+machines whose gaps we looked at had one of 17 s, from 38 s on, at s = 3 and before any fault. It is two clocks long, so a round probably held two clocks; we did not confirm that.
+
+## The runs of version 0.1
+
+These were made before flow control, default host groups and quorum rounds, on a 32-core VM or on 48 VMs of 4 cores.
+
+### On one machine
+
+`paceline bench tallowmere-small`: 800 worker processes and 192 replicas, steps of 256 KB, 5% laggards. Three
+runs, on a machine with little else to do.
+
+| | measured | target |
+|---|---|---|
+| Goodput | 97.5%, 97.9%, 97.0%; 92.5% in another sitting | 90% |
+| Start, final audit and stop, together | 8 to 10 s | A start in 30 s |
+| Cores | 10 for replicas, 7 for workers, 1.2 for coordinators and etcd | |
+| False failovers; workers wrongly declared dead | None | |
+
+`paceline bench tallowmere-faults` puts that fleet through a paused worker, the death of a primary while every
+worker's window is in flight, and a switch from async to s = 2 with the workers 45 clocks apart. In three runs no
+promise broke, and only the paused worker lost a step. Its laggards do not catch up, so its goodput means little.
+
+A limit on open files, ports or threads that is too low for the fleet is named before anything starts. CI runs
+`tallowmere-small` at 25 workers and 2 shards a core.
+
+### Faults on the fleet
+
+`tallowmere-small` in [25 parts](../docs/bench.md#several-machines), with `stagger=true` and `workers_per_process=8`. Two
+runs of 3.5 minutes acknowledged 842,000 steps, and lost and dropped none. A power cut discards unsynced writes.
+The figure is the longest time with no acknowledgement. The target for one machine is 1.5 s.
+
+| fault | commits stopped for |
+|---|---|
+| Power cut to a machine with 12 replicas | 0.8 s |
+| A machine with 8 replicas cut off | 0.8 s |
+| A machine with 13 replicas destroyed, and replaced by an empty one | 0.7 s |
+| Power cut to the active coordinator and its etcd member | 1.0, 1.1, 1.2 s |
+| The same machine cut off | 1.1, 1.4 s |
+| Power cut to a zone, with the active coordinator | 2.2 s |
+| A zone cut off; only its outgoing packets; only its incoming ones | 1.3 s; 0.9 s; 1.6 s |
+| Power cut to every server, and within a second to the last two etcd members | Until 0.9 s after the last was started again |
+| 2 ms between zones; 1% loss from one zone; a disk of 20 operations a second; zones' clocks 2 hours apart | No gap of 0.5 s |
+
+The second run also had gaps of up to 1.4 s in its first 15 s, before any fault. We do not know why.
+
+### Training on the fleet
+
+Each of the 25 machines ran this against one job, with `min_workers = 800`:
+
+```sh
+paceline train --job job.toml --synthetic 4194304 --workers 32 --batch 10 --step-time 0.25 --slow-share 0.05
+```
+
+The rate is the default, 0.07. A batch of 10 keeps a clock at about the 8,192 examples of the
+[128-worker runs](../docs/modes.md). The held-out loss passed their target of 0.4925 after 77 s, and ended at 0.4830 after
+151 s. The machines' counts of saved examples add up to exactly 4,194,304, and goodput was 91%.
+
+### Throughput by shards
+
+`paceline bench sparse --workers SHARDS --set warmup=8 --seconds 30`: 40 MB steps, flat out.
+
+| shards and workers | server machines | worker machines | pushes saved | against linear |
+|---|---|---|---|---|
+| 8 | 3 | 2 | 235 MB/s | 1 |
+| 16 | 6 | 4 | 482 MB/s | 1.03 |
+| 32 | 12 | 8 | 1,102 MB/s | 1.17 |
+| 64 | 24 | 16 | 1,885 MB/s | 1.00 |
+
+The target is 0.85. Reads move as much again. The tunnels are the limit here, so this shows how the load spreads,
+and not what a server can do. The last doubling alone gained 0.86 of linear.
+
+### The whole model
+
+`paceline bench tallowmere-model --seconds 30` in 25 parts: 602 million parameters under Adagrad, and 100 workers
+with 40 MB steps, flat out. Restart and rebuilds were timed once the load had ended.
+
+| | |
+|---|---|
+| Pushes saved | 1.4 GB/s |
+| Tables | 4.95 GB, or 77 MB a shard |
+| A replica's peak memory | 240 to 690 MB |
+| A replica's disk | 370 to 570 MB |
+| Restart of every server and coordinator, from a cold cache, until the job can commit | 5.4 s |
+| Rebuild of an empty replica; of a machine's twelve | 1.4 s; under 5 s |
+
+The load swamps these links: acknowledgements stopped for up to 12 s.
+
+On one machine, with 7 million rows in place of 9.4 million and `memory` durability, it saves 184 steps a second
+(7.4 GB/s) once 25 s of warm-up have passed. The longest gap was 2.1 s, and no primary was replaced. The durable
+scenario does not suit one machine: it needs 100 GB of memory and 75 GB of free disk, and each round writes up to
+7.5 GB to that one disk, so acknowledgements are up to 12 s apart.
+
+### The coordinator's headroom
+
+`paceline bench headroom`: 4,000 workers with steps of 333 ms that hold almost no data, 5% laggards. On one machine
+it ran in 8 [parts](../docs/bench.md#several-machines) for 12 s, with `memory` durability. The three coordinators shared two
+cores, and everything else had the other 30.
+
+| workers | shards | steps a second | goodput | active coordinator | median read |
+|---|---|---|---|---|---|
+| 4,000 | 16 | 11,500 | 99% | 1.0 core, 43 MB | Under 1 ms |
+| 4,000 | 64 | 11,500 | 99% | 1.1 cores, 44 MB | 1 ms |
+| 4,000 | 128 | 11,200; durable 10,500 | 97%; 91% | 1.1 cores, 55 MB | 2 ms; 9 ms |
+| **4,000** | **256** | 10,100, 9,700, 8,700; durable 8,300 | 87%, 84%, 75%; 71% | 1.0 to 1.2 cores, 83 MB | 14 to 36 ms; 60 ms |
+| 8,000 | 16 | 18,300 | 79% | 1.1 cores, 66 MB | 47 ms |
+
+The target is the bold row at full speed, on two cores. The coordinator stays well within them, but **full speed has
+not been shown**. In the last two rows the machine is short of cores: reads slow down, and they never reach the
+coordinator. Two of those four runs replaced primaries, 7 and 16, for no fault of their own. On the fleet, the target gave 96% and
+83% at 0.5 and 0.8 cores, while one server took every request.
+
+To find the coordinator's own limit, 4,000 workers took async steps of 80 ms on 16 shards. On one core it
+saturates at 19,000 steps a second. On two it ordered 30,000, over twelve times the design load. Past its limit the
+job slows down; nobody was declared dead. Most of its time goes to the kernel, for a beat and a view or two each step.
+
+Past 1,000 workers, heartbeats slow down in proportion to the fleet. `silent_timeout`, `idle_timeout` and the time
+that a worker takes to leave a silent coordinator stretch with them: fourfold at 4,000. Past 64 shards, the
+coordinator's greetings to the replicas slow down likewise. So at 256 shards, a replica that can send but not receive is
+noticed after 1.5 s, not 0.7 s. One that is dead or silent is noticed as soon as ever.

@@ -65,3 +65,5 @@ holds ten such packets, and BBR keeps at least four in flight on each connection
 
 Fewer turns would leave faster links idle, and smaller packets cost this tunnel most of its speed. Choosing Reno for every socket would overrule the operator on
 paths where BBR is better. So a process leaves BBR only once one of its connections has repeated an eighth of its bytes, and 128 KB.
+Both sizes then ran for two minutes with no failover or death (e0e80c5). No automated test covers it. In namespaces, before this change, 200 workers under BBR had no failover but did not finish
+within the 70 s allowed, and the report counted 176 deaths, which may be only those of the ended processes. That was not run again.

@@ -50,6 +50,9 @@ What is left is in the replicated bytes.
 We first read the busiest link's 95% as the limit. It was one host: backups were chosen by member plus shard, so each steward used every second host.
 All links carry the same now (9065b56), which moved the rate only from 12.8 to 13.1.
 
+Three later runs in turn with ps-lite, at 97ebe23, gave 87 to 100, 12.0 to 12.6 and 2,000 to 2,140. In those short windows ps-lite itself gave only 10 to 12 and
+13 on the large loads, with too few steps to count fairly, so ratios are to its better figures above.
+
 ## Keys
 
 | option | verdict |
