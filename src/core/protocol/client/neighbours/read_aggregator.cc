@@ -106,6 +106,11 @@ void ReadAggregator::Start(std::vector<Asker> askers) {
   Fetch& fetch = fetches_.emplace_front(
       Fetch{of_rows, std::move(askers), JointRead(reads), version, {}, host_.Now()});
   for (const auto& [peer, member] : members_) fetch.members.push_back(member);
+  // An asker whose connection has broken meanwhile is no longer listed.
+  for (const Asker& asker : fetch.askers) {
+    const MemberId member = asker.request().member();
+    if (std::ranges::count(fetch.members, member) == 0) fetch.members.push_back(member);
+  }
   const auto places = std::make_shared<std::optional<Places>>();
   aggregator_host_.Run(
       [places, &joint = fetch.joint, shards = job_.shards,
