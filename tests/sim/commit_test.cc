@@ -31,6 +31,26 @@ TEST_F(Commit, IsAcknowledgedBeforeItIsAppliedAndAReadOfItWaits) {
   Observe();
 }
 
+TEST_F(Commit, IsRecoveredByAStandbyIfTheHolderIsCutFromItsOnlyCopy) {
+  Start(1);
+  Quiesce();
+  for (ReplicaProcess& replica : job_->replicas()) replica.CutPower();
+  for (CoordinatorProcess& coordinator : job_->coordinators()) coordinator.Kill();
+  job_->replica(1, 0).disk().contents() = {};
+  job_->replica(1, 1).disk().contents() = {};
+  ReplicaProcess& only_copy = job_->replica(1, 2);
+  for (ReplicaProcess& replica : job_->replicas()) {
+    if (&replica != &only_copy) replica.Start();
+  }
+  for (CoordinatorProcess& coordinator : job_->coordinators()) coordinator.Start();
+  RunFor(2s);
+  job_->network().CutLink(job_->ActiveCoordinator(), only_copy);
+  only_copy.Start();
+  LetWorkersGoOn();
+  AwaitProgress();
+  Observe();
+}
+
 class ClosedLoop : public Story {
  protected:
   ClosedLoop() { plan_.habits.wait_percent = 100; }

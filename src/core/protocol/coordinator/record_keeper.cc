@@ -101,7 +101,11 @@ bool RecordKeeper::BetterPlaced() const {
   const bool deserted =
       2 * standing_.stray_workers > record_.live_workers() &&
       host_.Now() - generation_since_ > ForFleet(timing::kShortestTerm, record_.live_workers());
-  return !standing_.cut_off && (record_.cut_off() || deserted);
+  // The only copy of the last round may be on a replica that the holder is cut from.
+  const bool stranded = GenerationOf(record_.round()) < record_.generation() &&
+                        standing_.hears_cut_replica &&
+                        host_.Now() - generation_since_ > timing::kStrandedAfter;
+  return !standing_.cut_off && (record_.cut_off() || deserted || stranded);
 }
 
 bool RecordKeeper::ShouldClaim(Time asked) const {

@@ -28,6 +28,7 @@ class RecordKeeper {
     size_t live_workers = 0;
     size_t stray_workers = 0;
     std::optional<Time> holder_heard;  // By any replica.
+    bool hears_cut_replica = false;    // A replica that the holder does not reach.
   };
 
   void Tick(const Standing& standing);

@@ -228,6 +228,17 @@ Duration ReplicaRoster::LongestRoundTrip() const {
   return micros * 1us;
 }
 
+bool ReplicaRoster::HearsOneCutFromHolder() const {
+  const auto is_cut = [this](const Slot& slot) {
+    const bool hears_holder = slot.beat.promised() >= generation_ &&
+                              slot.beat.has_coordinator_millis_ago() &&
+                              slot.beat.coordinator_millis_ago() * 1ms < timing::kLongestStall;
+    return !hears_holder && IsRecent(slot.heard_directly);
+  };
+  return std::ranges::any_of(
+      slots_, [&](const std::vector<Slot>& shard) { return std::ranges::any_of(shard, is_cut); });
+}
+
 pb::Capacity ReplicaRoster::CapacityOf(uint32_t shard) const {
   pb::Capacity capacity;
   for (const Slot& slot : slots_[shard]) {

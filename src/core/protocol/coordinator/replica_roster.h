@@ -88,6 +88,8 @@ class ReplicaRoster {
   bool HasMajority(uint32_t shard) const;
   // Whether no majority of some shard is reachable, caught up or not.
   bool CutOff() const;
+  // Whether a replica is heard that does not hear the holder of the record.
+  bool HearsOneCutFromHolder() const;
   // Between any reachable replica and its peers, lately.
   Duration LongestRoundTrip() const;
   // The least memory of any replica, and as much disk as a majority has: one full disk is a fault

@@ -125,5 +125,7 @@ inline constexpr Duration kWaitWithCutOffHolder = 2 * kRecordWatchGap;
 inline constexpr Duration kWaitForEachRank = 20ms;
 // Workers need a moment to find a new holder, and those that can hear none must not keep it moving.
 inline constexpr Duration kShortestTerm = 2s;
+// One that has committed nothing for this long yields to a standby that hears more replicas.
+inline constexpr Duration kStrandedAfter = 5s;
 
 }  // namespace paceline::timing
