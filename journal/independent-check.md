@@ -169,13 +169,15 @@ on slow disks.
 ## The second audit
 
 Someone who wrote none of the product extended the rig to the new features, and ran it on seven virtual machines: four under
-`paceline host`, two for clients and one for the operator. Two jobs ran side by side for over three minutes each time. Besides the
-faults below, each job's active coordinator was killed, paused or stopped about every 10 s, and a worker was harmed as often.
+`paceline host`, two for clients and one for the operator. Two or three jobs ran side by side, and after the first run they shared
+links of 400 Mbit/s. A worker was harmed about every 5 s. In lists A and B each job's active coordinator was also killed, paused or
+stopped about every 12 s.
 
 | list | faults |
 |---|---|
-| A | Four power cuts of all servers, three with etcd frozen just before. After those, one machine stayed away while another came back whole, empty or old. A power cut of clients, a paused server, a split into halves, a one-way partition, and two single cut links |
+| A | Four power cuts of all servers, three with etcd frozen just before. After those, one machine stayed away while another came back whole or empty, or two came back old. A power cut of clients, a paused server, a split into halves, a one-way partition, and two single cut links |
 | B | Two power cuts of all servers, one with a slow disk and one with clients. An old disk, an empty disk, 5% loss, a paused client machine, one cut off, a server cut from all workers, and a cut link between servers |
+| C | Each server in turn cut from all workers for 15 s |
 
 What it found:
 
@@ -183,6 +185,11 @@ What it found:
 |---|---|
 | Steps were acknowledged up to 41 ms after etcd had lost its majority, since a round that every replica had logged did not wait for it. The manual had gained an exception to P7 for that | The rule was kept, and that path was removed |
 | A follower's `wait` did not name the shard that had no majority | Fixed |
+| A server that led two of three shards was cut from all workers, and nothing was saved for 16 s, until the cut healed. The complaints passed for an overload | Fixed in `1a4e8e7`. Only a look at the gaps between saved steps showed it: the judge excused every client that was cut from a server, and no longer does |
+| For half a second after the coordinator was killed in a shard's outage, waits named the coordinator and not the shard | Now among P5's limits. The rule is unchanged, so it can still raise this alarm |
+| In lockstep, a machine was cut off after its four workers had pushed, and one of them was evicted. The other three were silent for 8 s without being declared dead, and the rest waited until the cut healed | **Open**, and among the manual's limits. Seen once, at `1a4e8e7`. Probably their broken group holds their steps while they count as ready, so that nobody is thought to wait for them |
+| Clients get nowhere for 10 to 12 s when a shard comes back with two old disks | The job must stay stopped for the 5 s until the third returns, which witnesses cannot see. The rule is unchanged, and these alarms were judged by hand |
+| A follower's `wait`, repeated with a timeout of 1 s, failed for 10 to 15 s on full links | Each repeat asks for a later version. The check was replaced: a follower's freshness must now advance, within the same 10 s |
 | In the first run, steps seemed to be acknowledged in an outage | The rig's mistake: after a power cut the witnesses took up to 3 s longer to start than the replicas. Nodes now start after them |
 | In the first run, three workers saved nothing for 10.5 s | The judge's mistake: it missed a split in which the only coordinator that reached two shards had no etcd. Corrected on the same record |
 
