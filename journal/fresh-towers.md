@@ -63,6 +63,20 @@ Both rules are also just other hyperparameters, which lockstep does not get. Tha
 lockstep, and further below when more gradients are old. DCN, whose teacher drifts, is the fairer judge, and it is why
 the quorum stays: no rule brought free running within 0.5% there.
 
+## The result on one machine
+
+Final loss against lockstep's, at lockstep's best rate, with 24 workers of which 5% lag. Each is the mean of 4 paired
+seeds (2 for DCN with Adagrad) on one 8-core machine, and single seeds differ from it by up to 0.5%, or 1.5% in async and with Adagrad.
+
+| `benchmarks/race run ENTRY lockstep:laggards=0` | DLRM, Adam | DCN, Adam | DLRM, Adagrad | DCN, Adagrad |
+|---|---|---|---|---|
+| `paceline`, the default | -0.45% | -0.06% | -0.8% | -0.8% |
+| `tour`, through all six switches | -0.18% | +0.01% | | |
+| `async` | -0.07% | +1.3% | -1.3% | +0.6% |
+
+On separate hosts async did much worse than this, 3 to 6% above lockstep. We had tuned the age rules where a gradient is one clock old,
+and there it is older.
+
 ## What else was tried
 
 - **Everyone in the quorum for the first 25 clocks** (bdb1c11). At width 64 with half the warm-up, 2 of 8 default runs
