@@ -6,7 +6,7 @@
 
 Loopback TCP carries 365 to 480 steps of 40 MB a second at best, and the target was about 500 with three
 durable replicas. The plain path did 114 on `dense`, with 23 cores busy. The current figures are in
-[docs/performance.md](../docs/performance.md#sending-fewer-bytes).
+[docs/performance.md](figures-0.1.0.md#sending-fewer-bytes).
 
 ## Who sums a host's pushes
 
