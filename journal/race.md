@@ -55,6 +55,9 @@ send their deltas, and the host reads 5.4 MB, one after another. The ways round 
 quorum) are in [fresh-towers.md](fresh-towers.md): each bought speed with loss. Not tried: one batch a wave from each host, which sends
 the tower once and not two or three times; uniting a host's keys before the wave is released; and previews of the hot rows.
 
+With the quorum at 0.8 (`1a4e8e7`), two seeds on the same hosts gave speed-ups of 2.09 for the DLRM, 1.11 for DCN and 0.99 for DIN with Adam, and
+0.76 for DCN with Adagrad: no change beyond the noise.
+
 The peer does not scale as we do. With 128 workers each of its gradients is 128 updates old, and no rate that we tried kept it near lockstep.
 
 The run on one machine was planned for five seeds and every peer, from a step time measured on faster cores. It ran out of time after two.

@@ -97,3 +97,24 @@ at `e43b3fa`. At `4894285`, with host groups, paced rounds and rollbacks across 
 all passed. At `36bb098`, 90,000 new seeds passed; a million on 32 threads of one process was stopped
 unfinished, so it shows nothing. Three of the four showed once or twice in a
 million, so 4,000 seeds guard against breaking the protocol and do not show that it is right.
+
+## With full links, lasting cuts and little memory
+
+The search now draws those, and rollbacks, drops and expiry, so a seed costs ten times as much and is much harder to pass.
+At `1a4e8e7`, 121 of 926,000 seeds failed. Two kinds were mended: 41 in which a coordinator, cut from the only copy of the last round,
+waited for ever, and 4 in which a shared read told a live worker that it was not. The rule for the first had been written, and was
+removed with the commit ahead of the record, for which we thought it existed. In one seed (2369050) the oracle saw a slot move without a
+round, as an old coordinator's swap landed after etcd had rolled back. That round had been committed before, so we take it for a gap in the
+oracle, but have not shown it.
+
+At `c4631d5`, seeds 4,000,000 to 5,000,999 ran on 308 cores in five minutes. **90 failed.** None lost or doubled a step, or read a wrong value.
+
+| Seeds | What the oracle saw |
+|---|---|
+| 40 | A worker or a pass made no progress for 30 s |
+| 15 | A replica did not catch up, or kept a staged slice |
+| 24 | A healthy worker was declared dead |
+| 11 | A failover with no fault |
+
+They are not yet diagnosed. Of two earlier ones that we traced, one blamed a worker for a shard that was changing slots, and in the other a
+former primary kept a slice.
