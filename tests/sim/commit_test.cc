@@ -44,8 +44,13 @@ TEST_F(Commit, IsRecoveredByAStandbyIfTheHolderIsCutFromItsOnlyCopy) {
   }
   for (CoordinatorProcess& coordinator : job_->coordinators()) coordinator.Start();
   RunFor(2s);
-  job_->network().CutLink(job_->ActiveCoordinator(), only_copy);
+  const CoordinatorProcess& holder = job_->ActiveCoordinator();
+  job_->network().CutLink(holder, only_copy);
+  Lose(pb::Envelope::kFetch);  // Or its peers would copy the round first.
   only_copy.Start();
+  Await(
+      "a takeover", [&] { return &job_->ActiveCoordinator() != &holder; }, 6s);
+  Deliver();
   LetWorkersGoOn();
   AwaitProgress();
   Observe();
