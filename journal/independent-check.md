@@ -193,6 +193,20 @@ What it found:
 | In the first run, steps seemed to be acknowledged in an outage | The rig's mistake: after a power cut the witnesses took up to 3 s longer to start than the replicas. Nodes now start after them |
 | In the first run, three workers saved nothing for 10.5 s | The judge's mistake: it missed a split in which the only coordinator that reached two shards had no etcd. Corrected on the same record |
 
+After the last fix, at `c4631d5`, each list ran once with three jobs: one of large steps with previews, one of `rollbacks.py`, and a
+third that was `hosts+bf16+tls` in list A and `disk` otherwise. No rule about values, clocks, modes, items or versions was broken.
+
+| run | saved steps | reads | verdict |
+|---|---|---|---|
+| List A | 7,133 | 12,606 | 19 alarms of progress, all for the two old disks. Every client went on within 6.7 s of the third's return |
+| List B | 6,327 | 11,273 | No alarm, but see below |
+| List C | 3,595 | 7,025 | No alarm |
+| `tests/audit/run --seed 4 --seconds 80`: 184 episodes | 51,148 | 74,896 | No alarm |
+
+**Open:** in list B the PyTorch job saved nothing for 16 s, the whole time that one server was cut from its workers. A rollback, three
+dropped tables and two changes of coordinator fell in that time. The cut-off primary was replaced after 6 s, led again under a new
+coordinator, and was replaced once more. `rollbacks.py` prints the longest such gap, and has no limit for it.
+
 ## Not checked
 
 - **Which workers were live.** A client cannot see that, so P2 and P3 are judged by the steps that
@@ -204,4 +218,5 @@ What it found:
   of optimizers other than SGD, Ctrl-C, refusals of bad credentials, metrics, and all speeds.
 - How soon a worker is parked or passed over, how fresh a quorum makes a tower, and the bytes that host groups save.
 - Rounding in bf16, since the marks are exact in it. The limits on snapshots, and admission past its exact range.
+- In the second audit, on several machines: `memory`, spares and a destroyed machine.
 - The job is small: eight workers, four readers, three shards.
