@@ -155,7 +155,7 @@ std::optional<OpenStep> Membership::TryBegin(StepKind kind) {
   asked_to_stop_ = false;
   wave_.OnBegin();
   if (bound == kLockstep) previews_.OnLockstepClock();
-  open_ = {.member = member_, .clock = next_clock_, .bound = bound};
+  open_ = {.member = member_, .clock = next_clock_, .bound = bound, .version = view.version()};
   kind_ = pass_.StepKind().value_or(kind);
   if (steps_to_redo_ > 0) {
     --steps_to_redo_;

@@ -23,6 +23,7 @@ struct OpenStep {
   MemberId member = 0;
   Clock clock = 0;
   int64_t bound = 0;
+  Version version = 0;  // The newest that the worker had seen when it began.
 };
 
 using StepKind = pb::WorkerBeat::StepKind;
