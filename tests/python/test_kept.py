@@ -1,0 +1,42 @@
+"""Bytes that a job keeps come back exactly."""
+
+import random
+
+import pytest
+
+import paceline
+from paceline._kept import Kept
+
+KEPT = Kept("paceline.test")
+
+
+@pytest.fixture
+def worker():
+    with (
+        paceline.local_cluster(replicas=1, spares=0, durability="memory") as job,
+        paceline.connect(job) as worker,
+    ):
+        yield worker
+
+
+def test_the_first_declaration_and_the_last_write_win(worker, tmp_path):
+    draw = random.Random(0)
+    values = {"é" * (size % 99) + str(size): draw.randbytes(size) for size in (0, 1, 113, 70_001)}
+    KEPT.declare(worker, values | {"long, then short": draw.randbytes(999)})
+    KEPT.declare(worker, {"absent": b"late"})
+    values["long, then short"] = b"\xff\0"
+    KEPT.write(worker, {"long, then short": b"\xff\0"})
+    paceline.export(tmp_path / "model", worker.job)
+    for reader in paceline.observe(worker.job), paceline.load_export(tmp_path / "model"):
+        assert KEPT.read(reader, [*values, "absent"]) == values
+
+
+def test_changes_go_with_steps_and_are_never_read_torn(worker):
+    values = [random.Random(seed).randbytes(2000) for seed in range(100)]
+    KEPT.declare(worker, {"value": values[0]})
+    for at, step in zip(range(1, 100), worker.steps(), strict=False):
+        assert KEPT.read(step, ["value"])["value"] in values[:at]
+        ticket = step.push({KEPT.table: KEPT.change("value", values[at - 1], values[at])})
+    ticket.wait()
+    assert KEPT.read(paceline.observe(worker.job), ["value"]) == {"value": values[-1]}
+    assert KEPT.change("value", b"short", values[0]) is None
