@@ -67,34 +67,46 @@ Driver::Driver(const Job& job, Role role, std::string worker_name, const WorkerO
       host_group_(MakeHostGroup(job, options.host_group)),
       session_(config_, *this, host_group_.get()) {
   const auto on_disconnect = [this](Peer peer) {
-    const std::scoped_lock lock(mutex_);
-    session_.OnDisconnect(peer);
-    PollWaiters();
+    Handle([peer](Session& session) { session.OnDisconnect(peer); });
   };
   const auto on_tick = [this] {
-    const std::scoped_lock lock(mutex_);
-    session_.Tick();
-    if (on_tick_) on_tick_(session_);
-    PollWaiters();
+    Handle([this](Session& session) {
+      session.Tick();
+      if (on_tick_) on_tick_(session);
+    });
   };
-  network().Start({std::bind_front(&Driver::OnMessage, this), on_disconnect, on_tick,
-                   std::bind_front(&Driver::Log, this),
-                   std::bind_front(&Driver::TakePlaces, this)});
   absl::Cleanup stop = [this] { Stop(); };
+  network().Start({std::bind_front(&Driver::OnMessage, this), on_disconnect, on_tick,
+                   std::bind_front(&Driver::Log, this), std::bind_front(&Driver::TakePlaces, this),
+                   std::bind_front(&Driver::Fail, this)});
   if (host_group_) host_group_->Start();
   std::move(stop).Cancel();
 }
 
 std::unique_ptr<HostGroup> Driver::MakeHostGroup(const Job& job, const std::string& name) {
   if (config_.worker_name.empty() || name == HostGroup::kOff) return nullptr;
-  const auto with_session = [this](const std::function<void(Session&)>& use) {
-    const std::scoped_lock lock(mutex_);
-    if (stopped_) return;
-    use(session_);
-    PollWaiters();
-  };
-  return std::make_unique<HostGroup>(job, name, config_.session, with_session,
-                                     [this] { network().StartSpareThreads(); });
+  return std::make_unique<HostGroup>(
+      job, name, config_.session,
+      HostGroup::Owner{.with_session = std::bind_front(&Driver::Handle, this),
+                       .start_spare_threads = [this] { network().StartSpareThreads(); },
+                       .on_failure = std::bind_front(&Driver::Fail, this),
+                       .log = std::bind_front(&Driver::Log, this)});
+}
+
+void Driver::Handle(const std::function<void(Session&)>& event) {
+  const std::scoped_lock lock(mutex_);
+  if (stopped_ || failure_) return;
+  event(session_);
+  PollWaiters();
+}
+
+// The process is the user's, so it goes on. To the job, this client falls silent.
+void Driver::Fail(const std::exception& error) {
+  const std::scoped_lock lock(mutex_);
+  if (failure_) return;
+  failure_.emplace(
+      fmt::format("the connection to the job failed in this process: {}", error.what()));
+  PollWaiters();
 }
 
 BufferSource* Driver::SharedMemoryFor(Load load) const {
@@ -130,6 +142,7 @@ void Driver::OnTick(std::function<void(Session&)> handler) {
 
 void Driver::OnMessage(Sender from, Message message) {
   const std::scoped_lock lock(mutex_);
+  if (failure_) return;
   if (message.envelope.has_status() || message.envelope.has_image_piece()) {
     replies_[from.peer] = std::move(message);
   } else {
@@ -164,6 +177,7 @@ void Driver::Poll(Waiter& waiter) {
   if (waiter.done) return;
   try {
     if (!waiter.ready(session_)) {
+      if (failure_) throw Error(*failure_);
       if (stopped_) throw Error("the connection to the job was closed");
       if (session_.view().version() == 0) ThrowIfTurnedAway();
       return;

@@ -110,6 +110,8 @@ class Driver final : private NetworkHost<> {
 
   void Send(Peer to, Message message) override;
   std::unique_ptr<HostGroup> MakeHostGroup(const Job& job, const std::string& name);
+  void Handle(const std::function<void(Session&)>& event);
+  void Fail(const std::exception& error);
   void OnMessage(Sender from, Message message);
   std::vector<Buffer> TakePlaces(const pb::Envelope& envelope);
   void Poll(Waiter& waiter);
@@ -127,6 +129,7 @@ class Driver final : private NetworkHost<> {
   std::function<void()> on_view_;
   std::function<void(Session&)> on_tick_;
   Replies replies_;
+  std::optional<Error> failure_;
   std::atomic<bool> stopped_ = false;
   std::atomic<bool> gave_up_ = false;
 };

@@ -65,6 +65,17 @@ std::vector<Payload> Split(std::span<TableRows> rows, Driver& driver) {
   return slices;
 }
 
+// Its gradients are for the table that it read, and not for another of the same name.
+void CheckTablesStand(const Session& session, const OpenStep& step,
+                      std::span<const TableRows> rows) {
+  for (const TableRows& table : rows) {
+    if (!session.DroppedAfter(TableIdOf(table.spec->name()), step.version)) continue;
+    throw InvalidArgument(
+        fmt::format("table '{}' was dropped while the step at clock {} was open: begin another",
+                    table.spec->name(), step.clock));
+  }
+}
+
 }  // namespace
 
 Step::State::~State() {
@@ -82,6 +93,14 @@ void Step::State::CopyOffer(const Membership& membership) {
 void Step::State::ThrowIfOver() const {
   if (worker->turn == turn && worker->open) return;
   throw InvalidArgument(fmt::format("the step at clock {} is over: begin another", step.clock));
+}
+
+Membership& Step::State::Use(Session& session) const {
+  Membership& membership = worker->Usable(session);
+  ThrowIfOver();
+  worker->ThrowIfPaused();
+  membership.UseStep();
+  return membership;
 }
 
 int64_t Step::clock() const { return state_->step.clock; }
@@ -156,7 +175,10 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
 
   auto pushed = std::make_shared<Pushed>();
   pushed->drop_seen = step.in_pass;  // The ledger hands a dropped step's items out again.
-  step.With([&](Membership& membership) {
+  worker.driver.With([&](Session& session) {
+    Membership& membership = step.Use(session);
+    // A rollback replaces every table too, but it has dropped the step already.
+    if (membership.state() == Membership::State::kLive) CheckTablesStand(session, step.step, rows);
     pushed->fate = membership.Push(std::move(contents));
     worker.open = false;
     worker.pending.push_back(pushed);

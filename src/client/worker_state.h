@@ -82,15 +82,11 @@ struct Step::State {
   ~State();
 
   // Like Worker::State::With, but also throws once the step is over.
-  template <typename Use>
-  auto With(Use use) const {
-    return worker->With([&](Membership& membership) {
-      ThrowIfOver();
-      worker->ThrowIfPaused();
-      membership.UseStep();
-      return use(membership);
-    });
+  template <typename Call>
+  auto With(Call call) const {
+    return worker->driver.With([&](Session& session) { return call(Use(session)); });
   }
+  Membership& Use(Session& session) const;
   void ThrowIfOver() const;
   void CopyOffer(const Membership& membership);
 

@@ -2,6 +2,7 @@
 
 #include "core/model/size_limits.h"
 #include "core/model/slice_builder.h"
+#include "core/model/summer.h"
 #include "model/sharded_model.h"
 
 namespace paceline {
@@ -20,6 +21,18 @@ TEST(BadInput, APushIsRefusedWithItsTableAndCause) {
   EXPECT_THAT(Splitting(tower, {1}, {1, 2, 3}), Refuses("'tower' is dense"));
   EXPECT_THAT(Splitting(ads, {5, 9}, {1, 2, 3, NAN}), Refuses("'ads': the value nan for key 9"));
   EXPECT_THAT(Splitting(tower, {}, {1, -kInfinity, 3}), Refuses("-inf at index 1"));
+}
+
+TEST(BadInput, SlicesThatDisagreeOnAShapeAreNotSummed) {
+  const auto slice = [](const pb::TableSpec& spec, const Keys& keys, const Floats& values) {
+    return SplitIntoSlices(std::vector<TableRows>{{&spec, keys, values}}, 1).front();
+  };
+  const Payload rows = slice(SparseSpec("t", 2), {1}, {1, 2});
+  for (const Payload& other :
+       {slice(SparseSpec("t", 3), {1}, {1, 2, 3}), slice(DenseSpec("t", 2), {}, {1, 2})}) {
+    const std::vector<Payload> slices = {rows, other};
+    EXPECT_THAT([&] { Summer({0, 1}, RunInTurn).Add(slices); }, Refuses("different shapes"));
+  }
 }
 
 TEST(BadInput, ANonFiniteValueIsFoundAtEveryPlace) {

@@ -1,5 +1,10 @@
 import contextlib
+import mmap
 import multiprocessing
+import os
+import socket
+import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -53,3 +58,94 @@ def test_a_forked_child_keeps_a_read_that_its_parent_has_let_go(up):
         trained.set()
         process.join()
     assert process.exitcode == 0
+
+
+def open_files():
+    """What each of this process's descriptors is open on."""
+    files = {}
+    for link in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            files[link] = os.readlink(link)
+    return files
+
+
+def own_aggregator_socket():
+    while True:
+        mine = set(open_files().values())
+        for row in map(str.split, Path("/proc/net/unix").read_text().splitlines()):
+            if f"socket:[{row[6]}]" in mine and row[-1].endswith("aggregator0"):
+                return "\0" + row[-1][1:]
+        time.sleep(0.01)
+
+
+def test_a_process_without_the_secret_gets_no_memory(up):
+    with (
+        host_group(up(mode="async", shards=1), 100),
+        socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as link,
+    ):
+        link.settimeout(60)
+        link.connect(own_aggregator_socket())
+        for _ in ("challenge", "proof"):
+            packet, files, _, _ = socket.recv_fds(link, 1000, 1)
+            assert packet
+            assert not files
+            link.send(packet)  # Its own words prove nothing.
+        assert socket.recv_fds(link, 1000, 1)[:2] == (b"", [])
+
+
+def test_nobody_can_write_to_a_workers_memory_through_its_file(up):
+    with host_group(up(mode="async", shards=1), 100):
+        arenas = [link for link, file in open_files().items() if "memfd:paceline" in file]
+        assert arenas
+        for arena in arenas:
+            with arena.open("r+b", buffering=0) as file:
+                with pytest.raises(PermissionError):
+                    mmap.mmap(file.fileno(), 4096)
+                with pytest.raises(PermissionError):
+                    file.write(b"x")
+                with pytest.raises(PermissionError):
+                    file.truncate(0)
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded.*fork:DeprecationWarning")
+def test_a_forked_child_holds_none_of_a_workers_sockets(up):
+    def sockets():
+        return {file for file in open_files().values() if file.startswith("socket:")}
+
+    def child():
+        assert not sockets() - before
+
+    cluster, before = up(mode="async", shards=1), sockets()
+    with host_group(cluster, 100) as workers:
+        own_aggregator_socket()
+        process = multiprocessing.get_context("fork").Process(target=child)
+        process.start()
+        process.join()
+        for worker in workers:
+            worker.begin().push({"t": np.ones(100)}).wait()
+    assert process.exitcode == 0
+    assert (cluster.observe("t") == 3).all()
+
+
+SHORT_OF_MEMORY = """
+import resource, sys, numpy as np, paceline
+used = next(int(line.split()[1]) << 10 for line in open("/proc/self/status") if "VmData" in line)
+resource.setrlimit(resource.RLIMIT_DATA, (used + (int(sys.argv[2]) << 20),) * 2)
+try:
+    with paceline.connect(host_group=sys.argv[1], timeout=60) as worker:
+        worker.begin().read({worker.dense("t", 2_500_000): None})
+    print("trained")
+except (paceline.Error, MemoryError) as error:
+    print(error)
+"""
+
+
+@pytest.mark.parametrize("group", ["", "host"])
+def test_a_worker_short_of_threads_or_memory_trains_or_raises(up, group):
+    cluster, outcomes = up(mode="async", shards=1), []
+    for spare_mb in (4, 12, 20, 28, 40, 60, 140, 160, 1000):
+        worker = cluster.python("-c", SHORT_OF_MEMORY, group, spare_mb)
+        outcomes.append(worker.communicate()[0])
+        assert worker.returncode == 0, spare_mb
+    assert "cannot start a thread" in outcomes[0]
+    assert outcomes[-1] == "trained\n"

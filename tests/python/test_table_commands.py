@@ -51,6 +51,22 @@ def test_a_dropped_name_starts_afresh_everywhere(up, tmp_path, dim):
     assert cluster.observe("kept", keys).sum() == 100
 
 
+@pytest.mark.parametrize("declarer", ["same", "other"])
+def test_a_step_that_was_open_across_a_drop_does_not_train_the_new_table(up, declarer):
+    cluster = up(mode="async")
+    with cluster.connect("same") as worker, cluster.connect("other") as other:
+        table = worker.sparse("ads", dim=2)
+        step = worker.begin()
+        step.read({table: [1]})
+        paceline.drop_table("ads", cluster.job)
+        {"same": worker, "other": other}[declarer].sparse("ads", dim=2)
+        worker.tables()
+        with pytest.raises(paceline.InvalidArgument, match="'ads' was dropped while the step"):
+            step.push({table: ([1], np.ones((1, 2)))})
+        push(worker, table, [2])
+    assert cluster.observe("ads", [1, 2]).tolist() == [[0, 0], [1, 1]]
+
+
 def test_a_script_that_starts_after_a_drop_or_runs_through_it_gets_its_starting_rows(up):
     cluster = up()
     with cluster.connect("w") as worker:

@@ -1,7 +1,9 @@
 #include "client/neighbours/arena.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -43,9 +45,12 @@ Arena::Arena() {
       throw Error("a host group needs no limit on file size or address space (ulimit -f, -v)");
     }
   }
-  Descriptor file(memfd_create("paceline", MFD_CLOEXEC));
+  Descriptor file(memfd_create("paceline", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file || ftruncate(file.fd(), kArenaBytes) != 0) Fail();
   memory_ = Map(file, PROT_READ | PROT_WRITE);
+  // From now on only that mapping can change it, whoever holds or reopens the file.
+  constexpr int kSeals = F_SEAL_FUTURE_WRITE | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
+  if (fcntl(file.fd(), F_ADD_SEALS, kSeals) != 0) Fail();
   view_ = ViewOf(std::move(file), memory_);
 }
 

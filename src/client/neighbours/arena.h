@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "client/neighbours/descriptor.h"
 #include "core/base/bytes.h"
+#include "runtime/net/descriptor.h"
 
 namespace paceline {
 

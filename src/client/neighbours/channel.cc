@@ -1,10 +1,12 @@
 #include "client/neighbours/channel.h"
 
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include <array>
 #include <cstring>
 
+#include "runtime/net/credentials.h"
 #include "runtime/net/socket.h"
 
 namespace paceline {
@@ -24,13 +26,55 @@ struct Parcel {
                 .msg_controllen = control.size()};
 };
 
+// Calls `getsockname` or `getpeername`.
+template <typename Call>
+std::string NameBy(Call call, int socket) {
+  sockaddr_un address{};
+  socklen_t size = sizeof address;
+  call(socket, reinterpret_cast<sockaddr*>(&address), &size);
+  return {address.sun_path, sizeof address.sun_path};
+}
+
 }  // namespace
 
-Channel::Channel(Descriptor socket, Peer self, std::shared_ptr<const Arena> arena)
-    : socket_(std::move(socket)), arena_(std::move(arena)) {
+Channel::Channel(Descriptor socket, Peer self, std::string secret,
+                 std::shared_ptr<const Arena> arena)
+    : socket_(std::move(socket)),
+      self_(self),
+      secret_(std::move(secret)),
+      challenge_(RandomId()),
+      arena_(std::move(arena)) {
   pb::LocalPacket greeting;
-  greeting.set_session(self);
-  Write(greeting, arena_->view().file.get());
+  greeting.set_challenge(challenge_);
+  Write(greeting);
+}
+
+// It names both ends, so it is worthless on another connection, or sent back.
+std::string Channel::Proof(uint64_t challenge, bool ours) const {
+  const std::string here = NameBy(getsockname, fd());
+  const std::string there = NameBy(getpeername, fd());
+  return Sign(secret_,
+              "neighbour" + (ours ? here + there : there + here) + std::to_string(challenge));
+}
+
+void Channel::OnGreeting(const pb::LocalPacket& packet, Descriptor attached) {
+  pb::LocalPacket answer;
+  switch (++greetings_) {
+    case 1:
+      answer.set_proof(Proof(packet.challenge(), /*ours=*/true));
+      Write(answer);
+      return;
+    case 2:
+      if (!SameSecret(packet.proof(), Proof(challenge_, /*ours=*/false))) {
+        throw Broken("the neighbour does not know the job's secret");
+      }
+      answer.set_session(self_);
+      Write(answer, arena_->view().file.get());
+      return;
+    default:
+      neighbours_arena_ = Arena::MapForReading(std::move(attached));
+      neighbour_ = packet.session();
+  }
 }
 
 void Channel::Send(Message message) {
@@ -73,15 +117,15 @@ std::optional<pb::LocalPacket> Channel::Read() {
   const ssize_t size = recvmsg(fd(), &parcel.header, MSG_CMSG_CLOEXEC);
   if (size < 0 && errno == EAGAIN) return std::nullopt;
   if (size <= 0) throw Broken("the neighbour has gone");
-  auto packet = Parse<pb::LocalPacket>(buffer.Share().Slice(0, size));
+  int file = -1;
   if (const cmsghdr* control = CMSG_FIRSTHDR(&parcel.header)) {
-    int file = -1;
     std::memcpy(&file, CMSG_DATA(control), sizeof file);
-    neighbours_arena_ = Arena::MapForReading(Descriptor(file));
-    neighbour_ = packet.session();
   }
-  if (neighbour_ == 0) throw Broken("the neighbour's memory did not arrive");
-  return packet;
+  Descriptor attached(file);
+  auto packet = Parse<pb::LocalPacket>(buffer.Share().Slice(0, size));
+  if (neighbour_ != 0) return packet;
+  OnGreeting(packet, std::move(attached));
+  return pb::LocalPacket();
 }
 
 std::optional<Message> Channel::Receive() {

@@ -14,7 +14,7 @@
 namespace paceline {
 namespace {
 
-constexpr int kFormat = 2;
+constexpr int kFormat = 3;
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr uint32_t kMostAggregatorThreads = 12;
 constexpr size_t kMostMembers = 32;
@@ -30,7 +30,16 @@ Load FewestBytes(const Job& job, bool named) {
   return has_links ? Load{64 << 10, 64 << 10} : Load{8 << 20, SIZE_MAX};
 }
 
-Descriptor NewSocket() { return Descriptor(socket(AF_UNIX, SOCK_SEQPACKET | kSocketFlags, 0)); }
+Descriptor NewSocket() {
+  return Descriptor::Uninherited([] { return socket(AF_UNIX, SOCK_SEQPACKET | kSocketFlags, 0); });
+}
+
+// The kernel chooses the name.
+Descriptor NewNamedSocket() {
+  Descriptor socket = NewSocket();
+  const sockaddr any{.sa_family = AF_UNIX};
+  return bind(socket.fd(), &any, sizeof any.sa_family) == 0 ? std::move(socket) : Descriptor();
+}
 
 // Calls `bind` or `connect` with an abstract name, which goes with its last holder.
 template <typename Call>
@@ -52,20 +61,20 @@ bool IsSameUser(const Descriptor& socket) {
 }  // namespace
 
 HostGroup::Link::Link(IoThread& thread, Descriptor socket, const HostGroup& group, size_t rank)
-    : channel(std::make_shared<Channel>(std::move(socket), group.self_, group.arena_)),
+    : channel(
+          std::make_shared<Channel>(std::move(socket), group.self_, group.secret_, group.arena_)),
       readiness(thread, channel->fd()),
       rank(rank) {}
 
 HostGroup::Post::Post(IoThread& thread, Descriptor socket)
     : listener(std::move(socket)), arrivals(thread, listener.fd()) {}
 
-HostGroup::HostGroup(const Job& job, std::string_view name, Peer self, WithSession with_session,
-                     std::function<void()> on_aggregator)
+HostGroup::HostGroup(const Job& job, std::string_view name, Peer self, Owner owner)
     : named_(!name.empty()),
       fewest_(FewestBytes(job, named_)),
       self_(self),
-      with_session_(std::move(with_session)),
-      on_aggregator_(std::move(on_aggregator)),
+      owner_(std::move(owner)),
+      secret_(SecretFor(Role::kWorker, job.credentials.secret)),
       address_(fmt::format("paceline-{}-{}-{:016x}", kFormat, geteuid(),
                            HashOf(name, HashOf(job.credentials.job_id)))) {}
 
@@ -92,13 +101,13 @@ bool HostGroup::Join() {
         throw Error("cannot join the host group: " + DescribeSocketError(errno));
     }
     address_ += fmt::format("-group{}", slot / kMostMembers);
-  } catch (const Error&) {
+    thread_.emplace().Start("pl-neighbours", owner_.on_failure);
+  } catch (const std::exception&) {
+    slot_ = Descriptor();
     if (named_) throw;
     return false;
   }
-  thread_.emplace();
   SeekAggregators(1);
-  thread_->Start("pl-neighbours");
   return joined_ = true;
 }
 
@@ -130,24 +139,36 @@ void HostGroup::SeekAggregators(size_t ranks) {
 
 void HostGroup::FindAggregator(size_t rank) {
   const std::string name = fmt::format("{}-aggregator{}", address_, rank);
-  Descriptor socket = NewSocket();
-  if (AtName(bind, socket, name) && listen(socket.fd(), SOMAXCONN) == 0) {
+  if (Descriptor socket = NewSocket(); may_aggregate_ && AtName(bind, socket, name) &&
+                                       listen(socket.fd(), SOMAXCONN) == 0 &&
+                                       StartAggregatorThreads()) {
     posts_.try_emplace(rank, *thread_, std::move(socket));
-    if (!pool_) pool_.emplace("pl-aggregator", std::min(kMostAggregatorThreads, UsableCores()));
-    with_session_([this](Session&) { on_aggregator_(); });
     return Accept(rank);
   }
+  Descriptor socket = NewNamedSocket();
   const bool connected = AtName(::connect, socket, name);
-  const bool is_changing = !connected && errno == ECONNREFUSED;
+  const bool is_changing = may_aggregate_ && !connected && errno == ECONNREFUSED;
   if (connected && Open(std::move(socket), rank)) return;
   thread_->After(is_changing ? kQuickRetry : kRetry, [this, rank] { FindAggregator(rank); });
 }
 
+bool HostGroup::StartAggregatorThreads() {
+  if (pool_) return true;
+  try {
+    pool_.emplace("pl-aggregator", std::min(kMostAggregatorThreads, UsableCores()));
+    owner_.with_session([this](Session&) { owner_.start_spare_threads(); });
+  } catch (const std::exception& error) {
+    owner_.log(fmt::format("this worker leaves its host group's sums to others: {}", error.what()));
+    pool_.reset();
+    may_aggregate_ = false;
+  }
+  return may_aggregate_;
+}
+
 void HostGroup::Accept(size_t rank) {
   Post& post = posts_.at(rank);
-  while (Descriptor socket{accept4(post.listener.fd(), nullptr, nullptr, kSocketFlags)}) {
-    Open(std::move(socket), rank);
-  }
+  const auto next = [&] { return accept4(post.listener.fd(), nullptr, nullptr, kSocketFlags); };
+  while (Descriptor socket = Descriptor::Uninherited(next)) Open(std::move(socket), rank);
   if (errno != EAGAIN) return thread_->After(kRetry, [this, rank] { Accept(rank); });
   post.arrivals.WhenReadable([this, rank] { Accept(rank); });
 }
@@ -181,7 +202,8 @@ void HostGroup::Greet(const Link& link) {
     channels_[link.channel->neighbour()] = link.channel;
   }
   const Peer aggregator = posts_.contains(link.rank) ? self_ : link.channel->neighbour();
-  with_session_([&](Session& session) { session.neighbour().OnAggregator(aggregator, link.rank); });
+  owner_.with_session(
+      [&](Session& session) { session.neighbour().OnAggregator(aggregator, link.rank); });
 }
 
 void HostGroup::Part(std::list<Link>::iterator link) {
@@ -189,10 +211,12 @@ void HostGroup::Part(std::list<Link>::iterator link) {
   const Peer gone = link->channel->neighbour();
   links_.erase(link);
   if (gone != 0) {
-    with_session_([&](Session& session) {
+    owner_.with_session([&](Session& session) {
       session.OnDisconnect(gone);
-      if (std::ranges::count(links_, rank, &Link::rank) == 0)
-        session.neighbour().OnAggregator(0, rank);
+      const auto is_company = [&](const Link& other) {
+        return other.rank == rank && other.channel->neighbour() != 0;
+      };
+      if (std::ranges::none_of(links_, is_company)) session.neighbour().OnAggregator(0, rank);
     });
     const std::scoped_lock lock(mutex_);
     channels_.erase(gone);
@@ -203,7 +227,7 @@ void HostGroup::Part(std::list<Link>::iterator link) {
 
 void HostGroup::Deliver(Peer from, Message message) {
   try {
-    with_session_([&](Session& session) { session.OnMessage({from}, std::move(message)); });
+    owner_.with_session([&](Session& session) { session.OnMessage({from}, std::move(message)); });
   } catch (const InvalidArgument&) {
     return;  // Its sender goes alone. The link must stay, for the sake of what is lent over it.
   }
@@ -228,14 +252,18 @@ std::optional<ArenaPlace> HostGroup::PlaceOf(const void* address) {
 
 void HostGroup::Run(std::function<void()> work, std::function<void()> done) {
   pool_->Post([this, work = std::move(work), done = std::move(done)] {
-    work();
-    with_session_([&](Session&) { done(); });
+    try {
+      work();
+      owner_.with_session([&](Session&) { done(); });
+    } catch (const std::exception& error) {
+      owner_.on_failure(error);
+    }
   });
 }
 
 void HostGroup::Schedule(Duration delay, std::function<void()> event) {
-  thread_->After(delay,
-                 [this, event = std::move(event)] { with_session_([&](Session&) { event(); }); });
+  thread_->After(
+      delay, [this, event = std::move(event)] { owner_.with_session([&](Session&) { event(); }); });
 }
 
 }  // namespace paceline

@@ -32,14 +32,18 @@ struct Load {
 // binds a group's abstract socket is its aggregator, until it ends; the others connect to it.
 class HostGroup final : public AggregatorHost {
  public:
-  // Calls its argument under the session's lock.
-  using WithSession = std::function<void(const std::function<void(Session&)>&)>;
+  struct Owner {
+    // Calls its argument under the session's lock.
+    std::function<void(const std::function<void(Session&)>&)> with_session;
+    // Under that lock, before this worker becomes an aggregator. Throws Error.
+    std::function<void()> start_spare_threads;
+    IoThread::OnFailure on_failure;
+    std::function<void(std::string_view)> log;
+  };
   static constexpr std::string_view kOff = "off";
 
-  // Without a name, it shares only loads that are large enough to gain. `on_aggregator` runs under
-  // the session's lock when this worker becomes one.
-  HostGroup(const Job& job, std::string_view name, Peer self, WithSession with_session,
-            std::function<void()> on_aggregator);
+  // Without a name, it shares only loads that are large enough to gain.
+  HostGroup(const Job& job, std::string_view name, Peer self, Owner owner);
   ~HostGroup() override { Stop(); }
 
   // Throws Error if a named group cannot be joined. Any other is then done without.
@@ -80,6 +84,7 @@ class HostGroup final : public AggregatorHost {
 
   bool Join();
   void FindAggregator(size_t rank);
+  bool StartAggregatorThreads();
   void Accept(size_t rank);
   bool Open(Descriptor socket, size_t rank);
   void Serve(std::list<Link>::iterator link);
@@ -90,8 +95,8 @@ class HostGroup final : public AggregatorHost {
   const bool named_;
   const Load fewest_;
   const Peer self_;
-  const WithSession with_session_;
-  const std::function<void()> on_aggregator_;
+  const Owner owner_;
+  const std::string secret_;
   std::string address_;
 
   std::mutex joining_;
@@ -105,6 +110,7 @@ class HostGroup final : public AggregatorHost {
 
   std::optional<IoThread> thread_;
   size_t ranks_ = 0;
+  bool may_aggregate_ = true;
   std::list<Link> links_;
   std::map<size_t, Post> posts_;  // By rank.
   std::optional<TaskPool> pool_;

@@ -6,6 +6,8 @@
 #include <latch>
 #include <memory>
 
+#include "core/base/start_thread.h"
+
 namespace paceline {
 namespace {
 
@@ -44,7 +46,7 @@ class Loop {
 
 TaskPool::TaskPool(const std::string& name, size_t threads) : size_(threads) {
   for (size_t i = 0; i < threads; ++i) {
-    threads_.emplace_back([this](const std::stop_token& stop) { Serve(stop); });
+    threads_.push_back(StartThread([this](const std::stop_token& stop) { Serve(stop); }));
     pthread_setname_np(threads_.back().native_handle(), name.c_str());
   }
 }

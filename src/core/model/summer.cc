@@ -5,12 +5,14 @@
 #include "core/model/step_counter.h"
 #include "core/model/sums.h"
 #include "core/model/work_sharing.h"
+#include "paceline/errors.h"
 
 namespace paceline {
 
 struct Summer::Sum {
   std::pair<TableId, uint32_t> place;
   bool touched = false;
+  std::pair<bool, uint32_t> shape;  // Whether it is dense, and its size or width.
   Sections queued;
   DenseSum dense;
   SparseSum sparse;
@@ -46,7 +48,12 @@ Summer::Sum* Summer::Touch(const SectionHeader& section) {
   std::unique_ptr<Sum>& sum = sums_[{section.table, section.first}];
   if (!sum) sum = std::make_unique<Sum>();
   sum->place = {section.table, section.first};
-  if (!std::exchange(sum->touched, true)) touched_.push_back(sum.get());
+  const std::pair shape{section.kind == SectionKind::kDense, section.shape};
+  if (!std::exchange(sum->touched, true)) {
+    touched_.push_back(sum.get());
+    sum->shape = shape;
+  }
+  if (shape != sum->shape) throw InvalidArgument("two slices give one table different shapes");
   return sum.get();
 }
 

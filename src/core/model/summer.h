@@ -26,7 +26,8 @@ class Summer {
   Summer& operator=(Summer&&) noexcept;
   ~Summer();
 
-  // For the `counted` tables, the sum also says how many steps pushed to each key.
+  // For the `counted` tables, the sum also says how many steps pushed to each key. Throws
+  // InvalidArgument if slices disagree on a table's shape, and is then of no more use.
   void Add(std::span<const Payload> slices, const std::set<TableId>& counted = {});
   // Returns the sum as a slice that names no row twice, and starts again from nothing.
   Payload Finish();

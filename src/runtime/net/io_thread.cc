@@ -3,17 +3,27 @@
 #include <csignal>
 #include <memory>
 
+#include "core/base/start_thread.h"
+
 namespace paceline {
 
-void IoThread::Start(const char* name) {
-  thread_ = std::thread([this, name] {
+void IoThread::Start(const char* name, OnFailure on_failure) {
+  thread_ = StartThread([this, name, on_failure = std::move(on_failure)] {
     sigset_t signals;
     sigfillset(&signals);
     for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGPROF}) sigdelset(&signals, fault);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     pthread_setname_np(pthread_self(), name);
     const auto keep_running = asio::make_work_guard(context_);
-    context_.run();
+    if (!on_failure) {
+      context_.run();  // Uncaught, an exception leaves its origin in the core dump.
+      return;
+    }
+    try {
+      context_.run();
+    } catch (const std::exception& error) {
+      on_failure(error);
+    }
   });
 }
 

@@ -16,7 +16,10 @@ namespace paceline {
 // A thread that runs an event loop, and takes no signals.
 class IoThread {
  public:
-  void Start(const char* name);
+  using OnFailure = std::function<void(const std::exception&)>;
+
+  // Throws Error. A task that throws ends the process, or with `on_failure` only this thread.
+  void Start(const char* name, OnFailure on_failure = {});
   void Stop();
 
   void Post(auto task) { asio::post(context_, std::move(task)); }
@@ -27,7 +30,7 @@ class IoThread {
 
  private:
   asio::io_context context_{1};
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 // Tells one thread when a socket, which must outlive it, is ready.

@@ -117,7 +117,7 @@ void Network::Impl::Start(NetworkHandlers handlers) {
     greeter.Post([] {
       setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kGreeterNiceness);
     });
-    greeter.Start("net-greeter");
+    greeter.Start("net-greeter", handlers_.on_failure);
   }
 }
 
@@ -126,7 +126,7 @@ void Network::Impl::StartLoop(Loop& loop) {
     for (const auto& connection : loop.connections) connection->Check();
     std::erase_if(loop.connections, std::mem_fn(&Connection::closed));
   });
-  loop.thread.Start(&loop == &control() ? "net-control" : "net-data");
+  loop.thread.Start(&loop == &control() ? "net-control" : "net-data", handlers_.on_failure);
 }
 
 void Network::Impl::StartSpareThreads() {

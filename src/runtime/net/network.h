@@ -53,6 +53,8 @@ struct NetworkHandlers {
   std::function<void(const std::string& text)> on_warning;
   // Lets bulk data arrive where it is wanted, with no copy afterwards.
   PlacesFor places_for;
+  // A thread has ended with an exception, as for want of memory. Without this, the process ends.
+  std::function<void(const std::exception&)> on_failure;
 };
 
 // Why the last connection with a node failed.

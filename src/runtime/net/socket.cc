@@ -4,7 +4,6 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -61,19 +60,11 @@ std::string DescribeSocketError(int error) {
   return text;
 }
 
-Socket& Socket::operator=(Socket&& other) noexcept {
-  std::swap(fd_, other.fd_);
-  return *this;
-}
-
-Socket::~Socket() {
-  if (is_open()) close(fd_);
-}
-
 // Accepted sockets inherit these options from their listener.
 Socket Socket::Open(const Endpoint& endpoint) {
-  Socket socket(
-      ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  Socket socket([&] {
+    return ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  });
   Require(socket.is_open());
   socket.Set(IPPROTO_TCP, TCP_NODELAY, 1);
   // A heartbeat that is lost twice is tried again as soon as the first time.
@@ -87,27 +78,27 @@ Socket Socket::Open(const Endpoint& endpoint) {
   socket.Set(IPPROTO_TCP, TCP_KEEPIDLE, 30);
   socket.Set(IPPROTO_TCP, TCP_KEEPINTVL, 5);
   // Within one machine nothing is congested, and pacing, as BBR does, only costs timers.
-  if (endpoint.address().is_loopback() || links_overflow) UseReno(socket.fd_);
+  if (endpoint.address().is_loopback() || links_overflow) UseReno(socket.fd());
   return socket;
 }
 
 Socket Socket::Listen(const Endpoint& endpoint) {
   Socket socket = Open(endpoint);
-  Require(bind(socket.fd_, endpoint.data(), endpoint.size()) == 0);
-  Require(listen(socket.fd_, SOMAXCONN) == 0);
+  Require(bind(socket.fd(), endpoint.data(), endpoint.size()) == 0);
+  Require(listen(socket.fd(), SOMAXCONN) == 0);
   return socket;
 }
 
 Socket Socket::Accept(Endpoint& from) const {
   socklen_t size = from.capacity();
-  Socket socket(accept4(fd_, from.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  Socket socket([&] { return accept4(fd(), from.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC); });
   Require(socket.is_open() || errno == EAGAIN || errno == ECONNABORTED);
   return socket;
 }
 
 Socket Socket::Connect(const Endpoint& endpoint) {
   Socket socket = Open(endpoint);
-  if (connect(socket.fd_, endpoint.data(), endpoint.size()) != 0) {
+  if (connect(socket.fd(), endpoint.data(), endpoint.size()) != 0) {
     if (errno == EADDRNOTAVAIL) {
       throw Broken("no local port is free (widen net.ipv4.ip_local_port_range)");
     }
@@ -119,28 +110,28 @@ Socket Socket::Connect(const Endpoint& endpoint) {
 void Socket::FinishConnect() const {
   int error = 0;
   socklen_t size = sizeof error;
-  getsockopt(fd_, SOL_SOCKET, SO_ERROR, &error, &size);
+  getsockopt(fd(), SOL_SOCKET, SO_ERROR, &error, &size);
   if (error != 0) throw Broken(DescribeSocketError(error));
   // Dialling a local port that nobody listens on may draw that very port, and reach itself.
   Endpoint remote;
   size = remote.capacity();
-  Require(getpeername(fd_, remote.data(), &size) == 0);
+  Require(getpeername(fd(), remote.data(), &size) == 0);
   if (remote == local_endpoint()) throw Broken(DescribeSocketError(ECONNREFUSED));
 }
 
 size_t Socket::Read(std::span<iovec> into) const {
   msghdr message{.msg_iov = into.data(), .msg_iovlen = into.size()};
-  const ssize_t result = recvmsg(fd_, &message, 0);
+  const ssize_t result = recvmsg(fd(), &message, 0);
   if (result == 0) throw Broken("it closed the connection");
   return Transferred(result);
 }
 
 size_t Socket::Write(std::span<iovec> from) const {
   const msghdr message{.msg_iov = from.data(), .msg_iovlen = from.size()};
-  return Transferred(sendmsg(fd_, &message, MSG_NOSIGNAL));
+  return Transferred(sendmsg(fd(), &message, MSG_NOSIGNAL));
 }
 
-void Socket::Shutdown() const { shutdown(fd_, SHUT_RDWR); }
+void Socket::Shutdown() const { shutdown(fd(), SHUT_RDWR); }
 
 void Socket::SetDeliveryTimeout(Duration timeout) const {
   Set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
@@ -148,10 +139,10 @@ void Socket::SetDeliveryTimeout(Duration timeout) const {
 
 Socket::Delivery Socket::delivery() const {
   int undelivered = 0;
-  ioctl(fd_, SIOCOUTQ, &undelivered);
-  const TcpState state = TcpStateOf(fd_);
+  ioctl(fd(), SIOCOUTQ, &undelivered);
+  const TcpState state = TcpStateOf(fd());
   if (!links_overflow && state.resent_bytes >= kLeastResentBytes &&
-      state.resent_bytes > state.sent_bytes / kSentPerResentByte && UsesBbr(fd_)) {
+      state.resent_bytes > state.sent_bytes / kSentPerResentByte && UsesBbr(fd())) {
     links_overflow = true;
   }
   return {.delivered_bytes = state.acknowledged_bytes,
@@ -163,11 +154,11 @@ Socket::Delivery Socket::delivery() const {
 
 bool Socket::YieldIfLinksOverflow() const {
   if (!links_overflow) return false;
-  UseReno(fd_);
+  UseReno(fd());
   return true;
 }
 
-uint64_t Socket::bytes_per_second() const { return TcpStateOf(fd_).bytes_per_second; }
+uint64_t Socket::bytes_per_second() const { return TcpStateOf(fd()).bytes_per_second; }
 
 void Socket::LimitUnsent(size_t bytes) const {
   Set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
@@ -175,18 +166,18 @@ void Socket::LimitUnsent(size_t bytes) const {
 
 void Socket::DiscardUnsentOnClose() const {
   const linger at_once{.l_onoff = 1, .l_linger = 0};
-  setsockopt(fd_, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+  setsockopt(fd(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
 }
 
 Endpoint Socket::local_endpoint() const {
   Endpoint endpoint;
   socklen_t size = endpoint.capacity();
-  Require(getsockname(fd_, endpoint.data(), &size) == 0);
+  Require(getsockname(fd(), endpoint.data(), &size) == 0);
   return endpoint;
 }
 
 void Socket::Set(int level, int option, int value) const {
-  setsockopt(fd_, level, option, &value, sizeof value);
+  setsockopt(fd(), level, option, &value, sizeof value);
 }
 
 }  // namespace paceline

@@ -9,6 +9,7 @@
 
 #include "core/base/time.h"
 #include "paceline/errors.h"
+#include "runtime/net/descriptor.h"
 
 namespace paceline {
 
@@ -27,9 +28,6 @@ std::string DescribeSocketError(int error);
 class Socket {
  public:
   Socket() = default;
-  Socket(Socket&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  Socket& operator=(Socket&& other) noexcept;
-  ~Socket();
 
   static Socket Listen(const Endpoint& endpoint);
   // Closed if nobody is waiting.
@@ -63,15 +61,15 @@ class Socket {
   void DiscardUnsentOnClose() const;
 
   Endpoint local_endpoint() const;
-  int fd() const { return fd_; }
-  bool is_open() const { return fd_ >= 0; }
+  int fd() const { return descriptor_.fd(); }
+  bool is_open() const { return fd() >= 0; }
 
  private:
-  explicit Socket(int fd) : fd_(fd) {}
+  explicit Socket(const std::function<int()>& open) : descriptor_(Descriptor::Uninherited(open)) {}
   static Socket Open(const Endpoint& endpoint);
   void Set(int level, int option, int value) const;
 
-  int fd_ = -1;
+  Descriptor descriptor_;
 };
 
 }  // namespace paceline

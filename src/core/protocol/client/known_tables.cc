@@ -13,7 +13,10 @@ void KnownTables::Learn(const pb::LedgerView& view) {
   for (const pb::TableRecord& table : view.changed_tables()) {
     const auto before = by_number_.extract(table.number());
     if (before.empty()) continue;
-    records_.erase(before.mapped());
+    const auto record = records_.extract(before.mapped());
+    if (IsDropped(table) || table.declared_version() != record.mapped().declared_version()) {
+      dropped_by_[before.mapped()] = version_;
+    }
     changed.push_back(before.mapped());
   }
   for (const pb::TableRecord& table : view.changed_tables()) {
@@ -34,6 +37,11 @@ uint32_t KnownTables::NumberOf(TableId table) const {
   const pb::TableRecord* record = RecordOf(table);
   if (record == nullptr) throw InvalidArgument("a table of this step has just been dropped");
   return record->number();
+}
+
+bool KnownTables::DroppedAfter(TableId table, Version seen) const {
+  const auto found = dropped_by_.find(table);
+  return found != dropped_by_.end() && found->second > seen;
 }
 
 const pb::TableRecord* KnownTables::RecordOf(TableId table) const {

@@ -20,6 +20,8 @@ class KnownTables {
   uint32_t NumberOf(TableId table) const;
   // Null if the table is not in the catalog.
   const pb::TableRecord* RecordOf(TableId table) const;
+  // Whether a table of this name has been dropped since this client saw that version.
+  bool DroppedAfter(TableId table, Version seen) const;
 
  private:
   Version version_ = 0;
@@ -27,6 +29,7 @@ class KnownTables {
   std::vector<Catalog::node_type> former_specs_;
   std::map<TableId, pb::TableRecord> records_;
   std::map<uint32_t, TableId> by_number_;
+  std::map<TableId, Version> dropped_by_;
 };
 
 }  // namespace paceline

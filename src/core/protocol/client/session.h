@@ -66,6 +66,7 @@ class Session {
   uint32_t TableNumber(TableId table) const { return tables_.NumberOf(table); }
   // With its rates. Null if the table is not in the catalog.
   const pb::TableRecord* RecordOf(TableId table) const { return tables_.RecordOf(table); }
+  bool DroppedAfter(TableId table, Version seen) const { return tables_.DroppedAfter(table, seen); }
   // One sentence for a timeout's message, naming the shard or the workers at fault.
   std::string WaitingFor() const;
 

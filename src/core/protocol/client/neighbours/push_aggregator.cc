@@ -1,6 +1,7 @@
 #include "core/protocol/client/neighbours/push_aggregator.h"
 
 #include <algorithm>
+#include <atomic>
 #include <numeric>
 
 #include "core/model/bf16.h"
@@ -129,17 +130,26 @@ void PushAggregator::Sum(const std::shared_ptr<Batch>& batch,
     std::vector<std::vector<Payload>> by_shard;
     std::set<TableId> counted;
     std::vector<Payload> sums;
-    size_t unsummed;
+    size_t unsummed = 0;
     std::set<TableId> bf16;
+    std::atomic<bool> failed = false;
   };
-  const auto work = std::make_shared<Work>(Work{std::move(by_shard), CountedTables(catalog_),
-                                                std::vector<Payload>(job_.shards), job_.shards});
+  const auto work = std::make_shared<Work>();
+  work->by_shard = std::move(by_shard);
+  work->counted = CountedTables(catalog_);
+  work->sums.resize(job_.shards);
+  work->unsummed = job_.shards;
   for (const auto& [id, spec] : catalog_) {
     if (spec.bf16()) work->bf16.insert(id);
   }
   const auto stage = [this, work, wanted = std::weak_ptr(batch)] {
     const std::shared_ptr<Batch> batch = wanted.lock();
     if (--work->unsummed > 0 || !batch) return;
+    if (work->failed) {
+      Tell(batch->steps, {});
+      Drop(std::ranges::find(batches_, batch));
+      return Review();
+    }
     for (const Payload& sum : work->sums) batch->sum_bytes += SizeOf(sum);
     batch->sums = std::move(work->sums);
     Review();
@@ -148,13 +158,17 @@ void PushAggregator::Sum(const std::shared_ptr<Batch>& batch,
     const auto sum = [work, shard = ShardIndex{index, job_.shards},
                       parallel = aggregator_host_.parallel()] {
       std::vector<Payload> slices = std::move(work->by_shard[shard.index]);
-      if (slices.size() > 1) {
-        Summer summer(shard, parallel);
-        summer.Add(slices, work->counted);
-        slices = {summer.Finish()};
+      try {
+        if (slices.size() > 1) {
+          Summer summer(shard, parallel);
+          summer.Add(slices, work->counted);
+          slices = {summer.Finish()};
+        }
+        work->sums[shard.index] =
+            NarrowSlice(slices[0], [&](TableId id) { return work->bf16.contains(id); });
+      } catch (const std::exception&) {
+        work->failed = true;  // They do not fit together, or in memory. Each goes alone.
       }
-      work->sums[shard.index] =
-          NarrowSlice(slices[0], [&](TableId id) { return work->bf16.contains(id); });
     };
     aggregator_host_.Run(sum, stage);
   }

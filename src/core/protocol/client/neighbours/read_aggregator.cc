@@ -117,7 +117,7 @@ void ReadAggregator::Start(std::vector<Asker> askers) {
        memory = aggregator_host_.shared_memory()] {
         try {
           *places = joint.Plan(shards, memory);
-        } catch (const InvalidArgument&) {
+        } catch (const std::exception&) {
           places->reset();
         }
       },
@@ -177,7 +177,7 @@ void ReadAggregator::Assemble(Fetch& fetch, ReadResult result) {
        memory = aggregator_host_.shared_memory()] {
         try {
           joint.Assemble(answers, memory);
-        } catch (const Error&) {
+        } catch (const std::exception&) {
           *state = Fetch::State::kFailed;
         }
       },
