@@ -75,6 +75,33 @@ TEST_F(Replicas, AMoveStandsAfterEtcdForgetsOnlyItsLastStage) {
   Observe();
 }
 
+TEST_F(Replicas, AMoveMayCommitAgainByALateSwapAfterEtcdForgetsItsSuccessor) {
+  plan_.shards = 1;
+  plan_.spares = 1;
+  Start(2);
+  std::optional<pb::CommitRecord> expected;
+  Process& first = job_->ActiveCoordinator();
+  job_->etcd().set_filter([&](const Process& caller, const std::optional<Etcd::Swap>& swap) {
+    if (&caller != &first || !swap || MovedSlots(ParseRecord(swap->desired).slot_map()).empty()) {
+      return Etcd::Fate::kAnswered;
+    }
+    expected = ParseRecord(swap->expected);
+    return Etcd::Fate::kHeld;
+  });
+  job_->admin().Vacate("s0a");
+  Await("the swap that ends the move", [&] { return expected.has_value(); });
+  first.Kill();
+  Await("the successor's move", [&] { return world_.counted("slot moved") == 1; });
+  AwaitProgress();
+  while (job_->etcd().record().generation() > expected->generation()) job_->etcd().RollBack(1);
+  job_->etcd().ReleaseHeld();
+  EXPECT_EQ(world_.counted("slot moved"), 2);
+  job_->etcd().set_filter(nullptr);
+  AwaitProgress();
+  EXPECT_EQ(job_->replica(0, 0).name(), "xa");
+  Observe();
+}
+
 TEST_F(Replicas, AReplicaWhoseWeightsWentWrongRebuilds) {
   plan_.shards = 1;
   plan_.habits.read_percent = 0;

@@ -136,7 +136,7 @@ void ServerOracle::OnRecord(const pb::CommitRecord& record) {
     world_.Count("coordinator changed");
   generation_ = record.generation();
   // Only an etcd that forgets lowers a floor. Reads are still held to all that was acknowledged.
-  recorded_ = record.version();
+  const bool advances = std::exchange(recorded_, record.version()) < record.version();
   for (auto& [peer, replica] : replicas_) replica.floor = std::min(replica.floor, recorded_);
 
   std::vector<const Round*> chain;
@@ -149,7 +149,8 @@ void ServerOracle::OnRecord(const pb::CommitRecord& record) {
   Require(history_.at(version).round == round, "P1: version {} is both round {} and round {}",
           version, history_.at(version).round, round);
   if (!chain.empty()) RequireDurable(*chain.front());
-  FollowSlots(record, /*commits=*/!chain.empty());
+  // After a rollback of etcd, a late swap may commit a round that a successor committed before.
+  FollowSlots(record, /*commits=*/advances);
   if (chain.size() > 1) world_.Count("round committed by a successor");
   for (const Round* next : std::views::reverse(chain)) {
     const pb::Manifest& manifest = next->manifest;
