@@ -199,6 +199,10 @@ paceline_result paceline_worker_next_redoable(paceline_worker* worker, bool catc
                                               double timeout, paceline_step** step);
 paceline_result paceline_worker_pause(paceline_worker* worker, double timeout);
 paceline_result paceline_worker_resume(paceline_worker* worker);
+paceline_result paceline_worker_barrier(paceline_worker* worker, const char* name, uint64_t number,
+                                        double timeout);
+paceline_result paceline_worker_leave_barrier(paceline_worker* worker);
+paceline_result paceline_worker_came_late(const paceline_worker* worker, bool* came_late);
 paceline_result paceline_worker_stop_job(paceline_worker* worker, double timeout);
 paceline_result paceline_worker_stopped(const paceline_worker* worker, bool* stopped);
 paceline_result paceline_worker_clear_stop(paceline_worker* worker);
@@ -295,6 +299,9 @@ paceline_result paceline_step_upcoming(paceline_step* step, uint64_t items,
                                        const paceline_range** ranges, size_t* count);
 // The part's texts last until the step's next call.
 paceline_result paceline_step_part_at(paceline_step* step, uint64_t item, paceline_part* part);
+// See PassProgress in paceline.h.
+paceline_result paceline_step_pass_progress(const paceline_step* step, double* trained,
+                                            double* total, uint32_t* workers);
 paceline_result paceline_step_extend(paceline_step* step, uint64_t items, double timeout);
 paceline_result paceline_step_mark_retry(paceline_step* step);
 paceline_result paceline_step_end_loop(paceline_step* step);

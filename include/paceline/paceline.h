@@ -119,6 +119,13 @@ struct Part {
   uint64_t first = 0;  // Only from the job: the number of its first item.
 };
 
+// How far a pass had come when a step began, in batches. A schedule can follow it.
+struct PassProgress {
+  double trained = 0;  // What is saved, and this worker's steps that are not yet.
+  double total = 0;
+  uint32_t workers = 0;  // That are connected and draw on the pass.
+};
+
 // All the parts that a worker sees. The new ones are appended to the pass, in this order.
 class PACELINE_API Listing {
  public:
@@ -157,6 +164,7 @@ class PACELINE_API Step {
   std::vector<Range> upcoming(uint64_t count) const;
   // In a growing pass, the part that holds an offered or upcoming item.
   Part part_at(uint64_t item) const;
+  PassProgress pass_progress() const;
   // Puts up to `count` more of the pass's items on offer, for a step that accumulates batches.
   void extend(uint64_t count, Timeout timeout = {});
   // Says that this step redoes a dropped one, so that the fleet waits for it however slow it is.
@@ -260,6 +268,13 @@ class PACELINE_API Worker {
   // used in between. Pauses nest.
   void pause(Timeout timeout = {});
   void resume();
+  // Waits, paused, until every connected worker that has named this barrier has come to `number` or
+  // a higher one. So 0 only makes this worker one of them. It stays one until it names another
+  // barrier, leaves this one, closes or dies.
+  void barrier(std::string_view name, uint64_t number, Timeout timeout = {});
+  void leave_barrier();
+  // Whether the pass that it last asked for had been finished before it asked.
+  bool came_late() const;
   // Ends the loops of all workers that are connected now, this one included.
   void stop_job(Timeout timeout = {});
   // True from any worker's stop_job() until this one's clear_stop().

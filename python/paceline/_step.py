@@ -2,7 +2,7 @@
 
 import ctypes
 from collections.abc import Callable, Mapping
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +16,14 @@ ByTable = float | Mapping[Any, float]
 TicketState = Literal["pending", "saved", "dropped"]
 _STATES: tuple[TicketState, ...] = ("pending", "saved", "dropped")
 _RANGE_BYTES = 2 * ctypes.sizeof(ctypes.c_uint64)
+
+
+class PassProgress(NamedTuple):
+    """How far a pass had come when a step began, in whole steps of one worker."""
+
+    trained: float  # What is saved, and this worker's steps that are not yet.
+    total: float
+    workers: int  # That are connected and draw on the pass.
 
 
 class Ticket:
@@ -87,6 +95,12 @@ class Step:
     def lr(self, table: Table | str) -> float:
         """The table's learning rate at this clock, after any `paceline lr` and before lr_scale."""
         return self._catalog.rate("step_lr", self._handle, table)
+
+    def pass_progress(self) -> PassProgress:
+        """For a schedule that follows the data. Only a step of a pass has it."""
+        fields = ctypes.c_double(), ctypes.c_double(), ctypes.c_uint32()
+        _native.call("step_pass_progress", self._handle.pointer, *map(ctypes.byref, fields))
+        return PassProgress(fields[0].value, fields[1].value, fields[2].value)
 
     def out_of_time(self) -> bool:
         """Ask between micro-batches: true once another would keep the fleet waiting."""

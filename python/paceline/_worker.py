@@ -251,6 +251,26 @@ class Worker:
             if not self._handle.inherited:
                 _native.call("worker_resume", self._handle.pointer)
 
+    def barrier(self, name: str, number: int, timeout: float | None = None) -> None:
+        """Waits, paused, until every connected worker that has named it has come to `number`.
+
+        So 0 only makes this worker one of them. It stays one until it names another barrier,
+        leaves this one, closes or dies.
+        """
+        place = _convert.text("a barrier's name", name), _convert.count("number", number)
+        _native.call("worker_barrier", self._handle.pointer, *place, _convert.seconds(timeout))
+
+    def leave_barrier(self) -> None:
+        if not self._handle.inherited:
+            _native.call("worker_leave_barrier", self._handle.pointer)
+
+    @property
+    def came_late(self) -> bool:
+        """Whether the pass of its latest loop had been finished before that loop began."""
+        answer = ctypes.c_bool()
+        _native.call("worker_came_late", self._handle.pointer, ctypes.byref(answer))
+        return answer.value
+
     def stop_job(self, timeout: float | None = None) -> None:
         """Ends the loops of all workers that are connected now, this one included."""
         _native.call("worker_stop_job", self._handle.pointer, _convert.seconds(timeout))

@@ -151,6 +151,33 @@ void Worker::stop_job(Timeout timeout) {
   state_->driver.Run("to stop the job", std::move(command), DeadlineAfter(timeout));
 }
 
+void Worker::barrier(std::string_view name, uint64_t number, Timeout timeout) {
+  CheckName("a barrier", name);
+  pause(timeout);
+  const absl::Cleanup go_on = [&] { resume(); };
+  state_->With([&](Membership& membership) { membership.Reach(std::string(name), number); });
+  state_->driver.Await("at a barrier", DeadlineAfter(timeout), [&](Session& session) {
+    return state_->Usable(session).company().AllHaveReached();
+  });
+}
+
+void Worker::leave_barrier() {
+  state_->driver.With([](Session& session) { session.membership().Reach("", 0); });
+}
+
+bool Worker::came_late() const {
+  return state_->driver.With(
+      [](Session& session) { return session.membership().pass().came_late(); });
+}
+
+PassProgress Step::pass_progress() const {
+  if (!state_->in_pass) throw InvalidArgument("only a step of a pass knows its progress");
+  return state_->With([](const Membership& membership) {
+    return PassProgress{membership.pass().trained_batches(), membership.pass().all_batches(),
+                        membership.company().sharers()};
+  });
+}
+
 Position Worker::position() const {
   return state_->driver.With([](const Session& session) {
     return Position{session.view().rolled_back_at(), session.view().worker().trained_below()};

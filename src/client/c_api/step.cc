@@ -89,6 +89,16 @@ paceline_result paceline_step_part_at(paceline_step* step, uint64_t item, paceli
   });
 }
 
+paceline_result paceline_step_pass_progress(const paceline_step* step, double* trained,
+                                            double* total, uint32_t* workers) {
+  return Guard([&] {
+    const pl::PassProgress progress = step->object.pass_progress();
+    *trained = progress.trained;
+    *total = progress.total;
+    *workers = progress.workers;
+  });
+}
+
 paceline_result paceline_step_extend(paceline_step* step, uint64_t items, double timeout) {
   return Guard([&] { step->object.extend(items, Seconds(timeout)); });
 }

@@ -93,6 +93,19 @@ paceline_result paceline_worker_resume(paceline_worker* worker) {
   return Guard([&] { worker->object.resume(); });
 }
 
+paceline_result paceline_worker_barrier(paceline_worker* worker, const char* name, uint64_t number,
+                                        double timeout) {
+  return Guard([&] { worker->object.barrier(name, number, Seconds(timeout)); });
+}
+
+paceline_result paceline_worker_leave_barrier(paceline_worker* worker) {
+  return Guard([&] { worker->object.leave_barrier(); });
+}
+
+paceline_result paceline_worker_came_late(const paceline_worker* worker, bool* came_late) {
+  return Guard([&] { *came_late = worker->object.came_late(); });
+}
+
 paceline_result paceline_worker_stop_job(paceline_worker* worker, double timeout) {
   return Guard([&] { worker->object.stop_job(Seconds(timeout)); });
 }

@@ -36,6 +36,7 @@ void Membership::OnView(const pb::View::Fleet& fleet) {
     own_clock_ = fleet.has_first_clock() ? fleet.first_clock() : next_clock_;
     cleared_stops_ = stops_at_begin_ = job_.ledger.stops();
   }
+  company_.OnView(fleet);
   wave_.OnView(fleet);
   previews_.OnView(fleet);
   if (Staging()) previews_.OnUploading();
@@ -205,6 +206,11 @@ void Membership::Resume() {
   if (open_) UseStep();
 }
 
+void Membership::Reach(std::string barrier, uint64_t number) {
+  company_.Reach(std::move(barrier), number);
+  beat_();
+}
+
 pb::Command Membership::StopCommand() {
   pb::Command command;
   // A stop that came since its last step is taken for the same decision, made by another worker.
@@ -372,6 +378,7 @@ void Membership::FillBeat(pb::WorkerBeat& beat) const {
   *beat.mutable_totals() = totals_;
   beat.set_activity(Activity());
   beat.set_pass(pass_.name());
+  if (!leaving_) company_.FillBeat(beat);
   if (state_ == State::kJoining && job_.ledger.version() > 0) {
     beat.set_join_replacing(job_.ledger.worker().member());
     beat.set_leaving(leaving_);

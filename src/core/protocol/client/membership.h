@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/protocol/client/command_queue.h"
+#include "core/protocol/client/company.h"
 #include "core/protocol/client/early_ready.h"
 #include "core/protocol/client/fleet_history.h"
 #include "core/protocol/client/neighbours/neighbour.h"
@@ -130,6 +131,10 @@ class Membership {
   // Ask whether it is done before TryBegin.
   const PassShare& pass() const { return pass_; }
 
+  // Tells the others that this worker has come to a barrier. An empty name leaves it.
+  void Reach(std::string barrier, uint64_t number);
+  const Company& company() const { return company_; }
+
   // A read at `clock` was served with this minimum. The time that it `took` counts as blocked.
   void CountRead(Clock clock, Clock minimum, Duration took);
 
@@ -174,6 +179,7 @@ class Membership {
   std::deque<Unsaved> unsaved_;
   EarlyReady early_{job_};
   PassShare pass_;
+  Company company_;
 
   StepKind kind_ = pb::WorkerBeat::SKIPPABLE;  // Of the last step begun.
   size_t steps_to_redo_ = 0;                   // Dropped lately, so the loop may be redoing them.

@@ -68,6 +68,7 @@ bool PassShare::Pursue(bool may_ask) {
       finished_at_ = outcome->pass_finished() ? outcome->version() : 0;
       new_parts_ += outcome->new_parts();
       if (outcome->pass_finished() && !admitted_) finished_earlier_ = outcome;
+      came_late_ = finished_earlier_.has_value();
       admitted_ = error_.empty();
     }
   }
@@ -122,6 +123,8 @@ void PassShare::Offer(uint64_t items, const Unsaved& unsaved) {
   offer_ = PeekItems(share, unsaved.items_used, items);
   held_ = PeekItems(share, unsaved.items_used, UINT64_MAX);
   parts_ = job_.ledger.parts();
+  trained_ = job_.ledger.pass_saved() + unsaved.items_used;
+  items_ = job_.ledger.pass_saved() + job_.ledger.pass_unsaved();
 }
 
 bool PassShare::AwaitsExtension() {

@@ -40,6 +40,8 @@ class PassShare {
   bool Done() const;
   // The ledger's answer, if the pass was done before this worker came to it.
   const std::optional<pb::Outcome>& finished_earlier() const { return finished_earlier_; }
+  // Whether the pass that it last asked for was so, even if it has left that one.
+  bool came_late() const { return came_late_; }
   // Of a growing pass: the parts that the held items lie in, and perhaps others.
   const google::protobuf::RepeatedPtrField<pb::Part>& parts() const { return parts_; }
   // How many this worker's listing added.
@@ -56,6 +58,9 @@ class PassShare {
   // False while the ledger is being asked for more.
   bool TryExtendOffer(uint64_t items, const Unsaved& unsaved, bool may_ask);
   uint64_t OfferedItems() const;
+  // In batches, as of the offer: what the fleet has trained, with this worker's unsaved steps.
+  double trained_batches() const { return InBatches(trained_); }
+  double all_batches() const { return InBatches(items_); }
   // That of a step on the offer; none outside a pass.
   std::optional<pb::WorkerBeat::StepKind> StepKind() const;
   // How much of a whole batch that is; 1 outside a pass.
@@ -64,6 +69,9 @@ class PassShare {
   void FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_steps, bool lagging) const;
 
  private:
+  double InBatches(uint64_t items) const {
+    return static_cast<double>(items) / static_cast<double>(batch_);
+  }
   bool Joined() const;
   bool ListingIsOutdated() const;
   bool AwaitsExtension();
@@ -77,6 +85,8 @@ class PassShare {
   pb::Command::JoinPass join_;
   uint64_t batch_ = 0;
   uint64_t ahead_ = 0;
+  uint64_t trained_ = 0;
+  uint64_t items_ = 0;
   uint64_t command_ = 0;    // Set while the ledger is being asked.
   uint64_t extension_ = 0;  // Likewise, for more items.
   std::string error_;
@@ -85,6 +95,7 @@ class PassShare {
   std::shared_ptr<const pb::Listing> listing_;
   Version listed_after_ = 0;  // The latest rollback when it was chosen.
   bool listing_wanted_ = false;
+  bool came_late_ = false;
   uint64_t new_parts_ = 0;
   std::optional<pb::Outcome> finished_earlier_;
   std::vector<pb::Range> offer_;

@@ -43,7 +43,9 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   const pb::PassRecord* pass = ledger.FindPass(name);
   view.set_pass_unsaved(pass == nullptr ? 1 : pass->items() - pass->saved());
   view.set_pass_unclaimed(pass == nullptr ? 1 : CountItems(pass->unclaimed()));
-  if (pass != nullptr) *view.mutable_parts() = PartsOf(*pass, worker->share());
+  if (pass == nullptr) return;
+  view.set_pass_saved(pass->saved());
+  *view.mutable_parts() = PartsOf(*pass, worker->share());
 }
 
 bool ClocksConcern(const Client& client, const Ledger& ledger) {

@@ -34,6 +34,7 @@ WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients
       clients_(clients),
       replicas_(replicas),
       fleet_(host, ledger, clients),
+      companies_(host, ledger, clients),
       complaints_(host, replicas, primaries),
       excused_until_(host.Now() + ForFleet(timing::kWorkerTakeoverGrace, ledger.live().size())),
       reviewed_(host.Now()) {}
@@ -74,6 +75,30 @@ void WorkerWatch::Review(bool servers_at_fault, Time listened_until) {
   if (std::exchange(needs_recount_, false)) clients_.Recount();
   if (count > kWorkersNamed) named.push_back(fmt::format("and {} more", count - kWorkersNamed));
   waiting_for_ = fmt::format("{}", fmt::join(named, ", "));
+  companies_.Review();
+  if (waiting_for_.empty()) waiting_for_ = DescribeHang(workers);
+  if (waiting_for_.empty()) waiting_for_ = companies_.waiting_for();
+}
+
+// Nobody waits for such a step here, so it is not given up. They may well wait for it elsewhere.
+std::string WorkerWatch::DescribeHang(const std::vector<Worker>& workers) const {
+  const double stuck = StuckSeconds();
+  const auto hung = std::ranges::find_if(workers, [&](const Worker& worker) {
+    return worker.beat().activity() == Beat::IN_STEP &&
+           ToSeconds(worker.client->time_on_task) > stuck;
+  });
+  if (hung == workers.end()) return "";
+  return fmt::format("{}, whose own code has been in one step for {:.0f} s{}", hung->record->name(),
+                     ToSeconds(hung->client->time_on_task),
+                     hung->beat().pass().empty()
+                         ? ""
+                         : ". A collective such as all_reduce hangs in a pass, since workers take "
+                           "unequal numbers of its batches");
+}
+
+double WorkerWatch::StuckSeconds() const {
+  return std::max<double>(ledger_.state().settings().stuck_timeout(),
+                          timing::kStepsToBeStuck * fleet_.pace_seconds());
 }
 
 std::vector<WorkerWatch::Worker> WorkerWatch::Gather() {
@@ -197,8 +222,7 @@ WorkerWatch::Verdict WorkerWatch::Judge(const Worker& worker, Time listened_unti
   const Beat& beat = worker.beat();
   const pb::Settings& settings = ledger_.state().settings();
   const double waited = ToSeconds(Waited(client));
-  const double stuck =
-      std::max<double>(settings.stuck_timeout(), timing::kStepsToBeStuck * fleet_.pace_seconds());
+  const double stuck = StuckSeconds();
 
   if (client.complains_since) {
     const bool at_once =
@@ -287,6 +311,7 @@ void WorkerWatch::FillView(const Client& client, pb::View& view) const {
   view.set_pace_seconds(fleet_.pace_seconds());
   if (!client.beat.has_worker()) return;
   fleet_.FillView(*view.mutable_fleet());
+  companies_.FillView(client.beat.worker(), *view.mutable_fleet());
   view.mutable_fleet()->set_park(client.asked_to_park &&
                                  client.judged_as == client.beat.worker().member());
   if (!client.kept_out || clients_.WorkerOf(client) != nullptr) return;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/protocol/coordinator/client_roster.h"
+#include "core/protocol/coordinator/companies.h"
 #include "core/protocol/coordinator/complaints.h"
 #include "core/protocol/coordinator/fleet_gauge.h"
 
@@ -48,12 +49,14 @@ class WorkerWatch {
   };
 
   std::vector<Worker> Gather();
+  std::string DescribeHang(const std::vector<Worker>& workers) const;
   std::vector<bool> FindWaitedOn(const std::vector<Worker>& workers) const;
   void RunTimers(const Worker& worker, bool waited_on, Duration elapsed);
   bool ShouldPark(const Worker& worker, bool somebody_went_on) const;
   Verdict Judge(const Worker& worker, Time listened_until) const;
   std::string JudgeSilence(const Client& client, Time listened_until) const;
   std::optional<Duration> LongestStall(const Worker& worker) const;
+  double StuckSeconds() const;
   Duration Waited(const Client& client) const;
   void Sentence(Client& client, MemberId member, Verdict verdict);
   void KeepOut(bool fleet_is_working);
@@ -64,6 +67,7 @@ class WorkerWatch {
   ClientRoster& clients_;
   const ReplicaRoster& replicas_;
   FleetGauge fleet_;
+  Companies companies_;
   Complaints complaints_;
   Time excused_until_;
   Time reviewed_;

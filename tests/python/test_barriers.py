@@ -1,0 +1,70 @@
+"""Workers wait for each other at a barrier, and know how far their pass has come."""
+
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import paceline
+
+
+@pytest.fixture(name="job")
+def small_job():
+    with paceline.local_cluster(replicas=1, spares=0, durability="memory", stuck_timeout=1) as job:
+        yield job
+
+
+def await_status(job, text):
+    deadline = time.monotonic() + 30
+    while text not in (said := paceline.status(job)["waiting_for"]):
+        assert time.monotonic() < deadline, said
+
+
+@pytest.mark.parametrize("how", ["barrier", "leave_barrier", "close"])
+def test_a_barrier_waits_for_those_who_named_it_and_status_says_for_whom(job, how):
+    with (
+        paceline.connect(job, "early") as early,
+        paceline.connect(job, "late") as late,
+        paceline.connect(job, "other") as other,
+        ThreadPoolExecutor() as pool,
+    ):
+        other.barrier("another", 0)
+        late.barrier("end", 0)
+        waiting = pool.submit(early.barrier, "end", 1, 60)
+        await_status(job, "late to reach barrier 1 of 'end'")
+        assert not waiting.done()
+        getattr(late, how)(*(("end", 1) if how == "barrier" else ()))
+        waiting.result()
+
+
+def test_a_barrier_does_not_wait_for_a_process_that_was_killed(job):
+    script = "import paceline, sys; w = paceline.connect(sys.argv[1], 'w'); w.barrier('end', 1); "
+    command = [sys.executable, "-c", script + "print(flush=True); input()", job]
+    with (
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process,
+        paceline.connect(job) as worker,
+    ):
+        process.stdout.readline()
+        with pytest.raises(paceline.Unavailable, match="w to reach barrier 2"):
+            worker.barrier("end", 2, timeout=2)
+        process.kill()
+        worker.barrier("end", 2, timeout=60)
+
+
+def test_a_step_knows_how_far_its_pass_has_come(job):
+    with paceline.connect(job) as worker:
+        seen = [step.pass_progress() for step, _ in worker.steps(paceline.Pass("p", 10, 4))]
+        assert seen == [(0, 2.5, 1), (1, 2.5, 1), (2, 2.5, 1)]
+        assert not worker.came_late
+        assert not list(worker.steps(paceline.Pass("p", 10, 4)))
+        assert worker.came_late
+        with pytest.raises(ValueError, match="only a step of a pass"):
+            worker.begin().pass_progress()
+
+
+def test_status_names_a_worker_that_hangs_in_a_step_that_nobody_waits_for(job):
+    with paceline.connect(job, "w") as worker:
+        for _ in worker.steps(paceline.Pass("p", 1, 1)):
+            await_status(job, "w, whose own code has been in one step")
