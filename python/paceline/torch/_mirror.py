@@ -47,6 +47,7 @@ class Mirror:
         self._timeout: float | None = None  # Of the loop's waits.
         self._pin: Pin | None = None
         self._frozen = 0
+        self.stays = False  # At the version of the last frozen(), until training goes on.
         self._version = -1  # Of the parameters.
         self._hooks: list[Any] = []
         if follows_calls or self.stand_ins:
@@ -65,7 +66,7 @@ class Mirror:
 
     @property
     def _is_in_step(self) -> bool:
-        return self.step is not None and not self._frozen
+        return self.step is not None and not self._frozen and not self.stays
 
     def add_hook(self, register: Callable[[Any], Any], action: Callable[..., object]) -> None:
         self._hooks.append(register(Hook(action)))
@@ -94,6 +95,7 @@ class Mirror:
         pin, self._pin = self._pin, None
         if pin is not None:
             pin.release()
+        self.stays = False
         if self._frozen:
             self._repin(kept=True)
 
@@ -116,6 +118,7 @@ class Mirror:
 
     @contextmanager
     def frozen(self, timeout: float | None = None) -> Iterator[None]:
+        """The version outlasts the block, so that what is saved next is what was validated."""
         if not self._frozen:
             self._repin(kept=True, timeout=timeout)
         self._frozen += 1
@@ -123,7 +126,7 @@ class Mirror:
             yield
         finally:
             self._frozen -= 1
-            self.unpin()
+            self.stays = True
 
     def changed_parameters(self, moving_only: bool = False) -> dict[str, Tensor]:
         if self._outdated:  # Nobody has touched them.
@@ -133,6 +136,7 @@ class Mirror:
         )
 
     def unpin(self) -> None:
+        self.stays = False
         if self._pin is not None and not self._frozen:
             pin, self._pin = self._pin, None
             pin.release()
@@ -154,7 +158,7 @@ class Mirror:
         try:
             return self._pinned().read(queries)
         except paceline.SnapshotLost:
-            if self._frozen:
+            if self._frozen or self.stays:
                 raise
             return self._repin(kept=False).read(queries)
 
@@ -187,7 +191,9 @@ class Mirror:
 
     def _follow(self) -> None:
         """Each call of the model gets the newest version."""
-        if self.step is not None or self._frozen:
+        if self.step is not None and self.stays:
+            self.unpin()
+        if self.step is not None or self._frozen or self.stays:
             return
         if self._pin is not None and self.observer.read({}).version != self._version:
             self.unpin()
