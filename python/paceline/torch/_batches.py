@@ -7,6 +7,7 @@ from typing import Any
 
 import paceline
 from paceline._errors import Error, InvalidArgument
+from paceline.torch._distributed import watch_collectives
 from paceline.torch._mirror import Mirror
 from paceline.torch._tally import Tally
 
@@ -54,6 +55,7 @@ class Looper:
         end: Callable[[bool, float | None], None],
     ) -> None:
         self.examples = 0  # Of the latest step, if a pass knows them. They weigh a plain backward.
+        self.batches = 1  # In the latest step. A set of micro-batches is one.
         self._mirror, self._tally, self._begin, self._end = mirror, tally, begin, end
         self._loop: paceline.Loop[Any] | None = None
 
@@ -61,11 +63,14 @@ class Looper:
         self._loop, self.examples = loop, 0
         # The garbage collector clears this before it frees the connection and ends the loop.
         mirror = weakref.ref(self._mirror)
+        refuse_collectives = watch_collectives() if loop.shared else lambda: None
         try:
             for step, batch in loop:
                 self._begin(step, timeout)
+                self.batches = 1
                 yield from self._in_parts(batch) if in_parts else self._until_stepped(batch, loop)
                 self._mirror.step = None
+                refuse_collectives()
         except GeneratorExit:
             if mirror() is None:
                 self._loop = None
@@ -89,6 +94,7 @@ class Looper:
                 batch = loop.extend()
             except StopIteration:
                 return
+            self.batches += 1
 
     def _in_parts(self, parts: Iterable[Any]) -> Iterator[Any]:
         yield self._counted(parts)
