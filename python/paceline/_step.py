@@ -98,9 +98,10 @@ class Step:
 
     def pass_progress(self) -> PassProgress:
         """For a schedule that follows the data. Only a step of a pass has it."""
-        fields = ctypes.c_double(), ctypes.c_double(), ctypes.c_uint32()
-        _native.call("step_pass_progress", self._handle.pointer, *map(ctypes.byref, fields))
-        return PassProgress(fields[0].value, fields[1].value, fields[2].value)
+        trained, total, workers = ctypes.c_double(), ctypes.c_double(), ctypes.c_uint32()
+        places = ctypes.byref(trained), ctypes.byref(total), ctypes.byref(workers)
+        _native.call("step_pass_progress", self._handle.pointer, *places)
+        return PassProgress(trained.value, total.value, workers.value)
 
     def out_of_time(self) -> bool:
         """Ask between micro-batches: true once another would keep the fleet waiting."""

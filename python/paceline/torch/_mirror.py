@@ -47,7 +47,7 @@ class Mirror:
         self._timeout: float | None = None  # Of the loop's waits.
         self._pin: Pin | None = None
         self._frozen = 0
-        self.stays = False  # At the version of the last frozen(), until training goes on.
+        self._validated: Pin | None = None  # Kept for state_dict(), until training goes on.
         self._version = -1  # Of the parameters.
         self._hooks: list[Any] = []
         if follows_calls or self.stand_ins:
@@ -55,6 +55,9 @@ class Mirror:
             self.add_hook(before, self._before_call)
             after = partial(self.model.register_forward_hook, always_call=True)
             self.add_hook(after, lambda *_: self._forecast.end())
+        if not follows_calls:
+            self.add_hook(self.model.register_state_dict_pre_hook, self._return_to_validated)
+        self._keeps_validated = not follows_calls
         stored = observer.tables()
         for weight in self.stand_ins:
             weight.tables.connect(self, stored)
@@ -65,14 +68,22 @@ class Mirror:
         return self._frozen > 0
 
     @property
+    def has_validated(self) -> bool:
+        return self._validated is not None
+
+    @property
     def _is_in_step(self) -> bool:
-        return self.step is not None and not self._frozen and not self.stays
+        return self.step is not None and not self._frozen and not self._is_at_validated
+
+    @property
+    def _is_at_validated(self) -> bool:
+        return self._pin is not None and self._pin is self._validated
 
     def add_hook(self, register: Callable[[Any], Any], action: Callable[..., object]) -> None:
         self._hooks.append(register(Hook(action)))
 
     def begin(self, step: paceline.Step, timeout: float | None) -> None:
-        self.unpin()
+        self._move_on()
         self.step, self._timeout = step, timeout
         # The tower then comes with the rows, and the script gets its batch ready meanwhile.
         can_wait = self._outdated and self._was_called and self._forecast
@@ -81,7 +92,7 @@ class Mirror:
             self._load(step, timeout, moving_only=True)
 
     def note_push(self, ticket: paceline.Ticket) -> None:
-        self.unpin()
+        self._move_on()
         self.step, self.ticket = None, ticket
         for weight in self.stand_ins:
             weight.forget_whole()
@@ -92,10 +103,10 @@ class Mirror:
 
     def note_write(self) -> None:
         """A snapshot from before it would undo the write here."""
+        self._move_on()
         pin, self._pin = self._pin, None
         if pin is not None:
             pin.release()
-        self.stays = False
         if self._frozen:
             self._repin(kept=True)
 
@@ -118,15 +129,19 @@ class Mirror:
 
     @contextmanager
     def frozen(self, timeout: float | None = None) -> Iterator[None]:
-        """The version outlasts the block, so that what is saved next is what was validated."""
+        """A trainer's version outlasts the block, so that it saves what it has validated."""
         if not self._frozen:
+            self._move_on()
             self._repin(kept=True, timeout=timeout)
         self._frozen += 1
         try:
             yield
         finally:
             self._frozen -= 1
-            self.stays = True
+            if not self._keeps_validated:
+                self.unpin()
+            elif not self._frozen:
+                self._validated = self._pin
 
     def changed_parameters(self, moving_only: bool = False) -> dict[str, Tensor]:
         if self._outdated:  # Nobody has touched them.
@@ -136,14 +151,14 @@ class Mirror:
         )
 
     def unpin(self) -> None:
-        self.stays = False
         if self._pin is not None and not self._frozen:
             pin, self._pin = self._pin, None
-            pin.release()
+            if pin is not self._validated:
+                pin.release()
 
     def release(self) -> None:
         """Leaves the model to another mirror."""
-        self.unpin()
+        self._move_on()
         self._outdated.clear()
         for hook in self._hooks:
             hook.remove()
@@ -158,7 +173,7 @@ class Mirror:
         try:
             return self._pinned().read(queries)
         except paceline.SnapshotLost:
-            if self._frozen or self.stays:
+            if self._frozen or self._is_at_validated:
                 raise
             return self._repin(kept=False).read(queries)
 
@@ -191,13 +206,25 @@ class Mirror:
 
     def _follow(self) -> None:
         """Each call of the model gets the newest version."""
-        if self.step is not None and self.stays:
+        if self._is_at_validated:
             self.unpin()
-        if self.step is not None or self._frozen or self.stays:
+        if self.step is not None or self._frozen:
             return
         if self._pin is not None and self.observer.read({}).version != self._version:
             self.unpin()
         self._pinned()
+
+    def _return_to_validated(self, *_: object) -> None:
+        if self._validated is not None and self.step is None and not self._is_at_validated:
+            self.unpin()
+            self._load(self._validated, self._timeout)
+            self._pin = self._validated
+
+    def _move_on(self) -> None:
+        self.unpin()
+        if self._validated is not None:
+            pin, self._validated = self._validated, None
+            pin.release()
 
     def _pinned(self) -> Pin:
         if self._pin is not None and self._pin.use():
@@ -217,7 +244,7 @@ class Mirror:
         return pin
 
     def _newest(self, timeout: float | None) -> "Pin | paceline.Step | paceline.Observer":
-        self.unpin()
+        self._move_on()
         if reader := self._pin or self.step:
             return reader
         self._await_push(timeout)
