@@ -86,11 +86,10 @@ TEST_F(QuorumRounds, ServeAPass) {
   EXPECT_GT(rates.pace, 0.85);
 }
 
-// The late ones need rounds of their own, which age the others' reads.
 TEST_F(QuorumRounds, ServeLoopsThatWaitForTheirTickets) {
   plan_.habits.wait_percent = 100;
   Start(24);
-  EXPECT_GT(Measure().fresh, 0.5);
+  EXPECT_GT(Measure().fresh, 0.75);
 }
 
 TEST_F(QuorumRounds, GiveUpOnAStalledPartnerWithinAStep) {

@@ -66,7 +66,8 @@ void Quorum::OnArrival(Client& client) {
   const bool can_go_on = beat.wanted_clock() <= ledger_.state().horizon() &&
                          beat.wait() == Beat::NOTHING && ledger_.live().size() > 1;
   if (!active() || (can_go_on && (catches_up || lags))) return Release(client);
-  if (clients_.tally().held == 0) held_since_ = now;
+  // One that missed the last wave comes early, and must not use up the others' time.
+  if (clients_.tally().held <= held_stale_) held_since_ = now;
   if (is_timed && wave.number < wave_) ++held_stale_;
   clients_.Recount(client);
 }
