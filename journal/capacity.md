@@ -34,3 +34,13 @@ was not built. `SmallDisk` in `tests/cluster` runs both cases, and a disk that s
 A refusal first ended the worker's connection. But the worker cannot simply forget the step either: an earlier primary
 may have taken it, and a round that holds it may still commit. So the worker leaves, which makes the ledger settle
 the step one way or the other, and its next step rejoins. That is the path of a death, and needed no new message.
+
+## A restore is measured once
+
+A rollback used to be judged twice: by the checkpoint's bytes before it erased the tables, and by each primary's memory as the rows
+arrived. A row of one float takes 12 bytes in a file and 20 in memory, so the first test passed, the second failed, and the job was empty.
+Making the two agree would not do, since a primary may not yet have applied the erasure when the first rows come. Now the command works out
+the memory of the fullest shard, the ledger judges that, and primaries refuse nothing until the restore ends. The estimate takes the index's
+mean size, which is off by less than 2 bytes a row; the other half of memory absorbs that.
+
+A first expiry may pass the limit by a sixteenth. A strict limit would deny a full shard the one change that frees it.

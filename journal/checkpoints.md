@@ -71,3 +71,17 @@ bytes on three disks for each byte pushed. Dropping the log saved little CPU (2.
 GB), so `memory` is about wear, not speed. One run with `max_round_delay` at 0.333 s wrote 130 MB/s a
 replica, at 86% goodput and a mean acknowledgement of 0.67 s. The machine was overloaded then (the default
 reached only 58% right after it), so take only the bytes from it.
+
+## Whose checkpoints a series removes
+
+Another job's checkpoint may be all that is left of it, so a series removed only its own job's. But each Slurm run is a new job, and left three
+for ever. Removing whatever is oldest would let a job that was started by mistake rotate a good model away. So the ledger lists the jobs
+that its state was restored from, and a series removes theirs too.
+
+## Without locks
+
+| Option | Verdict |
+|---|---|
+| Write without a lock | Two writers mix their files, and the series then removes good checkpoints for a damaged one |
+| A draft with a random name | Safe, but nobody can tell a killed writer's gigabytes from a live one's, and a mount point cannot be filled in place |
+| **A file made with `O_EXCL`** | Chosen. A killed writer leaves it, so a series skips that number, and removes the remains once they are older than all it keeps |

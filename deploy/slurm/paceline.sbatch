@@ -41,14 +41,34 @@ paceline init --job "$run/job" --hosts "$run/hosts" "${init[@]}"
 paceline credentials "$run/workers" --job "$run/job"
 export PACELINE_JOB=$run/job
 
+# The replicas' data is deleted only while this file has text in it: until training begins, and
+# after a checkpoint that succeeded. Other nodes may cache its name, but not its contents.
+expendable=$run/expendable
+echo yes >"$expendable"
+save() {
+  paceline checkpoint "$checkpoints" --keep 3 && echo yes >"$expendable" && return
+  : >"$expendable"
+  return 1
+}
+
+# A cancelled job can start no more steps, so each node then cleans up by itself.
 # shellcheck disable=SC2016  # Each node's shell expands it.
-"${on_each_node[@]}" --output="$run/%N.log" sh -c 'exec paceline host --name "$SLURMD_NODENAME"' &
+"${on_each_node[@]}" --output="$run/%N.log" bash -c '
+  expendable=$1 data=$2
+  clean() { trap "" TERM; grep -q yes "$expendable" && rm -rf "$data"; }
+  trap clean TERM
+  paceline host --name "$SLURMD_NODENAME"' host "$expendable" "$data" &
 servers=$!
 # shellcheck disable=SC2317  # The trap calls it.
 finish() {
   jobs -pr | xargs -r kill 2>/dev/null || true
   wait "$servers" || true
-  "${on_each_node[@]}" rm -rf "$data" || true
+  if grep -q yes "$expendable"; then
+    "${on_each_node[@]}" rm -rf "$data" || true
+  else
+    echo "The last checkpoint was not saved, so $data is kept on $SLURM_JOB_NODELIST. To save it," \
+      "run 'paceline host --job $run/job --name NODE' on each, then 'paceline checkpoint'" >&2
+  fi
 }
 trap finish EXIT
 
@@ -56,16 +76,21 @@ if compgen -G "$checkpoints/checkpoint-*[0-9]" >/dev/null; then
   paceline restore "$checkpoints" --timeout 300
 fi
 paceline set --timeout 300 >/dev/null # Returns once the job is up.
-paceline checkpoint "$checkpoints" --every "${PACELINE_CHECKPOINT_EVERY:-600}" --at-exit &
-saver=$!
+paceline checkpoint "$checkpoints" --keep 3 # A run that cannot save must not train.
 
 PACELINE_JOB=$run/workers srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 "$@" &
 workers=$!
-trap 'echo "The time limit is near: saving" >&2; kill "$workers"' USR1
+trap 'echo "The time limit is near: saving" >&2; kill "$workers" || true' USR1
+workers_outlast() {
+  timeout "$1" tail --pid="$workers" --sleep-interval=0.2 --follow /dev/null &
+  wait $! || (($? != 124)) && return 1
+  return 0
+}
+while workers_outlast "${PACELINE_CHECKPOINT_EVERY:-600}"; do save || true; done
+trap '' USR1
 status=0
 wait "$workers" || status=$?
-trap '' USR1
 
-kill "$saver"
-wait "$saver"
+: >"$expendable"
+save
 exit "$status"

@@ -68,6 +68,30 @@ TEST_F(Destination, ASecondCheckpointIsRefused) {
   }
 }
 
+TEST_F(Destination, NeedsNoLocksToKeepWritersApart) {
+  const fs::path shared = scratch() / "shared";
+  const auto run = [&](const char* command, const char* name, const char* option = "--timeout=60") {
+    return RunToEnd({"env", std::string("LD_PRELOAD=") + NO_LOCKS_LIBRARY,
+                     "PACELINE_NO_LOCKS_UNDER=" + shared.string(), PacelineProgram(), command,
+                     shared / name, "--job", job(), option});
+  };
+  fs::create_directories(shared / "series/checkpoint-000001.partial");
+  for (const char* draft : {"model.partial", "series/checkpoint-000001.partial"}) {
+    WritePrivateFile(ClaimFile(shared / draft), "");  // As a killed writer leaves it.
+  }
+  EXPECT_THAT(run("export", "model").output, HasSubstr("If it has died, remove"));
+  fs::remove(ClaimFile(shared / "model.partial"));
+  EXPECT_EQ(run("export", "model").exit_code, 0);
+  EXPECT_EQ(run("checkpoint", "series", "--keep=1").exit_code, 0);
+
+  const auto entries = [](const fs::path& folder) {
+    return std::vector<fs::path>(fs::directory_iterator(folder), {});
+  };
+  EXPECT_THAT(entries(shared), testing::UnorderedElementsAre(shared / "model", shared / "series"));
+  EXPECT_THAT(entries(shared / "series"),
+              testing::ElementsAre(shared / "series/checkpoint-000002"));
+}
+
 TEST_F(Destination, AnEmptyVolumeIsFilledInPlace) {
   const fs::path volume = scratch() / "volume";
   fs::create_directories(volume / "lost+found");

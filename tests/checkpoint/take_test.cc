@@ -8,6 +8,7 @@
 #include <numeric>
 #include <thread>
 
+#include "admin/checkpoint/restore.h"
 #include "admin/checkpoint/series.h"
 #include "checkpoint/toy_job.h"
 #include "runtime/config/files.h"
@@ -115,6 +116,17 @@ TEST_F(TakeTest, AScheduleKeepsTheLastFewAndSparesWhatIsNotItsOwn) {
   EXPECT_EQ(std::distance(fs::directory_iterator(series), {}), 4);
   EXPECT_TRUE(exists(series / "checkpoint-000001"));
   EXPECT_TRUE(exists(series / "notes.txt"));
+}
+
+TEST_F(TakeTest, ASeriesRotatesTheCheckpointsOfJobsThatThisOneGoesOnFrom) {
+  const fs::path series = scratch() / "series";
+  for (const char* run : {"first", "second", "third"}) {
+    const LocalCluster cluster = StartOther(run, {.shards = 1, .replicas = 1});
+    if (exists(series)) RestoreCheckpoint(OpenCheckpoint(series), AccessTo(cluster.path()));
+    for (int i = 0; i < 2; ++i) AddToSeries(AccessTo(cluster.path()), series, 3);
+  }
+  EXPECT_EQ(std::distance(fs::directory_iterator(series), {}), 3);
+  EXPECT_TRUE(exists(series / "checkpoint-000004"));
 }
 
 }  // namespace

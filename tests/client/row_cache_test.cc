@@ -115,6 +115,20 @@ TEST_F(RowCacheTest, DropsARowThatAnOptimizerHasChanged) {
             (Floats{kMissing, 20}));
 }
 
+TEST_F(RowCacheTest, DropsARowThatMayHaveDiscardedThePushOrExpired) {
+  pb::TableSpec admitting = Spec("admitting", pb::Optimizer::ADD);
+  admitting.set_min_count(2);
+  pb::TableSpec expiring = Spec("expiring", pb::Optimizer::ADD);
+  expiring.set_expire_after(1);
+  Clock clock = 0;
+  for (const pb::TableSpec& spec : {admitting, expiring}) {
+    Insert(spec, {1, 2}, {10, 20}, {Reply(0, clock)});
+    Push(clock++, spec, {1}, {1});
+    EXPECT_EQ(Find(spec, {1, 2}, {.clock = clock, .bound = 9, .saved_below = clock}),
+              (Floats{kMissing, 20}));
+  }
+}
+
 TEST_F(RowCacheTest, DropsARowIfOnlySomeShardsHeldTheStep) {
   Insert(counts_, {1}, {10}, {Reply(0, 0), Reply(0, 1)});
   Push(0, counts_, {1}, {1});

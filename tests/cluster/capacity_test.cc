@@ -121,6 +121,39 @@ TEST_F(Capacity, APushLargerThanTheShardsMemoryIsRefusedBeforeItIsSent) {
   PushRows(worker, 0);
 }
 
+// Such rows take two thirds more in memory than in a checkpoint.
+TEST_F(Capacity, NarrowRowsAreMeasuredBeforeARollbackOrAnExpiryChangesAnything) {
+  Worker worker = connect(job(), "w", 60s);
+  const Table table = worker.sparse("narrow", 1);
+  std::vector<uint64_t> keys(20'000);
+  const auto fill = [&] {
+    for (uint64_t first = 0;; first += keys.size()) {
+      std::iota(keys.begin(), keys.end(), first);
+      worker.begin(60s).push({{table, keys, std::vector<float>(keys.size(), 1)}}).wait(60s);
+    }
+  };
+  EXPECT_THROW(fill(), PushRefused);
+  EXPECT_THAT(Paceline({"table", "set", "narrow", "expire_after=9"}).output,
+              HasSubstr("has room for only"));
+  const std::string saved = scratch() / "saved";
+  Succeed({"checkpoint", saved});
+  Succeed({"restore", saved, "--replace"});
+  EXPECT_THAT(Succeed({"table", "list", "--json"}),
+              HasSubstr(fmt::format("\"rows\":{}", keys.front())));
+
+  LocalCluster smaller = LocalCluster::Create(scratch() / "smaller",
+                                              {.shards = 1, .replicas = 1, .edit = [](Job& job) {
+                                                 job.resources.memory_bytes = 22 << 20;
+                                               }});
+  smaller.Up();
+  connect(smaller.path(), "w", 60s).dense("kept", 1);
+  const auto run = [&](const char* command, const std::string& object, const char* option) {
+    return RunToEnd({PacelineProgram(), command, object, option, "--job", smaller.path()}).output;
+  };
+  EXPECT_THAT(run("restore", saved, "--replace"), HasSubstr("has room for only 11 MB"));
+  EXPECT_THAT(run("table", "list", "--json"), HasSubstr("kept"));
+}
+
 TEST_F(Capacity, ADenseTableThatCannotFitIsRefused) {
   Worker worker = connect(job(), "w", 60s);
   EXPECT_THAT([&] { worker.dense("tower", 100'000'000); },

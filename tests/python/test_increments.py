@@ -1,5 +1,6 @@
 """Exports as a server loads them, and what increments and series leave out."""
 
+import contextlib
 import json
 import shutil
 import subprocess
@@ -129,6 +130,20 @@ def test_a_missing_misordered_or_damaged_increment_is_refused(trained, tmp_path)
         paceline.export(tmp_path / "three", cluster.job, since=two)
     cluster.run("export", "--since", moved, "--since", one, "--since", two, tmp_path / "three")
     assert paceline.load_export(moved, one, two, tmp_path / "three")
+
+
+def test_no_flipped_bit_changes_what_an_export_says(up, tmp_path):
+    cluster = up(shards=1)
+    with cluster.connect("worker") as worker:
+        worker.sparse("ads", 2, init=paceline.Normal(0.01, seed=3), values=([1], [[5, 5]]))
+    file = tmp_path / "model"
+    paceline.export(file, cluster.job)
+    good, model = file.read_bytes(), paceline.load_export(file)
+    for at in range(len(good)):
+        file.write_bytes(good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :])
+        with contextlib.suppress(paceline.InvalidArgument):
+            loaded = paceline.load_export(file)
+            assert (bits(loaded), loaded.version) == (bits(model), model.version)
 
 
 def test_a_series_shares_unchanged_rows_and_each_checkpoint_stands_alone(trained, tmp_path):

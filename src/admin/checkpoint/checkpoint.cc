@@ -29,11 +29,6 @@ std::optional<Checkpoint> Checkpoint::TryOpen(const fs::path& folder) {
   }
 }
 
-std::optional<std::string> Checkpoint::JobOf(const fs::path& folder) {
-  const std::optional<Checkpoint> checkpoint = TryOpen(folder);
-  return checkpoint ? std::optional(checkpoint->index().job_id()) : std::nullopt;
-}
-
 ShardFiles Checkpoint::FilesOf(uint32_t shard) const {
   const auto at = static_cast<int>(shard);
   ShardFiles files{folder_, {shard, shards()}, {index_.shard_checksums(at)}};

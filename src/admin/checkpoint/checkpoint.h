@@ -21,10 +21,8 @@ class Checkpoint {
   // Reads the index only.
   explicit Checkpoint(std::filesystem::path folder);
   static bool IsAt(const std::filesystem::path& folder);
-  // Both give none if the index cannot be read.
+  // None if the index cannot be read.
   static std::optional<Checkpoint> TryOpen(const std::filesystem::path& folder);
-  // The id of the job that it was taken of.
-  static std::optional<std::string> JobOf(const std::filesystem::path& folder);
 
   const std::filesystem::path& folder() const { return folder_; }
   const pb::CheckpointIndex& index() const { return index_; }

@@ -1,9 +1,11 @@
 #include "admin/checkpoint/restore.h"
 
+#include <algorithm>
 #include <deque>
 #include <future>
 
 #include "client/operator.h"
+#include "core/model/footprint.h"
 #include "core/protocol/client/restore_script.h"
 
 namespace paceline {
@@ -11,15 +13,25 @@ namespace {
 
 // So that reading, sending, logging and applying overlap.
 constexpr size_t kUploadsInFlight = 3;
+constexpr int kForebearsKept = 256;
+
+void AddForebear(const std::string& job, google::protobuf::RepeatedPtrField<std::string>& jobs) {
+  if (std::ranges::count(jobs, job) > 0) return;
+  if (jobs.size() == kForebearsKept) jobs.DeleteSubrange(0, 1);
+  *jobs.Add() = job;
+}
 
 }  // namespace
 
 void RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, RestoreInto into) {
   Operator job(access.path);
-  uint64_t bytes = 0;
-  // Damage must show before the job is touched.
-  checkpoint.ForEachSection([&](const Section& section) { bytes += section.bytes(); });
-  const RestoreScript script({checkpoint.id(), checkpoint.ledger(), bytes,
+  // Damage, and want of room, must show before the job is touched.
+  Footprint footprint(job.shards());
+  const VisitSection measure = std::bind_front(&Footprint::Add, &footprint);
+  checkpoint.ForEachSection(measure, measure);
+  pb::LedgerState ledger = checkpoint.ledger();
+  AddForebear(checkpoint.index().job_id(), *ledger.mutable_forebears());
+  const RestoreScript script({checkpoint.id(), ledger, footprint.OnFullestShard(),
                               std::bind_front(&Checkpoint::ForEachSection, &checkpoint)},
                              {.shards = job.shards(), .replace = into == RestoreInto::kAnyJob});
 

@@ -16,24 +16,42 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kPrefix = "checkpoint-";
+constexpr const char* kDraft = ".partial";
 
 // They are counted, not named by version: a restored job's versions start again.
-fs::path PathOf(const fs::path& series, uint64_t number) {
-  return series / fmt::format("{}{:06}", kPrefix, number);
+fs::path PathOf(const fs::path& series, uint64_t number, std::string_view suffix = "") {
+  return series / fmt::format("{}{:06}{}", kPrefix, number, suffix);
 }
 
-std::vector<uint64_t> NumbersIn(const fs::path& series) {
+std::vector<uint64_t> NumbersIn(const fs::path& series, std::string_view suffix = "") {
   std::vector<uint64_t> numbers;
   if (!fs::is_directory(series)) return numbers;
   for (const fs::path& path : fs::directory_iterator(series)) {
     uint64_t number = 0;
-    if (absl::SimpleAtoi(absl::StripPrefix(path.filename().string(), kPrefix), &number) &&
-        path == PathOf(series, number)) {
+    if (absl::SimpleAtoi(absl::StripPrefix(path.stem().stem().string(), kPrefix), &number) &&
+        path == PathOf(series, number, suffix)) {
       numbers.push_back(number);
     }
   }
   std::ranges::sort(numbers);
   return numbers;
+}
+
+// Another job's checkpoint may be all that is left of it, unless this job has gone on from it.
+bool Supersedes(const Checkpoint& newest, const fs::path& older) {
+  const std::optional<Checkpoint> checkpoint = Checkpoint::TryOpen(older);
+  if (!checkpoint) return false;
+  const std::string& job = checkpoint->index().job_id();
+  return job == newest.index().job_id() || std::ranges::count(newest.ledger().forebears(), job) > 0;
+}
+
+// What killed writers have left. One that still runs would only make a checkpoint too old to keep.
+void RemoveDraftsBelow(const fs::path& series, uint64_t oldest_kept) {
+  for (const std::string& suffix : {std::string(kDraft), ClaimFile(kDraft).string()}) {
+    for (const uint64_t number : NumbersIn(series, suffix)) {
+      if (number < oldest_kept) fs::remove_all(PathOf(series, number, suffix));
+    }
+  }
 }
 
 }  // namespace
@@ -43,16 +61,20 @@ Checkpoint AddToSeries(const JobAccess& access, const fs::path& series, size_t k
     throw InvalidArgument(
         fmt::format("{} is a single checkpoint. Name a new folder", series.string()));
   }
-  const std::vector<uint64_t> older = NumbersIn(series);
-  const uint64_t last = older.empty() ? 0 : older.back();
+  std::vector<uint64_t> numbers = NumbersIn(series);
+  const uint64_t last = numbers.empty() ? 0 : numbers.back();
   const std::optional<Checkpoint> earlier = Checkpoint::TryOpen(PathOf(series, last));
-  Checkpoint newest =
-      TakeCheckpoint(access, PathOf(series, last + 1), earlier ? &*earlier : nullptr);
-  for (size_t i = 0; i + keep <= older.size(); ++i) {
-    // Another job's may be all that is left of it, and what this one is about to be restored from.
-    const fs::path path = PathOf(series, older[i]);
-    if (Checkpoint::JobOf(path) == newest.index().job_id()) fs::remove_all(path);
+  uint64_t next = last + 1;
+  while (exists(ClaimFile(PathOf(series, next, kDraft)))) ++next;
+  Checkpoint newest = TakeCheckpoint(access, PathOf(series, next), earlier ? &*earlier : nullptr);
+  numbers.push_back(next);
+  if (numbers.size() < keep) return newest;
+  const auto oldest_kept = numbers.end() - static_cast<ptrdiff_t>(keep);
+  for (auto number = numbers.begin(); number != oldest_kept; ++number) {
+    const fs::path path = PathOf(series, *number);
+    if (Supersedes(newest, path)) fs::remove_all(path);
   }
+  RemoveDraftsBelow(series, *oldest_kept);
   return newest;
 }
 

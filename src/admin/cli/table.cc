@@ -6,6 +6,8 @@
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
 #include "admin/status/table_list.h"
+#include "core/model/row_layout.h"
+#include "core/model/row_map.h"
 
 namespace paceline {
 namespace {
@@ -42,7 +44,9 @@ int List(const TableArguments& options) {
     fmt::print("{:<{}}  {:>12}  {:>14}  {}\n", name, width, rows, bytes, rest);
   };
   print("table", "rows", "bytes", "options");
-  for (const auto& [spec, rows, bytes] : tables) print(spec.name(), rows, bytes, Describe(spec));
+  for (const ListedTable& table : tables) {
+    print(table.spec.name(), table.rows, table.bytes, Describe(table.spec));
+  }
   return 0;
 }
 
@@ -86,11 +90,25 @@ void AddAssignment(const std::string& assignment, pb::TableChange& change) {
                                     assignment, option == "clip" ? "" : "whole "));
 }
 
+// A table's first expiry gives each row a stamp.
+uint64_t GrowthOnFullestShard(Operator& job, const pb::TableChange& change, Duration timeout) {
+  if (change.expire_after() == 0) return 0;
+  for (const ListedTable& table : ListTablesWithSizes(job, timeout)) {
+    if (table.spec.name() != change.name() || table.spec.expire_after() > 0) continue;
+    const uint32_t width = RowLayout(table.spec).width;
+    const size_t before = RowMap::BytesFor(table.most_rows, width);
+    return std::max(RowMap::BytesFor(table.most_rows, width + 1), before) - before;
+  }
+  return 0;
+}
+
 int Set(const TableArguments& options) {
   pb::Command command;
   command.mutable_alter()->set_name(options.name);
   for (const std::string& each : options.assignments) AddAssignment(each, *command.mutable_alter());
   Operator job(options.job);
+  command.mutable_alter()->set_shard_bytes(
+      GrowthOnFullestShard(job, command.alter(), FromSeconds(options.timeout)));
   return Report(options, "Changed", options.Run(job, command).version());
 }
 

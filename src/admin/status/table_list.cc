@@ -52,13 +52,16 @@ std::vector<ListedTable> ListTablesWithSizes(Operator& job, Duration timeout) {
   std::map<TableId, ListedTable> sums;
   for (const auto& [shard, status] : AskForSizes(job, version, deadline)) {
     for (const pb::Status::TableSize& size : status.table_sizes()) {
-      sums[size.table()].rows += size.rows();
-      sums[size.table()].bytes += size.bytes();
+      ListedTable& sum = sums[size.table()];
+      sum.rows += size.rows();
+      sum.bytes += size.bytes();
+      sum.most_rows = std::max(sum.most_rows, size.rows());
     }
   }
   std::vector<ListedTable> tables;
   for (const auto& [id, spec] : catalog) {
-    tables.push_back({spec, spec.dim() > 0 ? sums[id].rows : spec.size(), sums[id].bytes});
+    tables.push_back(
+        {spec, spec.dim() > 0 ? sums[id].rows : spec.size(), sums[id].bytes, sums[id].most_rows});
   }
   std::ranges::sort(tables, {}, [](const ListedTable& table) { return table.spec.name(); });
   return tables;

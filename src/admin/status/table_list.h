@@ -11,6 +11,7 @@ struct ListedTable {
   pb::TableSpec spec;
   uint64_t rows = 0;  // For a dense table, its floats.
   uint64_t bytes = 0;
+  uint64_t most_rows = 0;  // On one shard.
 };
 
 // By name, with all that was acknowledged before the call. Throws Unavailable at the timeout.

@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kStripes = 256;
 constexpr size_t kMaxUnstripedRows = size_t{1} << 16;
 constexpr size_t kLookupBatch = 64;
+constexpr size_t kIndexBytesPerRow = 8;
 
 uint64_t HashOfKey(uint64_t key) { return Mix(key); }
 
@@ -48,6 +49,10 @@ Payload PieceOf(SectionHeader header, std::span<const FrozenRows::Entry> entries
 RowMap::RowMap(uint32_t width) : pages_(width) { stripes_.emplace_back().Reset(0, index_store_); }
 
 size_t RowMap::bytes() const { return pages_.bytes() + index_store_.bytes(); }
+
+size_t RowMap::BytesFor(size_t rows, uint32_t width) {
+  return RowPages::BytesFor(rows, width) + rows * kIndexBytesPerRow;
+}
 
 Slot RowMap::FindOne(uint64_t key, uint64_t hash) const {
   return stripes_[StripeOf(hash)].Find(hash, [&](Slot slot) { return Key(slot) == key; });

@@ -21,6 +21,8 @@ class RowMap {
 
   size_t size() const { return pages_.size(); }
   size_t bytes() const;
+  // About what that is with this many rows.
+  static size_t BytesFor(size_t rows, uint32_t width);
 
   // Gives each key's slot, or kNoSlot. A batch lets the cache misses of its keys overlap.
   void Find(std::span<const uint64_t> keys, Slot* slots) const;

@@ -1,6 +1,7 @@
 #include "core/model/row_pages.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace paceline {
 namespace {
@@ -13,6 +14,12 @@ RowPages::RowPages(uint32_t width)
     : width_(width),
       page_rows_(std::max<size_t>(kRowPageBytes / (sizeof(uint64_t) + width * sizeof(float)), 1)),
       page_room_(std::min(kFirstPageRows, page_rows_)) {}
+
+size_t RowPages::BytesFor(size_t rows, uint32_t width) {
+  const RowPages pages(width);
+  if (rows < pages.page_rows_) return pages.PageBytes(std::bit_ceil(rows));
+  return (rows + pages.page_rows_ - 1) / pages.page_rows_ * pages.PageBytes(pages.page_rows_);
+}
 
 size_t RowPages::PageBytes(size_t rows) const {
   const size_t needed = ((rows * width_ + 1) / 2 + rows) * sizeof(uint64_t);

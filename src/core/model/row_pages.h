@@ -13,6 +13,9 @@ class RowPages {
  public:
   explicit RowPages(uint32_t width);
 
+  // About what bytes() is with this many rows.
+  static size_t BytesFor(size_t rows, uint32_t width);
+
   uint32_t width() const { return width_; }
   size_t size() const { return size_; }
   size_t bytes() const { return pages_.size() * PageBytes(page_room_); }

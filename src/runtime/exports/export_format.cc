@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "core/base/check.h"
+#include "core/base/hash.h"
 #include "paceline/errors.h"
 
 namespace paceline {
@@ -15,6 +16,8 @@ namespace {
 constexpr uint64_t kFormat = 2;
 constexpr std::string_view kDescription = "paceline.table.";
 constexpr std::string_view kSpec = "paceline.spec.";
+// Release 0.2.0 neither writes this nor minds it, so the format is still that release's.
+constexpr const char* kMetadataChecksum = "paceline.metadata.checksum";
 
 template <typename Integer>
 Integer IntegerOf(const std::string& text) {
@@ -33,6 +36,16 @@ const std::string& Entry(const Metadata& metadata, const std::string& key) {
   const auto found = metadata.find(key);
   if (found == metadata.end()) throw InvalidArgument(fmt::format("its metadata lacks {}", key));
   return found->second;
+}
+
+// Other tools may add entries of their own.
+std::string ChecksumOf(const Metadata& metadata) {
+  uint64_t checksum = 0;
+  for (const auto& [key, text] : metadata) {
+    if (!key.starts_with("paceline.") || key == kMetadataChecksum) continue;
+    checksum = HashOf(text, HashOf(key, checksum));
+  }
+  return std::to_string(checksum);
 }
 
 void AddMark(const std::string& prefix, const ExportMark& mark, Metadata& metadata) {
@@ -109,6 +122,7 @@ Metadata EncodeExportHead(const ExportHead& head) {
     metadata[std::string(kDescription) + spec.name()] = Describe(spec);
     metadata[std::string(kSpec) + spec.name()] = JsonOf(spec);
   }
+  metadata[kMetadataChecksum] = ChecksumOf(metadata);
   return metadata;
 }
 
@@ -117,6 +131,10 @@ ExportHead DecodeExportHead(const Metadata& metadata) {
   if (format > kFormat) {
     throw InvalidArgument(
         fmt::format("it is in format {}, and this release reads up to {}", format, kFormat));
+  }
+  if (const auto stated = metadata.find(kMetadataChecksum);
+      stated != metadata.end() && stated->second != ChecksumOf(metadata)) {
+    throw InvalidArgument("its metadata does not match its checksum, so it is damaged");
   }
   const auto mark = [&](const std::string& prefix) {
     ExportMark read{IntegerOf<uint64_t>(Entry(metadata, prefix + "version"))};

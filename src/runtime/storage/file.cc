@@ -33,7 +33,10 @@ File::File(fs::path path, int flags)
   if (descriptor_ < 0) Fail("open");
 }
 
-File::~File() { close(descriptor_); }
+File::~File() {
+  close(descriptor_);
+  if (!claim_.empty()) unlink(claim_.c_str());
+}
 
 fs::path File::CurrentPath() const {
   return fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor_));
@@ -104,10 +107,23 @@ bool File::IsMarkedByAnother() const {
 }
 
 void File::ClaimAsDraftOf(const fs::path& destination) const {
+  bool claimed = flock(descriptor_, LOCK_EX | LOCK_NB) == 0;
+  if (!claimed && errno != EWOULDBLOCK) {
+    const fs::path claim = ClaimFile(path_);
+    const int made = open(claim.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+    if (made < 0 && errno != EEXIST) Fail("claim");
+    if (made < 0) {
+      throw InvalidArgument(fmt::format("another process is writing {}. If it has died, remove {}",
+                                        destination.string(), claim.string()));
+    }
+    close(made);
+    claim_ = claim;
+    claimed = true;
+  }
   // Between our open and our lock, the last writer may have published or removed this very file.
   struct stat opened {};
   struct stat named {};
-  if (TryLock() && fstat(descriptor_, &opened) == 0 && stat(path_.c_str(), &named) == 0 &&
+  if (claimed && fstat(descriptor_, &opened) == 0 && stat(path_.c_str(), &named) == 0 &&
       opened.st_ino == named.st_ino) {
     return;
   }
@@ -124,9 +140,9 @@ void File::Fail(std::string_view action) const {
   throw Error(fmt::format("cannot {} {}: {}", action, path_.string(), cause));
 }
 
-PartialFile::PartialFile(fs::path path)
+PartialFile::PartialFile(fs::path path, Folder folder)
     : path_(std::move(path)), file_(path_.string() + ".partial", O_WRONLY | O_CREAT | O_NOFOLLOW) {
-  file_.ClaimAsDraftOf(path_);
+  if (folder == Folder::kShared) file_.ClaimAsDraftOf(path_);
   file_.Truncate(0);
 }
 

@@ -35,7 +35,8 @@ class File {
   // Any number of Files may hold a mark. Others can ask about it without getting in their way.
   void Mark() const;
   bool IsMarkedByAnother() const;
-  // Locks a draft of `destination`. Throws InvalidArgument if another writer has it.
+  // Locks a draft of `destination`. Throws InvalidArgument if another writer has it. On a file
+  // system without locks it makes the draft's ClaimFile instead, which a killed writer leaves.
   void ClaimAsDraftOf(const std::filesystem::path& destination) const;
 
   static void SyncFolder(const std::filesystem::path& folder);
@@ -45,13 +46,20 @@ class File {
 
   std::filesystem::path path_;
   int descriptor_;
+  mutable std::filesystem::path claim_;  // Set if there is one to remove.
 };
+
+inline std::filesystem::path ClaimFile(const std::filesystem::path& draft) {
+  return draft.string() + ".claim";
+}
 
 // A file that replaces the one at `path` whole, or is removed.
 class PartialFile {
  public:
-  // Throws InvalidArgument while another writer has one for this path.
-  explicit PartialFile(std::filesystem::path path);
+  enum class Folder : uint8_t { kShared, kClaimed };
+
+  // In a shared folder, throws InvalidArgument while another writer has one for this path.
+  explicit PartialFile(std::filesystem::path path, Folder folder = Folder::kShared);
   ~PartialFile();
 
   const File& file() const { return file_; }

@@ -9,7 +9,7 @@ constexpr uint64_t kEndLabel = 1;
 }  // namespace
 
 PieceWriter::PieceWriter(std::filesystem::path path, const FileHeader& header)
-    : file_(std::move(path)), records_(file_.file()) {
+    : file_(std::move(path), PartialFile::Folder::kClaimed), records_(file_.file()) {
   records_.AppendHeader(header);
 }
 

@@ -11,6 +11,7 @@ namespace paceline {
 
 class PieceWriter {
  public:
+  // The caller must be the only writer in the path's folder.
   PieceWriter(std::filesystem::path path, const FileHeader& header);
 
   void Append(const Payload& piece);

@@ -112,7 +112,7 @@ RestoreScript::RestoreScript(Source source, Target target)
   pb::Command::Restore& restore = *first_.mutable_restore();
   restore.set_checkpoint(source_.id);
   restore.set_replace(target_.replace);
-  restore.set_bytes(source_.bytes);
+  restore.set_shard_bytes(source_.shard_bytes);
   pb::LedgerState& saved = *restore.mutable_begin() = source_.ledger;
   saved.clear_events();
   saved.clear_outcomes();

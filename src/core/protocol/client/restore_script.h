@@ -18,7 +18,7 @@ class RestoreScript {
   struct Source {
     uint64_t id = 0;
     const pb::LedgerState& ledger;
-    uint64_t bytes = 0;
+    uint64_t shard_bytes = 0;  // What its tables take on the target's fullest shard.
     std::function<void(const Visitor& tables, const Visitor& archive)> for_each_section;
   };
   struct Target {

@@ -18,11 +18,13 @@ std::span<const uint64_t> RowKeys(const pb::TableSpec& spec, std::span<const uin
 
 size_t RowWidth(const pb::TableSpec& spec) { return spec.dim() > 0 ? spec.dim() : spec.size(); }
 
-// Whether a push changes a row by exactly what was pushed, whatever else its round holds.
+// Whether a push changes a row by exactly what was pushed, whatever else its round holds. A key
+// that is not admitted discards it, and a row that has expired starts again.
 bool IsAdditive(const pb::TableSpec& spec) {
   const pb::Optimizer& optimizer = spec.optimizer();
   return optimizer.kind() == pb::Optimizer::ADD && optimizer.clip() == 0 &&
-         optimizer.weight_decay() == 0 && !spec.reduce_mean();
+         optimizer.weight_decay() == 0 && !spec.reduce_mean() && !AdmitsByCount(spec) &&
+         spec.expire_after() == 0;
 }
 
 }  // namespace

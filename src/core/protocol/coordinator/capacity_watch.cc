@@ -1,6 +1,7 @@
 #include "core/protocol/coordinator/capacity_watch.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "core/protocol/wire/capacity.h"
@@ -33,7 +34,7 @@ uint64_t CapacityWatch::CapacityBytes() const {
   return capacity;
 }
 
-uint64_t CapacityWatch::FreeBytes(const Ledger& ledger) const {
+uint64_t CapacityWatch::FreeBytes(const Ledger& ledger, bool for_expiry) const {
   uint64_t free = UINT64_MAX;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
     const auto version = [](const ReplicaRoster::Slot& slot) {
@@ -43,7 +44,9 @@ uint64_t CapacityWatch::FreeBytes(const Ledger& ledger) const {
         std::ranges::max_element(roster_.slots(shard), {}, version)->beat;
     const uint64_t bytes =
         newest.totals().table_bytes() + ledger.DenseBytesDeclaredAfter(newest.applied_version());
-    free = std::min(free, std::max(LimitOf(roster_.CapacityOf(shard)), bytes) - bytes);
+    uint64_t limit = LimitOf(roster_.CapacityOf(shard));
+    if (for_expiry) limit = std::midpoint(limit, WithHeadroom(limit));
+    free = std::min(free, std::max(limit, bytes) - bytes);
   }
   return free;
 }

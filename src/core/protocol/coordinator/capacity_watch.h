@@ -17,8 +17,10 @@ class CapacityWatch {
   const pb::Capacity& capacity(uint32_t shard) const { return shards_[shard].capacity; }
   // The smallest shard's limit.
   uint64_t CapacityBytes() const;
-  // What the fullest shard can still take, once it has made every table in the ledger.
-  uint64_t FreeBytes(const Ledger& ledger) const;
+  // What the fullest shard can still take, once it has made every table in the ledger. An expiry
+  // may pass the limit by a sixteenth, as it is what frees a full shard. That leaves half of a
+  // restore's headroom.
+  uint64_t FreeBytes(const Ledger& ledger, bool for_expiry) const;
 
  private:
   struct Shard {

@@ -227,10 +227,11 @@ void Sequencer::Complete(pb::Manifest& manifest) {
     genesis.mutable_settings()->MergeFrom(config_.initial_settings);
   }
   const auto adds_tables = [](const pb::Command& command) {
-    return command.has_declare() || command.has_load() || command.restore().has_begin();
+    return command.has_declare() || command.has_load() || command.has_alter() ||
+           command.restore().has_begin();
   };
   if (std::ranges::any_of(manifest.commands(), adds_tables)) {
-    manifest.set_free_bytes(capacity_.FreeBytes(tip_));
+    manifest.set_free_bytes(capacity_.FreeBytes(tip_, manifest.commands(0).has_alter()));
     manifest.set_capacity_bytes(capacity_.CapacityBytes());
   }
 }
@@ -290,6 +291,7 @@ void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status)
   if (!status.can_commit() && status.waiting_for().empty())
     status.set_waiting_for("the replicas to finish a round");
   if (request.events()) *status.mutable_events() = state.events();
+  for (std::string& warning : director_.Warnings()) status.add_warnings(std::move(warning));
   for (std::string& warning : planner_.Warnings()) status.add_warnings(std::move(warning));
   if (request.brief()) return;
   DescribeLedger(state, status);

@@ -196,7 +196,18 @@ void ShardDirector::CompareDigests(Position at) {
   const auto agrees = [&](const ReplicaRoster::Slot& slot) {
     return comparable(slot) && slot.beat.state_digest() == beat.state_digest();
   };
-  if (!roster_.Majority(at.shard, agrees)) return;
+  std::string& dispute = shards_[at.shard].dispute;
+  if (!roster_.Majority(at.shard, agrees)) {
+    const auto differs = [&](const auto& slot) { return comparable(slot) && !agrees(slot); };
+    if (!dispute.empty() || !beat.caught_up() ||
+        std::ranges::none_of(roster_.slots(at.shard), differs)) {
+      return;
+    }
+    dispute = fmt::format("the replicas of shard {} differ at version {}, with no majority",
+                          at.shard, beat.applied_version());
+    return event_log_.Note("divergence", dispute);
+  }
+  dispute.clear();
   for (uint32_t index = 0; index < shards_[at.shard].slots.size(); ++index) {
     const ReplicaRoster::Slot& other = roster_.slot({at.shard, index});
     if (!comparable(other) || agrees(other)) continue;
@@ -206,6 +217,14 @@ void ShardDirector::CompareDigests(Position at) {
                                 other.node.name(), beat.applied_version()));
     Direct({at.shard, index});
   }
+}
+
+std::vector<std::string> ShardDirector::Warnings() const {
+  std::vector<std::string> warnings;
+  for (const Shard& shard : shards_) {
+    if (!shard.dispute.empty()) warnings.push_back(shard.dispute);
+  }
+  return warnings;
 }
 
 void ShardDirector::NoteRebuild(const ReplicaRoster::Slot& slot) {

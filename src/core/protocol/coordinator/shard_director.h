@@ -54,6 +54,7 @@ class ShardDirector {
   Stamp receipts_epoch() const { return receipts_epoch_; }
   // Names a shard that holds the round up; empty if none does.
   std::string Delay() const;
+  std::vector<std::string> Warnings() const;
 
  private:
   using Position = ReplicaRoster::Position;
@@ -70,6 +71,7 @@ class ShardDirector {
     std::vector<Slot> slots;
     bool has_majority = false;
     Version applied = 0;
+    std::string dispute;  // Set while its replicas differ, and no majority has agreed since.
   };
 
   void ReviewSlot(Position at);

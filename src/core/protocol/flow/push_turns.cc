@@ -114,8 +114,11 @@ void PushTurns::Conclude(Peer from, const pb::Stage& stage, pb::Receipt::Result 
 }
 
 uint64_t PushTurns::LimitFor(const pb::Stage& stage) const {
-  const bool restores = IsSession(stage.source()) && (!stage.has_declares() || ledger_.restoring());
-  return restores ? WithHeadroom(LimitOf(directive_.capacity())) : LimitOf(directive_.capacity());
+  const bool is_upload = IsSession(stage.source());
+  // A restore was measured before it erased anything. Refusing it now would leave the job empty.
+  if (is_upload && ledger_.restoring()) return UINT64_MAX;
+  const bool assigns = is_upload && !stage.has_declares();
+  return assigns ? WithHeadroom(LimitOf(directive_.capacity())) : LimitOf(directive_.capacity());
 }
 
 void PushTurns::OnRelease(Peer from, const pb::Stage& stage) {

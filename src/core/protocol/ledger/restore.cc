@@ -12,6 +12,7 @@
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/pass_queue.h"
 #include "core/protocol/ledger/tables.h"
+#include "core/protocol/wire/capacity.h"
 #include "paceline/errors.h"
 
 namespace paceline {
@@ -64,6 +65,10 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
   }
   if (replacing() && restore.has_begin() && !restore.replace()) {
     Refuse("the job is half rolled back. Run the restore again with --replace");
+  }
+  if (restore.shard_bytes() > WithHeadroom(capacity_bytes_)) {
+    Refuse(fmt::format("the checkpoint needs {} MB on a shard, but one has room for only {} MB",
+                       restore.shard_bytes() >> 20, capacity_bytes_ >> 20));
   }
   if (restore.checkpoint() != state_.restoring()) {
     if (restoring() && !restore.replace()) {
@@ -170,6 +175,7 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
   state_.set_highest_clock(std::max(state_.highest_clock(), saved.highest_clock()));
   state_.set_progress(saved.progress());
   state_.set_examples(saved.examples());
+  *state_.mutable_forebears() = saved.forebears();
 
   *state_.mutable_passes() = saved.passes();
   IndexPasses();

@@ -162,6 +162,7 @@ void Ledger::Drop(int number) {
 
 pb::TableSpec Ledger::Alter(const pb::TableChange& change) {
   const int number = NumberOf(change.name());
+  Reserve(change.shard_bytes(), fmt::format("an expiry for table '{}'", change.name()));
   ChangeOptions(change, *state_.mutable_tables(number));
   NoteChange(number);
   IndexTable(number);

@@ -1,0 +1,43 @@
+#include "core/model/footprint.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "core/model/count_sketch.h"
+#include "core/model/row_map.h"
+#include "core/model/sharding.h"
+
+namespace paceline {
+
+void Footprint::Add(const Section& section) {
+  if (section.kind == SectionKind::kDense) dense_bytes_ += section.bytes();
+  if (section.kind != SectionKind::kSparse && !section.holds_counts()) return;
+  Keys& keys = keys_[{section.table, section.holds_counts(), section.plane}];
+  keys.width = section.holds_counts() ? 1 : section.width;
+  keys.by_shard.resize(shards_);
+  for (const uint64_t key : section.keys) {
+    if (section.kind != SectionKind::kSketch) {
+      ++keys.by_shard[ShardOfKey(section.table, key, shards_)];
+      continue;
+    }
+    // One block makes a whole sketch, which is what countless keys take.
+    const auto places = std::bit_cast<PlaceRange>(key);
+    for (uint32_t shard = ShardOfPlace(places.first, shards_);
+         shard <= ShardOfPlace(places.last, shards_); ++shard) {
+      keys.by_shard[shard] = CountSketch::kBytes;
+    }
+  }
+}
+
+uint64_t Footprint::OnFullestShard() const {
+  std::vector<uint64_t> bytes(shards_, dense_bytes_ / shards_);
+  for (const auto& [name, keys] : keys_) {
+    const uint64_t most = std::get<bool>(name) ? CountSketch::kBytes : UINT64_MAX;
+    for (uint32_t shard = 0; shard < shards_; ++shard) {
+      bytes[shard] += std::min<uint64_t>(RowMap::BytesFor(keys.by_shard[shard], keys.width), most);
+    }
+  }
+  return std::ranges::max(bytes);
+}
+
+}  // namespace paceline
