@@ -141,6 +141,7 @@ typedef struct {
   double lr_scale;
   const double* loss;         // Null for none.
   const paceline_loan* loan;  // Null to copy the values.
+  double clip_norm;           // 0 for none, and -1 for automatic.
 } paceline_push_options;
 
 typedef struct {

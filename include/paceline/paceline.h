@@ -102,12 +102,17 @@ struct Tuning {
   std::optional<double> momentum = {};  // In place of the declared momentum, or of Adam's beta1.
 };
 
+// As a clip_norm: twice the norm's running mean over 20 clocks.
+constexpr double kAutoClipNorm = -1;
+
 struct PushOptions {
   uint64_t examples = 0;
   std::optional<std::string> cursor;  // Saved with the step; see Worker::cursor.
   double lr_scale = 1;                // Multiplies the learning rates, for schedules.
   std::optional<double> loss;         // Mean loss of the examples, shown to the operator.
   std::vector<Tuning> tunings = {};
+  // Limits the norm of the fleet's gradient, over all tables with an optimizer. 0 for no limit.
+  double clip_norm = 0;
 };
 
 // Part of a growing pass, such as a file. The pass takes in each name once, and refuses it later

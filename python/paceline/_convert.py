@@ -4,7 +4,7 @@ import math
 import numbers
 import operator
 import os
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 from paceline._errors import InvalidArgument
 
 JobPath = str | os.PathLike[str]
+ClipNorm = float | Literal["auto"] | None
 _FLOAT32 = np.dtype(np.float32)
 
 
@@ -44,6 +45,17 @@ def count(what: str, value: Any, bits: int = 64) -> int:
 def real(what: str, value: object) -> float:
     if not isinstance(value, numbers.Real):
         raise InvalidArgument(f"{what} must be a number, not {value!r}")
+    return float(value)
+
+
+def clip_norm(value: ClipNorm) -> float:
+    """The library takes 0 for none, and -1 for automatic."""
+    if value is None:
+        return 0
+    if value == "auto":
+        return -1
+    if isinstance(value, bool) or not isinstance(value, numbers.Real) or not 0 < value < math.inf:
+        raise InvalidArgument(f'clip_norm must be a positive number, "auto" or None, not {value!r}')
     return float(value)
 
 

@@ -119,6 +119,7 @@ class PushOptions(ctypes.Structure):
         ("lr_scale", c_double),
         ("loss", ctypes.POINTER(c_double)),
         ("loan", c_void_p),
+        ("clip_norm", c_double),
     )
 
 

@@ -117,6 +117,7 @@ class Step:
         cursor: bytes | None = None,
         lr_scale: ByTable = 1.0,
         momentum: ByTable | None = None,
+        clip_norm: _convert.ClipNorm = None,
         loss: float | None = None,
         copy: bool = True,
     ) -> Ticket:
@@ -131,6 +132,9 @@ class Step:
         For schedules, `lr_scale` multiplies the learning rates, and `momentum` stands in for the
         declared momentum or Adam's beta1. Each is a number, or a dict of numbers by table.
 
+        `clip_norm` limits the norm of the fleet's gradient, over all tables with an optimizer.
+        "auto" is twice its running mean.
+
         With copy=False, the arrays of values are given away: they become read-only, and their
         memory must not be changed through any other array or tensor either.
         """
@@ -138,6 +142,7 @@ class Step:
         options = _native.PushOptions(
             examples=0 if examples is None else _convert.count("examples", examples),
             lr_scale=1 if isinstance(lr_scale, Mapping) else _convert.real("lr_scale", lr_scale),
+            clip_norm=_convert.clip_norm(clip_norm),
         )
         if cursor is not None:
             if not isinstance(cursor, bytes | bytearray | memoryview):

@@ -8,6 +8,7 @@
 #include "client/catalog.h"
 #include "core/model/optimizer.h"
 #include "core/model/table_set.h"
+#include "core/protocol/ledger/clipping.h"
 
 namespace paceline {
 namespace {
@@ -36,6 +37,11 @@ Settings SettingsOf(Driver& driver, const std::vector<Tuning>& tunings) {
 
 void ApplyTunings(Driver& driver, const PushOptions& options, std::span<TableRows> rows,
                   StepContents& step) {
+  static_assert(kAutoClipNorm == kAutoClip);
+  if (!IsClipNorm(options.clip_norm)) {
+    throw InvalidArgument(
+        fmt::format("clip_norm must be finite and positive, not {}", options.clip_norm));
+  }
   Settings settings = SettingsOf(driver, options.tunings);
   for (TableRows& table : rows) {
     const Setting& setting = settings[table.spec->name()];
@@ -54,6 +60,7 @@ void ApplyTunings(Driver& driver, const PushOptions& options, std::span<TableRow
     }
   });
   step.lr_scale = options.lr_scale;
+  step.clip_norm = options.clip_norm;
   for (auto& [setting, tables] : groups) {
     pb::Tuning& tuning = step.tunings.emplace_back();
     tuning.set_tables(std::move(tables));

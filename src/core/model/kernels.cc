@@ -1,6 +1,8 @@
 #include "core/model/kernels.h"
 
+#include <array>
 #include <bit>
+#include <numeric>
 
 #include "core/base/hash.h"
 #include "core/model/vectorize.h"
@@ -43,6 +45,17 @@ PACELINE_VECTORIZED bool AllWithin(std::span<const float> values, float limit) {
 
 PACELINE_VECTORIZED bool CopyChecked(std::span<const float> from, float* to, float limit) {
   return NoneMarked(CopyAndMark(from.data(), from.size(), to, limit));
+}
+
+PACELINE_VECTORIZED double SumOfSquares(std::span<const float> values) {
+  std::array<double, 32> lanes{};
+  const auto add = [&](size_t first, size_t count) {
+    for (size_t i = 0; i < count; ++i) lanes[i] += double{values[first + i]} * values[first + i];
+  };
+  const size_t whole = values.size() - values.size() % lanes.size();
+  for (size_t first = 0; first < whole; first += lanes.size()) add(first, lanes.size());
+  add(whole, values.size() - whole);
+  return std::reduce(lanes.begin(), lanes.end());
 }
 
 PACELINE_VECTORIZED void AddRuns(const float* a, std::span<const float> b, float* sum) {

@@ -19,6 +19,9 @@ bool CopyChecked(std::span<const float> from, float* to, float limit);
 // `sum` may be `a`.
 void AddRuns(const float* a, std::span<const float> b, float* sum);
 
+// In double precision, where no float's square overflows.
+double SumOfSquares(std::span<const float> values);
+
 // Between consecutive rows of `width` floats and rows that lie anywhere.
 // A row to be gathered may be in its place already.
 void GatherRows(std::span<const float* const> from, size_t width, float* to);

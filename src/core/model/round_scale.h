@@ -24,6 +24,7 @@ struct RoundScale {
   std::optional<double> dense_age;  // If the dense tables were read later than the rows.
   int64_t clock = 0;                // Counts the clocks of training, for expiry.
   double progress = 0;  // The job's, with this round. 0 if every table counts as pushed.
+  double clip = 1;  // The factor on every gradient that keeps the fleet's norm within its limit.
 };
 
 }  // namespace paceline

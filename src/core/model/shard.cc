@@ -35,7 +35,8 @@ TableRound RoundOf(const StoredTable& table, double share, const RoundScale& sca
           .clocks = clocks,
           .examples = asked.examples,
           .clock_examples = scale.clock_examples,
-          .lead = dense ? MomentumLead(new_age) : 0};
+          .lead = dense ? MomentumLead(new_age) : 0,
+          .clip = scale.clip};
 }
 
 }  // namespace

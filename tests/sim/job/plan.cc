@@ -52,7 +52,8 @@ Habits RandomHabits(const Plan& plan, Random& random) {
           .idle_percent = random.OneOf<uint64_t>({0, 0, 10}),
           .pause_percent = random.OneOf<uint64_t>({0, 0, 0, 5}),
           .trains_tower = plan.habits.trains_tower && !random.OneIn(10),
-          .previews = plan.habits.previews};
+          .previews = plan.habits.previews,
+          .clip_norm = plan.habits.clip_norm};
 }
 
 }  // namespace paceline::sim

@@ -24,6 +24,7 @@ struct Habits {
   uint64_t pause_percent = 0;   // Likewise, but inside a pause.
   bool trains_tower = false;    // Its reads wait for quorums, as those of a learned dense table do.
   bool previews = false;        // Then it also asks for previews, with kStripes as its tower.
+  double clip_norm = 0;
 };
 
 // The shape of a job. The defaults suit scripted tests.

@@ -332,6 +332,9 @@ void Worker::Compute(int micro_batches) {
 
 void Worker::Push() {
   PushedStep pushed{.worker = worker_name_, .updates = RandomUpdates()};
+  if (habits_.clip_norm != 0 && step_.clock % 5 == 4 && pushed.updates.contains(kWeights)) {
+    for (float& gradient : pushed.updates[kWeights]) gradient *= 8;  // A spike.
+  }
   pushed.examples = pushed.updates.empty() ? 0 : random().Between(1, 4);
   pushed.cursor = fmt::format("{}:{}", name(), step_.clock);
   pushed.seen_version = session_->view().version();
@@ -344,6 +347,8 @@ void Worker::Push() {
                         .read_progress = read_progress_,
                         .catch_up = habits_.catches_up,
                         .items_used = pushed.items.size()};
+  // Now and then it does not ask, so that rounds of both kinds follow each other.
+  contents.clip_norm = pushed.clip_norm = step_.clock % 7 == 6 ? 0 : habits_.clip_norm;
   contents.mostly_rows = habits_.previews;
   const auto tower = std::ranges::find(rows.tables(), 0U, [](auto& it) { return it.spec->dim(); });
   if (membership().WantsHints() && tower != rows.tables().end()) {

@@ -21,7 +21,6 @@ void History::Commit(const pb::Manifest& manifest) {
   states_.push_back({manifest.round(), states_.back().model, states_.back().next_clocks});
   State& state = states_.back();
   SaveSteps(manifest, state);
-  ledger_.Apply(manifest);
   FollowMembers(state);
   CheckLockstep(manifest, at(latest() - 1), state);
   for (const pb::Step& step : manifest.steps()) {
@@ -57,6 +56,7 @@ void History::Park(MemberId member) {
 void History::SaveSteps(const pb::Manifest& manifest, State& state) {
   Rows sum;
   std::set<int64_t> trained;
+  std::set<double> clip_norms;
   double examples = 0;
   double rate_by_examples = 0;
   for (const pb::Step& step : manifest.steps()) {
@@ -65,6 +65,7 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
             step.member(), step.clock());
     PushedStep& pushed = found->second;
     SaveStep(step, pushed, state);
+    if (pushed.clip_norm != 0) clip_norms.insert(pushed.clip_norm);
     if (step.has_group()) world_.Count("step saved in a group");
     for (const auto& [table, cells] : pushed.updates) {
       if (cells == Cells{}) continue;  // It has no slice, so its table may be gone.
@@ -75,8 +76,16 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
     examples += weight;
     rate_by_examples += weight * std::prev(rates_.upper_bound(step.clock()))->second;
   }
+  pb::Squares squares;
+  for (const double gradient : sum.contains(kWeights) ? sum.at(kWeights) : Cells{}) {
+    squares.set_of_sums(squares.of_sums() + gradient * gradient);
+  }
+  const RoundEffect effect = ledger_.Apply(manifest, squares);
   state.model.CountTraining(trained);
-  if (examples > 0) state.model.Apply(sum, rate_by_examples / examples);
+  if (examples == 0) return;
+  const double clip = state.model.Clip(squares.of_sums(), effect.scale.value().share, clip_norms);
+  if (clip < 1) world_.Count("round clipped");
+  state.model.Apply(sum, rate_by_examples / examples, clip);
 }
 
 void History::SaveStep(const pb::Step& step, PushedStep& pushed, State& state) {

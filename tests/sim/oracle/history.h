@@ -23,6 +23,7 @@ struct PushedStep {
   std::string pass;
   std::vector<uint64_t> items;
   Version seen_version = 0;
+  double clip_norm = 0;
 
   Version saved_at = 0;
   uint32_t fleet = 0;  // That it was weighed in.
@@ -31,7 +32,7 @@ struct PushedStep {
 
 // The one true sequence of rounds, and what each version must hold. It judges each round as it
 // commits. A ledger tells it the protocol's free choices (a joiner's id and clock, a boundary, who
-// is evicted), and nothing that a promise decides.
+// is evicted, a round's share of a clock), and nothing that a promise decides.
 class History {
  public:
   struct State {
@@ -79,6 +80,7 @@ class History {
   bool IsTrained(const std::vector<Version>& saves, Version version) const;
   void RollBack(Version to, Clock boundary, State& state);
   void Park(MemberId member);
+  // Applies the round to the ledger too.
   void SaveSteps(const pb::Manifest& manifest, State& state);
   void SaveStep(const pb::Step& step, PushedStep& pushed, State& state);
   void FollowMembers(State& state);

@@ -19,11 +19,11 @@ void ReferenceModel::SetExpiry(const std::string& name, int64_t expire_after) {
   if (std::exchange(table.expire_after, expire_after) != expire_after) table.pushed_at.fill(now());
 }
 
-void ReferenceModel::Apply(const Rows& sum, double rate) {
+void ReferenceModel::Apply(const Rows& sum, double rate, double clip) {
   for (const auto& [name, gradients] : sum) {
     Table& table = tables_.at(name);
     for (size_t cell = 0; cell < kCells; ++cell) {
-      const double gradient = gradients[cell];
+      const double gradient = gradients[cell] * (name == kWeights ? clip : 1);
       if (gradient != 0) table.pushed_at[cell] = now();
       if (table.optimizer == pb::Optimizer::ADD) {
         table.values[cell] += gradient;
@@ -36,6 +36,29 @@ void ReferenceModel::Apply(const Rows& sum, double rate) {
     }
   }
   for (auto& [name, table] : tables_) Expire(table);
+}
+
+double ReferenceModel::Clip(double squares, double share, const std::set<double>& limits) {
+  if (limits.empty() || squares == 0) return 1;
+  double seen = share;
+  double seen_squares = squares;
+  for (const auto& [earlier_squares, earlier_share] : clipped_rounds_) {
+    if (seen >= 1) break;
+    const double used = std::min(1.0, (1 - seen) / earlier_share);
+    seen_squares += used * earlier_squares;
+    seen += used * earlier_share;
+  }
+  const double norm = std::sqrt(seen_squares / seen);
+  double clip = 1;
+  for (const double limit : limits) {
+    if (limit > 0) clip = std::min(clip, limit / (norm + 1e-6));
+    if (limit < 0 && clipped_clocks_ > 0) clip = std::min(clip, 2 * running_norm_ / norm);
+  }
+  clipped_rounds_.emplace(clipped_rounds_.begin(), squares, share);
+  if (clipped_rounds_.size() > 64) clipped_rounds_.pop_back();
+  clipped_clocks_ += share;
+  running_norm_ = std::lerp(running_norm_, clip * norm, share / std::min(clipped_clocks_, 20.0));
+  return clip;
 }
 
 void ReferenceModel::CountTraining(const std::set<int64_t>& clocks) {

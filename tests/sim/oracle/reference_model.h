@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "sim/oracle/tables.h"
 
@@ -17,8 +18,10 @@ class ReferenceModel {
   void Declare(const pb::TableSpec& spec, const Cells& initial);
   void Drop(const std::string& table) { tables_.erase(table); }
   void SetExpiry(const std::string& name, int64_t expire_after);
-  // One optimizer step on a round's sum. Only `kWeights` uses the rate.
-  void Apply(const Rows& sum, double rate);
+  // One optimizer step on a round's sum. Only `kWeights` uses the rate, and the clip.
+  void Apply(const Rows& sum, double rate, double clip = 1);
+  // The clip for a round that is this share of a clock, and whose steps gave these `clip_norm`s.
+  double Clip(double squares, double share, const std::set<double>& limits);
   // Call before Apply with the clocks of the round's steps that are not empty. Only they age rows.
   void CountTraining(const std::set<int64_t>& clocks);
   size_t expired_rows() const { return expired_rows_; }
@@ -46,6 +49,9 @@ class ReferenceModel {
   int64_t highest_trained_ = -1;
   int64_t trained_clocks_ = 0;
   size_t expired_rows_ = 0;
+  std::vector<std::pair<double, double>> clipped_rounds_;  // Squares and share, the newest first.
+  double running_norm_ = 0;
+  double clipped_clocks_ = 0;
 };
 
 }  // namespace paceline::sim

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "core/protocol/ledger/clipping.h"
 #include "sim/search/faults.h"
 
 namespace paceline::sim {
@@ -16,12 +17,14 @@ constexpr Duration kPatience = 30s;
 constexpr uint64_t kRowsBytes = 16 << 10;
 
 // The limits that only the search draws, since stories set their own.
-Plan PlanWithLimits(Random& random) {
+Plan PlanWithLimits(World& world) {
+  Random& random = world.random();
   Plan plan = RandomPlan(random);
   plan.expire_after = random.OneOf<int64_t>({0, 0, 1, 5});
   plan.capacity_bytes = random.OneOf<uint64_t>({0, 0, 0, 1 << 20});
   plan.turn_free_bytes = random.OneOf<size_t>({0, 100, 1 << 16});
   plan.limits.staging_bytes = random.OneOf<size_t>({1, 300, 2000, 1 << 30});
+  plan.habits.clip_norm = std::array{0.0, 0.0, 2.0, kAutoClip}[world.seed() % 4];
   return plan;
 }
 
@@ -31,7 +34,7 @@ class Run {
   explicit Run(World& world)
       : world_(world),
         random_(world.random()),
-        cluster_(world, PlanWithLimits(random_)),
+        cluster_(world, PlanWithLimits(world)),
         faults_(cluster_) {}
 
   void Go() {

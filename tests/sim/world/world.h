@@ -30,7 +30,9 @@ using Counts = std::map<std::string_view, uint64_t>;
 // Simulated time, the only source of chance, and the record of what happened.
 class World {
  public:
-  World(uint64_t seed, std::ostream* trace) : random_(seed), trace_(trace) {}
+  World(uint64_t seed, std::ostream* trace) : seed_(seed), random_(seed), trace_(trace) {}
+
+  uint64_t seed() const { return seed_; }
 
   Duration now() const { return now_; }
   Random& random() { return random_; }
@@ -61,6 +63,7 @@ class World {
 
   void Print(std::string_view who, std::string_view text);
 
+  uint64_t seed_;
   Random random_;
   std::ostream* trace_;
   Duration now_{};

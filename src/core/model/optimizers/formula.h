@@ -18,7 +18,7 @@ struct Gradient {
   static Gradient Of(const TableRound& round, double share) {
     const pb::Optimizer& options = round.spec.optimizer();
     const bool mean = round.spec.reduce_mean() && round.clock_examples > 0;
-    return {.scale = mean ? ToFloat(1 / round.clock_examples) : 1,
+    return {.scale = ToFloat(round.clip / (mean ? round.clock_examples : 1)),
             .clip = options.clip() > 0 ? ToFloat(options.clip()) : kMaxFloat,
             .weight_decay = ToFloat(options.weight_decay() * share)};
   }

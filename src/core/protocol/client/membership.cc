@@ -259,6 +259,7 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   if (contents.cursor) step.set_cursor(*std::move(contents.cursor));
   if (contents.read_progress) step.set_read_progress(*contents.read_progress);
   if (contents.lr_scale != 1) step.set_lr_scale(contents.lr_scale);
+  step.set_clip_norm(contents.clip_norm);
   for (pb::Tuning& tuning : contents.tunings) *step.add_tunings() = std::move(tuning);
   if (contents.tables) step.set_tables(*std::move(contents.tables));
   if (step.bound() != kLockstep && fleet > 1) step.set_fleet(fleet);

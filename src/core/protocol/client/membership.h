@@ -42,6 +42,7 @@ struct StepContents {
   uint64_t items_used = 0;            // From the front of the offer.
   bool mostly_rows = false;
   std::vector<Payload> hints;  // The towers' part of each slice, if Membership::WantsHints.
+  double clip_norm = 0;
 };
 
 // What became of a push. The state machine updates it in place.

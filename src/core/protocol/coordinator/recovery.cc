@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/protocol/ledger/clipping.h"
 #include "core/protocol/timing/views.h"
 
 namespace paceline {
@@ -97,6 +98,24 @@ bool Recovery::EveryShardHolds(RoundId round) const {
   return true;
 }
 
+bool Recovery::FindSquares(RoundId round, std::optional<pb::Squares>& squares) const {
+  std::map<uint32_t, pb::Squares> parts;
+  for (const auto& [peer, reply] : replies_) {
+    if (reply.applied().round() == round) {
+      if (reply.applied().has_squares()) squares = reply.applied().squares();
+      return true;
+    }
+    const auto held = std::ranges::find(reply.logged(), round, &Held::round);
+    const auto at = roster_.Find(peer);
+    if (at && held != reply.logged().end() && held->has_squares())
+      parts[at->shard] = held->squares();
+  }
+  if (parts.size() < roster_.shards()) return parts.empty();
+  squares.emplace();
+  for (const auto& [shard, part] : parts) AddPart(*squares, part);
+  return true;
+}
+
 // The record makes up for replicas that forget, and the replicas for an etcd that forgets.
 Recovery::Held Recovery::HighestCommitted() const {
   Held highest = recorded_;
@@ -133,10 +152,12 @@ void Recovery::AskForLedger() {
       if (Holds(slot, *base_) && roster_.Reachable(slot)) holders.push_back(slot.peer);
     }
   }
-  if (holders.empty()) return;
+  std::optional<pb::Squares> squares;
+  if (holders.empty() || !FindSquares(*base_, squares)) return;
   ledger_asked_at_ = now;
   Message request;
   request.envelope.mutable_ledger_request()->set_round(*base_);
+  if (squares) *request.envelope.mutable_ledger_request()->mutable_squares() = *squares;
   host_.Send(holders[ledger_requests_++ % holders.size()], std::move(request));
 }
 
@@ -144,7 +165,11 @@ void Recovery::OnLedger(pb::LedgerState ledger) {
   if (!base_ || ledger.round() != *base_ || ChooseBase() != *base_) return;
   CompareSlotMap(ledger.slot_map());
   const Held committed = HighestCommitted();
+  // Without them no replica could apply that round, and so none could catch up and vote.
+  std::optional<pb::Squares> squares;
+  if (!FindSquares(committed.round(), squares)) return;
   result_ = {std::move(ledger), committed.version(), committed.round()};
+  result_->committed_squares = std::move(squares);
   for (const auto& [peer, reply] : replies_) {
     const ReplicaRoster::Position at = roster_.Find(peer).value();
     if (reply.was_primary() && at.index < roster_.voters()) result_->primaries[at.shard] = at.index;

@@ -15,6 +15,7 @@ struct Inheritance {
   Version committed_version = 0;
   RoundId committed_round = 0;
   std::map<uint32_t, uint32_t> primaries;  // By shard: who was, and so has the staged slices.
+  std::optional<pb::Squares> committed_squares = {};
 };
 
 // A new generation's first task: to fence off the older ones, and learn what they may have
@@ -46,6 +47,8 @@ class Recovery {
   bool Holds(const ReplicaRoster::Slot& slot, RoundId round) const;
   bool Remembers(uint32_t shard, const Held& committed) const;
   bool EveryShardHolds(RoundId round) const;
+  // Sets nothing if the round does not clip. False if it does, and a shard's part is yet to come.
+  bool FindSquares(RoundId round, std::optional<pb::Squares>& squares) const;
   Held HighestCommitted() const;
   RoundId ChooseBase() const;
   void AskForLedger();

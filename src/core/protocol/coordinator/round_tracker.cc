@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/protocol/ledger/clipping.h"
 #include "core/protocol/timing/replication.h"
 #include "core/protocol/wire/seal.h"
 
@@ -27,6 +28,12 @@ RoundId RoundTracker::SummedRound(uint32_t shard) const {
   return round_ && shards_[shard].summed ? round_->id : 0;
 }
 
+pb::Squares RoundTracker::Squares() const {
+  pb::Squares sum;
+  for (const Shard& shard : shards_) AddPart(sum, shard.part);
+  return sum;
+}
+
 bool RoundTracker::OnPrimaryBeat(uint32_t index, const pb::ReplicaBeat& beat) {
   Shard& shard = shards_[index];
   if (!round_ || shard.prepared) return true;
@@ -45,11 +52,12 @@ void RoundTracker::CountVotes(uint32_t shard, bool moving) {
       return slot.beat.prepared_round() == round_->id &&
              slot.beat.prepared_digest() == voter.beat.prepared_digest();
     };
-    if (!roster_.Majority(shard, agrees)) continue;
+    if (!agrees(voter) || !roster_.Majority(shard, agrees)) continue;
     if (moving && !roster_.MajorityOnceMoved(shard, agrees)) return;
     shards_[shard].with_newcomer = moving;
     shards_[shard].prepared = true;
     shards_[shard].took = Age();
+    shards_[shard].part = voter.beat.prepared_part();
     // Its backups may have voted before the primary has reported.
     shards_[shard].bytes = std::max(shards_[shard].bytes, voter.beat.received_bytes());
     if (--round_->shards_left == 0) usual_round_ = std::max(Age(), usual_round_ * 7 / 8);

@@ -27,6 +27,8 @@ class RoundTracker {
   bool Awaits(uint32_t shard) const { return round_ && !shards_[shard].prepared; }
   // Whether the shard would also have a majority with its newcomer assigned.
   bool PreparedWithNewcomer(uint32_t shard) const { return shards_[shard].with_newcomer; }
+  // Of the round that was last prepared.
+  pb::Squares Squares() const;
   // The open round, once the shard's primary has summed it; else 0.
   RoundId SummedRound(uint32_t shard) const;
   // For how long the round has been open.
@@ -59,6 +61,7 @@ class RoundTracker {
     uint64_t progress = 0;  // Of the replicas that lack the round.
     Time moved_at;
     Duration took{};
+    pb::Squares part = {};
   };
   struct Round {
     RoundId id = 0;

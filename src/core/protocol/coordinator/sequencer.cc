@@ -160,9 +160,9 @@ void Sequencer::Commit(const pb::Manifest& manifest) {
   if (!manifest.steps().empty()) last_round_ = host_.Now() - sealed_at_;
   savings_.OnCommit(manifest);
   freshness_.OnCommit(tip_, manifest);
-  tip_.Apply(manifest);
+  tip_.Apply(manifest, director_.round().Squares());
   event_log_.OnCommit(manifest);
-  director_.AnnounceCommit(manifest.version(), manifest.round());
+  director_.AnnounceCommit(tip_.state());
   for (const pb::Departure& departure : manifest.departures()) {
     if (!departure.death().empty()) host_.Log("a worker is dead: " + departure.death());
   }
@@ -211,6 +211,7 @@ void Sequencer::Complete(pb::Manifest& manifest) {
   manifest.set_round(director_.NextStamp());
   manifest.set_rules(kRules);
   manifest.set_parent(tip_.round());
+  if (tip_.state().has_squares()) *manifest.mutable_parent_squares() = tip_.state().squares();
   manifest.set_version(tip_.version() + 1);
   manifest.set_unix_millis(host_.UnixMillis());
   manifest.set_reshaped_at(tip_.state().reshaped_at());

@@ -22,7 +22,8 @@ ShardDirector::ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeep
       stamp_(FirstStampOf(keeper.generation())),
       shards_(roster.shards()),
       committed_version_(inheritance.committed_version),
-      committed_round_(inheritance.committed_round) {
+      committed_round_(inheritance.committed_round),
+      committed_squares_(inheritance.committed_squares) {
   for (uint32_t shard = 0; shard < roster.shards(); ++shard) {
     for (const auto& slot : roster.slots(shard)) {
       shards_[shard].slots.push_back({slot.peer});
@@ -153,6 +154,7 @@ void ShardDirector::Direct(Position at, bool answer) {
   directive.set_confirmed(slot.told_confirmed);
   directive.set_committed_round(committed_round_);
   directive.set_committed_version(committed_version_);
+  if (committed_squares_) *directive.mutable_committed_squares() = *committed_squares_;
   directive.set_sealed_round(round_.SummedRound(at.shard));
   directive.set_no_majority(!shards_[at.shard].has_majority);
   directive.set_shard(at.shard);
@@ -235,10 +237,11 @@ void ShardDirector::NoteRebuild(const ReplicaRoster::Slot& slot) {
                                          slot.beat.shard(), slot.node.name()));
 }
 
-void ShardDirector::AnnounceCommit(Version version, RoundId id) {
-  committed_version_ = version;
-  committed_round_ = id;
-  primaries_.OnCommit(version);
+void ShardDirector::AnnounceCommit(const pb::LedgerState& ledger) {
+  committed_version_ = ledger.version();
+  committed_round_ = ledger.round();
+  committed_squares_ = ledger.has_squares() ? std::optional(ledger.squares()) : std::nullopt;
+  primaries_.OnCommit(ledger.version());
   round_.Close();
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) DirectShard(shard);
   HandOverBetweenRounds();

@@ -40,7 +40,7 @@ class ShardDirector {
   const RoundTracker& round() const { return round_; }
   // Whether a newcomer has caught up, and needs only a round to take its slot.
   bool NewcomerReady() const { return newcomer_ready_; }
-  void AnnounceCommit(Version version, RoundId id);
+  void AnnounceCommit(const pb::LedgerState& ledger);
   // The highest version that a majority of every shard has applied.
   Version AppliedEverywhere() const;
 
@@ -106,6 +106,7 @@ class ShardDirector {
   bool newcomer_ready_ = false;
   Version committed_version_;
   RoundId committed_round_;
+  std::optional<pb::Squares> committed_squares_;
   Stamp receipts_epoch_ = 0;
 };
 

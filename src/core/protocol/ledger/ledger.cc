@@ -8,6 +8,7 @@
 #include <set>
 
 #include "core/base/median.h"
+#include "core/protocol/ledger/clipping.h"
 #include "core/protocol/ledger/fault.h"
 #include "core/protocol/ledger/pass_queue.h"
 #include "core/protocol/ledger/pins.h"
@@ -81,12 +82,13 @@ void Ledger::IndexWorkers() {
   std::ranges::sort(parked_, {}, &Member::id);
 }
 
-RoundEffect Ledger::Apply(const pb::Manifest& manifest) {
+RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squares) {
   Insist(manifest.parent() == round() && manifest.version() == version() + 1,
          "a round follows its parent");
   state_.set_version(manifest.version());
   state_.set_round(manifest.round());
   state_.set_rules(manifest.rules());
+  state_.clear_squares();
   unix_millis_ = manifest.unix_millis();
   if (manifest.has_genesis()) {
     state_.set_shards(manifest.genesis().shards());
@@ -107,6 +109,10 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest) {
     CountTraining(manifest);
     effect.scale = WeighRound(*this, manifest);
     state_.set_progress(state_.progress() + effect.scale->share);
+    if (Clips(manifest)) {
+      *state_.mutable_squares() = squares;
+      effect.scale->clip = ClipRound(*state_.mutable_clipping(), manifest, squares, *effect.scale);
+    }
   }
   for (const pb::Departure& departure : manifest.departures()) Depart(departure);
   ApplyJoins(manifest);
@@ -260,6 +266,7 @@ void Ledger::UpdateDigest(const pb::Manifest& manifest) {
   add(round(), state_.minimum(), state_.horizon(), TrainingClock(), state_.examples(),
       std::bit_cast<uint64_t>(state_.progress()), state_.last_member(), state_.catalog_version(),
       live_.size());
+  if (state_.has_squares()) add(std::bit_cast<uint64_t>(state_.clipping().running_norm()));
   for (const pb::Command& command : manifest.commands()) {
     add(FindOutcome(command.session(), command.sequence())->error().empty());
   }
@@ -290,6 +297,7 @@ std::string Ledger::StepError(const pb::Step& step) const {
       !std::isfinite(step.lr_scale()) || step.lr_scale() < 0) {
     return "its scale is not a finite, positive number";
   }
+  if (!IsClipNorm(step.clip_norm())) return "its clip_norm is out of range";
   return TuningsError(step);
 }
 

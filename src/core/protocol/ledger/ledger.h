@@ -52,7 +52,7 @@ struct RoundEffect {
   bool checkpoint = false;
 };
 
-// The job's control state at one version: a pure function of the committed manifests.
+// The job's control state at one version: a pure function of the committed rounds.
 class Ledger {
  public:
   struct Member {
@@ -63,7 +63,8 @@ class Ledger {
   explicit Ledger(pb::LedgerState state = {});
 
   // Throws std::logic_error if the manifest breaks an invariant. The ledger is then unusable.
-  RoundEffect Apply(const pb::Manifest& manifest);
+  // `squares` are those of all shards, and count only if the round clips.
+  RoundEffect Apply(const pb::Manifest& manifest, const pb::Squares& squares = {});
 
   const pb::LedgerState& state() const { return state_; }
   Version version() const { return state_.version(); }

@@ -9,6 +9,7 @@
 #include <numeric>
 #include <set>
 
+#include "core/protocol/ledger/clipping.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/pass_queue.h"
 #include "core/protocol/ledger/tables.h"
@@ -27,7 +28,7 @@ void CheckSaved(const pb::LedgerState& saved) {
                saved.last_member() <= kHighestClock && saved.progress() >= 0 &&
                std::isfinite(saved.progress()) && std::ranges::all_of(saved.schedule(), is_bound) &&
                std::ranges::is_sorted(saved.schedule(), {}, &pb::ModeChange::from_clock) &&
-               BoundAt(saved.schedule(), saved.minimum()).has_value();
+               BoundAt(saved.schedule(), saved.minimum()).has_value() && IsSound(saved.clipping());
   std::set<TableId> tables;
   for (const pb::TableRecord& table : saved.tables()) {
     if (IsDropped(table)) continue;
@@ -176,6 +177,8 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
   state_.set_progress(saved.progress());
   state_.set_examples(saved.examples());
   *state_.mutable_forebears() = saved.forebears();
+  state_.clear_clipping();
+  if (saved.has_clipping()) *state_.mutable_clipping() = saved.clipping();
 
   *state_.mutable_passes() = saved.passes();
   IndexPasses();

@@ -56,6 +56,7 @@ void Archive::Append(const std::vector<RoundPtr>& rounds, Done done) {
   pb::LogEntry entry;
   *entry.mutable_promise() = promise_;
   entry.set_committed_round(ledger_.round());
+  if (ledger_.state().has_squares()) *entry.mutable_committed_squares() = ledger_.state().squares();
   Payload record(1);
   EncodeRounds(rounds, *entry.mutable_rounds(), record);
   record[0] = Serialize(entry);
@@ -81,7 +82,15 @@ void Archive::AfterAppends(Done done) {
   host_.Run(Lane::kLog, nothing, std::move(done));
 }
 
-void Archive::OnCommitted(const Round& round) { committed_.push_back(round.id()); }
+void Archive::OnCommitted() {
+  committed_.push_back(ledger_.round());
+  if (ledger_.state().has_squares()) squares_[ledger_.version()] = ledger_.state().squares();
+}
+
+const pb::Squares* Archive::SquaresAt(Version version) const {
+  const auto found = squares_.find(version);
+  return found == squares_.end() ? nullptr : &found->second;
+}
 
 void Archive::ReadAfter(Version version, size_t max_bytes,
                         std::function<void(const std::vector<RoundPtr>&)> done) {
@@ -99,6 +108,7 @@ void Archive::ReadAfter(Version version, size_t max_bytes,
 void Archive::Restart() {
   dropped_through_ = ledger_.version();
   committed_.clear();
+  squares_.clear();
   covered_.reset();
 }
 
@@ -161,6 +171,7 @@ void Archive::Install(std::shared_ptr<const ImageLoader> image, Done done) {
 
 void Archive::DropLogThrough(Version version) {
   for (; dropped_through_ < version; ++dropped_through_) committed_.pop_front();
+  squares_.erase(squares_.begin(), squares_.upper_bound(version));
   Append({}, nullptr);  // The promise is in the log alone, so a copy must outlive the cut.
   const auto drop = [this, version] { disk_.DropThrough(version); };
   host_.Run(Lane::kLog, drop, nullptr);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -26,8 +27,10 @@ class Archive {
   void Append(const std::vector<RoundPtr>& rounds, Done done);
   void AfterAppends(Done done);
 
-  // Call for each round that the ledger applies.
-  void OnCommitted(const Round& round);
+  // Call after each round that the ledger applies.
+  void OnCommitted();
+  // Of a committed round. Null if it does not clip, or has been dropped from the log.
+  const pb::Squares* SquaresAt(Version version) const;
   // Whether the committed rounds after `version` have not been dropped from the log.
   bool HasAllAfter(Version version) const { return version >= dropped_through_; }
   // Gives `done` the first of them, about `max_bytes`. None if the disk keeps no log.
@@ -66,8 +69,9 @@ class Archive {
   ServedShard& served_;
 
   Version dropped_through_ = 0;
-  std::deque<RoundId> committed_;  // From the version after that one.
-  std::optional<Cut> covered_;     // By the last snapshot, and not yet dropped.
+  std::deque<RoundId> committed_;           // From the version after that one.
+  std::map<Version, pb::Squares> squares_;  // Of those that clip.
+  std::optional<Cut> covered_;              // By the last snapshot, and not yet dropped.
   size_t logged_at_drop_ = 0;
   Time busy_since_;
   Duration busy_time_{};

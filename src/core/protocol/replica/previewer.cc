@@ -4,6 +4,7 @@
 
 #include "core/model/slice.h"
 #include "core/model/summer.h"
+#include "core/protocol/ledger/clipping.h"
 #include "core/protocol/ledger/weighing.h"
 
 namespace paceline {
@@ -86,7 +87,10 @@ void Previewer::MakePreview(uint64_t wave) {
     *round.add_steps() = hint.step;
     slices.push_back(hint.slice);
   }
-  const RoundScale scale = WeighRound(ledger_, round);
+  RoundScale scale = WeighRound(ledger_, round);
+  // No shard knows the hints' norm, so the last committed clock's stands for it.
+  const pb::Clipping& past = ledger_.state().clipping();
+  scale.clip = ClipFactor(past, round, NormOfClock(past));
   latest_ = std::make_shared<Preview>();
   latest_->wave = wave;
   latest_->reply.set_version(ledger_.version());

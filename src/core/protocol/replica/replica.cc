@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/base/check.h"
 #include "core/model/bf16.h"
 #include "core/model/slice.h"
 #include "core/protocol/replica/round_memory.h"
@@ -37,7 +38,9 @@ Replica::Replica(ReplicaConfig config, ReplicaHost& host, Disk& disk)
 }
 
 Replica::RoundSummary Replica::Summarize(const Round& round) {
-  return {round.id(), round.layout.digest(), SizeOf(round.parts)};
+  RoundSummary summary{round.id(), round.layout.digest(), SizeOf(round.parts)};
+  if (round.layout.has_part()) summary.part = round.layout.part();
+  return summary;
 }
 
 void Replica::LoadFromDisk(Disk& disk) {
@@ -50,7 +53,7 @@ void Replica::LoadFromDisk(Disk& disk) {
       highest_seen_ = std::max(highest_seen_, round->id());
       tree_.Add(std::move(round));
     }
-    Commit(entry.committed_round());
+    OnCommitted(entry);
   });
   if (!tree_.above().empty()) received_ = logged_ = Summarize(*tree_.above().rbegin()->second);
   loading_ = false;
@@ -116,7 +119,7 @@ void Replica::OnNodeMessage(Peer from, Message message) {
     case pb::Envelope::kPromiseRequest:
       return OnPromiseRequest(from, envelope.promise_request());
     case pb::Envelope::kLedgerRequest:
-      return OnLedgerRequest(from, envelope.ledger_request().round());
+      return OnLedgerRequest(from, envelope.ledger_request());
     case pb::Envelope::kRounds:
       return OnRounds(from, message);
     case pb::Envelope::kFetch:
@@ -220,7 +223,7 @@ void Replica::OnRounds(Peer from, const Message& message) {
   }
   const Version before = ledger_.version();
   Hold(held);
-  Commit(rounds.committed_round());
+  OnCommitted(rounds);
   if (rounds.fetched() && !rounds.has_more() && !rebuilder_.running()) OnNothingMissing();
   const bool progressed = !held.empty() || ledger_.version() > before;
   if (!rounds.fetched() && !progressed && Lacking()) fetcher_.OnGap(from);
@@ -249,8 +252,8 @@ void Replica::Commit(RoundId id) {
   const std::vector<RoundPtr> rounds = tree_.Commit(tree_.Holds(committed_) ? committed_ : id);
   if (rounds.empty()) return;
   for (const RoundPtr& round : rounds) {
-    RoundEffect effect = ledger_.Apply(round->manifest);
-    archive_.OnCommitted(*round);
+    RoundEffect effect = ApplyTo(ledger_, *round);
+    archive_.OnCommitted();
     const bool checkpoint = effect.checkpoint && floor_ && ledger_.version() > *floor_;
     served_.Apply(round, std::move(effect), ledger_);
     if (checkpoint) images_.Keep();
@@ -258,6 +261,12 @@ void Replica::Commit(RoundId id) {
   supplier_.Trim(served_.summary().bytes, capacity_);
   staging_area_.DropSettled();
   dispatcher_.RetryParked();
+}
+
+RoundEffect Replica::ApplyTo(Ledger& ledger, const Round& round) const {
+  const pb::Squares* squares = tree_.SquaresOf(round.id());
+  PACELINE_CHECK(squares != nullptr || !round.layout.has_part());
+  return ledger.Apply(round.manifest, squares != nullptr ? *squares : pb::Squares());
 }
 
 void Replica::OnApplied() {
@@ -318,6 +327,7 @@ void Replica::Adopt(const ImageLoader& image) {
   archive_.Restart();
   served_.Replace(image.shard(), ledger_);
   Hold(tree_.Restart(ledger_.round(), ledger_.version()));
+  if (ledger_.state().has_squares()) tree_.LearnSquares(ledger_.round(), ledger_.state().squares());
   Commit(ledger_.round());
 }
 

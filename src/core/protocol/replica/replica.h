@@ -52,6 +52,7 @@ class Replica {
     RoundId id = 0;
     uint64_t digest = 0;
     size_t bytes = 0;
+    std::optional<pb::Squares> part = {};
   };
 
   struct HeldSeal {
@@ -69,7 +70,15 @@ class Replica {
   void TrySeal();
   void OnRounds(Peer from, const Message& message);
   void Hold(const std::vector<RoundPtr>& rounds);
+  // Any message or record that names a committed round.
+  template <typename Word>
+  void OnCommitted(const Word& word) {
+    if (word.has_committed_squares())
+      tree_.LearnSquares(word.committed_round(), word.committed_squares());
+    Commit(word.committed_round());
+  }
   void Commit(RoundId id);
+  RoundEffect ApplyTo(Ledger& ledger, const Round& round) const;
   void OnApplied();
   void CatchUp();
   void Fetch();
@@ -86,7 +95,7 @@ class Replica {
   void OnPulse(Peer from, const pb::Pulse& pulse);
   void WatchPeers();
   void OnPromiseRequest(Peer from, const pb::Promise& asked);
-  void OnLedgerRequest(Peer from, RoundId round);
+  void OnLedgerRequest(Peer from, const pb::LedgerRequest& request);
   void OnStatusRequest(Peer from, const pb::StatusRequest& request);
   void MeetPeers();
   void Obey(uint64_t generation);

@@ -25,7 +25,7 @@ void Replica::OnDirective(Peer from, const pb::Directive& directive) {
     }
     if (directive.answer()) heartbeat_.Beat();
   }
-  Commit(directive.committed_round());  // True, whoever says it.
+  OnCommitted(directive);  // True, whoever says it.
 }
 
 void Replica::OnRelay(Peer from, Message message) {
@@ -92,10 +92,13 @@ void Replica::OnPromiseRequest(Peer from, const pb::Promise& asked) {
     reply.set_granted(granted && promise_.generation() == asked.generation());
     reply.mutable_applied()->set_round(ledger_.round());
     reply.mutable_applied()->set_version(ledger_.version());
+    if (ledger_.state().has_squares())
+      *reply.mutable_applied()->mutable_squares() = ledger_.state().squares();
     for (const auto& [id, round] : tree_.above()) {
       pb::PromiseReply::Held& held = *reply.add_logged();
       held.set_round(id);
       held.set_version(round->version());
+      if (round->layout.has_part()) *held.mutable_squares() = round->layout.part();
     }
     *reply.mutable_slot_map() = ledger_.state().slot_map();
     reply.set_was_primary(IsPrimary());
@@ -110,11 +113,13 @@ void Replica::OnPromiseRequest(Peer from, const pb::Promise& asked) {
   archive_.AfterAppends(answer);  // The first answer's sync may still be under way.
 }
 
-void Replica::OnLedgerRequest(Peer from, RoundId round) {
+void Replica::OnLedgerRequest(Peer from, const pb::LedgerRequest& request) {
   constexpr size_t kLedgerMayBeQueued = size_t{64} << 10;
+  const RoundId round = request.round();
   if (!tree_.Holds(round) || host_.Backlog(from) > kLedgerMayBeQueued) return;
+  if (request.has_squares()) tree_.LearnSquares(round, request.squares());
   Ledger ledger = ledger_;
-  for (const RoundPtr& next : tree_.PathTo(round)) ledger.Apply(next->manifest);
+  for (const RoundPtr& next : tree_.ApplicablePathTo(round)) ApplyTo(ledger, *next);
   Message message;
   message.envelope.mutable_ledger_reply();
   message.payload = {Serialize(ledger.state())};
@@ -167,6 +172,7 @@ pb::ReplicaBeat Replica::Report() const {
   if (CaughtUp() && !IsStale(logged_.id)) {
     beat.set_prepared_round(logged_.id);
     beat.set_prepared_digest(logged_.digest);
+    if (logged_.part) *beat.mutable_prepared_part() = *logged_.part;
   }
   beat.set_sealing_round(sealing_);
   beat.set_missing_round(missing_);

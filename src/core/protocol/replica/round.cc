@@ -30,7 +30,7 @@ Payload Round::Upload(size_t command) const {
 }
 
 RoundPtr MakeRound(pb::Manifest manifest, Bytes manifest_bytes, const Payload& delta,
-                   std::span<const Payload> uploads) {
+                   std::span<const Payload> uploads, const std::optional<pb::Squares>& part) {
   Round round{.manifest = std::move(manifest), .parts = {std::move(manifest_bytes)}};
   round.layout.set_delta_parts(delta.size());
   round.parts.insert(round.parts.end(), delta.begin(), delta.end());
@@ -38,6 +38,7 @@ RoundPtr MakeRound(pb::Manifest manifest, Bytes manifest_bytes, const Payload& d
     round.layout.add_upload_parts(upload.size());
     round.parts.insert(round.parts.end(), upload.begin(), upload.end());
   }
+  if (part) *round.layout.mutable_part() = *part;
   round.layout.set_digest(DigestOf(round.parts));
   return std::make_shared<const Round>(std::move(round));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -24,9 +25,9 @@ struct Round {
 using RoundPtr = std::shared_ptr<const Round>;
 using RoundLayouts = google::protobuf::RepeatedPtrField<pb::RoundLayout>;
 
-// `uploads` has one entry, perhaps empty, for each command.
+// `uploads` has one entry, perhaps empty, for each command. A round that clips has a `part`.
 RoundPtr MakeRound(pb::Manifest manifest, Bytes manifest_bytes, const Payload& delta,
-                   std::span<const Payload> uploads);
+                   std::span<const Payload> uploads, const std::optional<pb::Squares>& part = {});
 
 void EncodeRounds(std::span<const RoundPtr> rounds, RoundLayouts& layouts, Payload& parts);
 // Both throw InvalidArgument. The first leaves the digests to the second, which reads every byte.

@@ -62,6 +62,9 @@ void RoundSupplier::AnswerFromLog(Peer to, Version have) {
     pb::Rounds header;
     header.set_fetched(true);
     header.set_committed_round(rounds.back()->id());
+    if (const pb::Squares* squares = archive_.SquaresAt(rounds.back()->version())) {
+      *header.mutable_committed_squares() = *squares;
+    }
     header.set_has_more(true);
     Send(to, std::move(header), rounds);
   });
@@ -70,6 +73,9 @@ void RoundSupplier::AnswerFromLog(Peer to, Version have) {
 void RoundSupplier::Send(Peer to, pb::Rounds header, const std::vector<RoundPtr>& rounds) {
   Message message;
   header.set_shard(config_.shard.index);
+  if (const pb::Squares* squares = tree_.SquaresOf(header.committed_round())) {
+    *header.mutable_committed_squares() = *squares;
+  }
   EncodeRounds(rounds, *header.mutable_rounds(), message.payload);
   *message.envelope.mutable_rounds() = std::move(header);
   host_.Send(to, std::move(message));

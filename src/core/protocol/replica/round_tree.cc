@@ -18,6 +18,8 @@ size_t CostOf(const Round& round) {
 
 std::vector<RoundPtr> RoundTree::Add(RoundPtr round) {
   if (round->version() <= root_version_ || Holds(round->id())) return {};
+  if (round->manifest.has_parent_squares())
+    LearnSquares(round->parent(), round->manifest.parent_squares());
   orphans_.try_emplace(round->id(), round);
   std::vector<RoundPtr> held = AdoptOrphans();
   if (orphans_.size() > kMaxOrphans) orphans_.erase(orphans_.begin());
@@ -52,14 +54,26 @@ std::vector<RoundPtr> RoundTree::PathTo(RoundId id) const {
   return path;
 }
 
-std::vector<RoundPtr> RoundTree::Commit(RoundId id) {
+const pb::Squares* RoundTree::SquaresOf(RoundId id) const {
+  const auto found = squares_.find(id);
+  return found == squares_.end() ? nullptr : &found->second;
+}
+
+std::vector<RoundPtr> RoundTree::ApplicablePathTo(RoundId id) const {
   std::vector<RoundPtr> path = PathTo(id);
+  // Each of the others has a child, which has told.
+  if (!path.empty() && path.back()->layout.has_part() && SquaresOf(id) == nullptr) path.pop_back();
+  return path;
+}
+
+std::vector<RoundPtr> RoundTree::Commit(RoundId id) {
+  std::vector<RoundPtr> path = ApplicablePathTo(id);
   if (path.empty()) return path;
   for (const RoundPtr& round : path) {
     recent_.push_back(round);
     recent_bytes_ += CostOf(*round);
   }
-  root_ = id;
+  root_ = path.back()->id();
   root_version_ = path.back()->version();
   DropUnrooted();
   return path;
@@ -99,6 +113,8 @@ void RoundTree::TrimRecent(size_t max_bytes, Version needed_after) {
     recent_bytes_ -= CostOf(*recent_.front());
     recent_.pop_front();
   }
+  const RoundId oldest = recent_.empty() ? root_ : recent_.front()->id();
+  squares_.erase(squares_.begin(), squares_.lower_bound(oldest));
 }
 
 }  // namespace paceline

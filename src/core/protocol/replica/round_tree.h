@@ -25,7 +25,14 @@ class RoundTree {
   // From the root's child up to `id`. Empty unless `id` is above the root.
   std::vector<RoundPtr> PathTo(RoundId id) const;
 
-  // Moves the root up to a committed round, and returns the rounds to apply.
+  // A round that clips cannot be applied until somebody has told the squares of all its shards.
+  void LearnSquares(RoundId id, const pb::Squares& squares) { squares_.try_emplace(id, squares); }
+  // Null if they are unknown, or the round does not clip.
+  const pb::Squares* SquaresOf(RoundId id) const;
+  // The same path, as far as it can be applied.
+  std::vector<RoundPtr> ApplicablePathTo(RoundId id) const;
+
+  // Moves the root up towards a committed round, and returns the rounds to apply.
   std::vector<RoundPtr> Commit(RoundId id);
   // Moves the root to a round that came in an image. Returns the rounds that became held.
   std::vector<RoundPtr> Restart(RoundId id, Version version);
@@ -47,6 +54,7 @@ class RoundTree {
   std::map<RoundId, RoundPtr> above_;  // A parent's id is below its child's.
   std::map<RoundId, RoundPtr> orphans_;
   std::deque<RoundPtr> recent_;
+  std::map<RoundId, pb::Squares> squares_;
   size_t recent_bytes_ = 0;
 };
 

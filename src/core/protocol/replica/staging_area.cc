@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <limits>
 
-#include "core/model/bf16.h"
 #include "core/model/slice.h"
+#include "core/protocol/ledger/clipping.h"
 #include "core/protocol/ledger/settings.h"
 #include "core/protocol/timing/staging.h"
 #include "core/protocol/wire/shard_set.h"
@@ -157,9 +157,9 @@ bool StagingArea::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
 
   const auto round = std::make_shared<RoundPtr>();
   auto make = [round, manifest = pb::Manifest(manifest), bytes = std::move(manifest_bytes),
-               uploads = std::move(uploads), bf16 = Bf16Tables()](const Payload& sum) mutable {
-    const Payload delta = NarrowSlice(sum, [&](TableId table) { return bf16->contains(table); });
-    *round = MakeRound(std::move(manifest), std::move(bytes), delta, uploads);
+               uploads = std::move(uploads), traits = Traits()](const Payload& sum) mutable {
+    const auto part = Clips(manifest) ? std::optional(traits->SquaresOf(sum)) : std::nullopt;
+    *round = MakeRound(std::move(manifest), std::move(bytes), traits->Narrow(sum), uploads, part);
   };
   const auto deliver = [round, done = std::move(done)] { done(*round); };
   if (!has_steps) {
@@ -177,14 +177,10 @@ bool StagingArea::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
   return true;
 }
 
-std::shared_ptr<const std::set<TableId>> StagingArea::Bf16Tables() {
+std::shared_ptr<const DeltaTraits> StagingArea::Traits() {
   const Version version = ledger_.state().catalog_version();
-  if (std::exchange(catalog_version_, version) == version) return bf16_tables_;
-  std::set<TableId> tables;
-  for (const auto& [id, spec] : ledger_.catalog()) {
-    if (spec.bf16()) tables.insert(id);
-  }
-  return bf16_tables_ = std::make_shared<const std::set<TableId>>(std::move(tables));
+  if (std::exchange(catalog_version_, version) == version) return traits_;
+  return traits_ = std::make_shared<const DeltaTraits>(ledger_.catalog());
 }
 
 void StagingArea::DropSettled() {

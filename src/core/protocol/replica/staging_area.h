@@ -8,6 +8,7 @@
 
 #include "core/protocol/flow/rank.h"
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/replica/delta_traits.h"
 #include "core/protocol/replica/replica_host.h"
 #include "core/protocol/replica/round.h"
 #include "core/protocol/replica/running_sum.h"
@@ -91,7 +92,7 @@ class StagingArea {
   void Sum(std::span<const Key> keys);
   void SumNamed();
   void DropLost();
-  std::shared_ptr<const std::set<TableId>> Bf16Tables();
+  std::shared_ptr<const DeltaTraits> Traits();
   void DropIf(const std::function<bool(Key, const Staged&)>& which);
   std::set<Key> LastInRank(size_t bytes,
                            const std::function<bool(Key, const Staged&)>& among) const;
@@ -106,7 +107,7 @@ class StagingArea {
   size_t pushed_bytes_ = 0;
   bool waits_for_link_ = false;
   std::optional<Version> catalog_version_;
-  std::shared_ptr<const std::set<TableId>> bf16_tables_;  // At that version.
+  std::shared_ptr<const DeltaTraits> traits_;  // At that version.
 
   RunningSum sum_;
   bool folding_ = false;

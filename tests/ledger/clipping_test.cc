@@ -1,0 +1,73 @@
+// The factor that a round gets, for its norm and its share of a clock.
+#include "core/protocol/ledger/clipping.h"
+
+#include <gmock/gmock.h>
+
+#include "ledger/rounds.h"
+
+namespace paceline {
+namespace {
+
+class Clipping : public LedgerTest {
+ protected:
+  // A round of two examples from each of these workers, whose sum has this norm.
+  double Factor(std::initializer_list<const char*> workers, double clip_norm, double norm) {
+    for (const char* name : workers) {
+      pb::Step& step = Step(name);
+      step.set_examples(2);
+      step.set_clip_norm(clip_norm);
+    }
+    pb::Squares squares;
+    squares.set_of_means(norm * norm);
+    return ledger_.Apply(Seal(), squares).scale.value().clip;
+  }
+};
+
+TEST_F(Clipping, ALockstepRoundGetsPyTorchsFactorForItsMean) {
+  Begin(kLockstep, {"a", "b"});
+  EXPECT_DOUBLE_EQ(Factor({"a", "b"}, 1, 40), 1 / (10 + 1e-6));
+  EXPECT_EQ(Factor({"a", "b"}, 1, 3.9), 1);
+  EXPECT_EQ(Factor({"a", "b"}, 0, 1e9), 1);
+}
+
+TEST_F(Clipping, AutoAllowsTwiceTheRunningNormWhichASpikeHardlyMoves) {
+  Begin(kLockstep, {"a"});
+  for (int clock = 0; clock < 30; ++clock) EXPECT_EQ(Factor({"a"}, kAutoClip, 2), 1);
+  for (int clock = 0; clock < 30; ++clock) EXPECT_EQ(Factor({"a"}, kAutoClip, 0), 1);
+  EXPECT_DOUBLE_EQ(Factor({"a"}, kAutoClip, 2000), 0.002);
+  EXPECT_DOUBLE_EQ(state().clipping().running_norm(), 1.05);
+}
+
+TEST_F(Clipping, APartOfAClockIsJudgedWithTheLatestOfTheRest) {
+  Begin(kAsync, {"a", "b", "c", "d"});
+  Factor({"a", "b", "c", "d"}, 0, 0);
+  // Each worker's mean has a norm of 2. At right angles, the fleet's has a norm of 1.
+  for (const char* name : {"a", "b", "c", "d"}) EXPECT_EQ(Factor({name}, 1.01, 4), 1);
+  EXPECT_DOUBLE_EQ(NormOfClock(state().clipping()), 1);
+  // A spike holds back one clock's worth of rounds, and no more.
+  EXPECT_NEAR(Factor({"a"}, 1.01, 8000), 0.00101, 1e-8);
+  for (const char* name : {"b", "c", "d"}) EXPECT_NEAR(Factor({name}, 1.01, 4), 0.00101, 1e-8);
+  EXPECT_EQ(Factor({"a"}, 1.01, 4), 1);
+  EXPECT_EQ(state().clipping().rounds_size(), 4);
+}
+
+TEST_F(Clipping, TheTightestLimitOfARoundsStepsHolds) {
+  Begin(kLockstep, {"a", "b", "c"});
+  Step("a").set_examples(2);
+  pb::Step& tight = Step("b");
+  tight.set_examples(2);
+  tight.set_clip_norm(1);
+  EXPECT_NEAR(Factor({"c"}, 5, 60), 0.1, 1e-6);
+}
+
+TEST_F(Clipping, ALimitThatIsNoNormIsRefused) {
+  Begin(kLockstep, {"a"});
+  pb::Step& step = Step("a");
+  for (const double limit : {-2.0, std::nan(""), HUGE_VAL}) {
+    step.set_clip_norm(limit);
+    EXPECT_THAT(ledger_.StepError(step), testing::HasSubstr("clip_norm"));
+  }
+}
+
+}  // namespace
+}  // namespace paceline
