@@ -219,6 +219,7 @@ paceline_result paceline_worker_prefetch(paceline_worker* worker, const paceline
 paceline_result paceline_worker_cursor(paceline_worker* worker, const char** cursor, size_t* size);
 paceline_result paceline_worker_position(paceline_worker* worker, uint64_t* rolled_back_at,
                                          int64_t* trained_below);
+paceline_result paceline_worker_live_workers(paceline_worker* worker, uint32_t* count);
 paceline_result paceline_worker_close(paceline_worker* worker, double timeout);
 paceline_result paceline_worker_leave(paceline_worker* worker, double timeout);
 

@@ -240,6 +240,8 @@ class PACELINE_API Worker {
   ~Worker();  // Calls leave().
 
   const std::string& name() const;
+  // How many workers hold a clock, as this one last heard.
+  uint32_t live_workers() const;
 
   // Declaring a table again is harmless. With another shape or other options it is an error.
   Table sparse(std::string_view name, uint32_t dim, const TableOptions& options = {},

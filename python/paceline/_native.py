@@ -168,6 +168,7 @@ _PARAMETERS = {
     "worker_prefetch": (_P, _P, c_size_t),
     "worker_cursor": (_P, _P, _P),
     "worker_position": (_P, _P, _P),
+    "worker_live_workers": (_P, _P),
     "worker_close": (_P, c_double),
     "worker_leave": (_P, c_double),
     "observe": (c_char_p, _P),

@@ -323,6 +323,13 @@ class Worker:
         return ctypes.string_at(address, size.value) if address else None
 
     @property
+    def live_workers(self) -> int:
+        """How many workers hold a clock, as this one last heard."""
+        count = ctypes.c_uint32()
+        _native.call("worker_live_workers", self._handle.pointer, ctypes.byref(count))
+        return count.value
+
+    @property
     def rolled_back_at(self) -> int:
         """The version of the job's latest rollback, or 0. Each one also takes `cursor` back."""
         return position_of(self._handle)[0]

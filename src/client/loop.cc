@@ -178,6 +178,10 @@ PassProgress Step::pass_progress() const {
   });
 }
 
+uint32_t Worker::live_workers() const {
+  return state_->driver.With([](const Session& session) { return session.view().live_workers(); });
+}
+
 Position Worker::position() const {
   return state_->driver.With([](const Session& session) {
     return Position{session.view().rolled_back_at(), session.view().worker().trained_below()};

@@ -147,6 +147,10 @@ paceline_result paceline_worker_cursor(paceline_worker* worker, const char** cur
   });
 }
 
+paceline_result paceline_worker_live_workers(paceline_worker* worker, uint32_t* count) {
+  return Guard([&] { *count = worker->object.live_workers(); });
+}
+
 paceline_result paceline_worker_position(paceline_worker* worker, uint64_t* rolled_back_at,
                                          int64_t* trained_below) {
   return Guard([&] {
