@@ -57,10 +57,10 @@ def test_the_option_is_checked_and_shown(up):
 def test_a_pytorch_model_takes_it(up):
     cluster = up(mode="lockstep")
     model = torch.nn.Sequential(torch.nn.Embedding(5, 2, device="meta"))
-    pt.convert(model, min_count=3)
+    pt.convert(model, init=paceline.Normal(), min_count=3)
     with cluster.connect("worker") as worker:
         optimizer = pt.Optimizer(sgd(model), model, worker)
-        (table,) = worker.tables()
+        table = "0.weight"
         for steps, admitted in ((2, []), (1, [0, 1, 3])):
             train(model, optimizer, steps)
             with paceline.follow(cluster.job, timeout=60) as follower:

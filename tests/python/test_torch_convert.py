@@ -34,6 +34,7 @@ def test_rows_are_sparse_tables_named_as_their_parameters(worker):
     model = pt.convert(small())
     pt.Optimizer(sgd(model), model, worker)
     shapes = {name: (table.dim, table.size) for name, table in worker.tables().items()}
+    del shapes["paceline.model"]
     assert shapes == {"0.weight": (3, 0), "1.weight": (0, 6), "1.bias": (0, 2)}
     assert model[0].weight.shape == (6, 3)
     assert sum(each.numel() for each in model.parameters()) == 26
@@ -156,7 +157,7 @@ def test_a_table_on_the_meta_device_may_be_larger_than_any_worker(worker, tmp_pa
     with torch.device("meta"):
         model = nn.Sequential(nn.Embedding(HUGE, 8, padding_idx=0), nn.Linear(8, 1))
     pieces = (([HUGE - index], torch.full((1, 8), index)) for index in (1, 2))
-    pt.convert(model, values={"0": pieces}).to_empty(device="cpu")
+    pt.convert(model, init=paceline.Normal(), values={"0": pieces}).to_empty(device="cpu")
     model[1].reset_parameters()
     optimizer = pt.Optimizer(torch.optim.Adagrad(model.parameters(), 0.1), model, worker)
     ids = torch.tensor([0, HUGE - 1, HUGE - 2, *range(1, 500)])
@@ -204,7 +205,7 @@ def test_nn_init_sets_how_the_servers_draw_rows(worker, initialize, init):
 
 def test_initial_values_that_the_meta_device_lost_are_asked_for(worker):
     model = nn.Embedding(16, 8, device="meta")
-    nn.init.normal_(model.weight, std=0.01)
+    model.weight.data.normal_(std=0.01)  # It leaves no trace.
     with pytest.raises(ValueError, match="init=paceline"):
         pt.Optimizer(sgd(pt.convert(model)), model, worker)
     with pytest.raises(ValueError, match="values="):

@@ -25,7 +25,9 @@ def train(model, optimizer, ids, steps):
     "make",
     [
         lambda: Collection({"rows": 3}, padding_idx=0, expire_after=2),
-        lambda: pt.convert(nn.Embedding(6, 3, padding_idx=0, device="meta"), expire_after=2),
+        lambda: pt.convert(
+            nn.Embedding(6, 3, padding_idx=0, device="meta"), init=paceline.Normal(), expire_after=2
+        ),
         lambda: pt.convert(
             nn.Embedding.from_pretrained(torch.ones(6, 3), freeze=False, padding_idx=0),
             expire_after=2,
@@ -57,7 +59,7 @@ def test_a_frozen_table_is_not_left_to_expire(worker):
 def test_min_count_holds_rows_back_or_is_refused(worker):
     with pytest.raises(ValueError, match="meta"):
         pt.convert(nn.Embedding(6, 3), min_count=3)
-    model = pt.convert(nn.Embedding(6, 3, device="meta"), min_count=3)
+    model = pt.convert(nn.Embedding(6, 3, device="meta"), init=paceline.Normal(), min_count=3)
     optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
     first = model(torch.tensor([1, 2])).detach()
     train(model, optimizer, [1, 2], steps=2)

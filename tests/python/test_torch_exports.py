@@ -35,7 +35,8 @@ TABLES = {
 
 
 def make(table="collection"):
-    return pt.convert(nn.Sequential(TABLES[table](), nn.Linear(4, 2), nn.BatchNorm1d(2)))
+    model = nn.Sequential(TABLES[table](), nn.Linear(4, 2), nn.BatchNorm1d(2))
+    return pt.convert(model, init=paceline.Normal() if model[0].weight.is_meta else None)
 
 
 def train_on(ids, model, optimizer):
@@ -102,5 +103,5 @@ def test_a_table_that_is_too_short_for_the_export_is_refused(worker, tmp_path, d
     model = pt.convert(nn.Embedding(12, 4))
     pt.Optimizer(sgd(model), model, worker)
     paceline.export(tmp_path / "model", worker.job)
-    with pytest.raises(ValueError, match="has 11 rows, but the export has one for id 11"):
+    with pytest.raises(ValueError, match=r"shape \(11, 4\), not shape \(12, 4\)"):
         pt.load(pt.convert(nn.Embedding(11, 4, device=device)), tmp_path / "model")

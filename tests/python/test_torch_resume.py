@@ -80,7 +80,9 @@ def test_a_renamed_layer_must_be_matched_by_hand(worker):
 def test_a_model_may_grow_a_layer(worker):
     expected = trained(tower(), worker)
     grown = tower().append(nn.Linear(2, 2))
-    trained(grown, worker, steps=0)
+    with pytest.raises(ValueError, match="strict=False"):
+        trained(grown, worker, steps=0)
+    trained(grown, worker, steps=0, strict=False)
     assert_close(grown[:3](IDS), expected)
 
 
@@ -100,15 +102,6 @@ def test_frozen_weights_and_buffers_of_every_type_come_back(worker):
     expected = model.state_dict()
     assert expected["2.num_batches_tracked"] == 3
     assert_close(make()[0].state_dict(), expected)
-
-
-def test_a_buffer_that_a_table_would_spoil_must_not_change(worker):
-    model = tower()
-    model.register_buffer("seen", torch.tensor(2**40))
-    optimizer = pt.Optimizer(sgd(model), model, worker)
-    model.seen += 1
-    with pytest.raises(ValueError, match="persistent=False"):
-        train(model, optimizer)
 
 
 def test_two_tables_of_one_name_are_refused(worker):

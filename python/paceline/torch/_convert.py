@@ -8,7 +8,7 @@ import torch
 from torch import Tensor, nn
 
 from paceline._errors import InvalidArgument
-from paceline._options import Initializer, Normal, Optimizer
+from paceline._options import Initializer, Optimizer
 from paceline.torch._names import plain_name
 from paceline.torch._stand_in import MAX_NORM_ADVICE, StandIn
 from paceline.torch._tables import Tables
@@ -49,9 +49,9 @@ def convert(
     The servers update only the rows of a batch. If the optimizer would move others too,
     `sparse_updates` must accept the difference, for all modules or for those that it names.
 
-    A module on the meta device starts from `init`, by default N(0, 1), except for the rows in its
-    `values`, which are (ids, rows) pieces. `optimizer` replaces its group's formula, and `options`
-    such as expire_after are those of Worker.sparse.
+    A module on the meta device starts from `init`, or from a later call of nn.init, except for the
+    rows in its `values`, which are (ids, rows) pieces. `optimizer` replaces its group's formula,
+    and `options` such as expire_after are those of Worker.sparse.
     """
     embeddings = {
         plain_name(name): module
@@ -97,10 +97,7 @@ def _starts_without_rows(weight: Tensor) -> bool:
 
 
 def _replace_meta(model: nn.Module, module: Embedding, init: Initializer | None) -> None:
-    old, padded = module.weight, module.padding_idx is not None
-    # The constructor writes once, and once more to zero the padding.
-    if init is None and old._version <= 1 + padded:
-        init = Normal()
+    old = module.weight
     count, dim = old.shape
     empty = nn.Parameter(torch.empty(0, dtype=old.dtype, device="cpu"), old.requires_grad)
     new: Tensor = StandIn.take_over(empty, Tables({"weight": dim}, init, count))

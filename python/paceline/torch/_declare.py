@@ -11,7 +11,6 @@ from paceline._errors import InvalidArgument
 from paceline._options import Optimizer
 from paceline._worker import Reduce
 from paceline.torch._inventory import Converted, Inventory
-from paceline.torch._stand_in import StandIn
 from paceline.torch._tables import Tables, pieces
 from paceline.torch._transfer import to_host
 from paceline.torch._translate import momentum_of, rate_of, tuned
@@ -57,7 +56,7 @@ class Declarer:
 
     def _converted(self, name: str, converted: Converted) -> None:
         weight, conversion = converted.weight, converted.conversion
-        if isinstance(weight, StandIn) and not weight.shared.was_whole:
+        if not converted.is_uploaded:
             tables = converted.stand_in(name).tables
             return self._sparse(name, weight, tables, _given_rows(name, tables, conversion.pieces))
         count, dim = weight.shape

@@ -7,13 +7,9 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from paceline._errors import InvalidArgument
 from paceline.torch._intercept import unintercepted
-from paceline.torch._inventory import Slot
+from paceline.torch._slots import Slot
 from paceline.torch._transfer import Floats, differing, shaped_like
-
-# A larger buffer is taken for a constant, and neither read nor compared, until it is written to.
-_SMALL_BUFFER = 2**16
 
 
 class Copies:
@@ -38,6 +34,7 @@ class Copies:
         with torch.no_grad():
             for tensor, value in zip(tensors, values, strict=True):
                 tensor.copy_(value)
+        torch.clear_autocast_cache()  # It would go on giving casts of the old values.
         self._synced.update(zip(names, values, strict=True))
 
     def changed(self, names: Collection[str]) -> dict[str, Tensor]:
@@ -73,46 +70,13 @@ class Parameters(Copies):
 
 
 class Buffers(Copies):
-    def __init__(self, slots: dict[str, Slot], unstorable: dict[str, Slot]) -> None:
+    def __init__(self, slots: dict[str, Slot]) -> None:
         super().__init__()
         self.all: dict[str, Slot] = slots
-        self._unstorable = {name: (slot, slot.get().clone()) for name, slot in unstorable.items()}
-        self._resting = {
-            name: _stamp(slot) for name, slot in slots.items() if slot.get().numel() > _SMALL_BUFFER
-        }
 
     @property
-    def moving(self) -> list[str]:
-        for name in [name for name, it in self._resting.items() if it != _stamp(self.all[name])]:
-            del self._resting[name]
-        return [name for name in self.all if name not in self._resting]
+    def moving(self) -> Collection[str]:
+        return self.all
 
     def tensors(self, names: Collection[str]) -> list[Tensor]:
         return [self.all[name].get() for name in names]
-
-    def load(self, read: Mapping[Any, Floats], names: Collection[str]) -> None:
-        super().load(read, names)
-        self._resting |= {name: _stamp(self.all[name]) for name in names if name in self._resting}
-
-    def require_storable(self, changed: Mapping[str, Tensor]) -> None:
-        """A buffer that float32 would spoil can stay in each worker only if it is a constant."""
-        for name, buffer in changed.items():
-            if buffer.numel() != self._synced[name].numel():
-                raise InvalidArgument(_cannot_store(name))
-        for name, (slot, first) in self._unstorable.items():
-            now = slot.get()
-            if now.layout == torch.strided and now.numel() <= _SMALL_BUFFER:
-                same = now.shape == first.shape and (now.eq(first.to(now)) | now.isnan()).all()
-                if not same:
-                    raise InvalidArgument(_cannot_store(name))
-
-
-def _cannot_store(name: str) -> str:
-    return (
-        f"the job cannot keep buffer {name}, since its tables have a fixed size and finite float32 "
-        "values. Register it with persistent=False to leave it in each worker"
-    )
-
-
-def _stamp(slot: Slot) -> tuple[int, int]:
-    return id(slot.get()), slot.get()._version

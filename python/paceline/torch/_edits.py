@@ -2,15 +2,21 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import partial
 from typing import Any
 
 from torch import Tensor, nn
 
 import paceline
 from paceline._errors import InvalidArgument
+from paceline.torch._author import Author
+from paceline.torch._intercept import unintercepted
+from paceline.torch._inventory import outline
 from paceline.torch._mirror import Mirror
+from paceline.torch._row_gradients import Part
 from paceline.torch._transfer import to_host
+
+# A step compares what it trains. The whole model is compared after 1, 2, 4... steps, up to this.
+_STEPS_BETWEEN_AUDITS = 256
 
 
 class Edits:
@@ -21,16 +27,17 @@ class Edits:
     has trained, or in editing().
     """
 
-    def __init__(self, mirror: Mirror, worker: paceline.Worker) -> None:
+    def __init__(self, mirror: Mirror, worker: paceline.Worker, rank: int | None) -> None:
         self._mirror, self._worker = mirror, worker
+        self._author = Author(mirror.entries, worker, rank)
+        self._outline, self._steps = outline(mirror.model), 0
         self._editing = 0
         self._loading: nn.Module | None = None  # The module whose load_state_dict() was called.
         self._loaded_while_frozen = False
-        if mirror.buffers.all:
-            mirror.add_hook(mirror.model.register_forward_hook, lambda *_: self.save_buffers())
+        if mirror.buffers.all or mirror.entries.all:
+            mirror.add_hook(mirror.model.register_forward_hook, lambda *_: self._save_buffers())
         for module in mirror.model.modules():
-            before = partial(self._before_load, module)
-            mirror.add_hook(module._register_load_state_dict_pre_hook, before)
+            mirror.add_hook(module.register_load_state_dict_pre_hook, self._before_load)
             mirror.add_hook(module.register_load_state_dict_post_hook, self._after_load)
 
     @contextmanager
@@ -55,26 +62,69 @@ class Edits:
     def before_loop(self) -> None:
         if self._edited() and self._job_is_new():
             self._write()
-        self.refuse()
+        self._audit()
+        self._author.begin_loop()
+        self._steps = 0
 
-    def save_buffers(self, timeout: float | None = None) -> None:
-        """Statistics that no step has pushed, as after an overflow or update_bn()."""
+    def before_step(self) -> None:
+        self._author.begin_step()
+        self._refuse(moving_only=True)
+
+    def before_push(self, step: paceline.Step) -> list[Part]:
+        """What the step must push besides gradients and means. note_push() follows if it does."""
+        self._steps += 1
+        is_due = self._steps.bit_count() == 1 or self._steps % _STEPS_BETWEEN_AUDITS == 0
+        if is_due:
+            self._audit()
+        else:
+            self._refuse(moving_only=True)
+        return self._author.parts(step, thorough=is_due)
+
+    def note_push(self, ticket: paceline.Ticket) -> None:
+        self._author.note_push(ticket)
+
+    def after_loop(self, timeout: float | None) -> None:
+        self._save_buffers(timeout, thorough=True)
+        self._audit()
+
+    def _save_buffers(self, timeout: float | None = None, thorough: bool = False) -> None:
+        """What no step has pushed, as after an overflow or update_bn()."""
         mirror = self._mirror
-        if mirror.step is not None or mirror.ticket is None or mirror.is_frozen:
+        if mirror.step is not None or mirror.ticket is None or mirror.is_frozen or self._editing:
             return
-        if changed := mirror.buffers.changed(mirror.buffers.moving):
-            mirror.buffers.require_storable(changed)
+        if changed := mirror.buffers.changed(mirror.buffers.all):
             self._worker.assign(_on_host(changed), timeout=timeout)
             mirror.buffers.mark_synced(changed)
+        if self._author.settle(thorough, timeout) or changed:
             mirror.note_write()
 
-    def refuse(self, moving_only: bool = False) -> None:
-        if edited := self._edited(moving_only):
+    def _audit(self) -> None:
+        """Refuses any change to the state_dict() that the job would lose."""
+        with unintercepted():
+            now = outline(self._mirror.model)
+        if differing := sorted({name for name, _ in now.items() ^ self._outline.items()}):
             raise InvalidArgument(
-                f"{edited[0]} was changed in this process, which the servers do not see. Set "
-                "starting weights before making the optimizer. To overwrite the job's, make the "
-                "change in `with optimizer.editing():`. optimizer.refresh() discards it"
+                f"{differing} were added, removed or replaced since the optimizer was made, which "
+                "the job does not see. Do that first, or make a new optimizer with strict=False"
             )
+        self._refuse(moving_only=False)
+
+    def _refuse(self, moving_only: bool) -> None:
+        if not (edited := self._edited(moving_only)):
+            return
+        parameters = self._mirror.parameters
+        if edited[0] in parameters.all and edited[0] not in parameters.trained:
+            raise InvalidArgument(
+                f"{edited[0]} was changed in this process, which the servers do not see. If "
+                "another optimizer trains it, write Optimizer([first, second], model, worker). If "
+                "the script moves it in each step, make it a buffer. To overwrite the job's once, "
+                "make the change in `with optimizer.editing():`"
+            )
+        raise InvalidArgument(
+            f"{edited[0]} was changed in this process, which the servers do not see. Set "
+            "starting weights before making the optimizer. To overwrite the job's, make the "
+            "change in `with optimizer.editing():`. optimizer.refresh() discards it"
+        )
 
     def _before_load(self, module: nn.Module, state: Any, prefix: str, *_: object) -> None:
         if not prefix or module is self._mirror.model:
@@ -97,12 +147,12 @@ class Edits:
         mirror = self._mirror
         parameters = mirror.changed_parameters()
         buffers = mirror.buffers.changed(mirror.buffers.all)
-        mirror.buffers.require_storable(buffers)
+        entries = mirror.entries.changed(thorough=True)
         values = _on_host(parameters | buffers)
         for weight in mirror.stand_ins:
             edits = weight.take_edits().items()
             values |= {table: (ids.numpy(), rows.numpy()) for table, (ids, rows) in edits}
-        if not values:
+        if not values and not entries:
             return
         if not may_overwrite:
             mirror.refresh()
@@ -111,7 +161,9 @@ class Edits:
                 "nothing, or load before making the optimizer. To take the job back to these "
                 "weights, load them in `with optimizer.editing():`"
             )
-        self._worker.assign(values)
+        self._author.overwrite(entries)
+        if values:
+            self._worker.assign(values)
         mirror.parameters.mark_synced(parameters)
         mirror.buffers.mark_synced(buffers)
         mirror.note_write()

@@ -12,7 +12,7 @@ from paceline.torch._intercept import uncompiled
 from paceline.torch._lookups import pack_ids
 from paceline.torch._pooling import pooled, shaped
 from paceline.torch._stand_in import StandIn
-from paceline.torch._tables import Tables
+from paceline.torch._tables import Tables, WithoutRows
 from paceline.torch._tracing import is_traced, traced_rows
 
 Bags = Tensor | tuple[Tensor, Tensor] | tuple[Tensor, Tensor | None, Tensor]
@@ -93,6 +93,8 @@ class Collection(nn.Module):
     def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
         super()._save_to_state_dict(destination, prefix, keep_vars)
         del destination[prefix + "weight"]
+        if isinstance(destination, WithoutRows):
+            return
         for table, (ids, rows) in self.weight.tables.contents().items():
             rows = rows.detach()
             self.weight.shared.handed_out[id(rows)] = rows

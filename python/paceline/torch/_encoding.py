@@ -24,7 +24,7 @@ _TYPES = {
 }
 _TYPE_NAMES = {dtype: name for name, dtype in _TYPES.items()}
 _ARCHIVE = b"PK"
-_NUMPY = [
+_NUMPY: list[Any] = [
     np.ndarray,
     np.dtype,
     np.zeros(0).__reduce__()[0],
@@ -42,6 +42,14 @@ def encode(value: Any) -> bytes:
     file = io.BytesIO()
     torch.save(value, file)
     return file.getvalue()
+
+
+def require_readable(name: str, data: bytes) -> None:
+    try:
+        if data.startswith(_ARCHIVE):
+            decode(data)
+    except InvalidArgument as error:
+        raise InvalidArgument(f"{name}: {error}") from error
 
 
 def decode(data: bytes, device: torch.device | str = "cpu") -> Any:

@@ -11,8 +11,11 @@ import paceline
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
 from paceline.torch._dense import Buffers, Parameters
-from paceline.torch._inventory import take_inventory
+from paceline.torch._entries import Entries
+from paceline.torch._fit import Skipped, compare, leave_out
+from paceline.torch._inventory import Converted, take_inventory
 from paceline.torch._stand_in import MAX_WHOLE, StandIn
+from paceline.torch._stored import Stored
 from paceline.torch._tables import Tables, pieces
 from paceline.torch._tracing import make_traceable
 
@@ -23,32 +26,36 @@ def load(
     *later: str | os.PathLike[str],
     strict: bool = True,
     names: Mapping[str, str] | None = None,
-) -> None:
+) -> Skipped:
     """Fills a fresh model, converted or not, from an export and any later increments, in order.
 
-    It then predicts with no cluster, and passes torch.export. If not `strict`, parameters and
-    buffers that the export lacks keep their values. `names` maps the model's names to the export's,
-    where they differ.
+    It then predicts with no cluster, and passes torch.export. If not `strict`, what the export
+    lacks or has in another shape keeps its values, and a longer embedding takes the rows that there
+    are. `names` maps the model's names to the export's, where they differ.
     """
     with paceline.load_export(path, *later) as export:
-        stored = export.tables()
+        stored = Stored.in_copy(export)
         inventory = take_inventory(model, stored, names or {})
-        inventory.require_stored(stored, str(path), strict)
+        misfit = compare(inventory, stored)
+        if strict:
+            misfit.refuse(str(path), "With strict=False, the model takes what fits")
         if any(isinstance(it, StandIn) and it.tables.source for it in model.parameters()):
             raise InvalidArgument("this model is connected to a job: load into a fresh one")
+        skipped = [it for it in (*misfit.missing, *misfit.mismatched) if it not in misfit.grown]
+        embeddings = dict(inventory.converted)
+        leave_out(inventory, skipped, stored)
         for name, converted in inventory.converted.items():
             _require_room(export, name, rows=converted.weight.shape[0])
-        for copies in (Parameters(inventory.parameters), Buffers(inventory.buffers, {})):
+        for copies in (Parameters(inventory.parameters), Buffers(inventory.buffers)):
             copies.load(export.read(Packed.dense(copies.all)), copies.all)
-        for name, converted in inventory.converted.items():
-            weight = converted.weight
-            if isinstance(weight, StandIn) and weight.numel() > MAX_WHOLE:
-                _hold(export, converted.stand_in(name).tables)
-            else:
-                _fill(export, name, weight.give_back() if isinstance(weight, StandIn) else weight)
+        Entries(inventory.entries).fill(export)
+        for name, converted in embeddings.items():
+            rows = 0 if name in skipped else misfit.grown.get(name, converted.weight.shape[0])
+            _load_embedding(export, name, converted, rows)
         for weight in inventory.collections:
-            _hold(export, weight.tables)
+            _hold(export, weight.tables, skipped)
     make_traceable(model)
+    return misfit.report(str(path))
 
 
 def _require_room(export: paceline.Model, table: str, rows: int) -> None:
@@ -58,15 +65,32 @@ def _require_room(export: paceline.Model, table: str, rows: int) -> None:
 
 
 @torch.no_grad()
-def _fill(export: paceline.Model, table: str, weight: torch.Tensor) -> None:
-    for piece in pieces(*weight.shape):
-        rows = export.read({table: np.arange(piece.start, piece.stop)})[table]
-        weight[piece] = torch.from_numpy(rows)
+def _load_embedding(export: paceline.Model, table: str, converted: Converted, rows: int) -> None:
+    """The first `rows` come from the export."""
+    weight = converted.weight
+    count, dim = weight.shape
+    if isinstance(weight, StandIn):
+        tables = converted.stand_in(table).tables
+        if weight.numel() > MAX_WHOLE:
+            if 0 < rows < count and tables.init not in (None, init := export.tables()[table].init):
+                raise InvalidArgument(f"{table} is too large for new rows other than {init}")
+            return _hold(export, tables, skipped=[] if rows else [table])
+        rest = converted.own_rows(table, torch.arange(rows, count)) if rows < count else None
+        weight = weight.give_back()
+        if rest is not None:
+            weight[rows:] = rest
+    for piece in pieces(rows, dim):
+        found = export.read({table: np.arange(piece.start, piece.stop)})[table]
+        weight[piece] = torch.from_numpy(found)
+    return None
 
 
-def _hold(export: paceline.Model, tables: Tables) -> None:
+def _hold(export: paceline.Model, tables: Tables, skipped: list[str]) -> None:
     stored = export.tables()
     for table, dim in tables.dims.items():
+        if table in skipped:
+            tables.held[table] = tables.contents()[table]
+            continue
         keys = np.sort(export.keys(table).view(np.int64))
         rows = torch.empty(len(keys), dim)
         for piece in pieces(len(keys), dim):

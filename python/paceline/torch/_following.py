@@ -1,21 +1,82 @@
 """Keeps a serving process's model fresh."""
 
+import logging
 import threading
+import time
+import weakref
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import numpy as np
+import torch
 from torch import nn
 
 import paceline
 from paceline import _convert
-from paceline._errors import Error
+from paceline._errors import Error, InvalidArgument
 from paceline._packed import Keys, Packed
 from paceline.torch._dense import Buffers, Parameters
+from paceline.torch._entries import Entries
 from paceline.torch._intercept import Hook
-from paceline.torch._inventory import Inventory, take_inventory, unwrap
+from paceline.torch._inventory import unwrap
 from paceline.torch._link import relink
 from paceline.torch._lookups import Lookup
+from paceline.torch._stored import Stored
+from paceline.torch._watch import Watch
+
+_SECONDS_BETWEEN_LOOKS = 0.25
+
+
+class _LastGood:
+    """The newest version that still holds the model.
+
+    A thread moves it on between calls, since each row that changes is copied while it is held.
+    """
+
+    def __init__(self, follower: paceline.Follower, watch: Watch) -> None:
+        self.follower, self._watch, self._lock = follower, watch, threading.Lock()
+        self.fault: InvalidArgument | None = None  # Of the newest version.
+        self.fresh_at = time.monotonic() - follower.staleness
+        self._weights: paceline.Model | None = None
+        self._judged = -1
+        threading.Thread(target=_keep_moving, args=[weakref.ref(self)], daemon=True).start()
+
+    def get(self) -> paceline.Model:
+        with self._lock:
+            latest = self.follower.latest()
+            if latest.version != self._judged:
+                self._judge(latest)
+            assert self._weights is not None
+            return self._weights
+
+    def close(self) -> None:
+        with self._lock:
+            self.follower.close()
+            self._weights = None
+
+    def _judge(self, latest: paceline.Model) -> None:
+        try:
+            self._watch.require_same_tables(latest)
+            self._watch.require_same_model(latest)
+        except InvalidArgument as error:
+            if self._weights is None:
+                raise
+            if self.fault is None:
+                note = "the follower stays at version %d: %s"
+                logging.getLogger("paceline").warning(note, self._weights.version, error)
+            self.fault = InvalidArgument(str(error))  # A traceback would hold on to the version.
+        else:
+            self._weights, self.fault = latest, None
+            self.fresh_at = time.monotonic() - self.follower.staleness
+        self._judged = latest.version
+
+
+def _keep_moving(reference: "weakref.ref[_LastGood]") -> None:
+    with suppress(Error):  # It is closed.
+        while good := reference():
+            good.get()
+            del good
+            time.sleep(_SECONDS_BETWEEN_LOOKS)
 
 
 class _Depth(threading.local):
@@ -25,12 +86,14 @@ class _Depth(threading.local):
 class Follower:
     """What follow gives. Any number of threads may call the model at once."""
 
-    def __init__(self, model: nn.Module, inventory: Inventory, follower: paceline.Follower) -> None:
-        model = unwrap(model)
+    def __init__(self, model: nn.Module, watch: Watch, follower: paceline.Follower) -> None:
+        model, inventory = unwrap(model), watch.inventory
         relink(model, self)
         self.version = -1  # Of the latest call.
-        self._follower = follower
-        self._dense = Parameters(inventory.parameters), Buffers(inventory.buffers, {})
+        self.skipped = watch.skipped
+        self._good = _LastGood(follower, watch)
+        self._dense = Parameters(inventory.parameters), Buffers(inventory.buffers)
+        self._entries = Entries(inventory.entries)
         self._stand_ins = inventory.stand_ins()
         self._weights: paceline.Model | None = None  # While any thread uses them.
         self._users, self._depth, self._idle = 0, _Depth(), threading.Condition()
@@ -46,13 +109,19 @@ class Follower:
     @property
     def staleness(self) -> float:
         """The next call holds all that was acknowledged this many seconds ago."""
-        return self._follower.staleness
+        good = self._good
+        good.get()
+        return time.monotonic() - good.fresh_at if good.fault else good.follower.staleness
 
     def refresh(self, timeout: float | None = None) -> None:
-        """Waits until calls hold all that was acknowledged before now."""
-        self._follower.wait(timeout).close()
+        """Waits until calls hold all that was acknowledged before now.
+
+        It raises if the job has gone on with another model.
+        """
+        self._good.follower.wait(timeout).close()
         with self.snapshot():
-            pass
+            if fault := self._good.fault:
+                raise InvalidArgument(str(fault))
 
     @contextmanager
     def snapshot(self) -> Iterator[None]:
@@ -65,7 +134,7 @@ class Follower:
 
     def close(self) -> None:
         """Stops following. The model cannot be called afterwards."""
-        self._follower.close()
+        self._good.close()
 
     def release(self) -> None:
         self.close()
@@ -102,12 +171,13 @@ class Follower:
         if not self._depth.calls:
             with self._idle:
                 # The parameters are overwritten in place, so the calls under way must end first.
-                while (latest := self._follower.latest()).version != self.version and self._users:
+                while (latest := self._good.get()).version != self.version and self._users:
                     self._idle.wait()
                 if latest.version != self.version:
                     self._load(latest)
                 self._weights = self._weights or latest
                 self._users += 1
+            torch.clear_autocast_cache()  # Another thread may have loaded since this one's casts.
         self._depth.calls += 1
 
     def _leave(self, *_: object) -> None:
@@ -124,6 +194,7 @@ class Follower:
     def _load(self, weights: paceline.Model) -> None:
         for copies in self._dense:
             copies.load(weights.read(Packed.dense(copies.all)), copies.all)
+        self._entries.fill(weights)
         for weight in self._stand_ins:
             weight.forget_whole()
         self.version = weights.version
@@ -140,12 +211,9 @@ def follow(
     """Keeps a copy of a running job's weights in this process, and lets the model predict from it.
 
     Each call of the model uses the newest whole version that has arrived, and needs no network.
+    If the job goes on with another model, it keeps the last version of this one.
     `job` is as for connect, and `strict` and `names` are as for load.
     """
     with paceline.observe(job) as observer:
-        stored = observer.tables(timeout=timeout)
-    inventory = take_inventory(model, stored, names or {})
-    inventory.require_stored(stored, "the job", strict)
-    return Follower(
-        model, inventory, paceline.follow(job, tables=inventory.tables(), timeout=timeout)
-    )
+        watch = Watch(model, Stored.in_job(observer, timeout), names or {}, strict)
+    return Follower(model, watch, paceline.follow(job, tables=watch.tables(), timeout=timeout))

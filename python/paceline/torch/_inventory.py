@@ -2,38 +2,39 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 import torch
 from torch import Tensor, nn
 
-from paceline import TableInfo
 from paceline._errors import InvalidArgument
 from paceline._options import Constant
 from paceline.torch._convert import Conversion, conversion_of
 from paceline.torch._names import match_names, plain_name
+from paceline.torch._slots import Entry, ExtraState, Slot
 from paceline.torch._stand_in import StandIn
-from paceline.torch._tables import Tables
+from paceline.torch._stored import Description, Shape, Stored, size_of
+from paceline.torch._tables import Tables, WithoutRows
 
-_EXACT_INTEGERS = 2**24  # In float32.
-
-
-class Slot(NamedTuple):
-    """Where a buffer is. Modules may put a new tensor there."""
-
-    module: nn.Module
-    key: str
-
-    def get(self) -> Tensor:
-        buffer = self.module._buffers[self.key]
-        assert buffer is not None
-        return buffer
+_EXTRA_STATE = "_extra_state"
+_STATISTICS = frozenset({"running_mean", "running_var", "num_batches_tracked"})
 
 
 @dataclass
 class Converted:
     weight: Tensor
     conversion: Conversion
+
+    @property
+    def is_uploaded(self) -> bool:
+        """Whether it brings a row for every id, or brought one."""
+        return not isinstance(self.weight, StandIn) or self.weight.shared.was_whole
+
+    def own_rows(self, table: str, ids: Tensor) -> Tensor:
+        """Those that it would start a job with."""
+        weight = self.weight
+        if not isinstance(weight, StandIn):
+            return weight.detach()[ids.to(weight.device)].to("cpu", torch.float32)
+        return torch.from_numpy(self.stand_in(table).tables.local(table, ids.numpy()))
 
     def stand_in(self, table: str) -> StandIn:
         """From here on the weight's values are elsewhere."""
@@ -49,10 +50,11 @@ class Converted:
 @dataclass
 class Inventory:
     parameters: dict[str, Tensor] = field(default_factory=dict)
-    buffers: dict[str, Slot] = field(default_factory=dict)
-    unstorable: dict[str, Slot] = field(default_factory=dict)  # Buffers that float32 would spoil.
+    buffers: dict[str, Slot] = field(default_factory=dict)  # Those in tables, which hold means.
+    entries: dict[str, Entry] = field(default_factory=dict)  # What is kept exactly.
     converted: dict[str, Converted] = field(default_factory=dict)
     collections: list[StandIn] = field(default_factory=list)
+    unkept: list[str] = field(default_factory=list)  # Only a module's own code saves these.
 
     def stand_ins(self) -> list[StandIn]:
         return [*self.collections, *(each.stand_in(name) for name, each in self.converted.items())]
@@ -60,24 +62,20 @@ class Inventory:
     def tables(self) -> list[str]:
         return [*self.parameters, *self.buffers, *self.converted, *self._dims()]
 
+    def without_rows(self) -> list[str]:
+        """The tables of which the model has no values of its own."""
+        meta = [name for name, it in self.converted.items() if isinstance(it.weight, StandIn)]
+        return [*meta, *self._dims()]
+
+    def describe(self) -> Description:
+        weights = self.parameters | {name: each.weight for name, each in self.converted.items()}
+        tables: dict[str, Shape] = {name: tuple(each.shape) for name, each in weights.items()}
+        tables |= {name: slot.shape() for name, slot in self.buffers.items()}
+        tables |= {name: (None, dim) for name, dim in self._dims().items()}
+        return Description(tables, {name: each.shape() for name, each in self.entries.items()})
+
     def _dims(self) -> dict[str, int]:
         return {name: dim for each in self.collections for name, dim in each.tables.dims.items()}
-
-    def require_stored(self, stored: Mapping[str, TableInfo], holder: str, strict: bool) -> None:
-        """If not `strict`, parameters and buffers that are not stored are left out."""
-        if not strict:
-            self.parameters = {name: it for name, it in self.parameters.items() if name in stored}
-            self.buffers = {name: it for name, it in self.buffers.items() if name in stored}
-        if missing := [name for name in self.tables() if name not in stored]:
-            raise InvalidArgument(
-                f"{holder} has no tables for {missing}. With strict=False, parameters and buffers "
-                "that it lacks keep their present values"
-            )
-        for name, dim in self._dims().items():
-            if stored[name].dim != dim:
-                raise InvalidArgument(
-                    f"table '{name}' has {_form(stored[name])}, not rows of {dim}"
-                )
 
 
 def unwrap(model: nn.Module) -> nn.Module:
@@ -91,43 +89,37 @@ def unwrap(model: nn.Module) -> nn.Module:
             return model
 
 
-def take_inventory(
-    model: nn.Module, stored: Mapping[str, TableInfo], names: Mapping[str, str]
-) -> Inventory:
-    """Changes nothing. `stored` are the tables that exist, and `names` the user's own matches."""
+def take_inventory(model: nn.Module, stored: Stored, names: Mapping[str, str]) -> Inventory:
+    """Changes nothing. `names` are the user's own matches of the model's names to stored ones."""
     found = _walk(unwrap(model))
     own_names = [table for weight in found.collections for table in weight.tables.dims]
-    sizes = {name: -it.dim or it.size for name, it in stored.items() if name not in own_names}
+    sizes = {name: size for name, size in stored.sizes().items() if name not in own_names}
     weights = found.parameters | {name: each.weight for name, each in found.converted.items()}
-    wanted = {name: {slot.get().numel()} for name, slot in found.buffers.items()}
+    wanted = {name: {size_of(it.shape())} for name, it in (found.buffers | found.entries).items()}
     for name, weight in weights.items():
         wanted[name] = {weight.numel(), -weight.shape[1]} if weight.dim() == 2 else {weight.numel()}
     tables = match_names(wanted, sizes, names)
     _refuse_repeats([*tables.values(), *own_names])
 
-    for name, table in tables.items():
-        if table not in sizes:
-            continue
-        kept = stored[table].shape  # Release 0.1.0 kept none.
-        is_reshaped = name in weights and len(kept) > 1 and kept != weights[name].shape
-        if is_reshaped or sizes[table] not in wanted[name]:
-            raise InvalidArgument(f"{name} does not fit table '{table}', of {_form(stored[table])}")
-
-    named = Inventory(unstorable=found.unstorable, collections=found.collections)
+    named = Inventory(collections=found.collections, unkept=found.unkept)
     named.buffers = {tables[name]: slot for name, slot in found.buffers.items()}
+    named.entries = {tables[name]: entry for name, entry in found.entries.items()}
     for name, weight in weights.items():
         # An embedding stays the kind of table that it is stored as, converted or not.
         table = tables[name]
         sparse = sizes[table] < 0 if table in sizes else name in found.converted
-        if sparse or isinstance(weight, StandIn):
+        if (sparse and weight.dim() == 2) or isinstance(weight, StandIn):
             named.converted[table] = found.converted.get(name, Converted(weight, Conversion()))
         else:
             named.parameters[table] = weight
     return named
 
 
-def _form(table: TableInfo) -> str:
-    return f"rows of {table.dim}" if table.dim else f"shape {table.shape or (table.size,)}"
+def outline(model: nn.Module) -> dict[str, int | None]:
+    """It changes if the model gains or loses state, or a parameter is replaced."""
+    saved = model.state_dict(destination=WithoutRows(), keep_vars=True)
+    parameters = {name: id(each) for name, each in model.named_parameters()}
+    return {plain_name(name): it for name, it in (dict.fromkeys(saved) | parameters).items()}
 
 
 def _walk(model: nn.Module) -> Inventory:
@@ -142,7 +134,7 @@ def _walk(model: nn.Module) -> Inventory:
         name = plain_name(name)
         if not isinstance(parameter, StandIn):
             _check_storable(name, parameter)
-            if not parameter.numel():
+            if not parameter.numel() or not parameter.is_floating_point():
                 continue
             other = places.setdefault(parameter.data_ptr(), name)
             if other != name and parameter.requires_grad and parameter.data_ptr():
@@ -156,24 +148,39 @@ def _walk(model: nn.Module) -> Inventory:
             found.collections.append(parameter)
         else:
             found.parameters[name] = parameter
-    for name, buffer in model.named_buffers():
-        owner, _, key = name.rpartition(".")
-        slot = Slot(model.get_submodule(owner), key)
-        if buffer.is_meta:
-            _check_storable(name, buffer)
-        if key not in slot.module._non_persistent_buffers_set:
-            (found.buffers if fits_float32(buffer) else found.unstorable)[plain_name(name)] = slot
+    _add_other_state(model, found)
     return found
 
 
-def fits_float32(buffer: Tensor) -> bool:
-    if buffer.is_complex() or buffer.layout != torch.strided or not buffer.numel():
-        return False
-    limit = torch.finfo(torch.float32).max if buffer.is_floating_point() else _EXACT_INTEGERS
-    return bool(buffer.float().abs().max() <= limit)
+def _add_other_state(model: nn.Module, found: Inventory) -> None:
+    """Goes by state_dict() itself, so that nothing in it is overlooked."""
+    modules = {plain_name(name): it for name, it in model.named_modules(remove_duplicate=False)}
+    tensors: dict[str, Tensor] = dict(model.named_parameters(remove_duplicate=False))
+    tensors |= model.named_buffers(remove_duplicate=False)
+    own = {plain_name(name): tensor for name, tensor in tensors.items()}
+    weights = {id(each) for each in model.parameters() if each.is_floating_point()}
+    places = set()
+    for name, value in model.state_dict(destination=WithoutRows(), keep_vars=True).items():
+        name = plain_name(name)
+        owner, _, key = name.rpartition(".")
+        if id(own.get(name, value)) in weights:
+            continue
+        if owner not in modules or (name not in own and key != _EXTRA_STATE):
+            found.unkept.append(name)
+            continue
+        module = modules[owner]
+        if (id(module), key) in places:  # A module that is used twice.
+            continue
+        places.add((id(module), key))
+        if key == _EXTRA_STATE:
+            found.entries[name] = ExtraState(module)
+            continue
+        _check_present(name, own[name])
+        is_statistic = key in _STATISTICS and hasattr(module, "track_running_stats")
+        (found.buffers if is_statistic else found.entries)[name] = Slot(module, key)
 
 
-def _check_storable(name: str, tensor: Tensor) -> None:
+def _check_present(name: str, tensor: Tensor) -> None:
     if nn.parameter.is_lazy(tensor):
         raise InvalidArgument(f"{name} has no shape yet: run the model on one batch first")
     if tensor.is_meta:
@@ -181,6 +188,10 @@ def _check_storable(name: str, tensor: Tensor) -> None:
             f"{name} is on the meta device, where only embeddings can stay: call convert, then "
             "model.to_empty(device=...), and initialise the rest"
         )
+
+
+def _check_storable(name: str, tensor: Tensor) -> None:
+    _check_present(name, tensor)
     if tensor.is_complex():
         raise InvalidArgument(f"{name} is complex, but tables hold real numbers")
 

@@ -11,8 +11,9 @@ from torch import Tensor, nn
 import paceline
 from paceline._packed import Keys, Packed
 from paceline.torch._dense import Buffers, Copies, Parameters
+from paceline.torch._entries import Entries
 from paceline.torch._forecast import Forecast
-from paceline.torch._intercept import Hook, refuse_tracing
+from paceline.torch._intercept import Hook, refuse_tracing, unintercepted
 from paceline.torch._inventory import Inventory, unwrap
 from paceline.torch._lazy import Outdated
 from paceline.torch._link import relink
@@ -35,7 +36,9 @@ class Mirror:
         self.model, self.observer = unwrap(model), observer
         relink(model, self)
         self.parameters = Parameters(inventory.parameters)
-        self.buffers = Buffers(inventory.buffers, inventory.unstorable)
+        self.buffers = Buffers(inventory.buffers)
+        self.entries = Entries(inventory.entries)
+        self.check_version: Callable[[Pin], None] = lambda _: None  # It may refuse one.
         self.stand_ins = inventory.stand_ins()
         self.step: paceline.Step | None = None
         self.ticket: paceline.Ticket | None = None  # Of the latest push.
@@ -125,6 +128,7 @@ class Mirror:
         for weight in self.stand_ins:
             weight.forget_whole()
             weight.tables.held = {}
+        self.entries.forget()
         self._load(self._newest(timeout), timeout, keep_changes=False)
 
     @contextmanager
@@ -144,11 +148,7 @@ class Mirror:
                 self._validated = self._pin
 
     def changed_parameters(self, moving_only: bool = False) -> dict[str, Tensor]:
-        if self._outdated:  # Nobody has touched them.
-            return {}
-        return self.parameters.changed(
-            self.parameters.moving if moving_only else self.parameters.all
-        )
+        return self._changed(self.parameters, moving_only)
 
     def unpin(self) -> None:
         if self._pin is not None and not self._frozen:
@@ -236,6 +236,7 @@ class Mirror:
         self._await_push(timeout)
         pin = Pin(self.observer, kept, timeout)
         try:
+            self.check_version(pin)
             self._load(pin, timeout)
         except BaseException:
             pin.release()
@@ -256,6 +257,14 @@ class Mirror:
             with suppress(paceline.StepDropped):
                 self.ticket.wait(timeout)
 
+    def _changed(self, copies: Copies, moving_only: bool) -> dict[str, Tensor]:
+        names = copies.moving if moving_only else copies.all
+        if copies is self.parameters and self._outdated:
+            # The step compared those that it trained, and nobody has touched them since.
+            names = () if moving_only else [it for it in names if it not in copies.moving]
+        with unintercepted():
+            return copies.changed(names)
+
     def _load(
         self,
         reader: "Pin | paceline.Step | paceline.Observer",
@@ -268,10 +277,9 @@ class Mirror:
         copies: Copies
         for copies in (self.parameters, self.buffers):
             names = copies.moving if moving_only else copies.all
-            untouched = copies is self.parameters and self._outdated
-            changed = copies.changed(names) if keep_changes and not untouched else {}
+            changed = self._changed(copies, moving_only) if keep_changes else {}
             wanted[copies] = [name for name in names if name not in changed]
-        queries = Packed.join([*map(Packed.dense, wanted.values()), rows])
+        queries = Packed.join([*map(Packed.dense, wanted.values()), self.entries.query(), rows])
         if isinstance(reader, paceline.Step):
             read = reader.read(queries, preview=self.previews, timeout=timeout)
         else:
@@ -279,6 +287,9 @@ class Mirror:
         self._outdated.clear()
         for copies, names in wanted.items():
             copies.load(read, names)
+        if self.entries.all:
+            overwrite = isinstance(reader, paceline.Step) and moving_only
+            self.entries.load(reader, read[self.entries.kept.table], overwrite, timeout=timeout)
         for weight in self.stand_ins:
             if weight.shared.whole is not None and not weight.is_edited():
                 weight.forget_whole()

@@ -21,11 +21,11 @@ from paceline.torch._edits import Edits
 from paceline.torch._expiry import Expiry
 from paceline.torch._gradients import Gradients, pack
 from paceline.torch._groups import Groups
-from paceline.torch._inventory import take_inventory
 from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
 from paceline.torch._row_gradients import Part
 from paceline.torch._schedules import Schedules
+from paceline.torch._start import Start, rank_of
 from paceline.torch._tally import Tally
 from paceline.torch._transfer import arrays_on_host
 from paceline.torch._translate import has_state
@@ -39,11 +39,12 @@ _latest: "weakref.WeakKeyDictionary[paceline.Worker, weakref.ref[Optimizer]]" = 
 class Optimizer(torch.optim.Optimizer):
     """Stands in for one or several torch.optim optimizers, whose formulas the servers then run.
 
-    Each parameter and buffer becomes a table under its name in the model, or under that in `names`,
-    and starts from the values of the first worker to get here. `reduction` says whether the loss is
-    a mean or a sum over the batch. A restarted worker's schedulers go on from where the job's are,
-    unless `schedule` has a new name. `age_aware` and `bf16` are as for Worker.dense, and
-    `preview` as for Step.read.
+    The job keeps the model's state_dict() under its names, or under those in `names`, and starts
+    from the values of rank 0. `rank` is by default torch.distributed's or $RANK. With none, the
+    first worker's count. A job that has another model is refused if `strict`.
+    `reduction` says whether the loss is a mean or a sum over the batch. A restarted worker's
+    schedulers go on from where the job's are, unless `schedule` has a new name. `age_aware` and
+    `bf16` are as for Worker.dense, and `preview` as for Step.read.
     """
 
     _step_supports_amp_scaling = True  # GradScaler then calls step() after an overflow too.
@@ -59,16 +60,19 @@ class Optimizer(torch.optim.Optimizer):
         bf16: bool = False,
         preview: bool = False,
         names: Mapping[str, str] | None = None,
+        strict: bool = True,
+        rank: int | None = None,
         schedule: str = "",
     ) -> None:
         inner = [optimizer] if isinstance(optimizer, torch.optim.Optimizer) else list(optimizer)
         for each in inner:
             require_unstepped(each.state)
         self._inner, self._groups = inner, Groups(inner, age_aware)
-        self._inventory = take_inventory(model, worker.tables(), names or {})
+        self._observer = paceline.observe(worker.job)
+        start = Start(model, self._observer, names or {}, strict, rank_of(rank))
+        self._inventory, self.skipped = start.inventory, start.skipped
         self._groups.check(self._inventory, model)
         self._require_first_of(worker, model)
-        self._observer = paceline.observe(worker.job)
         self._require_state_of(max(take_clock(each.param_groups) for each in inner), since=0)
         super().__init__([it for each in inner for it in each.param_groups], inner[0].defaults)
         self.worker = worker
@@ -76,10 +80,10 @@ class Optimizer(torch.optim.Optimizer):
         self._reduction, self._has_looped = reduction, False
         self._rolled_back_at = worker.rolled_back_at
         self._declarer = Declarer(worker, reduction, bf16, self._groups.rule_of)
-        self._declarer.declare(self._inventory)
+        start.finish(worker, self._declarer.declare)
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         self._mirror.previews = preview
-        self._edits = Edits(self._mirror, worker)
+        self._edits = Edits(self._mirror, worker, start.rank)
         self._expiry = Expiry(model, worker, self._groups)
         self._schedules = Schedules([self, *inner], worker, schedule)
         self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
@@ -137,7 +141,6 @@ class Optimizer(torch.optim.Optimizer):
         self._follow_groups()
         if self._mirror.step is None and not self._begin_outside_loop():
             return result
-        self._edits.refuse(moving_only=True)
         self._push(cursor)
         return result
 
@@ -193,7 +196,7 @@ class Optimizer(torch.optim.Optimizer):
         earlier, self._rolled_back_at = self._rolled_back_at, self.worker.rolled_back_at
         if rolled_back := earlier != self._rolled_back_at:
             self._mirror.refresh(timeout)  # Steps read only what is being trained.
-        self._edits.refuse()
+        self._edits.before_step()
         self._gradients.clear_pushed()
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
         self._schedules.begin_step(step, rolled_back)
@@ -201,7 +204,7 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror.begin(step, timeout)
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
-        self._edits.save_buffers(timeout)
+        self._edits.after_loop(timeout)
         self._mirror.update(timeout)
         self._schedules.end_loop(self._observer, finished, timeout)
 
@@ -211,13 +214,14 @@ class Optimizer(torch.optim.Optimizer):
             if self._has_looped:
                 return False
             raise Error("call step() in `for batch in optimizer.steps(...)`, after backward()")
-        self._edits.refuse()
+        self._edits.before_step()
         self._mirror.step = next(self.worker.steps(), None)
         return self._mirror.step is not None
 
     def _push(self, cursor: bytes | None) -> None:
         step, tally, buffers = self._mirror.step, self._tally, self._mirror.buffers
         assert step is not None
+        exact = self._edits.before_push(step)
         is_scaled = hasattr(self, "found_inf")
         overflowed = bool(getattr(self, "found_inf", False))
         scale = getattr(self, "grad_scale", None)
@@ -233,11 +237,10 @@ class Optimizer(torch.optim.Optimizer):
         else:
             factors = [factor * self._groups.sign_of(part.ids.tables[0]) for part in parts]
             changed = buffers.changed(buffers.moving)
-            buffers.require_storable(changed)
             means = changed | self._schedules.records()
             parts += (Part(Packed.dense([name]), values) for name, values in means.items())
             ticket = step.push(
-                pack(parts, factors + [examples] * len(means)),
+                pack(parts + exact, factors + [examples] * len(means) + [1] * len(exact)),
                 examples=examples,
                 cursor=cursor,
                 lr_scale=lr_scale,
@@ -246,6 +249,7 @@ class Optimizer(torch.optim.Optimizer):
                 copy=False,
             )
             buffers.mark_synced(changed)
+            self._edits.note_push(ticket)
         self.clock = step.clock
         self._gradients.note_push()
         self._mirror.note_push(ticket)

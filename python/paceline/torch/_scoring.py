@@ -5,22 +5,30 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
 
+import torch
 from torch import nn
 
 import paceline
 from paceline import _convert
-from paceline.torch._inventory import take_inventory
 from paceline.torch._mirror import Mirror
+from paceline.torch._stored import Stored
+from paceline.torch._watch import Watch
 
 
 class Scorer:
     """What attach gives. The model stays attached without it."""
 
-    def __init__(self, mirror: Mirror) -> None:
+    def __init__(self, mirror: Mirror, watch: Watch) -> None:
+        self.skipped = watch.skipped
+        mirror.check_version = watch.require_same_model
         self._mirror, self._lock = mirror, threading.RLock()
         # Threads take turns, since a call may overwrite the parameters.
         before = partial(mirror.model.register_forward_pre_hook, prepend=True)
         mirror.add_hook(before, lambda *_: self._lock.acquire())
+        # Another thread may have loaded a version since this one's casts.
+        mirror.add_hook(
+            mirror.model.register_forward_pre_hook, lambda *_: torch.clear_autocast_cache()
+        )
         after = partial(mirror.model.register_forward_hook, always_call=True)
         mirror.add_hook(after, lambda *_: self._lock.release())
 
@@ -49,7 +57,5 @@ def attach(
     as for connect, and `strict` and `names` are as for load.
     """
     observer = paceline.observe(job)
-    stored = observer.tables()
-    inventory = take_inventory(model, stored, names or {})
-    inventory.require_stored(stored, "the job", strict)
-    return Scorer(Mirror(model, inventory, observer, follows_calls=True))
+    watch = Watch(model, Stored.in_job(observer), names or {}, strict)
+    return Scorer(Mirror(model, watch.inventory, observer, follows_calls=True), watch)

@@ -1,5 +1,6 @@
 """The sparse tables behind one embedding or collection, wherever their rows are."""
 
+from collections import OrderedDict
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Protocol
@@ -17,6 +18,10 @@ from paceline.torch._transfer import Floats
 
 Rows = tuple[Tensor, Tensor]  # Ids and their rows, on the host.
 _PIECE_FLOATS = 2**24
+
+
+class WithoutRows(OrderedDict[str, Any]):
+    """A destination for state_dict() in which collections put nothing."""
 
 
 class Source(Protocol):
@@ -86,7 +91,7 @@ class Tables:
         return {
             table: self.source.rows(Packed.of([table], [keys]))[table]
             if self.source and table not in self.held
-            else self._local(table, keys)
+            else self.local(table, keys)
             for table, keys in ids.by_table().items()
         }
 
@@ -129,7 +134,7 @@ class Tables:
         wanted = {}
         for table, written in self._written(list(self.held)).items():
             ids = torch.unique(torch.cat([written, self.held[table][0]]))
-            wanted[table] = ids, torch.from_numpy(self._local(table, ids.numpy()))
+            wanted[table] = ids, torch.from_numpy(self.local(table, ids.numpy()))
         self.held = {}
         return {
             table: (ids, rows)
@@ -141,16 +146,12 @@ class Tables:
         init = self.inits.get(table, self.init)
         if init is None:
             raise InvalidArgument(
-                f"{table} was given initial values on the meta device, which keeps none. Call "
-                "nn.init on it after convert, or write convert(model, init=paceline.Normal(std))"
+                f"{table} is on the meta device, which keeps no initial values. Call nn.init on it "
+                "after convert, or write convert(model, init=paceline.Normal(1)) for PyTorch's"
             )
         return init
 
-    def _written(self, tables: list[str]) -> dict[str, Tensor]:
-        keys = self.source.written_ids(tables) if self.source and tables else {}
-        return {table: torch.from_numpy(np.sort(each)) for table, each in keys.items()}
-
-    def _local(self, table: str, keys: Keys) -> Floats:
+    def local(self, table: str, keys: Keys) -> Floats:
         rows = paceline.initial_rows(table, self.dims[table], self.initializer(table), keys)
         if table in self.held and len(self.held[table][0]):
             known, values = (each.numpy() for each in self.held[table])
@@ -158,6 +159,10 @@ class Tables:
             found = known[places] == keys
             rows[found] = values[places[found]]
         return rows
+
+    def _written(self, tables: list[str]) -> dict[str, Tensor]:
+        keys = self.source.written_ids(tables) if self.source and tables else {}
+        return {table: torch.from_numpy(np.sort(each)) for table, each in keys.items()}
 
 
 def pieces(rows: int, dim: int) -> Iterator[slice]:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/exports/model_entries.h"
+
 namespace paceline {
 namespace {
 
@@ -41,7 +43,16 @@ class ExportWriter {
   Exported Write(const File& file) {
     Survey();
     const KeysByStream removed = old_rows_.Removed();
-    SafetensorsWriter out(file, Tensors(removed), EncodeExportHead(head_));
+    std::vector<Tensor> tensors = Tensors(removed);
+    std::vector<ModelEntries::Entry> entries = entries_.Decode();
+    // A job from before 0.3.0 may still have a table for a buffer.
+    std::erase_if(entries, [&](const ModelEntries::Entry& entry) {
+      return std::ranges::find(tensors, entry.tensor.name, &Tensor::name) != tensors.end();
+    });
+    for (const ModelEntries::Entry& entry : entries) tensors.push_back(entry.tensor);
+    SafetensorsWriter out(file, std::move(tensors), EncodeExportHead(head_));
+    for (const ModelEntries::Entry& entry : entries)
+      out.Write<char>(entry.tensor.name, 0, entry.bytes);
     Exported exported{.version = source_.version, .weights = WriteWeights(out)};
     if (head_.since) exported.since = head_.since->version;
     for (const auto& [id, table] : source_.catalog) {
@@ -61,6 +72,7 @@ class ExportWriter {
       const uint64_t checksum = ChecksumOf(section);
       total += checksum;
       if (section.kind == SectionKind::kDense) return void(dense_[StreamOf(section)] += checksum);
+      if (!head_.since) entries_.Add(section);
       old_rows_.MarkPresent(section);
       old_rows_.VisitChanged(
           section, [&](const Section& new_rows) { rows_[section.table] += new_rows.rows; });
@@ -80,13 +92,13 @@ class ExportWriter {
       if (table.dim() == 0 && DenseChanged(stream)) {
         std::vector<uint64_t> shape(table.shape().begin(), table.shape().end());
         if (shape.empty()) shape.push_back(table.size());
-        tensors.push_back({table.name(), TensorType::kFloat32, shape});
+        tensors.push_back({table.name(), "F32", shape});
       } else if (table.dim() != 0 && (!head_.since || rows_[id] > 0)) {
-        tensors.push_back({KeysName(table), TensorType::kInt64, {rows_[id]}});
-        tensors.push_back({ValuesName(table), TensorType::kFloat32, {rows_[id], table.dim()}});
+        tensors.push_back({KeysName(table), "I64", {rows_[id]}});
+        tensors.push_back({ValuesName(table), "F32", {rows_[id], table.dim()}});
       }
       if (const auto keys = removed.find(stream); keys != removed.end()) {
-        tensors.push_back({RemovedName(table), TensorType::kInt64, {keys->second.size()}});
+        tensors.push_back({RemovedName(table), "I64", {keys->second.size()}});
       }
     }
     return tensors;
@@ -115,6 +127,7 @@ class ExportWriter {
 
   const ExportSource& source_;
   ExportHead head_;
+  ModelEntries entries_;
   RowDigests old_rows_;
   std::map<Stream, uint64_t> old_dense_;  // Checksums.
   std::map<Stream, uint64_t> dense_;

@@ -11,23 +11,35 @@
 
 namespace paceline {
 
+size_t ElementBytes(std::string_view type) {
+  static const std::map<std::string_view, size_t> kBytes = {
+      {"BOOL", 1}, {"I8", 1},  {"U8", 1},  {"I16", 2}, {"U16", 2}, {"F16", 2}, {"BF16", 2},
+      {"I32", 4},  {"U32", 4}, {"F32", 4}, {"I64", 8}, {"U64", 8}, {"F64", 8}};
+  const auto found = kBytes.find(type);
+  return found == kBytes.end() ? 0 : found->second;
+}
+
+uint64_t BytesOf(const Tensor& tensor) {
+  uint64_t bytes = ElementBytes(tensor.type);
+  for (const uint64_t length : tensor.shape) bytes *= length;
+  return bytes;
+}
+
 SafetensorsWriter::SafetensorsWriter(const File& file, std::vector<Tensor> tensors,
                                      const std::map<std::string, std::string>& metadata)
     : file_(file) {
-  // The format allows no gaps, so the wider type goes first to keep every tensor aligned.
-  std::ranges::stable_sort(tensors, {}, &Tensor::type);
+  // The format allows no gaps, so the wider types go first to keep every tensor aligned.
+  std::ranges::stable_sort(tensors, std::greater{},
+                           [](const Tensor& it) { return ElementBytes(it.type); });
   nlohmann::json header = {{"__metadata__", metadata}};
   uint64_t end = 0;
   for (const Tensor& tensor : tensors) {
     if (header.contains(tensor.name)) {
       throw InvalidArgument(fmt::format("the tensor name \"{}\" is taken twice", tensor.name));
     }
-    const bool wide = tensor.type == TensorType::kInt64;
-    uint64_t bytes = wide ? sizeof(int64_t) : sizeof(float);
-    for (const uint64_t length : tensor.shape) bytes *= length;
-    header[tensor.name] = {{"dtype", wide ? "I64" : "F32"},
-                           {"shape", tensor.shape},
-                           {"data_offsets", {end, end + bytes}}};
+    const uint64_t bytes = BytesOf(tensor);
+    header[tensor.name] = {
+        {"dtype", tensor.type}, {"shape", tensor.shape}, {"data_offsets", {end, end + bytes}}};
     extents_[tensor.name] = {end, end + bytes};
     end += bytes;
   }

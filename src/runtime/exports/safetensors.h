@@ -4,19 +4,21 @@
 #include <map>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "runtime/storage/file.h"
 
 namespace paceline {
 
-enum class TensorType : uint8_t { kInt64, kFloat32 };
-
 struct Tensor {
   std::string name;
-  TensorType type = TensorType::kFloat32;
+  std::string type;  // As the format names it, such as F32.
   std::vector<uint64_t> shape;
 };
+
+size_t ElementBytes(std::string_view type);  // 0 for an unknown type.
+uint64_t BytesOf(const Tensor& tensor);
 
 // Where a tensor's bytes lie, from the end of the header.
 struct TensorExtent {
