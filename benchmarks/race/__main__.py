@@ -16,12 +16,12 @@ import json
 import random
 import signal
 import tempfile
-import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
 from logs import Log
-from race import Race, Site, processes, wait_for
+from models import TOWERS
+from race import SETTINGS, Race, Site, processes, wait_for
 from report import report
 
 _RUNNERS = {
@@ -33,16 +33,17 @@ _RUNNERS = {
 
 
 def races(options: argparse.Namespace) -> Iterator[tuple[str, Race]]:
-    rates = tomllib.loads(Path(__file__).with_name("rates.toml").read_text())
     kinds = {field.name: field.type for field in dataclasses.fields(Race)}
     for model, seed, optimizer, entry in itertools.product(
         options.models, options.seeds, options.optimizers, options.entries
     ):
         system, *changes = entry.split(":")
-        best = rates[model][optimizer]["async" if system in ("rpc", "hogwild") else "lockstep"]
         texts = dict(change.split("=", 1) for change in [*options.all, *changes])
+        family = "async" if system in ("rpc", "hogwild") else "lockstep"
+        best = {"optimizer": optimizer}
+        best |= SETTINGS[model].get(texts.get("optimizer", optimizer), {}).get(family, {})
         fields = best | {name: kinds[name](text) for name, text in texts.items()}
-        yield entry, Race(system, model, optimizer, seed, **fields)
+        yield entry, Race(system, model, seed=seed, **fields)
 
 
 def run(options: argparse.Namespace, scratch: Path) -> Iterator[str]:
@@ -79,8 +80,8 @@ def parse() -> argparse.Namespace:
     commands.add_parser("report").add_argument("files", nargs="+", type=open)
     add = commands.add_parser("run").add_argument
     add("entries", nargs="+")
-    add("--models", nargs="+", default=["dlrm"], choices=["dlrm", "dcn", "din"])
-    add("--optimizers", nargs="+", default=["adagrad"], choices=["adagrad", "adam"])
+    add("--models", nargs="+", default=["dlrm"], choices=TOWERS)
+    add("--optimizers", nargs="+", default=["adam"], choices=["adagrad", "adam", "nadam"])
     add("--seeds", nargs="+", default=[1], type=int)
     add("--all", nargs="+", default=[], metavar="FIELD=VALUE", help="for every entry")
     add("--out", default="/dev/null", help="a file to add the results to")

@@ -14,6 +14,7 @@ PROFILE, HISTORY = 9, 20  # Of din's log. A candidate item stands between them.
 HELD_OUT = 16_384
 _ZIPF, _TRAITS, _CHUNK = 1.05, 4, 32_768
 _DRIFT = math.radians(30)
+_TEACHER_SEED = 0  # A model has one teacher and one held-out set, and so one target loss.
 
 
 class Layout:
@@ -36,8 +37,8 @@ class Layout:
 
 
 class Teacher:
-    def __init__(self, model: str, seed: int) -> None:
-        self.layout, random = Layout(model), torch.Generator().manual_seed(seed)
+    def __init__(self, model: str) -> None:
+        self.layout, random = Layout(model), torch.Generator().manual_seed(_TEACHER_SEED)
 
         def normal(*shape: int) -> Tensor:
             return torch.randn(shape, generator=random)
@@ -47,7 +48,13 @@ class Teacher:
         self.pair_weights = normal(FIELDS, FIELDS) / FIELDS
         inputs = COUNTS + FIELDS * _TRAITS
         self.hidden, self.outputs = normal(inputs, 16) / inputs**0.5, normal(16, 2) / 4
-        self.structure = {"dlrm": self.pairs, "dcn": self.drifting, "din": self.attention}[model]
+        self.gates, self.gated = normal(2, inputs, 8) / inputs**0.5
+        self.structure = {
+            "dlrm": self.pairs,
+            "dcn": self.drifting,
+            "din": self.attention,
+            "masknet": self.segments,
+        }[model]
 
     def chances(self, counts: Tensor, ids: Tensor, progress: float) -> Tensor:
         appeal, traits = self.traits[ids + self.layout.offsets].split([1, _TRAITS], 2)
@@ -71,6 +78,11 @@ class Teacher:
         likeness = (traits[:, PROFILE + 1 :] * traits[:, PROFILE, None]).sum(2)
         return (likeness.softmax(1) * likeness.tanh()).sum(1) + 0.5 * likeness.mean(1)
 
+    def segments(self, counts: Tensor, traits: Tensor, _: float) -> Tensor:
+        """Each example belongs mostly to one of eight segments, which has tastes of its own."""
+        inputs = torch.cat([counts, traits.flatten(1)], 1)
+        return ((3 * inputs @ self.gates).softmax(1) * (inputs @ self.gated)).sum(1)
+
     def draw(self, count: int, seed: int, progress: float) -> tuple[Tensor, Tensor, Tensor, Tensor]:
         random, sizes = torch.Generator().manual_seed(seed), self.layout.slot_sizes
         counts = torch.randn(count, COUNTS, generator=random).half().float()
@@ -91,7 +103,7 @@ class Log:
 
     @classmethod
     def write(cls, race: Race, folder: Path) -> None:
-        log, teacher = cls(race, folder, "w+"), Teacher(race.model, race.seed)
+        log, teacher = cls(race, folder, "w+"), Teacher(race.model)
 
         def fill(start: int) -> None:
             torch.set_num_threads(1)
@@ -107,7 +119,7 @@ class Log:
         with ThreadPoolExecutor(threads) as pool:
             list(pool.map(fill, range(0, race.examples, _CHUNK)))
         torch.set_num_threads(threads)
-        counts, ids, _, chances = teacher.draw(HELD_OUT, race.seed * 100_003 - 1, 1.0)
+        counts, ids, _, chances = teacher.draw(HELD_OUT, -1, 1.0)
         torch.save((counts, ids, chances), log.held_out_file)
 
     def batch(self, start: int, count: int) -> tuple[Tensor, Tensor, Tensor]:

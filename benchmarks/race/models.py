@@ -62,6 +62,31 @@ class DIN(nn.Module):
         return self.top(torch.cat([counts, features.flatten(1)], 1)).squeeze(1)
 
 
+class MaskNet(nn.Module):
+    """Two blocks side by side, each of which masks the normalised inputs by the example."""
+
+    def __init__(self, width: int) -> None:
+        super().__init__()
+        inputs = COUNTS + FIELDS * width
+        self.norm = nn.LayerNorm(inputs)
+        self.masks = nn.ModuleList(layers(inputs, 160, inputs) for _ in range(2))
+        self.blocks = nn.ModuleList(
+            nn.Sequential(nn.Linear(inputs, 192, bias=False), nn.LayerNorm(192), nn.ReLU())
+            for _ in range(2)
+        )
+        self.top = layers(2 * 192, 192, 1)
+
+    def forward(self, counts: Tensor, rows: Tensor) -> Tensor:
+        inputs = torch.cat([counts, rows.flatten(1)], 1)
+        normal = self.norm(inputs)
+        pairs = zip(self.masks, self.blocks, strict=True)
+        hidden = [block(normal * mask(inputs)) for mask, block in pairs]
+        return self.top(torch.cat(hidden, 1)).squeeze(1)
+
+
+TOWERS = {"dlrm": DLRM, "dcn": DCN, "din": DIN, "masknet": MaskNet}
+
+
 def make_tower(race: Race) -> nn.Module:
     torch.manual_seed(race.seed)
-    return {"dlrm": DLRM, "dcn": DCN, "din": DIN}[race.model](race.width)
+    return TOWERS[race.model](race.width)

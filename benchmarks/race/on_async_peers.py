@@ -1,67 +1,86 @@
 """The asynchronous peers: a parameter server on PyTorch RPC, and Hogwild in shared memory.
 
-Both keep one copy, join all tables into one, and hand the next batch to whoever is free.
+Both keep one copy, join all tables into one, and hand the next batch to whoever is free. Rows take
+each push at once. The tower takes one step on the sum of many, and is read ahead along its last move.
 """
 
 import itertools
 import os
-import threading
 from collections.abc import Callable, Iterator
 
 import torch
 from laggards import slow_down
 from logs import Layout, Log
 from models import make_tower
-from race import ROW_RANGE, Race, Site, on_the_mark, wait_for
+from race import ROW_RANGE, Race, Site, on_the_mark, processes, wait_for
 from referee import referee
 from torch import Tensor
 from torch.distributed import rpc
 from torch.nn.functional import binary_cross_entropy_with_logits as log_loss
 from torch.nn.functional import embedding
 from torch.nn.utils import parameters_to_vector, vector_to_parameters
+from tuning import RunningClip, step_with_raw_share
 
 Push = tuple[Tensor, Tensor, Tensor]  # The tower's gradient, ids, and their rows' gradients.
-Exchange = Callable[[Tensor, Push | None], tuple[Tensor, Tensor]]  # Pushes, then reads.
+# Pushes, then reads: the tower ahead along its last move if the flag is set, and the ids' rows.
+Exchange = Callable[[Tensor, Push | None, bool], tuple[Tensor, Tensor]]
 
 _SERVERS = 4
+
+
+class Tower:
+    """A server's part of the tower. Its state is all in tensors, which Hogwild's processes share."""
+
+    def __init__(self, race: Race, weights: Tensor) -> None:
+        self.race, self.weights, self.ahead = race, weights, weights.clone()
+        self.sum, self.pushes = torch.zeros_like(weights), torch.zeros((), dtype=torch.int64)
+        self.optimizer = race.tower_optimizer([weights], fused=True)
+        self.clip, self.lock = RunningClip(race), processes.Lock()
+
+    def make_state(self) -> None:
+        self.weights.grad = self.sum
+        self.optimizer.step()
+        self.optimizer.state[self.weights]["step"].zero_()
+
+    def push(self, gradient: Tensor) -> float:
+        """Returns how far the rates have warmed up."""
+        race = self.race
+        with self.lock:
+            self.sum.add_(gradient)
+            pushes = self.pushes.add_(1).item()
+            factor = race.rate_factor(pushes * race.batch)
+            if pushes % race.sums == 0:
+                self._step(factor)
+        return factor
+
+    def _step(self, factor: float) -> None:
+        race, before = self.race, self.weights.clone()
+        self.sum.div_(race.sums)
+        self.weights.grad = self.sum.mul_(self.clip.scale(self.sum.norm()))
+        self.optimizer.param_groups[0]["lr"] = race.rate * factor
+        step_with_raw_share(self.optimizer, race)
+        torch.lerp(before, self.weights, 1 + race.ahead, out=self.ahead)
+        self.sum.zero_()
 
 
 class Shard:
     def __init__(self, race: Race, number: int = 0, of: int = 1) -> None:
         weights = parameters_to_vector(make_tower(race).parameters()).detach()
-        self.tower, self.race = weights.tensor_split(of)[number].clone(), race
-        self.optimizer = race.tower_optimizer([self.tower], fused=True)
-        self.tower.grad = torch.zeros_like(self.tower)
-        self.optimizer.step()  # Makes the state, so that processes can share it.
-        self.optimizer.state[self.tower]["step"].zero_()
+        self.tower, self.race = Tower(race, weights.tensor_split(of)[number].clone()), race
         self.rows = torch.empty(Layout(race.model).rows // of + 1, race.width)
         self.rows.uniform_(-ROW_RANGE, ROW_RANGE)
-        self.squares = torch.zeros_like(self.rows)
+        self.squares = torch.full_like(self.rows, race.accumulator / race.batch**2)
 
-    def update_tower(self, gradient: Tensor) -> None:
-        clock = (self.optimizer.state[self.tower]["step"].item() + 1) / self.race.workers - 1
-        self.optimizer.param_groups[0]["lr"] = self.race.rate * self.race.warm_up(clock)
-        self.tower.grad = gradient
-        self.optimizer.step()
-
-    def update_rows(self, ids: Tensor, gradients: Tensor) -> None:
+    def update_rows(self, rate: float, ids: Tensor, gradients: Tensor) -> None:
         squares = self.squares.index_select(0, ids).addcmul_(gradients, gradients)
         self.squares.index_copy_(0, ids, squares)
-        self.rows.index_add_(
-            0, ids, gradients.div_(squares.sqrt_().add_(1e-10)).mul_(-self.race.row_rate)
-        )
+        self.rows.index_add_(0, ids, gradients.div_(squares.sqrt_().add_(1e-10)).mul_(-rate))
 
-    def exchange(self, ids: Tensor, push: Push | None = None) -> tuple[Tensor, Tensor]:
+    def exchange(self, ids: Tensor, push: Push | None, ahead: bool) -> tuple[Tensor, Tensor]:
         if push is not None:
-            with _updating_tower:
-                self.update_tower(push[0])
-            self.update_rows(*push[1:])
-        return self.tower.clone(), self.rows.index_select(0, ids)
-
-
-_updating_tower = (
-    threading.Lock()
-)  # Among one server's threads. Hogwild's processes do not share it.
+            self.update_rows(self.race.row_rate * self.tower.push(push[0]), *push[1:])
+        weights = self.tower.ahead if ahead else self.tower.weights
+        return weights.clone(), self.rows.index_select(0, ids)
 
 
 def train(rank: int, site: Site, race: Race, exchange: Exchange, claims: Iterator[int]) -> None:
@@ -72,13 +91,13 @@ def train(rank: int, site: Site, race: Race, exchange: Exchange, claims: Iterato
     for number in itertools.takewhile(lambda it: it * race.batch < race.examples, claims):
         counts, ids, clicks = log.batch(number * race.batch, race.batch)
         distinct, places = (ids + log.layout.offsets).unique(return_inverse=True)
-        weights, rows = exchange(distinct, push)
+        weights, rows = exchange(distinct, push, True)
         vector_to_parameters(weights, tower.parameters())
         tower.zero_grad()
         log_loss(tower(counts, embedding(places, rows.requires_grad_())), clicks).backward()
         push = parameters_to_vector(it.grad for it in tower.parameters()), distinct, rows.grad
         trained += len(clicks)
-    exchange(torch.zeros(1, dtype=torch.int64), push)
+    exchange(torch.zeros(1, dtype=torch.int64), push, False)
     store.add("trained", trained)
     store.add("finished", 1)
 
@@ -92,17 +111,18 @@ def run_hogwild(site: Site, race: Race) -> None:
     if len({*site.servers, *site.trainers}) > 1:
         raise ValueError("Hogwild needs one machine")
     shard = Shard(race)
+    shard.tower.make_state()
     with site.running(train_in_memory, list(range(race.workers)), race, shard):
-        referee(site, race, shard.exchange)
+        referee(site, race, lambda ids: shard.exchange(ids, None, False))
 
 
 _shard: Shard
 _claims = itertools.count()
 
 
-def _serve(ids: Tensor, push: Push | None) -> tuple[Tensor, Tensor]:
+def _serve(ids: Tensor, push: Push | None, ahead: bool) -> tuple[Tensor, Tensor]:
     torch.set_num_threads(1)
-    return _shard.exchange(ids, push)
+    return _shard.exchange(ids, push, ahead)
 
 
 def _claim() -> int:
@@ -123,14 +143,14 @@ def over_rpc(servers: int) -> Exchange:
         owners = ids % servers
         return list(owners.argsort(stable=True).split(owners.bincount(minlength=servers).tolist()))
 
-    def exchange(ids: Tensor, push: Push | None = None) -> tuple[Tensor, Tensor]:
+    def exchange(ids: Tensor, push: Push | None, ahead: bool) -> tuple[Tensor, Tensor]:
         pushes: list[Push | None] = [None] * servers
         if push is not None:
             parts = zip(push[0].tensor_split(servers), owned(push[1]), strict=True)
             pushes = [(part.clone(), push[1][its] // servers, push[2][its]) for part, its in parts]
         places = owned(ids)
         calls = [
-            rpc.rpc_async(str(it), _serve, (ids[places[it]] // servers, pushes[it]))
+            rpc.rpc_async(str(it), _serve, (ids[places[it]] // servers, pushes[it], ahead))
             for it in range(servers)
         ]
         towers, parts = zip(*torch.futures.wait_all(calls), strict=True)
@@ -155,9 +175,9 @@ def join_rpc(rank: int, site: Site, race: Race, servers: int) -> None:
     )
     if rank == servers:
         torch.set_num_threads(len(os.sched_getaffinity(0)))
-        referee(site, race, over_rpc(servers))
+        referee(site, race, lambda ids: over_rpc(servers)(ids, None, False))
     elif rank > servers:
-        over_rpc(servers)(torch.arange(servers), None)  # Connects before the clock starts.
+        over_rpc(servers)(torch.arange(servers), None, False)  # Connects before the clock starts.
         train(rank - servers - 1, site, race, over_rpc(servers), claims_ahead())
     store = site.store()
     store.wait(["result"])

@@ -29,7 +29,9 @@ class Model(nn.Module):
         self.tables = pt.EmbeddingCollection(
             dict.fromkeys(self.layout.names, race.width),
             init=paceline.Uniform(-ROW_RANGE, ROW_RANGE),
-            optimizer=paceline.Adagrad(lr=race.row_rate),
+            optimizer=paceline.Adagrad(
+                race.row_rate, initial_accumulator_value=race.clock_accumulator
+            ),
         )
 
     def forward(self, counts: Tensor, ids: Tensor) -> Tensor:
@@ -42,7 +44,9 @@ def train(rank: int, site: Site, race: Race, job: Path) -> None:
     worker = paceline.connect(job)
     tower_optimizer = race.tower_optimizer(model.tower.parameters())
     optimizer = pt.Optimizer(tower_optimizer, model, worker, bf16=bool(race.bf16))
-    schedule = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: race.warm_up(optimizer.clock))
+    schedule = torch.optim.lr_scheduler.LambdaLR(
+        optimizer, lambda _: race.factor_at_clock(optimizer.clock)
+    )
     on_the_mark(store)
     slow_down(model.tower, race, rank)
     pushed = []

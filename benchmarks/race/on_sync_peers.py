@@ -15,6 +15,7 @@ from race import ROW_RANGE, Race, Site, publish, wait_for
 from torch import Tensor, nn
 from torch.nn.functional import binary_cross_entropy_with_logits as log_loss
 from torch.nn.parallel import DistributedDataParallel
+from tuning import RunningClip, step_with_raw_share
 
 
 class JoinedTable(nn.Module):
@@ -29,12 +30,15 @@ class JoinedTable(nn.Module):
         return nn.functional.embedding(places, self.table(distinct))
 
 
-def ddp_rows(race: Race) -> tuple[Callable[[Tensor], Tensor], list[torch.optim.Optimizer]]:
+def ddp_rows(race: Race) -> tuple[Callable[[Tensor], Tensor], torch.optim.Optimizer]:
     rows = DistributedDataParallel(JoinedTable(race), init_sync=False)
-    return rows, [torch.optim.Adagrad(rows.parameters(), lr=race.row_rate)]
+    adagrad = torch.optim.Adagrad(
+        rows.parameters(), race.row_rate, initial_accumulator_value=race.clock_accumulator
+    )
+    return rows, adagrad
 
 
-def torchrec_rows(race: Race) -> tuple[Callable[[Tensor], Tensor], list[torch.optim.Optimizer]]:
+def torchrec_rows(race: Race) -> tuple[Callable[[Tensor], Tensor], torch.optim.Optimizer]:
     import torchrec
     from torch.distributed.optim import _apply_optimizer_in_backward
     from torchrec.distributed.embeddingbag import EmbeddingBagCollectionSharder
@@ -65,13 +69,17 @@ def torchrec_rows(race: Race) -> tuple[Callable[[Tensor], Tensor], list[torch.op
     planner = EmbeddingShardingPlanner(Topology(race.workers, "cpu"), race.batch, constraints=whole)
     plan = planner.collective_plan(bags, [EmbeddingBagCollectionSharder()], dist.group.WORLD)
     sharded = torchrec.distributed.DistributedModelParallel(bags, device=cpu, plan=plan)
+    for state in sharded.fused_optimizer.state.values():
+        for accumulators in state.values():
+            for shard in accumulators.local_shards():
+                shard.tensor.fill_(race.clock_accumulator)
 
     def rows(ids: Tensor) -> Tensor:
         lengths = torch.ones(ids.numel(), dtype=torch.int32)
         jagged = torchrec.KeyedJaggedTensor(features, ids.T.flatten(), lengths=lengths)
         return sharded(jagged).values().view(*ids.shape, race.width)
 
-    return rows, []
+    return rows, sharded.fused_optimizer
 
 
 def train(rank: int, site: Site, race: Race) -> None:
@@ -80,9 +88,8 @@ def train(rank: int, site: Site, race: Race) -> None:
         "gloo", store=dist.PrefixStore("gloo", store), rank=rank, world_size=race.workers
     )
     tower = DistributedDataParallel(make_tower(race), gradient_as_bucket_view=True)
-    rows, optimizers = {"ddp": ddp_rows, "torchrec": torchrec_rows}[race.system](race)
-    optimizers.append(race.tower_optimizer(tower.parameters(), fused=True))
-    schedule = torch.optim.lr_scheduler.LambdaLR(optimizers[-1], race.warm_up)
+    rows, row_optimizer = {"ddp": ddp_rows, "torchrec": torchrec_rows}[race.system](race)
+    optimizer, clip = race.tower_optimizer(tower.parameters(), fused=True), RunningClip(race)
     share = HELD_OUT // race.workers
     held_out = [it[rank * share : (rank + 1) * share] for it in log.held_out()]
 
@@ -98,11 +105,15 @@ def train(rank: int, site: Site, race: Race) -> None:
     start, due = time.monotonic(), 0.0
     for clock in range(clocks):
         counts, ids, clicks = log.batch((clock * race.workers + rank) * race.batch, race.batch)
+        for each, rate in (optimizer, race.rate), (row_optimizer, race.row_rate):
+            for group in each.param_groups:
+                group["lr"] = rate * race.factor_at_clock(clock)
+            each.zero_grad()  # TorchRec takes up its new rate here, and steps inside backward().
         log_loss(tower(counts, rows(ids)), clicks).backward()
-        for optimizer in optimizers:
-            optimizer.step()
-            optimizer.zero_grad()
-        schedule.step()
+        gradients = [it.grad for it in tower.parameters()]
+        torch._foreach_mul_(gradients, clip.scale(nn.utils.get_total_norm(gradients)))
+        step_with_raw_share(optimizer, race)
+        row_optimizer.step()
         if clock >= due or clock == clocks - 1:
             dist.barrier()
             seconds += time.monotonic() - start

@@ -2,6 +2,7 @@
 
 import json
 import time
+import tomllib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -14,6 +15,8 @@ import torch.multiprocessing
 from torch.distributed import PrefixStore, Store, TCPStore
 
 ROW_RANGE = 0.01  # Rows start uniform within this of zero.
+_BETA2 = 0.99
+SETTINGS = tomllib.loads(Path(__file__).with_name("settings.toml").read_text())
 
 processes = torch.multiprocessing.get_context("forkserver")
 
@@ -26,6 +29,13 @@ class Race:
     seed: int
     rate: float
     row_rate: float
+    accumulator: float = 0.2  # The rows' first, for the gradient of the summed loss.
+    warm_up: float = 0.05  # The share of the pass over which every rate rises.
+    beta1: float = 0.9
+    raw: float = 0.0  # The share of the newest gradient in the momentum's direction.
+    clip: int = 1  # At twice the running norm.
+    sums: int = 24  # Pushes that an asynchronous server adds up for one step of the tower.
+    ahead: float = 1.0  # Moves by which its workers read the tower ahead.
     workers: int = 24
     batch: int = 1024
     examples: int = 400 * 24 * 1024
@@ -36,16 +46,32 @@ class Race:
     set: str = ""  # One of Paceline's settings, as NAME=VALUE.
 
     def __post_init__(self) -> None:
-        if self.examples % (self.workers * self.batch):
+        if self.examples % self.clock_examples:
             raise ValueError("examples must be a multiple of workers times batch")
 
-    def warm_up(self, clock: float) -> float:
-        """The tower's rate rises over the first twentieth of the pass, in every system."""
-        return min(1.0, 20 * (clock + 1) * self.workers * self.batch / self.examples)
+    @property
+    def clock_examples(self) -> int:
+        return self.workers * self.batch
+
+    @property
+    def clock_accumulator(self) -> float:
+        """For the gradient of a clock's mean loss."""
+        return self.accumulator / self.clock_examples**2
+
+    def factor_at_clock(self, clock: int) -> float:
+        return self.rate_factor((clock + 1) * self.clock_examples)
+
+    def rate_factor(self, examples: float) -> float:
+        """For the update that brings the examples trained to this many."""
+        return min(1.0, examples / (self.warm_up * self.examples))
 
     def tower_optimizer(self, parameters: Iterable[torch.Tensor], **options: Any) -> Any:
-        kind = {"adagrad": torch.optim.Adagrad, "adam": torch.optim.Adam}[self.optimizer]
-        return kind(parameters, lr=self.rate, **options)
+        betas = self.beta1, _BETA2
+        if self.optimizer == "adagrad":
+            return torch.optim.Adagrad(parameters, self.rate, **options)
+        if self.optimizer == "nadam":
+            return torch.optim.NAdam(parameters, self.rate, betas)
+        return torch.optim.Adam(parameters, self.rate, betas, **options)
 
 
 @dataclass(frozen=True)

@@ -8,9 +8,11 @@ from collections.abc import Iterable
 from itertools import pairwise
 from typing import Any
 
+from race import SETTINGS
+
 Result = dict[str, Any]
 
-_MARGINS = (0.005, 0.01, 0.02)
+_MARGINS = (0, 0.01, 0.02)
 _T95 = [12.71, 4.30, 3.18, 2.78, 2.57, 2.45, 2.36, 2.31, 2.26]  # Student's, for 2 seeds and more.
 
 
@@ -19,7 +21,9 @@ def final_loss(result: Result) -> float:
 
 
 def seconds_to(result: Result, target: float) -> float:
-    """When the loss passed the target for good."""
+    """When the loss passed the target for good. Infinite if it ended above."""
+    if final_loss(result) > target:
+        return math.inf
     for (later, below), (earlier, above) in pairwise(reversed(result["curve"])):
         if above > target:
             return later - (later - earlier) * (target - below) / (above - below)
@@ -32,9 +36,14 @@ def largest_rise(result: Result) -> float:
     return max(loss / min(losses[: place + 1]) - 1 for place, loss in enumerate(losses))
 
 
+def target_of(result: Result, margin: float = 0) -> float:
+    return SETTINGS[result["model"]]["target"] * (1 + margin)
+
+
 def speed_up(ours: Result, peer: Result, margin: float) -> float:
-    target = max(final_loss(ours), final_loss(peer)) * (1 + margin)
-    return seconds_to(peer, target) / seconds_to(ours, target)
+    """A peer that never gets there is credited with the end of its pass. Paceline is not."""
+    target = target_of(ours, margin)
+    return min(seconds_to(peer, target), peer["seconds"]) / seconds_to(ours, target)
 
 
 def with_interval(values: list[float]) -> str:
@@ -60,14 +69,14 @@ def row(name: str, entries: dict[str, dict[int, Result]]) -> list[str]:
     results = entries[name].values()
     lockstep = paired(next((it for it in entries if it.startswith("lockstep")), ""))
     gaps = [final_loss(it) / final_loss(reference) - 1 for it, reference in lockstep]
-    ratios = [
-        [speed_up(ours, it, margin) for it, ours in paired("paceline")] for margin in _MARGINS
-    ]
+    first = paired(next((it for it in entries if it.startswith("paceline")), ""))
+    ratios = [[speed_up(ours, it, margin) for it, ours in first] for margin in _MARGINS]
     return [
         name,
         str(len(results)),
         with_range([it["examples"] / it["seconds"] / 1000 for it in results], 0),
         f"{statistics.mean(map(final_loss, results)):.5f}",
+        with_range([seconds_to(it, target_of(it)) for it in results], 1),
         with_interval(gaps) if gaps else "",
         f"{100 * max(map(largest_rise, results)):.2f}%",
         *(with_range(it, 2) if it else "" for it in ratios),
@@ -77,17 +86,18 @@ def row(name: str, entries: dict[str, dict[int, Result]]) -> list[str]:
 def report(lines: Iterable[str]) -> None:
     tables: dict[str, Any] = defaultdict(lambda: defaultdict(dict))
     for result in map(json.loads, lines):
-        title = "{model}, {optimizer}, {workers} workers".format(**result)
-        tables[title][result["entry"]][result["seed"]] = result
+        title = "{model}, {workers} workers".format(**result)
+        tables[title]["{entry}, {optimizer}".format(**result)][result["seed"]] = result
     heads = [
         "system",
         "seeds",
         "thousand examples/s",
         "final loss",
+        "seconds to the target",
         "over lockstep",
         "largest rise",
     ]
-    heads += [f"its time over Paceline's, {margin:.1%}" for margin in _MARGINS]
+    heads += [f"its time over Paceline's, at +{margin:.0%}" for margin in _MARGINS]
     for title, entries in tables.items():
         print(f"\n{title}\n")
         for cells in heads, ["---"] * len(heads), *(row(name, entries) for name in entries):
