@@ -56,9 +56,10 @@ void WorkerWatch::Review(bool servers_at_fault, Time listened_until) {
   size_t count = 0;
   for (size_t i = 0; i < workers.size(); ++i) {
     const auto [record, client, clock] = workers[i];
-    RunTimers(workers[i], waited_on[i], std::max(host_.Now() - since, Duration{}));
-    client->asked_to_park = ShouldPark(workers[i], somebody_went_on);
-    Sentence(*client, record->member(), Judge(workers[i], listened_until));
+    RunTimers(workers[i], waited_on[i], std::min(since, host_.Now()));
+    const bool stalled = HasStalled(workers[i], somebody_went_on);
+    client->asked_to_park = stalled && workers[i].beat().activity() != Beat::IN_STEP;
+    Sentence(*client, record->member(), Judge(workers[i], stalled, listened_until));
     if (waited_on[i] && ++count <= kWorkersNamed) {
       named.push_back(fmt::format("{} at clock {}", record->name(), clock));
     }
@@ -107,7 +108,7 @@ std::vector<WorkerWatch::Worker> WorkerWatch::Gather() {
   for (const Ledger::Member member : ledger_.live()) {
     const pb::WorkerRecord& record = ledger_.record(member);
     Client& client = clients_.Of(record);
-    const ClientRoster::Steps ready = clients_.OfferedSteps(client);
+    const ClientRoster::Steps ready = clients_.ReadySteps(client);
     workers.push_back(
         {&record, &client, ready.empty() ? record.next_clock() : ready.back()->next_clock()});
   }
@@ -155,30 +156,31 @@ std::vector<bool> WorkerWatch::FindWaitedOn(const std::vector<Worker>& workers) 
   return waited_on;
 }
 
-// Time in which a worker's bytes move, or queue for a full link, is not its own.
-void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, Duration elapsed) {
+// Time in which a worker reads or uploads is not its own. Others wait for it no less then, if it
+// gets no answer.
+void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, Time since) {
   Client& client = *worker.client;
   const Beat& beat = worker.beat();
   const bool is_new = client.judged_as != worker.record->member();
-  const bool moves_bytes =
-      (client.beat.transferring() || client.beat.reading() || beat.staging()) &&
-      !client.complains_since;
-  const bool excused = servers_at_fault_ || moves_bytes;
+  const bool in_transit = client.beat.transferring() || client.beat.reading() || beat.staging();
 
   if (is_new || !waited_on) {
     client.waited_on_since.reset();
   } else if (!client.waited_on_since || client.waited_on_at != worker.clock || servers_at_fault_) {
     client.waited_on_since = host_.Now();
     client.waited_on_at = worker.clock;
-  } else if (moves_bytes) {
-    *client.waited_on_since += elapsed;
+  } else if (in_transit && !client.complains_since) {
+    *client.waited_on_since += host_.Now() - since;
   }
 
   const Client::Task task{beat.totals().steps(), beat.activity()};
   if (std::exchange(client.task, task) != task || is_new) {
     client.time_on_task = {};
-  } else if (!excused && beat.wait() == Beat::NOTHING && !client.AwaitsWave()) {
-    client.time_on_task += elapsed;
+  } else if (!servers_at_fault_ && !in_transit && beat.wait() == Beat::NOTHING &&
+             !client.AwaitsWave()) {
+    // A beat tells what the worker does only until the next one is due.
+    const Time due = client.heard + ForFleet(timing::kUsualWorkerSilence, ledger_.live().size());
+    client.time_on_task += std::clamp(due, since, host_.Now()) - since;
   }
 }
 
@@ -187,35 +189,46 @@ Duration WorkerWatch::Waited(const Client& client) const {
                                 : 0s;
 }
 
-// `somebody_went_on` means that a worker has pushed the lowest clock, and did not pause before it.
-bool WorkerWatch::ShouldPark(const Worker& worker, bool somebody_went_on) const {
+// The more it would cost to go on without a worker, the longer it gets. `somebody_went_on` means
+// that a worker has pushed the lowest clock, and did not pause before it.
+bool WorkerWatch::HasStalled(const Worker& worker, bool somebody_went_on) const {
+  static const double kUsualStuckTimeout = DefaultSettings().stuck_timeout();
   const Client& client = *worker.client;
+  const Beat& beat = worker.beat();
   const pb::LedgerState& state = ledger_.state();
   if (!state.started()) return false;
   const bool lockstep = BoundAt(state.schedule(), worker.clock) == kLockstep;
-  const bool waited_on = client.waited_on_since.has_value();
-  switch (worker.beat().activity()) {
-    case Beat::PAUSED:
-      if (!lockstep) return waited_on || !worker.beat().step_open();
-      // Ranks that all pause before one lockstep clock take that clock together.
-      return (worker.clock == state.minimum() && somebody_went_on) ||
-             Waited(client) > FromSeconds(state.settings().start_timeout());
-    case Beat::STOPPED:
-      return waited_on;
-    case Beat::OUT_OF_ITEMS:
-      return waited_on && !lockstep;
-    case Beat::BETWEEN_STEPS: {
-      const bool skips = worker.beat().step_kind() != Beat::EVERY_CLOCK;
-      const Duration least = skips ? timing::kLeastWaitToPark : timing::kLeastWaitToSurprise;
-      return waited_on && !lockstep &&
-             client.time_on_task > std::max(least, timing::kCyclesToPark * fleet_.cycle());
-    }
-    default:
-      return false;
+  if (beat.activity() == Beat::PAUSED) {
+    if (!lockstep) return client.waited_on_since || !beat.step_open();
+    // Ranks that all pause before one lockstep clock take that clock together.
+    return (beat.wanted_clock() == state.minimum() && somebody_went_on) ||
+           Waited(client) > FromSeconds(state.settings().start_timeout());
   }
+  if (!client.waited_on_since) return false;
+  if (beat.activity() == Beat::STOPPED) return true;
+  if (lockstep) return false;
+  if (beat.activity() == Beat::OUT_OF_ITEMS) return true;
+  if (beat.activity() == Beat::BETWEEN_STEPS) {
+    const bool skips = beat.step_kind() != Beat::EVERY_CLOCK;
+    return client.time_on_task >
+           std::max(skips ? timing::kLeastWaitToPark : timing::kLeastWaitToSurprise,
+                    timing::kCyclesToPark * fleet_.cycle());
+  }
+  // An operator who raises `stuck_timeout` wants every step to have it.
+  if (fleet_.cycle() == 0s || state.settings().stuck_timeout() > kUsualStuckTimeout) return false;
+  // A step that would be lost is not given up for a stall that has cost nobody anything yet.
+  const bool expendable =
+      beat.step_kind() == Beat::REDONE ||
+      (beat.step_kind() == Beat::SKIPPABLE && !IsStarting(*worker.record, beat) &&
+       Waited(client) > timing::kLeastWaitToSurprise);
+  return expendable &&
+         client.time_on_task - fleet_.allowance() >
+             std::max({timing::kLeastWaitToPassOver, timing::kCyclesToPassOver * fleet_.cycle(),
+                       timing::kOwnCyclesToPassOver * FromSeconds(beat.cycle_seconds())});
 }
 
-WorkerWatch::Verdict WorkerWatch::Judge(const Worker& worker, Time listened_until) const {
+WorkerWatch::Verdict WorkerWatch::Judge(const Worker& worker, bool stalled,
+                                        Time listened_until) const {
   const Client& client = *worker.client;
   if (std::string death = JudgeSilence(client, listened_until); !death.empty()) return {death};
   if (!client.waited_on_since || servers_at_fault_) return {};
@@ -231,11 +244,7 @@ WorkerWatch::Verdict WorkerWatch::Judge(const Worker& worker, Time listened_unti
   }
   const bool in_step = beat.activity() == Beat::IN_STEP;
   if (beat.activity() == Beat::PAUSED || (in_step && beat.step_kind() == Beat::RETRY)) return {};
-  // A step that would be lost is not given up for a stall that has cost nobody anything yet.
-  const bool costly =
-      beat.step_kind() == Beat::REDONE || Waited(client) > timing::kLeastWaitToSurprise;
-  const std::optional<Duration> longest = LongestStall(worker);
-  if (costly && longest && client.time_on_task > *longest) {
+  if (in_step && stalled) {
     return {fmt::format("its step had taken {:.1f} s, and others waited",
                         ToSeconds(client.time_on_task)),
             true};
@@ -250,28 +259,10 @@ std::string WorkerWatch::JudgeSilence(const Client& client, Time listened_until)
   const double silence = ToSeconds(listened_until - std::max(client.heard, excused_until_));
   const double timeout =
       client.waited_on_since ? settings.silent_timeout() : settings.idle_timeout();
-  const bool may_be_queued = silence > timeout && client.beat.transferring();
-  const Duration grace = may_be_queued ? timing::GraceFor(replicas_.LongestRoundTrip()) : 0s;
+  const Duration grace = silence > timeout ? timing::GraceFor(replicas_.LongestRoundTrip()) : 0s;
   const double excused = client.hung_up ? 0 : ToSeconds(fleet_.allowance() + grace);
   if (silence <= timeout * ToSeconds(ForFleet(1s, ledger_.live().size())) + excused) return "";
   return fmt::format("silent for {:.1f} s", silence);
-}
-
-// None if the open step gets the whole of `stuck_timeout`. An operator who raises that wants it.
-std::optional<Duration> WorkerWatch::LongestStall(const Worker& worker) const {
-  static const double kUsualStuckTimeout = DefaultSettings().stuck_timeout();
-  const Beat& beat = worker.beat();
-  const bool redone = beat.step_kind() == Beat::REDONE;
-  const bool skippable = beat.step_kind() == Beat::SKIPPABLE && !IsStarting(*worker.record, beat);
-  if (beat.activity() != Beat::IN_STEP || !(redone || skippable) || fleet_.cycle() == 0s ||
-      BoundAt(ledger_.state().schedule(), worker.clock) == kLockstep ||
-      ledger_.state().settings().stuck_timeout() > kUsualStuckTimeout) {
-    return std::nullopt;
-  }
-  return fleet_.allowance() +
-         std::max({redone ? timing::kLeastWaitToPassOver : timing::kLeastWaitToSurprise,
-                   timing::kCyclesToPassOver * fleet_.cycle(),
-                   timing::kOwnCyclesToPassOver * FromSeconds(beat.cycle_seconds())});
 }
 
 void WorkerWatch::Sentence(Client& client, MemberId member, Verdict verdict) {

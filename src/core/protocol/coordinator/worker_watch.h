@@ -11,8 +11,8 @@
 
 namespace paceline {
 
-// Works out whom the fleet is waiting for, and who of those should be parked, declared dead or
-// kept out.
+// Whoever holds the others and makes no progress for long enough loses its clock. It is parked if
+// it has no step open, and otherwise declared dead.
 class WorkerWatch {
  public:
   WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients,
@@ -39,7 +39,7 @@ class WorkerWatch {
   struct Worker {
     const pb::WorkerRecord* record;
     Client* client;
-    Clock clock;  // Its next, after its ready steps.
+    Clock clock;  // Its next, after those of its steps that could be sealed.
 
     const pb::WorkerBeat& beat() const { return client->beat.worker(); }
   };
@@ -51,11 +51,10 @@ class WorkerWatch {
   std::vector<Worker> Gather();
   std::string DescribeHang(const std::vector<Worker>& workers) const;
   std::vector<bool> FindWaitedOn(const std::vector<Worker>& workers) const;
-  void RunTimers(const Worker& worker, bool waited_on, Duration elapsed);
-  bool ShouldPark(const Worker& worker, bool somebody_went_on) const;
-  Verdict Judge(const Worker& worker, Time listened_until) const;
+  void RunTimers(const Worker& worker, bool waited_on, Time since);
+  bool HasStalled(const Worker& worker, bool somebody_went_on) const;
+  Verdict Judge(const Worker& worker, bool stalled, Time listened_until) const;
   std::string JudgeSilence(const Client& client, Time listened_until) const;
-  std::optional<Duration> LongestStall(const Worker& worker) const;
   double StuckSeconds() const;
   Duration Waited(const Client& client) const;
   void Sentence(Client& client, MemberId member, Verdict verdict);

@@ -1,0 +1,104 @@
+// What counts as a worker's own time, and who counts as holding the others.
+#include <set>
+
+#include "sim/worker_story.h"
+
+namespace paceline::sim {
+namespace {
+
+class GroupThatDies : public WorkerStory, public testing::WithParamInterface<int64_t> {};
+
+TEST_P(GroupThatDies, WithHalfOfASumReportedHoldsTheRestOnlyBriefly) {
+  plan_.bound = GetParam();
+  Start(4);
+  plan_.habits.host_group = 1;
+  for (int i = 4; i < 7; ++i) job_->StartWorker(fmt::format("w{}", i), plan_.habits);
+  AwaitProgress();
+  std::set<const Process*> offered;
+  bool reported = false;
+  job_->network().set_filter([&](const Process& from, const Process& to, const Message& message) {
+    if (message.envelope.offer().parts_size() > 0 && offered.size() < 3) {
+      offered.insert(&from);
+      return Network::Verdict::kHold;
+    }
+    for (const pb::Step& step : message.envelope.client_beat().worker().ready()) {
+      reported =
+          reported || (&from == &worker(5) && offered.size() == 3 && step.group().size() == 3);
+    }
+    const bool lost = message.envelope.has_summed() && &to == &worker(6);
+    return lost ? Network::Verdict::kDrop : Network::Verdict::kPass;
+  });
+  Await("three offers", [&] { return offered.size() == 3; });
+  job_->network().ReleaseHeld();
+  Await("a step that waits for its group", [&] { return reported; });
+  RunFor(10ms);
+  for (int i = 4; i < 7; ++i) worker(i).CutPower();
+  Deliver();
+  job_->admin().Evict("w6");
+  const Clock begun = worker(0).begun();
+  Await(
+      "the others to go on", [&] { return worker(0).begun() > begun + 8; }, 1500ms);
+  Observe();
+}
+
+INSTANTIATE_TEST_SUITE_P(Bounds, GroupThatDies, testing::Values(kLockstep, 1));
+
+class OwnTime : public WorkerStory {
+ protected:
+  OwnTime() { plan_.habits.redoes = true; }
+};
+
+TEST_F(OwnTime, IsNotTimeInAReadThatNoReplicaAnswers) {
+  plan_.bound = kAsync;
+  plan_.settings.set_window(1);
+  Start(3);
+  Lose(pb::Envelope::kReadReply, nullptr, &worker(0));
+  RunFor(3s);
+  worker(0).StallFor(300ms);
+  Deliver();
+  Await("its step", [&] { return worker(0).computing(); });
+  RunFor(100ms);
+  job_->admin().SetMode(1);
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 0) << Events();
+}
+
+// Its last beat said that it computes, and the next ones, which say that it reads, are late.
+TEST_F(OwnTime, IsNotTimeThatNoBeatVouchesFor) {
+  plan_.settings.set_silent_timeout(1);
+  plan_.habits.wait_percent = 100;
+  Start(3);
+  Await("a push", [&] { return !worker(0).computing(); });
+  job_->network().set_filter([&, last_passed = false](const Process& from, const Process& to,
+                                                      const Message& message) mutable {
+    if (&to == &worker(0) && message.envelope.has_read_reply()) return Network::Verdict::kHold;
+    if (&from != &worker(0) || !message.envelope.has_client_beat()) return Network::Verdict::kPass;
+    if (last_passed) return Network::Verdict::kHold;
+    const pb::ClientBeat& beat = message.envelope.client_beat();
+    last_passed = beat.worker().activity() == pb::WorkerBeat::IN_STEP && !beat.reading() &&
+                  !beat.transferring() && !beat.worker().staging();
+    return Network::Verdict::kPass;
+  });
+  RunFor(900ms);
+  Deliver();
+  job_->network().ReleaseHeld();
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 0) << Events();
+}
+
+TEST_F(OwnTime, ASilenceOnFullLinksGetsTheGraceWhateverTheLastBeatSaid) {
+  plan_.bound = kLockstep;
+  plan_.habits.read_percent = 0;
+  Start(3);
+  job_->network().set_weather({.latency = 30ms});
+  RunFor(3s);
+  Await("a step", [&] { return worker(0).computing() && worker(0).pending() == 0; });
+  Lose(pb::Envelope::kClientBeat, &worker(0));
+  RunFor(620ms);
+  Deliver();
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 0) << Events();
+}
+
+}  // namespace
+}  // namespace paceline::sim
