@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "core/protocol/ledger/clipping.h"
+#include "core/protocol/timing/staging.h"
 #include "sim/search/faults.h"
 
 namespace paceline::sim {
@@ -225,12 +226,15 @@ class Run {
     Observe();
     const Version version = cluster_.history().latest();
     for (const auto& [slot, name] : SlotMap(cluster_.server_oracle().slot_map())) {
-      Await(fmt::format("{} to catch up and to keep no slice", name), [&, slot = slot] {
-        const ReplicaProcess& replica = cluster_.replica(slot.first, slot.second);
-        const pb::ReplicaBeat report = replica.Report();
-        return std::ranges::count(lost_, &replica) > 0 ||
-               (report.applied_version() >= version && report.totals().staged_bytes() == 0);
-      });
+      const auto holder = [&, slot = slot] { return &cluster_.replica(slot.first, slot.second); };
+      const auto is_lost = [&] { return std::ranges::count(lost_, holder()) > 0; };
+      Await(fmt::format("{} to catch up", name),
+            [&] { return is_lost() || holder()->Report().applied_version() >= version; });
+      // Only time tells a replica that an upload's client has died. A step's slice never expires.
+      Await(
+          fmt::format("{} to keep no slice", name),
+          [&] { return is_lost() || holder()->Report().totals().staged_bytes() == 0; },
+          timing::kUploadLifetime + kPatience);
     }
   }
 
@@ -247,7 +251,8 @@ class Run {
     Await("an observer's read", idle);
   }
 
-  void Await(std::string_view what, const std::function<bool()>& done) {
+  void Await(std::string_view what, const std::function<bool()>& done,
+             Duration patience = kPatience) {
     // After a long spell of async, the front rightly waits while laggards that do not skip walk up
     // to a tighter mode's boundary.
     const pb::LedgerState& ledger = cluster_.history().ledger().state();
@@ -261,7 +266,7 @@ class Run {
         FinishRollback();
         return done();
       };
-      if (world_.RunUntil(tended, kPatience)) return;
+      if (world_.RunUntil(tended, patience)) return;
     } while (walking_from(minimum));
     Require(false, "no progress: waited for {}; the operator sees: {}", what,
             cluster_.admin().session().WaitingFor());
