@@ -1,7 +1,7 @@
 """The asynchronous peers: a parameter server on PyTorch RPC, and Hogwild in shared memory.
 
-Both keep one copy, join all tables into one, and hand the next batch to whoever is free. Rows take
-each push at once. The tower takes one step on the sum of many, and is read ahead along its last move.
+Both keep one copy, join all tables into one, and hand the next batch to whoever is free.
+Rows take each push at once. The tower steps on the sum of many, and is read a move ahead.
 """
 
 import itertools
@@ -29,7 +29,7 @@ _SERVERS = 4
 
 
 class Tower:
-    """A server's part of the tower. Its state is all in tensors, which Hogwild's processes share."""
+    """A server's part of the tower. Its state is in tensors, so that Hogwild can share it."""
 
     def __init__(self, race: Race, weights: Tensor) -> None:
         self.race, self.weights, self.ahead = race, weights, weights.clone()
