@@ -1,0 +1,58 @@
+# A fair race
+
+## The problem
+
+[The first race](race.md) gave the asynchronous server plain rates and one update for each push. An outside run added thirty lines
+to it, and our lead of up to 2.8 times became a draw. A figure against a rival that is tuned less than we are tells a user nothing.
+
+## What the peers were given
+
+Everything that helps them, or helps us. The server sums a number of pushes before one step of the tower's optimizer, and workers read
+the tower one move ahead. Rows start from an accumulator and warm up with the tower. Each server clips its part of the tower at twice
+the running norm, and mixes a share of the raw gradient into Adam's direction, which `torch.optim` cannot do by itself.
+
+## One target a model
+
+The old target was set by the worse of two systems' final losses, so a weak rival made it easy. Now it is a number in
+`benchmarks/race/settings.toml`: 0.5% above the best final loss of the search below. That needed one teacher and one held-out
+set for each model. Before, the seed drew the teacher too, and losses differed by 5% between seeds. A seed now draws only the examples and the
+starting weights. The targets were frozen at 7219589, before any work on the fast lane or on Shampoo.
+
+DIN had been used for design, so MaskNet joined, with a teacher of its own kind. It is tuned like the others, and decides nothing else.
+
+## The rival's search
+
+Final loss on seed 101, which is never reported. Twenty tries a model, one run each, with 24 workers on one 8-core machine.
+That keeps a gradient's age as it is on separate hosts, at a sixth of the cost. The best mean is first.
+
+| tower | batch | pushes summed | rate | beta1 | raw share | moves ahead | rows' rate | accumulator | warm-up | DLRM | DCN | DIN | MaskNet |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| adam | 256 | 24 | 0.002 | 0.94 | 0.07 | 1 | 0.13 | 0.15 | 0.08 | 0.4873 | 0.4923 | 0.4875 | 0.4951 |
+| adam | 512 | 24 | 0.003 | 0.94 | 0.07 | 1 | 0.13 | 0.15 | 0.08 | 0.4870 | 0.4942 | 0.4887 | 0.4969 |
+| adam | 512 | 24 | 0.003 | 0.96 | 0.04 | 1 | 0.13 | 0.15 | 0.08 | 0.4880 | 0.4935 | 0.4891 | 0.4969 |
+| adam | 512 | 24 | 0.003 | 0.94 | 0.07 | 1 | 0.08 | 0.05 | 0.08 | 0.4924 | 0.4943 | 0.4887 | 0.4984 |
+| adam | 512 | 24 | 0.003 | 0.94 | 0.07 | 1 | 0.13 | 0.15 | 0.04 | 0.4958 | 0.4938 | 0.4884 | 0.4964 |
+| adam | 512 | 24 | 0.0025 | 0.94 | 0.07 | 1 | 0.25 | 0.5 | 0.08 | 0.4907 | 0.4956 | 0.4913 | 0.4969 |
+| adam | 512 | 24 | 0.005 | 0.94 | 0.07 | 1 | 0.13 | 0.15 | 0.08 | 0.4947 | 0.4960 | 0.4892 | 0.4966 |
+| adam | 512 | 24 | 0.003 | 0.9 | 0.1 | 0 | 0.13 | 0.15 | 0.08 | 0.4942 | 0.4966 | 0.4973 | 0.4987 |
+| adam | 1024 | 12 | 0.003 | 0.96 | 0.04 | 1 | 0.13 | 0.15 | 0.08 | 0.5015 | 0.4966 | 0.4908 | 0.5017 |
+| adagrad | 512 | 12 | 0.03 |  |  | 1 | 0.13 | 0.15 | 0.08 | 0.5068 | 0.4998 | 0.4920 | 0.4989 |
+| adam | 1024 | 24 | 0.0035 | 0.94 | 0.07 | 1 | 0.12 | 0.2 | 0.08 | 0.5059 | 0.4977 | 0.4930 | 0.5016 |
+| nadam | 512 | 24 | 0.003 | 0.92 |  | 1 | 0.13 | 0.15 | 0.08 | 0.5065 | 0.4986 | 0.4937 | 0.4997 |
+| adam | 1024 | 24 | 0.004 | 0.92 | 0.03 | 1 | 0.13 | 0.15 | 0.08 | 0.5111 | 0.4986 | 0.4937 | 0.4997 |
+| adam | 1024 | 12 | 0.002 | 0.94 | 0.07 | 1 | 0.25 | 0.5 | 0.08 | 0.5119 | 0.5033 | 0.4935 | 0.5007 |
+| adam | 1024 | 24 | 0.006 | 0.94 | 0.07 | 1 | 0.25 | 0.5 | 0.08 | 0.5134 | 0.5006 | 0.4935 | 0.5030 |
+| adam | 1024 | 24 | 0.0035 | 0.94 | 0.07 | 1 | 0.25 | 0.5 | 0.08 | 0.5056 | 0.5039 | 0.4963 | 0.5062 |
+| adam | 1024 | 24 | 0.0035 | 0.9 | 0.15 | 1 | 0.25 | 0.5 | 0.08 | 0.5082 | 0.5035 | 0.4998 | 0.5033 |
+| adam | 1024 | 24 | 0.002 | 0.94 | 0.07 | 1 | 0.25 | 0.5 | 0.08 | 0.5135 | 0.5030 | 0.4966 | 0.5028 |
+| adam | 1024 | 24 | 0.0035 | 0.94 | 0.07 | 1 | 0.45 | 2.0 | 0.08 | 0.5069 | 0.5036 | 0.5009 | 0.5105 |
+| adagrad | 1024 | 1 | 0.01 |  |  | 0 | 0.13 | 0.15 | 0.08 | 0.5147 | 0.4988 | 0.5128 | 0.5067 |
+
+We had expected the rates to matter most. The batch did: on the DLRM, 512 ends 3% below anything with 1,024. Summing half as many
+pushes of 1,024 gives the same number of updates and gains far less, because each gradient is then two updates old. So what a system needs is a short round trip, and
+not only many examples a second.
+
+Reading ahead is worth 0.4 to 1.8%. NAdam, the nearest that `torch.optim` has to a raw share, is 0.6 to 4% worse than Adam with one.
+
+On separate hosts the rival took 99, 80 and 48 thousand examples a second with batches of 1,024, 512 and 256. At 1,024 it reaches no
+target. At 256 it needs 0.87 to 1 times the examples of 512, at 0.6 of the pace. So it races with 512.
