@@ -1,7 +1,7 @@
 // What a host records beside its etcd member's data.
 #include <gtest/gtest.h>
 
-#include "admin/host/standing_exchange.h"
+#include "admin/standing/standing_exchange.h"
 #include "runtime/config/files.h"
 
 namespace paceline {
@@ -13,7 +13,7 @@ TEST(StoredStanding, Format1IsRead) {
 }
 
 TEST(StoredStanding, ALaterFormatIsRefused) {
-  EXPECT_EQ(ParseStanding(R"({"established":true,"format":2,"founding":2})"), std::nullopt);
+  EXPECT_THROW(ParseStanding(R"({"established":true,"format":2,"founding":2})"), Error);
 }
 
 }  // namespace

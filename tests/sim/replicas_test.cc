@@ -57,6 +57,11 @@ TEST_F(Replicas, TheOldHoldersCannotGoOnAloneAfterEtcdForgetsAMove) {
   RunFor(3s);
   EXPECT_EQ(version(), before);
   replicas[3].Start();
+  RunFor(3s);
+  EXPECT_EQ(version(), before);  // With an empty record, every holder must answer.
+  pb::GoOn consent;
+  consent.add_without(replicas[2].name());
+  job_->ActiveCoordinator().GoOn(consent);
   AwaitProgress();
   Observe();
 }

@@ -5,49 +5,30 @@
 
 #include <condition_variable>
 #include <csignal>
-#include <future>
 
 #include "admin/local_cluster/etcd_member.h"
 #include "runtime/config/files.h"
+#include "runtime/etcd/log_end.h"
 
 namespace paceline {
 namespace {
 
 constexpr Duration kPeriod = 500ms;
+constexpr Duration kPeriodWithoutLeader = 150ms;
 constexpr Duration kRequestTimeout = 2s;
 // A leader hands over in much less. Without a majority it would try for seconds.
 constexpr Duration kTimeToHandOver = 1s;
-// After this many, the member's data counts as unusable.
-constexpr int kMostFailedStarts = 3;
 constexpr const char* kStandingFile = "standing.json";
 
-std::vector<NodeSpec> OthersThan(const NodeSpec& own, const Job& job) {
-  std::vector<NodeSpec> others;
-  for (const NodeSpec& member : job.etcd_members) {
-    if (member.name != own.name) others.push_back(member);
-  }
-  return others;
-}
-
-std::vector<std::optional<EtcdStanding>> Survey(const Job& job,
-                                                const std::vector<NodeSpec>& members) {
-  std::vector<std::future<std::optional<EtcdStanding>>> asked(members.size());
-  for (size_t i = 0; i < members.size(); ++i) {
-    asked[i] = std::async(std::launch::async, AskStanding, std::cref(job.credentials),
-                          std::cref(members[i]));
-  }
-  std::vector<std::optional<EtcdStanding>> answers(asked.size());
-  for (size_t i = 0; i < asked.size(); ++i) answers[i] = asked[i].get();
-  return answers;
+size_t IndexOf(const NodeSpec& member, const Job& job) {
+  return std::ranges::find(job.etcd_members, member.name, &NodeSpec::name) -
+         job.etcd_members.begin();
 }
 
 }  // namespace
 
-EtcdKeeper::EtcdKeeper(const Job& job, const EtcdMemberSpec& member)
-    : member_(member),
-      job_(job),
-      standing_(StandingOnDisk()),
-      thread_(std::bind_front(&EtcdKeeper::Keep, this)) {}
+EtcdKeeper::EtcdKeeper(const Job& job, EtcdMemberSpec member)
+    : member_(std::move(member)), job_(job), thread_(std::bind_front(&EtcdKeeper::Keep, this)) {}
 
 void EtcdKeeper::Update(const Job& job) {
   const std::scoped_lock lock(mutex_);
@@ -66,113 +47,118 @@ void EtcdKeeper::Keep(const std::stop_token& stop) {
       Say(error.what());
     }
     lock.lock();
-    only_stop_wakes.wait_for(lock, stop, kPeriod, [] { return false; });
+    only_stop_wakes.wait_for(lock, stop, published_.led ? kPeriod : kPeriodWithoutLeader,
+                             [] { return false; });
   }
   lock.unlock();
   if (process_) StopProcesses({&*process_, 1}, SIGTERM, kTimeToHandOver);
 }
 
 void EtcdKeeper::Tend(const Job& job) {
+  if (!warden_) warden_.emplace(IndexOf(member_, job), StandingOnDisk());
+  EtcdWarden& warden = *warden_;
+  WatchProcess(job, warden);
+  Publish(warden.standing());
   // Tried again and again, since a new pod's name takes a while to resolve.
-  if (!server_) server_.emplace(job.credentials, member_, [this] { return standing(); });
-  if (process_ && !process_->Running()) {
+  if (!server_) {
+    const auto standing = [this] {
+      const std::scoped_lock lock(mutex_);
+      return published_;
+    };
+    server_.emplace(job.credentials, member_, standing,
+                    [this](uint64_t founding) { ordered_founding_ = founding; });
+  }
+  if (const uint64_t founding = ordered_founding_.exchange(0)) warden.GoOn(founding);
+  if (warden.standing().led) return Say("is part of a majority");
+  if (pace_.IsDue()) Act(job, warden);
+}
+
+void EtcdKeeper::WatchProcess(const Job& job, EtcdWarden& warden) {
+  if (!process_) return;
+  if (!process_->Running()) {
     spdlog::warn("{} ended with code {}", member_.name, process_->Wait());
     process_.reset();
-    ++failed_starts_;
-    const EtcdStanding left = StandingOnDisk();
-    const std::scoped_lock lock(mutex_);
-    standing_ = left;
+    return warden.OnEnded(HasEtcdData(member_));
   }
-  if (process_ &&
-      EtcdClient({{"https://" + member_.address}, job.etcd.tls, kPeriod}).Health(0).has_leader) {
-    Say("is part of a majority");
-    failed_starts_ = 0;
-    // Etcd would go on for a while with files that were deleted under it.
-    if (!HasEtcdData(member_)) return Discard();
-    if (!standing().established) Record({standing().founding, true});
-  } else if (process_ || pace_.IsDue()) {
-    Act(job);
+  const bool has_leader =
+      EtcdClient({{"https://" + member_.address}, job.etcd.tls, kPeriod}).Health(0).has_leader;
+  // Etcd would go on for a while with files that were deleted under it.
+  if (has_leader && !HasEtcdData(member_)) {
+    Kill();
+    return warden.OnEnded(/*has_data=*/false);
   }
+  if (has_leader && !warden.standing().established) Record({warden.standing().founding, true});
+  warden.OnHealth(has_leader);
 }
 
-void EtcdKeeper::Act(const Job& job) {
-  const std::vector<NodeSpec> others = OthersThan(member_, job);
-  const auto answers = Survey(job, others);
-  const auto [action, founding] = DecideAboutEtcd(standing(), answers);
-  if (action == EtcdDecision::kDiscard) {
-    Say("holds data of an etcd cluster that has lost its majority and been replaced");
-    Discard();
-  } else if (action == EtcdDecision::kJoin) {
-    Join(job, founding);
-  } else if (action == EtcdDecision::kFound) {
-    Say("starts a new etcd cluster with the others");
-    RemoveEtcdData(member_);
-    Record({founding, false});
-    Start(job, FoundingFlags(job, fmt::format("{}-{}", job.credentials.job_id, founding)));
-  } else if (action == EtcdDecision::kWait) {
+void EtcdKeeper::Act(const Job& job, EtcdWarden& warden) {
+  const auto survey = SurveyStandings(job);
+  const EtcdDecision decision = warden.Decide(survey, Time::clock::now());
+  if (decision.action == EtcdDecision::kWait) {
     std::vector<std::string> silent;
-    for (size_t i = 0; i < others.size(); ++i) {
-      if (!answers[i]) silent.push_back(others[i].http);
+    for (size_t i = 0; i < survey.size(); ++i) {
+      if (!survey[i]) silent.push_back(job.etcd_members[i].http);
     }
-    Say(fmt::format("has no data, and waits for `paceline host` to answer at {}",
-                    fmt::join(silent, " and ")));
-  } else if (!process_) {
-    // A standing without etcd's data is left by a start that failed early.
-    if (!HasEtcdData(member_)) return Discard();
-    const EtcdDecision if_empty = DecideAboutEtcd({}, answers);
-    if (failed_starts_ < kMostFailedStarts || if_empty.action != EtcdDecision::kJoin)
-      return Start(job, {});
-    failed_starts_ = 0;  // If it cannot join, its data gets more tries.
-    Join(job, if_empty.founding);
+    if (warden.standing().voting || silent.empty()) return Say("waits for a leader");
+    return Say(fmt::format("may not vote yet, and waits for `paceline host` to answer at {}",
+                           fmt::join(silent, " and ")));
   }
+  std::vector<std::string> flags;
+  if (decision.action == EtcdDecision::kJoin) {
+    flags = Join(job);
+  } else if (decision.action == EtcdDecision::kFound) {
+    Say("starts a new etcd cluster with the others");
+    flags = FoundingFlags(job, fmt::format("{}-{}", job.credentials.job_id, decision.founding));
+  }
+  if (decision.action != EtcdDecision::kRun) {
+    Kill();
+    warden.OnEnded(/*has_data=*/false);
+    RemoveEtcdData(member_);
+    Record({decision.founding, decision.action == EtcdDecision::kJoin});
+  }
+  pace_.NoteStart();
+  process_ = Process::Spawn(EtcdLaunch(job, member_, flags));
+  warden.OnStarted(decision);
+  Publish(warden.standing());
+  spdlog::info("started {} as process {}", member_.name, process_->pid());
 }
 
-void EtcdKeeper::Join(const Job& job, uint64_t founding) {
-  Say("has no usable data, and joins etcd as a new member");
+std::vector<std::string> EtcdKeeper::Join(const Job& job) {
+  Say("joins etcd as a new member");
   EtcdOptions options{.tls = job.etcd.tls, .timeout = kRequestTimeout};
-  for (const NodeSpec& other : OthersThan(member_, job))
-    options.endpoints.push_back("https://" + other.address);
+  for (const NodeSpec& other : job.etcd_members) {
+    if (other.name != member_.name) options.endpoints.push_back("https://" + other.address);
+  }
   // Each attempt asks another member first.
   std::ranges::swap(options.endpoints.front(),
                     options.endpoints[RandomId() % options.endpoints.size()]);
   EtcdClient etcd(options);
-  const std::vector<std::string> flags = AddAfresh(job, member_, etcd);
-  RemoveEtcdData(member_);
-  Record({founding, true});
-  Start(job, flags);
+  return AddAfresh(job, member_, etcd);
 }
 
-void EtcdKeeper::Start(const Job& job, const std::vector<std::string>& flags) {
-  pace_.NoteStart();
-  process_ = Process::Spawn(EtcdLaunch(job, member_, flags));
-  spdlog::info("started {} as process {}", member_.name, process_->pid());
-}
-
-void EtcdKeeper::Discard() {
+void EtcdKeeper::Kill() {
   if (process_) std::exchange(process_, std::nullopt)->Kill();
-  RemoveEtcdData(member_);
-  Record({});
 }
 
-void EtcdKeeper::Record(const EtcdStanding& standing) {
+void EtcdKeeper::Record(const EtcdStanding& standing) const {
   MakePrivateFolder(member_.data_dir);
   WritePrivateFile(member_.data_dir / kStandingFile, ToString(standing));
-  const std::scoped_lock lock(mutex_);
-  standing_ = standing;
 }
 
 // Data that no host has described, such as an operator's own etcd's, is of the first founding.
 EtcdStanding EtcdKeeper::StandingOnDisk() const {
-  if (!HasEtcdData(member_)) return {};
   const std::filesystem::path file = member_.data_dir / kStandingFile;
-  const auto standing = exists(file) ? ParseStanding(ReadFile(file)) : EtcdStanding{};
-  if (!standing) throw Error(fmt::format("{} is damaged, or of a later release", file.string()));
-  return standing->founding == 0 ? EtcdStanding{1, true} : *standing;
+  auto standing = exists(file) ? ParseStanding(ReadFile(file)) : EtcdStanding{};
+  const std::optional<LogEnd> log = ReadLogEnd(member_.data_dir);
+  if (!standing || !log) return {};
+  if (standing->founding == 0) standing = {1, true};
+  standing->log = *log;
+  return *standing;
 }
 
-EtcdStanding EtcdKeeper::standing() {
+void EtcdKeeper::Publish(const EtcdStanding& standing) {
   const std::scoped_lock lock(mutex_);
-  return standing_;
+  published_ = standing;
 }
 
 void EtcdKeeper::Say(const std::string& text) {

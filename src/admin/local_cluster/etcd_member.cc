@@ -9,6 +9,7 @@
 #include "runtime/config/certify.h"
 #include "runtime/config/files.h"
 #include "runtime/config/own_name.h"
+#include "runtime/etcd/log_end.h"
 
 namespace paceline {
 namespace {
@@ -59,10 +60,7 @@ std::vector<std::string> CommandLine(const Job& job, const EtcdMemberSpec& membe
 
 }  // namespace
 
-bool HasEtcdData(const NodeSpec& member) {
-  const auto log = member.data_dir / "member" / "wal";
-  return exists(log) && !is_empty(log);
-}
+bool HasEtcdData(const NodeSpec& member) { return HasEtcdLog(member.data_dir); }
 
 void RemoveEtcdData(const NodeSpec& member) { remove_all(member.data_dir / "member"); }
 

@@ -16,6 +16,7 @@
 #include "admin/process/pid_file.h"
 #include "core/base/program_names.h"
 #include "runtime/config/files.h"
+#include "runtime/config/founding.h"
 #include "runtime/config/home.h"
 
 namespace paceline {
@@ -102,6 +103,7 @@ LocalCluster::~LocalCluster() {
 void LocalCluster::Up(Duration timeout) {
   RequireOwnJob(job_);
   RequireRoomFor(nodes_.size(), 0);
+  RequireDataIfFounded();
   std::vector<const LocalNode*> started;
   {
     const FolderLock lock(path());
@@ -115,6 +117,22 @@ void LocalCluster::Up(Duration timeout) {
     }
   }
   WaitUntilUp(started, timeout);
+  MarkAsFounded(job_);
+}
+
+// The nodes would refuse too, but only by waiting. Before 0.3.0 only etcd's first start left a
+// mark.
+void LocalCluster::RequireDataIfFounded() const {
+  const auto has_data = [this](const LocalNode& node) {
+    return Find(node.name) || (exists(node.data_dir) && !is_empty(node.data_dir));
+  };
+  const bool founded =
+      IsMarkedAsFounded(job_) || exists(RunFile(job_.etcd_members[0].name, kStartedBefore));
+  if (!founded || std::ranges::any_of(nodes_, has_data)) return;
+  throw InvalidArgument(fmt::format(
+      "the job in {0} has run before, but all of its data is gone. Put {0}/data back, or start a "
+      "job in a new folder and `paceline restore` a checkpoint into it",
+      path()));
 }
 
 void LocalCluster::StartSupervisor() {

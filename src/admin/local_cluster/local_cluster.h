@@ -114,6 +114,7 @@ class LocalCluster {
   std::filesystem::path RunFile(std::string_view name, std::string_view extension) const;
   // Exists from when a server without a log starts until Down has saved every shard.
   std::filesystem::path UnsavedMark() const { return RunFile("_unsaved", ""); }
+  void RequireDataIfFounded() const;
   void Spawn(const LocalNode& node, Launch launch);
   // With the folder locked.
   void StartCompanion(std::string_view name, std::vector<std::string> arguments);

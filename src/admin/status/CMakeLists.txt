@@ -1,1 +1,1 @@
-paceline_library(status paceline_client paceline_etcd paceline_process nlohmann_json::nlohmann_json)
+paceline_library(status paceline_client paceline_etcd paceline_process paceline_standing)

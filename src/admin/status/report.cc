@@ -1,6 +1,6 @@
 #include "admin/status/report.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
@@ -9,9 +9,11 @@
 #include <tuple>
 
 #include "admin/process/pid_file.h"
+#include "admin/standing/standing_exchange.h"
 #include "core/protocol/ledger/schedule.h"
 #include "core/protocol/wire/capacity.h"
 #include "core/protocol/wire/laggard.h"
+#include "runtime/net/address.h"
 
 namespace paceline {
 namespace {
@@ -47,6 +49,34 @@ void AddEtcd(const Job& job, std::span<std::future<std::optional<EtcdHealth>>> a
     node.leader = health && health->is_leader;
     node.state = StateOf(health, cluster);
   }
+}
+
+void NameAwaitedHosts(const Job& job, Report& report) {
+  const auto has_leader = [](const NodeReport& node) {
+    return node.kind == NodeKind::kEtcd && node.leader;
+  };
+  if (!job.etcd_on_hosts || report.status.can_commit() ||
+      std::ranges::any_of(report.nodes, has_leader)) {
+    return;
+  }
+  const auto survey = SurveyStandings(job);
+  std::vector<std::string> silent;
+  bool unproved = false;
+  for (size_t i = 0; i < survey.size(); ++i) {
+    const std::optional<EtcdStanding>& standing = survey[i];
+    if (!standing) silent.push_back(ParseAddress(job.etcd_members[i].address).host);
+    unproved = unproved || (standing && !standing->voting);
+  }
+  if (silent.empty() || !unproved) return;
+  std::string text =
+      fmt::format("`paceline host` on {}, which may hold the only copy of the last steps",
+                  fmt::join(silent, " and "));
+  if (2 * silent.size() < survey.size() && report.status.version() > 0) {
+    text +=
+        fmt::format(". If it is lost, `paceline go-on --without {}` gives up any after version {}",
+                    fmt::join(silent, " "), report.status.version());
+  }
+  report.status.set_waiting_for(text);
 }
 
 auto Authority(const pb::Status& status) {
@@ -161,6 +191,7 @@ Report Reporter::Take() {
   if (!report.status.active() || report.status.schedule().empty()) AskServers(report);
   AddServers(report);
   AddEtcd(job_, etcd, report);
+  NameAwaitedHosts(job_, report);
   for (NodeReport& node : report.nodes) AddProcess(node);
   return report;
 }

@@ -44,6 +44,7 @@ CoordinatorConfig ConfigFor(const Job& job, const NodeSpec& node) {
           .coordinators = job.CoordinatorNodes(),
           .shards = job.ShardNodes(),
           .spares = job.SpareNodes(),
+          .record_may_be_old = job.etcd_members.empty(),
           .initial_bound = job.initial_bound,
           .initial_settings = job.initial_settings};
 }

@@ -7,6 +7,7 @@
 #include "core/base/host_name.h"
 #include "nodes/replica/capacity.h"
 #include "nodes/replica/spare.h"
+#include "runtime/config/founding.h"
 #include "runtime/net/process.h"
 
 #include "core/protocol/wire/packed_keys.h"
@@ -44,6 +45,22 @@ NetworkOptions NetworkOptionsFor(const Job& job, const ServerSpec& spec) {
           .tick = Replica::kTick};
 }
 
+pb::PromiseReply::Founding FoundingOf(const Job& job) {
+  if (IsMarkedAsFounded(job)) return pb::PromiseReply::FOUNDED;
+  return CanKeepFoundingMark(job) ? pb::PromiseReply::UNFOUNDED : pb::PromiseReply::UNKNOWN;
+}
+
+// Returns whether that is done. A full disk must not stop the replica.
+bool MarkOnceFounded(const Job& job, Server& server) {
+  if (server.Report().applied_version() == 0) return false;
+  try {
+    MarkAsFounded(job);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 sigset_t ServerSignals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -61,7 +78,8 @@ Server::Server(const Job& job, const ServerSpec& spec)
                        .boot = RandomId(),
                        .shard = ShardOf(job, spec),
                        .coordinators = job.CoordinatorNodes(),
-                       .parallel = host_.parallel()};
+                       .parallel = host_.parallel(),
+                       .founding = FoundingOf(job)};
   config.staging_bytes = StagingBytes(job, spec);
   config.servers_on_host = ServersOnHost(job, spec);
   Disk* disk = &folder_;
@@ -69,13 +87,16 @@ Server::Server(const Job& job, const ServerSpec& spec)
   host_.TakeTurn([&] { replica_ = std::make_unique<Replica>(std::move(config), host_, *disk); });
   if (exit_disk_) save_reporter_.emplace(ShardOf(job, spec).index);
   SetCapacity(CapacityGauge(job, spec).Measure());
-  monitor_.emplace(job, spec, host_.network(), [this](Metrics& metrics) {
-    pb::ReplicaBeat report;
-    host_.TakeTurn([&] { report = replica_->Report(); });
-    return ProbeReplica(report, metrics);
-  });
+  monitor_.emplace(job, spec, host_.network(),
+                   [this](Metrics& metrics) { return ProbeReplica(Report(), metrics); });
   host_.network().Start({.on_message = std::bind_front(&Server::OnMessage, this),
                          .on_tick = [this] { host_.TakeTurn([this] { replica_->Tick(); }); }});
+}
+
+pb::ReplicaBeat Server::Report() {
+  pb::ReplicaBeat report;
+  host_.TakeTurn([&] { report = replica_->Report(); });
+  return report;
 }
 
 std::string Server::Save() {
@@ -127,8 +148,12 @@ void RunServer(const Job& job, const std::string& name) {
   spdlog::info("listening on {}, with durability {}", spec.ListenAddress(), NameOf(job.durability));
   const CapacityGauge capacity(job, spec);
   constexpr timespec kCapacityInterval = {.tv_sec = 1};
+  constexpr timespec kIntervalUntilFounded = {.tv_nsec = 50'000'000};
+  bool marked = false;
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;
-       signal = sigtimedwait(&signals, nullptr, &kCapacityInterval)) {
+       signal =
+           sigtimedwait(&signals, nullptr, marked ? &kCapacityInterval : &kIntervalUntilFounded)) {
+    marked = marked || MarkOnceFounded(job, server);
     if (signal == kSaveSignal) {
       const std::string failure = server.Save();
       spdlog::info("{}", failure.empty() ? "saved" : "not saved: " + failure);

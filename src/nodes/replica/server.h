@@ -25,6 +25,7 @@ class Server {
   std::string Save();
   // Stops serving, and saves. Throws Error if it could not.
   void Stop();
+  pb::ReplicaBeat Report();
   std::filesystem::path folder() const { return folder_.path(); }
   void SetCapacity(const pb::Capacity& capacity) {
     host_.TakeTurn([&] { replica_->SetCapacity(capacity); });

@@ -19,6 +19,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Before 0.3.0 the file had no such line.
+constexpr std::string_view kFormatName = "paceline home ";
+constexpr std::string_view kFirstLine = "paceline home 2\n";
+
 struct Home {
   std::string identity;
   std::string path;
@@ -29,7 +33,10 @@ fs::path FolderOf(const Job& job) { return job.file.parent_path(); }
 Home ReadHome(const Job& job) {
   const fs::path file = FolderOf(job) / kHomeFileName;
   if (!is_regular_file(file)) return {};
-  const std::string text = ReadFile(file);
+  std::string text = ReadFile(file);
+  if (text.starts_with(kFirstLine)) text.erase(0, kFirstLine.size());
+  if (text.starts_with(kFormatName))
+    throw InvalidArgument(fmt::format("{} was written by a later release", file.string()));
   const std::pair<std::string, std::string> lines = absl::StrSplit(text, absl::MaxSplits('\n', 1));
   return {lines.first, lines.second};
 }
@@ -40,7 +47,8 @@ void RecordHome(const Job& job) {
   const Home home = ReadHome(job);
   const std::string path = canonical(FolderOf(job));
   if (IsAtHome(job) && home.path == path) return;
-  WritePrivateFile(FolderOf(job) / kHomeFileName, FolderIdentity(path) + "\n" + path);
+  WritePrivateFile(FolderOf(job) / kHomeFileName,
+                   fmt::format("{}{}\n{}", kFirstLine, FolderIdentity(path), path));
 }
 
 bool IsAtHome(const Job& job) { return ReadHome(job).identity == FolderIdentity(FolderOf(job)); }

@@ -338,7 +338,19 @@ std::vector<Process*> Faults::BreakMinority() {
       if (how == 3) cluster_.network().Cut(*other, *server);
     }
   }
+  // Only while the record is empty or old may the job need the operator's word.
+  if (world_.counted("etcd rolled back") > 0 || cluster_.history().latest() == 0) {
+    pb::GoOn consent;
+    consent.set_found(cluster_.history().latest() == 0);
+    for (const Process* server : lost) consent.add_without(server->name());
+    KeepSayingToGoOn(consent);
+  }
   return lost;
+}
+
+void Faults::KeepSayingToGoOn(const pb::GoOn& consent) {
+  for (CoordinatorProcess& coordinator : cluster_.coordinators()) coordinator.GoOn(consent);
+  world_.After(1s, [this, consent] { KeepSayingToGoOn(consent); });
 }
 
 }  // namespace paceline::sim

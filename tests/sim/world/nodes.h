@@ -18,6 +18,9 @@ class CoordinatorProcess : public Hosted<CoordinatorHost> {
   CoordinatorProcess(World& world, Network& network, Etcd& etcd, CoordinatorConfig config);
 
   pb::Status Status() const { return coordinator_->Status({}); }
+  void GoOn(const pb::GoOn& consent) {
+    if (running()) After({}, [this, consent] { coordinator_->OnGoOn(consent); });
+  }
 
   void ReadRecord(Etcd::Done done) override;
   void SwapRecord(std::string expected, std::string desired, Etcd::Done done) override;

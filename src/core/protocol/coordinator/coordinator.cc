@@ -47,10 +47,20 @@ void Coordinator::OnStatusRequest(Sender from, const pb::StatusRequest& request)
   if (request.has_move() && from.role == Role::kWorker) {
     throw InvalidArgument("only an operator may move a replica");
   }
+  if (request.has_go_on()) {
+    if (from.role == Role::kWorker) throw InvalidArgument("only an operator may say to go on");
+    OnGoOn(request.go_on());
+  }
   Message reply;
   pb::Status& status = *reply.envelope.mutable_status() = Status(request);
   if (request.has_move() && sequencer_) status.set_move_refusal(sequencer_->OnMove(request.move()));
   host_.Send(from.peer, std::move(reply));
+}
+
+void Coordinator::OnGoOn(const pb::GoOn& consent) {
+  if (!recovery_) return;
+  if (generation_ < consent.generation()) return Resign(consent.generation() - 1);
+  recovery_->roll_call().Allow(consent);
 }
 
 void Coordinator::OnNodeMessage(Peer from, Message& message) {
@@ -139,7 +149,7 @@ void Coordinator::FollowGeneration() {
     recovery_.reset();
   }
   if (generation_ != 0 && !sequencer_ && !recovery_ && keeper_.SlotMapIsRecorded()) {
-    recovery_.emplace(keeper_.record(), host_, roster_);
+    recovery_.emplace(config_, keeper_.record(), host_, roster_);
   }
   if (!recovery_ || !recovery_->result()) return;
   sequencer_.emplace(config_, host_, roster_, keeper_, *recovery_->result());
@@ -166,6 +176,7 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
     sequencer_->FillStatus(request, status);
   } else if (recovery_) {
     status.set_waiting_for(recovery_->WaitingFor());
+    status.set_lost(recovery_->roll_call().JobIsLost());
   } else {
     status.set_waiting_for(keeper_.Silence() > timing::kNoticeableRecordSilence
                                ? "etcd does not answer"

@@ -26,6 +26,8 @@ class Coordinator {
   void Tick();
   // Call just before a planned stop. If it is active, a standby takes over at once.
   void SayFarewell();
+  // The operator repeats it until the job commits.
+  void OnGoOn(const pb::GoOn& consent);
 
   pb::Status Status(const pb::StatusRequest& request) const;
 

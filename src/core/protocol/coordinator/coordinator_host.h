@@ -30,6 +30,7 @@ struct CoordinatorConfig {
   std::vector<pb::Node> coordinators;
   std::vector<std::vector<pb::Node>> shards;  // Each shard's replicas.
   std::vector<pb::Node> spares;
+  bool record_may_be_old = false;  // The etcd is the operator's, whose members prove nothing.
   int64_t initial_bound = 3;
   pb::Settings initial_settings;  // Fields that are not set take their defaults.
 };

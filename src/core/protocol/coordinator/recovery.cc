@@ -9,8 +9,13 @@
 
 namespace paceline {
 
-Recovery::Recovery(const pb::CommitRecord& record, Host& host, const ReplicaRoster& roster)
-    : host_(host), roster_(roster), started_(host.Now()), asked_at_(started_ - kRecoveryRetry) {
+Recovery::Recovery(const CoordinatorConfig& config, const pb::CommitRecord& record, Host& host,
+                   const ReplicaRoster& roster)
+    : host_(host),
+      roster_(roster),
+      roll_call_(config, record.round(), roster, replies_),
+      started_(host.Now()),
+      asked_at_(started_ - kRecoveryRetry) {
   promise_.set_generation(record.generation());
   promise_.set_holder_boot(record.holder_boot());
   slot_map_ = record.slot_map();
@@ -139,6 +144,7 @@ RoundId Recovery::ChooseBase() const {
 }
 
 void Recovery::AskForLedger() {
+  if (!roll_call_.Objection().empty()) return base_.reset();
   const Time now = host_.Now();
   if (const RoundId base = ChooseBase(); std::exchange(base_, base) != base) {
     base_since_ = now;
@@ -163,6 +169,7 @@ void Recovery::AskForLedger() {
 
 void Recovery::OnLedger(pb::LedgerState ledger) {
   if (!base_ || ledger.round() != *base_ || ChooseBase() != *base_) return;
+  if (!roll_call_.Objection().empty()) return;
   CompareSlotMap(ledger.slot_map());
   const Held committed = HighestCommitted();
   // Without them no replica could apply that round, and so none could catch up and vote.
@@ -188,6 +195,7 @@ std::string Recovery::WaitingFor() const {
   if (shards_fenced_ < roster_.shards()) {
     return fmt::format("shard {} has no majority that answers", shards_fenced_);
   }
+  if (std::string objection = roll_call_.Objection(); !objection.empty()) return objection;
   const Held committed = HighestCommitted();
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
     if (Remembers(shard, committed)) continue;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/protocol/coordinator/replica_roster.h"
+#include "core/protocol/coordinator/roll_call.h"
 
 namespace paceline {
 
@@ -22,12 +23,15 @@ struct Inheritance {
 // committed.
 class Recovery {
  public:
-  Recovery(const pb::CommitRecord& record, Host& host, const ReplicaRoster& roster);
+  Recovery(const CoordinatorConfig& config, const pb::CommitRecord& record, Host& host,
+           const ReplicaRoster& roster);
 
   void OnReply(Peer from, const pb::PromiseReply& reply);
   void OnLedger(pb::LedgerState ledger);
   void Tick();
 
+  RollCall& roll_call() { return roll_call_; }
+  const RollCall& roll_call() const { return roll_call_; }
   std::optional<Inheritance>& result() { return result_; }
   // A generation that a replica has promised to another coordinator; 0 if none is in the way.
   uint64_t refused_by() const { return refused_by_; }
@@ -60,6 +64,7 @@ class Recovery {
   pb::SlotMap slot_map_;
   std::optional<pb::SlotMap> forgotten_slot_map_;
   std::map<Peer, pb::PromiseReply> replies_;
+  RollCall roll_call_;
   uint32_t shards_fenced_ = 0;
   uint64_t refused_by_ = 0;
   std::optional<RoundId> base_;

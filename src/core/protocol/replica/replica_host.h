@@ -47,6 +47,7 @@ struct ReplicaConfig {
   ShardIndex shard;
   std::vector<pb::Node> coordinators;
   Parallel parallel = RunInTurn;
+  pb::PromiseReply::Founding founding = pb::PromiseReply::UNFOUNDED;
 
   size_t staging_bytes = size_t{1} << 30;  // Memory for pushes that are arriving or staged.
   size_t servers_on_host = 1;              // They share its link.

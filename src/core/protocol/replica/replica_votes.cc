@@ -102,6 +102,7 @@ void Replica::OnPromiseRequest(Peer from, const pb::Promise& asked) {
     }
     *reply.mutable_slot_map() = ledger_.state().slot_map();
     reply.set_was_primary(IsPrimary());
+    reply.set_founding(config_.founding);
     host_.Send(from, std::move(message));
   };
   if (!granted) return answer();

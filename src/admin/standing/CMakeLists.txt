@@ -1,0 +1,1 @@
+paceline_library(standing paceline_metrics nlohmann_json::nlohmann_json)

@@ -1,0 +1,15 @@
+// Empty disks look the same on a job's first day and after all of them are lost. So a mark beside
+// the job file, apart from the data, says that the job has been founded.
+#pragma once
+
+#include "runtime/config/job.h"
+
+namespace paceline {
+
+bool IsMarkedAsFounded(const Job& job);
+// If not, the lack of a mark proves nothing.
+bool CanKeepFoundingMark(const Job& job);
+// Does nothing in a folder that cannot keep it.
+void MarkAsFounded(const Job& job);
+
+}  // namespace paceline
