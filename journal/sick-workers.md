@@ -29,6 +29,21 @@ in the ledger, so that it survives a change of coordinator and whoever retries t
 - A read that hung on sick servers counted as the worker's own time.
 - A laggard that had skipped past the window waited for ever on idle workers, since only the bound was thought to hold anyone.
 
+## Three more, and one rule
+
+The rules for parking and for dropping a step had grown apart, and each had its own idea of whose time it was. They are now one
+function, `HasStalled`, over one timer. Three faults lay in what that timer counted.
+
+- A step that waited for the rest of its host group counted as pushed. So when a machine's workers died between two of their
+  reports, nobody seemed to hold the gate, and they got `idle_timeout`: 9.8 s. Only a step that could be sealed counts now.
+- A read stopped being an excuse once the worker complained of its shard. The complaint ended, the time stayed, and the next
+  stall of any length was fatal. The seconds that *others* wait still run then, since a cut worker must go in the end.
+- The last beat was believed until the next, however late. It now vouches for 150 ms, and past that only silence is judged. For
+  the same reason the grace on full links no longer needs the flag `transferring`, which the late beats were carrying.
+
+We meant to end with one number of steps for everything. With six, a worker whose loader takes five steps holds the fleet for two
+of them, where parking after four costs one. With four, a step of a pass is dropped sooner than was promised. So both numbers stay.
+
 ## The result
 
 `paceline bench sick-worker`, one run each: 40 workers with steps of 0.1 s, one of them out for a minute. The others'
