@@ -73,7 +73,11 @@ def assert_goes_on(training, job, recorded):
     results = training.go_on(job)
     weights = results.pop("weights")
     for name, values in recorded.pop("weights").items():
-        np.testing.assert_allclose(weights[name], values, rtol=1e-6, err_msg=name)
+        found = weights[name]
+        if name.startswith("paceline.schedule.") and name.endswith(" at the end"):
+            # It goes on in a table of the present format, which begins with the same fields.
+            found = weights[name.replace("schedule.", "schedule.v2.")][: len(values)]
+        np.testing.assert_allclose(found, values, rtol=1e-6, err_msg=name)
     assert results == recorded
 
 

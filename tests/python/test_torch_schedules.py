@@ -1,11 +1,18 @@
 """Rates are the same as in one process, also for a worker that restarts or misses clocks."""
 
+import gc
+import threading
+import time
+import zlib
 from functools import partial
+from itertools import islice
 
+import numpy as np
 import pytest
+import torch
 from torch import nn
 from torch.optim import lr_scheduler
-from torch_support import in_threads, lockstep_job, lone_worker, sgd  # noqa: F401
+from torch_support import IDS, Table, in_threads, lockstep_job, lone_worker, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt
@@ -145,3 +152,201 @@ def test_a_rollback_takes_the_schedule_back(worker, tmp_path, shared):
         after_step()
     assert worker.rolled_back_at
     assert model.weight.item() == -sum(0.5**step for step in range(6))
+
+
+def to_a_floor(optimizer, steps=4):
+    return lr_scheduler.LambdaLR(optimizer, lambda step: max(1 - step / steps, 0.125))
+
+
+def rates_in(model, optimizer, schedule, batches, every=1, seconds=0.0):
+    """Each step's first item, with its rate."""
+    seen = []
+    for index, batch in enumerate(optimizer.steps(batches)):
+        model.weight.sum().backward()
+        time.sleep(seconds)
+        if (index + 1) % every == 0:
+            seen.append((batch[0], optimizer.param_groups[0]["lr"]))
+            optimizer.step()
+            schedule.step()
+    return seen
+
+
+SHAPES = {
+    "lambda": lambda optimizer: lr_scheduler.LambdaLR(optimizer, lambda step: 1 - step / 80),
+    "recursive": lambda optimizer: lr_scheduler.LinearLR(optimizer, 1.0, 0.0, total_iters=80),
+    "sequence": lambda optimizer: lr_scheduler.SequentialLR(
+        optimizer,
+        [
+            lr_scheduler.LambdaLR(optimizer, lambda step: 1 - step / 80),
+            lr_scheduler.LambdaLR(optimizer, lambda step: 0.75 - step / 80),
+        ],
+        [20],
+    ),
+}
+
+
+@pytest.mark.parametrize(("shape", "every"), [("lambda", 2), ("recursive", 1), ("sequence", 1)])
+def test_a_schedule_follows_the_data_though_one_worker_takes_most(job, shape, every):
+    paceline.set_mode("async", job)
+    items, ready = 80 * every, threading.Barrier(2)
+
+    def script(worker, seconds):
+        with worker:
+            model, optimizer = start(worker)
+            schedule, seen = SHAPES[shape](optimizer), []
+            for epoch in range(2):
+                ready.wait()
+                data = paceline.Pass(f"epoch{epoch}", items, 1)
+                rates = rates_in(model, optimizer, schedule, data, every, seconds)
+                seen += [((epoch * items + item) / (2 * items), rate) for item, rate in rates]
+                assert schedule.last_epoch == 40 * (epoch + 1)
+            return seen
+
+    workers = [paceline.connect(job) for _ in range(2)]
+    fast, slow = in_threads(*map(partial, [script] * 2, workers, [0.004, 0.03]))
+    assert len(fast) > 1.5 * len(slow)
+    for done, rate in fast:
+        assert rate == pytest.approx(1 - done, abs=0.06)
+    assert 0 < slow[-1][1] < 0.2
+
+
+def test_workers_says_what_a_schedule_was_sized_for(worker):
+    model, optimizer = start(worker, workers=2)
+    rates = moves(model, optimizer, paceline.Pass("day", 6, 1), to_a_floor(optimizer).step)
+    assert rates == [1, 1, 0.75, 0.75, 0.5, 0.5]
+
+
+def test_a_warm_up_that_the_script_stops_stepping_reaches_its_top(worker):
+    model, optimizer = start(worker, workers=2)
+    schedule = lr_scheduler.LinearLR(optimizer, 0.2, total_iters=4)
+    steps = iter([schedule.step] * 4)
+    rates = moves(model, optimizer, paceline.Pass("day", 8, 1), lambda: next(steps, list)())
+    assert rates[-2:] == [1, 1]
+
+
+def test_a_rate_that_the_script_lowers_by_hand_stays_lowered(worker):
+    def after_step():
+        schedule.step()
+        optimizer.param_groups[0]["lr"] /= 2
+
+    model, optimizer = start(worker, workers=2)
+    schedule = lr_scheduler.ExponentialLR(optimizer, 1)
+    assert moves(model, optimizer, paceline.Pass("day", 3, 1), after_step) == [1, 0.5, 0.25]
+
+
+@pytest.mark.parametrize("data", ["passes", "files"])
+def test_another_day_starts_its_own_schedule_and_a_restart_does_not(job, tmp_path, data):
+    def day(name, crashes=False):
+        if not (file := tmp_path / name).exists():
+            file.write_text("a\n" * 4)
+        files = paceline.FilePass("clicks", tmp_path, 1)
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker)
+            schedule, seen = to_a_floor(optimizer), []
+            for _ in optimizer.steps(files if data == "files" else paceline.Pass(name, 4, 1)):
+                seen.append(optimizer.param_groups[0]["lr"])
+                model.weight.sum().backward()
+                optimizer.step()
+                schedule.step()
+                if crashes and len(seen) == 2:
+                    break
+            return seen
+
+    assert day("monday") == [1, 0.75, 0.5, 0.25]
+    assert day("tuesday", crashes=True) + day("tuesday") == [1, 0.75, 0.5, 0.25]
+
+
+def test_a_named_schedule_goes_on_from_day_to_day(job):
+    for day, expected in enumerate([[1, 0.75], [0.5, 0.25]]):
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker, schedule="january")
+            batches = paceline.Pass(f"day{day}", 2, 1)
+            assert moves(model, optimizer, batches, to_a_floor(optimizer).step) == expected
+
+
+def test_a_schedule_at_its_floor_is_not_inherited_with_data_of_ones_own(job):
+    def day(**options):
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker, **options)
+            return moves(model, optimizer, range(2), to_a_floor(optimizer, steps=2).step)
+
+    assert day() == [1, 0.5]
+    with pytest.raises(ValueError, match=r"schedule='day 2'.*schedule=''"):
+        day()
+    assert day(schedule="") == [0.125, 0.125]
+
+
+def test_a_frozen_scheduler_is_followed(job):
+    for expected in ([1, 0.5], [0.25, 0.125]):
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker)
+            schedule = lr_scheduler.ExponentialLR(optimizer, 0.5)
+            gc.freeze()
+            try:
+                assert moves(model, optimizer, range(2), schedule.step) == expected
+            finally:
+                gc.unfreeze()
+
+
+class Halving:
+    """A scheduler of some library, which is no LRScheduler."""
+
+    def __init__(self, optimizer):
+        self.optimizer, self.last_epoch = optimizer, 0
+        optimizer.param_groups[0]["initial_lr"] = 1
+
+    def step(self):
+        self.last_epoch += 1
+        self.optimizer.param_groups[0]["lr"] = 0.5**self.last_epoch
+
+    def state_dict(self):
+        return {"last_epoch": self.last_epoch}
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+def test_a_scheduler_of_an_unknown_kind_must_be_named(job):
+    def script(told):
+        model = nn.Linear(1, 1, bias=False)
+        schedule = Halving(inner := sgd(model, 1))
+        with paceline.connect(job) as worker:
+            optimizer = pt.Optimizer(inner, model, worker, scheduler=schedule if told else None)
+            return moves(model, optimizer, range(2), schedule.step)
+
+    with pytest.raises(ValueError, match="scheduler=it"):
+        script(told=False)
+    assert script(told=True) + script(told=True) == [1, 0.5, 0.25, 0.125]
+
+
+def test_a_pass_that_0_2_0_began_goes_on_at_its_rate(worker):
+    phase = 1 + zlib.crc32(b"1 ") % 2**16
+    record = np.array([phase, 2, 1, 1, 0.75])
+    worker.dense("paceline.schedule.LambdaLR.0", 5, optimizer=paceline.Mean(), values=record)
+    data = paceline.Pass("epoch", 4, 1)
+    for step, _ in islice(worker.steps(data), 2):
+        step.push()
+    model, optimizer = start(worker)
+    assert moves(model, optimizer, data, to_a_floor(optimizer).step) == [0.5, 0.25]
+
+
+def test_a_schedule_of_a_later_format_is_refused(worker):
+    worker.dense("paceline.schedule.v3.LambdaLR.0", 20, optimizer=paceline.Mean())
+    model, optimizer = start(worker)
+    with pytest.raises(ValueError, match="format 3"):
+        moves(model, optimizer, range(1), to_a_floor(optimizer).step)
+
+
+def test_rows_with_their_own_optimizer_warm_up_with_their_group(worker):
+    rows = Table(1, init=paceline.Constant(), optimizer=paceline.SGD(2))
+    model = nn.Sequential(rows, nn.Linear(1, 1))
+    groups = [{"params": model[1].parameters()}, {"params": rows.parameters()}]
+    optimizer = pt.Optimizer(torch.optim.Adam(groups, 0.001), model, worker)
+    schedule = lr_scheduler.LambdaLR(optimizer, [lambda _: 1, lambda step: min(step / 2, 1)])
+    seen = []
+    for _ in optimizer.steps(range(4)):
+        rows(IDS[:1]).sum().backward()
+        optimizer.step()
+        schedule.step()
+        seen.append(rows(IDS[:1]).item())
+    assert seen == [0, -1, -3, -5]

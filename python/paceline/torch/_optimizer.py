@@ -1,7 +1,7 @@
 """The optimizer that sends a model's gradients to the servers."""
 
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from typing import Any
@@ -12,12 +12,15 @@ from torch import Tensor, nn
 import paceline
 from paceline import _convert
 from paceline._errors import Error, InvalidArgument
+from paceline._loader_feed import sampler_role
 from paceline._packed import Packed
 from paceline._table import Queries
 from paceline._worker import Reduce
 from paceline.torch._batches import Batches, Looper
 from paceline.torch._declare import Declarer
+from paceline.torch._distributed import require_sharded
 from paceline.torch._edits import Edits
+from paceline.torch._epochs import Epochs
 from paceline.torch._expiry import Expiry
 from paceline.torch._gradients import Gradients, pack
 from paceline.torch._groups import Groups
@@ -25,6 +28,7 @@ from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
 from paceline.torch._row_gradients import Part
 from paceline.torch._schedules import Schedules
+from paceline.torch._skipped import Skipped
 from paceline.torch._start import Start, rank_of
 from paceline.torch._tally import Tally
 from paceline.torch._transfer import arrays_on_host
@@ -42,9 +46,12 @@ class Optimizer(torch.optim.Optimizer):
     The job keeps the model's state_dict() under its names, or under those in `names`, and starts
     from the values of rank 0. `rank` is by default torch.distributed's or $RANK. With none, the
     first worker's count. A job that has another model is refused if `strict`.
-    `reduction` says whether the loss is a mean or a sum over the batch. A restarted worker's
-    schedulers go on from where the job's are, unless `schedule` has a new name. `age_aware` and
-    `bf16` are as for Worker.dense, and `preview` as for Step.read.
+    `reduction` says whether the loss is a mean or a sum over the batch. `age_aware` and `bf16` are
+    as for Worker.dense, and `preview` as for Step.read.
+
+    Schedulers follow the data that the job has trained, as under DDP with so many `workers`: by
+    default the most that have shared a pass. `scheduler` names them, if they are not PyTorch's.
+    A `schedule` with a name goes on through all passes and scripts that give that name.
     """
 
     _step_supports_amp_scaling = True  # GradScaler then calls step() after an overflow too.
@@ -62,13 +69,16 @@ class Optimizer(torch.optim.Optimizer):
         names: Mapping[str, str] | None = None,
         strict: bool = True,
         rank: int | None = None,
-        schedule: str = "",
+        scheduler: Any = None,
+        schedule: str | None = None,
+        workers: int | None = None,
     ) -> None:
         inner = [optimizer] if isinstance(optimizer, torch.optim.Optimizer) else list(optimizer)
         for each in inner:
             require_unstepped(each.state)
         self._inner, self._groups = inner, Groups(inner, age_aware)
         self._observer = paceline.observe(worker.job)
+        job_had_trained = self._observer.read({}).clock > 0
         start = Start(model, self._observer, names or {}, strict, rank_of(rank))
         self._inventory, self.skipped = start.inventory, start.skipped
         self._groups.check(self._inventory, model)
@@ -85,7 +95,8 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror.previews = preview
         self._edits = Edits(self._mirror, worker, start.rank)
         self._expiry = Expiry(model, worker, self._groups)
-        self._schedules = Schedules([self, *inner], worker, schedule)
+        self._schedules = Schedules([self, *inner], worker, scheduler, schedule, workers)
+        self._skipped = Skipped(self._mirror, self._schedules, job_had_trained)
         self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
         self._looper = Looper(self._mirror, self._tally, self._begin, self._end_loop)
         self._bind()
@@ -94,6 +105,7 @@ class Optimizer(torch.optim.Optimizer):
             take_over(each)
         for each in (self, *inner):
             guard_state(each, self._next_clock, self._require_state_of)
+            each._opt_called = True  # type: ignore[attr-defined]  # Schedulers warn without it.
         _latest[worker] = weakref.ref(self)
 
     @property
@@ -121,7 +133,29 @@ class Optimizer(torch.optim.Optimizer):
         options: Any = {"prefetch": ahead, "catch_up": catch_up, "trim": trim, "timeout": timeout}
         start: Any = partial(self.worker.steps, batches, micro_batches=micro_batches, **options)
         in_parts = micro_batches is not None
-        return Batches(batches, lambda: self._run(start(), in_parts, timeout), in_parts)
+        require_sharded(batches)
+        return Batches(batches, lambda: self._run(start(), batches, in_parts, timeout), in_parts)
+
+    def epochs(
+        self,
+        name: str,
+        count: int,
+        state: MutableMapping[str, Any] | None = None,
+        *,
+        timeout: float | None = None,
+    ) -> Iterator[int]:
+        """Yields the numbers of the epochs of `name` that the job has yet to finish.
+
+        Each ends at a barrier for all workers. There the schedulers and the values of `state` are
+        saved in the job, and every worker gets what any has changed.
+        """
+        count, state = _convert.count("count", count), {} if state is None else state
+        epochs = Epochs(self.worker, self._observer, self._schedules, name, state, timeout)
+        self._skipped.lift()
+        try:
+            yield from epochs.run(count)
+        finally:
+            self._skipped.note(f"the epochs of '{name}'")
 
     def backward(
         self, loss: Tensor, examples: int, *, new_examples: bool | None = None, **options: Any
@@ -158,6 +192,7 @@ class Optimizer(torch.optim.Optimizer):
 
     def refresh(self, timeout: float | None = None) -> None:
         """Loads the job's latest parameters into the model, also after the worker has left."""
+        self._skipped.accept()
         self._mirror.refresh(timeout)
 
     @contextmanager
@@ -172,31 +207,35 @@ class Optimizer(torch.optim.Optimizer):
 
     def stop_job(self, timeout: float | None = None) -> None:
         """Ends every worker's loops, as for early stopping. See Worker.stop_job."""
+        self._skipped.refuse()
         self.worker.stop_job(timeout)
 
     def _run(
-        self, loop: paceline.Loop[Any], in_parts: bool, timeout: float | None
+        self, loop: paceline.Loop[Any], batches: Any, in_parts: bool, timeout: float | None
     ) -> Iterator[Any]:
-        self._prepare_loop(loop.shared)
+        role = sampler_role(batches)
+        name = (getattr(batches, role) if role else batches).name if loop.shared else None
+        self._prepare_loop(name)
         yield from self._looper.run(loop, in_parts, timeout)
+        if loop.shared and self.worker.came_late and not self._schedules.in_epochs:
+            self._skipped.note(f"pass '{name}'")
 
-    def _prepare_loop(self, shares_data: bool) -> None:
+    def _prepare_loop(self, pass_name: str | None) -> None:
         self._require_usable()
+        self._skipped.lift()
         self._follow_groups()
         self._edits.before_loop()
         self._expiry.scan()
         self._groups.show_job_rates(self.worker.tables())
-        groups_have_schedule = any("initial_lr" in group for group in self.param_groups)
-        self._schedules.begin_loop(shares_data, search=groups_have_schedule or not self._has_looped)
+        self._schedules.begin_loop(pass_name)
         self._has_looped = True
-        for each in (self, *self._inner):
-            each._opt_called = True  # type: ignore[attr-defined]  # Schedulers warn without it.
 
     def _begin(self, step: paceline.Step, timeout: float | None) -> None:
         earlier, self._rolled_back_at = self._rolled_back_at, self.worker.rolled_back_at
         if rolled_back := earlier != self._rolled_back_at:
             self._mirror.refresh(timeout)  # Steps read only what is being trained.
         self._edits.before_step()
+        self._skipped.accept()
         self._gradients.clear_pushed()
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
         self._schedules.begin_step(step, rolled_back)
@@ -205,7 +244,9 @@ class Optimizer(torch.optim.Optimizer):
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
         self._edits.after_loop(timeout)
-        self._mirror.update(timeout)
+        ends_early = not finished or self.worker.stopped
+        if not (ends_early and self._mirror.has_validated):
+            self._mirror.update(timeout)
         self._schedules.end_loop(self._observer, finished, timeout)
 
     def _begin_outside_loop(self) -> bool:
@@ -237,7 +278,7 @@ class Optimizer(torch.optim.Optimizer):
         else:
             factors = [factor * self._groups.sign_of(part.ids.tables[0]) for part in parts]
             changed = buffers.changed(buffers.moving)
-            means = changed | self._schedules.records()
+            means = changed | self._schedules.records(self._looper.batches)
             parts += (Part(Packed.dense([name]), values) for name, values in means.items())
             ticket = step.push(
                 pack(parts + exact, factors + [examples] * len(means) + [1] * len(exact)),

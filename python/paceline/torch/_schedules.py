@@ -1,210 +1,264 @@
-"""Keeps each learning-rate scheduler's position in the job, for workers that restart or lag."""
+"""Keeps each scheduler at the position that the job's data has reached."""
 
 import copy
-import gc
+import logging
+import math
 import zlib
 from collections import Counter
-from collections.abc import Sequence
-from typing import Any, NamedTuple
+from collections.abc import Collection, Sequence
+from typing import Any
 
-import numpy as np
 import torch
 from torch import Tensor
-from torch.optim.lr_scheduler import LRScheduler, OneCycleLR, ReduceLROnPlateau
 
 import paceline
+from paceline import _convert
 from paceline._errors import InvalidArgument
-from paceline.torch._transfer import Floats
+from paceline._step import PassProgress
+from paceline.torch import _schedule_records as records
+from paceline.torch._schedule_records import NO_PASS, Mark, Record
+from paceline.torch._schedulers import Scheduler, Snapshot, schedulers_of
 
 
-class _Record(NamedTuple):
-    """A schedule's table, of which the job keeps the workers' mean."""
+class _Followed(Scheduler):
+    """The script steps it once for each of its own steps, and this makes up the difference."""
 
-    phase: float  # Tells apart the schedules that a job has one after another.
-    position: float  # For the next step.
-    pace: float  # Its steps for each of the optimizer's. 0 if it follows epochs.
-    moved_at: float  # A clock.
-    rate: float
-
-
-class _Followed:
-    def __init__(self, scheduler: Any, table: str, phase: int) -> None:
-        self.scheduler, self.table, self.phase = scheduler, table, phase
-        self.pace = self.moved_at = 0
+    def __init__(self, scheduler: Any, key: str, phase: int) -> None:
+        super().__init__(scheduler)
+        self.key, self.phase = key, phase
+        self.pace = self.moved_at = self.base = self.start = self.span = 0
         self.at_begin: int | None = None  # Its position as the last step of this loop began.
         self._last_move: int | None = None
-        groups = scheduler.optimizer.param_groups
-        options = [{key: it for key, it in each.items() if key != "params"} for each in groups]
-        self._start = copy.deepcopy((scheduler.state_dict(), options))
+        self._is_whole_step = True
+        self._before: Snapshot | None = None  # As the last step began, if it may be taken back.
+        self._held = 0  # How far it is behind the script's own count.
+        self._first = copy.deepcopy(self.snapshot())
 
-    @property
-    def position(self) -> int:
-        # ChainedScheduler keeps none of its own.
-        own = self.scheduler if hasattr(self.scheduler, "last_epoch") else _parts(self.scheduler)[0]
-        return int(own.last_epoch)
+    def record(self, position: int, mark: Mark, workers: int, finished: bool = False) -> Record:
+        own = self.phase, position, self.pace, self.moved_at, self.rates[0]
+        return Record(*own, *mark, finished, self.base, self.start, self.span, workers)
 
-    def record(self, position: int) -> Floats:
-        rate = float(self.scheduler.optimizer.param_groups[0]["lr"])
-        return np.array(_Record(self.phase, position, self.pace, self.moved_at, rate), np.float32)
+    def note_push(self, batches: int) -> None:
+        self._is_whole_step, self.span = batches >= self.span, max(batches, self.span)
 
     def observe(self, clock: int) -> None:
-        if self.at_begin is not None:
-            move = self.position - self.at_begin
-            self.pace = move if self._last_move in (None, move) else 0
-            self.moved_at = clock if move else self.moved_at
-            self._last_move = move
+        if self.at_begin is None or not self._is_whole_step:
+            return
+        move = self.position - self.at_begin
+        self.pace = move if self.can_replay and self._last_move in (None, move) else 0
+        self.moved_at = clock if move else self.moved_at
+        self._last_move = move
+        if not self.pace:  # As when a script stops stepping a warm-up.
+            self.advance_to(self.position + self._held)
+            self._held = 0
 
-    def advance(self, record: _Record, is_first: bool) -> None:
-        scheduler, groups = self.scheduler, self.scheduler.optimizer.param_groups
+    def go_on_from(self, record: Record, is_first: bool) -> None:
         if is_first:
-            self.pace, self.moved_at = round(record.pace), round(record.moved_at)
-        if isinstance(scheduler, ReduceLROnPlateau):
-            # Its steps cannot be replayed, but they only ever lower the rate.
-            if is_first and record.rate < 0.999 * groups[0]["lr"]:
-                factor = record.rate / groups[0]["lr"]
-                for group in groups:
-                    group["lr"] *= factor
+            self.pace, self.moved_at = record.pace, record.moved_at
+        if not self.can_replay and is_first:
+            self.lower_rate_to(record.rate)
+        elif self.can_replay and (is_first or self.pace):
+            self.advance_to(record.position)
+
+    def position_after(self, steps: int) -> int:
+        return self.base + self.pace * steps
+
+    def steps_in(self, batches: float, workers: int) -> float:
+        """That DDP takes for the pass's first so many batches."""
+        return (batches - self.start) / (workers * self.span)
+
+    def follow(self, progress: PassProgress, workers: int) -> None:
+        """A lone worker's own count is right, whatever the sizes of its batches."""
+        if workers == 1:
             return
-        if not (is_first or self.pace) or (target := round(record.position)) <= self.position:
-            return
-        end = getattr(scheduler, "total_steps", None)
-        for _ in range(min(target, end or target) - self.position):
-            scheduler.step()
-        ended = target >= end if end else target == getattr(scheduler, "T_max", None)
-        if is_first and (ended or not any(group["lr"] for group in groups)):
-            raise InvalidArgument(
-                f"the job has run its {type(scheduler).__name__} to the end. To start another, "
-                "name it, as in Optimizer(..., schedule='day 2')"
-            )
+        if self.pace and self.span:
+            target = self.position_after(math.floor(self.steps_in(progress.trained, workers)))
+            own = self.position
+            if target < own and self._before is not None and self.at_begin is not None:
+                self.take_back(self._before, own - self.at_begin)
+            self.advance_to(target)
+            self._held += own - self.position
+        may_move = self.pace or self._last_move is None
+        self._before = self.snapshot() if may_move else None
+
+    def begin_loop(self) -> None:
+        self.at_begin = self._before = None
 
     def rewind(self) -> None:
-        state, options = copy.deepcopy(self._start)
-        self.scheduler.load_state_dict(state)
-        for group, first in zip(self.scheduler.optimizer.param_groups, options, strict=False):
-            group.update(first)
-        self.at_begin = None
-
-    def begin(self) -> None:
-        scheduler = self.scheduler
-        # After a head start or repeated batches it would outrun its loop, and raise.
-        if isinstance(scheduler, OneCycleLR) and scheduler.last_epoch >= scheduler.total_steps:
-            scheduler.last_epoch = scheduler.total_steps - 2
-            scheduler.step()
-        self.at_begin = self.position
+        self.restore(copy.deepcopy(self._first))
+        self.begin_loop()
+        self._held = 0
 
 
 class Schedules:
+    """A schedule with no name belongs to the passes that its script has looped over."""
+
     def __init__(
-        self, optimizers: Sequence[torch.optim.Optimizer], worker: paceline.Worker, name: str
+        self,
+        optimizers: Sequence[torch.optim.Optimizer],
+        worker: paceline.Worker,
+        told: Any,
+        name: str | None,
+        workers: int | None,
     ) -> None:
         self._optimizers, self._worker, self._name = optimizers, worker, name
-        self._followed: list[_Followed] = []
+        self._told = told if told is None or isinstance(told, Sequence) else [told]
+        for each in self._told or ():
+            if not any(getattr(each, "optimizer", None) is it for it in optimizers):
+                raise InvalidArgument(f"scheduler= takes schedulers of this optimizer, not {each}")
+        if workers is not None and not _convert.count("workers", workers):
+            raise InvalidArgument("workers must be 1 or more")
+        self._told_workers, self._workers = workers, workers or 1
+        self.followed: list[_Followed] = []
+        self.in_epochs = False  # Which keep the schedulers that step between loops.
         self._seen: list[Any] = []
         self._phases = 0
-        self._next_clock: int | None = None
-        self._shares_data = False
+        self._stored: Collection[str] = ()
+        self._mark = NO_PASS
+        self._earlier: set[Mark] = set()
+        self._progress: PassProgress | None = None
+        self._has_stepped = self._loop_has_stepped = False
 
-    def begin_loop(self, shares_data: bool, search: bool) -> None:
-        """A worker with data of its own keeps its own pace, as it has all its batches to go."""
-        self._shares_data = shares_data
-        if search:
-            self._find()
-        for each in self._followed:
-            each.at_begin = None
-
-    def begin_step(self, step: paceline.Step, rolled_back: bool) -> None:
-        if not self._followed:
-            self._next_clock = step.clock + 1
-            return
-        for each in self._followed:
-            each.observe(step.clock)
-            if rolled_back:
-                self._declare(each.table)  # The checkpoint may lack it.
-            if rolled_back and each.pace:  # The script's epochs do not go back.
-                each.rewind()
-        is_first = self._next_clock is None
-        if is_first or rolled_back or (self._shares_data and step.clock != self._next_clock):
-            records = self._read(step)
-            for each in sorted(records, key=lambda each: records[each].moved_at):
-                each.advance(records[each], is_first)
-        for each in self._followed:
-            each.begin()
-        self._next_clock = step.clock + 1
-
-    def records(self) -> dict[str, Tensor]:
-        """For the step in hand to push."""
-        return {
-            each.table: torch.from_numpy(each.record(each.at_begin + each.pace))
-            for each in self._followed
-            if each.at_begin is not None
-        }
-
-    def end_loop(self, observer: paceline.Observer, finished: bool, timeout: float | None) -> None:
-        """Saves positions that no step has pushed.
-
-        A scheduler that stood still through a finished loop is about to be stepped.
-        """
-        active = [each for each in self._followed if each.at_begin is not None]
-        if not active:
-            return
-        records, ahead = self._read(observer, timeout), {}
-        for each in active:
-            stood_still = not each.pace and each.position == each.at_begin and not each.moved_at
-            position = each.position + (finished and stood_still)
-            if each in records and position > round(records[each].position):
-                ahead[each.table] = each.record(position)
-        if ahead:
-            self._worker.assign(ahead, timeout=timeout)
-
-    def _read(
-        self, reader: paceline.Step | paceline.Observer, timeout: float | None = None
-    ) -> dict[_Followed, _Record]:
-        read = reader.read({each.table: None for each in self._followed}, timeout=timeout)
-        records = {each: _Record(*read[each.table].tolist()) for each in self._followed}
-        return {each: it for each, it in records.items() if round(it.phase) == each.phase}
-
-    def _declare(self, table: str) -> None:
-        self._worker.dense(table, len(_Record._fields), optimizer=paceline.Mean())
-
-    def _find(self) -> None:
-        found = _schedulers_of(self._optimizers)
+    def find(self) -> None:
+        """Schedulers that are new take the place of those before them."""
+        found = schedulers_of(self._optimizers) if self._told is None else list(self._told)
         new = [each for each in found if each not in self._seen]
         self._seen = found
         if not new:
+            self._refuse_unknown()
             return
         self._phases += 1
-        phase = 1 + zlib.crc32(f"{self._phases} {self._name}".encode()) % 2**16
-        self._followed, counts = [], Counter[str]()
+        phase = 1 + zlib.crc32(f"{self._phases} {self._name or ''}".encode()) % 2**16
+        self._stored = self._worker.tables().keys()
+        records.refuse_newer(self._stored)
+        self.followed, counts = [], Counter[str]()
         for scheduler in new:
             kind = type(scheduler).__name__
-            table = f"paceline.schedule.{kind}.{counts[kind]}"
+            self.followed.append(_Followed(scheduler, f"{kind}.{counts[kind]}", phase))
+            records.declare(self._worker, self.followed[-1].key)
             counts[kind] += 1
-            self._declare(table)
-            self._followed.append(_Followed(scheduler, table, phase))
 
+    def begin_loop(self, pass_name: str | None) -> None:
+        self.find()
+        self._earlier.add(self._mark)
+        self._mark = NO_PASS if pass_name is None else records.mark_of(pass_name)
+        self._loop_has_stepped, self._progress = False, None
+        for each in self.followed:
+            each.begin_loop()
 
-def _schedulers_of(optimizers: Sequence[torch.optim.Optimizer]) -> list[Any]:
-    """An optimizer does not know its schedulers, so only the garbage collector can name them."""
-    # Nothing else may be kept: the running loop is a referrer, and must end at its break.
-    holders = list(filter(_is_schedule, gc.get_referrers(*optimizers)))
-    # Whether an object or its __dict__ is the referrer depends on how Python has laid it out.
-    if attributes := [each for each in holders if type(each) is dict]:
-        holders += filter(_is_schedule, gc.get_referrers(*attributes))
-    found: list[Any] = [each for each in holders if type(each) is not dict]
-    parts = [part for each in found for part in _parts(each)]
-    return [
-        each
-        for optimizer in optimizers
-        for each in found
-        if each.optimizer is optimizer and each not in parts
-    ]
+    def begin_step(self, step: paceline.Step, rolled_back: bool) -> None:
+        if self.followed:
+            self._place(step, rolled_back)
+        self._has_stepped = self._loop_has_stepped = True
 
+    def records(self, batches: int) -> dict[str, Tensor]:
+        """For the step in hand to push."""
+        pushed = {}
+        for each in self.followed:
+            if each.at_begin is not None:
+                each.note_push(batches)
+                record = each.record(each.at_begin + each.pace, self._mark, self._workers)
+                pushed[records.table_for(each.key)] = torch.from_numpy(record.floats())
+        return pushed
 
-def _is_schedule(holder: Any) -> bool:
-    if type(holder) is dict:
-        return "optimizer" in holder and ("last_epoch" in holder or "_schedulers" in holder)
-    return issubclass(type(holder), LRScheduler)
+    def end_loop(self, observer: paceline.Observer, finished: bool, timeout: float | None) -> None:
+        """Puts every worker's scheduler at the pass's end, and saves what no step has pushed."""
+        finished = finished and not self._worker.stopped
+        news = {}
+        for each in self.followed:
+            if each.at_begin is None:
+                continue
+            if finished and self._progress and self._workers > 1 and each.pace and each.span:
+                steps = math.ceil(each.steps_in(self._progress.total, self._workers))
+                each.advance_to(each.position_after(steps))
+            # One that stood still through a whole loop is about to be stepped.
+            stood_still = not each.pace and each.position == each.at_begin and not each.moved_at
+            position = each.position + (finished and stood_still)
+            kept = self._read(observer, each, timeout)
+            is_same_loop = kept is not None and kept.mark == self._mark
+            if kept and (position > kept.position or (is_same_loop and finished > kept.finished)):
+                record = each.record(position, self._mark, self._workers, finished)
+                news[records.table_for(each.key)] = record.floats()
+        if news:
+            self._worker.assign(news, timeout=timeout)
 
+    def _place(self, step: paceline.Step, rolled_back: bool) -> None:
+        for each in self.followed:
+            each.observe(step.clock)
+        if rolled_back:
+            self._stored = self._worker.tables().keys()
+            for each in self.followed:
+                records.declare(self._worker, each.key)  # The checkpoint may lack it.
+                if each.pace:  # The script's epochs do not go back.
+                    each.rewind()
+        progress = self._progress = None if self._mark == NO_PASS else step.pass_progress()
+        if rolled_back or not (self._loop_has_stepped if progress else self._has_stepped):
+            kept = {each: self._read(step, each) for each in self.followed}
+            for each, record in sorted(kept.items(), key=lambda it: it[1].moved_at if it[1] else 0):
+                if progress:
+                    self._enter_pass(each, record, progress)
+                elif record:
+                    self._go_on(each, record)
+        if progress:
+            self._workers = self._told_workers or max(self._workers, progress.workers)
+        for each in self.followed:
+            if progress:
+                each.follow(progress, self._workers)
+            each.keep_within_cycle()
+            each.at_begin = each.position
 
-def _parts(scheduler: Any) -> list[Any]:
-    return list(getattr(scheduler, "_schedulers", ()))
+    def _enter_pass(self, each: _Followed, record: Record | None, progress: PassProgress) -> None:
+        is_under_way = record is not None and record.mark == self._mark and not record.finished
+        if record and is_under_way:
+            each.go_on_from(record, not self._has_stepped)
+            each.base, each.start, each.span = record.base, record.start, record.span
+            self._workers = self._told_workers or max(self._workers, record.workers)
+            return
+        if record and self._is_same_run(record, progress):
+            self._go_on(each, record)
+            self._workers = self._told_workers or max(self._workers, record.workers)
+        each.base, each.start, each.span = each.position, math.floor(progress.trained), 0
+
+    def _is_same_run(self, record: Record, progress: PassProgress) -> bool:
+        if self._name is not None or record.mark in self._earlier - {NO_PASS}:
+            return True
+        names_no_pass = record.pass_high < 0  # Release 0.2.0 wrote it.
+        return names_no_pass and (progress.trained > 0 or len(self._earlier) > 1)
+
+    def _go_on(self, each: _Followed, record: Record) -> None:
+        """From where the job's schedule is, unless a new run would begin at its end."""
+        if self.in_epochs and not record.pace:
+            return
+        own, is_first = each.position, not self._has_stepped
+        each.go_on_from(record, is_first)
+        if not is_first or each.position == own or record.mark in self._earlier - {NO_PASS}:
+            return
+        # Data of the worker's own does not tell a restart from another day.
+        if each.is_at_end() or (self._name is None and record.finished and each.is_at_floor()):
+            raise InvalidArgument(
+                f"the job has run its {each.kind} to the end. To start another, name it, as in "
+                "Optimizer(..., schedule='day 2')"
+                + ("" if each.is_at_end() else ". To go on with the job's, pass schedule=''")
+            )
+        logging.getLogger("paceline").warning(
+            "the job's %s goes on from step %d. To start another, pass a new schedule= name",
+            each.kind,
+            each.position,
+        )
+
+    def _read(
+        self,
+        reader: paceline.Step | paceline.Observer,
+        each: _Followed,
+        timeout: float | None = None,
+    ) -> Record | None:
+        record = records.read(reader, each.key, self._stored, timeout)
+        return record if record and record.phase == each.phase else None
+
+    def _refuse_unknown(self) -> None:
+        groups = self._optimizers[0].param_groups
+        if self._told is None and not self._phases and any("initial_lr" in it for it in groups):
+            raise InvalidArgument(
+                "the optimizer has a scheduler that Paceline does not know. Pass it as "
+                "Optimizer(..., scheduler=it), or scheduler=[] if the script sets the rates itself"
+            )

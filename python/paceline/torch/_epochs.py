@@ -1,0 +1,125 @@
+"""The epoch loop that resumes, and the state that it keeps in the job."""
+
+import logging
+from collections.abc import Iterator, MutableMapping
+from typing import Any
+
+import paceline
+from paceline._errors import InvalidArgument
+from paceline._kept import Kept
+from paceline.torch._encoding import decode, encode
+from paceline.torch._schedulers import Scheduler
+from paceline.torch._schedules import Schedules
+
+_TABLE = "paceline.epochs.v1"  # Its name has the version of its format.
+
+
+class _Entry:
+    """One value of the script's `state`."""
+
+    def __init__(self, state: MutableMapping[str, Any], key: str) -> None:
+        self._state, self._key = state, key
+
+    def get(self) -> Any:
+        value = self._state[self._key]
+        return value.state_dict() if hasattr(value, "load_state_dict") else value
+
+    def set(self, value: Any) -> None:
+        if hasattr(self._state[self._key], "load_state_dict"):
+            self._state[self._key].load_state_dict(value)
+        else:
+            self._state[self._key] = value
+
+
+class _SchedulerEntry:
+    def __init__(self, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+
+    def get(self) -> Any:
+        scheduler = self._scheduler
+        if scheduler.can_replay:
+            return scheduler.position
+        return scheduler.own.state_dict(), [{"lr": rate} for rate in scheduler.rates]
+
+    def set(self, value: Any) -> None:
+        if self._scheduler.can_replay:
+            self._scheduler.advance_to(value)
+        else:
+            self._scheduler.restore(value)
+
+
+class Epochs:
+    """A worker writes the entries that it has changed, and then waits for the others.
+
+    So one rank's decision reaches all. The count of epochs is written last, and each entry keeps
+    its value before too, so a crash in between takes the whole state back to the epoch's start.
+    """
+
+    def __init__(
+        self,
+        worker: paceline.Worker,
+        observer: paceline.Observer,
+        schedules: Schedules,
+        name: str,
+        state: MutableMapping[str, Any],
+        timeout: float | None,
+    ) -> None:
+        self._worker, self._observer, self._schedules = worker, observer, schedules
+        self._name, self._state, self._timeout = name, state, timeout
+        self._kept, self._keys = Kept(_TABLE), list(state)
+        self._at_start: dict[str, bytes] = {}
+        schedules.find()
+        self._entries: dict[str, _Entry | _SchedulerEntry] = {
+            f"{name}/scheduler/{each.key}": _SchedulerEntry(each)
+            for each in sorted(schedules.followed, key=lambda each: not each.can_replay)
+        }
+        self._entries |= {f"{name}/state/{key}": _Entry(state, key) for key in state}
+
+    def run(self, count: int) -> Iterator[int]:
+        self._worker.barrier(self._name, 0, self._timeout)
+        try:
+            self._schedules.in_epochs = True
+            self._kept.declare(self._worker)
+            if epoch := self._begin(0):
+                logging.getLogger("paceline").warning(
+                    "the job has finished %d of the %d epochs of '%s'", epoch, count, self._name
+                )
+                self._worker.barrier(self._name, epoch, self._timeout)
+            while epoch < count and not self._worker.stopped:
+                yield epoch
+                self._save(epoch)
+                self._worker.barrier(self._name, epoch + 1, self._timeout)
+                epoch = self._begin(epoch + 1)
+        finally:
+            self._schedules.in_epochs = False
+            self._worker.leave_barrier()
+
+    def _begin(self, earliest: int) -> int:
+        """Loads the state of that epoch, or of a later one that the job has come to."""
+        kept = self._kept.read(self._observer, [self._name, *self._entries], timeout=self._timeout)
+        finished = int(kept.get(self._name, 0))
+        epoch = max(earliest, finished)
+        if finished < earliest and not self._worker.stopped:
+            self._kept.write(self._worker, {self._name: b"%d" % epoch}, self._timeout)
+        for key, entry in self._entries.items():
+            if key in kept:
+                since, value, before = decode(kept[key])
+                entry.set(decode(value if since <= epoch else before))
+        self._at_start = {key: encode(entry.get()) for key, entry in self._entries.items()}
+        return epoch
+
+    def _save(self, epoch: int) -> None:
+        if self._state.keys() != set(self._keys):
+            raise InvalidArgument(
+                f"the state of epochs() began with the keys {self._keys}, and now has "
+                f"{list(self._state)}: give every key a starting value"
+            )
+        self._kept.declare(self._worker)  # A rollback may have removed it.
+        now = {key: encode(entry.get()) for key, entry in self._entries.items()}
+        changed = {}
+        for key, value in now.items():
+            if value != self._at_start[key]:
+                decode(value)  # What cannot be read back must not get into the job.
+                changed[key] = encode((epoch + 1, value, self._at_start[key]))
+        if changed:
+            self._kept.write(self._worker, changed, self._timeout)

@@ -1,0 +1,121 @@
+"""Knows an optimizer's schedulers, and moves one to a position."""
+
+import copy
+import itertools
+import weakref
+from collections.abc import Sequence
+from typing import Any
+
+import torch
+from torch.optim.lr_scheduler import LRScheduler, OneCycleLR, ReduceLROnPlateau
+
+Snapshot = tuple[dict[str, Any], list[dict[str, Any]]]
+
+
+class _Register:
+    """Takes the place of LRScheduler.optimizer, since an optimizer is not told of its schedulers.
+
+    It has no __get__, so reading the attribute finds the scheduler's own, as ever.
+    """
+
+    def __init__(self) -> None:
+        self.made: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+        self._numbers = itertools.count()
+
+    def __set__(self, scheduler: Any, optimizer: torch.optim.Optimizer) -> None:
+        if "optimizer" not in vars(scheduler):
+            self.made[next(self._numbers)] = scheduler
+        vars(scheduler)["optimizer"] = optimizer
+
+
+_register = LRScheduler.optimizer = _Register()  # type: ignore[assignment]
+
+
+def schedulers_of(optimizers: Sequence[torch.optim.Optimizer]) -> list[Any]:
+    """Those that were made since this module was imported, but for the parts of others."""
+    alive = [each for ref in _register.made.valuerefs() if (each := ref()) is not None]
+    found = [each for optimizer in optimizers for each in alive if each.optimizer is optimizer]
+    parts = [part for each in found for part in _parts(each)]
+    return [each for each in found if each not in parts]
+
+
+class Scheduler:
+    def __init__(self, scheduler: Any) -> None:
+        self.own, self.kind = scheduler, type(scheduler).__name__
+        self.can_replay = not isinstance(scheduler, ReduceLROnPlateau)
+        # ChainedScheduler counts no steps of its own.
+        self._counter = scheduler if hasattr(scheduler, "last_epoch") else _parts(scheduler)[0]
+        self._peak = self.rates  # Of the positions that it was advanced from.
+
+    @property
+    def position(self) -> int:
+        return int(self._counter.last_epoch)
+
+    @property
+    def rates(self) -> list[float]:
+        return [float(group["lr"]) for group in self.own.optimizer.param_groups]
+
+    def snapshot(self) -> Snapshot:
+        groups = self.own.optimizer.param_groups
+        options = [{key: it for key, it in each.items() if key != "params"} for each in groups]
+        for each in options:
+            each["lr"] = copy.deepcopy(each["lr"])  # A tensor is changed in place.
+        return self.own.state_dict(), options
+
+    def restore(self, snapshot: Snapshot) -> None:
+        state, options = snapshot
+        self.own.load_state_dict(state)
+        for group, saved in zip(self.own.optimizer.param_groups, options, strict=False):
+            group.update(saved)
+
+    def advance_to(self, position: int) -> None:
+        end = getattr(self.own, "total_steps", position)
+        for _ in range(min(position, end) - self.position):
+            self._peak = max(self._peak, self.rates)
+            self.own.step()
+
+    def take_back(self, before: Snapshot, steps: int) -> bool:
+        """Undoes the steps since `before`, unless something else has changed the rates too."""
+        after, rates = self.snapshot(), self.rates
+        self.restore(copy.deepcopy(before))
+        self.advance_to(self.position + steps)
+        is_all = self.rates == rates
+        self.restore(before if is_all else after)
+        return is_all
+
+    def lower_rate_to(self, rate: float) -> None:
+        """Of the first group. The others fall in proportion."""
+        groups = self.own.optimizer.param_groups
+        if rate < 0.999 * groups[0]["lr"]:
+            factor = rate / groups[0]["lr"]
+            for group in groups:
+                group["lr"] *= factor
+
+    def keep_within_cycle(self) -> None:
+        """After repeated batches, OneCycleLR would outrun its loop, and raise."""
+        if isinstance(self.own, OneCycleLR) and self.position >= self.own.total_steps:
+            self.own.last_epoch = self.own.total_steps - 2
+            self.own.step()
+
+    def is_at_end(self) -> bool:
+        if end := getattr(self.own, "total_steps", None):
+            return bool(self.position >= end)
+        return self.position == getattr(self.own, "T_max", None) or not any(self.rates)
+
+    def is_at_floor(self) -> bool:
+        """Whether it has fallen, and would fall no further in as many steps again."""
+        now, rates = copy.deepcopy(self.snapshot()), self.rates
+        if rates >= self._peak:
+            return False
+        try:
+            for _ in range(self.position):
+                self.advance_to(self.position + 1)
+                if self.rates < rates:
+                    return False
+            return True
+        finally:
+            self.restore(now)
+
+
+def _parts(scheduler: Any) -> list[Any]:
+    return list(getattr(scheduler, "_schedulers", ()))
