@@ -175,12 +175,13 @@ class Schedules:
             stood_still = not each.pace and each.position == each.at_begin and not each.moved_at
             position = each.position + (finished and stood_still)
             kept = self._read(observer, each, timeout)
-            is_same_loop = kept is not None and kept.mark == self._mark
-            if kept and (position > kept.position or (is_same_loop and finished > kept.finished)):
-                record = each.record(position, self._mark, self._workers, finished)
-                news[records.table_for(each.key)] = record.floats()
+            if kept and position > kept.position:
+                news[each.key] = each.record(position, self._mark, self._workers, finished)
+            elif kept and kept.mark == self._mark and finished > kept.finished:
+                news[each.key] = kept._replace(finished=True)
         if news:
-            self._worker.assign(news, timeout=timeout)
+            tables = {records.table_for(key): record.floats() for key, record in news.items()}
+            self._worker.assign(tables, timeout=timeout)
 
     def _place(self, step: paceline.Step, rolled_back: bool) -> None:
         for each in self.followed:
