@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from importlib import resources
 from typing import Any, Literal
 
-from paceline import _convert
+from paceline import _convert, _unsaved
 from paceline._convert import JobPath
 from paceline._errors import Error, InvalidArgument
 
@@ -82,6 +82,7 @@ def checkpoint(
     timeout: float | None = None,
 ) -> Report:
     """Saves one version of a running job in a new folder, or with `keep` in a series of so many."""
+    _unsaved.settle(_convert.job_path(job), timeout)
     return _run("checkpoint", job, os.fspath(path), keep=keep, timeout=timeout)
 
 
@@ -128,6 +129,7 @@ def export(
 
     With `since`, it writes only what differs from that export or increment.
     """
+    _unsaved.settle(_convert.job_path(job), timeout)
     earlier = None if since is None else os.fspath(since)
     return _run("export", job, os.fspath(path), since=earlier, timeout=timeout)
 

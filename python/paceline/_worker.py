@@ -13,7 +13,7 @@ from typing import Any, TypeVar, overload
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from paceline import _convert, _loans, _native
+from paceline import _convert, _loans, _native, _unsaved
 from paceline._declare import Reduce as Reduce
 from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables, load
 from paceline._errors import InvalidArgument
@@ -341,6 +341,7 @@ class Worker:
         """
         _native.call("worker_close", self._handle.pointer, _convert.seconds(timeout))
         _loans.collect()
+        _unsaved.settle(self, timeout)
 
     def __enter__(self) -> "Worker":
         return self

@@ -31,6 +31,17 @@ def test_the_first_declaration_and_the_last_write_win(worker, tmp_path):
         assert KEPT.read(reader, [*values, "absent"]) == values
 
 
+def test_the_layout_that_jobs_have_stored_stays(worker):
+    KEPT.declare(worker, {"a": b"bcd"})
+    with paceline.observe(worker.job).snapshot() as snapshot:
+        (key,) = snapshot.keys(KEPT.table).tolist()
+        row = snapshot.read({KEPT.table: [key]})[KEPT.table][0].tolist()
+    assert (key, row) == (
+        0x2F42665B39800000,
+        [1, 0, 3, 0, 0x5B79, 0xB01D, 0x6261, 0x6463, *[0] * 56],
+    )
+
+
 def test_changes_go_with_steps_and_are_never_read_torn(worker):
     values = [random.Random(seed).randbytes(2000) for seed in range(100)]
     KEPT.declare(worker, {"value": values[0]})

@@ -96,6 +96,34 @@ def test_a_warm_start_takes_what_fits_and_says_what_it_skipped(worker, tmp_path,
         assert new["rows"]({"city": IDS})["city"].all()
 
 
+def test_a_job_from_before_models_were_described_goes_on(worker, tmp_path):
+    rows = torch.randn(10, 2)
+    worker.sparse(
+        "0.weight", 2, optimizer=paceline.SGD(0.1), reduce="mean", values=(range(10), rows)
+    )
+    worker.dense("primes", 3, optimizer=paceline.Mean(), values=[2, 3, 5])
+    worker.begin().push().wait()
+    paceline.export(tmp_path / "export", worker.job)
+
+    def old(rows=10):
+        model = make(rows)[:1]
+        model.register_buffer("primes", torch.zeros(3, dtype=torch.int64))
+        model.register_buffer("never_stored", torch.tensor(torch.inf))
+        return model
+
+    for fill in (
+        lambda model: pt.load(model, tmp_path / "export"),
+        lambda model: pt.attach(model, worker.job),
+        lambda model: trained(worker, model, 0),
+        lambda model: pt.attach(model, worker.job),
+    ):
+        with pytest.raises(ValueError, match=r"shape \(20, 2\), not shape \(10, 2\)"):
+            fill(old(rows=20))
+        fill(model := old())
+        assert model.primes.tolist() == [2, 3, 5]
+        assert_close(model(IDS), rows[IDS])
+
+
 def widen(worker):
     for table in "1.weight", "1.bias", "2.weight":
         paceline.drop_table(table, worker.job)

@@ -193,6 +193,26 @@ def test_the_changes_of_dropped_steps_are_dropped_too(up):
     assert_exact(attached, plain)
 
 
+@pytest.mark.parametrize("end", ["close", "export", "checkpoint"])
+def test_changes_after_the_last_loop_are_kept_or_refused(worker, tmp_path, end):
+    def finish(path):
+        worker.close() if end == "close" else getattr(paceline, end)(tmp_path / path, worker.job)
+
+    model, optimizer = wrap(worker)
+    run(model, optimizer, batches(0))
+    model.average.fill_(0.3)
+    expected = copy.deepcopy(model)
+    model.half()  # A cast is no change.
+    finish("first")
+    pt.attach(attached := Stateful(), worker.job)
+    assert attached.fine.equal(expected.fine)
+    assert_close(attached.average, expected.average, atol=1e-3, rtol=0)
+    model.top.bias.data += 1
+    with pytest.raises(ValueError, match=r"top\.bias was changed"):
+        finish("second")
+    optimizer.refresh()
+
+
 def tower():
     return nn.Sequential(nn.Embedding(4, 2), nn.Linear(2, 2), nn.Linear(2, 1))
 

@@ -7,6 +7,7 @@ from typing import Any
 from torch import Tensor, nn
 
 import paceline
+from paceline import _unsaved
 from paceline._errors import InvalidArgument
 from paceline.torch._author import Author
 from paceline.torch._intercept import unintercepted
@@ -28,10 +29,10 @@ class Edits:
     """
 
     def __init__(self, mirror: Mirror, worker: paceline.Worker, rank: int | None) -> None:
-        self._mirror, self._worker = mirror, worker
+        self._mirror, self.worker = mirror, worker
         self._author = Author(mirror.entries, worker, rank)
         self._outline, self._steps = outline(mirror.model), 0
-        self._editing = 0
+        self._editing, self._has_refused = 0, False
         self._loading: nn.Module | None = None  # The module whose load_state_dict() was called.
         self._loaded_while_frozen = False
         if mirror.buffers.all or mirror.entries.all:
@@ -39,6 +40,7 @@ class Edits:
         for module in mirror.model.modules():
             mirror.add_hook(module.register_load_state_dict_pre_hook, self._before_load)
             mirror.add_hook(module.register_load_state_dict_post_hook, self._after_load)
+        _unsaved.watch(self)
 
     @contextmanager
     def editing(self) -> Iterator[None]:
@@ -60,8 +62,7 @@ class Edits:
                 self._write_loaded()
 
     def before_loop(self) -> None:
-        if self._edited() and self._job_is_new():
-            self._write()
+        self._write_if_new()
         self._audit()
         self._author.begin_loop()
         self._steps = 0
@@ -87,13 +88,26 @@ class Edits:
         self._save_buffers(timeout, thorough=True)
         self._audit()
 
+    def settle(self, is_leaving: bool, timeout: float | None) -> None:
+        """The worker is leaving, or the job is about to be saved."""
+        if is_leaving and self._has_refused:  # The script knows.
+            return
+        if not (self._mirror.released or self._mirror.is_frozen or self._editing):
+            self._write_if_new()
+            self._save_buffers(timeout, thorough=True)
+            self._refuse(moving_only=False)
+
+    def _write_if_new(self) -> None:
+        if self._edited() and self._job_is_new():
+            self._write()
+
     def _save_buffers(self, timeout: float | None = None, thorough: bool = False) -> None:
         """What no step has pushed, as after an overflow or update_bn()."""
         mirror = self._mirror
         if mirror.step is not None or mirror.ticket is None or mirror.is_frozen or self._editing:
             return
         if changed := mirror.buffers.changed(mirror.buffers.all):
-            self._worker.assign(_on_host(changed), timeout=timeout)
+            self.worker.assign(_on_host(changed), timeout=timeout)
             mirror.buffers.mark_synced(changed)
         if self._author.settle(thorough, timeout) or changed:
             mirror.note_write()
@@ -110,7 +124,9 @@ class Edits:
         self._refuse(moving_only=False)
 
     def _refuse(self, moving_only: bool) -> None:
-        if not (edited := self._edited(moving_only)):
+        edited = self._edited(moving_only)
+        self._has_refused = bool(edited)
+        if not edited:
             return
         parameters = self._mirror.parameters
         if edited[0] in parameters.all and edited[0] not in parameters.trained:
@@ -163,7 +179,7 @@ class Edits:
             )
         self._author.overwrite(entries)
         if values:
-            self._worker.assign(values)
+            self.worker.assign(values)
         mirror.parameters.mark_synced(parameters)
         mirror.buffers.mark_synced(buffers)
         mirror.note_write()

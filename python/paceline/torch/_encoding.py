@@ -44,6 +44,13 @@ def encode(value: Any) -> bytes:
     return file.getvalue()
 
 
+def is_cast_of(new: bytes, old: bytes) -> bool:
+    """Whether a tensor has only been given another type, as by model.half()."""
+    if new[:3] == old[:3] or new.startswith(_ARCHIVE) or old.startswith(_ARCHIVE):
+        return False
+    return encode(decode(old).to(decode(new).dtype)) == new
+
+
 def require_readable(name: str, data: bytes) -> None:
     try:
         if data.startswith(_ARCHIVE):

@@ -15,7 +15,7 @@ from torch import Tensor
 from paceline._errors import InvalidArgument
 from paceline._kept import Kept, Reader
 from paceline._packed import Packed
-from paceline.torch._encoding import encode
+from paceline.torch._encoding import encode, is_cast_of
 from paceline.torch._slots import Entry, Slot
 from paceline.torch._stored import TABLE
 from paceline.torch._transfer import Floats, on_host
@@ -155,6 +155,8 @@ class Entries:
 
     def _differing(self, names: Collection[str]) -> dict[str, bytes]:
         now = self._encoded([name for name in names if name in self._here])
+        for name in [name for name, value in now.items() if is_cast_of(value, self._here[name])]:
+            self._here[name] = now[name]
         return {name: value for name, value in now.items() if value != self._here[name]}
 
     def _encoded(self, names: Collection[str]) -> dict[str, bytes]:

@@ -1,7 +1,9 @@
 """Lists what a model has to keep in a job, by table name."""
 
+import inspect
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -117,9 +119,19 @@ def take_inventory(model: nn.Module, stored: Stored, names: Mapping[str, str]) -
 
 def outline(model: nn.Module) -> dict[str, int | None]:
     """It changes if the model gains or loses state, or a parameter is replaced."""
-    saved = model.state_dict(destination=WithoutRows(), keep_vars=True)
     parameters = {name: id(each) for name, each in model.named_parameters()}
-    return {plain_name(name): it for name, it in (dict.fromkeys(saved) | parameters).items()}
+    return {
+        plain_name(name): it for name, it in (dict.fromkeys(_saved(model)) | parameters).items()
+    }
+
+
+def _saved(model: nn.Module) -> Mapping[str, Any]:
+    options: Any = {"destination": WithoutRows(), "keep_vars": True}
+    try:
+        inspect.signature(model.state_dict).bind(**options)
+    except TypeError:  # The model's own state_dict() takes no arguments.
+        return dict(nn.Module.state_dict(model, **options))
+    return dict(model.state_dict(**options))
 
 
 def _walk(model: nn.Module) -> Inventory:
@@ -160,7 +172,7 @@ def _add_other_state(model: nn.Module, found: Inventory) -> None:
     own = {plain_name(name): tensor for name, tensor in tensors.items()}
     weights = {id(each) for each in model.parameters() if each.is_floating_point()}
     places = set()
-    for name, value in model.state_dict(destination=WithoutRows(), keep_vars=True).items():
+    for name, value in _saved(model).items():
         name = plain_name(name)
         owner, _, key = name.rpartition(".")
         if id(own.get(name, value)) in weights:
