@@ -33,9 +33,10 @@ TEST_P(Clipping, HoldsInEveryMode) {
   Start(3);
   for (const int64_t bound : {kLockstep, int64_t{3}, kAsync}) {
     job_->admin().SetMode(bound);
+    const uint64_t before = world_.counted("round clipped");
+    Await("two clipped rounds", [&] { return world_.counted("round clipped") >= before + 2; });
     GoOnAndCompare();
   }
-  EXPECT_GT(world_.counted("round clipped"), 5);
 }
 
 TEST_P(Clipping, ASuccessorAddsUpARoundThatWasOnlyPrepared) {

@@ -67,18 +67,22 @@ TEST_F(Handovers, ReachAPrimaryThatRestartedBeforeItWasMissed) {
   AwaitProgress();
 }
 
-TEST_F(Handovers, PassOverAPrimaryThatFellSilentUntilItRestarts) {
+TEST_F(Handovers, ReachAPrimaryThatWasPausedAndComeLaterIfItRelapses) {
   Start(3);
-  ReplicaProcess& home = job_->replica(0, 0);
-  home.Pause();
-  Await("a stand-in", [&] { return !IsHome(0); });
-  home.Resume();
-  RunFor(30s);
-  EXPECT_FALSE(IsHome(0));
-  home.Kill();
-  home.Start();
-  Await(
-      "the handover", [&] { return IsHome(0); }, 17s);
+  const auto pause_and_return_after = [&](Duration wait) {
+    ReplicaProcess& home = job_->replica(0, 0);
+    home.Pause();
+    Await("a stand-in", [&] { return !IsHome(0); });
+    home.Resume();
+    RunFor(wait - 1s);
+    EXPECT_FALSE(IsHome(0));
+    Await(
+        "the handover", [&] { return IsHome(0); }, 2s);
+  };
+  pause_and_return_after(15s);
+  pause_and_return_after(30s);
+  RunFor(16s);
+  pause_and_return_after(15s);
 }
 
 class Complaints : public Story {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sim/job/zone_cut.h"
+
 namespace paceline::sim {
 
 Bandwidth RandomBandwidth(Random& random) {
@@ -31,7 +33,7 @@ Faults::Faults(Cluster& cluster)
     draw_from({&Faults::CutLink, &Faults::IsolateProcess, &Faults::SplitNetwork,
                &Faults::CutWorkersFromServer, &Faults::BreakConnections, &Faults::ChangeWeather,
                &Faults::NarrowLinks, &Faults::LoseOneKindOfMessage, &Faults::HarmWorker,
-               &Faults::HarmWorker, &Faults::SwitchBehindALaggardsBack});
+               &Faults::HarmWorker, &Faults::SwitchBehindALaggardsBack, &Faults::CutZone});
   }
   if (kinds_.empty()) kinds_.push_back(&Faults::CrashServer);
 }
@@ -164,6 +166,8 @@ void Faults::SplitNetwork() {
   for (Worker* worker : cluster_.RunningWorkers()) random_.Among(sides).push_back(worker);
   CutForAWhile(sides[0], sides[1]);
 }
+
+void Faults::CutZone() { Later(ZoneCut::Draw(cluster_.plan(), random_).Make(cluster_)); }
 
 void Faults::CutWorkersFromServer() {
   const std::vector<Worker*> workers = cluster_.RunningWorkers();

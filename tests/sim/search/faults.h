@@ -42,6 +42,7 @@ class Faults {
   void CutLink();
   void IsolateProcess();
   void SplitNetwork();
+  void CutZone();
   void CutWorkersFromServer();
   void BreakConnections();
   void ChangeWeather();

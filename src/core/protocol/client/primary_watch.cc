@@ -11,7 +11,8 @@ constexpr size_t kMostWatched = 8;
 }  // namespace
 
 void PrimaryWatch::OnNewTerm(uint32_t shard, Peer peer) {
-  primaries_[shard] = {.peer = peer, .presumed_silent = IsSilent(primaries_[shard])};
+  // A new term, as after a takeover, does not mend the link.
+  if (primaries_[shard].peer != peer) primaries_[shard] = {.peer = peer};
 }
 
 void PrimaryWatch::OnAsked(uint32_t shard) {
@@ -22,11 +23,11 @@ void PrimaryWatch::OnAsked(uint32_t shard) {
 
 void PrimaryWatch::OnAnswer(uint32_t shard) {
   Primary& primary = primaries_[shard];
+  // The end of a cut says nothing of the load, and must not hide the next one.
+  const Duration took = host_.Now() - primary.quiet_since.value_or(host_.Now());
+  if (!IsSilent(primary) && took >= Slowness()) slowest_answer_ = {took, host_.Now()};
   primary.presumed_silent = false;
-  if (!primary.quiet_since) return;
-  const Duration took = host_.Now() - *std::exchange(primary.quiet_since, std::nullopt);
-  primary.usual = std::max(took, primary.usual / 2);
-  if (took >= Slowness()) slowest_answer_ = {took, host_.Now()};
+  primary.quiet_since.reset();
 }
 
 bool PrimaryWatch::OnHearsay(uint32_t shard) {
@@ -67,8 +68,7 @@ Duration PrimaryWatch::Slowness() const {
 bool PrimaryWatch::IsSilent(const Primary& primary) const {
   if (primary.presumed_silent) return true;
   if (!primary.quiet_since) return false;
-  const Duration limit = std::max(timing::kPrimarySilence, 3 * std::max(primary.usual, Slowness()));
-  return host_.Now() - *primary.quiet_since > limit;
+  return host_.Now() - *primary.quiet_since > std::max(timing::kPrimarySilence, 3 * Slowness());
 }
 
 bool PrimaryWatch::IsSilent(Peer peer) const {

@@ -30,15 +30,13 @@ class PrimaryWatch {
  private:
   struct Primary {
     Peer peer = 0;
-    // It has not answered, and nor did the one before it, or nor does it answer a neighbour.
-    bool presumed_silent = false;
+    bool presumed_silent = false;  // It has not answered, and nor does it answer a neighbour.
     std::optional<Time> quiet_since;
     Time asked;
     Time moved;
-    Duration usual = timing::kUnknownPrimaryDelay;  // A slowly falling maximum of its silences.
   };
 
-  // The longest that any primary has been quiet before an answer, lately.
+  // The longest that any primary has been quiet before an answer that came in time, lately.
   Duration Slowness() const;
   bool IsSilent(const Primary& primary) const;
 

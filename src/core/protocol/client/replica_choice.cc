@@ -25,7 +25,9 @@ size_t ReplicaChoice::First(uint32_t shard, bool is_bulky, uint64_t salt) const 
   absl::InlinedVector<size_t, 4> backups;
   const size_t slots = job_.replicas[shard].size();
   for (size_t step = 1; step < slots; ++step) {
-    if (const size_t slot = (primary + step) % slots; Fit(shard, slot)) backups.push_back(slot);
+    const size_t slot = (primary + step) % slots;
+    const bool is_slow = (job_.placement.shards(static_cast<int>(shard)).slow() >> slot & 1U) != 0;
+    if (Fit(shard, slot) && !is_slow) backups.push_back(slot);
   }
   if (backups.empty()) return primary;
   // Members are numbered in a row, so they spread more evenly than any hash would. Each takes the

@@ -47,6 +47,7 @@ bool Session::OnMessage(Sender from, Message message) {
       AdvanceLookups();
       return true;
     case pb::Envelope::kReceipt:
+      reach_.OnReceipt(from.peer);
       if (!stager_.OnReceipt(from.peer, message.envelope.receipt())) return false;
       commands_.OnReceipts();
       neighbour_.OnReceipts();
@@ -82,11 +83,14 @@ void Session::OnView(Peer from, Message message) {
   pb::View& view = *message.envelope.mutable_view();
   // Whatever any coordinator reports as committed is true, but only the newest is worth talking to.
   bool answer = false;
-  if (view.generation() >= generation_ || CoordinatorLost()) {
-    answer = active_ != from || generation_ != view.generation();
-    active_ = from;
-    generation_ = view.generation();
-    heard_ = host_.Now();
+  if (view.generation() >= generation_ || !IsRecent(viewed_)) {
+    answer = std::exchange(generation_, view.generation()) != generation_ || !viewed_;
+    viewed_ = host_.Now();
+    unconfirmed_ = view.unconfirmed();
+    if (!view.relayed()) {
+      active_ = from;
+      heard_ = host_.Now() - view.heard_millis_ago() * 1ms;
+    }
     job_waits_for_ = view.waiting_for();
     job_.pace_seconds = view.pace_seconds();
   }
@@ -155,7 +159,10 @@ void Session::OnPlacement(pb::Placement placement) {
 }
 
 void Session::OnDisconnect(Peer peer) {
-  if (peer == active_) active_ = 0;
+  if (peer == active_) {
+    active_ = 0;
+    heard_ = viewed_ = std::nullopt;
+  }
   stager_.OnDisconnect(peer);
   reader_.OnDisconnect(peer);
   neighbour_.OnDisconnect(peer);
@@ -173,7 +180,7 @@ void Session::Tick() {
     aggregator_->sums.Review();
     aggregator_->copies.Review();
   }
-  if (host_.Now() - beaten_ >= BeatInterval()) Beat();
+  if (host_.Now() - beaten_ >= BeatInterval() || (!searching_ && !IsRecent(heard_))) Beat();
 }
 
 Duration Session::BeatInterval() const {
@@ -183,13 +190,13 @@ Duration Session::BeatInterval() const {
                                 kSlowestCoordinatorSearch);
   }
   // A silent coordinator may only be overloaded, so only a broken connection quickens the beat.
-  return ForFleet(active_ == 0 ? kCoordinatorSearchInterval : kClientBeatInterval,
+  return ForFleet(!viewed_ ? kCoordinatorSearchInterval : kClientBeatInterval,
                   job_.ledger.live_workers());
 }
 
-bool Session::CoordinatorLost() const {
-  return active_ == 0 ||
-         host_.Now() - heard_ > ForFleet(kCoordinatorSilenceForClient, job_.ledger.live_workers());
+bool Session::IsRecent(std::optional<Time> contact) const {
+  return contact >=
+         host_.Now() - ForFleet(kCoordinatorSilenceForClient, job_.ledger.live_workers());
 }
 
 void Session::Beat() {
@@ -202,13 +209,17 @@ void Session::Beat() {
   beat.set_catalog_version(tables_.version());
   for (const uint32_t shard : stager_.SilentShards()) beat.add_silent_shards(shard);
   for (const uint32_t shard : reader_.SilentShards()) beat.add_unread_shards(shard);
+  reach_.Probe(beat);
+  beat.set_hears_no_coordinator(!IsRecent(heard_));
   beat.set_transferring(stager_.Uploading() || reader_.Downloading() || neighbour_.Transferring());
   beat.set_reading(reader_.UnansweredShard().has_value());
   beat.set_waits_for_memory(stager_.WaitsForMemory());
   commands_.FillBeat(beat);
   if (membership_) membership_->FillBeat(*beat.mutable_worker());
   if (own_record_) own_record_->FillBeat(beat);
-  if (!CoordinatorLost()) return host_.Send(active_, std::move(message));
+  // A coordinator keeps its clients only while it hears them, and knows that it can commit.
+  searching_ = beat.hears_no_coordinator() || unconfirmed_;
+  if (!searching_) return host_.Send(active_, std::move(message));
   for (const Peer coordinator : coordinators_) host_.Send(coordinator, message);
 }
 
@@ -241,7 +252,7 @@ Membership& Session::membership() {
 }
 
 std::string Session::WaitingFor() const {
-  if (CoordinatorLost()) return "no coordinator is active or reachable";
+  if (!IsRecent(viewed_)) return "no coordinator is active or reachable";
   std::string own;
   if (const auto shard = reader_.UnansweredShard()) {
     own = fmt::format("shard {} has not answered a read", *shard);

@@ -11,6 +11,7 @@
 #include "core/protocol/client/neighbours/push_aggregator.h"
 #include "core/protocol/client/neighbours/read_aggregator.h"
 #include "core/protocol/client/own_record.h"
+#include "core/protocol/client/reach_probe.h"
 #include "core/protocol/client/reader.h"
 #include "core/protocol/client/stager.h"
 #include "core/protocol/host.h"
@@ -86,7 +87,7 @@ class Session {
   void OnPlacement(pb::Placement placement);
   void Beat();
   Duration BeatInterval() const;
-  bool CoordinatorLost() const;
+  bool IsRecent(std::optional<Time> contact) const;
 
   Host& host_;
   std::vector<Peer> coordinators_;
@@ -94,6 +95,7 @@ class Session {
   KnownTables tables_;
   Stager stager_;
   Reader reader_;
+  ReachProbe reach_{host_, job_};
   CommandQueue commands_;
   Neighbour neighbour_;
   std::optional<Aggregator> aggregator_;
@@ -101,10 +103,13 @@ class Session {
   std::optional<OwnRecord> own_record_;
   std::optional<pb::View> incomplete_view_;  // The latest, while own_record_ looks the name up.
 
-  Peer active_ = 0;  // The coordinator of the highest generation seen; 0 once it is lost.
+  Peer active_ = 0;  // The coordinator of the highest generation that has answered by itself.
   uint64_t generation_ = 0;
   Time started_;
-  Time heard_;
+  std::optional<Time> heard_;   // When that one last heard this client.
+  std::optional<Time> viewed_;  // Also by way of a standby.
+  bool unconfirmed_ = false;
+  bool searching_ = false;  // The last beat went to every coordinator.
   Time beaten_;
   uint64_t beats_ = 0;
   std::string job_waits_for_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/protocol/coordinator/stray_workers.h"
 #include "core/protocol/coordinator/views.h"
 #include "core/protocol/timing/views.h"
 #include "core/protocol/wire/fleet_size.h"
@@ -90,18 +91,16 @@ void Announcer::SendView(Client& client) {
   if (client.beat.placement_epoch() < director_.placement().epoch()) {
     message.payload = {director_.placement().After(client.beat.placement_epoch())};
   }
+  view.set_unconfirmed(keeper_.Silence() > timing::kRecordSilence);
+  if (client.via != 0) host_.Send(client.via, WrapForRelay({client.peer}, message));
+  if (!client.heard_directly) return;
+  view.set_heard_millis_ago((host_.Now() - *client.heard_directly) / 1ms);
   host_.Send(client.peer, std::move(message));
-}
-
-// A client that we have not heard lately gets its view at its next beat. If we are the one that is
-// deaf, views would only keep it from looking for our successor.
-bool Announcer::HeardLately(const Client& client) const {
-  return host_.Now() - client.heard < ForFleet(kClientHeardLately, tip_.live().size());
 }
 
 void Announcer::SendViewsToAll() {
   for (const auto& client : clients_.all()) {
-    if (HeardLately(*client)) SendView(*client);
+    if (clients_.IsPresent(*client)) SendView(*client);
   }
 }
 
@@ -124,7 +123,7 @@ void Announcer::Acknowledge(const pb::Manifest& manifest) {
         worker.member() != 0 && std::ranges::binary_search(members, worker.member());
     const bool concerned = joining || asking || in_round || client.HasYetToHearOfRelease() ||
                            ClocksConcern(client, tip_);
-    if (concerned && HeardLately(client)) SendView(client);
+    if (concerned && clients_.IsPresent(client)) SendView(client);
   }
 }
 

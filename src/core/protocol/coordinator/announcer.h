@@ -29,7 +29,6 @@ class Announcer {
   std::vector<pb::Outcome> OutcomesFor(Client& client);
   void SendView(Client& client);
   bool JoinsTooLate(const Client& client) const;
-  bool HeardLately(const Client& client) const;
 
   Host& host_;
   RecordKeeper& keeper_;

@@ -13,7 +13,7 @@ namespace paceline {
 
 ClientRoster::ClientRoster(Host& host, const Ledger& ledger) : host_(host), ledger_(ledger) {}
 
-Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat) {
+Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat, Peer via) {
   // It has seen a later generation's rounds, so this ledger cannot judge it.
   if (beat.seen_version() > ledger_.version()) return nullptr;
   Check(from.peer, beat);
@@ -22,6 +22,8 @@ Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat) {
     shards->erase(std::remove_if(shards->begin(), shards->end(), unknown), shards->end());
   }
   Client& client = FindOrAdd(from.peer);
+  if (via == 0) client.heard_directly = host_.Now();
+  if (via != 0 || !beat.hears_no_coordinator()) client.via = via;
   if (beat.sequence() <= client.beat.sequence()) return nullptr;
   client.role = from.role;
   client.beat = std::move(beat);

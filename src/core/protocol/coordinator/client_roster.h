@@ -28,6 +28,8 @@ struct Client {
   pb::ClientBeat beat;  // The latest.
   Time heard;
   bool hung_up = false;
+  std::optional<Time> heard_directly;
+  Peer via = 0;  // The standby that passes its messages on, while it hears none from here.
   Time viewed;
   Clock viewed_horizon = 0;
   Clock viewed_median = 0;
@@ -100,7 +102,7 @@ class ClientRoster {
   ClientRoster(Host& host, const Ledger& ledger);
 
   // Null if the beat is out of date. Throws InvalidArgument for a step that the ledger forbids.
-  Client* OnBeat(Sender from, pb::ClientBeat beat);
+  Client* OnBeat(Sender from, pb::ClientBeat beat, Peer via = 0);
   void OnDisconnect(Peer peer);
   void DropSilent();
 

@@ -13,78 +13,95 @@
 
 namespace paceline {
 
-void Complaints::Review(ClientRoster& clients, Stamp placement_epoch, bool servers_at_fault) {
-  struct Count {
-    size_t workers = 0;
-    Duration youngest = Duration::max();
-  };
-  std::map<uint32_t, Count> counts;
-  size_t workers = 0;
-  size_t well = 0;
+void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
+  round_trip_ = replicas_.LongestRoundTrip();
+  some_are_well_ = false;
+  relayed_ = 0;
+  std::vector<const Client*> workers;
   for (const auto& client : clients.all()) {
     const pb::ClientBeat& beat = client->beat;
-    const bool live = clients.WorkerOf(*client) != nullptr;
     const bool complains = !beat.silent_shards().empty() || !beat.unread_shards().empty();
     if (!complains) client->complains_since.reset();
     if (complains && !client->complains_since) client->complains_since = host_.Now();
-    if (!live && !(complains && beat.worker().has_join_replacing())) continue;
-    ++workers;
-    if (!complains) ++well;
-    if (!HasLasted(*client) || beat.placement_epoch() != placement_epoch) continue;
-    for (const uint32_t shard : beat.silent_shards()) {
-      Count& count = counts[shard];
-      ++count.workers;
-      count.youngest = std::min(count.youngest, host_.Now() - *client->complains_since);
-    }
+    if (!beat.has_worker() || !clients.IsPresent(*client)) continue;
+    workers.push_back(client.get());
+    if (client->via != 0) ++relayed_;
+    if (!complains && clients.WorkerOf(*client) != nullptr) some_are_well_ = true;
   }
+  if (!some_are_well_ || servers_at_fault) outage_at_ = host_.Now();
+  workers_ = std::ssize(workers);
 
-  some_are_well_ = well > 0;
-  if (!some_are_well_ || (servers_at_fault && !awaits_failover_)) outage_at_ = host_.Now();
-  silent_shards_.clear();
-  awaits_failover_ = false;
-  for (const auto& [shard, count] : counts) {
-    if (4 * count.workers < workers) continue;
-    // A minority that no replica answers would have the primary change for ever.
-    if (count.workers <= well && count.youngest > timing::kLongestRoutingAround) continue;
-    silent_shards_.push_back(shard);
-    if (count.workers > well || count.youngest < timing::kTimeToRouteAround) {
-      awaits_failover_ = true;
-    }
-  }
-  // The workers are then overloaded, and new primaries would only add to it.
-  if (MostPrimariesSeemSilent()) {
-    silent_shards_.clear();
-    awaits_failover_ = false;
+  shards_.resize(replicas_.shards());
+  for (Reach& shard : shards_) shard.unreached.assign(replicas_.voters(), 0);
+  std::vector<Duration> lost(shards_.size());
+  for (const Client* worker : workers) Tally(*worker, lost);
+  // A change of primary stops every worker for a moment, and a lost packet only one.
+  const Duration price = workers_ * Stretched(timing::kRetransmission);
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    shards_[shard].costly = lost[shard] > price;
   }
 }
 
-// One host's primaries count as one, since they share its link. Not so if it is the only host.
-bool Complaints::MostPrimariesSeemSilent() const {
-  if (silent_shards_.size() <= 1) return false;
-  std::set<std::string_view> all;
-  std::set<std::string_view> leading;
-  std::set<std::string_view> silent;
-  for (uint32_t shard = 0; shard < replicas_.shards(); ++shard) {
-    for (const auto& slot : replicas_.slots(shard)) all.insert(HostOf(slot.node.address()));
-    leading.insert(HostOf(PrimaryOf(shard).address()));
+// Adds to each shard the workers' time that its silent primary has cost.
+void Complaints::Tally(const Client& client, std::vector<Duration>& lost) {
+  for (const pb::ClientBeat::Unreached& entry : client.beat.unreached()) {
+    const uint32_t shard = entry.shard();
+    if (shard >= shards_.size()) continue;
+    for (uint32_t slot = 0; slot < replicas_.voters(); ++slot) {
+      shards_[shard].unreached[slot] += entry.slots() >> slot & 1U;
+    }
+    const bool names_primary = (entry.slots() >> primaries_.Likely(shard) & 1U) != 0;
+    if (!names_primary || !client.complains_since) continue;
+    lost[shard] +=
+        (host_.Now() - *client.complains_since) * (client.waited_on_since ? workers_ : 1);
   }
-  for (const uint32_t shard : silent_shards_) silent.insert(HostOf(PrimaryOf(shard).address()));
-  return all.size() == 1 ? silent_shards_.size() > replicas_.shards() / 2
-                         : silent.size() > std::max<size_t>(1, leading.size() / 2);
+}
+
+bool Complaints::IsCutOff(const Client& client) const {
+  // It has had the time to ask the shard's other replicas twice.
+  constexpr Duration kTimeToAskAround = timing::kReplicaPing + timing::kRetransmission;
+  const auto could_help = [this](uint32_t shard) { return primaries_.CouldDoBetter(shard); };
+  return some_are_well_ && client.complains_since &&
+         host_.Now() - *client.complains_since > Stretched(kTimeToAskAround) &&
+         std::ranges::none_of(client.beat.silent_shards(), could_help);
 }
 
 // A full queue drops packets, and TCP then keeps a sound connection silent for a while.
-bool Complaints::HasLasted(const Client& client) const {
-  if (!client.complains_since) return false;
-  Duration round_trip{};
-  for (const auto* shards : {&client.beat.silent_shards(), &client.beat.unread_shards()}) {
-    for (const uint32_t shard : *shards) {
-      for (const ReplicaRoster::Slot& slot : replicas_.slots(shard)) {
-        round_trip = std::max<Duration>(round_trip, slot.beat.round_trip_micros() * 1us);
-      }
+Duration Complaints::Stretched(Duration patience) const {
+  return timing::StretchedBy(round_trip_, patience);
+}
+
+std::vector<std::string> Complaints::Warnings() const {
+  constexpr size_t kMachinesNamed = 3;
+  struct Machine {
+    uint32_t workers = 0;
+    std::vector<std::string_view> servers;
+  };
+  std::map<std::string_view, Machine> machines;
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    for (uint32_t slot = 0; slot < replicas_.voters(); ++slot) {
+      const ReplicaRoster::Slot& heard = replicas_.slot({shard, slot});
+      const uint32_t workers = shards_[shard].unreached[slot];
+      if (workers == 0 || !replicas_.Serving(heard)) continue;
+      Machine& machine = machines[HostOf(heard.node.address())];
+      machine.workers = std::max(machine.workers, workers);
+      machine.servers.push_back(heard.node.name());
     }
   }
-  return host_.Now() - *client.complains_since >= timing::StretchedBy(round_trip, 0s);
+  std::vector<std::string> warnings;
+  for (const auto& [host, machine] : machines) {
+    if (warnings.size() == kMachinesNamed) break;
+    const size_t others = machine.servers.size() - 1;
+    warnings.push_back(fmt::format("{} of {} workers cannot reach {}{} on {}", machine.workers,
+                                   workers_, machine.servers.front(),
+                                   others > 0 ? fmt::format(" and {} more", others) : "", host));
+  }
+  if (relayed_ > 0) {
+    warnings.push_back(
+        fmt::format("{} of {} workers reach the active coordinator only through a standby",
+                    relayed_, workers_));
+  }
+  return warnings;
 }
 
 bool Complaints::MayBeStale() const {

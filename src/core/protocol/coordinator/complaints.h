@@ -8,39 +8,42 @@
 
 namespace paceline {
 
-// Workers name the shards that do not answer them. This tells a bad primary, which many name, from
-// a worker's own cut link.
+// The picture of which workers reach which servers. Each worker restates its part in every beat, so
+// a new coordinator has all of it at once. A cut is routed around if it can be. Only a worker that
+// no primary could serve is to blame for it.
 class Complaints {
  public:
   Complaints(Host& host, const ReplicaRoster& replicas, const Primaries& primaries)
       : host_(host), replicas_(replicas), primaries_(primaries) {}
 
-  void Review(ClientRoster& clients, Stamp placement_epoch, bool servers_at_fault);
+  void Review(ClientRoster& clients, bool servers_at_fault);
 
-  // Shards whose primaries fail many workers, while those on most other hosts do not.
-  const std::vector<uint32_t>& silent_shards() const { return silent_shards_; }
-  // Whether a new primary for one of them may yet help, so that no worker is to blame.
-  bool awaits_failover() const { return awaits_failover_; }
-  // Whether the worker cannot reach a shard, though some live worker reaches all.
-  bool IsCutOff(const Client& client) const { return HasLasted(client) && some_are_well_; }
+  const Reach& reach(uint32_t shard) const { return shards_[shard]; }
+  // Whether the worker cannot reach a shard, though some live worker reaches all, and no other
+  // primary would help.
+  bool IsCutOff(const Client& client) const;
   // Whether complaints may still be about an outage that has ended.
   bool MayBeStale() const;
 
+  // A sentence for each of the first few machines that workers do not reach.
+  std::vector<std::string> Warnings() const;
   std::vector<std::string> NodesCutFrom(const Client& client) const;
   // Such as "it cannot reach shard0-a, the primary of shard 0".
   std::string Describe(const Client& client) const;
 
  private:
-  bool HasLasted(const Client& client) const;
-  bool MostPrimariesSeemSilent() const;
+  void Tally(const Client& client, std::vector<Duration>& lost);
+  Duration Stretched(Duration patience) const;
   const pb::Node& PrimaryOf(uint32_t shard) const;
 
   Host& host_;
   const ReplicaRoster& replicas_;
   const Primaries& primaries_;
-  std::vector<uint32_t> silent_shards_;
-  bool awaits_failover_ = false;
+  std::vector<Reach> shards_;
+  int64_t workers_ = 0;
+  int64_t relayed_ = 0;  // Workers that reach this coordinator only through a standby.
   bool some_are_well_ = false;
+  Duration round_trip_{};
   Time outage_at_;
 };
 

@@ -30,16 +30,45 @@ Coordinator::Coordinator(CoordinatorConfig config, CoordinatorHost& host)
 void Coordinator::OnMessage(Sender from, Message message) {
   pb::Envelope& envelope = message.envelope;
   if (envelope.has_client_beat()) {
-    if (generation_ == 0 && envelope.client_beat().has_worker())
-      strays_.OnBeat(from.peer, host_.Now());
-    if (sequencer_) sequencer_->OnClientBeat(from, std::move(*envelope.mutable_client_beat()));
-    if (recovery_) recovery_->ExplainDelay(from.peer);
+    OnClientBeat(from, std::move(message));
   } else if (envelope.has_status_request()) {
     OnStatusRequest(from, envelope.status_request());
   } else if (from.role == Role::kNode) {
     OnNodeMessage(from.peer, message);
   } else {
     throw InvalidArgument("only a node may send this kind of message");
+  }
+}
+
+void Coordinator::OnClientBeat(Sender from, Message message) {
+  pb::ClientBeat& beat = *message.envelope.mutable_client_beat();
+  if (sequencer_) return sequencer_->OnClientBeat(from, std::move(beat));
+  if (recovery_) return recovery_->ExplainDelay(from.peer);
+  strays_.OnBeat(from.peer, beat, host_.Now());
+  if (!beat.hears_no_coordinator()) return;
+  const auto holder =
+      std::ranges::find(config_.coordinators, keeper_.record().holder(), &pb::Node::name);
+  if (holder == config_.coordinators.end() || holder->name() == config_.name) return;
+  host_.Send(PeerOfNode(holder->name()), WrapForRelay(from, std::move(message)));
+}
+
+void Coordinator::OnRelay(Peer from, Message message) {
+  const pb::Relay& relay = message.envelope.relay();
+  Message inner{.payload = std::move(message.payload)};
+  if (!inner.envelope.ParseFromString(relay.envelope())) throw InvalidArgument("malformed relay");
+  if (inner.envelope.has_view()) {
+    inner.envelope.mutable_view()->set_relayed(true);
+    if (strays_.Has(relay.client())) host_.Send(relay.client(), std::move(inner));
+    return;
+  }
+  if (!sequencer_) return;
+  try {
+    sequencer_->OnClientBeat(
+        {relay.client(), relay.is_operator() ? Role::kOperator : Role::kWorker},
+        std::move(*inner.envelope.mutable_client_beat()), from);
+  } catch (const InvalidArgument& error) {
+    // The standby is not at fault, and would take a closed connection for this process's death.
+    host_.Log(fmt::format("a beat that a standby passed on is refused: {}", error.what()));
   }
 }
 
@@ -73,6 +102,8 @@ void Coordinator::OnNodeMessage(Peer from, Message& message) {
       if (at && sequencer_) sequencer_->OnReplicaBeat(*at);
       return;
     }
+    case pb::Envelope::kRelay:
+      return OnRelay(from, std::move(message));
     case pb::Envelope::kFarewell:
       return keeper_.OnFarewell(envelope.farewell());
     case pb::Envelope::kSpareOffer:

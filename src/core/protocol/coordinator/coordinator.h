@@ -32,6 +32,8 @@ class Coordinator {
   pb::Status Status(const pb::StatusRequest& request) const;
 
  private:
+  void OnClientBeat(Sender from, Message message);
+  void OnRelay(Peer from, Message message);
   void OnNodeMessage(Peer from, Message& message);
   void OnStatusRequest(Sender from, const pb::StatusRequest& request);
   void OnRecordChanged();

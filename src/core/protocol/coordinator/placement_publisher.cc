@@ -5,7 +5,7 @@
 namespace paceline {
 
 PlacementPublisher::PlacementPublisher(const ReplicaRoster& roster, const Primaries& primaries)
-    : roster_(roster), primaries_(primaries), serving_(roster.shards()) {}
+    : roster_(roster), primaries_(primaries), serving_(roster.shards()), slow_(roster.shards()) {}
 
 void PlacementPublisher::Review(uint32_t shard) {
   uint32_t serving = 0;
@@ -13,6 +13,8 @@ void PlacementPublisher::Review(uint32_t shard) {
     if (roster_.Serving(roster_.slot({shard, slot}))) serving |= 1U << slot;
   }
   if (std::exchange(serving_[shard], serving) != serving) Outdate();
+  const uint32_t slow = primaries_.slow_slots(shard);
+  if (std::exchange(slow_[shard], slow) != slow) Outdate();
 }
 
 void PlacementPublisher::Publish(Stamp epoch) {
@@ -23,6 +25,7 @@ void PlacementPublisher::Publish(Stamp epoch) {
     shard.set_primary(primaries_.of(index).value_or(0));
     shard.set_term(primaries_.term(index));
     shard.set_serving(serving_[index]);
+    shard.set_slow(slow_[index]);
   }
   brief_ = Serialize(placement);
   std::vector<Peer> peers;

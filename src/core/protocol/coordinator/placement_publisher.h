@@ -11,7 +11,7 @@ class PlacementPublisher {
  public:
   PlacementPublisher(const ReplicaRoster& roster, const Primaries& primaries);
 
-  // Notices replicas of the shard that have begun or ceased to serve.
+  // Notices replicas of the shard that have begun or ceased to serve, or to be slow.
   void Review(uint32_t shard);
   void Outdate() { outdated_ = true; }
   bool outdated() const { return outdated_; }
@@ -25,6 +25,7 @@ class PlacementPublisher {
   const ReplicaRoster& roster_;
   const Primaries& primaries_;
   std::vector<uint32_t> serving_;  // A bit for each slot, by shard.
+  std::vector<uint32_t> slow_;
   bool outdated_ = true;
 
   Bytes full_;

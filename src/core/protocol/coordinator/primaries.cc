@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 #include "core/protocol/timing/replication.h"
@@ -10,7 +11,9 @@
 namespace paceline {
 namespace {
 
-constexpr int kMaxStrikes = 5;
+using Cause = Primaries::Change::Cause;
+
+constexpr int kMostDoublings = 5;
 
 }  // namespace
 
@@ -23,125 +26,143 @@ Primaries::Primaries(const Host& host, const ReplicaRoster& roster, EventLog& ev
       committed_version_(inheritance.committed_version),
       shards_(roster.shards()) {
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    const auto last = inheritance.primaries.find(shard);
-    shards_[shard].preferred = last != inheritance.primaries.end() ? last->second : HomeOf(shard);
+    // The last primary has the staged slices, and was chosen with all that was known of the links.
+    shards_[shard].preferred = roster.LastPrimary(shard).value_or(HomeOf(shard));
+    shards_[shard].reach.unreached.resize(roster.voters());
   }
+}
+
+std::optional<Primaries::Change> Primaries::Place(uint32_t index, const Occasion& occasion) {
+  ReviewHome(index);
+  Shard& shard = shards_[index];
+  if (!shard.primary) return Fill(index);
+  const ReplicaRoster::Slot& sitting = roster_.slot({index, *shard.primary});
+  if (sitting.peer != shard.primary_peer) {  // A newcomer has taken its slot.
+    return Change{index, roster_.Serving(sitting) ? shard.primary : Best(index, std::nullopt)};
+  }
+  if (sitting.beat.boot() != shard.primary_boot || !roster_.Serving(sitting)) {
+    return Change{index, Best(index, std::nullopt),
+                  sitting.beat.boot() != shard.primary_boot ? "restarted" : "is unreachable"};
+  }
+  std::string_view fault = occasion.stall;
+  const bool is_slow = Harm(index, *shard.primary).second;
+  if (shard.reach.costly || is_slow) {
+    shard.troubled_at = host_.Now();
+    if (CouldDoBetter(index))
+      fault = shard.reach.costly ? "does not answer the workers" : "is much slower than others";
+  }
+  if (const auto other = fault.empty() ? std::nullopt : Best(index, shard.primary)) {
+    return Change{index, other, fault, Cause::kSuspicion};
+  }
+  // Any change makes every worker say again what is ready, so those that are nearly due go along.
+  if (occasion.handing_over && HomeReadiness(index) >= 0.5) {
+    return Change{index, HomeOf(index), "stood in", Cause::kHandover};
+  }
+  return std::nullopt;
+}
+
+std::optional<Primaries::Change> Primaries::Fill(uint32_t index) const {
+  const uint32_t preferred = shards_[index].preferred;
+  const std::optional<uint32_t> best = Best(index, std::nullopt);
+  const Duration waited = host_.Now() - started_;
+  const bool may_yet_report =
+      committed_version_ == 0
+          ? waited < timing::kWaitForPreferredInNewJob
+          : waited < timing::kReplicaBeatGap && roster_.Reachable(roster_.slot({index, preferred}));
+  if (!best || (best != preferred && may_yet_report)) return std::nullopt;
+  return Change{index, best};
 }
 
 void Primaries::Apply(const Change& change, Stamp term) {
   Shard& shard = shards_[change.shard];
   const std::vector<ReplicaRoster::Slot>& slots = roster_.slots(change.shard);
-  if (shard.primary && shard.primary != change.primary) {
-    // One that has restarted since it was named has a clean record.
-    Candidate& deposed = shard.candidates[shard.primary_peer];
-    if (deposed.boot == shard.primary_boot) deposed.demoted_at = host_.Now();
-    event_log_.Note(change.kind,
+  if (shard.primary && shard.primary != change.primary && !change.why.empty()) {
+    deposed_[shard.primary_peer] = shard.term;
+    event_log_.Note(change.cause == Cause::kHandover ? "handover" : "failover",
                     fmt::format("shard {}: {} {}; {} is primary", change.shard,
                                 slots[*shard.primary].node.name(), change.why,
                                 change.primary ? slots[*change.primary].node.name() : "nobody"));
   }
+  if (change.cause == Cause::kSuspicion && !shard.settled) {
+    shard.strikes = std::min(shard.strikes + 1, kMostDoublings);
+  }
+  if (change.cause == Cause::kHandover) shard.returns = std::min(shard.returns + 1, kMostDoublings);
   shard.primary = change.primary;
   shard.primary_peer = change.primary ? slots[*change.primary].peer : 0;
   shard.primary_boot = change.primary ? slots[*change.primary].beat.boot() : 0;
   shard.term = term;
-  shard.named_at = host_.Now();
+  shard.named_at = shard.troubled_at = host_.Now();
+  shard.settled = false;
+  shard.reach.costly = false;
 }
 
-std::optional<Primaries::Change> Primaries::Review(uint32_t index) {
-  Shard& shard = shards_[index];
-  if (host_.Now() - shard.named_at > timing::kStrikeLifetime) shard.strikes = 0;
-  ReviewHome(index);
-  if (shard.primary && roster_.Serving(roster_.slot({index, *shard.primary}))) return std::nullopt;
-  const std::optional<uint32_t> best = BestCandidate(index, std::nullopt);
-  const Duration waited = host_.Now() - started_;
-  const bool await_preferred =
-      best != shard.preferred &&
-      (committed_version_ == 0 ? waited < timing::kWaitForPreferredInNewJob
-                               : waited < timing::kWaitForPreferred &&
-                                     roster_.Reachable(roster_.slot({index, shard.preferred})));
-  if (!shard.primary && (!best || await_preferred)) return std::nullopt;
-  return Change{index, best, "is unreachable"};
+std::pair<uint32_t, bool> Primaries::Harm(uint32_t shard, uint32_t slot) const {
+  return {shards_[shard].reach.unreached[slot], (shards_[shard].slow >> slot & 1U) != 0};
 }
 
-std::optional<Primaries::Change> Primaries::OnBoot(ReplicaRoster::Position at) {
-  const ReplicaRoster::Slot& slot = roster_.slot(at);
-  shards_[at.shard].candidates[slot.peer] = {.boot = slot.beat.boot()};
-  if (of(at.shard) != at.index) return std::nullopt;
-  return Change{at.shard, BestCandidate(at.shard, at.index), "restarted"};
+// Each such change lessens the harm, so they cannot go round in circles unless the faults do. Then
+// each comes later than the last.
+bool Primaries::CouldDoBetter(uint32_t index) const {
+  const Shard& shard = shards_[index];
+  const std::optional<uint32_t> other = Best(index, shard.primary);
+  return shard.primary && other && Harm(index, *other) < Harm(index, *shard.primary) &&
+         host_.Now() - shard.named_at >= timing::kReplicaSilence * (Patience(index) - 1);
 }
 
-std::optional<Primaries::Change> Primaries::OnSlotsChanged(uint32_t index) {
-  Shard& shard = shards_[index];
-  std::erase_if(shard.candidates, [&](const auto& entry) { return !roster_.Find(entry.first); });
-  if (!shard.primary || roster_.slot({index, *shard.primary}).peer == shard.primary_peer) {
-    return std::nullopt;
-  }
-  shard.preferred = *std::exchange(shard.primary, std::nullopt);
-  return Change{index, BestCandidate(index, std::nullopt)};
+bool Primaries::HandoverIsDue() const {
+  return std::ranges::any_of(std::views::iota(0U, roster_.shards()),
+                             [this](uint32_t shard) { return HomeReadiness(shard) >= 1; });
 }
 
-std::optional<Primaries::Change> Primaries::OnComplaints(uint32_t shard) {
-  if (host_.Now() - shards_[shard].named_at <= timing::kComplaintHoldDown * Patience(shard))
-    return std::nullopt;
-  return Suspect(shard, "does not answer the workers");
-}
-
-std::optional<Primaries::Change> Primaries::Suspect(uint32_t index, std::string_view why) {
-  Shard& shard = shards_[index];
-  const std::optional<uint32_t> other = BestCandidate(index, shard.primary);
-  if (!shard.primary || !other) return std::nullopt;
-  shard.strikes = std::min(shard.strikes + 1, kMaxStrikes);
-  return Change{index, other, why};
-}
-
-std::vector<Primaries::Change> Primaries::Handovers() {
-  std::vector<Change> handovers;
-  bool due = false;
-  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    const Duration fit = ReviewHome(shard);
-    const Version applied = roster_.slot({shard, HomeOf(shard)}).beat.applied_version();
-    if (fit < timing::kHomeHoldDown / 2 || applied + kCloseVersions < committed_version_) continue;
-    handovers.push_back({shard, HomeOf(shard), "stood in", "handover"});
-    due = due || fit >= timing::kHomeHoldDown;
-  }
-  if (!due) handovers.clear();
-  return handovers;
-}
-
-Primaries::Candidate Primaries::CandidateAt(ReplicaRoster::Position at) const {
-  const auto& candidates = shards_[at.shard].candidates;
-  const auto found = candidates.find(roster_.slot(at).peer);
-  return found == candidates.end() ? Candidate() : found->second;
-}
-
-std::optional<uint32_t> Primaries::BestCandidate(uint32_t shard,
-                                                 std::optional<uint32_t> other_than) const {
-  const auto merit = [&](uint32_t slot) {
-    const Version applied = roster_.slot({shard, slot}).beat.applied_version();
-    return std::tuple(std::min(applied + kCloseVersions, committed_version_),
-                      Time() - CandidateAt({shard, slot}).demoted_at,
-                      slot == shards_[shard].preferred);
+std::optional<uint32_t> Primaries::Best(uint32_t index, std::optional<uint32_t> other_than) const {
+  const Shard& shard = shards_[index];
+  const auto cost = [&](uint32_t slot) {
+    const ReplicaRoster::Slot& heard = roster_.slot({index, slot});
+    const auto deposed = deposed_.find(heard.peer);
+    return std::tuple(Harm(index, slot), Lag(heard),
+                      deposed == deposed_.end() ? 0 : deposed->second, slot != shard.preferred);
   };
   std::optional<uint32_t> best;
   for (uint32_t slot = 0; slot < roster_.voters(); ++slot) {
-    const ReplicaRoster::Slot& heard = roster_.slot({shard, slot});
-    const bool fit = roster_.Serving(heard) && heard.beat.boot() == CandidateAt({shard, slot}).boot;
-    if (fit && slot != other_than && (!best || merit(slot) > merit(*best))) best = slot;
+    if (slot == other_than || !roster_.Serving(roster_.slot({index, slot}))) continue;
+    if (!best || cost(slot) < cost(*best)) best = slot;
   }
   return best;
 }
 
-// A replica that was demoted has to restart before it is primary again.
-Duration Primaries::ReviewHome(uint32_t index) {
-  Shard& shard = shards_[index];
-  const ReplicaRoster::Position home{index, HomeOf(index)};
-  if (!shard.primary || shard.primary == home.index || !roster_.Serving(roster_.slot(home)) ||
-      CandidateAt(home).demoted_at != Time()) {
-    shard.home_fit_since.reset();
-    return 0s;
+Version Primaries::Lag(const ReplicaRoster::Slot& slot) const {
+  return committed_version_ -
+         std::min(slot.beat.applied_version() + kCloseVersions, committed_version_);
+}
+
+void Primaries::OnCommit(Version version) {
+  committed_version_ = version;
+  for (Shard& shard : shards_) {
+    if (host_.Now() - shard.troubled_at < timing::kSettledTerm) continue;
+    shard.settled = true;
+    shard.strikes = 0;
   }
-  if (!shard.home_fit_since) shard.home_fit_since = host_.Now();
-  return host_.Now() - *shard.home_fit_since;
+}
+
+void Primaries::ReviewHome(uint32_t index) {
+  Shard& shard = shards_[index];
+  const uint32_t home = HomeOf(index);
+  if (shard.primary == home && host_.Now() - shard.named_at > timing::kHomeHoldDown) {
+    shard.returns = 0;
+  }
+  const bool home_is_fit = shard.primary && shard.primary != home &&
+                           roster_.Serving(roster_.slot({index, home})) &&
+                           Harm(index, home) <= Harm(index, *shard.primary);
+  if (!home_is_fit) shard.home_fit_since.reset();
+  if (home_is_fit && !shard.home_fit_since) shard.home_fit_since = host_.Now();
+}
+
+// Some faults show only in a primary, so a home that fails again soon waits twice as long.
+double Primaries::HomeReadiness(uint32_t index) const {
+  const Shard& shard = shards_[index];
+  if (!shard.home_fit_since || Lag(roster_.slot({index, HomeOf(index)})) > 0) return 0;
+  return ToSeconds(host_.Now() - *shard.home_fit_since) /
+         ToSeconds(timing::kHomeHoldDown * (1 << shard.returns));
 }
 
 }  // namespace paceline

@@ -11,6 +11,12 @@
 
 namespace paceline {
 
+// What the workers say of one shard's replicas.
+struct Reach {
+  std::vector<uint32_t> unreached;  // By slot: the workers that it does not answer.
+  bool costly = false;              // The primary's silence has cost as much as a change would.
+};
+
 // Which replica is each shard's primary, and which should be. It proposes changes, and the director
 // carries them out.
 class Primaries {
@@ -19,7 +25,11 @@ class Primaries {
     uint32_t shard = 0;
     std::optional<uint32_t> primary;
     std::string_view why;  // Said of the old primary.
-    std::string_view kind = "failover";
+    enum class Cause : uint8_t { kLoss, kSuspicion, kHandover } cause = Cause::kLoss;
+  };
+  struct Occasion {
+    std::string_view stall;     // How the primary holds up the open round, if it does.
+    bool handing_over = false;  // Some shard is due to go home, and no round is open.
   };
 
   Primaries(const Host& host, const ReplicaRoster& roster, EventLog& event_log,
@@ -30,46 +40,50 @@ class Primaries {
   uint32_t Likely(uint32_t shard) const { return of(shard).value_or(shards_[shard].preferred); }
   // When the primary was named; 0 if there is none.
   Stamp term(uint32_t shard) const { return shards_[shard].term; }
-  // Doubles with each recent change on mere suspicion.
+  // Doubles with each change on suspicion of a primary that had not settled.
   int Patience(uint32_t shard) const { return 1 << shards_[shard].strikes; }
 
-  void Apply(const Change& change, Stamp term);
-  void OnCommit(Version version) { committed_version_ = version; }
+  void OnCommit(Version version);
+  void OnReach(uint32_t shard, const Reach& reach) { shards_[shard].reach = reach; }
+  // A bit for each slot.
+  void OnSlowSlots(uint32_t shard, uint32_t slots) { shards_[shard].slow = slots; }
+  uint32_t slow_slots(uint32_t shard) const { return shards_[shard].slow; }
 
-  // Replaces a primary that is missing or does not serve.
-  std::optional<Change> Review(uint32_t shard);
-  // The replica has started, or is heard for the first time.
-  std::optional<Change> OnBoot(ReplicaRoster::Position at);
-  std::optional<Change> OnSlotsChanged(uint32_t shard);
-  std::optional<Change> OnComplaints(uint32_t shard);
-  std::optional<Change> Suspect(uint32_t shard, std::string_view why);
-  // Failovers and restarts bunch the primaries up, so each goes back to its own slot once that has
-  // been well for a while. Any change makes every worker say again what is ready, so they go
-  // together.
-  std::vector<Change> Handovers();
+  // A primary sits at home if that serves the fleet as well as any replica, and else where it is
+  // served best. None if it should stay.
+  std::optional<Change> Place(uint32_t shard, const Occasion& occasion);
+  void Apply(const Change& change, Stamp term);
+  bool HandoverIsDue() const;
+  // Whether a replica that more workers reach, or as many and faster, could be primary now.
+  bool CouldDoBetter(uint32_t shard) const;
 
  private:
-  struct Candidate {
-    uint64_t boot = 0;
-    Time demoted_at;
-  };
   struct Shard {
-    std::map<Peer, Candidate> candidates;
     uint32_t preferred = 0;
     std::optional<uint32_t> primary;
     Peer primary_peer = 0;
     uint64_t primary_boot = 0;
     Stamp term = 0;
     Time named_at;
+    Reach reach;
+    uint32_t slow = 0;
+    Time troubled_at;      // When it was named, or last seemed to do harm.
+    bool settled = false;  // It has served well for a while.
     int strikes = 0;
+    int returns = 0;  // To its home, since it last stayed there.
     std::optional<Time> home_fit_since;
   };
 
-  Candidate CandidateAt(ReplicaRoster::Position at) const;
-  std::optional<uint32_t> BestCandidate(uint32_t shard, std::optional<uint32_t> other_than) const;
+  std::optional<Change> Fill(uint32_t shard) const;
+  // The workers that it would not answer, and whether it is slow. Less is better.
+  std::pair<uint32_t, bool> Harm(uint32_t shard, uint32_t slot) const;
+  std::optional<uint32_t> Best(uint32_t shard, std::optional<uint32_t> other_than) const;
   uint32_t HomeOf(uint32_t shard) const { return shard % roster_.voters(); }
-  // For how long the shard's own slot has been fit to take over from a stand-in.
-  Duration ReviewHome(uint32_t shard);
+  // The versions that it has yet to apply, past a few.
+  Version Lag(const ReplicaRoster::Slot& slot) const;
+  void ReviewHome(uint32_t shard);
+  // How much of its wait the shard's home has served: 1 once it is due to take over.
+  double HomeReadiness(uint32_t shard) const;
 
   const Host& host_;
   const ReplicaRoster& roster_;
@@ -77,6 +91,7 @@ class Primaries {
   const Time started_;
   Version committed_version_;
   std::vector<Shard> shards_;
+  std::map<Peer, Stamp> deposed_;  // The term that each lost last.
 };
 
 }  // namespace paceline

@@ -177,10 +177,6 @@ void Recovery::OnLedger(pb::LedgerState ledger) {
   if (!FindSquares(committed.round(), squares)) return;
   result_ = {std::move(ledger), committed.version(), committed.round()};
   result_->committed_squares = std::move(squares);
-  for (const auto& [peer, reply] : replies_) {
-    const ReplicaRoster::Position at = roster_.Find(peer).value();
-    if (reply.was_primary() && at.index < roster_.voters()) result_->primaries[at.shard] = at.index;
-  }
 }
 
 void Recovery::ExplainDelay(Peer client) {

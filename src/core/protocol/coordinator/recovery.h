@@ -15,7 +15,6 @@ struct Inheritance {
   pb::LedgerState ledger;  // Its round may be uncommitted.
   Version committed_version = 0;
   RoundId committed_round = 0;
-  std::map<uint32_t, uint32_t> primaries;  // By shard: who was, and so has the staged slices.
   std::optional<pb::Squares> committed_squares = {};
 };
 

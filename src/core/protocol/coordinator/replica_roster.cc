@@ -84,6 +84,13 @@ const pb::Node& ReplicaRoster::AsConfigured(const pb::Node& recorded) const {
   return spare != config_.spares.end() ? *spare : recorded;
 }
 
+std::optional<uint32_t> ReplicaRoster::LastPrimary(uint32_t shard) const {
+  const auto directive = [](const Slot& slot) { return slot.beat.directive_seen(); };
+  const pb::ReplicaBeat& beat = std::ranges::max_element(slots_[shard], {}, directive)->beat;
+  if (beat.directive_seen() == 0 || beat.primary() >= voters()) return std::nullopt;
+  return beat.primary();
+}
+
 std::optional<uint32_t> ReplicaRoster::SlotOnOffer(uint32_t shard) const {
   if (slots_[shard].size() == voters()) return std::nullopt;
   for (const pb::Assignment& entry : assignments_) {

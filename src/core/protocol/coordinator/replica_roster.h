@@ -61,6 +61,8 @@ class ReplicaRoster {
   const std::vector<Slot>& slots(uint32_t shard) const { return slots_[shard]; }
   const Slot& slot(Position at) const { return slots_[at.shard][at.index]; }
   std::optional<Position> Find(Peer peer) const;
+  // The slot that the latest directive to any of the shard's replicas named.
+  std::optional<uint32_t> LastPrimary(uint32_t shard) const;
   // The slot that the shard's newcomer is to take.
   std::optional<uint32_t> SlotOnOffer(uint32_t shard) const;
   const std::map<std::string, Spare>& spares() const { return spares_; }

@@ -41,8 +41,8 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
   Advance();
 }
 
-void Sequencer::OnClientBeat(Sender from, pb::ClientBeat beat) {
-  Client* client = clients_.OnBeat(from, std::move(beat));
+void Sequencer::OnClientBeat(Sender from, pb::ClientBeat beat, Peer via) {
+  Client* client = clients_.OnBeat(from, std::move(beat), via);
   if (client == nullptr) return;
   quorum_.OnBeat(*client);
   announcer_.OnBeat(*client);
@@ -90,9 +90,10 @@ void Sequencer::ReviewShards() {
 }
 
 void Sequencer::ReviewWorkers() {
-  watch_.set_placement_epoch(director_.placement().epoch());
   watch_.Review(HasFault() || RoundOutlasts(sealed_at_, kSlowRound), roster_.last_heard());
-  for (const uint32_t shard : watch_.complaints().silent_shards()) director_.OnComplaints(shard);
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    director_.OnReach(shard, watch_.complaints().reach(shard));
+  }
   clients_.DropSilent();
   quorum_.Review();
   announcer_.set_waiting_for(WaitingFor());
@@ -253,8 +254,7 @@ void Sequencer::SendInstalmentIfDue() {
 }
 
 bool Sequencer::HasFault() const {
-  return !director_.Available() || !trial_error_.empty() || keeper_.Silence() > kSlowRound ||
-         watch_.complaints().awaits_failover();
+  return !director_.Available() || !trial_error_.empty() || keeper_.Silence() > kSlowRound;
 }
 
 bool Sequencer::RoundOutlasts(Time since, Duration limit) const {
@@ -293,6 +293,8 @@ void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status)
     status.set_waiting_for("the replicas to finish a round");
   if (request.events()) *status.mutable_events() = state.events();
   for (std::string& warning : director_.Warnings()) status.add_warnings(std::move(warning));
+  for (std::string& warning : watch_.complaints().Warnings())
+    status.add_warnings(std::move(warning));
   for (std::string& warning : planner_.Warnings()) status.add_warnings(std::move(warning));
   if (request.brief()) return;
   DescribeLedger(state, status);

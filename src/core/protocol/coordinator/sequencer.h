@@ -24,7 +24,7 @@ class Sequencer {
   Sequencer(const Sequencer&) = delete;
   Sequencer& operator=(const Sequencer&) = delete;
 
-  void OnClientBeat(Sender from, pb::ClientBeat beat);
+  void OnClientBeat(Sender from, pb::ClientBeat beat, Peer via = 0);
   void OnReplicaBeat(ReplicaRoster::Position at);
   void OnRecordChanged();
   void OnSlotsChanged() { director_.OnSlotsChanged(); }

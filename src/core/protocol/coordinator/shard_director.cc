@@ -63,7 +63,7 @@ void ShardDirector::OnSlotsChanged() {
     }
     round_.OnSlotsChanged(index);
     placement_.Outdate();
-    if (const auto change = primaries_.OnSlotsChanged(index)) {
+    if (const auto change = primaries_.Place(index, {})) {
       Name(change);
     } else {
       DirectShard(index);
@@ -74,12 +74,14 @@ void ShardDirector::OnSlotsChanged() {
 void ShardDirector::Review() {
   available_ = true;
   newcomer_ready_ = false;
+  speeds_.Review(committed_version_);
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
     for (uint32_t index = 0; index < shards_[shard].slots.size(); ++index)
       ReviewSlot({shard, index});
+    primaries_.OnSlowSlots(shard, speeds_.SlowSlots(shard));
     placement_.Review(shard);
     ReviewMajority(shard);
-    Name(primaries_.Review(shard));
+    Name(primaries_.Place(shard, {}));
     if (round_.Review(shard)) DirectShard(shard);
     newcomer_ready_ = newcomer_ready_ || NewcomerIsClose(shard);
     if (!primaries_.of(shard) || !shards_[shard].has_majority) available_ = false;
@@ -98,7 +100,7 @@ void ShardDirector::ReviewSlot(Position at) {
     slot = {.peer = heard.peer,
             .boot = heard.beat.boot(),
             .boot_ticket = keeper_.RequestConfirmation()};
-    Name(primaries_.OnBoot(at));
+    if (primaries_.of(at.shard) == at.index) Name(primaries_.Place(at.shard, {}));
     round_.VoidVotes(at.shard);
     CountVotes(at.shard);
     Direct(at);
@@ -131,13 +133,16 @@ void ShardDirector::Name(const std::optional<Primaries::Change>& change) {
 void ShardDirector::ReplaceStragglers() {
   if (!round_.open()) return;
   const Duration age = round_.Age();
-  for (const auto& [shard, why] : round_.Stragglers()) Name(primaries_.Suspect(shard, why));
+  for (const auto& [shard, why] : round_.Stragglers())
+    Name(primaries_.Place(shard, {.stall = why}));
   if (!round_.open()) round_.ExpectRoundsOf(age);
 }
 
 void ShardDirector::HandOverBetweenRounds() {
-  if (round_.open()) return;
-  for (const Primaries::Change& handover : primaries_.Handovers()) Name(handover);
+  if (round_.open() || !primaries_.HandoverIsDue()) return;
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    Name(primaries_.Place(shard, {.handing_over = true}));
+  }
 }
 
 void ShardDirector::Direct(Position at, bool answer) {
@@ -226,6 +231,7 @@ std::vector<std::string> ShardDirector::Warnings() const {
   for (const Shard& shard : shards_) {
     if (!shard.dispute.empty()) warnings.push_back(shard.dispute);
   }
+  if (std::string slow = speeds_.Describe(); !slow.empty()) warnings.push_back(std::move(slow));
   return warnings;
 }
 

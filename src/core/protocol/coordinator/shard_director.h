@@ -9,6 +9,7 @@
 #include "core/protocol/coordinator/placement_publisher.h"
 #include "core/protocol/coordinator/record_keeper.h"
 #include "core/protocol/coordinator/round_tracker.h"
+#include "core/protocol/coordinator/speed_watch.h"
 
 namespace paceline {
 
@@ -26,8 +27,7 @@ class ShardDirector {
   void OnBeat(ReplicaRoster::Position at);
   // Call when the roster has changed who sits where.
   void OnSlotsChanged();
-  // Many workers get no answer from the shard's primary.
-  void OnComplaints(uint32_t shard) { Name(primaries_.OnComplaints(shard)); }
+  void OnReach(uint32_t shard, const Reach& reach) { primaries_.OnReach(shard, reach); }
   // Acts on timeouts and lost connections.
   void Review();
 
@@ -97,6 +97,7 @@ class ShardDirector {
   EventLog& event_log_;
   Primaries primaries_;
   RoundTracker round_;
+  SpeedWatch speeds_{host_, roster_, primaries_, round_};
   PlacementPublisher placement_;
 
   Stamp stamp_;

@@ -5,17 +5,21 @@
 
 #include "core/protocol/timing/views.h"
 #include "core/protocol/wire/fleet_size.h"
-#include "core/protocol/wire/ids.h"
+#include "core/protocol/wire/message.h"
 
 namespace paceline {
 
-// Workers that keep calling a standby, which they do only while they hear no active coordinator.
-// Nothing else reveals an active one that is cut off from its workers but not from etcd.
+// The clients that call a standby. It passes their beats on, and the answers back, so one cut link
+// costs nobody its place. If most workers keep hearing no active coordinator themselves, this one
+// is better placed.
 class StrayWorkers {
  public:
-  void OnBeat(Peer worker, Time now) {
-    calls_.try_emplace(worker, Calls{now}).first->second.last = now;
+  void OnBeat(Peer client, const pb::ClientBeat& beat, Time now) {
+    Calls& calls = calls_.try_emplace(client, Calls{now}).first->second;
+    calls.last = now;
+    if (!beat.has_worker() || !beat.hears_no_coordinator()) calls.first = now;
   }
+  bool Has(Peer client) const { return calls_.contains(client); }
 
   // Leaves out those that called once or twice, as after a pause of their own.
   size_t Count(Time now, size_t live_workers) {
@@ -33,5 +37,15 @@ class StrayWorkers {
   };
   std::map<Peer, Calls> calls_;
 };
+
+// A message between a client and the active coordinator, as it passes between the coordinators.
+inline Message WrapForRelay(Sender client, Message message) {
+  Message wrapped{.payload = std::move(message.payload)};
+  pb::Relay& relay = *wrapped.envelope.mutable_relay();
+  relay.set_client(client.peer);
+  relay.set_is_operator(client.role != Role::kWorker);
+  relay.set_envelope(message.envelope.SerializeAsString());
+  return wrapped;
+}
 
 }  // namespace paceline

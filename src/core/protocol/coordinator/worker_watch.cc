@@ -42,8 +42,8 @@ WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients
 void WorkerWatch::Review(bool servers_at_fault, Time listened_until) {
   const Time since = std::max(std::exchange(reviewed_, host_.Now()), excused_until_);
   fleet_.Review(listened_until);
-  complaints_.Review(clients_, placement_epoch_, servers_at_fault);
-  servers_at_fault_ = servers_at_fault || complaints_.awaits_failover();
+  complaints_.Review(clients_, servers_at_fault);
+  servers_at_fault_ = servers_at_fault;
   const std::vector<Worker> workers = Gather();
   const std::vector<bool> waited_on = FindWaitedOn(workers);
 

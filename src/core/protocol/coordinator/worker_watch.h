@@ -29,8 +29,6 @@ class WorkerWatch {
   const std::string& waiting_for() const { return waiting_for_; }
   const Complaints& complaints() const { return complaints_; }
 
-  void set_placement_epoch(Stamp epoch) { placement_epoch_ = epoch; }
-
   // Call it last: it may say better what this client waits for.
   void FillView(const Client& client, pb::View& view) const;
   void FillStatus(const pb::WorkerRecord& record, pb::Status::Worker& worker) const;
@@ -72,7 +70,6 @@ class WorkerWatch {
   Time reviewed_;
   bool servers_at_fault_ = false;
   bool needs_recount_ = false;
-  Stamp placement_epoch_ = 0;
   std::string waiting_for_;
 };
 

@@ -101,7 +101,6 @@ void Replica::OnPromiseRequest(Peer from, const pb::Promise& asked) {
       if (round->layout.has_part()) *held.mutable_squares() = round->layout.part();
     }
     *reply.mutable_slot_map() = ledger_.state().slot_map();
-    reply.set_was_primary(IsPrimary());
     reply.set_founding(config_.founding);
     host_.Send(from, std::move(message));
   };
@@ -167,6 +166,7 @@ pb::ReplicaBeat Replica::Report() const {
   beat.set_boot(config_.boot);
   beat.set_promised(promise_.generation());
   beat.set_directive_seen(directive_.stamp());
+  beat.set_primary(directive_.primary());
   beat.set_caught_up(CaughtUp());
   beat.set_applied_version(served.version);
   beat.set_state_digest(served.digest);

@@ -76,12 +76,10 @@ inline constexpr Duration kNoticeableRound = 500ms;
 
 // ---- Naming primaries
 
-// At the start, the preferred replica gets a moment to report, so that primaries stay spread.
-inline constexpr Duration kWaitForPreferred = kReplicaBeatGap;
+// In a new job, each shard's home gets a moment to report, so that primaries are spread.
 inline constexpr Duration kWaitForPreferredInNewJob = 2s;
-// Complaints about a new primary may still be about the old one.
-inline constexpr Duration kComplaintHoldDown = 500ms;
-inline constexpr Duration kStrikeLifetime = 20s;
+// A primary that is suspected before it has served this long doubles the patience with the next.
+inline constexpr Duration kSettledTerm = 3s;
 inline constexpr Duration kHomeHoldDown = 15s;
 
 // ---- Catching up

@@ -26,7 +26,6 @@ inline constexpr Duration kQueuedProbe = 2 * kFirstProbe;
 inline constexpr size_t kLongestProbeStretch = 8;
 // A primary that owes an answer is reported after this, unless others are as slow.
 inline constexpr Duration kPrimarySilence = 500ms;
-inline constexpr Duration kUnknownPrimaryDelay = 1s;
 inline constexpr Duration kSlownessLifetime = 5s;
 // From then on the transport is asked whether bytes still move.
 inline constexpr Duration kWatchAfter = kTurnHorizon;

@@ -16,17 +16,14 @@ constexpr Duration kCoordinatorSearchInterval = kSessionTick - kTickSlack;  // S
 constexpr Duration kSlowestCoordinatorSearch = 1s;
 // A beat with no news is answered if the last view is this old: every second one. Scaled.
 constexpr Duration kLongestWithoutView = 3 * kSessionTick;
-// A client that has had no view for this long turns to every coordinator. Scaled.
+// A client that no view has shown to be heard for this long turns to every coordinator. Scaled.
 constexpr Duration kCoordinatorSilenceForClient = 7 * kSessionTick;
-// A client that has not been heard for this long gets no views unasked. Scaled.
-constexpr Duration kClientHeardLately = 6 * kSessionTick;
 
 // A worker that has called a standby for this long hears no active coordinator. Scaled.
 constexpr Duration kStrayWorkerSpan = kClientBeatInterval + kSessionTick;
 
 static_assert(kLongestWithoutView + 2 * kClientBeatInterval < kCoordinatorSilenceForClient,
               "one lost beat must not send a client looking for another coordinator");
-static_assert(kClientHeardLately > 2 * kClientBeatInterval, "nor cost it its views");
 
 // ---- Rounds
 

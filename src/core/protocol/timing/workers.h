@@ -50,12 +50,6 @@ inline constexpr int kKeepOutGrowth = 4;
 inline constexpr Duration kLongestKeepOut = 30s;
 inline constexpr Duration kWorkerStrikeLifetime = 2 * kLongestKeepOut;
 
-// A cut that several workers share gets this long to be mended by a change of primary, and then
-// they are kept out. Changes are tried for a while more.
-inline constexpr Duration kTimeToRouteAround = 1500ms;
-inline constexpr Duration kLongestRoutingAround = 10s;
-static_assert(kTimeToRouteAround < kLongestRoutingAround);
-
 // Added to a step's deadline, so that a timer's noise trims nothing.
 inline constexpr Duration kTrimJitter = 2ms;
 
