@@ -6,6 +6,7 @@ import torch
 from torch import Tensor
 
 from paceline._packed import Packed
+from paceline.torch._clipping import ClipWatch, unwatched
 from paceline.torch._intercept import unintercepted
 from paceline.torch._row_gradients import Part
 from paceline.torch._stand_in import StandIn
@@ -33,9 +34,20 @@ class Gradients:
     def parts(self) -> list[Part]:
         dense = [
             Part(Packed((name,), (0,)), it if it.layout == torch.strided else it.to_dense())
-            for name, it in self._of_parameters().items()
+            for name, gradient in self._of_parameters().items()
+            for it in [unwatched(gradient)]
         ]
         return dense + [part for it in self._trained for part in it.shared.gradients.parts]
+
+    def unscale(self, scale: float) -> None:
+        for gradient in self.tensors():
+            unwatched(gradient).div_(scale)
+
+    def watch(self, watch: ClipWatch) -> None:
+        watch.begin_step(self._dense.values())
+
+    def refuse_clipping(self, watch: ClipWatch) -> None:
+        watch.refuse_clipping(weight.shared.gradients.uses for weight in self._trained)
 
     def note_push(self) -> None:
         """They stay until the next step, for scripts that log them."""

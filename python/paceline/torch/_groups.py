@@ -27,7 +27,7 @@ from paceline.torch._translate import (
 @dataclass(eq=False)
 class Group:
     options: dict[str, Any]  # One of param_groups.
-    kind: type
+    owner: torch.optim.Optimizer
     first: Optimizer  # Its formula before any schedule.
 
 
@@ -40,8 +40,10 @@ class _Trained:
 
 
 class Groups:
-    def __init__(self, optimizers: Sequence[torch.optim.Optimizer], age_aware: bool) -> None:
-        self._optimizers, self._age_aware = optimizers, age_aware
+    def __init__(
+        self, optimizers: Sequence[torch.optim.Optimizer], age_aware: bool, clip: float
+    ) -> None:
+        self._optimizers, self._extras = optimizers, {"age_aware": age_aware, "clip": clip}
         self._groups: list[Group] = []
         self._group_of: dict[int, Group] = {}
         self._tables: dict[str, _Trained] = {}
@@ -51,12 +53,12 @@ class Groups:
 
     def scan(self) -> bool:
         """True if groups or parameters were added since the last call."""
-        listed = [(type(it), group) for it in self._optimizers for group in it.param_groups]
+        listed = [(it, group) for it in self._optimizers for group in it.param_groups]
         sizes = [len(options["params"]) for _, options in listed]
         if sizes == self._sizes:
             return False
         known = {id(group.options): group for group in self._groups}
-        self._groups = [known.get(id(it)) or self._group(kind, it) for kind, it in listed]
+        self._groups = [known.get(id(it)) or self._group(owner, it) for owner, it in listed]
         self._group_of = {id(it): group for group in self._groups for it in group.options["params"]}
         if len(self._group_of) != sum(sizes):
             raise InvalidArgument("a parameter is in two groups or optimizers: leave it in one")
@@ -79,7 +81,7 @@ class Groups:
     def rule_of(self, weight: Tensor) -> Rule:
         group = self._group_of.get(id(weight))
         if group is None and not isinstance(weight, StandIn):
-            dense = (it for it in self._groups if it.kind is not torch.optim.SparseAdam)
+            dense = (it for it in self._groups if type(it.owner) is not torch.optim.SparseAdam)
             return Rule(next((it.first for it in dense), paceline.SGD()), trained=False)
         return Rule((group or self._groups[0]).first, trained=group is not None)
 
@@ -107,7 +109,13 @@ class Groups:
         for name, weight in weights.items():
             if name in self._tables or (group := self._group_of.get(id(weight))) is None:
                 continue
-            own = isinstance(weight, StandIn) and weight.tables.optimizer is not None
+            rule = weight.tables.optimizer if isinstance(weight, StandIn) else None
+            own, clip = rule is not None, self._extras["clip"]
+            if own and clip and not getattr(rule, "clip", 0):
+                raise InvalidArgument(
+                    f"clip_value does not reach {name}, which has an optimizer of its own. Give "
+                    f"that one clip={clip}"
+                )
             table, first = stored[name], rate_of(group.first)
             # A script that names the declared rate follows `paceline lr`. Another gets its own.
             base = first if own or first == rate_of(table.optimizer) else table.lr
@@ -159,7 +167,7 @@ class Groups:
         return scales, momenta
 
     def _tuning(self, group: Group) -> tuple[float, float | None]:
-        rule = translate(group.kind, group.options, self._age_aware)
+        rule = translate(group.owner, group.options, self._extras)
         rate, momentum = rate_of(rule), momentum_of(rule)
         if tuned(group.first, rate, momentum) != rule:
             raise InvalidArgument(
@@ -168,8 +176,8 @@ class Groups:
             )
         return rate, momentum
 
-    def _group(self, kind: type, options: dict[str, Any]) -> Group:
-        rule = translate(kind, options, self._age_aware)
+    def _group(self, owner: torch.optim.Optimizer, options: dict[str, Any]) -> Group:
+        rule = translate(owner, options, self._extras)
         # A rate of 0 could not be scaled up.
         rate = float(options.get("initial_lr", options["lr"])) or 1.0
-        return Group(options, kind, tuned(rule, rate, options.get("max_momentum")))
+        return Group(options, owner, tuned(rule, rate, options.get("max_momentum")))

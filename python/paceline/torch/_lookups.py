@@ -10,7 +10,7 @@ from torch import Tensor
 
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
-from paceline.torch._intercept import refuse_tracing, unintercepted
+from paceline.torch._intercept import refuse_tracing, uncompiled, unintercepted
 from paceline.torch._transfer import Floats, Kind, arrays_on_host, to_devices
 
 if TYPE_CHECKING:
@@ -63,31 +63,32 @@ def read_rows(
 
 
 def tracked(lookups: Sequence[Lookup], rows: list[list[Tensor]]) -> list[list[Tensor]]:
+    if not torch.is_grad_enabled():
+        return rows
     with unintercepted():
-        trained = [at for at, each in enumerate(lookups) if each.weight.requires_grad and rows[at]]
-        if trained and torch.is_grad_enabled():
-            chosen = [lookups[at] for at in trained]
-            joined = [each for at in trained for each in rows[at]]
-            results = iter(_Track.apply(chosen, joined, *(each.weight for each in chosen)))
-            for at in trained:
-                rows[at] = list(islice(results, len(rows[at])))
-    return rows
+        return [
+            list(_Track.apply(lookup, own, lookup.weight))
+            if own and lookup.weight.requires_grad
+            else own
+            for lookup, own in zip(lookups, rows, strict=True)
+        ]
 
 
 class _Track(torch.autograd.Function):
-    """One node of the graph for all tables. It saves no tensor, so it can be run many times."""
+    """Autograd runs it only if the weight's gradient is wanted, and may run it many times."""
 
     @staticmethod
-    def forward(context: Any, lookups: list[Lookup], rows: list[Tensor], *_: Tensor) -> Any:
-        context.lookups = lookups
+    def forward(context: Any, lookup: Lookup, rows: list[Tensor], _: Tensor) -> Any:
+        context.lookup = lookup
         context.set_materialize_grads(False)  # Rows that the loss did not use are not touched.
         return tuple(rows)
 
     @staticmethod
+    @uncompiled
     def backward(context: Any, *gradients: Tensor | None) -> Any:
-        rest = iter(gradients)
-        for lookup, (leaf, _) in zip(context.lookups, context.next_functions, strict=True):
-            own = list(islice(rest, len(lookup.ids.tables)))
-            if torch._C._will_engine_execute_node(leaf):  # Not if backward(inputs=) lacks it.
-                lookup.weight.shared.gradients.add(lookup.ids, own, lookup.padding)
-        return (None,) * len(context.needs_input_grad)
+        weight, ids, padding = context.lookup
+        weight.shared.gradients.add(ids, gradients, padding)
+        if isinstance(context, torch.autograd.function.FunctionCtx):
+            return None, None, None
+        with unintercepted():  # Compiled autograd assigns this to .grad, which None would clear.
+            return None, None, torch.empty_like(weight)

@@ -8,6 +8,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.utils.hooks import RemovableHandle
 
 import paceline
 from paceline import _convert
@@ -17,6 +18,7 @@ from paceline._packed import Packed
 from paceline._table import Queries
 from paceline._worker import Reduce
 from paceline.torch._batches import Batches, Looper
+from paceline.torch._clipping import ClipWatch
 from paceline.torch._declare import Declarer
 from paceline.torch._distributed import require_sharded
 from paceline.torch._edits import Edits
@@ -24,6 +26,7 @@ from paceline.torch._epochs import Epochs
 from paceline.torch._expiry import Expiry
 from paceline.torch._gradients import Gradients, pack
 from paceline.torch._groups import Groups
+from paceline.torch._intercept import uncompiled
 from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
 from paceline.torch._row_gradients import Part
@@ -33,7 +36,14 @@ from paceline.torch._start import Start, rank_of
 from paceline.torch._tally import Tally
 from paceline.torch._transfer import arrays_on_host
 from paceline.torch._translate import has_state
-from paceline.torch._wrapped import guard_state, require_unstepped, take_clock, take_over
+from paceline.torch._wrapped import (
+    RemoteState,
+    guard_state,
+    require_unstepped,
+    step_within_hooks,
+    take_clock,
+    take_over,
+)
 
 _latest: "weakref.WeakKeyDictionary[paceline.Worker, weakref.ref[Optimizer]]" = (
     weakref.WeakKeyDictionary()
@@ -52,6 +62,9 @@ class Optimizer(torch.optim.Optimizer):
     Schedulers follow the data that the job has trained, as under DDP with so many `workers`: by
     default the most that have shared a pass. `scheduler` names them, if they are not PyTorch's.
     A `schedule` with a name goes on through all passes and scripts that give that name.
+
+    `clip_norm` and `clip_value` clip the mean gradient of all workers, as clip_grad_norm_ and
+    clip_grad_value_ do under DDP. A `clip_norm` of "auto" is twice the running norm.
     """
 
     _step_supports_amp_scaling = True  # GradScaler then calls step() after an overflow too.
@@ -63,6 +76,8 @@ class Optimizer(torch.optim.Optimizer):
         worker: paceline.Worker,
         *,
         reduction: Reduce = "mean",
+        clip_norm: _convert.ClipNorm = None,
+        clip_value: float | None = None,
         age_aware: bool = True,
         bf16: bool = False,
         preview: bool = False,
@@ -76,7 +91,11 @@ class Optimizer(torch.optim.Optimizer):
         inner = [optimizer] if isinstance(optimizer, torch.optim.Optimizer) else list(optimizer)
         for each in inner:
             require_unstepped(each.state)
-        self._inner, self._groups = inner, Groups(inner, age_aware)
+        _convert.clip_norm(clip_norm)
+        if clip_value is not None and not _convert.real("clip_value", clip_value) > 0:
+            raise InvalidArgument(f"clip_value must be positive or None, not {clip_value}")
+        self.clip_norm, self._clip_watch = clip_norm, ClipWatch()
+        self._inner, self._groups = inner, Groups(inner, age_aware, clip_value or 0.0)
         self._observer = paceline.observe(worker.job)
         job_had_trained = self._observer.read({}).clock > 0
         start = Start(model, self._observer, names or {}, strict, rank_of(rank))
@@ -101,10 +120,11 @@ class Optimizer(torch.optim.Optimizer):
         self._looper = Looper(self._mirror, self._tally, self._begin, self._end_loop)
         self._bind()
         self._groups.show_job_rates(worker.tables())
+        self._remote_state = RemoteState(self._has_remote_state)
         for each in inner:
             take_over(each)
         for each in (self, *inner):
-            guard_state(each, self._next_clock, self._require_state_of)
+            guard_state(each, self._remote_state, self._next_clock, self._require_state_of)
             each._opt_called = True  # type: ignore[attr-defined]  # Schedulers warn without it.
         _latest[worker] = weakref.ref(self)
 
@@ -157,6 +177,7 @@ class Optimizer(torch.optim.Optimizer):
         finally:
             self._skipped.note(f"the epochs of '{name}'")
 
+    @uncompiled
     def backward(
         self, loss: Tensor, examples: int, *, new_examples: bool | None = None, **options: Any
     ) -> None:
@@ -167,17 +188,25 @@ class Optimizer(torch.optim.Optimizer):
         """
         self._tally.backward(loss, _convert.count("examples", examples), new_examples, **options)
 
+    @uncompiled
     def step(self, closure: Callable[[], Any] | None = None, *, cursor: bytes | None = None) -> Any:
         """Pushes the gradients and ends the step."""
         self._require_usable()
-        with torch.enable_grad():
-            result = None if closure is None else closure()
-        self._follow_groups()
-        if self._mirror.step is None and not self._begin_outside_loop():
-            return result
-        self._push(cursor)
-        return result
+        if getattr(self, "found_inf", False):  # PyTorch would not have called step() or its hooks.
+            return self._step(cursor, closure)
+        if (scale := getattr(self, "grad_scale", None)) is not None:
+            self._gradients.unscale(float(scale))
+        return step_within_hooks(self._inner, partial(self._step, cursor), closure)
 
+    step.hooked = True  # type: ignore[attr-defined]  # The wrapped optimizers run all hooks, once.
+
+    def register_step_pre_hook(self, hook: Any) -> RemovableHandle:
+        return self._inner[0].register_step_pre_hook(lambda _, *arguments: hook(self, *arguments))
+
+    def register_step_post_hook(self, hook: Any) -> RemovableHandle:
+        return self._inner[0].register_step_post_hook(lambda _, *arguments: hook(self, *arguments))
+
+    @uncompiled
     def zero_grad(self, set_to_none: bool = True) -> None:
         self._follow_groups()
         self._gradients.zero(set_to_none)
@@ -241,6 +270,8 @@ class Optimizer(torch.optim.Optimizer):
         self._schedules.begin_step(step, rolled_back)
         self.clock = step.clock
         self._mirror.begin(step, timeout)
+        if self.worker.live_workers > 1:
+            self._gradients.watch(self._clip_watch)
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
         self._edits.after_loop(timeout)
@@ -248,6 +279,21 @@ class Optimizer(torch.optim.Optimizer):
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
         self._schedules.end_loop(self._observer, finished, timeout)
+
+    def _step(self, cursor: bytes | None, closure: Callable[[], Any] | None) -> Any:
+        with torch.enable_grad():
+            result = None if closure is None else closure()
+        self._follow_groups()
+        if self._mirror.step is None and not self._begin_outside_loop():
+            return result
+        for each in (self, *self._inner):
+            if each.state is not self._remote_state:
+                self._remote_state.refuse()
+                each.state = self._remote_state
+        if self.worker.live_workers > 1:
+            self._gradients.refuse_clipping(self._clip_watch)
+        self._push(cursor)
+        return result
 
     def _begin_outside_loop(self) -> bool:
         """For the rest of an accumulated gradient, or a second step on one batch."""
@@ -265,9 +311,8 @@ class Optimizer(torch.optim.Optimizer):
         exact = self._edits.before_push(step)
         is_scaled = hasattr(self, "found_inf")
         overflowed = bool(getattr(self, "found_inf", False))
-        scale = getattr(self, "grad_scale", None)
         examples = tally.examples or self._looper.examples or 1
-        factor = (examples if self._reduction == "mean" else 1) / float(scale or 1)
+        factor = examples if self._reduction == "mean" else 1
         skipped = overflowed or (tally.counted and not tally.examples)
         parts = [] if skipped else self._gradients.parts()
         if parts:
@@ -286,6 +331,7 @@ class Optimizer(torch.optim.Optimizer):
                 cursor=cursor,
                 lr_scale=lr_scale,
                 momentum=momentum,
+                clip_norm=self.clip_norm,
                 loss=tally.mean_loss(is_scaled),
                 copy=False,
             )
@@ -343,6 +389,9 @@ class Optimizer(torch.optim.Optimizer):
                 "the servers keep the first optimizer's state, which a new one would not have. "
                 "Keep the first, and change its param_groups or call add_param_group"
             )
+
+    def _has_remote_state(self) -> bool:
+        return self.ticket is not None and any(map(has_state, self._groups.rules()))
 
     def _next_clock(self) -> int:
         return 0 if self.ticket is None else self.clock + 1

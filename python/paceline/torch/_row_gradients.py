@@ -9,6 +9,7 @@ from torch import Tensor
 
 from paceline._errors import InvalidArgument
 from paceline._packed import Keys, Packed
+from paceline.torch._clipping import Uses, Watched
 
 
 class Part(NamedTuple):
@@ -24,6 +25,7 @@ class RowGradients:
     def __init__(self, dims: Mapping[str, int]) -> None:
         self.parts: list[Part] = []
         self.pushed = False
+        self.uses = Uses()
         self._dims = dims
         self._joined: Tensor | None = None
 
@@ -45,10 +47,11 @@ class RowGradients:
         if self.pushed:
             self.clear()
         self.parts.append(Part(ids, _flat(gradients).detach()))
-        self._joined = None
+        self._joined, self.uses.measured = None, self.uses.clipped
 
     def clear(self) -> None:
         self.parts, self._joined, self.pushed = [], None, False
+        self.uses.clear()
 
     def joined(self) -> Tensor | None:
         """In one tensor, which a clip or a GradScaler changes in place. Its norm is PyTorch's."""
@@ -87,16 +90,15 @@ def _summed(keys: Keys, rows: Tensor) -> tuple[Keys, Tensor]:
     return distinct.numpy(), total.index_add_(0, places.to(rows.device), rows)
 
 
-class _Joined(Tensor):
+class _Joined(Watched):
     """A stand-in's `.grad`. It can be scaled and measured, but its places are not ids."""
 
-    __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
     _owner: RowGradients
 
     @staticmethod
     def of(values: Tensor, owner: RowGradients) -> "_Joined":
         joined = values.as_subclass(_Joined)
-        joined._owner = owner
+        joined._owner, joined.uses = owner, owner.uses
         return joined
 
     @property

@@ -90,6 +90,8 @@ class StandIn(nn.Parameter):
     def grad(self, values: Tensor | None) -> None:
         if values is None:
             self.shared.gradients.clear()
+        elif not values.numel():  # From autograd, which has given the rows to `gradients`.
+            return
         elif (present := self.grad) is not None and present.shape == values.shape:
             present.copy_(values)
         else:

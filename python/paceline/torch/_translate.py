@@ -22,20 +22,28 @@ _RULES: dict[type, Any] = {
 }
 _OPTIONS = {rule: {each.name for each in fields(rule)} - {"clip"} for rule in _RULES.values()}
 _OPTIONS[SparseAdam].remove("weight_decay")
+_ACCUMULATOR = "initial_accumulator_value"
 
 
-def translate(kind: type, group: Group, age_aware: bool) -> Optimizer:
-    """The group's formula as it is now."""
+def translate(optimizer: torch.optim.Optimizer, group: Group, extras: Group) -> Optimizer:
+    """The group's formula as it is now. `extras` are the options that PyTorch lacks."""
+    kind = type(optimizer)
     if kind not in _RULES:
         known = ", ".join(each.__name__ for each in _RULES)
-        raise InvalidArgument(f"the servers run {known}, but not {kind.__name__}")
+        raise InvalidArgument(
+            f"the servers run {known}, but not {kind.__name__}, and in a worker it would see only "
+            "that worker's gradient. Give its parameters to one of those, such as AdamW. For "
+            "several, write Optimizer([first, second], model, worker)"
+        )
     if group.get("differentiable"):
         raise InvalidArgument("the servers' optimizers have no option differentiable")
     rule: Any = (
         AdamW if kind is torch.optim.Adam and group.get("decoupled_weight_decay") else _RULES[kind]
     )
     options = {name: _plain(group[name]) for name in _OPTIONS[rule] if name in group}
-    translated: Optimizer = rule(**options | {"age_aware": age_aware})
+    if kind is torch.optim.Adagrad:  # It takes a group's own value, and never looks at it.
+        options[_ACCUMULATOR] = float(optimizer.defaults[_ACCUMULATOR])
+    translated: Optimizer = rule(**{**options, **extras})
     return translated
 
 

@@ -1,7 +1,9 @@
 """Readies the script's own optimizers, whose parameter groups the wrapper shares."""
 
-from collections.abc import Callable, Mapping
-from typing import Any, NoReturn
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from contextvars import ContextVar
+from typing import Any
 
 import torch
 
@@ -9,6 +11,8 @@ from paceline._errors import Error, InvalidArgument
 
 # It is kept in a group, so that it survives loading into an optimizer that is not wrapped yet.
 _CLOCK = "paceline_clock"
+_Step = Callable[[Any], Any]
+_in_wrappers_step = ContextVar("in_wrappers_step", default=False)
 
 
 def require_unstepped(states: Mapping[Any, Mapping[str, Any]]) -> None:
@@ -20,18 +24,73 @@ def require_unstepped(states: Mapping[Any, Mapping[str, Any]]) -> None:
 
 
 def take_over(inner: torch.optim.Optimizer) -> None:
-    def refuse(*_: object) -> NoReturn:
-        raise Error("call step() on the paceline.torch.Optimizer, not on the optimizer in it")
+    def refuse(*_: object) -> None:
+        if not _in_wrappers_step.get():
+            raise Error("call step() on the paceline.torch.Optimizer, not on the optimizer in it")
 
-    inner.state.clear()
     inner.register_step_pre_hook(refuse)
 
 
+def step_within_hooks(inner: Sequence[torch.optim.Optimizer], step: _Step, closure: Any) -> Any:
+    """Runs `step(closure)` as if it were the step of each of these, the first one outermost."""
+
+    def within(owner: torch.optim.Optimizer, call: _Step) -> _Step:
+        hooked: Any = owner.profile_hook_step(lambda _, closure=None: call(closure))
+        return lambda closure: hooked(owner) if closure is None else hooked(owner, closure)
+
+    for each in reversed(inner):
+        step = within(each, step)
+    token = _in_wrappers_step.set(True)
+    try:
+        return step(closure)
+    finally:
+        _in_wrappers_step.reset(token)
+
+
+class RemoteState(defaultdict[Any, Any]):
+    """An optimizer's `state`. It stays empty, and refuses what would reach for the servers'."""
+
+    def __init__(self, is_on_servers: Callable[[], bool]) -> None:
+        super().__init__(dict)
+        self._is_on_servers = is_on_servers
+
+    def refuse(self) -> None:
+        if self._is_on_servers():
+            raise InvalidArgument(
+                "an optimizer's state is on its job's servers, where a script cannot read, change "
+                "or clear it. To go on with the same weights and no state, write "
+                "paceline.export(path), and paceline.torch.load(model, path) for a new job"
+            )
+
+    def __missing__(self, _: Any) -> Any:
+        self.refuse()
+        return {}
+
+    def __setitem__(self, *_: Any) -> None:
+        self.refuse()
+
+    __delitem__ = __setitem__
+
+    def pop(self, _: Any, default: Any = None) -> Any:
+        self.refuse()
+        return default
+
+    def clear(self) -> None:
+        self.refuse()
+
+    def __reduce__(self) -> Any:
+        return defaultdict, (dict,)
+
+
 def guard_state(
-    optimizer: torch.optim.Optimizer, now: Callable[[], int], check: Callable[[int, int], None]
+    optimizer: torch.optim.Optimizer,
+    remote: RemoteState,
+    now: Callable[[], int],
+    check: Callable[[int, int], None],
 ) -> None:
     """Marks each state_dict() with the clock `now`, and has `check` judge those that are loaded."""
     kept: list[dict[str, Any]] = []
+    optimizer.state = remote
 
     def after_save(_: object, state: Mapping[str, Any]) -> None:
         state["param_groups"][0][_CLOCK] = now()
@@ -46,7 +105,7 @@ def guard_state(
         take_clock(optimizer.param_groups)
         for group, loaded in zip(kept, optimizer.param_groups, strict=True):
             group.update(loaded)
-        optimizer.param_groups = list(kept)
+        optimizer.param_groups, optimizer.state = list(kept), remote
 
     optimizer.register_state_dict_post_hook(after_save)
     optimizer.register_load_state_dict_pre_hook(before_load)

@@ -1,0 +1,139 @@
+"""Stops a loop that clips one worker's gradient, where DDP would clip the mean of all.
+
+To scale, mask or shift each worker's gradient is to do so to their mean. That fails for a change
+that depends on the gradient's values, so a gradient must not change once it has been measured.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+from torch import Tensor
+
+from paceline._errors import InvalidArgument
+from paceline.torch._intercept import (
+    SHAPE_QUERIES,
+    is_metadata,
+    name_of,
+    substitute,
+    uncompiled,
+    unintercepted,
+)
+
+_LINEAR = frozenset(
+    {"add", "div", "fill", "index_fill", "masked_fill", "mul", "neg", "sub", "zero"}
+    | {"clone", "contiguous", "copy", "data", "detach", "getitem", "setitem", "to", "view"}
+    | {"amp_foreach_non_finite_check_and_unscale"}
+)
+
+
+@dataclass
+class Uses:
+    """What the script has done with one gradient, or with tensors made from it."""
+
+    measured: bool = False
+    clipped: bool = False
+
+    def clear(self) -> None:
+        self.measured = self.clipped = False
+
+
+class Watched(Tensor):
+    """A gradient that notes its uses."""
+
+    uses: Uses
+    is_derived = False
+
+    @classmethod
+    @uncompiled
+    def __torch_function__(
+        cls, function: Any, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        if not all(issubclass(each, Watched) or each is Tensor for each in types):
+            return NotImplemented  # A parameter gets its values first.
+        with unintercepted():
+            result = function(*args, **kwargs or {})
+        name = name_of(function)
+        if is_metadata(name) or name in SHAPE_QUERIES or name.endswith("_like"):
+            return result
+        verb = name.removeprefix("_foreach").strip("_")
+        used = _uses_in((args, kwargs))
+        for uses in () if verb in _LINEAR else used:
+            uses.measured = True
+        in_place = name.endswith("_") and not name.endswith("__") and verb != "detach"
+        if in_place or function.__name__ in ("__set__", "__setitem__"):
+            for uses in _uses_in(args[:1]):
+                uses.clipped = uses.measured = uses.measured and verb != "zero"
+        elif verb in _LINEAR and used and type(result) is Tensor:
+            _watch(result, used[0]).is_derived = True
+        return result
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> Tensor:
+        return unwatched(self).clone()
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return unwatched(self).__reduce_ex__(protocol)  # type: ignore[no-untyped-call]
+
+    def __repr__(self) -> str:  # type: ignore[override]
+        return repr(unwatched(self))
+
+
+def unwatched(gradient: Tensor) -> Tensor:
+    if not isinstance(gradient, Watched):
+        return gradient
+    with unintercepted():
+        return gradient.detach()
+
+
+class ClipWatch:
+    """Watches the gradients of parameters, from the first step in which the worker is not alone."""
+
+    def __init__(self) -> None:
+        self._watched: dict[int, tuple[Tensor, Uses]] = {}
+
+    def begin_step(self, parameters: Iterable[Tensor]) -> None:
+        for _, uses in self._watched.values():
+            uses.clear()
+        with unintercepted():
+            for parameter in parameters:
+                if id(parameter) not in self._watched and parameter.requires_grad:
+                    self._watched[id(parameter)] = parameter, (uses := Uses())
+                    hook = uncompiled(partial(_watch_gradient, uses))
+                    parameter.register_post_accumulate_grad_hook(hook)  # type: ignore[no-untyped-call]
+
+    def refuse_clipping(self, rows: Iterable[Uses]) -> None:
+        clipped = any(uses.clipped for uses in rows) or any(
+            uses.clipped or (uses.measured and _is_replaced(parameter.grad))
+            for parameter, uses in self._watched.values()
+        )
+        if clipped:
+            raise InvalidArgument(
+                "the loop has clipped this worker's gradient, or changed it by what it holds, and "
+                "DDP would do that to the mean of all workers. In place of clip_grad_norm_(..., X) "
+                "write Optimizer(..., clip_norm=X), and in place of clip_grad_value_(..., X) write "
+                "Optimizer(..., clip_value=X). A change that is meant for each worker's own "
+                "gradient belongs in a tensor's register_hook"
+            )
+
+
+def _watch_gradient(uses: Uses, parameter: Tensor) -> None:
+    uses.measured = uses.clipped
+    if parameter.grad is not None:
+        _watch(parameter.grad, uses).is_derived = False
+
+
+def _watch(gradient: Any, uses: Uses) -> Watched:
+    gradient.__class__, gradient.uses = Watched, uses
+    assert isinstance(gradient, Watched)
+    return gradient
+
+
+def _is_replaced(gradient: Tensor | None) -> bool:
+    return gradient is not None and (not isinstance(gradient, Watched) or gradient.is_derived)
+
+
+def _uses_in(arguments: Any) -> list[Uses]:
+    tensors: list[Tensor] = []
+    substitute(arguments, tensors.append)
+    return [each.uses for each in tensors if isinstance(each, Watched)]
