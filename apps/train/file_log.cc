@@ -1,6 +1,7 @@
 #include "apps/train/file_log.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
@@ -120,14 +121,21 @@ std::vector<Column> FileLog::Read(std::span<const std::string> paths, const Colu
   ProgressBar bar;
   uint64_t earlier_bytes = 0;
   std::vector<Column> columns;
+  const RowSink sink = [&](const ParsedRow& row, uint64_t bytes_read) {
+    Append(row);
+    if (size_ % kRowsPerProgressUpdate != 0) return;
+    bar.Show("reading",
+             static_cast<double>(earlier_bytes + bytes_read) / static_cast<double>(all_bytes),
+             fmt::format("{} examples", size_));
+  };
+  const uint64_t size_before = size_;
   for (const std::string& path : paths) {
-    columns = ReadDataFile(path, options, labels, [&](const ParsedRow& row, uint64_t bytes_read) {
-      Append(row);
-      if (size_ % kRowsPerProgressUpdate != 0) return;
-      bar.Show("reading",
-               static_cast<double>(earlier_bytes + bytes_read) / static_cast<double>(all_bytes),
-               fmt::format("{} examples", size_));
-    });
+    try {
+      columns = ReadDataFile(path, options, labels, sink);
+    } catch (const NoExamples& error) {
+      if (&path == &paths.back() && size_ == size_before) throw;
+      spdlog::warn("{}", error.what());
+    }
     earlier_bytes += KnownSize(path);
   }
   return columns;

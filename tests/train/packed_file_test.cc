@@ -54,11 +54,21 @@ TEST_P(PackedFileTest, IsReadAsThePlainFile) {
     std::ifstream file(Pack({{"a", table}}), std::ios::binary);
     const std::string stream(std::istreambuf_iterator<char>(file), {});
     EXPECT_EQ(Parse(stream + stream), Parse(table + table));
+    EXPECT_THAT(ErrorOf(stream + "??" + stream.substr(2)), HasSubstr("damaged"));
   } else {
     EXPECT_EQ(ReadPath(Pack({{"a", table}, {"m/._a", "?"}, {"b", "a\tlabel\nx\t1\ny\t0"}})),
               Parse(table + table));
-    EXPECT_THAT(ErrorOfPath(Pack({{"a", table}, {"b", "\n"}})), HasSubstr("packed(\"b\"): "));
+    EXPECT_THAT(ErrorOfPath(Pack({{"a", table}, {"b", "?\n"}})), HasSubstr("packed(\"b\"):1: "));
+    EXPECT_EQ(ReadPath(Pack({{"a", "label,a\n"}, {"b", table}, {"c", "\n"}})), Parse(table));
   }
+}
+
+TEST_P(PackedFileTest, TellsPaddingFromAStreamThatWasZeroed) {
+  if (GetParam().name != std::string("gz") && GetParam().name != std::string("bz2")) return;
+  std::ifstream file(Pack({{"a", "1 1:1\n0 2:1\n"}}), std::ios::binary);
+  const std::string stream(std::istreambuf_iterator<char>(file), {});
+  EXPECT_EQ(Parse(stream + std::string(512 - stream.size(), '\0')), Parse(stream));
+  EXPECT_THAT(ErrorOf(stream + std::string(stream.size(), '\0')), HasSubstr("damaged"));
 }
 
 TEST_P(PackedFileTest, IsRefusedIfCutShort) {

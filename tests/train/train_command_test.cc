@@ -56,6 +56,17 @@ TEST_F(TrainCommandTest, LearnsAFileAndTrainsEachEpochOnlyOnce) {
   EXPECT_EQ(cluster().Status().examples(), 12'000);
 }
 
+TEST_F(TrainCommandTest, PartsWithoutRowsAreSkippedUnlessAllAre) {
+  StartCluster();
+  const std::string empty = scratch() / "empty.csv";
+  const std::string header = scratch() / "header.csv";
+  std::ofstream(empty) << "";
+  std::ofstream(header) << "label,a\n";
+  EXPECT_THAT(Paceline({"train", empty, header}).output, HasSubstr("there are no examples"));
+  EXPECT_EQ(Paceline({"train", empty, WriteTable(200), header}).exit_code, 0);
+  EXPECT_EQ(cluster().Status().examples(), 160);
+}
+
 TEST_F(TrainCommandTest, ADroppedModelDoesNotPassForTrained) {
   StartCluster();
   const std::string file = WriteTable(200);

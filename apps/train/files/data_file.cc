@@ -69,7 +69,7 @@ class DataFile {
       if (head.size() == 1) head_line_ = line_;
     }
     line_ = 0;
-    if (head.empty()) throw InvalidArgument("the file is empty");
+    if (head.empty()) throw NoExamples(name_ + ": the file is empty");
     const size_t titles = Recognise(head, options);
     if (titles > 0)
       spdlog::warn("{}: skipping the title above line {}", name_, head_line_ + titles);
@@ -77,8 +77,10 @@ class DataFile {
     while (const auto text = Next()) Parse(*text, line_);
     line_ = open_row_.empty() ? 0 : open_line_;
     if (!open_row_.empty()) throw InvalidArgument("a quote is never closed");
-    if (rows_ == 0) throw InvalidArgument("there are no examples in it");
+    if (rows_ == 0) throw NoExamples(name_ + ": there are no examples in it");
     return parser_->Finish(labels_);
+  } catch (const NoExamples&) {
+    throw;
   } catch (const InvalidArgument& error) {
     for (const auto& [magic, format] : kOtherFormats) {
       if (rows_ > 0 || !reader_.start().starts_with(magic)) continue;
@@ -167,12 +169,17 @@ std::vector<Column> ReadDataFile(const std::string& path, const ColumnOptions& o
   };
   const auto reader = with_path([&] { return std::make_unique<LineReader>(path); });
   std::optional<std::vector<Column>> columns;
+  std::string why_none = path + ": the file is empty";
   while (const auto inner = with_path([&] { return reader->NextFile(); })) {
     const std::string name = inner->empty() ? path : fmt::format("{}({})", path, Excerpt(*inner));
-    columns = DataFile(name, *reader, options.scoring ? nullptr : &labels, sink).Read(options);
+    try {
+      columns = DataFile(name, *reader, options.scoring ? nullptr : &labels, sink).Read(options);
+    } catch (const NoExamples& error) {
+      why_none = error.what();
+    }
     labels.EndFile();
   }
-  if (!columns) throw InvalidArgument(path + ": the file is empty");
+  if (!columns) throw NoExamples(why_none);
   return *columns;
 }
 

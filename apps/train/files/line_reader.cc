@@ -3,10 +3,8 @@
 #include <archive_entry.h>
 #include <fmt/format.h>
 
-#include <cerrno>
 #include <cstring>
 #include <filesystem>
-#include <system_error>
 #include <utility>
 
 #include "paceline/errors.h"
@@ -20,16 +18,12 @@ constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 }  // namespace
 
-// zlib takes off any gzip first, since libarchive does not verify its checksum.
 LineReader::LineReader(const std::string& path)
-    : file_(gzopen(path.c_str(), "rbe"), gzclose), archive_(archive_read_new(), archive_read_free) {
-  if (!file_) throw InvalidArgument(std::generic_category().message(errno));
-  gzbuffer(file_.get(), kBlockBytes);
-  block_.resize(kBlockBytes);
-  for (const auto support : {archive_read_support_filter_bzip2, archive_read_support_filter_xz,
-                             archive_read_support_filter_zstd, archive_read_support_format_tar,
-                             archive_read_support_format_zip_streamable,
-                             archive_read_support_format_empty, archive_read_support_format_raw}) {
+    : file_(path), archive_(archive_read_new(), archive_read_free) {
+  for (const auto support :
+       {archive_read_support_filter_xz, archive_read_support_filter_zstd,
+        archive_read_support_format_tar, archive_read_support_format_zip_streamable,
+        archive_read_support_format_empty, archive_read_support_format_raw}) {
     Check(support(archive_.get()));
   }
   Check(archive_read_open(archive_.get(), this, nullptr, ReadBlock, nullptr));
@@ -37,17 +31,14 @@ LineReader::LineReader(const std::string& path)
 
 la_ssize_t LineReader::ReadBlock(archive* /*reader*/, void* self, const void** block) {
   LineReader& reader = *static_cast<LineReader*>(self);
-  *block = reader.block_.data();
-  const int count = gzread(reader.file_.get(), reader.block_.data(), kBlockBytes);
-  int status = Z_OK;
-  gzerror(reader.file_.get(), &status);
-  if (count <= 0 && status != Z_OK) {
-    reader.failure_ = status == Z_ERRNO ? std::generic_category().message(errno)
-                                        : "the gzip data is cut short or damaged";
+  try {
+    const std::string_view bytes = reader.file_.Next();
+    *block = bytes.data();
+    return static_cast<la_ssize_t>(bytes.size());
+  } catch (const std::exception& error) {
+    reader.failure_ = error.what();
     return ARCHIVE_FATAL;
   }
-  reader.bytes_read_ = std::max<z_off_t>(gzoffset(reader.file_.get()), 0);
-  return count;
 }
 
 void LineReader::Check(la_ssize_t result) const {

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <archive.h>
-#include <zlib.h>
 
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+
+#include "apps/train/files/unpacker.h"
 
 namespace paceline {
 
@@ -25,20 +26,19 @@ class LineReader {
   // The first bytes of the present file.
   const std::string& start() const { return start_; }
   // As stored, before any decompression.
-  uint64_t bytes_read() const { return bytes_read_; }
+  uint64_t bytes_read() const { return file_.bytes_read(); }
 
  private:
   static la_ssize_t ReadBlock(archive* reader, void* self, const void** block);
   void Check(la_ssize_t result) const;
   bool Refill();
 
-  std::unique_ptr<gzFile_s, int (*)(gzFile)> file_;
+  Unpacker file_;
   std::unique_ptr<archive, int (*)(archive*)> archive_;
-  std::string block_, buffer_, start_;
+  std::string buffer_, start_;
   std::string failure_;  // Of reading `file_`.
   size_t consumed_ = 0;
   bool after_return_ = false;
-  uint64_t bytes_read_ = 0;
 };
 
 }  // namespace paceline
