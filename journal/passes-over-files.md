@@ -59,3 +59,57 @@ matched to steps by their items, so a wrong forecast, as after a death, costs ti
 Asking for more was not enough. With steps much shorter than a commit, a worker used up what it held ahead before the top-up
 came, and one run foretold only 78% of its items. A step now waits for the commit instead, as it does when a batch is short:
 96% to 99% in twelve runs.
+
+## Files as pipelines really treat them
+
+An audit ran passes over folders that real tools wrote. A rename or a link trained a file twice, since the base name was part
+of its identity. And any file that the ledger had taken in but nobody could read ended the pass for good, since its items could
+neither be saved nor dropped.
+
+### Identity, again
+
+| by | fails when |
+|---|---|
+| Size, head and tail alone | Files of fixed-width rows that differ only in the middle pass for one, and data is silently lost |
+| The inode | It is reused as soon as a file is deleted, and differs between mounts |
+| A hash of every byte | Every worker reads every file before the first step |
+| **The sample with the name, or the sample with the time of modification** | A file is both renamed and copied without its time |
+
+The name is the one that 0.2.0 gave, so a pass that it began goes on, and learns each file's second key at the next listing.
+The ledger counts second keys as a multiset and matches names first. With a plain set, of two identical files written in one
+tick, the one that arrived second was taken for the first one renamed.
+
+Growth is now a continuation. The first plan had the ledger append only the new range, but piece boundaries, and for compressed
+text which bytes complete a line, depend on the file's start. So the grown file is a whole new part that carries the earlier
+length and mark, and a worker leaves out the lines that those bytes held. The ledger does no arithmetic, and a false match by a
+reused inode is harmless, since the worker checks the mark. Checking that a compressed file is whole before training any of it
+would have mended stalled downloads too, but each worker would unpack each file once more, before its first batch.
+
+### A file that cannot be trained
+
+| option | verdict |
+|---|---|
+| An error, until an operator retires the file | The fleet stands still all night for one file |
+| Skip its items and log it | One worker with a bad mount throws everybody's data away |
+| A command that takes the part out of the queue | Races with steps that hold its items, and loses the good pieces |
+| **A step reports which of its items it could not train** | They are set aside in the commit that uses them, so exactly-once needs no new argument |
+
+Items come back when a listing has the file. To keep that from spinning, a worker drops from its listing a file that it cannot
+reach, and the ledger remembers which copy was damaged. The minute's wait for a file that NFS had not shown yet is gone: the
+worker that listed the file gets the items back.
+
+Zeros after a compressed stream are either padding or a member that was never written, and nothing in the file says which. We
+take them for padding if they are too few to hide a stream, or fill a block of 512 bytes. zlib's `gzread` and libarchive's bzip2
+filter both take any damaged header for the end of the file, so `train` drives both libraries' streams itself.
+
+### Delta tables
+
+Reading the live files of any Delta table is right for one snapshot and wrong for a pass that lasts: each compaction brings the
+same rows under new names. Following `dataChange` helps for compactions, but not for a delete, and not if the pass began after
+them. So only logs that have never removed a file are followed.
+
+### Short batches
+
+Claims shrank towards the end of a pass to any size, so each worker could end on a fragment. They are now rounded up to whole
+batches. Every share and the queue are then multiples of a batch but for one of them, which leaves one short batch in the pass,
+and `drop_last` has only to skip it. The items of text are bytes, so there the rounding does not apply to lines.

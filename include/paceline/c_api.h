@@ -131,6 +131,21 @@ typedef struct {
 } paceline_part;
 
 typedef struct {
+  uint64_t items, mark;
+} paceline_extent;
+
+// A part with its Origin: see paceline.h.
+typedef struct {
+  paceline_part part;
+  uint64_t contents;
+  const char* const* aliases;
+  size_t alias_count;
+  const char* place;  // Null for none.
+  uint64_t inode, mark;
+  paceline_extent at_place, at_inode;
+} paceline_file;
+
+typedef struct {
   uint64_t begin, end;
 } paceline_range;
 
@@ -282,6 +297,8 @@ paceline_result paceline_loader_finish(paceline_loader* loader, double timeout,
 
 paceline_result paceline_listing_create(const paceline_part* parts, size_t count,
                                         paceline_listing** listing);
+paceline_result paceline_listing_of_files(const paceline_file* files, size_t count,
+                                          paceline_listing** listing);
 
 paceline_result paceline_step_info(const paceline_step* step, int64_t* clock, int64_t* bound);
 paceline_result paceline_step_lr(const paceline_step* step, const paceline_table* table,
@@ -304,6 +321,9 @@ paceline_result paceline_step_part_at(paceline_step* step, uint64_t item, paceli
 // See PassProgress in paceline.h.
 paceline_result paceline_step_pass_progress(const paceline_step* step, double* trained,
                                             double* total, uint32_t* workers);
+paceline_result paceline_step_file_at(paceline_step* step, uint64_t item, paceline_file* file);
+paceline_result paceline_step_set_aside(paceline_step* step, uint64_t begin, uint64_t end,
+                                        const char* cause, uint64_t damaged);
 paceline_result paceline_step_extend(paceline_step* step, uint64_t items, double timeout);
 paceline_result paceline_step_mark_retry(paceline_step* step);
 paceline_result paceline_step_end_loop(paceline_step* step);

@@ -115,6 +115,25 @@ struct PushOptions {
   double clip_norm = 0;
 };
 
+// The whole of a file that may yet grow, as a pass once took it in.
+struct Extent {
+  uint64_t items = 0;  // 0 if that is not known.
+  uint64_t mark = 0;   // 0 if there was none.
+};
+
+// What tells a file from one that the pass has seen under another name, or shorter.
+struct Origin {
+  uint64_t contents = 0;  // A hash that survives a rename. 0 if the part is no file.
+  std::vector<std::string> aliases = {};  // Names under which the pass may know it.
+  // For a file that may grow: its path and inode, and a hash of its bytes.
+  std::string place = {};
+  uint64_t inode = 0;
+  uint64_t mark = 0;
+  // Only from the job: what it had taken in there before, which must not be trained again.
+  Extent at_place = {};
+  Extent at_inode = {};
+};
+
 // Part of a growing pass, such as a file. The pass takes in each name once, and refuses it later
 // with other items or another fingerprint.
 struct Part {
@@ -122,6 +141,7 @@ struct Part {
   uint64_t items = 0;
   std::string fingerprint = {};
   uint64_t first = 0;  // Only from the job: the number of its first item.
+  Origin origin = {};
 };
 
 // How far a pass had come when a step began, in batches. A schedule can follow it.
@@ -170,6 +190,9 @@ class PACELINE_API Step {
   // In a growing pass, the part that holds an offered or upcoming item.
   Part part_at(uint64_t item) const;
   PassProgress pass_progress() const;
+  // Says that these taken items of one part cannot be trained. The job names the part, and hands
+  // them out again once a listing has it, unless that is the copy whose contents are `damaged`.
+  void set_aside(Range items, const std::string& cause, uint64_t damaged = 0);
   // Puts up to `count` more of the pass's items on offer, for a step that accumulates batches.
   void extend(uint64_t count, Timeout timeout = {});
   // Says that this step redoes a dropped one, so that the fleet waits for it however slow it is.
@@ -208,6 +231,7 @@ struct Pass {
   // Makes it a growing pass, with no `items` or `shuffle`. A listing with new parts reopens it.
   // After a rollback, next() gives none once, so that the caller can list the parts again.
   std::optional<Listing> listing = {};
+  bool drop_last = false;  // The items that are left over after the last whole batch are skipped.
 };
 
 // Sends a new sparse table's starting rows in pieces. Nobody can use the table until all are in.

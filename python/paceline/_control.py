@@ -100,6 +100,17 @@ def restore(
     return _run("restore", job, os.fspath(path), replace=replace, timeout=timeout)
 
 
+def retire(
+    name: str,
+    file: JobPath | None = None,
+    job: JobPath | None = None,
+    *,
+    timeout: float | None = None,
+) -> Report:
+    """Gives up a file that the pass of that name could not train, or all such files."""
+    return _run("retire", job, name, *([] if file is None else [os.fspath(file)]), timeout=timeout)
+
+
 def list_tables(job: JobPath | None = None, *, timeout: float | None = None) -> list[Report]:
     """Each table's name, rows, bytes and options."""
     return list(_run("table list", job, timeout=timeout)["tables"])

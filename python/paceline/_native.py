@@ -111,6 +111,24 @@ class Part(ctypes.Structure):
     )
 
 
+class Extent(ctypes.Structure):
+    _fields_ = (("items", c_uint64), ("mark", c_uint64))
+
+
+class File(ctypes.Structure):
+    _fields_ = (
+        ("part", Part),
+        ("contents", c_uint64),
+        ("aliases", ctypes.POINTER(c_char_p)),
+        ("alias_count", c_size_t),
+        ("place", c_char_p),
+        ("inode", c_uint64),
+        ("mark", c_uint64),
+        ("at_place", Extent),
+        ("at_inode", Extent),
+    )
+
+
 class PushOptions(ctypes.Structure):
     _fields_ = (
         ("examples", c_uint64),
@@ -204,9 +222,11 @@ _PARAMETERS = {
     "step_out_of_time": (_P, _P),
     "step_take": (_P, c_uint64, _P, _P),
     "step_upcoming": (_P, c_uint64, _P, _P),
-    "step_part_at": (_P, c_uint64, _P),
     "step_pass_progress": (_P, _P, _P, _P),
-    "listing_create": (_P, c_size_t, _P),
+    "step_items": (_P, _P, _P),
+    "step_file_at": (_P, c_uint64, _P),
+    "step_set_aside": (_P, c_uint64, c_uint64, c_char_p, c_uint64),
+    "listing_of_files": (_P, c_size_t, _P),
     "step_extend": (_P, c_uint64, c_double),
     "step_mark_retry": (_P,),
     "step_end_loop": (_P,),

@@ -27,6 +27,7 @@ class Pass:
 
     The job remembers a finished pass. `fingerprint` identifies the data, so that using the name
     again for other data is an error. With a seed as `shuffle`, the items come in that seed's order.
+    With `drop_last`, the items that are left after the last whole batch are skipped.
     A pass can be the `batch_sampler` of a DataLoader that is given to steps().
     """
 
@@ -36,6 +37,7 @@ class Pass:
     chunk: int = 0
     fingerprint: str | bytes | None = field(default=None, kw_only=True)
     shuffle: int | None = field(default=None, kw_only=True)
+    drop_last: bool = field(default=False, kw_only=True)
 
     def __iter__(self) -> Iterator[list[int]]:
         raise InvalidArgument(

@@ -51,13 +51,14 @@ class ItemFeed(Feed):
 
     def __init__(self, shared: Pass, per_step: int, ahead: int) -> None:
         self._batch, self._described = shared.batch, describe_pass(shared, per_step, ahead)
+        self._smallest = shared.batch if shared.drop_last else 1
 
     def next_step(self, begin: Begin) -> Step | None:
         return begin(*self._described)
 
     def take(self, step: Step) -> Items | None:
         items = _numbers(step._take(self._batch))
-        return items if items.size else None
+        return items if items.size >= self._smallest else None
 
     def extend(self, step: Step, timeout: float | None) -> None:
         step._extend(self._batch, timeout)
@@ -132,6 +133,18 @@ def _look_ahead(loop: "weakref.ref[PassLoop]") -> None:
     first = max(per_step - self._taken, 0)
     for batch in self._feed.upcoming(self._steps.open_step(), first + per_step)[first:]:
         self._prefetch(batch)
+
+
+def offer_at_least(step: Step, items: int, timeout: float | None) -> int:
+    """Returns how many the step offers, taken or not. They are fewer if the pass has no more."""
+
+    def offered() -> int:
+        return sum(end - begin for begin, end in step._offered().tolist())
+
+    if (count := offered()) >= items:
+        return count
+    step._extend(items - count, timeout)
+    return offered()
 
 
 def _numbers(ranges: NDArray[np.int64]) -> Items:

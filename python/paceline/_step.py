@@ -184,19 +184,25 @@ class Step:
     def _upcoming(self, limit: int) -> NDArray[np.int64]:
         return self._ranges("step_upcoming", limit)
 
-    def _ranges(self, function: str, limit: int) -> NDArray[np.int64]:
+    def _offered(self) -> NDArray[np.int64]:
+        return self._ranges("step_items")
+
+    def _ranges(self, function: str, *limit: int) -> NDArray[np.int64]:
         """A row of (begin, end) for each range of items."""
         ranges, count = ctypes.c_void_p(), ctypes.c_size_t()
         _native.call(
-            function, self._handle.pointer, limit, ctypes.byref(ranges), ctypes.byref(count)
+            function, self._handle.pointer, *limit, ctypes.byref(ranges), ctypes.byref(count)
         )
         bounds = np.frombuffer(ctypes.string_at(ranges, count.value * _RANGE_BYTES), np.int64)
         return bounds.reshape(-1, 2)
 
-    def _part_at(self, item: int) -> _native.Part:
-        part = _native.Part()
-        _native.call("step_part_at", self._handle.pointer, item, ctypes.byref(part))
-        return part
+    def _file_at(self, item: int) -> _native.File:
+        file = _native.File()
+        _native.call("step_file_at", self._handle.pointer, item, ctypes.byref(file))
+        return file
+
+    def _set_aside(self, begin: int, end: int, cause: bytes, damaged: int) -> None:
+        _native.call("step_set_aside", self._handle.pointer, begin, end, cause, damaged)
 
     def __repr__(self) -> str:
         return f"<Step at clock {self.clock}, {self.mode}>"

@@ -65,7 +65,8 @@ bool TryToBegin(Worker::State& worker, Session& session, const Pass* pass, Step:
   } else {
     membership.JoinPass(Describe(*pass), pass->batch,
                         pass->listing ? pass->listing->state().parts : nullptr);
-    const PassShare& share = membership.pass();
+    PassShare& share = membership.pass();
+    if (const std::string notice = share.TakeNotice(); !notice.empty()) worker.driver.Log(notice);
     if (!share.error().empty()) throw InvalidArgument(share.error());
     if (share.Done()) {
       const bool again = std::exchange(worker.finished_pass, pass->name) == pass->name;
@@ -101,6 +102,17 @@ std::optional<Step> Begin(const std::shared_ptr<Worker::State>& worker, const Pa
   return step->turn == 0 ? std::nullopt : std::optional(Step(step));
 }
 
+// Whether the step has less than a batch, and the pass no more to fill it with.
+bool IsLeftOver(Step& step, uint64_t batch, Timeout timeout) {
+  const auto offered = [&] {
+    uint64_t count = 0;
+    for (const Range& range : step.items()) count += range.end - range.begin;
+    return count;
+  };
+  if (const uint64_t count = offered(); count < batch) step.extend(batch - count, timeout);
+  return offered() < batch;
+}
+
 }  // namespace
 
 Step Worker::begin(Timeout timeout) {
@@ -123,7 +135,11 @@ std::optional<Step> Worker::next(const Pass& pass, const StepOptions& options) {
     throw InvalidArgument(fmt::format("a fingerprint has {} bytes at most, not {}: give a hash",
                                       kMaxNameBytes, pass.fingerprint.size()));
   }
-  return Begin(state_, &pass, options);
+  while (true) {
+    std::optional<Step> step = Begin(state_, &pass, options);
+    if (!step || !pass.drop_last || !IsLeftOver(*step, pass.batch, options.timeout)) return step;
+    step->push();
+  }
 }
 
 void Worker::pause(Timeout timeout) {

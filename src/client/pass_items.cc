@@ -22,6 +22,8 @@ std::vector<Range> ItemsOf(const Step::State& step, const Ranges& positions, uin
   return items;
 }
 
+Extent Convert(const pb::Extent& extent) { return {extent.items(), extent.mark()}; }
+
 }  // namespace
 
 Listing::Listing(const std::vector<Part>& parts) {
@@ -32,6 +34,15 @@ Listing::Listing(const std::vector<Part>& parts) {
     added.set_name(part.name);
     added.set_items(part.items);
     added.set_fingerprint(part.fingerprint);
+    if (part.origin.contents == 0) continue;
+    for (const std::string& alias : part.origin.aliases) CheckName("a part of a pass", alias);
+    if (!part.origin.place.empty()) CheckName("the place of a part", part.origin.place);
+    pb::Origin& origin = *added.mutable_origin();
+    origin.set_contents(part.origin.contents);
+    origin.mutable_aliases()->Assign(part.origin.aliases.begin(), part.origin.aliases.end());
+    origin.set_place(part.origin.place);
+    origin.set_inode(part.origin.inode);
+    origin.set_mark(part.origin.mark);
   }
   state_ = std::make_shared<const State>(State{listing, HashOf(listing->SerializeAsString()) | 1});
 }
@@ -78,8 +89,31 @@ Part Step::part_at(uint64_t item) const {
     if (part == parts.end() || part->first() > item) {
       throw InvalidArgument(fmt::format("item {} is in no part that this worker draws on", item));
     }
-    return Part{part->name(), part->items(), part->fingerprint(), part->first()};
+    const pb::Origin& origin = part->origin();
+    return Part{.name = part->name(),
+                .items = part->items(),
+                .fingerprint = part->fingerprint(),
+                .first = part->first(),
+                .origin = {.contents = origin.contents(),
+                           .inode = origin.inode(),
+                           .mark = origin.mark(),
+                           .at_place = Convert(origin.at_place()),
+                           .at_inode = Convert(origin.at_inode())}};
   });
+}
+
+void Step::set_aside(Range items, const std::string& cause, uint64_t damaged) {
+  CheckName("a cause", cause);
+  const Part part = part_at(items.begin);
+  if (items.end <= items.begin || items.end > part.first + part.items) {
+    throw InvalidArgument("items that are set aside together must lie in one part");
+  }
+  pb::SetAside aside;
+  aside.add_items()->set_begin(items.begin);
+  aside.mutable_items(0)->set_end(items.end);
+  aside.set_cause(cause);
+  aside.set_damaged(damaged);
+  state_->With([&](Membership& membership) { membership.pass().SetAside(std::move(aside)); });
 }
 
 }  // namespace paceline

@@ -29,6 +29,33 @@ class GrowingPassTest : public ClientTest {
   }
 };
 
+TEST_F(GrowingPassTest, DropLastSkipsWhatIsLeftOver) {
+  Start(3);
+  Worker worker = Connect("w");
+  Pass pass = PassOver({{"a", 3}, {"b", 2}});
+  pass.drop_last = true;
+  EXPECT_EQ(Train(worker, pass), (Rows{"a0", "a1", "a2", "b0"}));
+  int steps = 0;
+  const Pass numbered{.name = "items", .items = 11, .batch = 4, .shuffle = 1, .drop_last = true};
+  for (; const std::optional<Step> next = worker.next(numbered, {.timeout = kPatient}); ++steps) {
+    EXPECT_EQ(next->items().size(), 4);
+    Step(*next).push();
+  }
+  EXPECT_EQ(steps, 2);
+}
+
+TEST_F(GrowingPassTest, ItemsThatWereSetAsideReturnWithTheirPart) {
+  Start(3);
+  Worker worker = Connect("w");
+  Step step = worker.next(PassOver({{"a", 3}, {"b", 1}}), {.timeout = kPatient}).value();
+  EXPECT_THAT([&] { step.set_aside({1, 4}, "gone"); }, Fails<InvalidArgument>("one part"));
+  step.set_aside({1, 3}, "gone");  // Only the items that the step uses count.
+  step.push().wait(kPatient);
+  EXPECT_EQ(Train(worker, PassOver({{"b", 1}})), (Rows{"a2", "b0"}));
+  EXPECT_EQ(Train(worker, PassOver({{"a", 3}})), Rows{"a1"});
+  EXPECT_EQ(Train(worker, PassOver({{"a", 3}, {"b", 1}})), Rows{});
+}
+
 TEST_F(GrowingPassTest, TakesInEachPartOnce) {
   Start(3);
   Worker worker = Connect("w");

@@ -1,48 +1,21 @@
 import bz2
 import gzip
 import lzma
-import os
 import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
+from data_files import batches, ids_of, trained, write_old, write_table
 from numpy.testing import assert_array_equal
 
 import paceline
-from paceline._files import formats
+from paceline._files import text as text_files
 from paceline._files.listing import Listing
-
-
-def write_table(path, ids, rows_a_group=100):
-    path.parent.mkdir(parents=True, exist_ok=True)
-    pq.write_table(pa.table({"id": ids, "other": ids}), path, row_group_size=rows_a_group)
-
-
-def write_old(path, data):
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_bytes(data)
-    os.utime(path, (0, 0))
-
-
-def ids_of(batch):
-    if isinstance(batch, list):
-        return [int(line.split()[0]) for line in batch]
-    return batch["id"].to_pylist()
-
-
-def batches(cluster, *arguments, **options):
-    with paceline.connect(cluster.job) as worker:
-        loop = worker.steps(paceline.FilePass(*arguments, **options), timeout=5)
-        return [batch for _, batch in loop]
-
-
-def trained(cluster, *arguments, **options):
-    return [id for batch in batches(cluster, *arguments, **options) for id in ids_of(batch)]
 
 
 @pytest.fixture
@@ -77,8 +50,8 @@ def test_one_name_trains_only_new_data_wherever_the_files_lie(up, folder, tmp_pa
 
 @pytest.mark.parametrize("pack", [bytes, gzip.compress, bz2.compress, lzma.compress])
 def test_each_line_of_text_comes_once_wherever_pieces_end(up, folder, monkeypatch, pack):
-    monkeypatch.setattr(formats, "_TEXT_PIECE_BYTES", 97)
-    monkeypatch.setattr(formats, "_PACKED_PIECE_BYTES", 97)
+    monkeypatch.setattr(text_files, "_TEXT_PIECE_BYTES", 97)
+    monkeypatch.setattr(text_files, "_PACKED_PIECE_BYTES", 97)
     lines = [f"{id} {'é' * (id % 7) ** 3}" for id in range(600)]
     text = "\ufeffid name\r\n" + "\r\n".join(lines[:300]) + "\n\n" + "\n".join(lines[300:])
     data = text.encode()
@@ -182,21 +155,6 @@ def test_steps_take_several_batches_and_prefetch_the_next(up, folder):
         assert len(foretold) > 40
 
 
-def test_text_that_grew_and_a_file_that_went_missing_are_errors(up, folder):
-    cluster = up()
-    write_old(folder / "log", b"1\n2\n")
-    assert trained(cluster, "p", folder, 8) == [1, 2]
-    write_old(folder / "log", b"1\n2\n3\n")
-    with pytest.raises(ValueError, match="log' has changed"):
-        trained(cluster, "p", folder, 8)
-
-    write_old(folder / "other", b"4\n")
-    with cluster.connect("w") as worker:
-        next(worker.steps(paceline.FilePass("q", folder, 1)))
-    with pytest.raises(paceline.Error, match="untrained examples in a file 'log'"):
-        trained(cluster, "q", folder / "other", 8)
-
-
 def test_a_file_that_cannot_be_read_is_named_with_the_cause(up, folder):
     cluster = up()
     cases = {
@@ -264,7 +222,31 @@ def test_what_a_job_remembers_of_a_file_never_changes(up, folder):
     write_old(folder / "a.txt", "".join(f"{id}\n" for id in range(12)).encode())
     listing = Listing(paceline.FilePass("p", folder, 4))
     listing.refresh()
-    assert {name: file.sizes for name, file in listing.files.items()} == {
+    assert {name: file.sizes for name, (_, file) in listing.files.items()} == {
         b"a.txt#9cbd4c7686a967a48814549a#1": [26]
     }
     assert trained(up(), "p", folder, 4, shuffle=1) == [10, 7, 5, 8, 4, 11, 6, 2, 9, 3, 1, 0]
+
+
+@pytest.mark.parametrize("mode", ["lockstep", 3])
+@pytest.mark.parametrize("drop_last", [False, True])
+def test_a_fleet_has_one_short_batch_or_drops_it(up, folder, mode, drop_last):
+    for first, end in (0, 311), (311, 808), (808, 1013), (1013, 1603):
+        write_table(folder / f"{first}.parquet", np.arange(first, end), rows_a_group=50)
+    cluster = up(mode=mode, min_workers=4)
+    passes = [
+        paceline.FilePass("files", folder, 8, shuffle=1, drop_last=drop_last),
+        paceline.Pass("items", 1603, 8, chunk=100, shuffle=1, drop_last=drop_last),
+    ]
+
+    def train(name):
+        with cluster.connect(name) as worker:
+            return [[batch for _, batch in worker.steps(each)] for each in passes]
+
+    with ThreadPoolExecutor(4) as pool:
+        from_files, from_items = (
+            list(chain(*each)) for each in zip(*pool.map(train, "abcd"), strict=True)
+        )
+    for found in list(map(ids_of, from_files)), from_items:
+        assert sorted(map(len, found)) == [3] * (not drop_last) + [8] * 200
+        assert len(np.unique(np.concatenate(found))) == (1600 if drop_last else 1603)

@@ -1,60 +1,95 @@
-"""Finds a pass's files, and names them by their contents, so that they may move or be replaced."""
+"""Names a pass's files, so that the job knows them again when they move, grow or are linked."""
 
-import glob
+import ctypes
 import hashlib
 import os
+import stat
 import time
-from collections import Counter
-from dataclasses import dataclass
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from paceline import _native
-from paceline._errors import InvalidArgument
-from paceline._files.formats import DataFile, NotWhole, open_file
+from paceline._files.data_file import DataFile, NotWhole, Unusable
+from paceline._files.finding import Found, find_files
+from paceline._files.formats import open_file
 from paceline._files.options import FilePass
+from paceline._files.parquet import Parquet, type_of_partition
 
 # Text does not show whether it is whole, so it must have been left alone for so long.
 QUIET_SECONDS = 1.0
-# A file that cannot be read may be half written, until it has been left alone for so long.
-_BROKEN_SECONDS = 10.0
-_SAMPLE_BYTES = 16 << 10
+# A file that is empty, unreadable or ends in mid-line may be half written for so long.
+_STALL_SECONDS = 10.0
+_SECONDS_TO_READ_AGAIN = 60.0  # After an error of the file system.
 _NAME_BYTES = 200
 
 
 @dataclass
-class _Seen:
-    stamp: tuple[int, int]  # Its size, and when it was modified.
+class Entry:
+    """One file, however many paths lead to it."""
+
+    found: Found
+    status: os.stat_result
     quiet_since: float
     file: DataFile | None = None
+    trouble: str = ""  # Why it cannot be trained as it is.
+    unreachable_until: float = 0
+    links: list[str] = field(default_factory=list)  # Its base names.
+    aliases: list[bytes] = field(default_factory=list)
+
+    @property
+    def stamp(self) -> tuple[int, int, int]:
+        return self.status.st_ino, self.status.st_size, self.status.st_mtime_ns
+
+    @property
+    def contents(self) -> int:
+        """A rename or a link keeps the time. Another file with the same two ends has its own."""
+        mark = self.file.mark if self.file else ""
+        return number(hashlib.sha256(f"{mark} {self.status.st_mtime_ns}".encode()).hexdigest())
 
 
 class Listing:
     def __init__(self, options: FilePass) -> None:
         self._options = options
-        self._seen: dict[Path, _Seen] = {}
-        self.files: dict[bytes, DataFile] = {}  # By the name of their part of the pass.
+        self._of_tables: bool | None = None
+        self.entries: dict[Path, Entry] = {}
+        self.files: dict[bytes, tuple[Entry, DataFile]] = {}  # By the name of their part.
         self.unfinished: list[Path] = []  # They are still being written.
+        self.troubles: dict[Path, str] = {}
 
     def refresh(self) -> None:
-        earlier, self._seen, self.unfinished = self._seen, {}, []
-        files, copies = {}, Counter[bytes]()
-        for path in self._paths():
+        troubles: dict[Path, str] = {}
+        by_inode: dict[object, Entry] = {}
+        for found in find_files(self._options, troubles):
             try:
-                seen = self._seen[path] = self._look_at(path, earlier.get(path))
+                status = found.path.stat()
             except FileNotFoundError:
                 continue
-            if seen.file is None:
-                self.unfinished.append(path)
+            except OSError as error:
+                troubles[found.path] = describe(error)
                 continue
-            name = _short(path.name) + f"#{seen.file.mark}".encode()
-            copies[name] += 1
-            files[name + b"#%d" % copies[name]] = seen.file
-        if len({file.is_table for file in files.values()}) > 1:
-            text = next(file.path for file in files.values() if not file.is_table)
-            raise InvalidArgument(
-                f"{text} is not Parquet, as the others are: choose with a pattern like *.parquet"
-            )
-        self.files = files
+            if not stat.S_ISREG(status.st_mode):
+                continue
+            # Some mounts of object stores have no inodes to speak of, and no hard links.
+            key = status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
+            inode = key if status.st_nlink > 1 else os.path.realpath(found.path)
+            if inode not in by_inode:
+                by_inode[inode] = self._look_at(found, status)
+            by_inode[inode].links.append(found.path.name)
+        self.entries = {entry.found.path: entry for entry in by_inode.values()}
+        self.unfinished = [path for path, entry in self.entries.items() if _is_unfinished(entry)]
+        troubles |= {path: entry.trouble for path, entry in self.entries.items() if entry.trouble}
+        self.troubles = troubles
+        self._name(self._trainable())
+
+    def forget(self, path: Path) -> None:
+        self.entries.pop(path, None)
+
+    def note_unreachable(self, path: Path, cause: str) -> None:
+        if entry := self.entries.get(path):
+            entry.file, entry.trouble = None, cause
+            entry.unreachable_until = time.monotonic() + _SECONDS_TO_READ_AGAIN
+        self.files = {name: each for name, each in self.files.items() if each[0] is not entry}
 
     def to_c(self) -> _native.Handle:
         names = list(self.files)
@@ -62,81 +97,98 @@ class Listing:
             names.sort(key=lambda name: hashlib.sha256(b"%d %s" % (seed, name)).digest())
         parts = []
         for name in names:
-            file = self.files[name]
-            parts.append(_native.Part(name, sum(file.sizes)))
-            # Text that has grown would pass for a new file. An empty part makes that an error.
+            entry, file = self.files[name]
+            aliases = (ctypes.c_char_p * len(entry.aliases))(*entry.aliases)
+            part = _native.File(
+                _native.Part(name, sum(file.sizes)), entry.contents, aliases, len(aliases)
+            )
             if not file.is_table:
-                parts.append(_native.Part(_short(str(file.path)), 0, file.mark.encode()))
-        array = (_native.Part * len(parts))(*parts)
-        return _native.Handle("listing_create", array, len(parts))
+                part.place, part.mark = short(str(file.path)), number(file.mark)
+                part.inode = entry.status.st_ino
+            parts.append(part)
+        return _native.Handle("listing_of_files", (_native.File * len(parts))(*parts), len(parts))
 
-    def _paths(self) -> list[Path]:
-        given = self._options.files
-        found: list[Path] = []
-        places = [given] if isinstance(given, str | os.PathLike) else given
-        for place in (os.fspath(each) for each in places):
-            if os.path.isfile(place):
-                found.append(Path(place))
-                continue
-            if place == glob.escape(place) and not os.path.exists(place) and not self._options.wait:
-                raise InvalidArgument(f"there is no file or folder {place!r}")
-            for match in (
-                [place] if os.path.isdir(place) else sorted(glob.glob(place, recursive=True))
-            ):
-                if not any(map(_is_hidden, set(Path(match).parts) - set(Path(place).parts))):
-                    found += _walk(match) if os.path.isdir(match) else [Path(match)]
-        # A file that is reached in two ways counts once.
-        return list({path.resolve(): path.absolute() for path in found}.values())
-
-    def _look_at(self, path: Path, seen: _Seen | None) -> _Seen:
-        status = path.stat()
-        stamp = status.st_size, status.st_mtime_ns
-        if seen is None or seen.stamp != stamp:
-            # The writer's clock may be ahead of ours.
-            seen = _Seen(stamp, min(time.time(), status.st_mtime))
-        if seen.file is not None:
-            return seen
-        quiet = time.time() - seen.quiet_since
-        start, mark = _sample(path)
+    def _look_at(self, found: Found, status: os.stat_result) -> Entry:
+        # The writer's clock may be ahead of ours.
+        entry = Entry(found, status, min(time.time(), status.st_mtime))
+        if (earlier := self.entries.get(found.path)) and earlier.stamp == entry.stamp:
+            entry, earlier.links = earlier, []
+        if entry.file or not status.st_size or time.monotonic() < entry.unreachable_until:
+            return entry
+        quiet = time.time() - entry.quiet_since
         try:
-            file = open_file(path, start, status.st_size, self._options)
-        except NotWhole:
-            if quiet >= _BROKEN_SECONDS:
-                raise
-            return seen
-        if file.is_table or quiet >= (QUIET_SECONDS if start else _BROKEN_SECONDS):
-            seen.file, file.mark = file, mark
-        return seen
+            file = open_file(found.path, status.st_size, self._options)
+            patience = QUIET_SECONDS if file.seems_whole() else _STALL_SECONDS
+            if (file.is_table and file.is_unchanged()) or quiet >= patience:
+                entry.file, entry.trouble = file, ""
+        except FileNotFoundError:
+            pass
+        except NotWhole as error:
+            entry.trouble = str(error) if quiet >= _STALL_SECONDS else ""
+        except (Unusable, OSError) as error:
+            entry.trouble = describe(error)
+        return entry
+
+    def _trainable(self) -> list[tuple[Entry, DataFile]]:
+        """A loop's batches are all tables or all lines, whichever has more bytes at first."""
+        files = [(entry, entry.file) for entry in self.entries.values() if entry.file]
+        if self._of_tables is None and files:
+            self._of_tables = sum(each.size * (2 * each.is_table - 1) for _, each in files) > 0
+        for _, file in files:
+            if file.is_table != self._of_tables:
+                kind = "Parquet" if self._of_tables else "text"
+                self.troubles[file.path] = f"is not {kind}, as the others are"
+        if self._of_tables:
+            self._complete_tables(files)
+        return [(entry, file) for entry, file in files if file.path not in self.troubles]
+
+    def _complete_tables(self, files: list[tuple[Entry, DataFile]]) -> None:
+        tables = [
+            (file, entry.found.partition(self._options))
+            for entry, file in files
+            if isinstance(file, Parquet)
+        ]
+        values = defaultdict(set)
+        for _, partition in tables:
+            for name, value in partition.items():
+                values[name].add(value)
+        types = {name: kind for file, _ in tables for name, kind in file.types.items()}
+        types |= {name: type_of_partition(each) for name, each in values.items()}
+        for file, partition in tables:
+            try:
+                file.complete(partition, types)
+            except Unusable as error:
+                self.troubles[file.path] = str(error)
+
+    def _name(self, files: list[tuple[Entry, DataFile]]) -> None:
+        """Release 0.2.0 named a file by any one of its links, and left out its partition."""
+        copies = Counter[bytes]()
+        self.files = {}
+        for entry, file in files:
+            folders = entry.found.partition_folders if file.is_table else []
+            names = []
+            for text in dict.fromkeys(["/".join([*folders, file.path.name]), *entry.links]):
+                copies[stem := short(text) + f"#{file.mark}".encode()] += 1
+                names.append(stem + b"#%d" % copies[stem])
+            self.files[names[0]], entry.aliases = (entry, file), names[1:]
 
 
-def check_unchanged(file: DataFile) -> None:
-    """A piece of a file that was replaced since it was listed would be other examples."""
-    if not file.path.exists() or _sample(file.path)[1] != file.mark:
-        raise InvalidArgument(f"{file.path} was changed or removed while it was being trained")
+def _is_unfinished(entry: Entry) -> bool:
+    is_empty_for_good = not entry.status.st_size and (
+        time.time() - entry.quiet_since >= _STALL_SECONDS
+    )
+    return not (entry.file or entry.trouble or is_empty_for_good)
 
 
-def _is_hidden(name: str) -> bool:
-    """As Spark, Hive and rsync name their markers and their unfinished files."""
-    return name.startswith((".", "_")) or name.endswith((".tmp", ".part", ".inprogress"))
+def describe(error: Exception) -> str:
+    return f"cannot be read: {error.strerror}" if isinstance(error, OSError) else str(error)
 
 
-def _walk(folder: str) -> list[Path]:
-    found = []
-    for entry in sorted(os.scandir(folder), key=lambda entry: entry.name):
-        if not _is_hidden(entry.name):
-            found += _walk(entry.path) if entry.is_dir() else [Path(entry.path)]
-    return found
+def number(digest: str) -> int:
+    """64 bits of it. 0 and 1 mean none and unknown."""
+    return int(digest[:16], 16) | 2
 
 
-def _sample(path: Path) -> tuple[bytes, str]:
-    """The first bytes, and a hash of those, the last ones and the size."""
-    with path.open("rb") as file:
-        start = file.read(_SAMPLE_BYTES)
-        size = file.seek(0, os.SEEK_END)
-        file.seek(max(size - _SAMPLE_BYTES, 0))
-        return start, hashlib.sha256(b"%d %s%s" % (size, start, file.read())).hexdigest()[:24]
-
-
-def _short(text: str) -> bytes:
+def short(text: str) -> bytes:
     """Its end, as valid UTF-8."""
     return os.fsencode(text)[-_NAME_BYTES:].decode(errors="ignore").encode()

@@ -19,7 +19,8 @@ class FilePass:
     A batch has at most `batch` examples: a pyarrow.Table with `columns` for Parquet, or a list of
     lines for text, without each file's first if that is a `header`. A seed as `shuffle` mixes the
     files, their row groups, and the rows of each. When all is trained, the loop ends once no new
-    file has come for `wait` seconds.
+    file has come for `wait` seconds. With `drop_last`, what is left after the whole batches is
+    skipped. A file that cannot be trained is named, and the others go on.
     """
 
     __module__ = "paceline"
@@ -32,6 +33,7 @@ class FilePass:
     header: bool = False
     shuffle: int | None = None
     wait: float = 0
+    drop_last: bool = False
 
     def __post_init__(self) -> None:
         _convert.text("a pass's name", self.name)

@@ -7,6 +7,7 @@
 #include "client/operator.h"
 #include "core/model/footprint.h"
 #include "core/protocol/client/restore_script.h"
+#include "core/protocol/ledger/pass_files.h"
 
 namespace paceline {
 namespace {
@@ -23,7 +24,8 @@ void AddForebear(const std::string& job, google::protobuf::RepeatedPtrField<std:
 
 }  // namespace
 
-void RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, RestoreInto into) {
+UndoneFiles RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access,
+                              RestoreInto into) {
   Operator job(access.path);
   // Damage, and want of room, must show before the job is touched.
   Footprint footprint(job.shards());
@@ -47,7 +49,13 @@ void RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, Re
     settle_all_but(kUploadsInFlight - 1);
     in_flight.push_back(std::async(std::launch::async, run, std::move(command), std::move(upload)));
   };
-  script.SendTheRest(run(script.first_command(), {}), {send, [&] { settle_all_but(0); }});
+  const pb::Outcome begun = run(script.first_command(), {});
+  script.SendTheRest(begun, {send, [&] { settle_all_but(0); }});
+  UndoneFiles undone;
+  for (const pb::TakenFile& file : begun.undone_files()) {
+    undone[file.pass()].push_back(FileNameOf(file.name()));
+  }
+  return undone;
 }
 
 }  // namespace paceline

@@ -5,6 +5,7 @@
 #include "admin/checkpoint/take.h"
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
+#include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/pass_parts.h"
 #include "runtime/config/job.h"
 #include "runtime/net/process.h"
@@ -24,20 +25,27 @@ struct Options : ActionOptions {
 
 constexpr size_t kKeptByDefault = 3;
 
-void Report(const Options& options, std::string_view verb, const Checkpoint& checkpoint) {
+void Report(const Options& options, std::string_view verb, const Checkpoint& checkpoint,
+            const UndoneFiles& undone = {}) {
   const std::string path = checkpoint.folder();
   const pb::LedgerState& ledger = checkpoint.ledger();
   const size_t tables = checkpoint.catalog().size();
   if (options.json) {
-    return PrintJson({{"path", path},
-                      {"version", ledger.version()},
-                      {"clock", checkpoint.next_clock()},
-                      {"tables", tables},
-                      {"bytes", checkpoint.Size()}});
+    nlohmann::json report({{"path", path},
+                           {"version", ledger.version()},
+                           {"clock", checkpoint.next_clock()},
+                           {"tables", tables},
+                           {"bytes", checkpoint.Size()}});
+    if (!undone.empty()) report["undone_files"] = undone;
+    return PrintJson(report);
   }
   fmt::print("{} {}: version {}, clock {}, {} table{}, {:.1f} MB.\n", verb, path, ledger.version(),
              checkpoint.next_clock(), tables, tables == 1 ? "" : "s",
              static_cast<double>(checkpoint.Size()) / 1e6);
+  for (const auto& [pass, files] : undone) {
+    fmt::print("Pass '{}' trains these files again if they are still there, and else not: {}.\n",
+               pass, ListFiles(files));
+  }
 }
 
 // False if the checkpoint at exit failed.
@@ -72,9 +80,10 @@ int Save(const Options& options) {
 
 int Restore(const Options& options) {
   const Checkpoint checkpoint = OpenCheckpoint(options.path);
-  RestoreCheckpoint(checkpoint, options.access(),
-                    options.replace ? RestoreInto::kAnyJob : RestoreInto::kEmptyJob);
-  Report(options, "Restored", checkpoint);
+  const UndoneFiles undone =
+      RestoreCheckpoint(checkpoint, options.access(),
+                        options.replace ? RestoreInto::kAnyJob : RestoreInto::kEmptyJob);
+  Report(options, "Restored", checkpoint, undone);
   for (const pb::PassRecord& pass : checkpoint.ledger().passes()) {
     if (!options.replace || options.json || pass.saved() == pass.items()) continue;
     // The items of a pass over text files are not its examples.

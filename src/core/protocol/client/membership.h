@@ -130,6 +130,7 @@ class Membership {
   // Adds up to `items` to the open step's offer. False while it waits for the ledger to give more.
   bool TryExtendOffer(uint64_t items);
   // Ask whether it is done before TryBegin.
+  PassShare& pass() { return pass_; }
   const PassShare& pass() const { return pass_; }
 
   // Tells the others that this worker has come to a barrier. An empty name leaves it.

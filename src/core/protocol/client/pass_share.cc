@@ -35,6 +35,7 @@ bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch,
   join_ = std::move(pass);
   if (join_.chunk() == 0) join_.set_chunk(batch);
   join_.set_member(0);
+  join_.set_batch(batch);
   batch_ = batch;
   ahead_ = join_.want();
   listing_ = std::move(listing);
@@ -59,6 +60,7 @@ bool PassShare::Pursue(bool may_ask) {
     const std::optional<pb::Outcome> outcome = commands_.TakeOutcome(command_);
     if (!outcome) return false;
     command_ = 0;
+    if (!outcome->notice().empty()) notice_ = outcome->notice();
     listing_wanted_ = asked && outcome->wants_listing();
     if (listing_wanted_) {
       asked = false;
@@ -107,6 +109,7 @@ bool PassShare::OutOfItems() const {
 bool PassShare::PrepareOffer(const Unsaved& unsaved) {
   offer_.clear();
   held_.clear();
+  set_aside_.clear();
   if (!chosen()) return true;
   if (!Joined() || unsaved.releases || AwaitsExtension()) return false;
   const Ranges& share = job_.ledger.worker().share();
@@ -170,6 +173,8 @@ void PassShare::FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_ste
   if (!Joined()) return;
   pb::PassUse& use = *step.mutable_pass();
   use.set_used(items_used);
+  use.set_batch(batch_);
+  use.mutable_set_aside()->Assign(set_aside_.begin(), set_aside_.end());
   const uint64_t unclaimed = job_.ledger.pass_unclaimed();
   // The share must last until this step's commit is seen.
   use.set_want(std::max(batch_, items_used) * (step.bound() == kLockstep ? 1 : unsaved_steps + 2) +

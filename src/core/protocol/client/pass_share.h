@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "core/protocol/client/command_queue.h"
@@ -46,6 +47,8 @@ class PassShare {
   const google::protobuf::RepeatedPtrField<pb::Part>& parts() const { return parts_; }
   // How many this worker's listing added.
   uint64_t new_parts() const { return new_parts_; }
+  // What the ledger had to say about that listing, once.
+  std::string TakeNotice() { return std::exchange(notice_, {}); }
   // Whether all that is left of the pass is in other workers' hands.
   bool OutOfItems() const;
 
@@ -61,6 +64,8 @@ class PassShare {
   // In batches, as of the offer: what the fleet has trained, with this worker's unsaved steps.
   double trained_batches() const { return InBatches(trained_); }
   double all_batches() const { return InBatches(items_); }
+  // Of the open step's items.
+  void SetAside(pb::SetAside aside) { set_aside_.push_back(std::move(aside)); }
   // That of a step on the offer; none outside a pass.
   std::optional<pb::WorkerBeat::StepKind> StepKind() const;
   // How much of a whole batch that is; 1 outside a pass.
@@ -90,6 +95,7 @@ class PassShare {
   uint64_t command_ = 0;    // Set while the ledger is being asked.
   uint64_t extension_ = 0;  // Likewise, for more items.
   std::string error_;
+  std::string notice_;
   bool admitted_ = false;    // In this incarnation or an earlier one.
   Version finished_at_ = 0;  // Set if it was when this incarnation asked.
   std::shared_ptr<const pb::Listing> listing_;
@@ -100,6 +106,7 @@ class PassShare {
   std::optional<pb::Outcome> finished_earlier_;
   std::vector<pb::Range> offer_;
   std::vector<pb::Range> held_;
+  std::vector<pb::SetAside> set_aside_;
   google::protobuf::RepeatedPtrField<pb::Part> parts_;
 };
 

@@ -22,7 +22,8 @@ size_t TextBytesOf(const pb::Command& command) {
          command.set_rate().table().size() + command.declare().name().size() +
          command.load().spec().name().size() + command.join_pass().name().size() +
          command.join_pass().fingerprint().size() + command.drop().size() +
-         command.alter().name().size();
+         command.alter().name().size() + command.retire().pass().size() +
+         command.retire().file().size();
 }
 
 pb::Outcome OutcomeOf(std::string error) {

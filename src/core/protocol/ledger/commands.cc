@@ -89,6 +89,10 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
     }
     case pb::Command::kJoinPass:
       return JoinPass(command.join_pass(), outcome);
+    case pb::Command::kRetire:
+      outcome.set_notice(Retire(command.retire()));
+      return note("pass", fmt::format("retired {} of pass '{}'", outcome.notice(),
+                                      command.retire().pass()));
     case pb::Command::kCheckpoint:
       effect.checkpoint = true;
       return note("checkpoint", "began a checkpoint");

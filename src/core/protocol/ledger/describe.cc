@@ -1,8 +1,26 @@
 #include "core/protocol/ledger/describe.h"
 
+#include <fmt/core.h>
+
+#include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/tables.h"
 
 namespace paceline {
+namespace {
+
+void WarnOfFilesSetAside(const pb::PassRecord& pass, pb::Status& status) {
+  std::vector<std::string> files;
+  for (const pb::Part& part : pass.parts()) {
+    if (!part.has_set_aside()) continue;
+    files.push_back(fmt::format("{} ({})", FileNameOf(part.name()), part.set_aside().cause()));
+  }
+  if (files.empty()) return;
+  status.add_warnings(
+      fmt::format("pass '{}' could not train {}. Put a good copy back, or run `paceline retire`",
+                  pass.name(), ListFiles(files)));
+}
+
+}  // namespace
 
 void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
   status.set_version(state.version());
@@ -19,6 +37,9 @@ void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
     pb::PassRecord& brief = *status.add_passes() = pass;
     brief.clear_parts();
     brief.clear_earlier_parts();
+    brief.clear_contents();
+    brief.clear_places();
+    WarnOfFilesSetAside(pass, status);
   }
   status.set_unlisted_workers(state.archived_workers());
   status.set_unlisted_passes(state.archived_passes());

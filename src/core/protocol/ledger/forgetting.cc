@@ -104,6 +104,8 @@ void Ledger::ForgetPasses(size_t kept, RoundEffect& effect) {
   for (int place = 0; place + kept < static_cast<size_t>(state_.passes_size()); ++place) {
     const pb::PassRecord& pass = state_.passes(place);
     if (in_use.contains(pass.name())) continue;
+    // However large it is, the operator must see its bad files, and be able to retire them.
+    if (kept == 0 && std::ranges::any_of(pass.parts(), &pb::Part::has_set_aside)) continue;
     places.push_back(place);
     Mark(pass.name(), pass.since_version(), effect);
     effect.archived->push_back(EntryOf(pass));

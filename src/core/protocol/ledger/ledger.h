@@ -160,6 +160,7 @@ class Ledger {
   void GrowPass(const pb::Command::JoinPass& join, pb::Outcome& outcome);
   uint64_t FirstUnsavedItem(const pb::PassRecord& pass) const;
   void UsePass(pb::WorkerRecord& worker, const pb::PassUse& use);
+  std::string Retire(const pb::Command::Retire& retire);  // Returns the files' names.
   void NoteIfFinished(pb::PassRecord& pass);
   void LeavePass(pb::WorkerRecord& worker);
   void GiveBackShare(pb::PassRecord& pass, pb::WorkerRecord& worker);

@@ -53,6 +53,11 @@ std::vector<pb::Range> PeekItems(const Ranges& ranges, uint64_t skip, uint64_t c
   return items;
 }
 
+void SortRanges(Ranges& ranges) {
+  std::sort(ranges.pointer_begin(), ranges.pointer_end(),
+            [](const pb::Range* a, const pb::Range* b) { return a->begin() < b->begin(); });
+}
+
 void MergeRanges(Ranges& ranges) {
   Ranges merged;
   for (const pb::Range& range : ranges) AppendRange(merged, range);
@@ -79,15 +84,16 @@ void ReturnShare(pb::PassRecord& pass, Ranges& share) {
   Ranges& queue = *pass.mutable_unclaimed();
   queue.MergeFrom(share);
   share.Clear();
-  std::sort(queue.pointer_begin(), queue.pointer_end(),
-            [](const pb::Range* a, const pb::Range* b) { return a->begin() < b->begin(); });
+  SortRanges(queue);
 }
 
-void TopUpShare(pb::PassRecord& pass, Ranges& share, uint64_t want, size_t workers) {
+void TopUpShare(pb::PassRecord& pass, Ranges& share, uint64_t want, size_t workers,
+                uint64_t batch) {
   const uint64_t held = CountItems(share);
   if (held >= want) return;
   const uint64_t fair = CountItems(pass.unclaimed()) / (2 * workers);
-  const uint64_t count = std::max(want - held, std::min(pass.chunk(), fair));
+  uint64_t count = std::max(want - held, std::min(pass.chunk(), fair));
+  if (batch > 0) count += (batch - (held + count) % batch) % batch;
   for (const pb::Range& range : PeekItems(pass.unclaimed(), 0, count)) AppendRange(share, range);
   DropItems(*pass.mutable_unclaimed(), count);
 }

@@ -14,13 +14,16 @@ uint64_t CountItems(const Ranges& ranges);
 // Up to `count` items, after the first `skip`.
 std::vector<pb::Range> PeekItems(const Ranges& ranges, uint64_t skip, uint64_t count);
 
+void SortRanges(Ranges& ranges);
 // Joins those that touch.
 void MergeRanges(Ranges& ranges);
 // Flags the first `count` items.
 void MarkSlow(Ranges& share, uint64_t count);
 void SaveItems(pb::PassRecord& pass, Ranges& share, uint64_t count);
 void ReturnShare(pb::PassRecord& pass, Ranges& share);
-// Claims whole chunks, which shrink as the queue empties so that `workers` end together.
-void TopUpShare(pb::PassRecord& pass, Ranges& share, uint64_t want, size_t workers);
+// Claims whole chunks, which shrink as the queue empties so that `workers` end together. The share
+// becomes a multiple of `batch`, unless that is 0, so that a pass has one short batch at most.
+void TopUpShare(pb::PassRecord& pass, Ranges& share, uint64_t want, size_t workers,
+                uint64_t batch = 0);
 
 }  // namespace paceline

@@ -3,6 +3,7 @@
 
 #include "core/model/size_limits.h"
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/pass_parts.h"
 
 namespace paceline {
@@ -123,7 +124,7 @@ void Ledger::JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
   if (!join.extend() || worker.pass() != join.name()) LeavePass(worker);
   worker.set_pass(join.name());
   if (!UnderFirstRules()) worker.set_pass_sequence(outcome.sequence());
-  TopUpShare(*pass, *worker.mutable_share(), join.want(), live_.size());
+  TopUpShare(*pass, *worker.mutable_share(), join.want(), live_.size(), join.batch());
 }
 
 pb::PassRecord& Ledger::AddPass(const pb::Command::JoinPass& join) {
@@ -149,6 +150,24 @@ void Ledger::GrowPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
   if (pass == nullptr) pass = &AddPass(join);
   grown.set_since_version(pass->since_version());
   *pass = std::move(grown);
+  NoteTakenFiles(state_, *pass, outcome.new_parts());
+  const std::vector<std::string> gone = SettleUndoneFiles(state_, join.name(), join.listing());
+  if (gone.empty()) return;
+  outcome.set_notice(
+      fmt::format("a rollback undid what pass '{}' had learned from files that are now gone: {}",
+                  join.name(), ListFiles(gone)));
+  Note("pass", outcome.notice());
+}
+
+std::string Ledger::Retire(const pb::Command::Retire& retire) {
+  pb::PassRecord* pass = MutablePass(retire.pass());
+  if (pass == nullptr) Refuse(fmt::format("no pass '{}' is in use", retire.pass()));
+  const std::vector<std::string> names = RetireFiles(*pass, retire.file());
+  if (names.empty()) {
+    Refuse(fmt::format("pass '{}' has set aside no file{}", retire.pass(),
+                       retire.file().empty() ? "" : fmt::format(" '{}'", retire.file())));
+  }
+  return ListFiles(names);
 }
 
 uint64_t Ledger::FirstUnsavedItem(const pb::PassRecord& pass) const {
@@ -164,12 +183,18 @@ void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
   pb::PassRecord* pass = MutablePass(worker.pass());
   if (pass == nullptr) return;
   const bool was_finished = IsFinished(*pass);
+  for (const pb::SetAside& aside : use.set_aside()) {
+    const pb::Part* part = SetItemsAside(*pass, aside, PeekItems(worker.share(), 0, use.used()));
+    if (part == nullptr) continue;
+    Note("pass", fmt::format("{} set aside {} of pass '{}': {}", worker.name(),
+                             FileNameOf(part->name()), pass->name(), aside.cause()));
+  }
   SaveItems(*pass, *worker.mutable_share(), use.used());
   if (!was_finished) NoteIfFinished(*pass);
   if (use.release()) {
     GiveBackShare(*pass, worker);
   } else {
-    TopUpShare(*pass, *worker.mutable_share(), use.want(), live_.size());
+    TopUpShare(*pass, *worker.mutable_share(), use.want(), live_.size(), use.batch());
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include "core/protocol/ledger/clipping.h"
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/pass_queue.h"
 #include "core/protocol/ledger/tables.h"
 #include "core/protocol/wire/capacity.h"
@@ -84,6 +85,7 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
   }
   if (restore.has_begin()) {
     outcome.set_restore_began_at(state_.restore_began_at());
+    *outcome.mutable_undone_files() = state_.undone_files();
     for (const pb::WorkerRecord& worker : state_.workers()) {
       if (replacing()) outcome.add_names(worker.name());
     }
@@ -182,6 +184,7 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
 
   *state_.mutable_passes() = saved.passes();
   IndexPasses();
+  UndoFilesSince(saved, state_);
   if (UnderFirstRules()) return;
   for (pb::PassRecord& pass : *state_.mutable_passes()) pass.set_since_version(version());
   state_.set_archived_passes(saved.archived_passes());

@@ -1,0 +1,42 @@
+// The part of the C API for passes over files.
+#include "client/c_api/handles.h"
+
+namespace pl = paceline;
+using pl::c_api::Guard;
+
+paceline_result paceline_listing_of_files(const paceline_file* files, size_t count,
+                                          paceline_listing** listing) {
+  return Guard([&] {
+    const auto text = [](const char* given) { return given == nullptr ? "" : given; };
+    std::vector<pl::Part> parts;
+    for (const paceline_file& file : std::span(files, count)) {
+      parts.push_back({.name = file.part.name,
+                       .items = file.part.items,
+                       .fingerprint = text(file.part.fingerprint),
+                       .origin = {.contents = file.contents,
+                                  .aliases = {file.aliases, file.aliases + file.alias_count},
+                                  .place = text(file.place),
+                                  .inode = file.inode,
+                                  .mark = file.mark}});
+    }
+    *listing = new paceline_listing(pl::Listing(parts));
+  });
+}
+
+paceline_result paceline_step_file_at(paceline_step* step, uint64_t item, paceline_file* file) {
+  *file = {};
+  const paceline_result result = paceline_step_part_at(step, item, &file->part);
+  if (result != PACELINE_OK) return result;
+  const pl::Origin& origin = step->part.origin;
+  file->contents = origin.contents;
+  file->inode = origin.inode;
+  file->mark = origin.mark;
+  file->at_place = {origin.at_place.items, origin.at_place.mark};
+  file->at_inode = {origin.at_inode.items, origin.at_inode.mark};
+  return result;
+}
+
+paceline_result paceline_step_set_aside(paceline_step* step, uint64_t begin, uint64_t end,
+                                        const char* cause, uint64_t damaged) {
+  return Guard([&] { step->object.set_aside({begin, end}, cause, damaged); });
+}

@@ -1,0 +1,171 @@
+"""Each example of a file is trained once, whatever a pipeline does with the file."""
+
+import bz2
+import gzip
+import json
+import lzma
+import os
+import shutil
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from data_files import batches, ids_of, trained, write_old, write_table
+
+import paceline
+from paceline import _native
+from paceline._files import text as text_files
+from paceline._files.listing import Listing, short
+
+
+def lines(first, end):
+    return "".join(f"{id}\n" for id in range(first, end)).encode()
+
+
+def write(path, first, end):
+    if path.suffix == ".parquet":
+        write_table(path, np.arange(first, end), rows_a_group=10)
+    else:
+        write_old(path, lines(first, end))
+
+
+def first_batch(cluster, *arguments, **options):
+    with cluster.connect("first") as worker:
+        step, batch = next(worker.steps(paceline.FilePass(*arguments, **options)))
+        step.push()
+    return ids_of(batch)
+
+
+@pytest.mark.parametrize("kind", ["parquet", "csv"])
+def test_links_and_renames_are_not_new_files(up, tmp_path, kind):
+    cluster, folder = up(), tmp_path / "data"
+    write(folder / f"a.{kind}", 0, 40)
+    found = first_batch(cluster, "p", folder, 7, shuffle=0)
+    (folder / f"a.{kind}").rename(folder / f"b.{kind}")
+    os.link(folder / f"b.{kind}", folder / f"hard.{kind}")
+    (folder / f"latest.{kind}").symlink_to(f"b.{kind}")
+    (folder / "loop").symlink_to(folder)
+    found += trained(cluster, "p", folder, 7, shuffle=0)
+    write(folder / f"c.{kind}", 40, 60)
+    (folder / f"b.{kind}").unlink()
+    (folder / f"latest.{kind}").unlink()
+    (folder / f"latest.{kind}").symlink_to(f"c.{kind}")
+    found += trained(cluster, "p", folder, 7, shuffle=0)
+    assert sorted(found) == list(range(60))
+
+
+def test_a_file_may_be_renamed_while_it_is_read(up, tmp_path):
+    folder, found = tmp_path / "data", []
+    write(folder / "0.parquet", 0, 100)
+    with up().connect("w") as worker:
+        for count, (_, batch) in enumerate(worker.steps(paceline.FilePass("p", folder, 10))):
+            found += ids_of(batch)
+            (folder / f"{count}.parquet").rename(folder / f"{count + 1}.parquet")
+    assert found == list(range(100))
+
+
+def test_files_that_only_look_alike_are_all_trained(up, tmp_path):
+    cluster, folder = up(), tmp_path / "data"
+    ends = b"7\n" * 10_000
+    for name, middle in ("b", b"1\n"), ("a", b"2\n"):
+        write_old(folder / name, ends + middle + ends)
+        assert set(trained(cluster, "p", folder, 10_000)) == {7, int(middle)}
+    for hour in 1, 2:
+        write_old(folder / "hours" / str(hour), b"5\n")
+        os.utime(folder / "hours" / str(hour), (hour, hour))
+        assert trained(cluster, "p", folder, 8) == [5]
+        (folder / "hours" / str(hour)).unlink()
+
+
+def test_unfinished_copies_are_left_alone(up, tmp_path):
+    folder = tmp_path / "data"
+    write(folder / "a.csv", 0, 3)
+    for suffix in "._COPYING_", ".partial", ".crdownload", ".filepart", "_.gstmp", ".TMP":
+        write_old(folder / f"b.csv{suffix}", b"3\n4")
+    assert trained(up(), "p", folder, 8) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("pack", [bytes, gzip.compress, bz2.compress, lzma.compress])
+def test_text_that_stalls_and_grows_is_trained_once(up, tmp_path, monkeypatch, pack):
+    monkeypatch.setattr(text_files, "_TEXT_PIECE_BYTES", 97)
+    monkeypatch.setattr(text_files, "_PACKED_PIECE_BYTES", 97)
+    cluster, folder, found = up(), tmp_path / "data", []
+    write(folder / "other", 0, 1)
+    members = pack(b"id\n" + lines(1000, 1300)), pack(lines(1300, 1500))
+    whole, path = b"".join(members), folder / "log"
+    for size in 53, 203, len(members[0]), len(members[0]) + 50, len(whole):
+        write_old(path, whole[:size])
+        path = path.rename(folder / "rotated") if size == len(whole) else path
+        found += trained(cluster, "p", folder, 16, header=True, shuffle=0)
+    assert sorted(found) == list(range(1000, 1500))
+    assert not paceline.status(cluster.job)["warnings"]
+
+
+def test_text_that_was_edited_is_named_and_not_trained_again(up, tmp_path, capfd):
+    cluster, folder = up(), tmp_path / "data"
+    write(folder / "log", 0, 3)
+    assert trained(cluster, "p", folder, 8) == [0, 1, 2]
+    write(folder / "log", 1, 5)
+    write(folder / "next", 5, 7)
+    assert trained(cluster, "p", folder, 8) == [5, 6]
+    assert "log, which has changed" in capfd.readouterr().err
+    (folder / "log").rename(folder / "meant")
+    assert trained(cluster, "p", folder, 8) == [1, 2, 3, 4]
+    write(folder / "log", 7, 9)
+    assert trained(cluster, "p", folder, 8) == [7, 8]
+
+
+def as_release_0_2_0(listing):
+    parts = []
+    for name, (_, file) in listing.files.items():
+        parts.append(_native.Part(name.rsplit(b"/")[-1], sum(file.sizes)))
+        if not file.is_table:
+            parts.append(_native.Part(short(str(file.path)), 0, file.mark.encode()))
+    files = (_native.File * len(parts))(*map(_native.File, parts))
+    return _native.Handle("listing_of_files", files, len(parts))
+
+
+@pytest.mark.parametrize("kind", ["parquet", "csv"])
+def test_a_pass_that_release_0_2_0_began_goes_on(up, tmp_path, monkeypatch, kind):
+    cluster, folder = up(), tmp_path / "data"
+    with monkeypatch.context() as patch:
+        patch.setattr(Listing, "to_c", as_release_0_2_0)
+        write(folder / "day=1" / f"a.{kind}", 0, 30)
+        found = trained(cluster, "p", folder, 7, shuffle=2)
+        write(folder / "day=2" / f"a.{kind}", 30, 60)
+        found += first_batch(cluster, "p", folder, 7, shuffle=2)
+    found += first_batch(cluster, "p", folder, 7, shuffle=2)
+    for day in "day=1", "day=2":
+        (folder / day / f"a.{kind}").rename(folder / day / f"b.{kind}")
+    assert sorted(found + trained(cluster, "p", folder, 7, shuffle=2)) == list(range(60))
+
+
+def test_partitions_are_columns_and_tell_equal_files_apart(up, tmp_path):
+    cluster, folder = up(), tmp_path / "data"
+    table = pa.table({"id": [1, 2, 3, 4], "day": [7, 7, 8, 8], "site": ["a/b", None, "x=y", "1"]})
+    pq.write_to_dataset(table, folder, partition_cols=["day", "site"])
+    for name, columns in ("all", None), ("some", ["site", "id"]), ("only", ["day"]):
+        (batch,) = batches(cluster, name, folder, 8, columns=columns)
+        expected = table.select(columns or table.column_names).to_pylist()
+        assert sorted(batch.to_pylist(), key=str) == sorted(expected, key=str)
+    shutil.copytree(folder / "day=8", folder / "day=6")
+    assert batches(cluster, "all", folder, 8)[0]["day"].to_pylist() == [6, 6]
+
+
+def test_a_delta_table_is_read_by_its_log_or_refused(up, tmp_path):
+    cluster, folder = up(), tmp_path / "table"
+
+    def commit(version, *actions):
+        text = "\n".join(json.dumps({kind: {"path": path}}) for kind, path in actions)
+        write_old(folder / "_delta_log" / f"{version:020}.json", text.encode())
+
+    write(folder / "day=1" / "a b.parquet", 0, 3)
+    write(folder / "day=1" / "uncommitted.parquet", 3, 6)
+    commit(0, ("add", "day=1/a%20b.parquet"))
+    assert trained(cluster, "p", folder, 8) == [0, 1, 2]
+    commit(1, ("remove", "day=1/a%20b.parquet"), ("add", "day=1/uncommitted.parquet"))
+    for place in tmp_path / "tab*", folder, folder / "day=1", f"{folder}/*/*.parquet":
+        with pytest.raises(ValueError, match="table is a Delta table whose log has removed"):
+            trained(cluster, "p", place, 8)
+    assert trained(cluster, "q", [folder / "day=1" / "uncommitted.parquet"], 8) == [3, 4, 5]
