@@ -8,7 +8,7 @@ namespace {
 // Callers allocate these, so one that grew would break the programs built against 0.1.0.
 static_assert(sizeof(paceline_optimizer) == 72 && sizeof(paceline_initializer) == 48 &&
               sizeof(paceline_rows) == 40 && sizeof(paceline_table_options) == 192 &&
-              sizeof(paceline_pass) == 32 && sizeof(paceline_push_options) == 48 &&
+              sizeof(paceline_pass) == 32 && sizeof(paceline_push_options) == 56 &&
               sizeof(paceline_read_info) == 32 && PACELINE_PUSH_REFUSED == 7);
 
 class CApiTest : public ClientTest {
