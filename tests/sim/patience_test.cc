@@ -86,6 +86,17 @@ TEST_F(OwnTime, IsNotTimeThatNoBeatVouchesFor) {
   EXPECT_EQ(deaths(), 0) << Events();
 }
 
+TEST_F(OwnTime, IsNotAPauseThatAllRanksTook) {
+  plan_.bound = kLockstep;
+  plan_.habits.step_time = 200ms;
+  Start(2);
+  worker(0).PauseFor(15s, 20);
+  worker(1).PauseFor(10ms, 20);
+  RunFor(20s);
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 0) << Events();
+}
+
 TEST_F(OwnTime, ASilenceOnFullLinksGetsTheGraceWhateverTheLastBeatSaid) {
   plan_.bound = kLockstep;
   plan_.habits.read_percent = 0;

@@ -164,7 +164,8 @@ void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, Time since) {
   const bool is_new = client.judged_as != worker.record->member();
   const bool in_transit = client.beat.transferring() || client.beat.reading() || beat.staging();
 
-  if (is_new || !waited_on) {
+  const bool resumes = client.task.second == Beat::PAUSED && beat.activity() != Beat::PAUSED;
+  if (is_new || resumes || !waited_on) {
     client.waited_on_since.reset();
   } else if (!client.waited_on_since || client.waited_on_at != worker.clock || servers_at_fault_) {
     client.waited_on_since = host_.Now();
