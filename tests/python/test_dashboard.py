@@ -9,6 +9,8 @@ from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select, WebDriverWait
 
+import paceline
+
 MARKUP = '<img id="injected" src=x onerror="document.title=1">'
 
 
@@ -58,6 +60,23 @@ def test_shows_nothing_before_login_or_after_logout(up, browser):
     browser.refresh()
     page.until(page.element("login").is_displayed)
     assert not page.element("page").is_displayed()
+
+
+def test_shows_the_rates_in_force_and_each_passs_progress(up, browser):
+    cluster = up(shards=1)
+    page = Page(browser, cluster)
+    page.log_in()
+    with cluster.connect("w") as worker:
+        for name in "scheduled", "idle":
+            worker.dense(name, 1, optimizer=paceline.SGD(0.5))
+        worker.dense("counter", 1)
+        for name, items in ("monday", 1), (MARKUP, 4):
+            step, _ = next(loop := worker.steps(paceline.Pass(name, items, 1)))
+            step.push({"scheduled": [1], "counter": [1]}, lr_scale=0.25).wait()
+            loop.close()
+        passes = [f"{MARKUP}25%, 1 of 4 items", "monday100%, 1 of 1 items"]
+        page.until(lambda: page.texts("#passes li") == passes)
+        assert page.texts("#rates li") == ["0.125scheduled", "0.5idle"]
 
 
 def test_follows_the_job_and_switches_its_mode(up, browser):

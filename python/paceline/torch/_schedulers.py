@@ -56,17 +56,13 @@ class Scheduler:
         return [float(group["lr"]) for group in self.own.optimizer.param_groups]
 
     def snapshot(self) -> Snapshot:
-        groups = self.own.optimizer.param_groups
-        options = [{key: it for key, it in each.items() if key != "params"} for each in groups]
-        for each in options:
-            each["lr"] = copy.deepcopy(each["lr"])  # A tensor is changed in place.
-        return self.own.state_dict(), options
+        return self.own.state_dict(), [_copied(it) for it in self.own.optimizer.param_groups]
 
     def restore(self, snapshot: Snapshot) -> None:
         state, options = snapshot
         self.own.load_state_dict(state)
         for group, saved in zip(self.own.optimizer.param_groups, options, strict=False):
-            group.update(saved)
+            group.update(_copied(saved))
 
     def advance_to(self, position: int) -> None:
         end = getattr(self.own, "total_steps", position)
@@ -77,7 +73,7 @@ class Scheduler:
     def take_back(self, before: Snapshot, steps: int) -> bool:
         """Undoes the steps since `before`, unless something else has changed the rates too."""
         after, rates = self.snapshot(), self.rates
-        self.restore(copy.deepcopy(before))
+        self.restore(before)
         self.advance_to(self.position + steps)
         is_all = self.rates == rates
         self.restore(before if is_all else after)
@@ -115,6 +111,15 @@ class Scheduler:
             return True
         finally:
             self.restore(now)
+
+
+def _copied(group: dict[str, Any]) -> dict[str, Any]:
+    """Without its parameters. A rate that is a tensor is changed in place."""
+    options = dict(group)
+    options.pop("params", None)
+    if isinstance(options["lr"], torch.Tensor):
+        options["lr"] = options["lr"].clone()
+    return options
 
 
 def _parts(scheduler: Any) -> list[Any]:

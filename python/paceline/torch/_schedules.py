@@ -25,7 +25,9 @@ class _Followed(Scheduler):
 
     def __init__(self, scheduler: Any, key: str, phase: int) -> None:
         super().__init__(scheduler)
-        self.key, self.phase = key, phase
+        self.key, self.table, self.phase = key, records.table_for(key), phase
+        self._floats = Record(0, 0, 0, 0, 0).floats()
+        self._tensor = torch.from_numpy(self._floats)
         self.pace = self.moved_at = self.base = self.start = self.span = 0
         self.at_begin: int | None = None  # Its position as the last step of this loop began.
         self._last_move: int | None = None
@@ -34,9 +36,12 @@ class _Followed(Scheduler):
         self._held = 0  # How far it is behind the script's own count.
         self._first = copy.deepcopy(self.snapshot())
 
-    def record(self, position: int, mark: Mark, workers: int, finished: bool = False) -> Record:
-        own = self.phase, position, self.pace, self.moved_at, self.rates[0]
-        return Record(*own, *mark, finished, self.base, self.start, self.span, workers)
+    def record(self, position: int, mark: Mark, workers: int, finished: bool = False) -> Tensor:
+        """The fields of a Record, until the next call."""
+        rate = float(self.own.optimizer.param_groups[0]["lr"])
+        own = self.phase, position, self.pace, self.moved_at, rate
+        self._floats[:] = *own, *mark, finished, self.base, self.start, self.span, workers
+        return self._tensor
 
     def note_push(self, batches: int) -> None:
         self._is_whole_step, self.span = batches >= self.span, max(batches, self.span)
@@ -157,8 +162,8 @@ class Schedules:
         for each in self.followed:
             if each.at_begin is not None:
                 each.note_push(batches)
-                record = each.record(each.at_begin + each.pace, self._mark, self._workers)
-                pushed[records.table_for(each.key)] = torch.from_numpy(record.floats())
+                position = each.at_begin + each.pace
+                pushed[each.table] = each.record(position, self._mark, self._workers)
         return pushed
 
     def end_loop(self, observer: paceline.Observer, finished: bool, timeout: float | None) -> None:
@@ -176,12 +181,13 @@ class Schedules:
             position = each.position + (finished and stood_still)
             kept = self._read(observer, each, timeout)
             if kept and position > kept.position:
-                news[each.key] = each.record(position, self._mark, self._workers, finished)
+                news[each.table] = each.record(
+                    position, self._mark, self._workers, finished
+                ).numpy()
             elif kept and kept.mark == self._mark and finished > kept.finished:
-                news[each.key] = kept._replace(finished=True)
+                news[each.table] = kept._replace(finished=True).floats()
         if news:
-            tables = {records.table_for(key): record.floats() for key, record in news.items()}
-            self._worker.assign(tables, timeout=timeout)
+            self._worker.assign(news, timeout=timeout)
 
     def _place(self, step: paceline.Step, rolled_back: bool) -> None:
         for each in self.followed:

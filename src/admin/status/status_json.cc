@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "core/model/table_spec.h"
 #include "runtime/config/settings.h"
 
 namespace paceline {
@@ -52,22 +53,25 @@ json NodeJson(const NodeReport& node) {
           {"version", OrNull(node.version)}};
 }
 
-json TableJson(const pb::TableRecord& table, Clock minimum) {
+json TableJson(const pb::TableRecord& table, const pb::Status& status) {
   const pb::TableSpec& spec = table.spec();
   json rate;
   json pending;
   for (const pb::TableRecord::Rate& change : table.rates()) {
     if (spec.optimizer().kind() == pb::Optimizer::ADD) break;
-    if (rate.is_null() || change.from_clock() <= minimum) {
+    if (rate.is_null() || change.from_clock() <= status.minimum()) {
       rate = change.lr();
     } else {
       pending = {{"lr", change.lr()}, {"boundary", change.from_clock()}};
     }
   }
+  const auto last = status.last_rates().find(TableIdOf(spec.name()));
+  const bool was_trained = !rate.is_null() && last != status.last_rates().end();
   return {{"name", spec.name()},
           {spec.dim() > 0 ? "dim" : "size", spec.dim() > 0 ? spec.dim() : spec.size()},
           {"optimizer", absl::AsciiStrToLower(pb::Optimizer::Kind_Name(spec.optimizer().kind()))},
           {"lr", rate},
+          {"last_lr", was_trained ? json(last->second) : json()},
           {"pending", pending}};
 }
 
@@ -96,7 +100,7 @@ json ListOf(const Items& items, Convert convert) {
 json StatusJson(const Report& report) {
   const pb::Status& status = report.status;
   const auto known = [&](auto value) { return report.Bound() ? json(value) : json(); };
-  const auto table_json = [&](const auto& table) { return TableJson(table, status.minimum()); };
+  const auto table_json = [&](const auto& table) { return TableJson(table, status); };
   json pending;
   if (const auto change = report.Pending()) {
     pending = ModeJson(change->bound());

@@ -5,10 +5,12 @@ import { describeBound, drawClocks, drawSeries, timeOfDay } from "./charts.js";
 const POLL_MILLIS = 1000;
 const PATIENCE_MILLIS = 10000;
 const WARNINGS_SHOWN = 5;
+const TABLES_NAMED = 3;
 
 const byId = (id) => document.getElementById(id);
 const percent = (share) => `${Math.round(100 * share)}%`;
 const whole = (number) => Math.round(number).toLocaleString("en");
+const rounded = (number) => String(Number(number.toPrecision(4)));
 const goodputOf = (sample) => (sample.blocked_share === null ? null : 1 - sample.blocked_share);
 const describeMode = ({ mode, bound }) => (mode === null ? "unknown" : describeBound(bound ?? -1));
 
@@ -62,6 +64,33 @@ function showFigures(state) {
   for (const [id, text] of Object.entries(figures)) byId(id).textContent = text;
 }
 
+// A line for each rate. A schedule shows only in the rounds, so it is that of a table's last.
+function showRates(tables) {
+  const namesByRate = new Map();
+  for (const { name, lr, last_lr, pending } of tables) {
+    if (lr === null) continue;
+    const change = pending ? ` (set to ${rounded(pending.lr)} from clock ${pending.boundary})` : "";
+    const rate = rounded(last_lr ?? lr) + change;
+    if (!namesByRate.has(rate)) namesByRate.set(rate, []);
+    namesByRate.get(rate).push(name);
+  }
+  const line = ([rate, names]) => {
+    const rest = names.length > TABLES_NAMED ? ` and ${names.length - TABLES_NAMED} more` : "";
+    return make("li", {}, make("b", {}, rate), names.slice(0, TABLES_NAMED).join(", ") + rest);
+  };
+  byId("rates").replaceChildren(...[...namesByRate].map(line));
+}
+
+function showPasses(passes) {
+  const isDone = (pass) => pass.saved === pass.items;
+  const line = ({ name, saved, items }) => {
+    const share = items === 0 ? 1 : saved / items;
+    const figures = `${Math.floor(100 * share)}%, ${whole(saved)} of ${whole(items)} items`;
+    return make("li", {}, make("b", {}, name), make("progress", { value: share }), figures);
+  };
+  byId("passes").replaceChildren(...[...passes].reverse().sort((a, b) => isDone(a) - isDone(b)).map(line));
+}
+
 function showNodes(nodes) {
   const groups = new Map([["coordinator", []], ["etcd", []]]);
   for (const node of nodes) {
@@ -97,6 +126,8 @@ function show(state) {
   showVerdict(state.can_commit ? waiting : `The job cannot commit. ${waiting}`, !state.can_commit);
   showWarnings(state.warnings);
   showFigures(state);
+  showRates(state.tables);
+  showPasses(state.passes);
   showNodes(state.nodes);
   showEvents(state.events);
   drawClocks(byId("clocks"), state);
@@ -108,7 +139,7 @@ function show(state) {
   });
   drawSeries(byId("loss-chart"), state.samples, {
     value: (sample) => sample.loss,
-    format: (loss) => String(Number(loss.toPrecision(4))),
+    format: rounded,
     empty: "No worker has reported a loss with its push.",
   });
 }

@@ -161,7 +161,8 @@ void Sequencer::Commit(const pb::Manifest& manifest) {
   if (!manifest.steps().empty()) last_round_ = host_.Now() - sealed_at_;
   savings_.OnCommit(manifest);
   freshness_.OnCommit(tip_, manifest);
-  tip_.Apply(manifest, director_.round().Squares());
+  const RoundEffect effect = tip_.Apply(manifest, director_.round().Squares());
+  for (const auto& [table, scale] : effect.scale.tables) last_rates_[table] = scale.lr;
   event_log_.OnCommit(manifest);
   director_.AnnounceCommit(tip_.state());
   for (const pb::Departure& departure : manifest.departures()) {
@@ -298,6 +299,7 @@ void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status)
   for (std::string& warning : planner_.Warnings()) status.add_warnings(std::move(warning));
   if (request.brief()) return;
   DescribeLedger(state, status);
+  status.mutable_last_rates()->insert(last_rates_.begin(), last_rates_.end());
   for (pb::Status::Replica& replica : *status.mutable_replicas()) {
     const auto at = roster_.Find(PeerOfNode(replica.node().name())).value();
     replica.set_primary(director_.primaries().of(at.shard) == at.index);

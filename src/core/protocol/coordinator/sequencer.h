@@ -80,6 +80,7 @@ class Sequencer {
   WorkerWatch watch_;
   Quorum quorum_;
   FreshnessGauge freshness_;
+  absl::flat_hash_map<TableId, double> last_rates_;  // With the steps' schedules.
   Announcer announcer_;
 
   std::optional<Time> ready_since_;
