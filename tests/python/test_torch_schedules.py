@@ -4,6 +4,7 @@ import gc
 import threading
 import time
 import zlib
+from contextlib import nullcontext
 from functools import partial
 from itertools import islice
 
@@ -208,6 +209,26 @@ def test_a_schedule_follows_the_data_though_one_worker_takes_most(job, shape, ev
     for done, rate in fast:
         assert rate == pytest.approx(1 - done, abs=0.06)
     assert 0 < slow[-1][1] < 0.2
+
+
+@pytest.mark.parametrize("mode", ["lockstep", "async"])
+def test_a_rate_from_a_workers_own_count_is_refused_once_that_is_off(job, mode):
+    paceline.set_mode(mode, job)
+    ready = threading.Barrier(2)
+
+    def script(worker, seconds):
+        with worker:
+            model, optimizer = start(worker)
+            ready.wait()
+            for count, _ in enumerate(optimizer.steps(paceline.Pass("day", 80, 1))):
+                optimizer.param_groups[0]["lr"] = 1 - count / 80
+                model.weight.sum().backward()
+                time.sleep(seconds)
+                optimizer.step()
+
+    scripts = [partial(script, paceline.connect(job), seconds) for seconds in (0.002, 0.08)]
+    with pytest.raises(ValueError, match="LambdaLR") if mode == "async" else nullcontext():
+        in_threads(*scripts)
 
 
 def test_workers_says_what_a_schedule_was_sized_for(worker):

@@ -16,6 +16,7 @@ from paceline import _convert
 from paceline._errors import InvalidArgument
 from paceline._step import PassProgress
 from paceline.torch import _schedule_records as records
+from paceline.torch._own_rates import OwnRates
 from paceline.torch._schedule_records import NO_PASS, Mark, Record
 from paceline.torch._schedulers import Scheduler, Snapshot, schedulers_of
 
@@ -118,10 +119,12 @@ class Schedules:
         self.in_epochs = False  # Which keep the schedulers that step between loops.
         self._seen: list[Any] = []
         self._phases = 0
+        self._batches = 1  # In the last step.
         self._stored: Collection[str] = ()
         self._mark = NO_PASS
         self._earlier: set[Mark] = set()
         self._progress: PassProgress | None = None
+        self._own_rates: OwnRates | None = None
         self._has_stepped = self._loop_has_stepped = False
 
     def find(self) -> None:
@@ -148,17 +151,21 @@ class Schedules:
         self._earlier.add(self._mark)
         self._mark = NO_PASS if pass_name is None else records.mark_of(pass_name)
         self._loop_has_stepped, self._progress = False, None
+        self._own_rates = None if pass_name is None or self._told is not None else OwnRates()
         for each in self.followed:
             each.begin_loop()
 
     def begin_step(self, step: paceline.Step, rolled_back: bool) -> None:
         if self.followed:
             self._place(step, rolled_back)
+        if self._own_rates is not None and not any(each.pace for each in self.followed):
+            rate = float(self._optimizers[0].param_groups[0]["lr"])
+            self._own_rates.check(step, rate, self._batches)
         self._has_stepped = self._loop_has_stepped = True
 
     def records(self, batches: int) -> dict[str, Tensor]:
         """For the step in hand to push."""
-        pushed = {}
+        pushed, self._batches = {}, batches
         for each in self.followed:
             if each.at_begin is not None:
                 each.note_push(batches)

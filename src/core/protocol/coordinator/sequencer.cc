@@ -162,7 +162,9 @@ void Sequencer::Commit(const pb::Manifest& manifest) {
   savings_.OnCommit(manifest);
   freshness_.OnCommit(tip_, manifest);
   const RoundEffect effect = tip_.Apply(manifest, director_.round().Squares());
-  for (const auto& [table, scale] : effect.scale.tables) last_rates_[table] = scale.lr;
+  if (effect.scale) {
+    for (const auto& [table, scale] : effect.scale->tables) last_rates_[table] = scale.lr;
+  }
   event_log_.OnCommit(manifest);
   director_.AnnounceCommit(tip_.state());
   for (const pb::Departure& departure : manifest.departures()) {
