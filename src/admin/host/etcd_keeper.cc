@@ -69,8 +69,15 @@ void EtcdKeeper::Tend(const Job& job) {
                     [this](uint64_t founding) { ordered_founding_ = founding; });
   }
   if (const uint64_t founding = ordered_founding_.exchange(0)) warden.GoOn(founding);
+  const auto survey = SurveyStandings(job);
+  if (links_.ShouldRedial(IndexOf(member_, job), survey, Time::clock::now()) && process_ &&
+      !leads_) {
+    Say("restarts, since its connections may have stalled in a cut that has healed");
+    Kill();
+    return Start(job, {});
+  }
   if (warden.standing().led) return Say("is part of a majority");
-  if (pace_.IsDue()) Act(job, warden);
+  if (pace_.IsDue()) Act(job, warden, survey);
 }
 
 void EtcdKeeper::WatchProcess(const Job& job, EtcdWarden& warden) {
@@ -80,8 +87,10 @@ void EtcdKeeper::WatchProcess(const Job& job, EtcdWarden& warden) {
     process_.reset();
     return warden.OnEnded(HasEtcdData(member_));
   }
-  const bool has_leader =
-      EtcdClient({{"https://" + member_.address}, job.etcd.tls, kPeriod}).Health(0).has_leader;
+  const EtcdHealth health =
+      EtcdClient({{"https://" + member_.address}, job.etcd.tls, kPeriod}).Health(0);
+  const bool has_leader = health.has_leader;
+  leads_ = health.is_leader;
   // Etcd would go on for a while with files that were deleted under it.
   if (has_leader && !HasEtcdData(member_)) {
     Kill();
@@ -91,8 +100,7 @@ void EtcdKeeper::WatchProcess(const Job& job, EtcdWarden& warden) {
   warden.OnHealth(has_leader);
 }
 
-void EtcdKeeper::Act(const Job& job, EtcdWarden& warden) {
-  const auto survey = SurveyStandings(job);
+void EtcdKeeper::Act(const Job& job, EtcdWarden& warden, EtcdWarden::Survey survey) {
   const EtcdDecision decision = warden.Decide(survey, Time::clock::now());
   if (decision.action == EtcdDecision::kWait) {
     std::vector<std::string> silent;
@@ -117,9 +125,14 @@ void EtcdKeeper::Act(const Job& job, EtcdWarden& warden) {
     Record({decision.founding, decision.action == EtcdDecision::kJoin});
   }
   pace_.NoteStart();
-  process_ = Process::Spawn(EtcdLaunch(job, member_, flags));
+  Start(job, flags);
   warden.OnStarted(decision);
   Publish(warden.standing());
+}
+
+void EtcdKeeper::Start(const Job& job, const std::vector<std::string>& flags) {
+  process_ = Process::Spawn(EtcdLaunch(job, member_, flags));
+  run_ = RandomId();
   spdlog::info("started {} as process {}", member_.name, process_->pid());
 }
 
@@ -159,6 +172,7 @@ EtcdStanding EtcdKeeper::StandingOnDisk() const {
 void EtcdKeeper::Publish(const EtcdStanding& standing) {
   const std::scoped_lock lock(mutex_);
   published_ = standing;
+  published_.run = process_ ? run_ : 0;
 }
 
 void EtcdKeeper::Say(const std::string& text) {

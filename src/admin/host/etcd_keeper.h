@@ -10,6 +10,7 @@
 #include "admin/process/restart_pace.h"
 #include "admin/standing/standing_exchange.h"
 #include "core/protocol/hosts/etcd_warden.h"
+#include "core/protocol/hosts/link_watch.h"
 
 namespace paceline {
 
@@ -26,8 +27,9 @@ class EtcdKeeper {
   void Keep(const std::stop_token& stop);
   void Tend(const Job& job);
   void WatchProcess(const Job& job, EtcdWarden& warden);
-  void Act(const Job& job, EtcdWarden& warden);
+  void Act(const Job& job, EtcdWarden& warden, EtcdWarden::Survey survey);
   std::vector<std::string> Join(const Job& job);
+  void Start(const Job& job, const std::vector<std::string>& flags);
   void Kill();
   void Record(const EtcdStanding& standing) const;
   EtcdStanding StandingOnDisk() const;
@@ -42,6 +44,9 @@ class EtcdKeeper {
 
   std::optional<EtcdWarden> warden_;
   std::optional<Process> process_;
+  uint64_t run_ = 0;
+  bool leads_ = false;
+  LinkWatch links_;
   RestartPace pace_;
   std::string last_said_;
   std::optional<StandingServer> server_;

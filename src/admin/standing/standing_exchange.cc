@@ -39,6 +39,7 @@ std::string ToAnswer(const EtcdStanding& standing) {
   json fields = Stored(standing);
   fields.update({{"voting", standing.voting},
                  {"led", standing.led},
+                 {"run", standing.run},
                  {"term", standing.log.term},
                  {"index", standing.log.index}});
   return fields.dump();
@@ -48,8 +49,12 @@ std::string ToAnswer(const EtcdStanding& standing) {
 std::optional<EtcdStanding> ParseAnswer(const std::string& text) {
   try {
     const json fields = json::parse(text);
-    return EtcdStanding{fields.at("founding"), fields.at("established"), fields.at("voting"),
-                        fields.at("led"), LogEnd{fields.at("term"), fields.at("index")}};
+    return EtcdStanding{fields.at("founding"),
+                        fields.at("established"),
+                        fields.at("voting"),
+                        fields.at("led"),
+                        LogEnd{fields.at("term"), fields.at("index")},
+                        fields.at("run")};
   } catch (const json::exception&) {
     return std::nullopt;
   }

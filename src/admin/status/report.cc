@@ -22,7 +22,8 @@ constexpr Duration kPatience = 800ms;
 
 std::optional<EtcdHealth> AskEtcd(const Job& job, size_t index) {
   try {
-    return EtcdClient({{job.etcd.endpoints[index]}, job.etcd.tls, kPatience}).Health(0);
+    return EtcdClient({{job.etcd.endpoints[index]}, job.etcd.tls, kPatience})
+        .Health(0, "/paceline/" + job.credentials.job_id + "/record");
   } catch (const Error&) {
     return std::nullopt;  // An operator need not hold etcd's certificate.
   }
@@ -31,7 +32,7 @@ std::optional<EtcdHealth> AskEtcd(const Job& job, size_t index) {
 NodeState StateOf(const std::optional<EtcdHealth>& health, uint64_t cluster) {
   if (!health) return NodeState::kUnknown;
   if (!health->reachable) return NodeState::kUnreachable;
-  if (health->cluster != cluster) return NodeState::kOtherCluster;
+  if (health->cluster != 0 && health->cluster != cluster) return NodeState::kOtherCluster;
   if (!health->has_leader) return NodeState::kNoMajority;
   return health->alarmed ? NodeState::kAlarm : NodeState::kOk;
 }

@@ -179,7 +179,7 @@ void EtcdClient::RemoveMember(uint64_t id) {
   connections_->Call<api::Empty>("Cluster/MemberRemove", request);
 }
 
-EtcdHealth EtcdClient::Health(size_t index) {
+EtcdHealth EtcdClient::Health(size_t index, const std::string& own_key) {
   try {
     const auto status =
         connections_->CallMember<api::Status>(index, "Maintenance/Status", api::Empty());
@@ -188,8 +188,16 @@ EtcdHealth EtcdClient::Health(size_t index) {
             .is_leader = status.leader() == status.header().member(),
             .alarmed = std::ranges::any_of(status.errors(), IsAlarm),
             .cluster = status.header().cluster()};
+  } catch (const Unavailable& error) {
+    if (std::string_view(error.what()).find("permission denied") == std::string::npos) return {};
+  }
+  try {
+    api::Get get;
+    get.set_key(own_key);
+    const auto got = connections_->CallMember<api::Got>(index, "KV/Range", get);
+    return {.reachable = true, .has_leader = true, .cluster = got.header().cluster()};
   } catch (const Unavailable&) {
-    return {};
+    return {.reachable = true};
   }
 }
 

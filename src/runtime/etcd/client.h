@@ -54,8 +54,9 @@ class EtcdClient {
   void AddMember(const std::string& peer_url);
   void RemoveMember(uint64_t id);
 
-  // What the member at endpoints[index] says of itself. Never throws.
-  EtcdHealth Health(size_t index);
+  // What the member at endpoints[index] says of itself. Never throws. Some releases tell that only
+  // to their root user, and are then asked to read `own_key`, which shows no leader and no alarm.
+  EtcdHealth Health(size_t index, const std::string& own_key = "paceline");
 
  private:
   class Connections;

@@ -21,6 +21,7 @@ struct EtcdStanding {
   bool voting = false;       // It has proved itself since its host started.
   bool led = false;          // It votes, and has a leader.
   LogEnd log;                // While it does not vote.
+  uint64_t run = 0;          // Random, and new for each of its processes. 0 without one.
 
   bool operator==(const EtcdStanding&) const = default;
 };
