@@ -33,8 +33,52 @@ number is part of etcd's token, so a survivor of the old cluster cannot mix with
 price is that a new job needs all three hosts up.
 
 The first rule for discarding was "a majority holds another founding". Working through two losses in a row gave three members with
-three numbers, and none would give way. So with every host answering and no majority, the highest number wins. The rule is a pure
-function, and a test runs it from all 343 states of three members.
+three numbers, and none would give way. So with every host answering and no majority, the highest number wins.
+
+## Old disks
+
+That rule guarded only against empty members, and an outside audit lost data in three ways. Two empty hosts founded a new etcd, made
+a majority of every shard before the third's replicas had loaded, and began at version 1. An old disk and a host that had been away
+made a Raft majority, which elected the shorter log. And with all disks gone, `up` began again under the old id. We had assumed that etcd
+and the replicas fail apart. Under `paceline host` they share a disk.
+
+**Who may vouch for a host that has restarted?**
+
+| option | verdict |
+|---|---|
+| Any host that has stayed up | Our first reading, and unsafe: it may have been cut off while the other two committed, and silence does not tell it so |
+| The same, if the disk is just where the voucher last saw it | Fooled only by a snapshot from the moment of the cut. Nearly safe is not the promise |
+| Two hosts remove an absent third from etcd, so that each sees every commit | Safe, and a restart would not wait for a dead third. But a third that was only cut off could no longer stand in when a second fails. Not built |
+| **The other two, as a majority, add it as a new member** | Chosen. The addition is itself the proof, and no old vote or identity survives |
+
+**Hearing all three is not enough.** Started together, the two stale members can still elect one of themselves.
+
+| option | verdict |
+|---|---|
+| Always found a new etcd | Every power cut would then wait for every replica of the job, on any machine |
+| Ask etcd for its log's end | It answers nobody without a majority |
+| **Read the ends from the logs, and start only a bare majority that includes the longest** | Chosen: 50 lines that know etcd's framing. The last host is added afresh |
+
+If two that were started cannot elect within 15 s, as when one's identity has been removed since its snapshot, a new etcd is founded. That is
+safe because a coordinator with an empty record now hears every replica.
+
+**Founding.** Nothing on the disks can tell the first day from their loss. A command for every founding would be simplest, but would stop
+every existing script. A ticket that `init` writes and the first start uses up comes back with each new copy of the host's folder. So servers
+leave a mark beside the job file, and where they cannot, the operator speaks. A writable folder that is lost together with all of the
+data still looks new, which is why the units keep it read-only.
+
+**After a loss, versions are used twice**, so comparing them shows it only until the job has caught up. Marking only the operator's `go-on`
+would miss three old disks, which no server notices. So the ledger lists the first version and an id of each coordinator's term, a view carries
+the term of what its client has seen (14 bytes), and a replica that may be stale is sent the list. `go-on` also leaps 4,096 generations, or the returning
+machine's rounds could outrank the new ones.
+
+The simulator runs the real rule over a model of Raft, which has no identities and takes a survey at one instant. `tests/deploy/old_disks` covers etcd itself.
+
+## A healed cut
+
+After a cut of 15 s between two followers, `ss` showed their streams still open, with 10 s of back-off left. etcd 3.5.16 did not apply its read timeout of 5 s
+to them, and that is the least it accepts. A relay with `TCP_USER_TIMEOUT` would put a hop into every commit, and setting that option on etcd's socket from outside needs
+a call that containers forbid. Making `can-stop` say no would not help a failure. So hosts watch each other, and one end's member restarts when a link comes back.
 
 ## Slurm and Kubernetes
 

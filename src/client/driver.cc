@@ -178,6 +178,7 @@ void Driver::Poll(Waiter& waiter) {
   try {
     if (!waiter.ready(session_)) {
       if (failure_) throw Error(*failure_);
+      if (waiter.needs_history && !session_.refusal().empty()) throw Error(session_.refusal());
       if (stopped_) throw Error("the connection to the job was closed");
       if (session_.view().version() == 0) ThrowIfTurnedAway();
       return;
@@ -194,9 +195,9 @@ void Driver::PollWaiters() {
 }
 
 void Driver::Await(std::string_view what, Deadline deadline,
-                   const std::function<bool(Session&)>& ready) {
+                   const std::function<bool(Session&)>& ready, bool needs_history) {
   std::unique_lock lock(mutex_);
-  Waiter waiter{ready};
+  Waiter waiter{ready, needs_history};
   Poll(waiter);
   if (!waiter.done) Block(what, deadline, waiter, lock);
   if (waiter.error) std::rethrow_exception(waiter.error);
@@ -288,7 +289,7 @@ Driver::Replies Driver::Ask(std::string_view what, const std::vector<pb::Node>& 
   With([&](Session&) { replies_.clear(); });
   Replies replies;
   Time send_at = Now();
-  Await(what, deadline, [&](Session&) {
+  const auto answered = [&](Session&) {
     if (enough(replies_)) {
       replies.swap(replies_);
       return true;
@@ -298,7 +299,8 @@ Driver::Replies Driver::Ask(std::string_view what, const std::vector<pb::Node>& 
       send_at = Now() + kAskAgain;
     }
     return false;
-  });
+  };
+  Await(what, deadline, answered, /*needs_history=*/false);
   return replies;
 }
 

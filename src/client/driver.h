@@ -58,7 +58,8 @@ class Driver final : private NetworkHost<> {
   // Returns once `ready` has returned true, or rethrows what it throws. `ready` runs under the lock
   // after each event, on the thread that handled it, so the caller wakes only when it can go on.
   // At the deadline it throws Unavailable, and `what` completes "timed out waiting ...".
-  void Await(std::string_view what, Deadline deadline, const std::function<bool(Session&)>& ready);
+  void Await(std::string_view what, Deadline deadline, const std::function<bool(Session&)>& ready,
+             bool needs_history = true);
   // What a wait that timed out now would blame.
   std::string Obstacle();
 
@@ -100,6 +101,7 @@ class Driver final : private NetworkHost<> {
  private:
   struct Waiter {
     const std::function<bool(Session&)>& ready;
+    bool needs_history = true;  // A request for a node's status does not.
     bool done = false;
     std::exception_ptr error;
     std::condition_variable wake;

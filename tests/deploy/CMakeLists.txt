@@ -8,6 +8,7 @@ add_library(no_locks MODULE no_locks.cc)
 
 deployment_test(FourHosts four_hosts)
 deployment_test(SupervisedHosts supervised_hosts)
+deployment_test(OldDisks old_disks)
 deployment_test(Slurm slurm $<TARGET_FILE:no_locks>)
 deployment_test(Alerts alerts)
 deployment_test(Kubernetes kubernetes)

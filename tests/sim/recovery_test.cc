@@ -122,6 +122,41 @@ TEST_F(Failover, TheJobStaysStoppedRatherThanGoOnFromOlderData) {
   Observe();
 }
 
+// The parameter says whether the record is the operator's own, and as old as the stale replica.
+class OldRecord : public Story, public testing::WithParamInterface<bool> {};
+
+TEST_P(OldRecord, DoesNotVouchForAStaleReplicaAndAnEmptyOne) {
+  plan_.shards = 1;
+  plan_.own_etcd = GetParam();
+  Start(2);
+  ReplicaProcess& holder = job_->Primary(0);
+  ReplicaProcess& wiped = job_->Backup(0, 1);
+  std::string backup = job_->etcd().value();
+  RunFor(2s);
+  Quiesce();
+  job_->Backup(0, 2).Kill();
+  if (GetParam()) backup = job_->etcd().value();
+  LetWorkersGoOn();
+  AwaitProgress();
+  Quiesce();
+  const Version committed = version();
+  for (Process* server : job_->Servers()) server->CutPower();
+  wiped.disk().contents() = {};
+  job_->etcd().Restore(backup);
+  for (Process* server : job_->Servers()) {
+    if (server != &holder) server->Start();
+  }
+  LetWorkersGoOn();
+  RunFor(20s);
+  EXPECT_EQ(version(), committed);
+
+  holder.Start();
+  AwaitProgress();
+  Observe();
+}
+
+INSTANTIATE_TEST_SUITE_P(OwnEtcdOrNot, OldRecord, testing::Bool());
+
 TEST_F(Failover, AReplicaWithAnOldDiskBelievesNoDeposedCoordinator) {
   plan_.shards = 1;
   Start(2);

@@ -5,8 +5,10 @@
 
 #include "core/base/cores.h"
 #include "core/base/host_name.h"
+#include "core/base/wall_clock.h"
 #include "nodes/replica/capacity.h"
 #include "nodes/replica/spare.h"
+#include "runtime/config/files.h"
 #include "runtime/config/founding.h"
 #include "runtime/net/process.h"
 
@@ -99,6 +101,12 @@ pb::ReplicaBeat Server::Report() {
   return report;
 }
 
+bool Server::Diverged() {
+  bool diverged = false;
+  host_.TakeTurn([&] { diverged = replica_->diverged(); });
+  return diverged;
+}
+
 std::string Server::Save() {
   if (!exit_disk_) return "";
   save_reporter_->Begin();
@@ -137,13 +145,26 @@ void Server::OnMessage(Sender from, Message message) {
   host_.TakeTurn([&] { replica_->OnMessage(from, std::move(message)); }, reads);
 }
 
-void RunServer(const Job& job, const std::string& name) {
-  ServerSpec spec = job.FindServer(name);
-  BecomeNode(name);
-  const sigset_t signals = ServerSignals();
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  if (!spec.shard) spec.shard = AwaitShard(job, spec);
-  if (!spec.shard) return;
+namespace {
+
+// Into a folder within its own, which may be a mount point.
+void SetAside(const std::filesystem::path& folder, Version version) {
+  constexpr std::string_view kPrefix = "set-aside-";
+  const auto aside = folder / fmt::format("{}{}-{}", kPrefix, version, UnixMillisNow());
+  const std::vector<std::filesystem::path> files(std::filesystem::directory_iterator(folder), {});
+  MakePrivateFolder(aside);
+  for (const std::filesystem::path& file : files) {
+    const std::string name = file.filename();
+    if (!name.starts_with(kPrefix) && name != "lost+found") Rename(file, aside / name);
+  }
+  spdlog::error(
+      "the job has gone on without steps that this replica held, up to version {}. Its "
+      "files are kept in {}",
+      version, aside.string());
+}
+
+// Returns the replica's version if it has diverged from the job, and none at a signal to stop.
+std::optional<Version> Serve(const Job& job, ServerSpec& spec, const sigset_t& signals) {
   Server server(job, spec);
   spdlog::info("listening on {}, with durability {}", spec.ListenAddress(), NameOf(job.durability));
   const CapacityGauge capacity(job, spec);
@@ -160,8 +181,26 @@ void RunServer(const Job& job, const std::string& name) {
     }
     spec.data_dir = server.folder();  // The gauge must follow a rename too.
     server.SetCapacity(capacity.Measure());
+    if (!server.Diverged()) continue;
+    const Version version = server.Report().applied_version();
+    server.Stop();
+    return version;
   }
   server.Stop();
+  return std::nullopt;
+}
+
+}  // namespace
+
+void RunServer(const Job& job, const std::string& name) {
+  ServerSpec spec = job.FindServer(name);
+  BecomeNode(name);
+  const sigset_t signals = ServerSignals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  if (!spec.shard) spec.shard = AwaitShard(job, spec);
+  if (!spec.shard) return;
+  while (const std::optional<Version> diverged_at = Serve(job, spec, signals))
+    SetAside(spec.data_dir, *diverged_at);
 }
 
 }  // namespace paceline

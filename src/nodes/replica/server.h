@@ -26,6 +26,7 @@ class Server {
   // Stops serving, and saves. Throws Error if it could not.
   void Stop();
   pb::ReplicaBeat Report();
+  bool Diverged();
   std::filesystem::path folder() const { return folder_.path(); }
   void SetCapacity(const pb::Capacity& capacity) {
     host_.TakeTurn([&] { replica_->SetCapacity(capacity); });

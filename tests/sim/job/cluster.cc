@@ -48,6 +48,7 @@ Cluster::Cluster(World& world, Plan plan)
       admin_(surroundings_) {
   network_.set_tap(std::bind_front(&ServerOracle::OnSend, &server_oracle_));
   CoordinatorConfig config{.coordinators = surroundings_.coordinators,
+                           .record_may_be_old = plan_.own_etcd,
                            .initial_bound = plan_.bound,
                            .initial_settings = plan_.settings};
   for (uint32_t shard = 0; shard < plan_.shards; ++shard) {

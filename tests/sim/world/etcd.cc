@@ -79,6 +79,11 @@ void Etcd::RollBack(size_t writes) {
   on_change_(record());
 }
 
+void Etcd::Restore(const std::string& value) {
+  values_.push_back(value);
+  on_change_(record());
+}
+
 void Etcd::ReleaseHeld() {
   for (const auto& swap : std::exchange(held_, {})) Run(swap);
 }

@@ -43,6 +43,9 @@ class Etcd {
   void Reconnect(const Process& caller) { cut_off_.erase(caller.peer()); }
   // As if restored from a backup. It may end up empty.
   void RollBack(size_t writes);
+  const std::string& value() const { return values_.back(); }
+  // As when a member that holds this is elected.
+  void Restore(const std::string& value);
 
   // For scripts: decides each request's fate. A held request times out, and runs at ReleaseHeld.
   void set_filter(Filter filter) { filter_ = std::move(filter); }

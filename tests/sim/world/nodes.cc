@@ -88,6 +88,7 @@ void ReplicaProcess::OnMessage(Sender from, Message message) {
 }
 
 void ReplicaProcess::OnTick() {
+  Require(!replica_ || !replica_->diverged(), "{} takes its history for a lost one", name());
   if (replica_) return replica_->Tick();
   Message offer;
   *offer.envelope.mutable_spare_offer() = config_.node;

@@ -52,6 +52,8 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
   pb::ReplicaBeat Report() const { return replica_ ? replica_->Report() : pb::ReplicaBeat(); }
   // It holds after restarts too.
   void set_capacity(pb::Capacity capacity);
+  // From its next start on.
+  void set_founding(pb::PromiseReply::Founding founding) { config_.founding = founding; }
   SimulatedDisk& disk() { return disk_; }
   // The longest that one piece of work on a lane takes.
   void set_slowness(Lane lane, Duration slowness) { LaneOf(lane).slowness = slowness; }

@@ -81,6 +81,7 @@ Session::Aggregator& Session::aggregator() {
 
 void Session::OnView(Peer from, Message message) {
   pb::View& view = *message.envelope.mutable_view();
+  if (!seen_.Admit(view)) return;
   // Whatever any coordinator reports as committed is true, but only the newest is worth talking to.
   bool answer = false;
   if (view.generation() >= generation_ || !IsRecent(viewed_)) {
@@ -201,6 +202,7 @@ bool Session::IsRecent(std::optional<Time> contact) const {
 
 void Session::Beat() {
   beaten_ = host_.Now();
+  if (!refusal().empty()) return;
   Message message;
   pb::ClientBeat& beat = *message.envelope.mutable_client_beat();
   beat.set_sequence(++beats_);

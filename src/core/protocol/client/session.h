@@ -13,6 +13,7 @@
 #include "core/protocol/client/own_record.h"
 #include "core/protocol/client/reach_probe.h"
 #include "core/protocol/client/reader.h"
+#include "core/protocol/client/seen_history.h"
 #include "core/protocol/client/stager.h"
 #include "core/protocol/host.h"
 #include "core/protocol/timing/views.h"
@@ -70,6 +71,8 @@ class Session {
   bool DroppedAfter(TableId table, Version seen) const { return tables_.DroppedAfter(table, seen); }
   // One sentence for a timeout's message, naming the shard or the workers at fault.
   std::string WaitingFor() const;
+  // Empty unless the job has lost what this client has seen. The client then falls silent.
+  const std::string& refusal() const { return seen_.refusal(); }
 
  private:
   struct Aggregator {
@@ -92,6 +95,7 @@ class Session {
   Host& host_;
   std::vector<Peer> coordinators_;
   JobView job_;
+  SeenHistory seen_;
   KnownTables tables_;
   Stager stager_;
   Reader reader_;

@@ -24,6 +24,8 @@ ShardDirector::ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeep
       committed_version_(inheritance.committed_version),
       committed_round_(inheritance.committed_round),
       committed_squares_(inheritance.committed_squares) {
+  lineage_.set_inherited_version(inheritance.ledger.version());
+  *lineage_.mutable_terms() = inheritance.ledger.terms();
   for (uint32_t shard = 0; shard < roster.shards(); ++shard) {
     for (const auto& slot : roster.slots(shard)) {
       shards_[shard].slots.push_back({slot.peer});
@@ -167,6 +169,10 @@ void ShardDirector::Direct(Position at, bool answer) {
   directive.set_primary(primaries_.Likely(at.shard));
   directive.set_rebuild(slot.rebuild);
   directive.set_answer(answer);
+  const pb::ReplicaBeat& beat = roster_.slot(at).beat;
+  if (!beat.caught_up() || GenerationOf(beat.directive_seen()) < GenerationOf(stamp_)) {
+    *directive.mutable_lineage() = lineage_;
+  }
   *directive.mutable_capacity() = capacity_.capacity(at.shard);
   roster_.Send(roster_.slot(at), std::move(message));
 }

@@ -105,6 +105,7 @@ class ShardDirector {
   std::map<Peer, std::pair<uint64_t, uint32_t>> rebuilds_noted_;  // A boot, and its count.
   bool available_ = false;
   bool newcomer_ready_ = false;
+  pb::Directive::Lineage lineage_;
   Version committed_version_;
   RoundId committed_round_;
   std::optional<pb::Squares> committed_squares_;

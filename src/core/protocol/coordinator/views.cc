@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/protocol/ledger/lineage.h"
 #include "core/protocol/ledger/pass_parts.h"
 
 namespace paceline {
@@ -11,6 +12,7 @@ namespace paceline {
 void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::LedgerView& view) {
   const pb::LedgerState& state = ledger.state();
   view.set_version(state.version());
+  *view.mutable_terms() = TermsSince(state.terms(), beat.seen_version());
   view.set_minimum(state.minimum());
   view.set_median(state.median());
   view.set_horizon(state.horizon());

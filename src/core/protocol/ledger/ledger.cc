@@ -10,6 +10,7 @@
 #include "core/base/median.h"
 #include "core/protocol/ledger/clipping.h"
 #include "core/protocol/ledger/fault.h"
+#include "core/protocol/ledger/lineage.h"
 #include "core/protocol/ledger/pass_queue.h"
 #include "core/protocol/ledger/pins.h"
 #include "core/protocol/ledger/settings.h"
@@ -88,6 +89,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   state_.set_version(manifest.version());
   state_.set_round(manifest.round());
   state_.set_rules(manifest.rules());
+  NoteTerm(manifest, *state_.mutable_terms());
   state_.clear_squares();
   unix_millis_ = manifest.unix_millis();
   if (manifest.has_genesis()) {

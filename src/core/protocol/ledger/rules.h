@@ -8,6 +8,8 @@ namespace paceline {
 
 // Release 0.1.0: the ledger forgets no worker or pass, and every clock ages rows.
 constexpr uint32_t kFirstRules = 0;
-constexpr uint32_t kRules = 1;
+// Release 0.3.0: the ledger lists its terms.
+constexpr uint32_t kRulesWithTerms = 2;
+constexpr uint32_t kRules = 2;
 
 }  // namespace paceline

@@ -7,6 +7,7 @@
 #include "core/base/check.h"
 #include "core/model/bf16.h"
 #include "core/model/slice.h"
+#include "core/protocol/ledger/lineage.h"
 #include "core/protocol/replica/round_memory.h"
 #include "core/protocol/wire/seal.h"
 
@@ -85,6 +86,7 @@ bool Replica::Screen(Sender from, Message& message) const {
 }
 
 void Replica::OnMessage(Sender from, Message message) {
+  if (diverged_) return;
   if (message.envelope.has_stage() || message.envelope.has_read_request()) {
     const bool brings_slice = message.envelope.has_stage() && !message.payload.empty();
     dispatcher_.OnRequest(from, std::move(message));
@@ -139,6 +141,10 @@ void Replica::OnCoordinatorMessage(Peer from, const Message& message) {
     case pb::Envelope::BODY_NOT_SET:
       return;
     case pb::Envelope::kDirective:
+      if (HasDivergedFrom(envelope.directive())) {
+        diverged_ = true;
+        return floor_.reset();
+      }
       OnDirective(from, envelope.directive());
       // Cut off from the primary, it must fetch every round, and readers are waiting.
       if (!IsPrimary() && watch_.HearsAny() && !watch_.Hears(peers_.front())) CatchUp();
@@ -154,6 +160,7 @@ void Replica::OnCoordinatorMessage(Peer from, const Message& message) {
 }
 
 void Replica::Tick() {
+  if (diverged_) return;
   WatchPeers();
   heartbeat_.Tick();
   CatchUp();
@@ -275,6 +282,16 @@ void Replica::OnApplied() {
   dispatcher_.RetryParked();
   TrySeal();
   if (!rebuilder_.running()) archive_.SnapshotIfDue(capacity_);
+}
+
+// Rounds of an earlier generation than the directive's are either in its history or given up.
+bool Replica::HasDivergedFrom(const pb::Directive& directive) const {
+  if (!directive.has_lineage() ||
+      GenerationOf(ledger_.round()) >= GenerationOf(directive.stamp())) {
+    return false;
+  }
+  return ledger_.version() > directive.lineage().inherited_version() ||
+         DifferAt(ledger_.version(), directive.lineage().terms(), ledger_.state().terms());
 }
 
 bool Replica::Lacking() const {

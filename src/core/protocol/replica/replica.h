@@ -46,6 +46,9 @@ class Replica {
 
   // What it last told the coordinator, for metrics and health checks.
   pb::ReplicaBeat Report() const;
+  // It holds steps that the job has gone on without. It then does nothing more, so that its owner
+  // can set its files aside before they are overwritten.
+  bool diverged() const { return diverged_; }
 
  private:
   struct RoundSummary {
@@ -85,6 +88,7 @@ class Replica {
   void OnNothingMissing();
   void OnRebuildEnded(const ImageLoader* image, Peer source);
   void Adopt(const ImageLoader& image);
+  bool HasDivergedFrom(const pb::Directive& directive) const;
   bool Lacking() const;
   bool Overloaded() const;
   static RoundSummary Summarize(const Round& round);
@@ -106,6 +110,7 @@ class Replica {
   const ReplicaConfig config_;
   ReplicaHost& host_;
   bool loading_ = true;
+  bool diverged_ = false;
 
   pb::Promise promise_;
   pb::Directive directive_;

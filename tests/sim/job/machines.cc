@@ -1,0 +1,193 @@
+#include "sim/job/machines.h"
+
+#include <algorithm>
+
+namespace paceline::sim {
+
+std::vector<Process*> Machines::Machine::Processes() const {
+  std::vector<Process*> processes(replicas.begin(), replicas.end());
+  processes.push_back(coordinator);
+  return processes;
+}
+
+Machines::Machines(Cluster& cluster) : cluster_(cluster), world_(cluster.world()) {
+  for (size_t i = 0; i < kCount; ++i) {
+    machines_[i].coordinator = &cluster.coordinators().at(i);
+    for (uint32_t shard = 0; shard < cluster.plan().shards; ++shard)
+      machines_[i].replicas.push_back(&cluster.replica(shard, (i + shard) % kCount));
+    SwitchOn(i);
+    KeepTending(i);
+  }
+  cluster.etcd().set_filter([this](const Process& caller, const auto&) {
+    const bool served = !draining_ && std::ranges::any_of(machines_, &Machine::in_majority) &&
+                        !std::ranges::find(machines_, &caller, &Machine::coordinator)->isolated;
+    return served ? Etcd::Fate::kAnswered : Etcd::Fate::kLost;
+  });
+}
+
+// ---- Faults
+
+void Machines::SwitchOn(size_t machine) {
+  Machine& own = machines_[machine];
+  if (own.warden) return;
+  own.warden.emplace(machine, own.etcd.standing);
+  for (Process* process : own.Processes()) process->Start();
+}
+
+void Machines::CutPower(size_t machine) {
+  Drain();
+  Machine& own = machines_[machine];
+  own.warden.reset();
+  own.etcd_runs = false;
+  for (Process* process : own.Processes()) process->CutPower();
+  Elect();
+}
+
+void Machines::Isolate(size_t machine) {
+  Drain();
+  machines_[machine].isolated = true;
+  CutLinksOf(machine);
+  Elect();
+}
+
+void Machines::Reconnect(size_t machine) {
+  machines_[machine].isolated = false;
+  cluster_.network().MendAll();
+  for (size_t other = 0; other < kCount; ++other) {
+    if (machines_[other].isolated) CutLinksOf(other);
+  }
+  Elect();
+}
+
+void Machines::CutLinksOf(size_t machine) {
+  const std::vector<Process*> inside = machines_[machine].Processes();
+  std::vector<Process*> others = cluster_.Servers();
+  for (Worker& worker : cluster_.workers()) others.push_back(&worker);
+  for (const Process* other : others) {
+    if (std::ranges::count(inside, other) > 0) continue;
+    for (const Process* own : inside) {
+      cluster_.network().Cut(*own, *other);
+      cluster_.network().Cut(*other, *own);
+    }
+  }
+}
+
+void Machines::DelayReplicas(size_t machine, Duration delay) {
+  for (ReplicaProcess* replica : machines_[machine].replicas) {
+    replica->Pause();
+    world_.After(delay, [replica] { replica->Resume(); });
+  }
+}
+
+Machines::DiskImage Machines::CopyDisk(size_t machine) {
+  Replicate();
+  DiskImage image{machines_[machine].etcd};
+  for (ReplicaProcess* replica : machines_[machine].replicas)
+    image.replicas.push_back(replica->disk().contents());
+  return image;
+}
+
+void Machines::ReplaceDisk(size_t machine, const DiskImage& image) {
+  Machine& own = machines_[machine];
+  own.etcd = image.etcd;
+  for (size_t i = 0; i < own.replicas.size(); ++i) {
+    own.replicas[i]->disk().contents() =
+        image.replicas.empty() ? SimulatedDisk::Contents() : image.replicas[i];
+  }
+}
+
+void Machines::GoOnWithout(size_t machine) {
+  constexpr uint64_t kLeap = 4096;
+  pb::GoOn consent;
+  consent.set_generation(cluster_.etcd().record().generation() + kLeap);
+  for (const Process* process : machines_[machine].Processes())
+    consent.add_without(process->name());
+  for (Machine& other : machines_) {
+    if (other.Answers()) other.warden->GoOn(other.etcd.standing.founding + kLeap);
+  }
+  const Version before = cluster_.history().latest();
+  for (int tries = 0; tries < 100 && cluster_.history().latest() == before; ++tries) {
+    for (Machine& other : machines_) other.coordinator->GoOn(consent);
+    world_.RunFor(100ms);
+  }
+}
+
+// ---- What a host does
+
+void Machines::KeepTending(size_t machine) {
+  world_.After(world_.random().Between(10ms, 500ms), [this, machine] {
+    if (machines_[machine].warden) Tend(machine);
+    KeepTending(machine);
+  });
+}
+
+void Machines::Tend(size_t machine) {
+  Machine& own = machines_[machine];
+  EtcdWarden& warden = own.warden.value();
+  if (own.etcd_runs) warden.OnHealth(own.in_majority);
+  own.etcd.standing.established = warden.standing().established;
+  if (own.in_majority) return;
+
+  std::array<std::optional<EtcdStanding>, kCount> survey;
+  for (size_t i = 0; i < kCount; ++i) {
+    if (own.Answers() && machines_[i].Answers()) survey[i] = machines_[i].warden->standing();
+  }
+  const EtcdDecision decision = warden.Decide(survey, Time() + world_.now());
+  if (decision.action == EtcdDecision::kWait) return;
+  if (decision.action == EtcdDecision::kJoin) {
+    if (std::ranges::none_of(machines_, &Machine::in_majority)) return;  // Nobody can add it.
+    world_.Count("etcd member added afresh");
+  }
+  if (decision.action == EtcdDecision::kRun) {
+    world_.Count("etcd member started from its data");
+  } else {
+    own.etcd = {{decision.founding, decision.action == EtcdDecision::kJoin}};
+  }
+  if (decision.action == EtcdDecision::kFound && decision.founding > 1)
+    world_.Count("etcd founded again");
+  world_.Trace(own.coordinator->name(), "starts etcd, of founding {}", own.etcd.standing.founding);
+  warden.OnStarted(decision);
+  own.etcd_runs = true;
+  Elect();
+}
+
+// ---- Raft
+
+// A request that is under way must not land on a majority that has gone.
+void Machines::Drain() {
+  draining_ = true;
+  world_.RunFor(4ms);
+  draining_ = false;
+}
+
+void Machines::Replicate() {
+  for (Machine& machine : machines_) {
+    if (!machine.in_majority || machine.etcd.record == cluster_.etcd().value()) continue;
+    machine.etcd.record = cluster_.etcd().value();
+    ++machine.etcd.standing.log.index;
+  }
+}
+
+void Machines::Elect() {
+  Replicate();
+  for (Machine& machine : machines_) machine.in_majority = false;
+  for (const Machine& candidate : machines_) {
+    std::vector<Machine*> voters;
+    for (Machine& voter : machines_) {
+      const bool in_cluster = voter.etcd.standing.founding == candidate.etcd.standing.founding;
+      if (in_cluster && voter.etcd_runs && voter.Answers()) voters.push_back(&voter);
+    }
+    if (2 * voters.size() <= kCount) continue;
+    const auto log = [](const Machine* voter) { return voter->etcd.standing.log; };
+    const MemberData leader = std::ranges::max(voters, {}, log)->etcd;
+    for (Machine* voter : voters) {
+      voter->etcd.record = leader.record;
+      voter->etcd.standing.log = {leader.standing.log.term + 1, leader.standing.log.index + 1};
+      voter->in_majority = true;
+    }
+    if (leader.record != cluster_.etcd().value()) cluster_.etcd().Restore(leader.record);
+    return;
+  }
+}
+
+}  // namespace paceline::sim

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/protocol/hosts/etcd_warden.h"
+#include "sim/job/cluster.h"
+
+namespace paceline::sim {
+
+// A job as `paceline host` runs it on three machines. Each has a coordinator, a replica of every
+// shard and an etcd member, all on one disk.
+//
+// The real EtcdWarden decides when a member runs. Raft is a model: a majority of running members
+// elects the longest log among them, and what that holds becomes the commit record.
+class Machines {
+ public:
+  static constexpr size_t kCount = 3;
+
+  struct MemberData {
+    EtcdStanding standing;
+    std::string record;
+  };
+  struct DiskImage {
+    MemberData etcd;
+    std::vector<SimulatedDisk::Contents> replicas;  // None for an empty disk.
+  };
+
+  // Switches them all on.
+  explicit Machines(Cluster& cluster);
+
+  void SwitchOn(size_t machine);
+  void CutPower(size_t machine);
+  // From the other machines and the workers.
+  void Isolate(size_t machine);
+  void Reconnect(size_t machine);
+  // Its replicas answer nothing until then, as while they load a large model.
+  void DelayReplicas(size_t machine, Duration delay);
+
+  DiskImage CopyDisk(size_t machine);
+  // While it is off.
+  void ReplaceDisk(size_t machine, const DiskImage& image);
+  // What `paceline go-on` does.
+  void GoOnWithout(size_t machine);
+
+ private:
+  struct Machine {
+    CoordinatorProcess* coordinator = nullptr;
+    std::vector<ReplicaProcess*> replicas;
+    MemberData etcd;
+    std::optional<EtcdWarden> warden;  // While it is on.
+    bool etcd_runs = false;
+    bool isolated = false;
+    bool in_majority = false;
+
+    std::vector<Process*> Processes() const;
+    bool Answers() const { return warden && !isolated; }
+  };
+
+  void KeepTending(size_t machine);
+  void Tend(size_t machine);
+  void CutLinksOf(size_t machine);
+  void Replicate();
+  void Elect();
+  void Drain();
+
+  Cluster& cluster_;
+  World& world_;
+  std::array<Machine, kCount> machines_;
+  bool draining_ = false;
+};
+
+}  // namespace paceline::sim

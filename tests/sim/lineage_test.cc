@@ -1,0 +1,87 @@
+// Telling a job's history from one that it has given up.
+#include "core/protocol/client/seen_history.h"
+#include "sim/story.h"
+
+namespace paceline::sim {
+namespace {
+
+// Each term is its first version and its id.
+pb::View ViewOf(uint64_t generation, Version version,
+                const std::vector<std::pair<Version, uint64_t>>& terms) {
+  pb::View view;
+  view.set_generation(generation);
+  view.mutable_ledger()->set_version(version);
+  for (const auto& [first_version, id] : terms) {
+    pb::Term& term = *view.mutable_ledger()->add_terms();
+    term.set_first_version(first_version);
+    term.set_id(id);
+  }
+  return view;
+}
+
+SeenHistory AtVersion50() {
+  SeenHistory seen;
+  EXPECT_TRUE(seen.Admit(ViewOf(1, 5, {{1, 100}})));
+  EXPECT_TRUE(seen.Admit(ViewOf(2, 50, {{1, 100}, {20, 200}})));
+  return seen;
+}
+
+TEST(SeenHistory, SuccessorsAndDeposedCoordinatorsAreOnIt) {
+  SeenHistory seen = AtVersion50();
+  EXPECT_TRUE(seen.Admit(ViewOf(3, 0, {})));
+  EXPECT_TRUE(seen.Admit(ViewOf(1, 19, {{1, 100}})));
+  EXPECT_TRUE(seen.Admit(ViewOf(3, 51, {{20, 200}, {51, 300}})));
+  EXPECT_TRUE(seen.Admit(ViewOf(99, 900, {{800, 400}})));
+}
+
+TEST(SeenHistory, AJobThatWentOnFromLessIsRefusedHoweverFarItHasCome) {
+  for (const Version version : {50, 51, 900}) {
+    SeenHistory seen = AtVersion50();
+    EXPECT_FALSE(seen.Admit(ViewOf(2, version, {{50, 201}})));
+    EXPECT_THAT(seen.refusal(), testing::HasSubstr("has seen version 50"));
+  }
+  EXPECT_FALSE(AtVersion50().Admit(ViewOf(2, 11, {{11, 201}})));
+}
+
+TEST(SeenHistory, TheStuckCoordinatorOfALostHistoryIsOnlyIgnored) {
+  SeenHistory seen = AtVersion50();
+  pb::View stuck = ViewOf(1, 70, {{1, 100}});
+  stuck.set_waiting_for("etcd does not answer");
+  EXPECT_FALSE(seen.Admit(stuck));
+  EXPECT_EQ(seen.refusal(), "");
+}
+
+// The parameter is for how many seconds the lost history ran: it is the shorter or the longer one.
+class Lineage : public Story, public testing::WithParamInterface<int> {};
+
+TEST_P(Lineage, AReplicaOfALostHistoryStopsBeforeItServesOrIsOverwritten) {
+  plan_.shards = 1;
+  World other_world(7, nullptr);
+  other_world.RunFor(1s);
+  Cluster other(other_world, plan_);
+  other.StartWorker("other", plan_.habits);
+  other_world.RunFor(GetParam() * 1s);
+  const SimulatedDisk::Contents lost = other.Primary(0).disk().contents();
+
+  Start(1);
+  RunFor(4s);
+  job_->ActiveCoordinator().Kill();
+  AwaitProgress();
+  ReplicaProcess& replica = job_->Backup(0, 1);
+  // The oracle knows only one history.
+  job_->network().set_tap([&](const Process& from, const Process& to, const Message& message) {
+    if (&from != &replica) job_->server_oracle().OnSend(from, to, message);
+  });
+  replica.Kill();
+  replica.disk().contents() = lost;
+  replica.Start();
+  EXPECT_THAT([&] { RunFor(1s); }, testing::ThrowsMessage<std::runtime_error>(
+                                       testing::HasSubstr("takes its history for a lost one")));
+  EXPECT_FALSE(replica.Report().caught_up());
+  EXPECT_EQ(replica.disk().contents().log.size(), lost.log.size());
+}
+
+INSTANTIATE_TEST_SUITE_P(ShorterOrLonger, Lineage, testing::Values(1, 20));
+
+}  // namespace
+}  // namespace paceline::sim
