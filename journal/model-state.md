@@ -24,7 +24,8 @@ is a record left behind by each past author. A checksum finds a read that two sh
 An entry that changes its count of rows costs an `assign` in that step.
 
 Last-writer-wins among all workers was the first idea. Under a bound it loses updates at random, so a counter is neither DDP's nor one
-process's. With one author, two workers of 200 steps of 8 count exactly DDP's 1,600.
+process's. With one author, two workers of 200 steps of 8 count exactly DDP's 1,600. Three ranks in lockstep, with queues and counts
+that enter the loss and a restart half way, were compared with real DDP: integer buffers were equal, and floats within 4 × 10⁻⁷.
 
 Normalisation statistics stay means. The mean of the workers' running means is what one process gets, and 0.2.0 promised it.
 
@@ -44,6 +45,9 @@ one that loaded a warm start has written to its weights more often than the one 
 Comparing a frozen backbone in each step would cost more than the step's own work in the adapter, so the whole model is compared after
 1, 2, 4... steps, every 256, and around loops. Local changes are never overwritten in between, so a late check loses nothing.
 The old code assumed that no parameter had changed since the last step, though the step had compared only those that it trained.
+
+On a busy machine, whole runs of `benchmarks/torch_adapter.py` could not tell old from new: both took 8 to 13 ms of CPU a step. Timed by
+themselves, the new calls take 11 µs a step for a model with no such entries, and a whole comparison 0.8 ms.
 
 A follower must hold its last good version before it learns that the next is bad, and a held version copies every row that changes.
 So a thread moves it on four times a second.

@@ -55,11 +55,13 @@ class Kept:
 
     def change(self, name: str, old: bytes, new: bytes) -> tuple[Keys, Floats] | None:
         """What the name's only writer can push in a step. None if the size has changed too much."""
-        (keys, before), (_, after) = _rows_of({name: old}), _rows_of({name: new})
+        before, after = _words_of(name, old), _words_of(name, new)
         if before.shape != after.shape:
             return None
-        differs = (before != after).any(axis=1)
-        return keys[differs], (after - before)[differs]
+        places = np.flatnonzero((before != after).any(axis=1))
+        return _first_key(name) + places, np.subtract(
+            after[places], before[places], dtype=np.float32
+        )
 
     def keys(self, names: Iterable[str]) -> Keys:
         """Of the rows that these records took when they were last read."""
@@ -107,14 +109,16 @@ def _keys_of(counts: Mapping[str, int]) -> Keys:
     return np.concatenate([np.empty(0, np.int64), *ranges])
 
 
+def _words_of(name: str, value: bytes) -> NDArray[np.uint16]:
+    text = name.encode()
+    count = -(-(_HEADER.size + len(text) + len(value)) // _ROW_BYTES)
+    if count > 2**_ROW_BITS:
+        raise InvalidArgument(f"{name} has {len(value)} bytes, and a job keeps up to 256 MiB")
+    record = _HEADER.pack(len(text), len(value), zlib.crc32(value)) + text + value
+    return np.frombuffer(record.ljust(count * _ROW_BYTES, b"\0"), "<u2").reshape(count, _WIDTH)
+
+
 def _rows_of(values: Mapping[str, bytes]) -> tuple[Keys, Floats]:
-    counts, records = {}, []
-    for name, value in values.items():
-        text = name.encode()
-        counts[name] = count = -(-(_HEADER.size + len(text) + len(value)) // _ROW_BYTES)
-        if count > 2**_ROW_BITS:
-            raise InvalidArgument(f"{name} has {len(value)} bytes, and a job keeps up to 256 MiB")
-        record = _HEADER.pack(len(text), len(value), zlib.crc32(value)) + text + value
-        records.append(record.ljust(count * _ROW_BYTES, b"\0"))
-    words = np.frombuffer(b"".join(records), "<u2")
-    return _keys_of(counts), words.astype(np.float32).reshape(-1, _WIDTH)
+    words = {name: _words_of(name, value) for name, value in values.items()}
+    rows = np.concatenate([np.empty((0, _WIDTH), np.uint16), *words.values()], dtype=np.float32)
+    return _keys_of({name: len(each) for name, each in words.items()}), rows

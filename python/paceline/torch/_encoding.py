@@ -37,8 +37,8 @@ _allowing = threading.Lock()  # PyTorch has one list of allowed classes for all 
 def encode(value: Any) -> bytes:
     if isinstance(value, Tensor) and value.layout == torch.strided and value.dtype in _TYPE_NAMES:
         line = " ".join([_TYPE_NAMES[value.dtype], *map(str, value.shape)])
-        memory = value.detach().cpu().contiguous().as_strided([value.numel()], [1])
-        return f"{line}\n".encode() + memory.view(torch.uint8).numpy().tobytes()
+        words = value.detach().view(torch.int16) if value.dtype == torch.bfloat16 else value
+        return f"{line}\n".encode() + words.numpy(force=True).tobytes()
     file = io.BytesIO()
     torch.save(value, file)
     return file.getvalue()

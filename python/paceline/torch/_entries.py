@@ -70,7 +70,9 @@ class Entries:
 
     def load(self, reader: Reader, rows: Floats, overwrite: bool, **options: Any) -> None:
         """Takes what others have written, and only with `overwrite` in place of changes here."""
-        news = self._read_news(reader, rows, options)
+        # Equal lengths also mean that no other author is followed.
+        is_as_before = self._first_rows is not None and np.array_equal(rows, self._first_rows)
+        news = {} if is_as_before else self._read_news(reader, rows, options)
         news = {name: value for name, value in news.items() if value != self.in_job.get(name)}
         if any(name in self.in_job and name in self.authors for name in news):
             self.moved_at = time.monotonic()

@@ -96,7 +96,7 @@ class Forecast:
         self._learnt = []
         with np.errstate(invalid="ignore"):
             for lookup in self._made:
-                count, parts = lookup.weight.tables.count, lookup.ids.split()
+                count, parts = lookup.weight.row_count, lookup.ids.split()
                 cuts = list(takewhile(bool, (_explain(keys, count, inputs) for keys in parts)))
                 if len(cuts) == len(parts):
                     self._learnt.append((lookup, cuts))

@@ -2,36 +2,51 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from itertools import islice
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
 from paceline.torch._intercept import refuse_tracing, uncompiled, unintercepted
+from paceline.torch._row_gradients import RowGradients
 from paceline.torch._transfer import Floats, Kind, arrays_on_host, to_devices
 
-if TYPE_CHECKING:
-    from paceline.torch._stand_in import StandIn
+
+class Weight(nn.Parameter):
+    """What a lookup needs of the parameter that stands for its rows."""
+
+    @property
+    def row_count(self) -> int | None:
+        """None if every id has a row."""
+        raise NotImplementedError
+
+    @property
+    def row_gradients(self) -> RowGradients:
+        raise NotImplementedError
+
+    @property
+    def is_remote(self) -> bool:
+        raise NotImplementedError
 
 
 class Lookup(NamedTuple):
     """One call of a module. Repeated ids stay, since the library reads them once and sums them."""
 
-    weight: "StandIn"
+    weight: Weight
     ids: Packed
     padding: int | None = None  # The id that gets no gradient.
 
     def is_in_range(self) -> bool:
-        count, keys = self.weight.shared.tables.count, self.ids.keys
+        count, keys = self.weight.row_count, self.ids.keys
         return count is None or not len(keys) or keys.view(np.uint64).max() < count
 
     def require_in_range(self) -> None:
         if not self.is_in_range():
             raise IndexError(
-                f"{self.ids.tables[0]} has {self.weight.tables.count} rows, but got ids "
+                f"{self.ids.tables[0]} has {self.weight.row_count} rows, but got ids "
                 f"{self.ids.keys.min()} to {self.ids.keys.max()}"
             )
 
@@ -87,7 +102,7 @@ class _Track(torch.autograd.Function):
     @uncompiled
     def backward(context: Any, *gradients: Tensor | None) -> Any:
         weight, ids, padding = context.lookup
-        weight.shared.gradients.add(ids, gradients, padding)
+        weight.row_gradients.add(ids, gradients, padding)
         if isinstance(context, torch.autograd.function.FunctionCtx):
             return None, None, None
         with unintercepted():  # Compiled autograd assigns this to .grad, which None would clear.

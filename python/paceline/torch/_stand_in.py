@@ -22,7 +22,7 @@ from paceline.torch._intercept import (
     uncompiled,
     unintercepted,
 )
-from paceline.torch._lookups import Lookup, pack_ids, read_rows, tracked
+from paceline.torch._lookups import Lookup, Weight, pack_ids, read_rows, tracked
 from paceline.torch._pooling import pooled, shaped, with_gradient_by_frequency
 from paceline.torch._row_gradients import RowGradients
 from paceline.torch._tables import Rows, Tables
@@ -50,7 +50,7 @@ class Shared:
         self.handed_out: weakref.WeakValueDictionary[int, Tensor] = weakref.WeakValueDictionary()
 
 
-class StandIn(nn.Parameter):
+class StandIn(Weight):
     """Holds no values, and gets them when an operation needs them.
 
     A lookup reads its rows. Anything else reads a converted embedding whole, and is refused for a
@@ -80,6 +80,14 @@ class StandIn(nn.Parameter):
     @property
     def tables(self) -> Tables:
         return self.shared.tables
+
+    @property
+    def row_count(self) -> int | None:
+        return self.shared.tables.count
+
+    @property
+    def row_gradients(self) -> RowGradients:
+        return self.shared.gradients
 
     @property
     def grad(self) -> Tensor | None:
