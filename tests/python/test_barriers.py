@@ -1,5 +1,7 @@
 """Workers wait for each other at a barrier, and know how far their pass has come."""
 
+import os
+import signal
 import subprocess
 import sys
 import time
@@ -51,6 +53,23 @@ def test_a_barrier_does_not_wait_for_a_process_that_was_killed(job):
             worker.barrier("end", 2, timeout=2)
         process.kill()
         worker.barrier("end", 2, timeout=60)
+
+
+def test_a_barrier_holds_through_a_change_of_coordinator(up):
+    cluster = up(shards=1)
+    with cluster.connect("early") as early, cluster.connect("late") as late:
+        late.barrier("end", 0)
+        with ThreadPoolExecutor() as pool:
+            waiting = pool.submit(early.barrier, "end", 1, 60)
+            await_status(cluster.job, "late to reach")
+            nodes = cluster.status()["nodes"]
+            [active] = (it for it in nodes if it["role"] == "coordinator" and it["leader"])
+            os.kill(active["pid"], signal.SIGKILL)
+            late.dense("after the takeover", 1)
+            await_status(cluster.job, "late to reach")
+            assert not waiting.done()
+            late.barrier("end", 1, timeout=60)
+            waiting.result()
 
 
 def test_a_step_knows_how_far_its_pass_has_come(job):
