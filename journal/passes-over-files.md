@@ -112,4 +112,6 @@ them. So only logs that have never removed a file are followed.
 
 Claims shrank towards the end of a pass to any size, so each worker could end on a fragment. They are now rounded up to whole
 batches. Every share and the queue are then multiples of a batch but for one of them, which leaves one short batch in the pass,
-and `drop_last` has only to skip it. The items of text are bytes, so there the rounding does not apply to lines.
+and `drop_last` has only to skip it. The items of text are bytes, so rounding cannot make whole batches of lines. There a worker
+that is left with less than a batch takes nothing, and the ledger moves its share to another that still has items. Returning it to
+the queue would not end, since the same idle worker would claim it again at once.

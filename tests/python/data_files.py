@@ -33,3 +33,9 @@ def batches(cluster, *arguments, **options):
 
 def trained(cluster, *arguments, **options):
     return [id for batch in batches(cluster, *arguments, **options) for id in ids_of(batch)]
+
+
+def warnings(cluster):
+    """Those about passes."""
+    said = paceline.status(cluster.job)["warnings"]
+    return "".join(each for each in said if each.startswith("pass "))

@@ -11,14 +11,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from data_files import batches, ids_of, trained, write_old, write_table
+from data_files import batches, ids_of, trained, warnings, write_old, write_table
 
 import paceline
 from paceline._files import text as text_files
-
-
-def warnings(cluster):
-    return "".join(paceline.status(cluster.job)["warnings"])
 
 
 def take_in(cluster, *arguments):

@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from data_files import batches, ids_of, trained, write_old, write_table
+from data_files import batches, ids_of, trained, warnings, write_old, write_table
 
 import paceline
 from paceline import _native
@@ -99,7 +99,7 @@ def test_text_that_stalls_and_grows_is_trained_once(up, tmp_path, monkeypatch, p
         path = path.rename(folder / "rotated") if size == len(whole) else path
         found += trained(cluster, "p", folder, 16, header=True, shuffle=0)
     assert sorted(found) == list(range(1000, 1500))
-    assert not paceline.status(cluster.job)["warnings"]
+    assert not warnings(cluster)
 
 
 def test_text_that_was_edited_is_named_and_not_trained_again(up, tmp_path, capfd):

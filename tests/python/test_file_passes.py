@@ -233,9 +233,12 @@ def test_what_a_job_remembers_of_a_file_never_changes(up, folder):
 def test_a_fleet_has_one_short_batch_or_drops_it(up, folder, mode, drop_last):
     for first, end in (0, 311), (311, 808), (808, 1013), (1013, 1603):
         write_table(folder / f"{first}.parquet", np.arange(first, end), rows_a_group=50)
+        text = "".join(f"{id} {'x' * (id % 50)}\n" for id in range(first, end)).encode()
+        write_old(folder / f"{first}.txt", gzip.compress(text) if first % 2 else text)
     cluster = up(mode=mode, min_workers=4)
     passes = [
-        paceline.FilePass("files", folder, 8, shuffle=1, drop_last=drop_last),
+        paceline.FilePass("tables", folder / "*.parquet", 8, shuffle=1, drop_last=drop_last),
+        paceline.FilePass("text", folder / "*.txt", 8, shuffle=1, drop_last=drop_last),
         paceline.Pass("items", 1603, 8, chunk=100, shuffle=1, drop_last=drop_last),
     ]
 
@@ -244,9 +247,9 @@ def test_a_fleet_has_one_short_batch_or_drops_it(up, folder, mode, drop_last):
             return [[batch for _, batch in worker.steps(each)] for each in passes]
 
     with ThreadPoolExecutor(4) as pool:
-        from_files, from_items = (
+        tables, text, items = (
             list(chain(*each)) for each in zip(*pool.map(train, "abcd"), strict=True)
         )
-    for found in list(map(ids_of, from_files)), from_items:
+    for found in list(map(ids_of, tables)), list(map(ids_of, text)), items:
         assert sorted(map(len, found)) == [3] * (not drop_last) + [8] * 200
         assert len(np.unique(np.concatenate(found))) == (1600 if drop_last else 1603)

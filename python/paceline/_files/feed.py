@@ -67,13 +67,14 @@ class FileFeed(Feed):
             self._describe()
 
     def take(self, step: Step) -> Any | None:
+        step._take(0)  # A step that never takes any uses all.
         faults = 0
         while faults < _FAULTS_A_STEP:
             cut = self._cutter.cut(step)
             if cut.needs_items and (cut.batch is not None or not cut.items):
                 if self._offer(step, cut.items + self._batch_items) > cut.items:
                     continue
-                if not cut.items:
+                if not cut.items or self._is_for_another(step, cut):
                     break
             if self._offer(step, cut.items) < cut.items:
                 break  # The worker has lost its share, so this step will be dropped.
@@ -100,6 +101,15 @@ class FileFeed(Feed):
 
     def _hands_out(self, cut: Cut) -> bool:
         return cut.batch is not None and (cut.is_whole or not self._options.drop_last)
+
+    def _is_for_another(self, step: Step, cut: Cut) -> bool:
+        """Claims of text end in mid-batch. If a step takes none of its items, they go to a worker
+        that still has some, so only the last of them is left with a short batch."""
+        if not isinstance(cut.batch, list):
+            return False
+        progress = step.pass_progress()
+        unsaved = (progress.total - progress.trained) * self._per_step * self._batch_items
+        return round(unsaved) > self._taken + cut.items
 
     def _offer(self, step: Step, items: int) -> int:
         return offer_at_least(step, self._taken + items, self._timeout) - self._taken

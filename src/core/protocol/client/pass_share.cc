@@ -182,7 +182,9 @@ void PassShare::FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_ste
   // It may have claimed ahead before the others came.
   const bool hoards = ahead_ > 0 && job_.ledger.live_workers() > 1 &&
                       ItemsIn(held_) > kMostBatchesLeftOver * batch_ + items_used;
-  use.set_release((lagging || hoards) && items_used > 0 && unclaimed == 0);
+  const bool declines = listing_ != nullptr && items_used == 0 && !offer_.empty();
+  use.set_release(((lagging || hoards) && items_used > 0 && unclaimed == 0) ||
+                  (declines && unclaimed == 0));
 }
 
 }  // namespace paceline

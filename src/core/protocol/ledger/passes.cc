@@ -40,6 +40,11 @@ bool MayBringParts(const pb::Command::JoinPass& join, const pb::PassRecord* pass
   return join.listing_hash() != 0 && (pass == nullptr || !HasTakenIn(*pass, join.listing_hash()));
 }
 
+// A worker that leaves the pass names no batch, and a laggard has used some items.
+bool DeclinesShare(const pb::PassUse& use) {
+  return use.release() && use.used() == 0 && use.batch() > 0;
+}
+
 pb::PassRecord NewPass(const pb::Command::JoinPass& join) {
   pb::PassRecord pass;
   pass.set_name(join.name());
@@ -191,7 +196,16 @@ void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
   }
   SaveItems(*pass, *worker.mutable_share(), use.used());
   if (!was_finished) NoteIfFinished(*pass);
-  if (use.release()) {
+  if (DeclinesShare(use)) {
+    // To one who still has items, so that the fleet's leftovers make whole batches.
+    const auto heir = std::ranges::find_if(live_, [&](Member member) {
+      const pb::WorkerRecord& other = record(member);
+      return &other != &worker && other.pass() == worker.pass() && !other.share().empty();
+    });
+    if (heir == live_.end()) return;
+    Live(record(*heir).member()).mutable_share()->MergeFrom(worker.share());
+    worker.clear_share();
+  } else if (use.release()) {
     GiveBackShare(*pass, worker);
   } else {
     TopUpShare(*pass, *worker.mutable_share(), use.want(), live_.size(), use.batch());
