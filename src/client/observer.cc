@@ -43,30 +43,38 @@ void Observer::State::RenewHolds(Session& session) {
 }
 
 Snapshot::State::~State() {
+  observer->driver.With([&](Session&) { observer->holds.erase(hold); });
+  Tell(/*release=*/true, base_after);
+}
+
+void Snapshot::State::Tell(bool release, uint64_t base) const {
   Driver& driver = observer->driver;
-  driver.With([&](Session&) { observer->holds.erase(hold); });
+  pb::Command command = PinCommand(hold, release);
+  command.mutable_pin()->set_base(base);
   try {
-    driver.Run("to release a snapshot", PinCommand(hold, /*release=*/true),
+    driver.Run("to release a snapshot", std::move(command),
                DeadlineAfter(driver.gave_up() ? 0s : kReleaseTimeout));
   } catch (const Error&) {
     return;
   }
 }
 
-std::shared_ptr<const Snapshot::State> TakeSnapshot(std::shared_ptr<Observer::State> observer,
-                                                    const pb::PinRequest& request,
-                                                    Deadline deadline) {
+std::shared_ptr<Snapshot::State> TakeSnapshot(std::shared_ptr<Observer::State> observer,
+                                              const pb::PinRequest& request, Deadline deadline) {
   pb::Command command;
   *command.mutable_pin() = request;
   // Made first, so that a hold which comes after the timeout is released too.
-  const auto snapshot = std::make_shared<Snapshot::State>();
+  auto snapshot = std::make_shared<Snapshot::State>();
   snapshot->observer = std::move(observer);
+  snapshot->base_after = request.base();
   Driver& driver = snapshot->observer->driver;
   driver.With([&](Session& session) {
     snapshot->hold = session.Submit(std::move(command));
     snapshot->observer->holds[snapshot->hold];
   });
-  snapshot->version = driver.AwaitOutcome("to take a snapshot", snapshot->hold, deadline).pinned();
+  const pb::Outcome outcome = driver.AwaitOutcome("to take a snapshot", snapshot->hold, deadline);
+  snapshot->version = outcome.pinned();
+  snapshot->base_version = outcome.pinned_before();
   return snapshot;
 }
 

@@ -28,13 +28,18 @@ struct Observer::State {
 struct Snapshot::State {
   ~State();
 
+  // Renews or releases the hold, and lets a follower's `base` rest. It gives up after a moment.
+  void Tell(bool release, uint64_t base) const;
+
   std::shared_ptr<Observer::State> observer;
   uint64_t hold = 0;
   Version version = 0;
+  // For a follower.
+  Version base_version = 0;  // Where the request's `base` was.
+  uint64_t base_after = 0;   // The hold that rests once this is released.
 };
 
-std::shared_ptr<const Snapshot::State> TakeSnapshot(std::shared_ptr<Observer::State> observer,
-                                                    const pb::PinRequest& request,
-                                                    Deadline deadline);
+std::shared_ptr<Snapshot::State> TakeSnapshot(std::shared_ptr<Observer::State> observer,
+                                              const pb::PinRequest& request, Deadline deadline);
 
 }  // namespace paceline

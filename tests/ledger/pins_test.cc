@@ -87,5 +87,32 @@ TEST_F(Pins, ALeaseOutlastsAnOutageOrAJumpOfTheClock) {
               ThrowsMessage<InvalidArgument>(HasSubstr("was freed")));
 }
 
+TEST_F(Pins, AnyNumberOfRestingFollowersLeaveRoomForEachOtherAndForObservers) {
+  pb::PinRequest follower;
+  follower.set_follower(true);
+  std::map<Peer, Version> copied;
+  for (Peer session = 1; session <= 100; ++session) {
+    Train();
+    ExpirePins(pins_, static_cast<int64_t>(session) * 100);
+    copied[session] = Ask(session, follower);
+    EXPECT_EQ(copied[session], version_);
+    SetResting(pins_, {session, 1}, true);
+  }
+  EXPECT_EQ(pins_.pins_size(), kMaxPins / 2);
+  for (const auto& [session, version] : copied) {
+    EXPECT_THAT(SetResting(pins_, {session, 1}, false),
+                testing::AllOf(testing::Gt(0), testing::Le(version)));
+  }
+
+  // Now that all are fetching, nobody is moved, and the last to come make do with the newest.
+  const Version fetching_from = SetResting(pins_, {100, 1}, false);
+  for (Peer session = 101; session <= 200; ++session) {
+    Train();
+    Ask(session, follower);
+  }
+  EXPECT_EQ(SetResting(pins_, {100, 1}, false), fetching_from);
+  EXPECT_LT(pins_.pins_size(), kMaxPins);
+}
+
 }  // namespace
 }  // namespace paceline

@@ -1,9 +1,12 @@
 """A follower holds one whole version, and keeps up with whatever happens to the job."""
 
+import itertools
 import os
+import shutil
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -134,6 +137,58 @@ def test_followers_share_versions_and_leave_an_idle_job_alone(up):
         assert len(versions) < 20
         time.sleep(0.6)
         versions.append(cluster.status()["version"])
+
+
+def test_a_hundred_stay_fresh_through_a_rolling_restart(up):
+    cluster = up(shards=1, mode="async")
+    done, keys = threading.Event(), itertools.count()
+
+    def train(worker):
+        while not done.wait(0.01):
+            worker.begin().push({"rows": ([next(keys)], [1])}).wait(60)
+
+    def follow(number):  # The slow ones rest on more versions than a job keeps.
+        time.sleep(number * 0.03)
+        return paceline.follow(cluster.job, interval=3600 if number % 4 else 0.25, timeout=60)
+
+    def assert_all_catch_up():
+        pushed = len(followers[0].wait(60).keys("rows"))
+        for model in pool.map(lambda each: each.wait(60), followers):
+            held = model.keys("rows")
+            assert len(held) >= pushed
+            np.testing.assert_array_equal(held, np.arange(len(held)))
+
+    with cluster.connect("worker") as worker, ThreadPoolExecutor(101) as pool:
+        worker.sparse("rows", 1)
+        trainer = pool.submit(train, worker)
+        try:
+            followers = list(pool.map(follow, range(100)))
+            paceline.observe(cluster.job).snapshot().close()
+            assert_all_catch_up()
+            cluster.run("restart", "--rolling")
+            assert_all_catch_up()
+        finally:
+            done.set()
+        trainer.result()
+        list(pool.map(paceline.Follower.close, followers))
+
+
+def test_it_goes_over_to_a_job_that_is_rebuilt_in_the_same_folder(tmp_path):
+    job = tmp_path / "job"
+    with paceline.local_cluster(2, replicas=1, folder=job), paceline.connect(job) as worker:
+        worker.sparse("rows", 1, values=([1], [1]))
+        paceline.checkpoint(tmp_path / "saved", job)
+        for _ in range(30):
+            worker.begin().push({"rows": ([2], [1])}).wait(60)
+        follower = paceline.follow(job, timeout=60)
+    shutil.rmtree(job)
+    with paceline.local_cluster(1, replicas=1, folder=job), follower:
+        with pytest.raises(paceline.Unavailable):
+            follower.wait(3)
+        assert follower.latest().keys("rows").tolist() == [1, 2]
+        paceline.restore(tmp_path / "saved", job)
+        assert follower.wait(60).keys("rows").tolist() == [1]
+        assert_mirrors(follower, job)
 
 
 def test_bad_arguments_are_refused(up):

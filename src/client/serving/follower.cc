@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "client/serving/tracker.h"
+#include "runtime/config/job.h"
 
 namespace paceline {
 namespace {
@@ -16,16 +17,29 @@ constexpr Seconds kLongestInterval = std::chrono::hours(1);
 constexpr Duration kFreshEnough = 750ms;
 constexpr int kMostCatchUps = 4;
 constexpr Duration kPauseAfterError = 250ms;
+// While the job has no newer snapshot to give.
+constexpr Duration kPauseBeforeRetry = 20ms;
+constexpr Duration kBetweenLooksAtJobFile = 1s;
 
 Time Now() { return std::chrono::steady_clock::now(); }
+
+// What tells a job from one that has been built in its place.
+std::vector<std::string> IdentityOf(const Job& job) {
+  std::vector<std::string> identity = {job.credentials.job_id};
+  for (const pb::Node& node : job.CoordinatorNodes()) identity.push_back(node.address());
+  return identity;
+}
 
 }  // namespace
 
 class Follower::State {
  public:
-  State(const std::string& job, const FollowOptions& options)
+  State(const Job& job, const FollowOptions& options)
       : interval_(std::chrono::duration_cast<Duration>(options.interval)),
-        tracker_(job, options.tables),
+        job_file_(job.file),
+        tables_(options.tables),
+        identity_(IdentityOf(job)),
+        tracker_(std::make_unique<Tracker>(job_file_, tables_)),
         thread_(std::bind_front(&State::Run, this)) {}
 
   Model Latest() {
@@ -47,8 +61,9 @@ class Follower::State {
                                 [&] { return fresh_at_ >= asked; })) {
       if (!latest_ && refusal_) std::rethrow_exception(refusal_);
       if (deadline && Now() >= *deadline) {
-        throw Unavailable("timed out waiting for the job's newest version: " + tracker_.Obstacle() +
-                          (trouble_.empty() ? "" : "; the last try ended with: " + trouble_));
+        throw Unavailable(
+            "timed out waiting for the job's newest version: " + tracker_->Obstacle() +
+            (trouble_.empty() ? "" : "; the last try ended with: " + trouble_));
       }
       lock.unlock();
       if (IsInterrupted()) throw Interrupted("interrupted while waiting for a follower");
@@ -59,19 +74,51 @@ class Follower::State {
 
  private:
   void Run(const std::stop_token& stop) {
-    set_interrupt_check([stop] { return stop.stop_requested(); });
+    set_interrupt_check([this, stop] { return stop.stop_requested() || JobWasRebuilt(); });
     while (!stop.stop_requested()) {
       const Time start = Now();
+      const std::optional<Version> before = copied_;
       const bool failed = !TryLook(start);
-      tracker_.Tidy();
+      tracker_->Tidy();
       std::unique_lock lock(mutex_);
-      changed_.wait_until(lock, stop, failed ? Now() + kPauseAfterError : start + interval_,
-                          [&] { return !failed && wanted_at_ > fresh_at_; });
+      if (failed || (copied_ == before && !needs_.empty())) {
+        changed_.wait_for(lock, stop, failed ? kPauseAfterError : kPauseBeforeRetry,
+                          [] { return false; });
+      }
+      if (failed) continue;
+      changed_.wait_until(lock, stop, start + interval_, [&] { return wanted_at_ > fresh_at_; });
     }
+  }
+
+  // Reads the job file again, unless the job has answered lately.
+  bool JobWasRebuilt() {
+    if (successor_ || Now() < job_seen_at_ + kBetweenLooksAtJobFile) return successor_.has_value();
+    job_seen_at_ = Now();
+    try {
+      if (auto identity = IdentityOf(LoadJob(job_file_)); identity != identity_) {
+        successor_ = std::move(identity);
+      }
+    } catch (const std::exception&) {
+      return false;  // The folder is being removed or written.
+    }
+    return successor_.has_value();
+  }
+
+  // The new job's versions and shards have nothing to do with the old one's.
+  void FollowSuccessor() {
+    std::vector<std::string> identity = std::exchange(successor_, std::nullopt).value();
+    auto tracker = std::make_unique<Tracker>(job_file_, tables_);
+    tracker->Log("the follower has found another job in " + job_file_);
+    identity_ = std::move(identity);
+    needs_.clear();
+    copied_.reset();
+    const std::scoped_lock lock(mutex_);
+    std::swap(tracker_, tracker);
   }
 
   bool TryLook(Time start) {
     try {
+      if (JobWasRebuilt()) FollowSuccessor();
       Look(start);
       return true;
     } catch (const Interrupted&) {
@@ -87,19 +134,25 @@ class Follower::State {
   }
 
   void Look(Time start) {
-    const Version needed = tracker_.NeededVersion();
+    const Version needed = tracker_->NeededVersion();
+    job_seen_at_ = Now();
     needs_[needed] = start;
     std::unique_lock lock(mutex_);
-    if (!latest_ || latest_->version() < needed) {
+    if (!copied_ || *copied_ < needed) {
       // Followers that look at about the same time share a snapshot, as a job keeps few.
       const Duration max_age = wanted_at_ > fresh_at_ ? Duration{} : interval_ / 2;
       lock.unlock();
-      std::optional<Model> model = tracker_.Advance(max_age);
-      if (!model) return;
+      std::optional<Model> model = tracker_->Advance(needed, max_age);
       lock.lock();
-      latest_ = std::move(model);
+      // A rebuilt job is empty until it is restored, and the old model is of more use.
+      if (model && (copied_ || !latest_ || latest_->tables().empty() || !model->tables().empty())) {
+        copied_ = model->version();
+        latest_ = std::move(model);
+      }
+      if (!copied_ && latest_) throw Unavailable("the new job has no tables yet");
+      if (!copied_) return;
     }
-    const auto unmet = needs_.upper_bound(latest_->version());
+    const auto unmet = needs_.upper_bound(*copied_);
     if (unmet != needs_.begin()) fresh_at_ = std::prev(unmet)->second;
     needs_.erase(needs_.begin(), unmet);
     trouble_.clear();
@@ -111,14 +164,20 @@ class Follower::State {
     const std::scoped_lock lock(mutex_);
     refusal_ = std::move(refusal);
     if (std::exchange(trouble_, error.what()).empty() && latest_) {
-      tracker_.Log(fmt::format("the follower stays at version {} for now: {}", latest_->version(),
-                               trouble_));
+      tracker_->Log(fmt::format("the follower stays at version {} for now: {}", latest_->version(),
+                                trouble_));
     }
   }
 
   const Duration interval_;
+  const std::string job_file_;
+  const std::vector<std::string> tables_;
   // The thread's own.
-  Tracker tracker_;
+  std::vector<std::string> identity_;
+  std::optional<std::vector<std::string>> successor_;
+  Time job_seen_at_ = Now();
+  std::unique_ptr<Tracker> tracker_;  // Replaced under the lock, which lets others ask it too.
+  std::optional<Version> copied_;     // The latest of this job's versions to be served.
   std::map<Version, Time> needs_;  // The version that held all that was acknowledged at that time.
 
   std::mutex mutex_;
@@ -141,7 +200,7 @@ Follower follow(const std::string& job, const FollowOptions& options) {
     throw InvalidArgument(fmt::format("interval must be from 0.01 to {} seconds, not {}",
                                       kLongestInterval.count(), options.interval.count()));
   }
-  Follower follower(std::make_shared<Follower::State>(job, options));
+  Follower follower(std::make_shared<Follower::State>(LoadJob(job), options));
   const Deadline deadline = DeadlineAfter(options.timeout);
   follower.wait(options.timeout);
   // A large first copy is seconds old when it is whole, and what it has missed takes a while too.

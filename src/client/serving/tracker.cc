@@ -51,17 +51,20 @@ std::optional<Catalog> Tracker::CatalogAt(Version version) {
   });
 }
 
-std::optional<Model> Tracker::Advance(Duration max_age) {
+std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
   pb::PinRequest request;
+  request.set_follower(true);
+  request.set_at_least(needed);
   request.set_max_age_millis(
       std::chrono::duration_cast<std::chrono::milliseconds>(max_age).count());
+  if (held_) request.set_base(held_->hold);
   auto snapshot = TakeSnapshot(observer_, request, DeadlineAfter(kPatience));
   const Version version = snapshot->version;
   std::optional<Catalog> catalog = CatalogAt(version);
   if (!catalog || version <= published_) return std::nullopt;
   Clock minimum = 0;
   try {
-    minimum = Fetch(*catalog, version);
+    minimum = Fetch(*catalog, snapshot->base_version, version);
   } catch (const SnapshotLost&) {
     held_ = nullptr;
     throw;
@@ -69,18 +72,22 @@ std::optional<Model> Tracker::Advance(Duration max_age) {
   published_ = version;
   held_tables_.clear();
   for (const auto& [id, spec] : *catalog) held_tables_.insert(id);
+  snapshot->base_after = 0;
   spent_ = std::exchange(held_, std::move(snapshot));
+  if (spent_) spent_->base_after = held_->hold;
+  first_rest_due_ = !spent_;
   return copy_->Publish(version, minimum, *std::move(catalog));
 }
 
 void Tracker::Tidy() {
   spent_ = nullptr;
+  if (std::exchange(first_rest_due_, false)) held_->Tell(/*release=*/false, held_->hold);
   copy_->FreeUnused();
 }
 
-Clock Tracker::Fetch(const Catalog& catalog, Version version) {
+Clock Tracker::Fetch(const Catalog& catalog, Version since, Version version) {
   pb::ListQuery query;
-  if (held_) query.set_since(held_->version);
+  query.set_since(since);
   for (const auto& [id, spec] : catalog) {
     pb::ListQuery::Table& table = *query.add_tables();
     table.set_id(id);

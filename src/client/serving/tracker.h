@@ -20,9 +20,9 @@ class Tracker {
 
   // The version that a copy needs, to hold all that has been acknowledged.
   Version NeededVersion();
-  // Fetches a snapshot that is no older than this. None if it must be tried again. After an error
-  // it can be, too.
-  std::optional<Model> Advance(Duration max_age);
+  // Fetches a snapshot of the `needed` version, or one that is no older than `max_age`, or else the
+  // newest that the job can give. None if it must be tried again. After an error it can be, too.
+  std::optional<Model> Advance(Version needed, Duration max_age);
   // Frees what is no longer needed, here and on the servers.
   void Tidy();
   void Log(std::string_view text) { observer_->driver.Log(text); }
@@ -32,16 +32,17 @@ class Tracker {
  private:
   std::optional<Catalog> CatalogAt(Version version);
   // Returns the minimum clock.
-  Clock Fetch(const Catalog& catalog, Version version);
+  Clock Fetch(const Catalog& catalog, Version since, Version version);
 
   std::shared_ptr<Observer::State> observer_;
   std::set<TableId> wanted_;
   std::shared_ptr<LocalCopy> copy_;
   TaskPool writers_;
-  std::shared_ptr<const Snapshot::State> held_;  // Null if the next version must come whole.
-  std::shared_ptr<const Snapshot::State> spent_;
+  std::shared_ptr<Snapshot::State> held_;  // Null if the next version must come whole.
+  std::shared_ptr<Snapshot::State> spent_;
   std::set<TableId> held_tables_;
   Version published_ = 0;
+  bool first_rest_due_ = false;  // No spent snapshot is there to say it.
 };
 
 }  // namespace paceline

@@ -98,9 +98,12 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
       return note("checkpoint", "began a checkpoint");
     case pb::Command::kPin:
       NoteTablesChangedBy(effect);
-      return outcome.set_pinned(RunPinRequest(*state_.mutable_pins(), Narrow(command.pin(), state_),
-                                              {command.session(), command.sequence()},
-                                              MomentOf(state_)));
+      outcome.set_pinned(RunPinRequest(*state_.mutable_pins(), Narrow(command.pin(), state_),
+                                       {command.session(), command.sequence()}, MomentOf(state_)));
+      if (command.pin().base() == 0) return;
+      return outcome.set_pinned_before(SetResting(*state_.mutable_pins(),
+                                                  {command.session(), command.pin().base()},
+                                                  command.pin().hold() != 0));
     case pb::Command::kStop:
       if (command.stop().seen() < state_.stops()) return;
       state_.set_stops(state_.stops() + 1);

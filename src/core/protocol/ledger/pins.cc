@@ -12,6 +12,8 @@ namespace {
 
 // Those who can do with an older version leave the last few pins to those who cannot.
 constexpr int kPinsBeforeSharing = kMaxPins * 3 / 4;
+// From this many on, followers that rest move together to free a version.
+constexpr int kPinsOfRestingFollowers = kMaxPins / 2;
 constexpr int64_t kLongestCountedGapMillis = kPinLease.count() / 12;
 
 template <typename Repeated, typename Test>
@@ -23,10 +25,45 @@ void DropUnheld(pb::Pins& pins) {
   EraseIf(*pins.mutable_pins(), [](const pb::Pin& pin) { return pin.holds().empty(); });
 }
 
+int PinsOfFollowers(const pb::Pins& pins) {
+  return static_cast<int>(std::ranges::count_if(pins.pins(), [](const pb::Pin& pin) {
+    return std::ranges::all_of(pin.holds(), &pb::Pin::Hold::follower);
+  }));
+}
+
+// What has changed since an older version includes what has changed since a newer one. So the
+// holds of a pin on which all rest can move to the pin before. It picks those who will then have
+// the least more to fetch, in proportion.
+void MergeRestingPin(pb::Pins& pins) {
+  const auto& all = pins.pins();
+  const auto cost = [&](int i) {
+    return static_cast<double>(all[i].taken() - all[i - 1].taken()) /
+           static_cast<double>(pins.millis() - all[i].taken() + 1);
+  };
+  int best = 0;
+  for (int i = 1; i < all.size(); ++i) {
+    if (!std::ranges::all_of(all[i].holds(), &pb::Pin::Hold::resting)) continue;
+    if (best == 0 || cost(i) < cost(best)) best = i;
+  }
+  if (best == 0) return;
+  pins.mutable_pins(best - 1)->mutable_holds()->MergeFrom(all[best].holds());
+  pins.mutable_pins()->DeleteSubrange(best, 1);
+}
+
+// Followers never wait for each other to let go. If they are all fetching, one that finishes will.
+bool MakeRoomForFollower(pb::Pins& pins) {
+  if (PinsOfFollowers(pins) >= kPinsOfRestingFollowers || pins.pins_size() >= kMaxPins) {
+    MergeRestingPin(pins);
+  }
+  const int held = PinsOfFollowers(pins);
+  return held == 0 || (held < kPinsBeforeSharing && pins.pins_size() < kMaxPins);
+}
+
 bool CanShareNewest(const pb::Pins& pins, const pb::PinRequest& request) {
   if (pins.pins().empty()) return false;
   const pb::Pin& newest = *pins.pins().rbegin();
   return newest.version() >= pins.tables_changed() ||
+         (request.at_least() != 0 && newest.version() >= request.at_least()) ||
          pins.millis() - newest.taken() < request.max_age_millis() ||
          (request.may_be_older() && pins.pins_size() >= kPinsBeforeSharing);
 }
@@ -38,7 +75,7 @@ Version Take(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::
     throw InvalidArgument(
         fmt::format("the job has {} snapshots open, which is the limit: close one", holds));
   }
-  if (!CanShareNewest(pins, request)) {
+  if (!CanShareNewest(pins, request) && (!request.follower() || MakeRoomForFollower(pins))) {
     if (pins.pins_size() >= kMaxPins) {
       throw InvalidArgument(fmt::format(
           "snapshots of {} versions are open, which is the limit: close one", pins.pins_size()));
@@ -50,6 +87,7 @@ Version Take(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::
   pb::Pin::Hold& hold = *pin.add_holds();
   hold.set_session(asker.session);
   hold.set_sequence(asker.sequence);
+  hold.set_follower(request.follower());
   hold.set_lapses(pins.millis() + kPinLease.count());
   return pin.version();
 }
@@ -83,6 +121,17 @@ Version RunPinRequest(pb::Pins& pins, const pb::PinRequest& request, PinAsker as
     return version;
   }
   if (!request.release()) throw InvalidArgument(kSnapshotLapsed);
+  return 0;
+}
+
+Version SetResting(pb::Pins& pins, PinAsker holder, bool resting) {
+  for (pb::Pin& pin : *pins.mutable_pins()) {
+    for (pb::Pin::Hold& hold : *pin.mutable_holds()) {
+      if (hold.session() != holder.session || hold.sequence() != holder.sequence) continue;
+      hold.set_resting(resting);
+      return pin.version();
+    }
+  }
   return 0;
 }
 

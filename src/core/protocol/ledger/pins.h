@@ -31,6 +31,8 @@ pb::Pin MomentOf(const pb::LedgerState& state);
 
 // Returns the version that the request concerns. Throws InvalidArgument before it changes anything.
 Version RunPinRequest(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::Pin now);
+// A resting hold may be moved to an older version. Returns where it is, or 0 if it has lapsed.
+Version SetResting(pb::Pins& pins, PinAsker holder, bool resting);
 void NoteTablesChanged(pb::Pins& pins, Version version);
 // Ends every round.
 void ExpirePins(pb::Pins& pins, int64_t unix_millis);
