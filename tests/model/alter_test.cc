@@ -1,4 +1,6 @@
 // Dropping a table and changing its options, under a snapshot.
+#include <numeric>
+
 #include "model/sharded_model.h"
 
 namespace paceline {
@@ -63,6 +65,62 @@ TEST(Alter, LeavesASnapshotAsItWas) {
   model.Commit({.clock = 10});
   EXPECT_THAT(model.Read(spec, {1}), ElementsAre(0));
   EXPECT_THAT(model.Read(spec, {1}, 1), ElementsAre(5));
+}
+
+// Against a map that restamps every row at each change, through images and snapshots.
+TEST(Alter, AnySeriesOfExpiriesMatchesAPlainMap) {
+  struct Row {
+    float value = 0;
+    int64_t pushed_at = 0;
+  };
+  auto spec = SparseSpec("t", 1);
+  ShardedModel model(1, {spec});
+  std::mt19937_64 random(1);
+  Keys all(20'000);
+  std::iota(all.begin(), all.end(), 0);
+  std::vector<Row> rows(all.size());
+  Floats pinned;
+  const auto values = [&] {
+    Floats floats;
+    for (const Row& row : rows) floats.push_back(row.value);
+    return floats;
+  };
+  for (int64_t clock = 1; clock <= 400; ++clock) {
+    const Keys keys = RandomKeys(clock == 1 ? 30'000 : 1000, all.size(), random);
+    model.Push({{&spec, keys, Floats(keys.size(), 1)}});
+    model.Commit({.share = 1, .clock = clock});
+    for (const uint64_t key : keys) rows[key] = {rows[key].value + 1, clock};
+    for (Row& row : rows) {
+      if (spec.expire_after() > 0 && clock - row.pushed_at > spec.expire_after()) row = {};
+    }
+    if (clock % 20 == 1) model.shards().front().Pin(clock);
+    const int64_t expiry = std::array{0, 3, 17, 1000}.at(random() % 4);
+    if (random() % 8 == 0 && expiry != spec.expire_after()) {
+      spec.set_expire_after(expiry);
+      model.Alter(spec);
+      for (Row& row : rows) row.pushed_at = clock;
+    }
+    ASSERT_EQ(model.Read(spec, all), values()) << clock;
+    if (clock % 20 == 1) pinned = values();
+    ASSERT_EQ(model.Read(spec, all, (clock - 1) / 20 * 20 + 1), pinned) << clock;
+    if (clock % 60 == 0) model.Load(model.Freeze());
+  }
+}
+
+TEST(Alter, RowsThatHadExpiredAreFreedThoughExpiryIsOff) {
+  auto spec = SparseSpec("t", 1);
+  spec.set_expire_after(800);
+  ShardedModel model(1, {spec});
+  model.Push({{&spec, Keys{1}, Floats{1}}});
+  model.Commit({.clock = 1});
+  model.Push({{&spec, Keys{2}, Floats{1}}});
+  model.Commit({.clock = 800});
+  model.Commit({.clock = 802});
+  ASSERT_EQ(model.shard(0).rows(), 2);
+  spec.set_expire_after(0);
+  model.Alter(spec);
+  model.Commit({.clock = 902});
+  EXPECT_EQ(model.shard(0).rows(), 1);
 }
 
 }  // namespace

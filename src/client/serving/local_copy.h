@@ -31,8 +31,10 @@ class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
   std::vector<uint64_t> Keys(const pb::TableSpec& table, uint64_t version) const;
 
  private:
+  static constexpr uint64_t kSalt = 0x9e3779b97f4a7c15;  // Any but the servers' 0.
+
   struct Part {
-    explicit Part(ShardIndex index) : shard(index, RunInTurn) {}
+    explicit Part(ShardIndex index) : shard(index, RunInTurn, kSalt) {}
 
     mutable WriterFirstMutex mutex;
     Shard shard;

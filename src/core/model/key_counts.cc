@@ -47,9 +47,7 @@ void KeyCounts::Freeze(SectionHeader header, std::vector<PieceMaker>& pieces) co
   header.kind = sketch_ ? SectionKind::kSketch : SectionKind::kCounts;
   header.width = sketch_ ? kSketchBlockFloats : 1;
   if (sketch_) sketch_->Freeze(header, pieces);
-  if (exact_)
-    exact_->Freeze(
-        header, [](const float*) { return true; }, pieces);
+  if (exact_) exact_->Freeze(header, {}, pieces);
 }
 
 void KeyCounts::Merge(const Section& section) {

@@ -16,25 +16,29 @@ constexpr size_t kLeastRowBytes = 128;
 }  // namespace
 
 PinnedRows::PinnedRows(const SparseTable& table)
-    : table_(table), dim_(table.spec().dim()), saved_(dim_ + 1) {}
+    : table_(table),
+      lifetime_(table.lifetime()),
+      dim_(table.spec().dim()),
+      saved_(dim_ + 1, table.row_map().salt()) {}
 
 template <typename Visit>
 void PinnedRows::ForEachRow(std::span<const uint64_t> keys, int64_t clock, bool look_in_saved,
                             const Visit& visit) const {
-  const uint32_t stamp = table_.layout().clock_stamp;
+  const Expiry expired = lifetime_.At(clock);
   std::array<const float*, kBatchRows> live;
   std::array<Slot, kBatchRows> slots;
   std::array<Row, kBatchRows> rows;
   for (size_t done = 0; done < keys.size(); done += kBatchRows) {
     const auto batch = keys.subspan(done, std::min(kBatchRows, keys.size() - done));
-    table_.Locate(batch, clock, live.data());
+    table_.Locate(batch, expired, live.data());
     if (look_in_saved) saved_.Find(batch, slots.data());
     for (size_t i = 0; i < batch.size(); ++i) {
       if (look_in_saved && slots[i] != kNoSlot) {
         const float* saved = saved_.Row(slots[i]);
         rows[i] = {saved[dim_] == kNoRow ? nullptr : saved, saved[dim_]};
       } else {
-        rows[i] = {live[i], live[i] != nullptr && stamp != 0 ? live[i][stamp] : 0};
+        rows[i] = {live[i],
+                   live[i] != nullptr && expired.stamp != 0 ? expired.StampIn(live[i]) : 0};
       }
     }
     for (size_t i = 0; i < batch.size(); ++i) {
@@ -89,7 +93,7 @@ std::vector<uint64_t> PinnedRows::KeysBetween(uint32_t begin, uint32_t end) cons
 
 uint32_t PinnedRows::List(const Listing& listing, uint32_t position, Drafts& drafts) const {
   const auto* since = static_cast<const PinnedRows*>(listing.since);
-  const bool stamped = table_.layout().clock_stamp != 0;
+  const bool stamped = lifetime_.expire_after() > 0;
   const uint32_t width = listing.keys_only ? 0 : dim_ + (stamped ? 1 : 0);
   const size_t rows = since != nullptr ? listing.changes : table_.rows() + saved_.size();
   const size_t bytes = (rows + 1) * std::max(width * sizeof(float), kLeastRowBytes);

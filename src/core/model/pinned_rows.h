@@ -15,6 +15,7 @@ class PinnedRows final : public PinnedTable {
   uint32_t List(const Listing& listing, uint32_t position, Drafts& drafts) const override;
   size_t preserved_rows() const override { return saved_.size(); }
   size_t bytes() const override { return saved_.bytes(); }
+  uint64_t expiry_changes() const override { return lifetime_.changes(); }
 
  private:
   struct Row {
@@ -28,6 +29,7 @@ class PinnedRows final : public PinnedTable {
   std::vector<uint64_t> KeysBetween(uint32_t begin, uint32_t end) const;
 
   const SparseTable& table_;
+  const Lifetime lifetime_;  // The table's may change.
   uint32_t dim_;
   RowMap saved_;  // Weights, then the clock stamp or kNoRow.
 };

@@ -5,7 +5,6 @@
 #include <atomic>
 
 #include "core/base/check.h"
-#include "core/base/hash.h"
 #include "core/model/kernels.h"
 #include "core/model/vectorize.h"
 
@@ -19,17 +18,15 @@ constexpr size_t kMaxUnstripedRows = size_t{1} << 16;
 constexpr size_t kLookupBatch = 64;
 constexpr size_t kIndexBytesPerRow = 8;
 
-uint64_t HashOfKey(uint64_t key) { return Mix(key); }
-
-// The stripe, and then eight more bits.
-uint32_t PositionOf(uint64_t hash) { return (hash & 0xff00) | (hash >> 16 & 0xff); }
+// A position is a hash's highest bits, which also order the buckets of each stripe.
+constexpr uint64_t kHashesPerPosition = UINT64_MAX / RowMap::kPositions + 1;
 
 Payload PieceOf(SectionHeader header, std::span<const FrozenRows::Entry> entries,
-                const std::function<bool(const float*)>& wanted) {
+                const Expiry& expired) {
   std::vector<uint64_t> keys;
   std::vector<const float*> rows;
   for (const auto [key, row] : entries) {
-    if (!wanted(row)) continue;
+    if (expired.Covers(row)) continue;
     keys.push_back(key);
     rows.push_back(row);
   }
@@ -40,13 +37,19 @@ Payload PieceOf(SectionHeader header, std::span<const FrozenRows::Entry> entries
   for (const Draft& draft : drafts) {
     std::ranges::copy(keys, draft.keys.begin());
     GatherRows(rows, header.width, draft.values.data());
+    if (expired.stamp == 0 || expired.stamp >= header.width) continue;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      draft.values[i * header.width + expired.stamp] = expired.StampIn(rows[i]);
+    }
   }
   return piece;
 }
 
 }  // namespace
 
-RowMap::RowMap(uint32_t width) : pages_(width) { stripes_.emplace_back().Reset(0, index_store_); }
+RowMap::RowMap(uint32_t width, uint64_t salt) : salt_(salt), pages_(width) {
+  stripes_.emplace_back().Reset(0, index_store_);
+}
 
 size_t RowMap::bytes() const { return pages_.bytes() + index_store_.bytes(); }
 
@@ -105,7 +108,9 @@ void RowMap::MakeRoomInIndex(uint64_t hash) {
   if (stripes_.size() == 1 && size() > kMaxUnstripedRows) Stripe();
   SlotIndex& stripe = stripes_[StripeOf(hash)];
   if (!stripe.full()) return;
-  const std::vector<Slot> slots = stripe.Slots();
+  std::vector<Slot> slots;
+  slots.reserve(stripe.size());
+  stripe.AppendSlots(0, UINT64_MAX, slots);
   stripe.Reset(slots.size() + slots.size() / 2, index_store_);
   for (size_t i = 0; i < slots.size(); ++i) {
     if (i + kPrefetchRows < slots.size()) __builtin_prefetch(&Key(slots[i + kPrefetchRows]));
@@ -141,28 +146,35 @@ void RowMap::Erase(Slot slot) {
   pages_.RemoveLast();
 }
 
+void RowMap::Widen(float value, const Parallel& parallel) {
+  pages_.Widen(value, parallel);
+  frozen_.clear();  // They have the old pages to themselves.
+}
+
 std::vector<uint64_t> RowMap::KeysBetween(uint32_t begin, uint32_t end, size_t below_slot) const {
   std::vector<uint64_t> keys;
   if (begin >= end) return keys;
-  for (size_t stripe = StripeOf(begin); stripe <= StripeOf(end - 1); ++stripe) {
-    std::vector<Slot> slots = stripes_[stripe].Slots();
-    std::erase_if(slots, [&](Slot slot) { return slot >= below_slot; });
-    for (size_t i = 0; i < slots.size(); ++i) {
-      if (i + kPrefetchRows < slots.size()) __builtin_prefetch(&Key(slots[i + kPrefetchRows]));
-      const uint32_t position = PositionOf(HashOfKey(Key(slots[i])));
-      if (position >= begin && position < end) keys.push_back(Key(slots[i]));
-    }
+  const uint64_t first = begin * kHashesPerPosition;
+  const uint64_t last = end * kHashesPerPosition - 1;
+  for (const SlotIndex& stripe : stripes_) stripe.Prefetch(first);
+  std::vector<Slot> slots;
+  for (const SlotIndex& stripe : stripes_) stripe.AppendSlots(first, last, slots);
+  std::erase_if(slots, [&](Slot slot) { return slot >= below_slot; });
+  for (size_t i = 0; i < slots.size(); ++i) {
+    if (i + kPrefetchRows < slots.size()) __builtin_prefetch(&Key(slots[i + kPrefetchRows]));
+    const uint64_t hash = HashOfKey(Key(slots[i]));
+    if (hash >= first && hash <= last) keys.push_back(Key(slots[i]));
   }
   return keys;
 }
 
-void RowMap::Freeze(const SectionHeader& header, const std::function<bool(const float*)>& wanted,
+void RowMap::Freeze(const SectionHeader& header, const Expiry& expired,
                     std::vector<PieceMaker>& pieces) const {
   const std::shared_ptr<const FrozenRows> frozen = Freeze();
   for (size_t batch = 0; batch < frozen->batches(); ++batch) {
-    pieces.emplace_back([header, frozen, batch, wanted] {
+    pieces.emplace_back([header, frozen, batch, expired] {
       Payload piece;
-      frozen->Visit(batch, [&](auto entries) { piece = PieceOf(header, entries, wanted); });
+      frozen->Visit(batch, [&](auto entries) { piece = PieceOf(header, entries, expired); });
       return piece;
     });
   }

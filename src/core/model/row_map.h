@@ -5,7 +5,9 @@
 #include <span>
 #include <vector>
 
+#include "core/base/hash.h"
 #include "core/base/parallel.h"
+#include "core/model/expiry.h"
 #include "core/model/frozen_rows.h"
 #include "core/model/key_numbering.h"
 #include "core/model/row_pages.h"
@@ -17,8 +19,12 @@ namespace paceline {
 // Rows of floats by 64-bit key, in slots 0 to size() - 1.
 class RowMap {
  public:
-  explicit RowMap(uint32_t width);
+  // A map that is filled in the order of another's positions needs another `salt`, or the keys
+  // would pile up in a few buckets.
+  explicit RowMap(uint32_t width, uint64_t salt = 0);
 
+  uint64_t salt() const { return salt_; }
+  size_t page_bytes() const { return pages_.bytes(); }
   size_t size() const { return pages_.size(); }
   size_t bytes() const;
   // About what that is with this many rows.
@@ -30,26 +36,29 @@ class RowMap {
   void AddMissing(std::span<const uint64_t> keys, Slot* slots);
   // Moves the last row into the gap.
   void Erase(Slot slot);
+  // Appends a float to every row. Slots stay as they are.
+  void Widen(float value, const Parallel& parallel);
 
   // Valid until a row is added or erased. Writing to it needs Unshare first.
   float* Row(Slot slot) const { return pages_.Row(slot); }
   const uint64_t& Key(Slot slot) const { return pages_.Key(slot); }
 
-  // Each key has a position by its hash, so maps with the same keys can be listed in the same
-  // parts.
-  static constexpr uint32_t kPositions = 1 << 16;
+  // Each key has a position by its hash, so maps with the same keys and salt can be listed in the
+  // same parts.
+  static constexpr uint32_t kPositions = 1 << 24;
   std::vector<uint64_t> KeysBetween(uint32_t begin, uint32_t end,
                                     size_t below_slot = kNoSlot) const;
 
   // The rows as they are now, at no copy. Later writes do not show in them.
   std::shared_ptr<const FrozenRows> Freeze() const;
-  // The same as sections with this header, of the rows that are `wanted`.
-  void Freeze(const SectionHeader& header, const std::function<bool(const float* row)>& wanted,
+  // The same as sections with this header, of the rows that have not expired.
+  void Freeze(const SectionHeader& header, const Expiry& expired,
               std::vector<PieceMaker>& pieces) const;
   // Lets whoever has frozen these rows copy them. Ignores kFresh.
   void Unshare(std::span<const Slot> slots, const Parallel& parallel);
 
  private:
+  uint64_t HashOfKey(uint64_t key) const { return Mix(key + salt_); }
   size_t StripeOf(uint64_t hash) const { return (hash >> 8) & (stripes_.size() - 1); }
 
   Slot FindOne(uint64_t key, uint64_t hash) const;
@@ -57,6 +66,7 @@ class RowMap {
   void MakeRoomInIndex(uint64_t hash);
   void Stripe();
 
+  uint64_t salt_;
   RowPages pages_;
   GrowingStore index_store_;
   std::vector<SlotIndex> stripes_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "core/base/parallel.h"
 #include "core/model/page.h"
 #include "core/model/slot_index.h"
 
@@ -29,6 +30,8 @@ class RowPages {
   // The new row and its key are uninitialised.
   Slot Append();
   void RemoveLast();
+  // Moves to new pages, a few megabytes at a time, in which `value` follows each row.
+  void Widen(float value, const Parallel& parallel);
   void CopyRow(const RowPages& from, Slot source, Slot target) const;
 
  private:

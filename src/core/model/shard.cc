@@ -41,7 +41,8 @@ TableRound RoundOf(const StoredTable& table, double share, const RoundScale& sca
 
 }  // namespace
 
-Shard::Shard(ShardIndex index, Parallel parallel) : index_(index), parallel_(std::move(parallel)) {}
+Shard::Shard(ShardIndex index, Parallel parallel, uint64_t salt)
+    : index_(index), parallel_(std::move(parallel)), salt_(salt) {}
 Shard::Shard(Shard&&) noexcept = default;
 Shard& Shard::operator=(Shard&&) noexcept = default;
 Shard::~Shard() = default;
@@ -50,7 +51,7 @@ void Shard::Declare(const pb::TableSpec& spec) {
   const TableId id = TableIdOf(spec.name());
   if (tables_.contains(id)) return;
   if (spec.dim() != 0) {
-    Add(std::make_shared<SparseTable>(spec, index_));
+    Add(std::make_shared<SparseTable>(spec, index_, salt_));
   } else {
     Add(std::make_shared<DenseTable>(spec, index_, parallel_));
   }
@@ -83,11 +84,14 @@ void Shard::Clear() {
 
 void Shard::Alter(const pb::TableSpec& spec) {
   const TableId id = TableIdOf(spec.name());
-  const Entry old = tables_.at(id);
-  if (spec.expire_after() == old.table->spec().expire_after()) return old.table->set_spec(spec);
-  Drop(id);
-  Add(std::make_shared<SparseTable>(static_cast<SparseTable&>(*old.table), spec, index_, clock_));
-  tables_.at(id).last_push = old.last_push;
+  Entry& entry = tables_.at(id);
+  if (spec.expire_after() == entry.table->spec().expire_after()) return entry.table->set_spec(spec);
+  BeforeChange(entry, {});
+  static_cast<SparseTable&>(*entry.table).ChangeExpiry(spec, index_, clock_, parallel_);
+  std::erase_if(sweeps_, [&](const auto& sweep) { return sweep.second == id; });
+  entry.swept_at.reset();
+  AfterChange(entry);
+  digest_ = Mix(Mix(digest_ - id) + id);  // Stored logs expect that of a drop and a declaration.
 }
 
 const Shard::Entry& Shard::EntryFor(const SectionHeader& section, SectionUse use) const {
@@ -239,6 +243,12 @@ size_t Shard::GrowthFrom(const Payload& slice) const {
     bytes +=
         table == tables_.end() ? section.bytes() : table->second.table->GrowthFrom(section.keys);
   }
+  return bytes;
+}
+
+size_t Shard::ExpiringBytes() const {
+  size_t bytes = 0;
+  for (const auto& [clock, table] : sweeps_) bytes += tables_.at(table).table->expiring_bytes();
   return bytes;
 }
 

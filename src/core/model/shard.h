@@ -28,7 +28,9 @@ struct ShardImage {
 // One shard's part of every table. Const calls may overlap each other, but not the rest.
 class Shard {
  public:
-  Shard(ShardIndex index, Parallel parallel);
+  // Shards with the same `salt` list rows in the same order. One that is filled from listings needs
+  // another than their source.
+  Shard(ShardIndex index, Parallel parallel, uint64_t salt = 0);
   Shard(Shard&&) noexcept;
   Shard& operator=(Shard&&) noexcept;
   ~Shard();
@@ -38,8 +40,8 @@ class Shard {
   void Drop(TableId table);
   // Drops every table, and lets the clock by which rows expire start again.
   void Clear();
-  // Changes a table's `expire_after`, `min_count` or `clip`. A new expiry copies the table, and
-  // starts again for every row.
+  // Changes a table's `expire_after`, `min_count` or `clip`. A new expiry starts again for every
+  // row.
   void Alter(const pb::TableSpec& spec);
   // Takes a Summer's delta, in every round that has steps, even if this shard's delta is empty.
   // Runs the optimizers, with bit-identical results on any CPU and with any number of threads.
@@ -58,6 +60,8 @@ class Shard {
 
   // About how many bytes of new rows a checked slice would add.
   size_t GrowthFrom(const Payload& slice) const;
+  // What would be freed if every row expired that can.
+  size_t ExpiringBytes() const;
 
   // Keeps the present weights for reads, unless this version is pinned already.
   void Pin(uint64_t version);
@@ -106,6 +110,7 @@ class Shard {
 
   ShardIndex index_;
   Parallel parallel_;
+  uint64_t salt_;
   // A round visits only the tables that it trains, or whose sweep is due.
   std::map<TableId, Entry> tables_;
   std::set<std::pair<int64_t, TableId>> sweeps_;

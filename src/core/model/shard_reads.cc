@@ -18,6 +18,11 @@ size_t SizeOfRows(std::span<const Draft> drafts) {
   return bytes;
 }
 
+const TableReader& ReaderOf(const PinnedShard* pin, const StoredTable& table) {
+  const TableReader* changed = pin != nullptr ? pin->Changed(table.id()) : nullptr;
+  return changed != nullptr ? *changed : table;
+}
+
 }  // namespace
 
 const StoredTable* Shard::FindPinned(const PinnedShard& pin, TableId table) const {
@@ -51,8 +56,7 @@ Payload Shard::Read(const Payload& query, std::optional<uint64_t> version) const
   for (const Section& section : DecodeSlice(query)) {
     const StoredTable& table = TableFor(pin, section.table);
     CheckSectionShape(section, table.spec(), index_, SectionUse::kQuery);
-    const TableReader* changed = pin != nullptr ? pin->Changed(section.table) : nullptr;
-    const TableReader& reader = changed != nullptr ? *changed : table;
+    const TableReader& reader = ReaderOf(pin, table);
     bytes += size_t{section.rows} * std::max(table.spec().dim(), 1U) * sizeof(float);
     if (bytes > kMaxStepBytes) {
       throw InvalidArgument(fmt::format("table '{}' brings this read over the limit of {} GiB",
@@ -96,7 +100,8 @@ ListedRows Shard::List(const pb::ListQuery& query, uint64_t version) const {
     const pb::ListQuery::Table& asked = query.tables(static_cast<int>(at));
     const StoredTable& table = TableFor(&pin, asked.id());
     const bool whole =
-        asked.whole() || since == nullptr || FindPinned(*since, asked.id()) != &table;
+        asked.whole() || since == nullptr || FindPinned(*since, asked.id()) != &table ||
+        ReaderOf(since, table).expiry_changes() != ReaderOf(&pin, table).expiry_changes();
     const std::optional<size_t> changes = pin.ChangesSince(query.since(), asked.id());
     const PinnedTable* before = whole || !changes ? nullptr : since->Changed(asked.id());
     if (whole && position == 0) listed.page.add_begun(asked.id());

@@ -33,6 +33,7 @@ class SlotIndex {
     }
   }
 
+  size_t size() const { return size_; }
   bool full() const { return size_ == buckets_ * kFillPerBucket; }
 
   void Prefetch(uint64_t hash) const { __builtin_prefetch(&At(Home(hash))); }
@@ -77,16 +78,16 @@ class SlotIndex {
     }
   }
 
-  std::vector<Slot> Slots() const {
-    std::vector<Slot> slots;
-    slots.reserve(size_);
-    for (size_t at = 0; at < buckets_; ++at) {
+  // Appends the slots of all hashes from `first` to `last`, and a few of their neighbours.
+  void AppendSlots(uint64_t first, uint64_t last, std::vector<Slot>& slots) const {
+    const size_t homes = Home(last) - Home(first) + 1;
+    for (size_t at = Home(first), done = 1; done <= buckets_; ++done, at = Next(at)) {
       const Bucket& bucket = At(at);
       for (size_t cell = 0; cell < kCells; ++cell) {
         if (bucket.tags[cell] != kEmpty) slots.push_back(bucket.slots[cell]);
       }
+      if (done >= homes && bucket.passed_by == 0) break;
     }
-    return slots;
   }
 
  private:

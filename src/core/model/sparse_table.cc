@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <iterator>
+#include <utility>
 
 #include "absl/container/flat_hash_map.h"
 #include "core/model/kernels.h"
@@ -57,28 +58,26 @@ class RowRules {
 
 }  // namespace
 
-SparseTable::SparseTable(const pb::TableSpec& spec, ShardIndex shard)
+SparseTable::SparseTable(const pb::TableSpec& spec, ShardIndex shard, uint64_t salt)
     : StoredTable(spec),
       layout_(spec),
+      lifetime_(layout_.clock_stamp, spec.expire_after()),
       initializer_(spec),
       initial_state_(ToFloat(StateOf(spec.optimizer()).start)),
-      rows_(layout_.width),
+      rows_(layout_.width, salt),
       admission_(spec, shard) {}
 
-SparseTable::SparseTable(const SparseTable& old, const pb::TableSpec& spec, ShardIndex shard,
-                         int64_t clock)
-    : SparseTable(spec, shard) {
-  set_progress(old.progress());
-  admission_.Merge(old.admission_, clock);
-  const Expiry expired = old.ExpiryAt(clock);
-  for (Slot from = 0; from < old.rows(); ++from) {
-    if (expired.Covers(old.rows_.Row(from))) continue;
-    Slot slot = kNoSlot;
-    rows_.AddMissing({&old.rows_.Key(from), 1}, &slot);
-    float* row = rows_.Row(slot & ~kFresh);
-    std::copy_n(old.rows_.Row(from), std::min(layout_.width, old.layout_.width), row);
-    if (layout_.clock_stamp != 0) row[layout_.clock_stamp] = StampOf(clock);
+void SparseTable::ChangeExpiry(const pb::TableSpec& spec, ShardIndex shard, int64_t clock,
+                               const Parallel& parallel) {
+  if (const int64_t period = SweepPeriod(); period > 0) {
+    former_period_ = period;
+    former_period_until_ = clock + kSweeps * period;
   }
+  if (lifetime_.stamp() == 0) rows_.Widen(StampOf(clock), parallel);
+  set_spec(spec);
+  layout_ = RowLayout(spec);
+  lifetime_.Change(layout_.clock_stamp, spec.expire_after(), clock);
+  admission_.Merge(std::exchange(admission_, Admission(spec, shard)), clock);
 }
 
 uint64_t SparseTable::Apply(std::span<const Section> delta, const TableUpdate& update,
@@ -113,7 +112,7 @@ uint64_t SparseTable::HoldBack(std::span<const Section> delta, std::span<Slot> s
     repeats.reserve(repeats.size() + section.rows);
     for (size_t i = 0; i < section.rows; ++i) repeats[section.keys[i]] = CountIn(section.values[i]);
   }
-  const Expiry expired = ExpiryAt(update.clock_before);
+  const Expiry expired = lifetime_.At(update.clock_before);
   uint64_t fingerprint = 0;
   auto next = slots.begin();
   for (const Section& section : delta) {
@@ -133,7 +132,7 @@ uint64_t SparseTable::HoldBack(std::span<const Section> delta, std::span<Slot> s
 
 uint64_t SparseTable::UpdateRows(const Section& sum, const Slot* slots,
                                  const TableUpdate& update) const {
-  const Expiry expired = ExpiryAt(update.clock_before);  // As the round's readers saw it.
+  const Expiry expired = lifetime_.At(update.clock_before);  // As the round's readers saw it.
   const size_t dim = layout_.dim;
   RowRules rules(update, progress());
   uint64_t fingerprint = 0;
@@ -153,7 +152,7 @@ uint64_t SparseTable::UpdateRows(const Section& sum, const Slot* slots,
     (stamped ? rules.Since(row[layout_.progress_stamp]) : rules.of_round())
         .Apply(sum.Row(i), planes);
     if (stamped) row[layout_.progress_stamp] = StampOf(TicksOf(progress()));
-    if (layout_.clock_stamp != 0) row[layout_.clock_stamp] = StampOf(update.clock_after);
+    if (expired.stamp != 0) row[expired.stamp] = StampOf(update.clock_after);
     fingerprint += Fingerprint({row, dim + layout_.state}, sum.keys[i] ^ id());
   }
   return fingerprint;
@@ -173,7 +172,7 @@ uint64_t SparseTable::Assign(const Section& section, int64_t clock) {
     admission_.Merge(section, clock);
     return Fingerprint(section.values, section.keys.front() ^ id());
   }
-  const Expiry expired = ExpiryAt(clock);
+  const Expiry expired = lifetime_.At(clock);
   std::vector<Slot> slots(section.rows);
   rows_.Find(section.keys, slots.data());
   rows_.AddMissing(section.keys, slots.data());
@@ -182,28 +181,31 @@ uint64_t SparseTable::Assign(const Section& section, int64_t clock) {
   for (size_t i = 0; i < section.rows; ++i) {
     float* row = rows_.Row(slots[i] & ~kFresh);
     std::ranges::copy(section.Row(i), row);
-    if (section.width < layout_.width) {
-      if ((slots[i] & kFresh) != 0 || expired.Covers(row)) ResetState(row);
-      if (layout_.clock_stamp != 0) row[layout_.clock_stamp] = StampOf(clock);
+    if (section.width < layout_.width && ((slots[i] & kFresh) != 0 || expired.Covers(row))) {
+      ResetState(row);
     }
+    if (section.width <= expired.stamp) row[expired.stamp] = StampOf(clock);
     fingerprint += Fingerprint(section.Row(i), section.keys[i] ^ id());
   }
   return fingerprint;
 }
 
+// 0 if no row can have expired.
 int64_t SparseTable::SweepPeriod() const {
-  return std::max<int64_t>(spec().expire_after() / kSweeps, 1);
+  if (spec().expire_after() == 0) return former_period_;
+  const int64_t period = std::max<int64_t>(spec().expire_after() / kSweeps, 1);
+  return former_period_ > 0 ? std::min(period, former_period_) : period;
 }
 
 std::optional<int64_t> SparseTable::SweepInterval() const {
-  if (spec().expire_after() == 0 || rows() == 0) return std::nullopt;
+  if (SweepPeriod() == 0 || rows() == 0) return std::nullopt;
   const auto batches = static_cast<int64_t>((rows() + kBatchRows - 1) / kBatchRows);
   return std::max<int64_t>(SweepPeriod() / batches, 1);
 }
 
 void SparseTable::Sweep(int64_t clock, int64_t passed,
                         const std::function<void(uint64_t key)>& before_erasing) {
-  const Expiry expired = ExpiryAt(clock);
+  const Expiry expired = lifetime_.At(clock);
   const int64_t period = SweepPeriod();
   // Downwards, so that the row which Erase moves into a gap has been looked at already.
   size_t visits = (rows_.size() * std::min(passed, period) + period - 1) / period;
@@ -215,14 +217,15 @@ void SparseTable::Sweep(int64_t clock, int64_t passed,
     before_erasing(rows_.Key(slot));
     rows_.Erase(slot);
   }
+  if (clock >= former_period_until_) former_period_ = 0;
 }
 
 void SparseTable::PlanAnswer(const Section& query, Drafts& answer) const {
   AppendDrafts(AnswerTo(query), answer);
 }
 
-void SparseTable::Locate(std::span<const uint64_t> keys, int64_t clock, const float** rows) const {
-  const Expiry expired = ExpiryAt(clock);
+void SparseTable::Locate(std::span<const uint64_t> keys, const Expiry& expired,
+                         const float** rows) const {
   std::array<Slot, kBatchRows> slots;
   rows_.Find(keys, slots.data());
   for (size_t i = 0; i < keys.size(); ++i) {
@@ -240,7 +243,7 @@ void SparseTable::FillAnswer(std::span<const uint64_t> keys, int64_t clock, floa
   for (size_t done = 0; done < keys.size(); done += kBatchRows) {
     const auto batch = keys.subspan(done, std::min(kBatchRows, keys.size() - done));
     float* out = values + done * dim;
-    Locate(batch, clock, rows.data());
+    Locate(batch, lifetime_.At(clock), rows.data());
     for (size_t i = 0; i < batch.size(); ++i) {
       if (rows[i] != nullptr) continue;
       initializer_.FillRow(batch[i], {out + i * dim, dim});
@@ -262,9 +265,8 @@ std::unique_ptr<PinnedTable> SparseTable::Pin() const {
 }
 
 void SparseTable::Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const {
-  rows_.Freeze(
-      {.table = id(), .shape = layout_.dim, .width = layout_.width},
-      [expired = ExpiryAt(clock)](const float* row) { return !expired.Covers(row); }, pieces);
+  rows_.Freeze({.table = id(), .shape = layout_.dim, .width = layout_.width}, lifetime_.At(clock),
+               pieces);
   admission_.Freeze(clock, pieces);
 }
 

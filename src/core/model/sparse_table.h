@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "core/model/admission.h"
+#include "core/model/expiry.h"
 #include "core/model/initializer.h"
 #include "core/model/row_layout.h"
 #include "core/model/row_map.h"
@@ -14,10 +15,11 @@ namespace paceline {
 // when its memory is swept up makes no difference to any read, update, image or digest.
 class SparseTable final : public StoredTable {
  public:
-  SparseTable(const pb::TableSpec& spec, ShardIndex shard);
-  // A copy under another expiry. All that is alive at `clock` counts as pushed then.
-  SparseTable(const SparseTable& old, const pb::TableSpec& spec, ShardIndex shard, int64_t clock);
+  SparseTable(const pb::TableSpec& spec, ShardIndex shard, uint64_t salt);
 
+  // All that is alive at `clock` counts as pushed then. Only a table's first expiry visits rows.
+  void ChangeExpiry(const pb::TableSpec& spec, ShardIndex shard, int64_t clock,
+                    const Parallel& parallel);
   uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
                  const Parallel& parallel) override;
   uint64_t Assign(const Section& section, int64_t clock) override;
@@ -31,40 +33,32 @@ class SparseTable final : public StoredTable {
   std::unique_ptr<PinnedTable> Pin() const override;
   size_t rows() const override { return rows_.size(); }
   size_t bytes() const override { return rows_.bytes() + admission_.bytes(); }
+  size_t expiring_bytes() const override { return SweepInterval() ? rows_.page_bytes() : 0; }
+  uint64_t expiry_changes() const override { return lifetime_.changes(); }
 
-  // Gives each key's row, or null if it has none at that clock. Takes kBatchRows keys at most.
-  void Locate(std::span<const uint64_t> keys, int64_t clock, const float** rows) const;
-  const RowLayout& layout() const { return layout_; }
+  // Gives each key's row, or null if it has none. Takes kBatchRows keys at most.
+  void Locate(std::span<const uint64_t> keys, const Expiry& expired, const float** rows) const;
+  const Lifetime& lifetime() const { return lifetime_; }
   const Initializer& initializer() const { return initializer_; }
   const RowMap& row_map() const { return rows_; }
 
-  // Judges rows at one clock.
-  struct Expiry {
-    uint32_t stamp = 0;
-    int64_t after = 0;
-    int64_t clock = 0;
-
-    bool Covers(const float* row) const {
-      return after > 0 && SinceStamp(row[stamp], clock) > after;
-    }
-  };
-
  private:
-  Expiry ExpiryAt(int64_t clock) const {
-    return {layout_.clock_stamp, spec().expire_after(), clock};
-  }
   int64_t SweepPeriod() const;
   uint64_t HoldBack(std::span<const Section> delta, std::span<Slot> slots,
                     const TableUpdate& update);
   uint64_t UpdateRows(const Section& sum, const Slot* slots, const TableUpdate& update) const;
   void ResetState(float* row) const;
 
-  RowLayout layout_;
+  RowLayout layout_;  // As in images. In memory, a row's clock stamp is where `lifetime_` says.
+  Lifetime lifetime_;
   Initializer initializer_;
   float initial_state_;
   RowMap rows_;
   Admission admission_;
   Slot next_to_sweep_ = 0;
+  // Rows that died under an earlier expiry are swept at its pace.
+  int64_t former_period_ = 0;
+  int64_t former_period_until_ = 0;
 };
 
 }  // namespace paceline

@@ -29,6 +29,8 @@ class TableReader {
   virtual void FillAnswer(std::span<const uint64_t> /*keys*/, int64_t /*clock*/,
                           float* /*values*/) const {}
   virtual size_t bytes() const = 0;
+  // Each of these changes the age of every row.
+  virtual uint64_t expiry_changes() const { return 0; }
 };
 
 // A table's weights as they were at one moment. The table must outlive it.
@@ -80,6 +82,8 @@ class StoredTable : public TableReader {
   virtual void Sweep(int64_t /*clock*/, int64_t /*passed*/,
                      const std::function<void(uint64_t key)>& /*before_erasing*/) {}
 
+  // What would be freed if every row expired.
+  virtual size_t expiring_bytes() const { return 0; }
   // About how many bytes writing these rows would add.
   virtual size_t GrowthFrom(std::span<const uint64_t> /*keys*/) const { return 0; }
   virtual void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const = 0;

@@ -1,0 +1,62 @@
+// Which rows of a sparse table are alive. A new `expire_after` starts every live row's age again,
+// without writing to a row.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <limits>
+
+#include "core/model/row_layout.h"
+
+namespace paceline {
+
+// Judges rows at one clock.
+struct Expiry {
+  uint32_t stamp = 0;  // Its place in a row; 0 if rows have none.
+  int64_t clock = 0;
+  int64_t oldest_stamp = 0;  // How old a live row's stamp may be.
+  int64_t oldest_age = 0;    // A row with an older stamp counts as this old.
+
+  bool Covers(const float* row) const {
+    return stamp != 0 && SinceStamp(row[stamp], clock) > oldest_stamp;
+  }
+  // The stamp that a live row counts as having.
+  float StampIn(const float* row) const {
+    return SinceStamp(row[stamp], clock) > oldest_age ? StampOf(clock - oldest_age) : row[stamp];
+  }
+};
+
+class Lifetime {
+ public:
+  Lifetime(uint32_t stamp, int64_t expire_after) : stamp_(stamp), expire_after_(expire_after) {}
+
+  // Rows keep their stamps once expiry is off, for the sake of those that had expired.
+  uint32_t stamp() const { return stamp_; }
+  int64_t expire_after() const { return expire_after_; }
+  uint64_t changes() const { return changes_; }
+
+  Expiry At(int64_t clock) const {
+    const bool has_run_out = expire_after_ > 0 && clock - changed_at_ > expire_after_;
+    return {stamp_, clock, has_run_out ? expire_after_ : clock - dead_before_, clock - changed_at_};
+  }
+
+  // All that is alive at `clock` counts as pushed then.
+  void Change(uint32_t stamp, int64_t expire_after, int64_t clock) {
+    dead_before_ = clock - At(clock).oldest_stamp;
+    changed_at_ = clock;
+    stamp_ = std::max(stamp_, stamp);
+    expire_after_ = expire_after;
+    ++changes_;
+  }
+
+ private:
+  static constexpr int64_t kLongAgo = std::numeric_limits<int64_t>::min() / 4;
+
+  uint32_t stamp_;
+  int64_t expire_after_;
+  int64_t changed_at_ = kLongAgo;
+  int64_t dead_before_ = kLongAgo;
+  uint64_t changes_ = 0;
+};
+
+}  // namespace paceline
