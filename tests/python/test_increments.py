@@ -132,6 +132,21 @@ def test_a_missing_misordered_or_damaged_increment_is_refused(trained, tmp_path)
     assert paceline.load_export(moved, one, two, tmp_path / "three")
 
 
+def test_a_chain_may_have_more_files_than_a_process_can_open(up, tmp_path):
+    cluster = up(shards=1)
+    chain = [tmp_path / f"export{number}" for number in range(70)]
+    with cluster.connect("worker") as worker:
+        worker.sparse("ads", 8)
+        for key, (earlier, file) in enumerate(zip([None, *chain], chain, strict=False)):
+            push(worker, [key])
+            paceline.export(file, cluster.job, since=earlier)
+    program, merged = Path(sys.executable).with_name("paceline"), tmp_path / "merged"
+    subprocess.run(
+        ["prlimit", "--nofile=48", program, "export", merged, "--from", chain[-1]], check=True
+    )
+    assert paceline.load_export(merged).keys("ads").tolist() == list(range(70))
+
+
 def test_no_flipped_bit_changes_what_an_export_says(up, tmp_path):
     cluster = up(shards=1)
     with cluster.connect("worker") as worker:

@@ -40,8 +40,8 @@ bool IsRemoved(const Payload& piece) {
 // None if the layer would take more than `room`.
 std::optional<uint64_t> WriteLayer(const ShardFiles& whole, const ShardFiles& earlier,
                                    double room) {
-  RowDigests old_rows;
-  earlier.ForEachSection(std::bind_front(&RowDigests::AddOld, &old_rows));
+  const RowChanges changes(std::bind_front(&ShardFiles::ForEachSection, &earlier),
+                           std::bind_front(&ShardFiles::ForEachSection, &whole));
   const std::unique_ptr<PieceWriter> out = OpenShardFile(whole.folder, whole.shard);
   PieceReader in(whole.At(0), kCheckpointFormat);
   while (const std::optional<Payload> piece = in.Next()) {
@@ -50,8 +50,7 @@ std::optional<uint64_t> WriteLayer(const ShardFiles& whole, const ShardFiles& ea
       continue;
     }
     for (const Section& section : DecodeSlice(*piece)) {
-      old_rows.MarkPresent(section);
-      old_rows.VisitChanged(section, [&](const Section& changed) {
+      changes.VisitChanged(section, [&](const Section& changed) {
         room -= static_cast<double>(changed.bytes());
         out->Append(CopyOf(changed));
       });
@@ -59,7 +58,7 @@ std::optional<uint64_t> WriteLayer(const ShardFiles& whole, const ShardFiles& ea
     if (room < 0) return std::nullopt;
   }
   if (in.checksum() != whole.checksums.front()) RefuseCheckpoint(whole.At(0), "is damaged");
-  AppendRemoved(old_rows.Removed(), *out);
+  AppendRemoved(changes.removed(), *out);
   return out->Finish();
 }
 

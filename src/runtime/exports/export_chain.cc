@@ -13,6 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// An open file can be read to its end while a newer export replaces it.
+constexpr size_t kMostOpenFiles = 16;
+
 bool Follows(const ExportHead& later, const ExportMark& earlier) {
   return later.since && later.since->version == earlier.version &&
          (!earlier.checksum || later.since->checksum == earlier.checksum);
@@ -63,7 +66,10 @@ std::vector<Neighbour> ExportsBeside(const fs::path& file) {
 
 ExportChain::ExportChain(const std::vector<fs::path>& paths) {
   if (paths.empty()) throw InvalidArgument("no export was named");
-  for (const fs::path& path : paths) files_.emplace_back(path);
+  for (const fs::path& path : paths) {
+    files_.emplace_back(path);
+    if (files_.size() > kMostOpenFiles) files_.back().Close();
+  }
   if (const std::optional<ExportMark>& since = files_.front().head().since) {
     throw InvalidArgument(fmt::format(
         "{} is an increment, and the export of version {} that it builds on is missing. Name a "

@@ -18,6 +18,9 @@ class ExportFile {
   const std::filesystem::path& path() const { return path_; }
   const ExportHead& head() const { return head_; }
 
+  // Frees its descriptor. It can still be read, unless another file takes its name.
+  void Close() { tensors_->Close(); }
+
   // These take one of the file's own tables.
   void ForEachSection(const pb::TableSpec& table, const VisitSection& visit) const;
   std::vector<uint64_t> Removed(const pb::TableSpec& table) const;
@@ -27,7 +30,7 @@ class ExportFile {
   bool IsUnchanged(const pb::TableSpec& table) const;
 
   std::filesystem::path path_;
-  std::unique_ptr<const SafetensorsReader> tensors_;
+  std::unique_ptr<SafetensorsReader> tensors_;
   ExportHead head_;
 };
 

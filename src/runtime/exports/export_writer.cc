@@ -33,16 +33,21 @@ class ExportWriter {
   ExportWriter(const ExportSource& source, const ExportChain* earlier)
       : source_(source), head_{{source.version, 0}, {}, source.clock, source.catalog} {
     if (earlier == nullptr) return;
-    const uint64_t checksum = earlier->ForEachSection([&](const Section& section) {
-      if (section.kind == SectionKind::kSparse) return old_rows_.AddOld(section);
-      old_dense_[StreamOf(section)] += ChecksumOf(section);
-    });
+    uint64_t checksum = 0;
+    const auto older = [&](const VisitSection& visit) {
+      old_dense_.clear();
+      checksum = earlier->ForEachSection([&](const Section& section) {
+        if (section.kind == SectionKind::kSparse) return visit(section);
+        old_dense_[StreamOf(section)] += ChecksumOf(section);
+      });
+    };
+    changes_ = RowChanges(older, std::bind_front(&ForEachWeights, std::cref(source)));
     head_.since = {earlier->head().mark.version, checksum};
   }
 
   Exported Write(const File& file) {
     Survey();
-    const KeysByStream removed = old_rows_.Removed();
+    const KeysByStream& removed = changes_.removed();
     std::vector<Tensor> tensors = Tensors(removed);
     std::vector<ModelEntries::Entry> entries = entries_.Decode();
     // A job from before 0.3.0 may still have a table for a buffer.
@@ -73,8 +78,7 @@ class ExportWriter {
       total += checksum;
       if (section.kind == SectionKind::kDense) return void(dense_[StreamOf(section)] += checksum);
       if (!head_.since) entries_.Add(section);
-      old_rows_.MarkPresent(section);
-      old_rows_.VisitChanged(
+      changes_.VisitChanged(
           section, [&](const Section& new_rows) { rows_[section.table] += new_rows.rows; });
     });
     head_.mark.checksum = total;
@@ -110,7 +114,7 @@ class ExportWriter {
     ForEachWeights(source_, [&](const Section& section) {
       const pb::TableSpec& table = source_.catalog.at(section.table);
       if (table.dim() != 0) {
-        old_rows_.VisitChanged(section, [&](const Section& new_rows) {
+        changes_.VisitChanged(section, [&](const Section& new_rows) {
           uint64_t& first = rows_written[section.table];
           out.Write(KeysName(table), first, new_rows.keys);
           out.Write(ValuesName(table), first * table.dim(), new_rows.values);
@@ -128,7 +132,7 @@ class ExportWriter {
   const ExportSource& source_;
   ExportHead head_;
   ModelEntries entries_;
-  RowDigests old_rows_;
+  RowChanges changes_;
   std::map<Stream, uint64_t> old_dense_;  // Checksums.
   std::map<Stream, uint64_t> dense_;
   std::map<TableId, uint64_t> rows_;  // To be written.

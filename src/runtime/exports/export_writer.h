@@ -9,8 +9,8 @@ struct ExportSource {
   uint64_t version = 0;
   int64_t clock = 0;
   Catalog catalog;
-  // Is called twice. It may give optimizer state and other tables too, which are left out.
-  std::function<void(const VisitSection&)> for_each_section;
+  // Is called several times. It may give optimizer state and other tables too, which are left out.
+  VisitVersion for_each_section;
 };
 
 struct Exported {

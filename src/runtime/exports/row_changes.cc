@@ -4,6 +4,8 @@
 #include <array>
 #include <bit>
 
+#include "core/model/vectorize.h"
+
 namespace paceline {
 namespace {
 
@@ -21,6 +23,20 @@ uint64_t KeyAt(const Section& section, size_t row) {
 
 uint64_t HashAt(const Section& section, size_t row) {
   return HashOfBytes(IsRun(section) ? section.values : section.Row(row), 0);
+}
+
+// Both also fetch the part of the set that a later row will need.
+uint64_t KeyAt(const Section& section, size_t row, const KeySet& set) {
+  if (row + kPrefetchRows < RowsIn(section)) set.Prefetch(section.keys[row + kPrefetchRows]);
+  return KeyAt(section, row);
+}
+
+// Filed by its key, a row can be mistaken only for the few that lie beside it.
+std::pair<uint64_t, uint64_t> DigestAt(const Section& section, size_t row, Stream stream,
+                                       const HashCells& set) {
+  const auto place_of = [&](size_t at) { return Mix(KeyAt(section, at) + stream); };
+  if (row + kPrefetchRows < RowsIn(section)) set.Prefetch(place_of(row + kPrefetchRows));
+  return {place_of(row), (HashAt(section, row) + Mix(place_of(row))) | 1};
 }
 
 template <typename Wanted>
@@ -59,55 +75,59 @@ uint64_t ChecksumOf(const Section& section) {
   return sum;
 }
 
-void RowDigests::AddOld(const Section& section) {
-  auto& hashes = hashes_[StreamOf(section)];
-  for (size_t row = 0; row < RowsIn(section); ++row) {
-    hashes[KeyAt(section, row)] = HashAt(section, row) & ~uint64_t{1};
-  }
+RowChanges::RowChanges(const VisitVersion& older, const VisitVersion& newer) {
+  HashCells& old_rows = old_rows_.emplace(FindRemoved(older, newer));
+  older([&](const Section& section) {
+    const Stream stream = StreamOf(section);
+    for (size_t row = 0; row < RowsIn(section); ++row) {
+      const auto [place, hash] = DigestAt(section, row, stream, old_rows);
+      old_rows.Insert(place, hash);
+    }
+  });
 }
 
-void RowDigests::VisitChanged(const Section& section, const VisitSection& visit) const {
-  const auto stream = hashes_.find(StreamOf(section));
-  if (stream == hashes_.end()) return visit(section);
+size_t RowChanges::FindRemoved(const VisitVersion& older, const VisitVersion& newer) {
+  std::map<Stream, KeySet> present;
+  newer([&](const Section& section) {
+    KeySet& keys = present[StreamOf(section)];
+    for (size_t row = 0; row < RowsIn(section); ++row) keys.Insert(KeyAt(section, row, keys));
+  });
+  size_t rows = 0;
+  older([&](const Section& section) {
+    const Stream stream = StreamOf(section);
+    const KeySet& keys = present[stream];
+    for (size_t row = 0; row < RowsIn(section); ++row, ++rows) {
+      const uint64_t key = KeyAt(section, row, keys);
+      if (!keys.Contains(key)) removed_[stream].push_back(key);
+    }
+  });
+  for (auto& [stream, keys] : removed_) std::ranges::sort(keys);
+  return rows;
+}
+
+void RowChanges::VisitChanged(const Section& section, const VisitSection& visit) const {
+  if (!old_rows_) return visit(section);
+  const Stream stream = StreamOf(section);
   const auto differs = [&](size_t row) {
-    const auto old = stream->second.find(KeyAt(section, row));
-    return old == stream->second.end() || (old->second ^ HashAt(section, row)) > 1;
+    const auto [place, hash] = DigestAt(section, row, stream, *old_rows_);
+    return !old_rows_->Contains(place, hash);
   };
   VisitRows(section, differs, visit);
 }
 
-void RowDigests::MarkPresent(const Section& section) {
-  const auto stream = hashes_.find(StreamOf(section));
-  if (stream == hashes_.end()) return;
-  for (size_t row = 0; row < RowsIn(section); ++row) {
-    const auto old = stream->second.find(KeyAt(section, row));
-    if (old != stream->second.end()) old->second |= 1;
-  }
-}
-
-KeysByStream RowDigests::Removed() const {
-  KeysByStream removed;
-  for (const auto& [stream, hashes] : hashes_) {
-    for (const auto& [key, hash] : hashes) {
-      if ((hash & 1) == 0) removed[stream].push_back(key);
-    }
-  }
-  for (auto& [stream, keys] : removed) std::ranges::sort(keys);
-  return removed;
-}
-
 void Overlay::VisitUncovered(const Section& section, bool is_bottom, const VisitSection& visit) {
-  auto& hidden = hidden_[StreamOf(section)];
+  KeySet& hidden = hidden_[StreamOf(section)];
   if (is_bottom && hidden.empty()) return visit(section);
   const auto uncovered = [&](size_t row) {
-    const uint64_t key = KeyAt(section, row);
-    return is_bottom ? !hidden.contains(key) : hidden.insert(key).second;
+    const uint64_t key = KeyAt(section, row, hidden);
+    return is_bottom ? !hidden.Contains(key) : hidden.Insert(key);
   };
   VisitRows(section, uncovered, visit);
 }
 
 void Overlay::Hide(Stream stream, std::span<const uint64_t> keys) {
-  hidden_[stream].insert(keys.begin(), keys.end());
+  KeySet& hidden = hidden_[stream];
+  for (const uint64_t key : keys) hidden.Insert(key);
 }
 
 }  // namespace paceline

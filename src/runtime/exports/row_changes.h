@@ -1,14 +1,13 @@
 // Finds the rows in which two versions differ, and lays such changes over older rows.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "core/model/slice_format.h"
+#include "runtime/exports/hash_cells.h"
 
 namespace paceline {
 
@@ -23,20 +22,28 @@ using KeysByStream = std::map<Stream, std::vector<uint64_t>>;
 // Sums of these do not depend on how rows are ordered or cut into sections. They are stored too.
 uint64_t ChecksumOf(const Section& section);
 
-// Remembers an older version by a hash of each row.
-class RowDigests {
+// Visits every row of one version once.
+using VisitVersion = std::function<void(const VisitSection&)>;
+
+// Compares two versions. It holds the newer's keys, and then a hash of each of the older's rows,
+// but never both.
+class RowChanges {
  public:
-  void AddOld(const Section& section);
-  // Visits those of a newer version's rows that the older lacks, if there are any.
+  RowChanges() = default;  // From a version with no rows.
+  // Goes through `older` twice.
+  RowChanges(const VisitVersion& older, const VisitVersion& newer);
+
+  // Visits those of the newer version's rows that the older lacks, if there are any.
   void VisitChanged(const Section& section, const VisitSection& visit) const;
-  // Notes that the newer version has these keys.
-  void MarkPresent(const Section& section);
-  // The older version's keys that were not marked.
-  KeysByStream Removed() const;
+  // The keys that only the older has, sorted.
+  const KeysByStream& removed() const { return removed_; }
 
  private:
-  // The lowest bit of a hash is the mark.
-  std::map<Stream, absl::flat_hash_map<uint64_t, uint64_t>> hashes_;
+  // Returns how many rows the older has.
+  size_t FindRemoved(const VisitVersion& older, const VisitVersion& newer);
+
+  KeysByStream removed_;
+  std::optional<HashCells> old_rows_;
 };
 
 // Reads layers of changes from the newest down, so that a row hides its older selves.
@@ -47,7 +54,7 @@ class Overlay {
   void Hide(Stream stream, std::span<const uint64_t> keys);
 
  private:
-  std::map<Stream, absl::flat_hash_set<uint64_t>> hidden_;
+  std::map<Stream, KeySet> hidden_;
 };
 
 }  // namespace paceline

@@ -59,17 +59,18 @@ void SafetensorsWriter::WriteBytes(const std::string& tensor, uint64_t offset,
   file_.Write(data_start_ + extent.begin + offset, bytes);
 }
 
-SafetensorsReader::SafetensorsReader(const std::filesystem::path& path) : file_(path, O_RDONLY) {
+SafetensorsReader::SafetensorsReader(const std::filesystem::path& path)
+    : path_(path), file_(std::make_unique<File>(path, O_RDONLY)) {
   constexpr uint64_t kLongestHeader = 100'000'000;  // The format's own limit.
-  const uint64_t size = file_.Size();
+  const uint64_t size = file_->Size();
   uint64_t text_bytes = UINT64_MAX;
-  if (size >= sizeof text_bytes) file_.Read(0, std::as_writable_bytes(std::span(&text_bytes, 1)));
+  if (size >= sizeof text_bytes) file_->Read(0, std::as_writable_bytes(std::span(&text_bytes, 1)));
   data_start_ = sizeof text_bytes + text_bytes;
   if (text_bytes > kLongestHeader || data_start_ > size) {
     throw InvalidArgument("it does not start like a safetensors file");
   }
   std::string text(text_bytes, ' ');
-  file_.Read(sizeof text_bytes, std::as_writable_bytes(std::span(text)));
+  file_->Read(sizeof text_bytes, std::as_writable_bytes(std::span(text)));
   try {
     const nlohmann::json header = nlohmann::json::parse(text);
     for (const auto& [name, entry] : header.items()) {
@@ -97,7 +98,8 @@ void SafetensorsReader::ReadBytes(const std::string& tensor, uint64_t offset,
                                   std::span<std::byte> bytes) const {
   const TensorExtent& extent = ExtentOf(tensor);
   PACELINE_CHECK(extent.begin + offset + bytes.size() <= extent.end);
-  file_.Read(data_start_ + extent.begin + offset, bytes);
+  const uint64_t start = data_start_ + extent.begin + offset;
+  file_ ? file_->Read(start, bytes) : File(path_, O_RDONLY).Read(start, bytes);
 }
 
 }  // namespace paceline

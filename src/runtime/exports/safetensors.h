@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -52,6 +53,9 @@ class SafetensorsReader {
  public:
   explicit SafetensorsReader(const std::filesystem::path& path);
 
+  // From here on each read opens the file by its name.
+  void Close() { file_.reset(); }
+
   const std::map<std::string, std::string>& metadata() const { return metadata_; }
   bool Has(const std::string& tensor) const { return extents_.contains(tensor); }
 
@@ -69,7 +73,8 @@ class SafetensorsReader {
   const TensorExtent& ExtentOf(const std::string& tensor) const;
   void ReadBytes(const std::string& tensor, uint64_t offset, std::span<std::byte> bytes) const;
 
-  File file_;
+  std::filesystem::path path_;
+  std::unique_ptr<const File> file_;
   std::map<std::string, std::string> metadata_;
   std::map<std::string, TensorExtent> extents_;
   uint64_t data_start_ = 0;
