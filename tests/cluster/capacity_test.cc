@@ -154,6 +154,43 @@ TEST_F(Capacity, NarrowRowsAreMeasuredBeforeARollbackOrAnExpiryChangesAnything) 
   EXPECT_THAT(run("table", "list", "--json"), HasSubstr("kept"));
 }
 
+class ExpiringCapacity : public Capacity {
+ protected:
+  static bool Saves(Worker& worker, const Table& table, uint64_t batch) {
+    std::vector<uint64_t> keys(kBatch);
+    std::iota(keys.begin(), keys.end(), batch * kBatch);
+    try {
+      worker.begin(60s).push({{table, keys, std::vector<float>(kBatch * kDim, 1)}}).wait(60s);
+      return true;
+    } catch (const PushRefused&) {
+      return false;
+    }
+  }
+};
+
+TEST_F(ExpiringCapacity, RefusedStepsAgeAFullShardsRowsUntilThereIsRoom) {
+  Worker worker = connect(job(), "w", 60s);
+  const Table table = worker.sparse("ads", kDim, {.expire_after = 40});
+  uint64_t batch = 0;
+  while (Saves(worker, table, batch)) ASSERT_LT(++batch, 40);
+  int refused = 1;
+  while (!Saves(worker, table, batch)) ASSERT_LT(++refused, 40);
+  EXPECT_GE(batch + refused, 40);
+  EXPECT_EQ(ValueInBatch(0), 0);
+  EXPECT_EQ(ValueInBatch(batch - 1), 1);
+}
+
+TEST_F(ExpiringCapacity, RowsDoNotAgeIfThatCannotMakeRoom) {
+  Worker worker = connect(job(), "w", 60s);
+  const Table lasting = worker.sparse("lasting", kDim);
+  uint64_t batch = 0;
+  while (Saves(worker, lasting, batch)) ASSERT_LT(++batch, 40);
+  const Table table = worker.sparse("ads", 1, {.expire_after = 2});
+  worker.begin(60s).push({{table, std::vector<uint64_t>{0}, std::vector<float>{1}}}).wait(60s);
+  for (int i = 0; i < 10; ++i) EXPECT_FALSE(Saves(worker, lasting, batch));
+  EXPECT_EQ(ValueInBatch(0), 1);
+}
+
 TEST_F(Capacity, ADenseTableThatCannotFitIsRefused) {
   Worker worker = connect(job(), "w", 60s);
   EXPECT_THAT([&] { worker.dense("tower", 100'000'000); },

@@ -130,5 +130,23 @@ TEST_F(TableChanges, ARollbackThatCannotFitIsRefusedBeforeItChangesAnything) {
   EXPECT_FALSE(ledger_.restoring());
 }
 
+class FullShard : public LedgerTest {};
+
+TEST_F(FullShard, AgesRowsByOneClockForEachStepOfTheWholeFleet) {
+  Begin(kAsync, {"a", "b", "c"});
+  const Clock before = ledger_.TrainingClock();
+  for (int step = 0; step < 10; ++step) {
+    for (const std::string name : {"a", "b", "c"}) {
+      Depart(name);
+      next_.mutable_departures(0)->set_crowded_out(true);
+      const RoundEffect effect = Commit();
+      EXPECT_EQ(effect.scale.has_value(), step > 0 && name == "a");
+      Join(name);
+      Commit();
+    }
+    EXPECT_EQ(ledger_.TrainingClock(), before + step);
+  }
+}
+
 }  // namespace
 }  // namespace paceline

@@ -82,6 +82,10 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
   }
   const RoundEffect effect = ledger_.Apply(manifest, squares);
   state.model.CountTraining(trained);
+  if (std::ranges::any_of(manifest.departures(), &pb::Departure::crowded_out)) {
+    state.model.AgeTo(ledger_.TrainingClock());
+    if (examples == 0) state.model.Apply({}, 0);
+  }
   if (examples == 0) return;
   const double clip = state.model.Clip(squares.of_sums(), effect.scale.value().share, clip_norms);
   if (clip < 1) world_.Count("round clipped");

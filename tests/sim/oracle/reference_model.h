@@ -24,6 +24,8 @@ class ReferenceModel {
   double Clip(double squares, double share, const std::set<double>& limits);
   // Call before Apply with the clocks of the round's steps that are not empty. Only they age rows.
   void CountTraining(const std::set<int64_t>& clocks);
+  // Likewise, if a full shard has let clocks pass.
+  void AgeTo(int64_t clock) { trained_clocks_ = std::max(trained_clocks_, clock + 1); }
   size_t expired_rows() const { return expired_rows_; }
 
   bool Has(const std::string& table) const { return tables_.contains(table); }

@@ -212,6 +212,7 @@ bool Stager::TakeReceipt(Peer from, const pb::Receipt& receipt) {
       return false;
     case pb::Receipt::INVALID:
       item.refusal = receipt.error();
+      item.crowded_out = receipt.crowded_out();
       FillWindow();
       return true;
     default:

@@ -29,6 +29,7 @@ class Stager {
   bool Staged(Key key) const { return items_.at(key).unstaged == 0; }
   // Why a primary refused a slice; empty if none did.
   const std::string& Refusal(Key key) const { return items_.at(key).refusal; }
+  bool CrowdedOut(Key key) const { return items_.at(key).crowded_out; }
 
   // True if it completed or refused an item, or if a primary has just run out of memory or ended
   // its silence.
@@ -78,6 +79,7 @@ class Stager {
     size_t unstaged = 0;
     bool has_large = false;
     std::string refusal;
+    bool crowded_out = false;
 
     TurnRank rank() const { return RankOf(priority, key); }
   };

@@ -90,7 +90,8 @@ void PushTurns::OnAsk(Peer from, Message ask) {
 void PushTurns::OnSlice(Sender from, Message message) {
   const pb::Stage& stage = message.envelope.stage();
   RowReservations::Claim claim{KeyOf(stage), message.payload, DeclaredBy(stage), LimitFor(stage)};
-  claim.verdict = [this, from, message = std::move(message)](bool fits) {
+  claim.verdict = [this, from, message = std::move(message)](RowReservations::Verdict verdict) {
+    const bool fits = verdict == RowReservations::Verdict::kFits;
     const pb::Stage& stage = message.envelope.stage();
     if (staging_area_.Vouch(stage) ||
         (fits && staging_area_.Add(from.peer, stage, message.payload))) {
@@ -101,14 +102,15 @@ void PushTurns::OnSlice(Sender from, Message message) {
     if (fits) return Conclude(from.peer, stage, pb::Receipt::LATER);
     Conclude(from.peer, stage, pb::Receipt::INVALID,
              "a push with new rows was refused: " +
-                 DescribeFill(shard_, served_.summary().bytes, directive_.capacity()));
+                 DescribeFill(shard_, served_.summary().bytes, directive_.capacity()),
+             verdict == RowReservations::Verdict::kCrowdedOut);
   };
   rows_.Reserve(std::move(claim));
 }
 
 void PushTurns::Conclude(Peer from, const pb::Stage& stage, pb::Receipt::Result result,
-                         const std::string& error) {
-  StagingArea::Answer(host_, from, stage, result, error);
+                         const std::string& error, bool crowded_out) {
+  StagingArea::Answer(host_, from, stage, result, error, crowded_out);
   turns_.Drop(KeyOf(stage));
   GrantTurns();
 }

@@ -22,7 +22,7 @@ class PushTurns {
   void OnRelease(Peer from, const pb::Stage& stage);
   // Answers, and ends any turn.
   void Conclude(Peer from, const pb::Stage& stage, pb::Receipt::Result result,
-                const std::string& error = "");
+                const std::string& error = "", bool crowded_out = false);
   // Call when the ledger or the served tables have moved on.
   void OnProgress();
   void Tick();

@@ -73,7 +73,7 @@ void RowReservations::Reserve(Claim claim) {
   served_.MeasureGrowth(slice, [this, claim = std::move(claim)](size_t growth) {
     if (IsBeingDeclared(claim.declares)) growth = 0;
     if (Fits(growth, claim.limit)) return Accept(claim, growth);
-    if (served_.summary().bytes + growth > claim.limit) return claim.verdict(false);
+    if (served_.summary().bytes + growth > claim.limit) return Refuse(claim, growth);
     contested_.push_back(claim);
     contested_.back().own_growth = growth;
     if (contested_.size() == 1) MeasureJointly();
@@ -87,7 +87,13 @@ void RowReservations::Accept(const Claim& claim, size_t bytes) {
     reservation = {claim.declares ? Payload() : claim.slice, claim.declares, bytes};
     reservation.serial = ++serial_;
   }
-  claim.verdict(true);
+  claim.verdict(Verdict::kFits);
+}
+
+void RowReservations::Refuse(const Claim& claim, size_t growth) const {
+  const size_t expiring = served_.expiring_bytes();
+  const bool helps = expiring > 0 && served_.summary().bytes + growth <= claim.limit + expiring;
+  claim.verdict(helps ? Verdict::kCrowdedOut : Verdict::kTooLarge);
 }
 
 // Workers often bring the same new rows, and most reservations are only upper bounds.
@@ -126,7 +132,7 @@ void RowReservations::OnJointGrowth(size_t growth, uint64_t last_serial,
       own_bytes_ -= reservations_[claim.key].bytes;
       reservations_[claim.key] = {claim.slice};
     }
-    fits ? Accept(claim, apart) : claim.verdict(false);
+    fits ? Accept(claim, apart) : Refuse(claim, claim.own_growth);
   }
   if (!contested_.empty()) MeasureJointly();
 }

@@ -79,7 +79,7 @@ class Ledger {
   // Whether the minimum is a lockstep clock. Then it is the only clock that anyone may begin.
   bool InLockstep() const { return BoundAt(state_.schedule(), state_.minimum()) == kLockstep; }
 
-  // Counts only the clocks in which somebody trained. Rows age by it.
+  // Counts only the clocks in which somebody trained, or was crowded out. Rows age by it.
   Clock TrainingClock() const { return state_.highest_trained_clock() - state_.idle_clocks(); }
 
   std::span<const Member> live() const { return live_; }      // In order of id.
@@ -152,6 +152,7 @@ class Ledger {
   void Drop(int number);
   pb::TableSpec Alter(const pb::TableChange& change);
   void AdoptShape(const pb::TableSpec& spec);
+  void AgeRowsWhileFull(const pb::Manifest& manifest, RoundEffect& effect);
 
   // In passes.cc.
   const pb::PassRecord* PassOf(const pb::Command::JoinPass& join) const;

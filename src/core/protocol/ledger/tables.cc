@@ -11,6 +11,7 @@
 #include "core/model/row_layout.h"
 #include "core/model/size_limits.h"
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/pins.h"
 #include "core/protocol/ledger/settings.h"
 #include "core/protocol/ledger/table_changes.h"
 #include "paceline/errors.h"
@@ -168,6 +169,24 @@ pb::TableSpec Ledger::Alter(const pb::TableChange& change) {
   IndexTable(number);
   state_.set_reshaped_at(version());
   return state_.tables(number).spec();
+}
+
+// A full shard refuses the very steps that would age its rows. So a clock passes whenever a worker
+// is crowded out twice with none between: once in each step of the fleet, whatever its size.
+void Ledger::AgeRowsWhileFull(const pb::Manifest& manifest, RoundEffect& effect) {
+  const Clock before = TrainingClock();
+  for (const pb::Departure& departure : manifest.departures()) {
+    if (!departure.crowded_out() || FindLive(departure.member()) == nullptr) continue;
+    pb::WorkerRecord& worker = Live(departure.member());
+    if (worker.has_crowded_out_at() && worker.crowded_out_at() == TrainingClock()) {
+      state_.set_idle_clocks(state_.idle_clocks() - 1);
+    }
+    worker.set_crowded_out_at(TrainingClock());
+  }
+  if (TrainingClock() == before) return;
+  if (!effect.scale) effect.scale.emplace();
+  effect.scale->clock = TrainingClock();
+  NoteTablesChanged(*state_.mutable_pins(), version());
 }
 
 void Ledger::IndexTable(uint32_t number) {

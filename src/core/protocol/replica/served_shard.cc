@@ -165,10 +165,16 @@ void ServedShard::SendWithSizes(Peer to, Message message, const Catalog& catalog
 }
 
 void ServedShard::MeasureGrowth(Payload slice, std::function<void(size_t)> done) {
-  const auto bytes = std::make_shared<size_t>();
+  const auto bytes = std::make_shared<std::pair<size_t, size_t>>();
   run_(
-      Lane::kRead, [this, bytes, slice = std::move(slice)] { *bytes = shard_->GrowthFrom(slice); },
-      [bytes, done = std::move(done)] { done(*bytes); });
+      Lane::kRead,
+      [this, bytes, slice = std::move(slice)] {
+        *bytes = {shard_->GrowthFrom(slice), shard_->ExpiringBytes()};
+      },
+      [this, bytes, done = std::move(done)] {
+        expiring_bytes_ = bytes->second;
+        done(bytes->first);
+      });
 }
 
 Message ServedShard::Answer(const Message& request) const {

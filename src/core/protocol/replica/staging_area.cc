@@ -19,7 +19,7 @@ StagingArea::StagingArea(const ReplicaConfig& config, ReplicaHost& host, const L
     : shard_(config.shard), host_(host), ledger_(ledger), sum_(config, host, ledger) {}
 
 void StagingArea::Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Result result,
-                         const std::string& error) {
+                         const std::string& error, bool crowded_out) {
   Message message{.urgent = true};
   pb::Receipt& receipt = *message.envelope.mutable_receipt();
   receipt.set_source(stage.source());
@@ -27,6 +27,7 @@ void StagingArea::Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receip
   receipt.set_attempt(stage.attempt());
   receipt.set_result(result);
   if (!error.empty()) receipt.set_error(error);
+  receipt.set_crowded_out(crowded_out);
   host.Send(to, std::move(message));
 }
 

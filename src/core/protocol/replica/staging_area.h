@@ -34,7 +34,7 @@ class StagingArea {
   void Listen(Listener listener) { listener_ = std::move(listener); }
 
   static void Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Result result,
-                     const std::string& error = "");
+                     const std::string& error = "", bool crowded_out = false);
   // Whether the slice is here already, or no longer needed. If so, older releases are void.
   bool Vouch(const pb::Stage& stage);
   bool Holds(StagingKey key) const { return staged_.contains(key); }

@@ -34,6 +34,7 @@ class Neighbour {
   void Remove(Key key);
   bool Staged(Key key) const;
   std::string Refusal(Key key) const;
+  bool CrowdedOut(Key key) const { return !offers_.Holds(key) && stager_.CrowdedOut(key); }
   // Null unless the step is staged as part of a sum.
   const pb::Group* GroupOf(Key key) const { return offers_.GroupOf(key); }
   // Whether a step or a copy is with an aggregator that is making progress.
