@@ -6,6 +6,7 @@ from paceline.torch._exports import load
 from paceline.torch._following import Follower, follow
 from paceline.torch._optimizer import Optimizer
 from paceline.torch._scoring import Scorer, attach
+from paceline.torch._shampoo import Shampoo
 
 __all__ = [
     "EmbeddingBagCollection",
@@ -13,6 +14,7 @@ __all__ = [
     "Follower",
     "Optimizer",
     "Scorer",
+    "Shampoo",
     "attach",
     "convert",
     "follow",
