@@ -44,7 +44,7 @@ class Stateful(nn.Module):
             self.queue = torch.cat([self.queue[len(ids) :], ids])
             self.counts[ids] += 2**40
             self.average.lerp_(ids[:2].float(), 0.1)
-            self.history = torch.cat([self.history, ids.int()])
+            self.history.resize_(len(self.history) + len(ids))[-len(ids) :] = ids
             self.notes["calls"] += 1
         return self.top(rows)
 

@@ -37,8 +37,9 @@ _allowing = threading.Lock()  # PyTorch has one list of allowed classes for all 
 def encode(value: Any) -> bytes:
     if isinstance(value, Tensor) and value.layout == torch.strided and value.dtype in _TYPE_NAMES:
         line = " ".join([_TYPE_NAMES[value.dtype], *map(str, value.shape)])
-        words = value.detach().view(torch.int16) if value.dtype == torch.bfloat16 else value
-        return f"{line}\n".encode() + words.numpy(force=True).tobytes()
+        copy = value.detach().to("cpu", copy=True)  # NumPy's view would forbid a later resize_().
+        words = copy.view(torch.int16) if copy.dtype == torch.bfloat16 else copy
+        return f"{line}\n".encode() + words.numpy().tobytes()
     file = io.BytesIO()
     torch.save(value, file)
     return file.getvalue()
@@ -65,7 +66,7 @@ def decode(data: bytes, device: torch.device | str = "cpu") -> Any:
         kind, *sides = data[:end].decode().split()
         value = torch.empty(list(map(int, sides)), dtype=_TYPES[kind], device="cpu")
         value.view(-1).view(torch.uint8).numpy()[:] = np.frombuffer(data, np.uint8, offset=end + 1)
-        return value.to(device)
+        return value.to(device, copy=True)
     with _allowing:
         allowed = torch.serialization.get_safe_globals()
         with torch.serialization.safe_globals([it for it in _NUMPY if it not in allowed]):
