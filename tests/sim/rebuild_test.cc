@@ -71,6 +71,19 @@ TEST_F(Rebuild, TakesOneImageThoughItsSourceIsSlowToSendTheLaterRounds) {
   Observe();
 }
 
+TEST_F(Rebuild, TakesOneImageThoughAPieceTakesMinutesToCross) {
+  StartWithoutLogs(1);
+  for (int i = 0; i < 6; ++i) job_->admin().DeclareBallast(200'000);
+  Await("the tables", [&] { return job_->admin().idle(); });
+  Quiesce();
+  ReplicaProcess& wiped = job_->Backup(0, 1);
+  Watch(wiped, [](const Process&, const pb::Envelope&) { return false; });
+  job_->network().set_bandwidth(wiped, {.bytes_per_second = 3000});
+  Wipe(wiped);
+  AwaitCatchingUp(wiped, 500s);
+  EXPECT_EQ(images_, 1);
+}
+
 TEST_F(Rebuild, TakesOneImageThoughSavingItTakesMinutes) {
   StartWithoutLogs(3);
   RunFor(3s);

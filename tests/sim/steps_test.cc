@@ -120,7 +120,7 @@ TEST_F(Steps, AReceiptPromisesNothing) {
     if (&to != &primary || !message.envelope.has_stage() || std::exchange(forgot, true)) {
       return Network::Verdict::kPass;
     }
-    StagingArea::Answer(primary, from.peer(), message.envelope.stage(), pb::Receipt::STAGED);
+    primary.Send(from.peer(), ReceiptFor(message.envelope.stage(), pb::Receipt::STAGED, ""));
     return Network::Verdict::kDrop;
   });
   LetWorkersGoOn();

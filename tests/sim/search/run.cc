@@ -131,7 +131,10 @@ class Run {
   void Calm() {
     if (random_.OneIn(2)) {
       world_.Count("links full throughout");
-      cluster_.network().set_bandwidth(RandomBandwidth(random_));
+      const Bandwidth bandwidth = RandomBandwidth(random_);
+      cluster_.network().set_bandwidth(bandwidth);
+      // Tables that fill a shard take minutes on such a link, and two rebuilds may share it.
+      time_to_rebuild_ = 2s * cluster_.plan().capacity_bytes / bandwidth.bytes_per_second;
     }
     Await("the first commit", [&] { return cluster_.history().latest() > 0; });
     while (world_.now() < 6s) {
@@ -228,8 +231,10 @@ class Run {
     for (const auto& [slot, name] : SlotMap(cluster_.server_oracle().slot_map())) {
       const auto holder = [&, slot = slot] { return &cluster_.replica(slot.first, slot.second); };
       const auto is_lost = [&] { return std::ranges::count(lost_, holder()) > 0; };
-      Await(fmt::format("{} to catch up", name),
-            [&] { return is_lost() || holder()->Report().applied_version() >= version; });
+      Await(
+          fmt::format("{} to catch up", name),
+          [&] { return is_lost() || holder()->Report().applied_version() >= version; },
+          kPatience + time_to_rebuild_);
       // Only time tells a replica that an upload's client has died. A step's slice never expires.
       Await(
           fmt::format("{} to keep no slice", name),
@@ -277,6 +282,7 @@ class Run {
   Cluster cluster_;
   Faults faults_;
   std::vector<Process*> lost_;
+  Duration time_to_rebuild_{};
   bool has_cut_link_ = false;
   const Worker* cut_worker_ = nullptr;
 };

@@ -102,6 +102,7 @@ void Session::OnView(Peer from, Message message) {
       answer = true;
     }
   }
+  stager_.OnGrant(view.granted_item());
   // A worker sees a rollback all at once, when its cursor and its tables are whole again.
   if (membership_ && view.ledger().replacing()) {
     view.clear_ledger();
@@ -215,7 +216,7 @@ void Session::Beat() {
   beat.set_hears_no_coordinator(!IsRecent(heard_));
   beat.set_transferring(stager_.Uploading() || reader_.Downloading() || neighbour_.Transferring());
   beat.set_reading(reader_.UnansweredShard().has_value());
-  beat.set_waits_for_memory(stager_.WaitsForMemory());
+  stager_.FillBeat(beat);
   commands_.FillBeat(beat);
   if (membership_) membership_->FillBeat(*beat.mutable_worker());
   if (own_record_) own_record_->FillBeat(beat);

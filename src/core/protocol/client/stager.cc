@@ -32,14 +32,11 @@ void Stager::Add(Key key, std::vector<Payload> slices, std::optional<pb::TableSp
                  Version seen_version) {
   Item& item = items_[key];
   item.key = key;
+  item.number = ++last_item_;
   item.declares = std::move(declares);
   item.seen_version = seen_version != 0 ? seen_version : job_.ledger.version();
   item.priority = PriorityAt(job_.ledger, IsSession(key.first) ? 0 : ClockOf(key));
-  // A step that comes back from an aggregator must still rank before its worker's later ones.
-  if (const auto next = items_.upper_bound(key);
-      next != items_.end() && !IsGroup(key) && next->first.first == key.first) {
-    item.priority.set_version(next->second.priority.version());
-  }
+  item.priority.set_version(item.seen_version);
   if (IsGroup(key)) RankAfterOtherSums(item);
   item.parts.resize(job_.shards);
   for (uint32_t n = 0; n < slices.size(); ++n) {
@@ -60,7 +57,7 @@ void Stager::Add(Key key, std::vector<Payload> slices, std::optional<pb::TableSp
 void Stager::RankAfterOtherSums(Item& sum) const {
   for (const auto& [key, earlier] : items_) {
     if (!IsGroup(key) || key == sum.key || earlier.rank() < sum.rank()) continue;
-    sum.priority = earlier.priority;
+    sum.priority.set_clock(earlier.priority.clock());
     sum.priority.set_version(earlier.priority.version() + 1);
   }
 }
@@ -173,9 +170,7 @@ bool Stager::AgreesOnSilence(std::span<const uint32_t> shards) {
 bool Stager::StagesEarlier(Key key) const {
   return std::ranges::any_of(items_, [&](const auto& entry) {
     const auto& [other, item] = entry;
-    if (item.unstaged == 0 || IsGroup(other) != IsGroup(key)) return false;
-    return IsGroup(key) ? item.rank() < items_.at(key).rank()
-                        : other.first == key.first && other < key;
+    return item.unstaged > 0 && !IsGroup(other) && other.first == key.first && other < key;
   });
 }
 
@@ -192,21 +187,19 @@ bool Stager::TakeReceipt(Peer from, const pb::Receipt& receipt) {
   const bool is_current =
       primary != primaries_.end() && receipt.attempt() >= primary->first_attempt;
   if (is_current) watch_.OnAnswer(shard);
-  const bool recalled = receipt.result() == pb::Receipt::RECALLED;
-  if (found == items_.end() || primary == primaries_.end()) {
-    const bool unwanted = receipt.result() == pb::Receipt::GRANTED || recalled;
-    if (unwanted && found == items_.end()) SendRelease(from, key);
+  if (found == items_.end()) {
+    if (receipt.result() == pb::Receipt::GRANTED) SendRelease(from, key);
     return false;
   }
+  if (!is_current) return false;
   Item& item = found->second;
-  if (recalled) OnRecall(item, shard);
   Part& part = item.parts[shard];
-  if (recalled || !is_current || part.state == Part::State::kStaged) return false;
-  // What was said before the slice left, or before it was given up, is out of date.
+  if (part.state == Part::State::kStaged) return false;
+  // What was said before the slice left is out of date.
   const bool is_news = receipt.attempt() >= part.slice_attempt;
   switch (receipt.result()) {
     case pb::Receipt::STAGED:
-      return receipt.attempt() > part.released_attempt && OnStaged(item, part);
+      return OnStaged(item, part);
     case pb::Receipt::GRANTED:
       if (is_news) Send(item, shard, true);
       return false;
@@ -217,10 +210,15 @@ bool Stager::TakeReceipt(Peer from, const pb::Receipt& receipt) {
       return true;
     default:
       if (!is_news || !part.open()) return false;
-      const bool knew = WaitsForMemory();
+      const Item* first = FirstWithoutMemory();
       part.put_off = true;
       part.lacks_memory = receipt.result() == pb::Receipt::FULL;
-      return part.lacks_memory && !knew;
+      if (part.lacks_memory) {
+        const size_t bytes = std::ranges::max_element(item.parts, {}, &Part::bytes)->bytes;
+        item.share =
+            static_cast<float>(bytes) / static_cast<float>(std::max(bytes, receipt.kept_bytes()));
+      }
+      return part.lacks_memory && FirstWithoutMemory() != first;
   }
 }
 
@@ -235,15 +233,16 @@ bool Stager::OnStaged(Item& item, Part& part) {
   return item.unstaged == 0;
 }
 
-// The coordinator may have heard of a step that is whole, unless an earlier one is not.
-void Stager::OnRecall(Item& item, uint32_t shard) {
-  const bool unheard_of = item.unstaged > 0 || StagesEarlier(item.key);
-  Part& part = item.parts[shard];
-  if (!unheard_of || part.slice.empty() || part.open()) return;
-  SendRelease(primaries_[shard].peer, item.key);
-  part.released_attempt = part.slice_attempt = attempts_;
-  if (std::exchange(part.state, Part::State::kHeld) == Part::State::kStaged) ++item.unstaged;
-  IsLarge(part) ? FillWindow() : Send(item, shard, false);
+void Stager::OnGrant(uint64_t number) {
+  if (number == 0) return;
+  for (auto& [key, item] : items_) {
+    if (item.number != number || item.priority.granted()) continue;
+    item.priority.set_granted(true);
+    for (uint32_t shard = 0; shard < job_.shards; ++shard) {
+      if (item.parts[shard].open() && item.parts[shard].put_off) Send(item, shard, false);
+    }
+    FillWindow();
+  }
 }
 
 void Stager::OnPlacement() {
@@ -307,11 +306,28 @@ bool Stager::Probe(Item& item, uint32_t shard) {
   return true;
 }
 
-bool Stager::WaitsForMemory() const {
-  return std::ranges::any_of(items_, [](const auto& entry) {
-    const Item& item = entry.second;
-    return item.unstaged > 0 && std::ranges::any_of(item.parts, &Part::lacks_memory);
-  });
+const Stager::Item* Stager::FirstWithoutMemory() const {
+  const Item* first = nullptr;
+  for (const auto& [key, item] : items_) {
+    if (item.unstaged == 0 || !item.refusal.empty() || item.priority.granted()) continue;
+    if (std::ranges::none_of(item.parts, &Part::lacks_memory)) continue;
+    if (first == nullptr || item.rank() < first->rank()) first = &item;
+  }
+  return first;
+}
+
+void Stager::FillBeat(pb::ClientBeat& beat) const {
+  if (const Item* first = FirstWithoutMemory()) {
+    beat.mutable_memory()->set_item(first->number);
+    *beat.mutable_memory()->mutable_priority() = first->priority;
+    beat.mutable_memory()->set_share(first->share);
+  }
+  for (const auto& [key, item] : items_) {
+    if (!item.priority.granted()) continue;
+    pb::MemoryNeed& need = *beat.mutable_memory();
+    need.set_granted_share(need.granted_share() + item.share);
+    if (item.unstaged > 0 && item.refusal.empty()) need.set_uploading_granted(true);
+  }
 }
 
 std::optional<uint32_t> Stager::UnstagedShard() const {

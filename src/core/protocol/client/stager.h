@@ -34,6 +34,7 @@ class Stager {
   // True if it completed or refused an item, or if a primary has just run out of memory or ended
   // its silence.
   bool OnReceipt(Peer from, const pb::Receipt& receipt);
+  void OnGrant(uint64_t item);
   void OnPlacement();
   void OnDisconnect(Peer peer);
   void Tick();
@@ -44,9 +45,9 @@ class Stager {
   std::optional<uint32_t> UnstagedShard() const;
   // Whether something is queued or being sent, and no primary is silent.
   bool Uploading() const { return UnstagedShard() && SilentShards().empty(); }
-  // Whether a primary has no memory left for a slice. Only a commit frees it.
-  bool WaitsForMemory() const;
-  // Whether one of the same worker's earlier steps is not staged yet, or for a sum an earlier sum.
+  // Asks for memory, if a primary lacks it, and says how much of it has been granted.
+  void FillBeat(pb::ClientBeat& beat) const;
+  // Whether one of the same worker's earlier steps is not staged yet.
   bool StagesEarlier(Key key) const;
   // Takes the shards that are silent to this host's aggregator, and asks them too. True unless they
   // answer this client.
@@ -61,8 +62,7 @@ class Stager {
     State state = State::kStaged;
     bool put_off = false;        // The primary has answered, but cannot take it yet.
     bool lacks_memory = false;   // That is why.
-    uint64_t slice_attempt = 0;  // The last that carried the bytes, or gave them up.
-    uint64_t released_attempt = 0;
+    uint64_t slice_attempt = 0;  // The last that carried the bytes.
     Time sent;
     Duration patience{};  // Until the next probe.
     Time opened;          // When it entered the window.
@@ -72,12 +72,14 @@ class Stager {
   };
   struct Item {
     Key key;
+    uint64_t number = 0;
     std::vector<Part> parts;
     std::optional<pb::TableSpec> declares;
     Version seen_version = 0;
     pb::Priority priority;
     size_t unstaged = 0;
     bool has_large = false;
+    float share = 0;  // Of the room that primaries keep, once one has lacked memory for it.
     std::string refusal;
     bool crowded_out = false;
 
@@ -97,7 +99,7 @@ class Stager {
   void SendPing(uint32_t shard);
   bool TakeReceipt(Peer from, const pb::Receipt& receipt);
   bool OnStaged(Item& item, Part& part);
-  void OnRecall(Item& item, uint32_t shard);
+  const Item* FirstWithoutMemory() const;
   bool Probe(Item& item, uint32_t shard);
 
   Host& host_;
@@ -107,6 +109,7 @@ class Stager {
   FlowWindow window_;
   size_t open_bytes_ = 0;  // As of the last FillWindow.
   std::map<Key, Item> items_;
+  uint64_t last_item_ = 0;
   uint64_t attempts_ = 0;
 };
 

@@ -77,6 +77,7 @@ void Announcer::SendView(Client& client) {
   pb::View& view = *message.envelope.mutable_view();
   view.set_generation(generation_);
   view.set_waiting_for(waiting_for_);
+  if (client.tally.awaiting_memory > 0) view.set_granted_item(client.granted_item);
   watch_.FillView(client, view);
   if (client.beat.has_worker()) quorum_.FillView(client, *view.mutable_fleet());
   if (client.held_from) {

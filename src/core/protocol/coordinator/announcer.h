@@ -21,13 +21,13 @@ class Announcer {
   void Acknowledge(const pb::Manifest& manifest);
   // Answers if there is news, or if the client has had no view for a while.
   void OnBeat(Client& client);
+  void SendView(Client& client);
   void SendViewsToAll();
   void AnswerBarriers();
   void set_waiting_for(std::string text) { waiting_for_ = std::move(text); }
 
  private:
   std::vector<pb::Outcome> OutcomesFor(Client& client);
-  void SendView(Client& client);
   bool JoinsTooLate(const Client& client) const;
 
   Host& host_;

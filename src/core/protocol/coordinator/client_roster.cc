@@ -39,8 +39,9 @@ void ClientRoster::Check(Peer from, const pb::ClientBeat& beat) const {
   if (beat.has_worker() && (worker.name().empty() || worker.name().size() > kMaxNameBytes)) {
     throw InvalidArgument(fmt::format("a worker needs a name of 1 to {} bytes", kMaxNameBytes));
   }
-  for (const float seconds : {worker.step_seconds(), worker.cycle_seconds()}) {
-    if (!std::isfinite(seconds)) throw InvalidArgument("a step's time is not finite");
+  for (const float number : {worker.step_seconds(), worker.cycle_seconds(), beat.memory().share(),
+                             beat.memory().granted_share()}) {
+    if (!std::isfinite(number)) throw InvalidArgument("a step's time or size is not finite");
   }
   for (const pb::Command& command : beat.commands()) {
     if (command.session() != from) throw InvalidArgument("a command names another session");
@@ -231,7 +232,7 @@ void ClientRoster::TakeStock(Client& client) {
       .at_horizon = record && worker.wanted_clock() >= state.horizon() ? 1 : 0,
       .at_gate = WaitsAtGate(client) ? 1 : 0,
       .awaiting_commit = steps > 0 && awaits_commit ? 1 : 0,
-      .awaiting_memory = client.beat.waits_for_memory() ? 1 : 0,
+      .awaiting_memory = client.beat.memory().item() != 0 ? 1 : 0,
       .transferring = record && client.beat.transferring() ? 1 : 0,
       .staging = record && worker.staging() ? 1 : 0,
       .held = record && client.wave.held ? 1 : 0,

@@ -39,6 +39,7 @@ struct Client {
   Clock ready_below = 0;           // Saves a scan from looking at its steps.
   std::optional<Clock> held_from;  // Its first offered step that waits for its group.
   Time held_since;
+  uint64_t granted_item = 0;  // See MemoryNeed.
 
   // What the worker watch has seen of it.
   using Task = std::pair<uint64_t, pb::WorkerBeat::Activity>;  // After so many steps.

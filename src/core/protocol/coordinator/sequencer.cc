@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/protocol/coordinator/memory_grants.h"
 #include "core/protocol/coordinator/sealing.h"
 #include "core/protocol/ledger/describe.h"
 #include "core/protocol/ledger/rules.h"
@@ -78,6 +79,7 @@ void Sequencer::Tick() {
   }
   Advance();
   SendInstalmentIfDue();
+  ReviewMemory();
 }
 
 void Sequencer::ReviewShards() {
@@ -97,6 +99,17 @@ void Sequencer::ReviewWorkers() {
   clients_.DropSilent();
   quorum_.Review();
   announcer_.set_waiting_for(WaitingFor());
+}
+
+void Sequencer::ReviewMemory() {
+  const Client::Tally& tally = clients_.tally();
+  if (tally.awaiting_memory == 0 || !director_.Available()) return;
+  const bool commit_is_coming =
+      sealed_ || tally.other_business > 0 || (tally.ready_steps > 0 && !tip_.InLockstep());
+  const Time heard_since = host_.Now() - ForFleet(kCoordinatorSilenceForClient, tip_.live().size());
+  for (Client* client : GrantMemory(clients_, commit_is_coming, heard_since)) {
+    announcer_.SendView(*client);
+  }
 }
 
 void Sequencer::Advance() {

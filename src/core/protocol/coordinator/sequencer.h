@@ -52,6 +52,7 @@ class Sequencer {
   void SendInstalmentIfDue();
   void ReviewShards();
   void ReviewWorkers();
+  void ReviewMemory();
   bool HasFault() const;
   // Whether a round is in flight, and `limit` has passed since that time.
   bool RoundOutlasts(Time since, Duration limit) const;

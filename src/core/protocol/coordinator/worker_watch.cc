@@ -143,15 +143,14 @@ std::vector<bool> WorkerWatch::FindWaitedOn(const std::vector<Worker>& workers) 
   std::vector<bool> waited_on;
   waited_on.reserve(workers.size());
   for (const auto& [record, client, clock] : workers) {
-    // One that is cut off waits in vain, and keeps its items and what it has staged elsewhere.
+    // One that is cut off waits in vain, and keeps its items.
     const bool is_cut_off = complaints_.IsCutOff(*client);
-    const bool holds_memory = is_cut_off && clients_.tally().awaiting_memory > 0;
     const bool holds_last_items = !record->share().empty() &&
                                   (is_cut_off || !client->tally.waits()) &&
                                   passes_with_idlers.contains(record->pass());
     const bool holds_gate =
         (window_holds || (gate_holds && clock + bound < lowest_wanted)) && clock <= state.horizon();
-    waited_on.push_back(holds_gate || holds_memory || (state.started() && holds_last_items));
+    waited_on.push_back(holds_gate || (state.started() && holds_last_items));
   }
   return waited_on;
 }

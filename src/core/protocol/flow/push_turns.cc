@@ -8,6 +8,7 @@ namespace paceline {
 namespace {
 
 constexpr size_t kSlicesInSmallSum = 2;
+constexpr size_t kBytesPerKeptByte = 4;
 
 using State = TurnQueue::Turn::State;
 
@@ -27,14 +28,23 @@ PushTurns::PushTurns(const ReplicaConfig& config, ReplicaHost& host, const Ledge
   staging_area_.Listen(
       {.on_drop = [this](StagingKey key) { rows_.ReleaseAt(key, ledger_.version()); },
        .on_fold = [this](StagingKey key) { rows_.KeepOnlyKeys(key); },
-       .lacks_memory = [this] { return shortage_.has_value(); },
+       .lacks_memory = [this] { return lacks_memory_; },
        .on_room = [this] { GrantTurns(); }});
+}
+
+void PushTurns::Answer(Peer to, const pb::Stage& stage, pb::Receipt::Result result,
+                       const std::string& error, bool crowded_out) {
+  Message message = ReceiptFor(stage, result, error);
+  message.envelope.mutable_receipt()->set_crowded_out(crowded_out);
+  if (result == pb::Receipt::FULL) message.envelope.mutable_receipt()->set_kept_bytes(KeptBytes());
+  host_.Send(to, std::move(message));
 }
 
 void PushTurns::OnArrival(const pb::Stage& stage) {
   Turn* turn = turns_.Find(KeyOf(stage));
   if (turn == nullptr || turn->state == State::kWaiting) return;
   turns_.Finish(*turn);
+  last_arrival_ = turn->id;
   GrantTurns();
 }
 
@@ -46,12 +56,13 @@ void PushTurns::OnStage(Sender from, Message message) {
   try {
     staging_area_.Check(from, stage, message.payload);
   } catch (const InvalidArgument& error) {
-    return StagingArea::Answer(host_, from.peer, stage, pb::Receipt::INVALID, error.what());
+    return Answer(from.peer, stage, pb::Receipt::INVALID, error.what());
   }
   if (message.payload.empty()) return OnAsk(from.peer, std::move(message));
   const Turn* turn = turns_.Find(KeyOf(stage));
   const size_t bytes = SizeOf(message.payload);
-  if ((turn != nullptr && turn->state != State::kWaiting) || (!shortage_ && HasMemoryFor(bytes))) {
+  if ((turn != nullptr && turn->state != State::kWaiting) ||
+      (!lacks_memory_ && HasMemoryFor(bytes, stage.priority().granted()))) {
     return OnSlice(from, std::move(message));
   }
   message.envelope.mutable_stage()->set_bytes(bytes);
@@ -70,21 +81,21 @@ void PushTurns::OnAsk(Peer from, Message ask) {
                                 stage.bytes() >> 20, shard_, directive_.capacity().memory() >> 20));
   }
   Turn* turn = turns_.Find(key);
-  if (turn == nullptr) {
-    turn = &turns_.Add({key, RankOf(stage.priority(), key), from, stage.bytes(), std::move(ask)});
+  const TurnRank rank = RankOf(stage.priority(), key);
+  if (turn == nullptr || (turn->state == State::kWaiting && rank < turn->rank)) {
+    turn = &turns_.Add({key, rank, from, stage.bytes(), std::move(ask)});
   } else if (stage.attempt() > turn->request.envelope.stage().attempt()) {
     turn->request = std::move(ask);
   }
   if (turn->state != State::kWaiting) {
     const bool here = turn->state == State::kArrived;
-    return StagingArea::Answer(host_, from, stage,
-                               here ? pb::Receipt::QUEUED : pb::Receipt::GRANTED);
+    return Answer(from, stage, here ? pb::Receipt::QUEUED : pb::Receipt::GRANTED);
   }
   turn->moved = host_.Now();
   GrantTurns();
   turn = turns_.Find(key);
   if (turn == nullptr || turn->state != State::kWaiting) return;
-  StagingArea::Answer(host_, from, stage, shortage_ ? pb::Receipt::FULL : pb::Receipt::QUEUED);
+  Answer(from, stage, lacks_memory_ ? pb::Receipt::FULL : pb::Receipt::QUEUED);
 }
 
 void PushTurns::OnSlice(Sender from, Message message) {
@@ -93,8 +104,7 @@ void PushTurns::OnSlice(Sender from, Message message) {
   claim.verdict = [this, from, message = std::move(message)](RowReservations::Verdict verdict) {
     const bool fits = verdict == RowReservations::Verdict::kFits;
     const pb::Stage& stage = message.envelope.stage();
-    if (staging_area_.Vouch(stage) ||
-        (fits && staging_area_.Add(from.peer, stage, message.payload))) {
+    if (staging_area_.Vouch(stage) || (fits && staging_area_.Add(stage, message.payload))) {
       if (!staging_area_.Holds(KeyOf(stage))) rows_.ReleaseAt(KeyOf(stage), 0);
       return Conclude(from.peer, stage, pb::Receipt::STAGED);
     }
@@ -110,7 +120,7 @@ void PushTurns::OnSlice(Sender from, Message message) {
 
 void PushTurns::Conclude(Peer from, const pb::Stage& stage, pb::Receipt::Result result,
                          const std::string& error, bool crowded_out) {
-  StagingArea::Answer(host_, from, stage, result, error, crowded_out);
+  Answer(from, stage, result, error, crowded_out);
   turns_.Drop(KeyOf(stage));
   GrantTurns();
 }
@@ -129,7 +139,6 @@ void PushTurns::OnRelease(Peer from, const pb::Stage& stage) {
       turn->request.envelope.stage().attempt() < stage.attempt()) {
     turns_.Drop(turn->id);
   }
-  staging_area_.Release(from, stage);
   GrantTurns();
 }
 
@@ -142,23 +151,24 @@ size_t PushTurns::HeldBytes() const {
   return staging_area_.staged_bytes() + turns_.reserved_bytes();
 }
 
+size_t PushTurns::KeptBytes() const { return staging_bytes_ / kBytesPerKeptByte; }
+
 // A slice that is larger than the budget is taken alone.
-bool PushTurns::HasMemoryFor(size_t bytes) const {
-  return HeldBytes() == 0 || HeldBytes() + bytes <= staging_bytes_;
+bool PushTurns::HasMemoryFor(size_t bytes, bool granted) const {
+  const size_t kept = granted ? 0 : std::max(KeptBytes(), bytes);
+  return HeldBytes() == 0 || HeldBytes() + bytes + kept <= staging_bytes_;
 }
 
 void PushTurns::GrantTurns() {
   while (Turn* turn = turns_.Next()) {
     const pb::Stage& ask = turn->request.envelope.stage();
     if (staging_area_.Vouch(ask)) {
-      StagingArea::Answer(host_, turn->peer, ask, pb::Receipt::STAGED);
+      Answer(turn->peer, ask, pb::Receipt::STAGED);
       turns_.Drop(turn->id);
-    } else if (HasMemoryFor(turn->bytes)) {
-      turns_.Grant(*turn);
-      largest_slice_ = std::max(largest_slice_, turn->bytes);
-      shortage_.reset();
-      StagingArea::Answer(host_, turn->peer, ask, pb::Receipt::GRANTED);
-    } else {
+      continue;
+    }
+    const bool granted = ask.priority().granted();
+    if (!HasMemoryFor(turn->bytes, granted)) {
       // Nothing commits before the whole clock is here, and it may be larger than memory.
       if (ledger_.InLockstep() && staging_area_.SumUnnamed(turn->bytes)) {
         staging_area_.Fold(SIZE_MAX);
@@ -168,42 +178,27 @@ void PushTurns::GrantTurns() {
       if (!staging_area_.RoundsFail()) {
         staging_area_.Fold(std::max(staging_bytes_ / 2, kSlicesInSmallSum * largest_slice_));
       }
-      if (shortage_ && shortage_->held_bytes == HeldBytes()) return;
-      if (!shortage_) StagingArea::Answer(host_, turn->peer, ask, pb::Receipt::FULL);
-      shortage_ = {host_.Now(), host_.Now(), HeldBytes()};
-      return;
+      // A grant is honoured even if stalled steps have the room that was kept, one slice at a time.
+      const Turn* last = turns_.Find(last_arrival_);
+      const bool is_busy =
+          turns_.granted().transfers > 0 || (last && last->state == State::kArrived);
+      if (!granted || is_busy) {
+        if (!std::exchange(lacks_memory_, true)) Answer(turn->peer, ask, pb::Receipt::FULL);
+        return;
+      }
     }
+    turns_.Grant(*turn);
+    largest_slice_ = std::max(largest_slice_, turn->bytes);
+    lacks_memory_ = false;
+    Answer(turn->peer, ask, pb::Receipt::GRANTED);
   }
-  shortage_.reset();
+  lacks_memory_ = false;
 }
 
 void PushTurns::Tick() {
   turns_.Review();
   OnProgress();
   staging_area_.set_waits_for_link(!turns_.waiting().empty() && turns_.Next() == nullptr);
-  if (shortage_) {
-    staging_area_.DropSumsOf(
-        [this](StagingKey key) { return staging_area_.Holds(key) || turns_.Find(key) != nullptr; });
-    GrantTurns();
-  }
-  if (const Turn* waiter = turns_.Next(); waiter != nullptr && shortage_) RelieveShortage(*waiter);
-}
-
-// Each primary may be full of steps that wait for memory at another. The first in rank must win.
-void PushTurns::RelieveShortage(const Turn& waiter) {
-  const Time now = host_.Now();
-  if (turns_.granted().transfers > 0) shortage_->since = shortage_->recalled_at = now;
-  if (now - shortage_->recalled_at < timing::kRecallAfter) return;
-  shortage_->recalled_at = now;
-  const size_t lacking = HeldBytes() + waiter.bytes - staging_bytes_;
-  if (now - shortage_->since >=
-      (staging_area_.AwaitsCommit() ? timing::kEvictAfterSeal : timing::kEvictAfter)) {
-    staging_area_.Evict(lacking);
-    return GrantTurns();
-  }
-  // Steps that are whole keep their memory, so each recall goes to more.
-  constexpr size_t kMostDoublings = 16;
-  staging_area_.Recall(waiter.rank, waiter.bytes << std::min(shortage_->recalls++, kMostDoublings));
 }
 
 }  // namespace paceline

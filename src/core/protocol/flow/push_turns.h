@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "core/protocol/flow/row_reservations.h"
 #include "core/protocol/flow/turn_queue.h"
 #include "core/protocol/replica/staging_area.h"
@@ -10,6 +8,7 @@ namespace paceline {
 
 // Decides when a primary takes each slice: when the link has room for it, its memory has, and its
 // tables have for the new rows. Small slices come unasked, and queue only if memory is short.
+// Part of the memory is kept for steps with a grant: see coordinator/memory_grants.h.
 class PushTurns {
  public:
   PushTurns(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
@@ -30,21 +29,16 @@ class PushTurns {
 
  private:
   using Turn = TurnQueue::Turn;
-  // The first waiter does not fit in memory.
-  struct Shortage {
-    Time since;  // It starts again whenever bytes come or go.
-    Time recalled_at;
-    size_t held_bytes = 0;
-    size_t recalls = 0;
-  };
 
+  void Answer(Peer to, const pb::Stage& stage, pb::Receipt::Result result,
+              const std::string& error = "", bool crowded_out = false);
   void OnAsk(Peer from, Message ask);
   void OnSlice(Sender from, Message message);
   uint64_t LimitFor(const pb::Stage& stage) const;
   size_t HeldBytes() const;
-  bool HasMemoryFor(size_t bytes) const;
+  size_t KeptBytes() const;
+  bool HasMemoryFor(size_t bytes, bool granted) const;
   void GrantTurns();
-  void RelieveShortage(const Turn& waiter);
 
   uint32_t shard_;
   size_t staging_bytes_;
@@ -55,7 +49,8 @@ class PushTurns {
   ServedShard& served_;
   TurnQueue turns_;
   RowReservations rows_;
-  std::optional<Shortage> shortage_;
+  bool lacks_memory_ = false;  // For the first waiter.
+  StagingKey last_arrival_;    // It has a turn until it is staged.
   size_t largest_slice_ = 0;
 };
 

@@ -13,11 +13,11 @@ namespace paceline {
 using TransferId = std::pair<uint64_t, int64_t>;
 
 // The lowest goes first. No two transfers have the same.
-using TurnRank = std::tuple<Clock, Version, uint64_t, int64_t>;
+using TurnRank = std::tuple<bool, Clock, Version, uint64_t, int64_t>;
 
 inline TurnRank RankOf(const pb::Priority& priority, TransferId id) {
   // Hashed, since a host's workers have neighbouring numbers and share one link.
-  return {priority.clock(), priority.version(), Mix(id.first), id.second};
+  return {!priority.granted(), priority.clock(), priority.version(), Mix(id.first), id.second};
 }
 
 // Clients start at different shards, so that they do not all queue at the first.

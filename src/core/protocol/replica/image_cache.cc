@@ -49,6 +49,11 @@ void ImageCache::OnRequest(Peer from, const pb::ImageRequest& request) {
   SendPiece(from, found->first, entry.image, request.piece());
 }
 
+void ImageCache::OnReminder(Version version) {
+  const auto found = entries_.find(version);
+  if (found != entries_.end()) found->second.used = host_.Now();
+}
+
 void ImageCache::SendPiece(Peer to, Version version, const ShardImage& image, uint64_t piece) {
   const auto send = [&host = host_, to, version, image, piece] {
     Message message;

@@ -15,6 +15,8 @@ class ImageCache {
   // Keeps an image of the ledger's present version.
   void Keep();
   void OnRequest(Peer from, const pb::ImageRequest& request);
+  // Its pieces are still on their way, though none has been asked for lately.
+  void OnReminder(Version version);
   void Tick();
 
  private:

@@ -79,8 +79,7 @@ bool Replica::Screen(Sender from, Message& message) const {
     CheckSliceContents(message.payload, config_.shard);
     return true;
   } catch (const InvalidArgument& error) {
-    StagingArea::Answer(host_, from.peer, message.envelope.stage(), pb::Receipt::INVALID,
-                        error.what());
+    host_.Send(from.peer, ReceiptFor(message.envelope.stage(), pb::Receipt::INVALID, error.what()));
     return false;
   }
 }
@@ -125,6 +124,7 @@ void Replica::OnNodeMessage(Peer from, Message message) {
     case pb::Envelope::kRounds:
       return OnRounds(from, message);
     case pb::Envelope::kFetch:
+      if (envelope.fetch().later()) images_.OnReminder(envelope.fetch().have_version());
       if (!distrusts_tables_) supplier_.OnFetch(from, envelope.fetch());
       return;
     case pb::Envelope::kImagePiece:

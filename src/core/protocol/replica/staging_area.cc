@@ -15,11 +15,7 @@ std::optional<TableId> DeclaredBy(const pb::Stage& stage) {
   return stage.has_declares() ? std::optional(TableIdOf(stage.declares().name())) : std::nullopt;
 }
 
-StagingArea::StagingArea(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger)
-    : shard_(config.shard), host_(host), ledger_(ledger), sum_(config, host, ledger) {}
-
-void StagingArea::Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Result result,
-                         const std::string& error, bool crowded_out) {
+Message ReceiptFor(const pb::Stage& stage, pb::Receipt::Result result, const std::string& error) {
   Message message{.urgent = true};
   pb::Receipt& receipt = *message.envelope.mutable_receipt();
   receipt.set_source(stage.source());
@@ -27,22 +23,21 @@ void StagingArea::Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receip
   receipt.set_attempt(stage.attempt());
   receipt.set_result(result);
   if (!error.empty()) receipt.set_error(error);
-  receipt.set_crowded_out(crowded_out);
-  host.Send(to, std::move(message));
+  return message;
 }
 
-bool StagingArea::Vouch(const pb::Stage& stage) {
-  const auto found = staged_.find(KeyOf(stage));
-  if (found == staged_.end()) return IsSettled(KeyOf(stage)) || IsBeaten(DeclaredBy(stage));
-  found->second.attempt = std::max(found->second.attempt, stage.attempt());
-  return true;
+StagingArea::StagingArea(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger)
+    : shard_(config.shard), host_(host), ledger_(ledger), sum_(config, host, ledger) {}
+
+bool StagingArea::Vouch(const pb::Stage& stage) const {
+  return Holds(KeyOf(stage)) || IsSettled(KeyOf(stage)) || IsBeaten(DeclaredBy(stage));
 }
 
 bool StagingArea::PutsOff(const pb::Stage& stage) const {
   return ledger_.replacing() && DeclaredBy(stage).value_or(ArchiveTable()) != ArchiveTable();
 }
 
-bool StagingArea::Add(Peer from, const pb::Stage& stage, Payload slice) {
+bool StagingArea::Add(const pb::Stage& stage, Payload slice) {
   const Key key = KeyOf(stage);
   // Each step may also give its name to a sum.
   const auto first = staged_.lower_bound({key.first, std::numeric_limits<int64_t>::min()});
@@ -57,9 +52,7 @@ bool StagingArea::Add(Peer from, const pb::Stage& stage, Payload slice) {
   const size_t bytes = SizeOf(slice);
   staged_bytes_ += bytes;
   pushed_bytes_ += bytes;
-  staged_[key] = {
-      std::move(slice), host_.Now(), DeclaredBy(stage), RankOf(stage.priority(), key), from,
-      stage.attempt()};
+  staged_[key] = {std::move(slice), host_.Now(), DeclaredBy(stage)};
   return true;
 }
 
@@ -243,51 +236,6 @@ void StagingArea::Fold(size_t most_bytes) {
     }
     listener_.on_room();
   });
-}
-
-std::set<StagingArea::Key> StagingArea::LastInRank(
-    size_t bytes, const std::function<bool(Key, const Staged&)>& among) const {
-  std::map<TurnRank, Key, std::greater<>> ranked;
-  for (const auto& [key, staged] : staged_) {
-    if (!staged.slice.empty() && among(key, staged)) ranked[staged.rank] = key;
-  }
-  std::set<Key> keys;
-  for (const auto& [rank, key] : ranked) {
-    if (bytes == 0) break;
-    keys.insert(key);
-    bytes -= std::min(bytes, SizeOf(staged_.at(key).slice));
-  }
-  return keys;
-}
-
-void StagingArea::Recall(const TurnRank& waiter, size_t bytes) {
-  const auto is_later = [&](Key, const Staged& staged) { return staged.rank > waiter; };
-  for (const Key& key : LastInRank(bytes, is_later)) {
-    pb::Stage stage;
-    stage.set_source(key.first);
-    stage.set_index(key.second);
-    stage.set_attempt(staged_.at(key).attempt);
-    Answer(host_, staged_.at(key).sender, stage, pb::Receipt::RECALLED);
-  }
-}
-
-void StagingArea::Release(Peer from, const pb::Stage& stage) {
-  if (!Holds(KeyOf(stage))) return;
-  DropIf([&](Key key, const Staged& staged) {
-    return key == KeyOf(stage) && staged.sender == from && staged.attempt < stage.attempt() &&
-           !staged.slice.empty();
-  });
-}
-
-void StagingArea::DropSumsOf(const std::function<bool(StagingKey)>& goes_alone) {
-  DropIf([&](Key key, const Staged& staged) {
-    return IsGroup(key) && !staged.slice.empty() && goes_alone({key.first, ClockOf(key)});
-  });
-}
-
-void StagingArea::Evict(size_t bytes) {
-  const std::set<Key> keys = LastInRank(bytes, [](Key, const Staged&) { return true; });
-  DropIf([&](Key key, const Staged&) { return keys.contains(key); });
 }
 
 }  // namespace paceline

@@ -6,7 +6,6 @@
 #include <set>
 #include <vector>
 
-#include "core/protocol/flow/rank.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/replica/delta_traits.h"
 #include "core/protocol/replica/replica_host.h"
@@ -18,6 +17,7 @@ namespace paceline {
 
 inline StagingKey KeyOf(const pb::Stage& stage) { return {stage.source(), stage.index()}; }
 std::optional<TableId> DeclaredBy(const pb::Stage& stage);
+Message ReceiptFor(const pb::Stage& stage, pb::Receipt::Result result, const std::string& error);
 
 // A primary's work: it keeps staged slices until the ledger settles them, and sums them into
 // rounds. A receipt promises nothing, so any replica may give one, and may lose the slice after it.
@@ -33,17 +33,15 @@ class StagingArea {
   StagingArea(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger);
   void Listen(Listener listener) { listener_ = std::move(listener); }
 
-  static void Answer(Host& host, Peer to, const pb::Stage& stage, pb::Receipt::Result result,
-                     const std::string& error = "", bool crowded_out = false);
-  // Whether the slice is here already, or no longer needed. If so, older releases are void.
-  bool Vouch(const pb::Stage& stage);
+  // Whether the slice is here already, or no longer needed.
+  bool Vouch(const pb::Stage& stage) const;
   bool Holds(StagingKey key) const { return staged_.contains(key); }
   // Throws InvalidArgument. The ledger must be as new as the sender's, and the slice still needed.
   void Check(Sender from, const pb::Stage& stage, const Payload& slice) const;
   // A declaration waits for a rollback to end, so it must not take the memory that this needs.
   bool PutsOff(const pb::Stage& stage) const;
   // False if its source has too many here, or it should be offered again later.
-  bool Add(Peer from, const pb::Stage& stage, Payload slice);
+  bool Add(const pb::Stage& stage, Payload slice);
 
   void SumAhead(const pb::Instalment& instalment);
   // False if a slice of the manifest is not here. Otherwise `done` gets the round, later.
@@ -58,14 +56,6 @@ class StagingArea {
   // Soon keeps summed steps only in their sum, unless that has more than `most_bytes`. They are
   // lost if the next round does not hold them all.
   void Fold(size_t most_bytes);
-  // Asks the senders of this many bytes that rank after `waiter` to release them.
-  void Recall(const TurnRank& waiter, size_t bytes);
-  void Release(Peer from, const pb::Stage& stage);
-  // Drops the sums of groups whose first step is being staged by itself.
-  void DropSumsOf(const std::function<bool(StagingKey)>& goes_alone);
-  // Drops the last in rank. A round that names one is abandoned, and its worker sends it again.
-  void Evict(size_t bytes);
-  bool AwaitsCommit() const { return last_summed_ > ledger_.round(); }
   // Then the next round may hold any part of the last one's steps.
   bool RoundsFail() const { return retried_ > ledger_.round(); }
 
@@ -81,9 +71,6 @@ class StagingArea {
     Payload slice;  // Empty once it is folded.
     Time since;
     std::optional<TableId> declares;
-    TurnRank rank;
-    Peer sender = 0;
-    uint64_t attempt = 0;  // The last that was answered.
   };
 
   void CheckTables(const pb::Stage& stage, const Payload& slice) const;
@@ -94,8 +81,6 @@ class StagingArea {
   void DropLost();
   std::shared_ptr<const DeltaTraits> Traits();
   void DropIf(const std::function<bool(Key, const Staged&)>& which);
-  std::set<Key> LastInRank(size_t bytes,
-                           const std::function<bool(Key, const Staged&)>& among) const;
 
   ShardIndex shard_;
   ReplicaHost& host_;

@@ -29,11 +29,6 @@ inline constexpr Duration kPrimarySilence = 500ms;
 inline constexpr Duration kSlownessLifetime = 5s;
 // From then on the transport is asked whether bytes still move.
 inline constexpr Duration kWatchAfter = kTurnHorizon;
-// A primary whose memory stays full asks later steps to give theirs back.
-inline constexpr Duration kRecallAfter = 250ms;
-// If none does, it drops them. It waits longer for a round that it has summed to commit.
-inline constexpr Duration kEvictAfter = 3s;
-inline constexpr Duration kEvictAfterSeal = 3 * kEvictAfter;
 // An upload's client may have gone, and no ledger entry would ever say so.
 inline constexpr Duration kUploadLifetime = 120s;
 // Of a request from a client that has seen a newer version than the replica.
@@ -42,7 +37,6 @@ inline constexpr Duration kLongestPark = 2s;
 static_assert(kFirstProbe < kPrimarySilence, "one lost message must not blame a primary");
 static_assert(kWatchAfter < kFirstProbe, "bytes that move need no probe");
 static_assert(2 * kQueuedProbe < kTurnExpiry, "one lost probe must not cost a place in the queue");
-static_assert(4 * kRecallAfter < kEvictAfter, "asking costs less than dropping");
 
 // ---- Reads
 

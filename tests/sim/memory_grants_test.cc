@@ -1,0 +1,95 @@
+// Primaries whose memory is full of parts of steps.
+#include <algorithm>
+
+#include "sim/worker_story.h"
+
+namespace paceline::sim {
+namespace {
+
+constexpr size_t kSliceBytes = 330;  // At most, of a whole step on one shard.
+
+class MemoryGrants : public WorkerStory {
+ protected:
+  MemoryGrants() {
+    plan_.shards = 3;
+    plan_.turn_free_bytes = 0;
+    plan_.limits.staging_bytes = 1;
+    plan_.habits.step_time = 10ms;
+  }
+
+  // Returns the most that any replica kept at one time.
+  uint64_t ExpectStepsEverySecond(int seconds) {
+    uint64_t most = 0;
+    while (seconds-- > 0) {
+      const uint64_t goal = SavedByOthers() + 5;
+      const Duration end = world_.now() + 1s;
+      Await("a second", [&] {
+        for (const ReplicaProcess& replica : job_->replicas()) {
+          most = std::max(most, replica.Report().totals().staged_bytes());
+        }
+        return world_.now() >= end;
+      });
+      EXPECT_GE(SavedByOthers(), goal);
+    }
+    return most;
+  }
+};
+
+TEST_F(MemoryGrants, KeepManyWorkersWithinMemoryAndSendNothingTwice) {
+  plan_.shards = 6;
+  plan_.limits.staging_bytes = 8 * kSliceBytes;
+  Start(48);
+  EXPECT_LE(ExpectStepsEverySecond(3), plan_.limits.staging_bytes);
+  AwaitProgress();
+  EXPECT_EQ(world_.counted("slice was missing") + world_.counted("round abandoned"), 0);
+}
+
+TEST_F(MemoryGrants, GiveOneStepAtATimeIfOnlyOneFits) {
+  Start(12);
+  EXPECT_LE(ExpectStepsEverySecond(3), 2 * kSliceBytes);
+}
+
+TEST_F(MemoryGrants, PassOverAWorkerThatFreezesWithOne) {
+  plan_.bound = kAsync;
+  Start(6);
+  bool granted = false;
+  job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
+    const bool holds = message.envelope.client_beat().memory().uploading_granted();
+    granted = granted || (holds && &from == &worker(0));
+    const bool lost = &from == &worker(0) && message.envelope.stage().priority().granted();
+    return lost ? Network::Verdict::kDrop : Network::Verdict::kPass;
+  });
+  Await("a grant", [&] { return granted; });
+  worker(0).Pause();
+  Deliver();
+  ExpectStepsEverySecond(5);
+  EXPECT_EQ(deaths(), 0);
+}
+
+class MemoryGrantsInGroups : public MemoryGrants, public testing::WithParamInterface<int64_t> {};
+
+// After a failover, steps that are whole may have to wait for earlier ones, and for their groups.
+TEST_P(MemoryGrantsInGroups, OutlastFailovers) {
+  plan_.bound = GetParam();
+  plan_.habits.host_group = 1;
+  Start(4);
+  plan_.habits.host_group = 2;
+  for (int i = 4; i < 8; ++i) job_->StartWorker(fmt::format("w{}", i), plan_.habits);
+  for (uint32_t shard = 0; shard < plan_.shards; ++shard) {
+    Lose(pb::Envelope::kSeal);
+    RunFor(100ms);
+    Process& victim =
+        shard == 1 ? static_cast<Process&>(job_->ActiveCoordinator()) : job_->Primary(shard);
+    victim.Kill();
+    Deliver();
+    RunFor(1s);
+    ExpectStepsEverySecond(2);
+  }
+  EXPECT_EQ(deaths(), 0);
+  Observe();
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryMode, MemoryGrantsInGroups, testing::Values(kLockstep, 3, kAsync));
+
+}  // namespace
+}  // namespace paceline::sim
