@@ -174,8 +174,12 @@ uint64_t SparseTable::Assign(const Section& section, int64_t clock) {
   }
   const Expiry expired = lifetime_.At(clock);
   std::vector<Slot> slots(section.rows);
-  rows_.Find(section.keys, slots.data());
-  rows_.AddMissing(section.keys, slots.data());
+  // In batches, so that a key is added while its part of the index is still in the cache.
+  for (size_t done = 0; done < section.rows; done += kBatchRows) {
+    const auto batch = section.keys.subspan(done, std::min(kBatchRows, section.rows - done));
+    rows_.Find(batch, &slots[done]);
+    rows_.AddMissing(batch, &slots[done]);
+  }
   rows_.Unshare(slots, RunInTurn);
   uint64_t fingerprint = 0;
   for (size_t i = 0; i < section.rows; ++i) {
