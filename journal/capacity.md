@@ -44,3 +44,16 @@ the memory of the fullest shard, the ledger judges that, and primaries refuse no
 mean size, which is off by less than 2 bytes a row; the other half of memory absorbs that.
 
 A first expiry may pass the limit by a sixteenth. A strict limit would deny a full shard the one change that frees it.
+
+## A full shard must age
+
+Rows aged only in clocks that trained, and a full shard refuses every step with a new key. Evicting the oldest rows early would free it at once, but
+would turn `expire_after` into a hint. So refused steps age rows as if they had trained. Two guards keep that from costing rows for nothing. The primary says
+whether expiry could make the room at all. And a clock passes only when one worker is refused twice, so a fleet of 800 ages rows no faster than one worker.
+A worker that dies of each refusal and returns under a new name never ages them.
+
+## Changing an expiry
+
+It copied and rehashed the table within a round: the longest step on another table was 16 s at 20 million rows. Now the table keeps two clocks, before which a stamp is dead,
+or counts as renewed, and that step took 0.03 s. Images get the stamps that the copy would have written. A first expiry still moves the rows to wider pages, without
+rehashing: 0.4 s at 30 million rows of one float. Stamps in an array of their own would spare that, and cost every push a cache miss for each row.

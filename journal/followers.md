@@ -37,3 +37,31 @@ time on a host that had stalled. A copy is as old as it took to make, and the ne
 
 A surprise: with a follower the mean acknowledgement fell, from 0.32 s to between 0.12 and 0.27 s. Probably its commands seal rounds sooner than the
 workers' pace would. Not measured: a job that runs flat out, real links, and many followers of a large model.
+
+## More followers than versions
+
+A follower holds one version while it takes the next. So sixteen on sixteen versions each waited for a seventeenth, for ever.
+
+| Option | Verdict |
+|---|---|
+| More versions | Each costs every round a lookup for each row, and the deadlock only moves |
+| Share the newest at the limit | No deadlock, but a dozen that look once an hour would hold everyone else to that pace |
+| Take the oldest away | Its followers copy everything again |
+| **Move resting holds to an older version** | Chosen. What has changed since an older version includes what has changed since theirs |
+
+The ledger moves the holds for which the gap is smallest beside their age, so a slow follower fetches a little more, and a quick one is left alone.
+A hold that is fetching never moves, since a listing could turn from changes to whole half way. If twelve versions are all being fetched, followers
+share the newest until one is done. So followers that are frozen in a fetch can still delay the rest, for the minute of their lease.
+
+## Listing was quadratic
+
+A page was a range of hash bits that the index does not order by, so each page hashed a whole stripe. Positions are now the bits that choose the
+bucket. That order would pile a follower's keys into a few buckets of its own index, so its copy hashes with another salt. `follow` on rows of one float,
+one run each on a machine with a load of 80:
+
+| Rows | Server's CPU before | After |
+|---|---|---|
+| 3 million | 0.4 s | 0.3 s |
+| 30 million | 16.3 s | 5.3 s |
+
+What is left above ten times is probably the cache, which holds the smaller table.

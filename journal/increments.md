@@ -29,3 +29,10 @@ comparison that proves the chain equal to a full export, which also catches a fl
 The comparison runs after the whole checkpoint is written, one shard at a time. Comparing while the pieces arrive would spare that write, but
 shards arrive in turns, so it would hold the hashes of all shards at once, and keep the replicas' images frozen for longer. Afterwards, any
 failure just leaves the whole file in place. It also reads every byte of the earlier files, so damage in a shared layer ends at the next checkpoint.
+
+## Memory for narrow rows
+
+A hash map from key to hash took up to 58 bytes a row while it grew, and a row of one float is 12 bytes in a file. The comparison now holds the newer keys, to
+find the removed ones, and then one hash for each older row, each in a flat array that is up to eight ninths full. That costs one more pass over both versions. With 30 million
+such rows, 567 MB on the server, of which 5% changed, an increment took 336 MB and 28 s, against 1,653 MB and 29 s: one run each, on a busy machine.
+Spilling to disk would bound the memory altogether, and was not built.

@@ -56,3 +56,16 @@ host group's steward was stamped with the version of that moment, not of its pus
 
 [Checkpoints](../docs/checkpoints.md#cost) has the times. At first, workers waited up to 1.3 s longer than the command
 took, because a read that had been turned away backs off. It is now sent again when the view shows the end.
+
+## Ten times the rows
+
+A rollback of narrow rows took far more than ten times as long at ten times the rows. A profile showed no quadratic step: nearly all of it is adding keys to an index that
+has outgrown the cache. Keys are now added in batches, right after they are looked up. With rows of one float on one replica with a disk, two runs each on a machine whose load
+varied from 50 to 80, so that the pairs are only roughly comparable:
+
+| Rows | Release 0.2.0 | Now |
+|---|---|---|
+| 6 million | 3.1, 3.3 s | 1.1, 0.8 s |
+| 60 million | 41, 46 s | 12, 14 s |
+
+It still grows faster than the rows. Sizing the index beforehand would spare its regrowth, a quarter of the server's time in that profile, and was not built.
