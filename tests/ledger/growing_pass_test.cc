@@ -54,6 +54,31 @@ class GrowingPass : public LedgerTest {
   const pb::PassRecord& pass() const { return *ledger_.FindPass("logs"); }
 };
 
+TEST_F(GrowingPass, AStepSetsAsideOnlyItemsThatItUses) {
+  Offer("a", {{"mon", 9}});
+  pb::PassUse& use = *Step("a").mutable_pass();
+  use.set_used(1);
+  use.add_set_aside()->add_items()->set_end(9);
+  Commit();
+  EXPECT_EQ(Drain("a").size(), 8);
+  EXPECT_EQ(Offer("b", {{"mon", 9}}).new_parts(), 0);
+  EXPECT_THAT(Drain("b"), ElementsAre("mon:0"));
+  EXPECT_EQ(pass().saved(), 9);
+}
+
+TEST_F(GrowingPass, ADeclinedShareGoesToAWorkerThatHasItemsOrStays) {
+  Offer("a", {{"mon", 4}});
+  Offer("b", {{"mon", 4}});
+  for (const char* worker : {"a", "b"}) {
+    pb::PassUse& use = *Step(worker).mutable_pass();
+    use.set_release(true);
+    use.set_batch(2);
+    Commit();
+  }
+  EXPECT_THAT(Drain("a"), ElementsAre());
+  EXPECT_THAT(Drain("b"), ElementsAre("mon:2", "mon:3", "mon:0", "mon:1"));
+}
+
 TEST_F(GrowingPass, NewPartsReopenItWhateverTheirOrderAndThoughOldOnesAreGone) {
   EXPECT_EQ(Offer("a", {{"tue", 2}, {"empty", 0}, {"wed", 1}}).new_parts(), 3);
   EXPECT_THAT(Drain("a"), ElementsAre("tue:0", "tue:1", "wed:0"));
