@@ -50,6 +50,7 @@ def train(worker, make_optimizer=sgd, make_step=plain):
     return copy.deepcopy(model.state_dict())
 
 
+@pytest.mark.skipif(torch.__version__ < "2.12", reason="it fails one of its own guards there")
 def test_compiled_autograd_trains_the_rows(worker):
     def make_step(model, optimizer):
         @torch.compile(backend="aot_eager")
@@ -153,6 +154,7 @@ def test_adagrad_starts_from_the_optimizers_accumulator_and_not_a_groups(worker)
     assert_close(train(worker, adagrad), train(None, adagrad))
 
 
+@pytest.mark.skipif(not hasattr(optim, "Muon"), reason="PyTorch has it from 2.9")
 def test_an_unknown_optimizer_is_refused_with_advice(worker):
     with pytest.raises(ValueError, match=r"not Muon.*such as AdamW"):
         train(worker, lambda model: optim.Muon([model[1].weight]))

@@ -1,6 +1,7 @@
 """Looks up rows that are in this process with operations that torch.export can record."""
 
 import json
+from dataclasses import fields
 from typing import Any
 
 import torch
@@ -14,6 +15,7 @@ from paceline.torch._stand_in import StandIn
 from paceline.torch._tables import Tables
 
 _INITIALIZERS = {kind.__name__: kind for kind in (Normal, Uniform)}
+_OPTIONS = {name: [each.name for each in fields(kind)] for name, kind in _INITIALIZERS.items()}
 
 
 def is_traced(tables: Tables) -> bool:
@@ -26,7 +28,9 @@ def traced_rows(tables: Tables, table: str, ids: Tensor, weight: Tensor) -> Tens
     if isinstance(init, Constant):
         rows = torch.full((keys.shape[0], dim), init.value, dtype=torch.float32)
     else:
-        rows = _initial_rows(keys, table, dim, _describe(init))
+        kind = type(init).__name__
+        values = tuple(getattr(init, name) for name in _OPTIONS[kind])
+        rows = _initial_rows(keys, table, dim, _describe(kind, values))
     known, values = tables.held[table]
     if len(known):
         places = torch.searchsorted(known, keys.contiguous(), right=True) - 1
@@ -62,8 +66,9 @@ class _Forward:
 
 
 @torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
-def _describe(init: paceline.Initializer) -> str:
-    return json.dumps([type(init).__name__, vars(init)])
+def _describe(kind: str, values: tuple[float, ...]) -> str:
+    """It takes plain values, since older releases of PyTorch cannot pass it a frozen dataclass."""
+    return json.dumps([kind, dict(zip(_OPTIONS[kind], values, strict=True))])
 
 
 @torch.library.custom_op("paceline::initial_rows", mutates_args=())
