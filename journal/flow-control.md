@@ -35,16 +35,26 @@ A link that narrows a thousandfold at once, with every worker holding a turn, ca
 
 ## When memory is full
 
-Each primary can be full of parts of steps that wait for memory at another. The first in rank wins: a primary recalls later
-slices after 0.25 s, and drops them after 3 s. The simulator, with room for a single slice, found five ways round that:
+Each primary can be full of parts of steps that wait for memory at another. At first the first in rank won: a primary recalled later
+slices after 0.25 s, and dropped them after 3 s. That needs all primaries to agree on a rank in which every step comes after all that it
+waits for. The simulator, with room for a single slice, found five ways round it, and each got a rule: equal slices that hid progress, a step that went
+alone ahead of its predecessor, sums out of order, a declaration behind a rollback, and a cut worker's parts. The rule for sums then made two primaries
+evict each other's steps for ever (seed 4013999), the largest kind among the failing seeds.
 
-| what happened | the mend |
+| option | verdict |
 |---|---|
-| Slices of equal size left the held bytes unchanged, which counted as no progress, and whole steps were evicted | A grant ends a shortage |
-| A step went alone while its predecessor was with a steward, ranked first, and could never be ready | A step takes another way only once its predecessor is staged |
-| A steward's later sum outranked an earlier one | Sums are ranked and staged in order |
-| A declaration that had to wait for a rollback was granted again and again | It is put off before its turn |
-| A worker that was cut from one primary kept the others' memory, and no gate waited for it | Others' waiting for memory counts against it |
+| A primary overdraws for a slice that outranks all that it holds | No message, but no bound: each older step that arrives overdraws again |
+| A spare place on each primary, taken in the order of the shards | It cannot deadlock until a primary changes, and then a holder needs an earlier shard. It also costs a round trip a shard |
+| The coordinator admits every step | A round trip for every step, though memory is rarely short |
+| **Primaries keep a quarter, which the coordinator grants to whole steps** | Built. It costs nothing until a primary says that it is full |
+
+The first three were reasoned about, not built. With grants, rank only orders the links, and no wait depends on it. The argument is in
+`memory_grants.h`: a granted step needs nothing more, and if granted steps are whole and still cannot commit, as behind an earlier step
+after a failover, the room is given out again. So the limit yields before the job does. Recalls, evictions, the dropping of stale sums,
+three timers and the rule against a cut worker's memory all went.
+
+Our first version let a grant past the limit only once no turn held memory. A frozen worker's lapsed turn holds it for 3 s, on one
+primary after another, and the fleet stood still for 5 s. Only turns that move count now.
 
 At first only a commit freed memory, except in lockstep. A round was then never larger than memory, and on a full link
 its delta cost as much as its steps: one step in 0.9 s. Now summed slices are freed in every mode (7db0b9a), while the sum is within

@@ -86,6 +86,17 @@ TEST_F(OwnTime, IsNotTimeThatNoBeatVouchesFor) {
   EXPECT_EQ(deaths(), 0) << Events();
 }
 
+TEST_F(OwnTime, CostsNoStepThatWouldBeLostUntilOthersHaveWaited) {
+  plan_.bound = kAsync;
+  plan_.habits.redoes = false;
+  Start(3);
+  worker(0).StallFor(5s);
+  RunFor(4s);
+  job_->admin().SetMode(1);
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 0) << Events();
+}
+
 TEST_F(OwnTime, IsNotAPauseThatAllRanksTook) {
   plan_.bound = kLockstep;
   plan_.habits.step_time = 200ms;

@@ -224,7 +224,7 @@ bool WorkerWatch::HasStalled(const Worker& worker, bool somebody_went_on) const 
   return expendable &&
          client.time_on_task - fleet_.allowance() >
              std::max({timing::kLeastWaitToPassOver, timing::kCyclesToPassOver * fleet_.cycle(),
-                       timing::kOwnCyclesToPassOver * FromSeconds(beat.cycle_seconds())});
+                       timing::kCyclesOfALaggard * FromSeconds(beat.cycle_seconds())});
 }
 
 WorkerWatch::Verdict WorkerWatch::Judge(const Worker& worker, bool stalled,

@@ -29,10 +29,10 @@ static_assert(kClientAbsentAfter < kClientForgottenAfter);
 
 // A worker that others wait for. Cycles are the fleet's median step with its input. Parking loses
 // nothing, so it comes sooner than dropping a step.
-inline constexpr int kCyclesOfALaggard = 3;  // Such a worker is always waited for.
+// A step that takes this many of the fleet's cycles, or of its worker's own, has not stalled.
+inline constexpr int kCyclesOfALaggard = 3;
 inline constexpr int kCyclesToPark = 4;
 inline constexpr int kCyclesToPassOver = 6;
-inline constexpr int kOwnCyclesToPassOver = 3;  // A worker that is always slow has not stalled.
 inline constexpr int kStepsToBeStuck = 20;
 inline constexpr Duration kLeastWaitToPark = 200ms;
 inline constexpr Duration kLeastWaitToPassOver = 500ms;
