@@ -44,6 +44,18 @@ class WholeMachines : public Story {
     ForAll(&Machines::SwitchOn);
   }
 
+  // Machine 0 is off, with an old disk. Machine 1 was cut off, and 2 is off with the last steps.
+  void LeaveTheLastStepsOnTheThird() {
+    const Machines::DiskImage old_disk = machines_->CopyDisk(0);
+    Quiesce();
+    machines_->Isolate(1);
+    LetWorkersGoOn();
+    AwaitProgress(30s);
+    for (const size_t machine : {0, 2}) machines_->CutPower(machine);
+    machines_->ReplaceDisk(0, old_disk);
+    machines_->Reconnect(1);
+  }
+
   std::string WaitingFor() { return job_->ActiveCoordinator().Status().waiting_for(); }
 
   std::optional<Machines> machines_;
@@ -76,6 +88,27 @@ TEST_F(WholeMachines, TwoEmptyDisksWaitForTheThirdsReplicas) {
   EXPECT_THAT(WaitingFor(), HasSubstr("every replica to answer"));
   LetWorkersGoOn();
   ExpectAllIsThere();
+}
+
+TEST_F(WholeMachines, OneThatStayedUpButWasCutOffDoesNotVouchForAnOldDisk) {
+  StartMachines();
+  LeaveTheLastStepsOnTheThird();
+  machines_->SwitchOn(0);
+  ExpectStandstill();
+  machines_->SwitchOn(2);
+  ExpectAllIsThere();
+}
+
+TEST_F(WholeMachines, TheLongestRecordWinsWhoeverIsQuickest) {
+  StartMachines();
+  for (int repeat = 0; repeat < 10; ++repeat) {
+    LeaveTheLastStepsOnTheThird();
+    ForAll(&Machines::SwitchOn);
+    machines_->DelayReplicas(2, 5s);
+    RunFor(6s);
+    ExpectAllIsThere();
+    RunFor(2s);
+  }
 }
 
 TEST_F(WholeMachines, AfterAPowerCutOnlyTheOperatorGoesOnWithoutADeadOne) {

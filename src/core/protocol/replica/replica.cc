@@ -145,6 +145,8 @@ void Replica::OnCoordinatorMessage(Peer from, const Message& message) {
         diverged_ = true;
         return floor_.reset();
       }
+      // One that was meant for its last boot lacks the lineage, and would have it fetch rounds.
+      if (directive_.stamp() == 0 && !envelope.directive().has_lineage()) return;
       OnDirective(from, envelope.directive());
       // Cut off from the primary, it must fetch every round, and readers are waiting.
       if (!IsPrimary() && watch_.HearsAny() && !watch_.Hears(peers_.front())) CatchUp();
