@@ -29,8 +29,8 @@ def traced_rows(tables: Tables, table: str, ids: Tensor, weight: Tensor) -> Tens
         rows = torch.full((keys.shape[0], dim), init.value, dtype=torch.float32)
     else:
         kind = type(init).__name__
-        values = tuple(getattr(init, name) for name in _OPTIONS[kind])
-        rows = _initial_rows(keys, table, dim, _describe(kind, values))
+        options = tuple(getattr(init, name) for name in _OPTIONS[kind])
+        rows = _initial_rows(keys, table, dim, _describe(kind, options))
     known, values = tables.held[table]
     if len(known):
         places = torch.searchsorted(known, keys.contiguous(), right=True) - 1
