@@ -73,6 +73,8 @@ the term of what its client has seen (14 bytes), and a replica that may be stale
 machine's rounds could outrank the new ones.
 
 The simulator runs the real rule over a model of Raft, which has no identities and takes a survey at one instant. `tests/deploy/old_disks` covers etcd itself.
+Its random episodes at first let two mutants through, so each now has a story. Another story found that a replica obeyed a directive meant for its
+previous boot, which carries no list of terms, and began to fetch rounds.
 
 ## A healed cut
 

@@ -153,7 +153,11 @@ TEST_F(WholeMachines, OneGoodDiskIsEnoughHoweverTheOthersReturn) {
     const size_t away = random.Below(Machines::kCount);
     const size_t good = (away + 1 + random.Below(2)) % Machines::kCount;
     const size_t spoilt = Machines::kCount - away - good;
-    for (size_t i = 0; i < Machines::kCount; ++i) old_disks.at(i).push_back(machines_->CopyDisk(i));
+    for (size_t i = 0; i < Machines::kCount; ++i) {
+      // A disk from before etcd was last founded is no more danger than an empty one.
+      if (episode % 3 == 0) old_disks.at(i).clear();
+      old_disks.at(i).push_back(machines_->CopyDisk(i));
+    }
     remove(away);
     AwaitProgress(30s);
     remove(good);
