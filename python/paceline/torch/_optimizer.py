@@ -315,15 +315,19 @@ class Optimizer(torch.optim.Optimizer):
         factor = examples if self._reduction == "mean" else 1
         skipped = overflowed or (tally.counted and not tally.examples)
         parts = [] if skipped else self._gradients.parts()
+        means = changed = buffers.changed(buffers.moving)
         if parts:
             parts += self._expiry.keep_alive()
+            means = changed | self._schedules.records(self._looper.batches)
+        else:
+            examples = (
+                1  # The least weight, for the buffers that forward() has changed all the same.
+            )
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
-        if not parts:
+        if not (parts or changed or exact):
             ticket = step.push(cursor=cursor)
         else:
             factors = [factor * self._groups.sign_of(part.ids.tables[0]) for part in parts]
-            changed = buffers.changed(buffers.moving)
-            means = changed | self._schedules.records(self._looper.batches)
             parts += (Part(Packed.dense([name]), values) for name, values in means.items())
             ticket = step.push(
                 pack(parts + exact, factors + [examples] * len(means) + [1] * len(exact)),
