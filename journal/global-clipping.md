@@ -51,3 +51,9 @@ With several workers it must not pass silently. Patching the function misses `fr
 written by hand. Refusing any change after `backward()` would also refuse `grad /= k`, masks and `GradScaler.unscale_`, which commute with the
 mean. So the rule is what makes clipping differ: a gradient is measured, and then changed. A tensor subclass notes both, and a hook gives it to
 the parameters' gradients only once the worker has company.
+
+## Against real DDP
+
+`tests/python/test_torch_ddp.py` draws two days for two to four ranks, with a restart, and compares every rank's whole `state_dict` after
+each epoch, and three served copies. Its first runs found that a step which overflows kept its buffers and extra state to itself, so that other
+ranks could end an epoch without them. Such a step now pushes them, with the weight of one example.

@@ -201,7 +201,7 @@ class UnderDdp(Script):
 
 class OnCluster(Script):
     def run(self, worker, day, start, stop):
-        plan = self.plan
+        plan, self.trace = self.plan, []
         pt.convert(self.model, exclude=["user", "tags"] * (plan.rows == "excluded"))
         options = {"rank": self.rank, "schedule": f"day {day}", **CLIP_OPTIONS[plan.clip]}
         with worker:
@@ -214,6 +214,7 @@ class OnCluster(Script):
                 for index in optimizer.steps(self.indices(epoch, start)):
                     if index == stop * plan.accumulate:
                         return
+                    self.trace.append((optimizer.clock, round(optimizer.param_groups[0]["lr"], 5)))
                     self.train_batch(day, index)
                 with optimizer.paused() if plan.pauses else contextlib.nullcontext():
                     self.end_epoch(day, epoch)
@@ -239,6 +240,9 @@ def run_on(job, plan, day, start, stop):
     ranks, is_first = range(plan.ranks), day == start == 0
     scripts = [OnCluster(plan, r, new_model(plan, r if is_first else 50 + r)) for r in ranks]
     in_threads(*[partial(it.run, paceline.connect(job), day, start, stop) for it in scripts])
+    # A failure then shows each step's clock and rate, and whether the job lost a worker.
+    print(*(it.trace for it in scripts), sep="\n")
+    subprocess.run([Path(sys.executable).with_name("paceline"), "events", "--job", job], check=True)
     return [it.seen for it in scripts]
 
 
