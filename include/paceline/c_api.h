@@ -341,6 +341,7 @@ paceline_result paceline_loan_create(paceline_loan** loan);
 paceline_result paceline_loan_in_use(const paceline_loan* loan, bool* in_use);
 
 paceline_result paceline_read_describe(const paceline_read* read, paceline_read_info* info);
+paceline_result paceline_read_previewed(const paceline_read* read, bool* previewed);
 // The values belong to this read alone, so the caller may change them. They last as long as it
 // does.
 paceline_result paceline_read_values(const paceline_read* read, const paceline_table* table,

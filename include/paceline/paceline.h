@@ -53,7 +53,7 @@ struct Update {
 struct ReadOptions {
   bool cached = false;  // Accept rows from earlier reads, while the mode's bound allows them.
   Timeout timeout;
-  // For computing gradients only: dense tables under an optimizer may come as they will be once the
+  // For computing gradients only: towers and hot rows may come, rounded, as they will be once the
   // steps that are still uploading have committed, if they do. See docs/modes.md.
   bool preview = false;
 };
@@ -70,6 +70,7 @@ class PACELINE_API Read {
   std::optional<int64_t> bound() const;  // None in async.
   uint64_t version() const;              // Every value holds at least this version.
   int64_t min_clock() const;  // Every live worker's steps below this clock are in the values.
+  bool previewed() const;     // Whether they may hold steps that are yet to be saved, or never are.
 
   struct State;
   explicit Read(std::shared_ptr<const State> state) : state_(std::move(state)) {}

@@ -234,6 +234,7 @@ _PARAMETERS = {
     "loan_create": (_P,),
     "loan_in_use": (_P, _P),
     "read_describe": (_P, _P),
+    "read_previewed": (_P, _P),
     "read_all_values": (_P, _P, c_size_t, _P),
     "ticket_state": (_P, c_bool, _P),
     "ticket_wait": (_P, c_double),

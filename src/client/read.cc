@@ -37,6 +37,7 @@ Mode Read::mode() const { return ModeOf(state_->bound); }
 std::optional<int64_t> Read::bound() const { return PublicBound(state_->bound); }
 uint64_t Read::version() const { return state_->freshness.version; }
 int64_t Read::min_clock() const { return state_->freshness.minimum; }
+bool Read::previewed() const { return state_->previewed; }
 
 std::vector<TableKeys> Resolve(Driver& driver, const std::vector<Query>& queries) {
   return Resolve(

@@ -18,6 +18,7 @@ struct Read::State {
   Clock clock = 0;
   int64_t bound = 0;
   Freshness freshness;
+  bool previewed = false;
 };
 
 Mode ModeOf(int64_t bound);

@@ -7,7 +7,6 @@
 
 #include "client/catalog.h"
 #include "client/neighbours/host_group.h"
-#include "client/tower_reads.h"
 #include "client/tunings.h"
 #include "client/worker_state.h"
 #include "core/model/bf16.h"
@@ -46,23 +45,23 @@ BufferSource* SharedMemoryFor(std::span<const TableRows> rows, Driver& driver) {
   return shared != nullptr && driver.With(offers) ? shared : nullptr;
 }
 
-std::vector<Payload> Split(std::span<TableRows> rows, Driver& driver) {
+void Split(std::span<TableRows> rows, Driver& driver, TowerReads& towers, StepContents& contents) {
   BufferSource* shared = SharedMemoryFor(rows, driver);
   for (TableRows& table : rows) {
     if (shared != nullptr && !shared->Holds(table.values.data())) table.owner.reset();
   }
   const BufferScope scope(shared);
-  std::vector<Payload> slices = SplitIntoSlices(rows, driver.config().shards);
+  contents.slices = SplitIntoSlices(rows, driver.config().shards);
+  contents.hints = towers.HintsOf(rows, contents.slices, contents.examples);
   // In a host group it is the sum that is rounded.
-  if (shared != nullptr) return slices;
-  if (std::ranges::none_of(rows, &pb::TableSpec::bf16, &TableRows::spec)) return slices;
+  if (shared != nullptr) return;
+  if (std::ranges::none_of(rows, &pb::TableSpec::bf16, &TableRows::spec)) return;
   absl::flat_hash_set<TableId> narrow;
   for (const TableRows& table : rows) {
     if (table.spec->bf16()) narrow.insert(TableIdOf(table.spec->name()));
   }
-  for (Payload& slice : slices)
+  for (Payload& slice : contents.slices)
     slice = NarrowSlice(slice, [&](TableId id) { return narrow.contains(id); });
-  return slices;
 }
 
 // Its gradients are for the table that it read, and not for another of the same name.
@@ -118,8 +117,7 @@ Read Step::read(const std::vector<Query>& queries, const ReadOptions& options) {
   if (exact) worker.AwaitPushes(deadline);
   const Time started = std::chrono::steady_clock::now();
   Read::State read = exact ? worker.reader.ServeAfresh(tables, step.step, deadline)
-                           : ReadWithFreshTowers(worker.driver, worker.reader, tables, step.step,
-                                                 options, deadline);
+                           : worker.towers.Serve(tables, step.step, options, deadline);
   if (std::ranges::any_of(read.values, [](const auto& table) { return !table.second.empty(); })) {
     const double progress = read.freshness.progress;
     step.read_progress = std::min(step.read_progress.value_or(progress), progress);
@@ -165,8 +163,7 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
                         .items_used = step.taken.value_or(CountItems(step.offer))};
   try {
     ApplyTunings(worker.driver, options, rows, contents);
-    contents.slices = Split(rows, worker.driver);
-    AddHints(worker.driver, rows, contents);
+    Split(rows, worker.driver, worker.towers, contents);
   } catch (const InvalidArgument& error) {
     throw InvalidArgument(fmt::format("worker '{}' at clock {}: {}",
                                       worker.driver.config().worker_name, step.step.clock,

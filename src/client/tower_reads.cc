@@ -7,91 +7,122 @@
 namespace paceline {
 namespace {
 
-// Hints send the towers twice, which must be a small part of the step.
-constexpr size_t kLeastStepBytesPerHintByte = 3;
-
-bool IsTower(const pb::TableSpec* spec) { return spec->dim() == 0 && Learns(spec->optimizer()); }
-
-void AwaitQuorum(Driver& driver, Deadline deadline) {
-  const Time start = std::chrono::steady_clock::now();
-  // The wait is looked at only once a tick, and half of the time is left for the read itself.
-  const Time latest = deadline ? start + (*deadline - start) / 2 - Session::kTick : Time::max();
-  driver.Await("for a quorum's round", deadline, [&](Session& session) {
-    return session.membership().TryReadTower(std::chrono::steady_clock::now() < latest);
-  });
+bool IsTower(const TableKeys& table) {
+  return table.spec->dim() == 0 && Learns(table.spec->optimizer());
 }
 
-std::optional<Read::State> ReadPreview(Driver& driver, std::span<const TableKeys> towers,
-                                       const OpenStep& step, Deadline deadline) {
-  const ReadPlan plan(towers, driver.config().shards);
-  const auto start = [&](Session& session) {
-    return session.membership().previews().StartRead(plan.queries());
-  };
-  if (!driver.With(start)) return std::nullopt;
-  std::optional<Previews::Answer> answer;
-  driver.Await("for a preview", deadline, [&](Session& session) {
-    answer = session.membership().previews().TakeRead();
-    return answer.has_value();
-  });
-  if (!answer || answer->slices.empty()) return std::nullopt;
-  Read::State read{.clock = step.clock, .bound = step.bound, .freshness = answer->freshness};
-  std::vector<Bytes> values = plan.Assemble(answer->slices);
-  for (size_t i = 0; i < towers.size(); ++i) {
-    read.values[TableIdOf(towers[i].spec->name())] = std::move(values[i]);
-  }
-  return read;
+TableId IdOf(const TableKeys& table) { return TableIdOf(table.spec->name()); }
+
+bool HasValues(const Read::State& read) {
+  return std::ranges::any_of(read.values, [](const auto& table) { return !table.second.empty(); });
+}
+
+Read::State Merge(Read::State later, Read::State earlier) {
+  std::optional<Freshness> freshness = later.freshness;
+  if (HasValues(earlier)) Include(freshness, earlier.freshness);
+  later.freshness = freshness.value();
+  later.previewed = later.previewed || earlier.previewed;
+  later.values.merge(earlier.values);
+  later.shared.merge(earlier.shared);
+  return later;
+}
+
+// A read's sparse rows are its own copy.
+std::span<float> RowsIn(const Read::State& read, const TableKeys& table) {
+  const std::span<const float> rows = read.values.at(IdOf(table)).As<float>();
+  return {const_cast<float*>(rows.data()), rows.size()};
 }
 
 }  // namespace
 
-Read::State ReadWithFreshTowers(Driver& driver, StepReader& reader,
-                                std::span<const TableKeys> tables, const OpenStep& step,
-                                const ReadOptions& options, Deadline deadline) {
+Read::State TowerReads::Serve(std::span<const TableKeys> tables, const OpenStep& step,
+                              const ReadOptions& options, Deadline deadline) {
   const auto serve = [&](std::span<const TableKeys> some) {
-    return reader.Serve(some, step, options.cached, deadline);
+    return reader_.Serve(some, step, options.cached, deadline);
   };
   std::vector<TableKeys> towers;
   std::vector<TableKeys> rest;
-  for (const TableKeys& table : tables) (IsTower(table.spec) ? towers : rest).push_back(table);
-  if (towers.empty() || options.cached || reader.Prefetches(towers)) return serve(tables);
-
-  const bool previews = options.preview && driver.With([](Session& session) {
-    return session.membership().previews().in_use();
+  for (const TableKeys& table : tables) (IsTower(table) ? towers : rest).push_back(table);
+  if (options.cached || reader_.Prefetches(towers)) return serve(tables);
+  const bool previews = options.preview && driver_.With([&](Session& session) {
+    return session.membership().AskForPreview(/*of_tower=*/!towers.empty());
   });
+  asks_for_previews_ = asks_for_previews_ || options.preview;
+  const auto is_pushed = [&](const TableKeys& tower) { return pushed_.contains(IdOf(tower)); };
+  if (previews && (towers.empty() || std::ranges::any_of(towers, is_pushed)))
+    return ServeWithPreview(tables, step, deadline);
+  if (towers.empty()) return serve(tables);
+
   // Rows that will not hold the quorum's round anyway need not wait for it.
-  std::optional<Read::State> rows;
-  if (!rest.empty() && (previews || reader.Prefetches(rest))) rows = serve(rest);
-  AwaitQuorum(driver, deadline);
-  std::optional<Read::State> read;
-  if (previews) read = ReadPreview(driver, towers, step, deadline);
-  if (!read) read = serve(rows ? towers : tables);
-  driver.With([&](Session& session) {
-    session.membership().OnTowerRead(read->freshness.progress, options.preview);
-  });
-  if (!rows) return *std::move(read);
-
-  std::optional<Freshness> freshness = read->freshness;
-  const auto has_values = [](const auto& table) { return !table.second.empty(); };
-  if (std::ranges::any_of(rows->values, has_values)) Include(freshness, rows->freshness);
-  read->freshness = freshness.value();
-  read->values.merge(rows->values);
-  read->shared.merge(rows->shared);
-  return *std::move(read);
+  Read::State rows;
+  const bool rows_first = !rest.empty() && reader_.Prefetches(rest);
+  if (rows_first) rows = serve(rest);
+  AwaitQuorum(deadline);
+  Read::State read = serve(rows_first ? towers : tables);
+  driver_.With(
+      [&](Session& session) { session.membership().OnTowerRead(read.freshness.progress); });
+  return Merge(std::move(read), std::move(rows));
 }
 
-void AddHints(Driver& driver, std::span<const TableRows> rows, StepContents& contents) {
-  std::vector<TableRows> towers;
-  size_t hint_bytes = 0;
+// What no preview will have is read while the wave gathers, when the inbound link is idle.
+Read::State TowerReads::ServeWithPreview(std::span<const TableKeys> tables, const OpenStep& step,
+                                         Deadline deadline) {
+  const Version seen =
+      driver_.With([](const Session& session) { return session.view().version(); });
+  std::vector<TableKeys> towers;
+  std::vector<TableKeys> rest;
+  for (const TableKeys& table : tables) {
+    (IsTower(table) && pushed_.contains(IdOf(table)) ? towers : rest).push_back(table);
+  }
+  Read::State early = reader_.Serve(rest, step, /*cached=*/false, deadline);
+  if (!towers.empty()) AwaitQuorum(deadline);
+  const std::optional<Previews::Answer> answer = driver_.With(
+      [&](Session& session) { return session.membership().previews().Read(step.bound, seen); });
+
+  Read::State read{.clock = step.clock, .bound = step.bound};
+  std::optional<PreviewReader> preview;
+  if (answer) {
+    preview.emplace(answer->slices);
+    read.freshness = answer->freshness;
+    read.previewed = true;
+    for (const TableKeys& table : rest) {
+      if (table.spec->dim() > 0) preview->Refresh(table, RowsIn(early, table));
+    }
+    // Cold rows are older, but do no harm, so the optimizers need not damp this step for them.
+    early.freshness.progress = std::max(early.freshness.progress, read.freshness.progress);
+  }
+  std::vector<TableKeys> missing;
+  for (const TableKeys& tower : towers) {
+    Bytes values = preview ? preview->Tower(*tower.spec) : Bytes();
+    values.empty() ? missing.push_back(tower) : void(read.values[IdOf(tower)] = std::move(values));
+  }
+  if (!answer && towers.empty()) return early;
+  if (!missing.empty())
+    read = Merge(reader_.Serve(missing, step, false, deadline), std::move(read));
+  if (!towers.empty()) {
+    driver_.With([&](Session& it) { it.membership().OnTowerRead(read.freshness.progress); });
+  }
+  return Merge(std::move(read), std::move(early));
+}
+
+void TowerReads::AwaitQuorum(Deadline deadline) {
+  const Time start = std::chrono::steady_clock::now();
+  // The wait is looked at only once a tick, and half of the time is left for the read itself.
+  const Time latest = deadline ? start + (*deadline - start) / 2 - Session::kTick : Time::max();
+  driver_.Await("for a quorum's round", deadline, [&](Session& session) {
+    return session.membership().TryReadTower(std::chrono::steady_clock::now() < latest);
+  });
+}
+
+std::vector<Payload> TowerReads::HintsOf(std::span<const TableRows> rows,
+                                         std::span<const Payload> slices, uint64_t examples) {
+  if (!asks_for_previews_) return {};
+  pushed_.clear();
   for (const TableRows& table : rows) {
-    if (IsTower(table.spec)) hint_bytes += towers.emplace_back(table).values.size_bytes();
+    if (Learns(table.spec->optimizer())) pushed_.insert(TableIdOf(table.spec->name()));
   }
-  size_t step_bytes = 0;
-  for (const Payload& slice : contents.slices) step_bytes += SizeOf(slice);
-  contents.mostly_rows = hint_bytes > 0 && step_bytes >= kLeastStepBytesPerHintByte * hint_bytes;
-  if (contents.mostly_rows &&
-      driver.With([](Session& session) { return session.membership().WantsHints(); })) {
-    contents.hints = SplitIntoSlices(towers, driver.config().shards);
-  }
+  if (!driver_.With([](Session& session) { return session.membership().WantsHints(); })) return {};
+  return hint_maker_.HintsOf(slices, pushed_, examples);
 }
 
 }  // namespace paceline

@@ -1,19 +1,38 @@
 // How a step keeps its towers fresh. A tower is a dense table under an optimizer.
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "client/step_reader.h"
+#include "core/model/hint_maker.h"
+#include "core/model/preview.h"
 
 namespace paceline {
 
-// Serves a step's read. If it has a tower that is neither cached nor prefetched, that part waits
-// for the quorum's round or its preview, but gives up waiting in time for the `deadline`.
-Read::State ReadWithFreshTowers(Driver& driver, StepReader& reader,
-                                std::span<const TableKeys> tables, const OpenStep& step,
-                                const ReadOptions& options, Deadline deadline);
+class TowerReads {
+ public:
+  TowerReads(Driver& driver, StepReader& reader) : driver_(driver), reader_(reader) {}
 
-// Copies the towers' gradients into hints, if previews are wanted and its slices are mostly rows.
-void AddHints(Driver& driver, std::span<const TableRows> rows, StepContents& contents);
+  // Serves a step's read. If it has a tower that is neither cached nor prefetched, that part waits
+  // for the quorum's round or its preview, but gives up waiting in time for the `deadline`.
+  Read::State Serve(std::span<const TableKeys> tables, const OpenStep& step,
+                    const ReadOptions& options, Deadline deadline);
+
+  // The towers and hot rows of a step's slices, or none if its wave has no use for them.
+  std::vector<Payload> HintsOf(std::span<const TableRows> rows, std::span<const Payload> slices,
+                               uint64_t examples);
+
+ private:
+  void AwaitQuorum(Deadline deadline);
+  Read::State ServeWithPreview(std::span<const TableKeys> tables, const OpenStep& step,
+                               Deadline deadline);
+
+  Driver& driver_;
+  StepReader& reader_;
+  HintMaker hint_maker_;
+  bool asks_for_previews_ = false;
+  std::set<TableId> pushed_;  // Of the tables under an optimizer, by the last step.
+};
 
 }  // namespace paceline

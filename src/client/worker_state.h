@@ -11,6 +11,7 @@
 #include "client/driver.h"
 #include "client/shuffle.h"
 #include "client/step_reader.h"
+#include "client/tower_reads.h"
 #include "core/protocol/client/membership.h"
 #include "core/protocol/ledger/pass_queue.h"
 #include "paceline/paceline.h"
@@ -50,6 +51,7 @@ struct Worker::State {
 
   Driver driver;
   StepReader reader;
+  TowerReads towers{driver, reader};
   const std::string job;
   bool told_rate = false;
 

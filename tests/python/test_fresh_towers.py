@@ -86,7 +86,7 @@ def test_only_previews_run_ahead_of_the_committed_tower(up, mode, preview):
     assert (cluster.observe("tower") == -steps * WORKERS).all()
 
 
-def test_the_pytorch_adapter_asks_for_previews_only_if_told_to(up, monkeypatch):
+def test_the_pytorch_adapter_asks_for_previews_unless_told_not_to(up, monkeypatch):
     asked, read = [], paceline.Step.read
 
     def spy(step, queries, **options):
@@ -94,7 +94,7 @@ def test_the_pytorch_adapter_asks_for_previews_only_if_told_to(up, monkeypatch):
         return read(step, queries, **options)
 
     monkeypatch.setattr(paceline.Step, "read", spy)
-    for options in {}, {"preview": True}:
+    for options in {}, {"preview": False}:
         asked.clear()
         model = torch.nn.Linear(1, 1)
         with up().connect("w") as worker:
@@ -104,4 +104,4 @@ def test_the_pytorch_adapter_asks_for_previews_only_if_told_to(up, monkeypatch):
             for batch in optimizer.steps([torch.ones(1)] * 3):
                 model(batch).backward()
                 optimizer.step()
-        assert any(asked) == bool(options)
+        assert any(asked) != bool(options)

@@ -69,7 +69,7 @@ class Looper:
                 self._begin(step, timeout)
                 self.batches = 1
                 yield from self._in_parts(batch) if in_parts else self._until_stepped(batch, loop)
-                self._mirror.step = None
+                self._mirror.leave_step()
                 refuse_collectives()
         except GeneratorExit:
             if mirror() is None:
@@ -116,6 +116,7 @@ class Looper:
         """False if another loop has begun since."""
         if self._loop is not loop:
             return False
-        self._mirror.step = self._loop = None
+        self._mirror.leave_step()
+        self._loop = None
         loop.close()
         return True

@@ -150,7 +150,7 @@ class Follower:
     def foretold(self, lookup: Lookup, trained: bool) -> None:
         """A read needs no network, so nothing is gained by guessing."""
 
-    def rows(self, ids: Packed) -> paceline.Read:
+    def rows(self, ids: Packed, to_compute: bool = True) -> paceline.Read:
         return self._in_use().read(ids)
 
     def written_ids(self, tables: Iterable[str]) -> dict[str, Keys]:

@@ -19,6 +19,7 @@ from paceline.torch._lazy import Outdated
 from paceline.torch._link import relink
 from paceline.torch._lookups import Lookup, read_rows
 from paceline.torch._pin import Pin
+from paceline.torch._transfer import shaped_like
 
 _NO_ROWS = Packed()
 
@@ -44,6 +45,7 @@ class Mirror:
         self.ticket: paceline.Ticket | None = None  # Of the latest push.
         self.released = False
         self.previews = False  # Whether a step may train on a preview of the parameters.
+        self._shows_preview = False  # Whether they hold one.
         self._outdated = Outdated(list(inventory.parameters.values()), self.update_if_outdated)
         self._forecast = Forecast()
         self._was_called = False  # Since the latest step began.
@@ -60,6 +62,9 @@ class Mirror:
             self.add_hook(after, lambda *_: self._forecast.end())
         if not follows_calls:
             self.add_hook(self.model.register_state_dict_pre_hook, self._return_to_validated)
+            for module in self.model.modules():
+                if next(module.parameters(recurse=False), None) is not None:
+                    self.add_hook(module.register_state_dict_post_hook, self._hide_preview)
         self._keeps_validated = not follows_calls
         stored = observer.tables()
         for weight in self.stand_ins:
@@ -92,7 +97,13 @@ class Mirror:
         can_wait = self._outdated and self._was_called and self._forecast
         self._was_called = False
         if not can_wait:
-            self._load(step, timeout, moving_only=True)
+            self._load(step, timeout, moving_only=True, preview=self.previews)
+
+    def leave_step(self) -> None:
+        """For a step that ends without a push. Its preview must not outlive it."""
+        self.step = None
+        if self._shows_preview and not self._outdated and not self._changed(self.parameters, True):
+            self._outdated.set()
 
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._move_on()
@@ -119,7 +130,7 @@ class Mirror:
 
     def update_if_outdated(self) -> None:
         if self._outdated and self._is_in_step:
-            self._read_in_step(_NO_ROWS)
+            self._read_in_step(_NO_ROWS, self.previews)
         elif self._outdated:
             self.update()
 
@@ -167,9 +178,9 @@ class Mirror:
     def foretold(self, lookup: Lookup, trained: bool) -> list[Tensor] | None:
         return self._forecast.take(lookup, trained)
 
-    def rows(self, queries: Packed) -> paceline.Read:
+    def rows(self, queries: Packed, to_compute: bool = True) -> paceline.Read:
         if self._is_in_step:
-            return self._read_in_step(queries)
+            return self._read_in_step(queries, self.previews and to_compute)
         try:
             return self._pinned().read(queries)
         except paceline.SnapshotLost:
@@ -198,11 +209,27 @@ class Mirror:
             self._forecast.hold(expected, read_rows(expected, self.rows))
         self.update_if_outdated()
 
-    def _read_in_step(self, rows: Packed) -> paceline.Read:
+    def _read_in_step(self, rows: Packed, preview: bool) -> paceline.Read:
         assert self.step is not None
         if self._outdated:
-            return self._load(self.step, self._timeout, moving_only=True, rows=rows)
-        return self.step.read(rows, timeout=self._timeout)
+            return self._load(
+                self.step, self._timeout, moving_only=True, rows=rows, preview=preview
+            )
+        return self.step.read(rows, preview=preview, timeout=self._timeout)
+
+    def _hide_preview(self, module: nn.Module, state: Any, prefix: str, _: object) -> None:
+        """The parameters stay as they are, since autograd may still need them."""
+        if not self._shows_preview or self.step is None:
+            return
+        tables = {id(self.parameters.all[name]): name for name in self.parameters.moving}
+        own = {
+            key: tables[id(it)]
+            for key, it in module.named_parameters(prefix[:-1], False, remove_duplicate=False)
+            if id(it) in tables and key in state and state[key] is not it
+        }
+        read = self.step.read(Packed.dense([*{*own.values()}]), timeout=self._timeout)
+        saved = shaped_like([read[table] for table in own.values()], [state[key] for key in own])
+        state.update(zip(own, saved, strict=True))
 
     def _follow(self) -> None:
         """Each call of the model gets the newest version."""
@@ -272,6 +299,7 @@ class Mirror:
         moving_only: bool = False,
         keep_changes: bool = True,
         rows: Packed = _NO_ROWS,
+        preview: bool = False,
     ) -> paceline.Read:
         wanted: dict[Copies, list[str]] = {}
         copies: Copies
@@ -281,7 +309,7 @@ class Mirror:
             wanted[copies] = [name for name in names if name not in changed]
         queries = Packed.join([*map(Packed.dense, wanted.values()), self.entries.query(), rows])
         if isinstance(reader, paceline.Step):
-            read = reader.read(queries, preview=self.previews, timeout=timeout)
+            read = reader.read(queries, preview=preview, timeout=timeout)
         else:
             read = reader.read(queries, timeout=timeout)
         self._outdated.clear()
@@ -293,5 +321,5 @@ class Mirror:
         for weight in self.stand_ins:
             if weight.shared.whole is not None and not weight.is_edited():
                 weight.forget_whole()
-        self._version = read.version
+        self._version, self._shows_preview = read.version, read.previewed
         return read

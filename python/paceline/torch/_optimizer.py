@@ -80,7 +80,7 @@ class Optimizer(torch.optim.Optimizer):
         clip_value: float | None = None,
         age_aware: bool = True,
         bf16: bool = False,
-        preview: bool = False,
+        preview: bool = True,
         names: Mapping[str, str] | None = None,
         strict: bool = True,
         rank: int | None = None,

@@ -280,7 +280,7 @@ class StandIn(Weight):
 
     def _fetch(self, ids: Packed) -> Mapping[Any, Floats]:
         if (whole := self.shared.whole) is None:
-            return self.tables.fetch(ids)
+            return self.tables.fetch(ids, to_compute=True)
         return {self.tables.only: to_host([whole[torch.from_numpy(ids.keys)]])[0]}
 
 

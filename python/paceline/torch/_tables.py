@@ -29,7 +29,8 @@ class Source(Protocol):
 
     def foretold(self, lookup: Lookup, trained: bool) -> list[Tensor] | None: ...
 
-    def rows(self, ids: Packed) -> Mapping[Any, Floats]: ...
+    def rows(self, ids: Packed, to_compute: bool) -> Mapping[Any, Floats]:
+        """Rows that are only to compute with may be a preview."""
 
     def written_ids(self, tables: Iterable[str]) -> dict[str, Keys]: ...
 
@@ -81,15 +82,15 @@ class Tables:
         ids, order = torch.from_numpy(pack_ids([table], [ids]).keys).sort(stable=True)
         self.held[table] = ids, rows.detach().to("cpu", torch.float32)[order]
 
-    def fetch(self, ids: Packed) -> Mapping[Any, Floats]:
+    def fetch(self, ids: Packed, to_compute: bool = False) -> Mapping[Any, Floats]:
         if self.source is None and not self.loaded:
             raise Error(
                 "pass the model to paceline.torch.Optimizer, attach or load before running it"
             )
         if self.source is not None and not self.held:
-            return self.source.rows(ids)
+            return self.source.rows(ids, to_compute)
         return {
-            table: self.source.rows(Packed.of([table], [keys]))[table]
+            table: self.source.rows(Packed.of([table], [keys]), to_compute)[table]
             if self.source and table not in self.held
             else self.local(table, keys)
             for table, keys in ids.by_table().items()

@@ -49,6 +49,11 @@ paceline_result paceline_read_describe(const paceline_read* read, paceline_read_
   return PACELINE_OK;
 }
 
+paceline_result paceline_read_previewed(const paceline_read* read, bool* previewed) {
+  *previewed = read->object.previewed();
+  return PACELINE_OK;
+}
+
 paceline_result paceline_read_values(const paceline_read* read, const paceline_table* table,
                                      float** values, size_t* count) {
   return Guard([&] {

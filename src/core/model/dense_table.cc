@@ -49,7 +49,9 @@ DenseTable::DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parall
   });
 }
 
-std::unique_ptr<DenseTable> DenseTable::Copy() const {
+// It shares the pages until either changes them.
+std::unique_ptr<StoredTable> DenseTable::CopyFor(std::span<const uint64_t> /*keys*/,
+                                                 int64_t /*clock*/) const {
   std::unique_ptr<DenseTable> copy(new DenseTable(spec(), stripe_));
   copy->planes_ = planes_;
   copy->set_progress(progress());

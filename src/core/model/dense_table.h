@@ -12,8 +12,6 @@ namespace paceline {
 class DenseTable final : public StoredTable {
  public:
   DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parallel& parallel);
-  // It shares the pages.
-  std::unique_ptr<DenseTable> Copy() const;
 
   uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
                  const Parallel& parallel) override;
@@ -21,6 +19,8 @@ class DenseTable final : public StoredTable {
   void PlanAnswer(const Section& query, Drafts& answer) const override;
   void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
   std::unique_ptr<PinnedTable> Pin() const override;
+  std::unique_ptr<StoredTable> CopyFor(std::span<const uint64_t> keys,
+                                       int64_t clock) const override;
   size_t rows() const override { return 0; }
   size_t bytes() const override { return planes_.size() * stripe_.size() * sizeof(float); }
 

@@ -153,11 +153,17 @@ void Shard::Apply(const Payload& delta, const RoundScale& scale) {
   Sweep();
 }
 
-Shard Shard::CopyDenseTables() const {
+Shard Shard::CopyFor(std::span<const Payload> deltas) const {
+  std::map<TableId, std::vector<uint64_t>> keys;
+  for (const Payload& delta : deltas) {
+    for (const Section& section : DecodeSlice(delta))
+      std::ranges::copy(section.keys, std::back_inserter(keys[section.table]));
+  }
   Shard copy(index_, parallel_);
-  for (const auto& [id, entry] : tables_) {
-    const auto* dense = dynamic_cast<const DenseTable*>(entry.table.get());
-    if (dense != nullptr) copy.tables_[id] = {.table = dense->Copy(), .last_push = entry.last_push};
+  copy.clock_ = clock_;
+  for (const auto& [id, rows] : keys) {
+    const Entry& entry = tables_.at(id);
+    copy.tables_[id] = {.table = entry.table->CopyFor(rows, clock_), .last_push = entry.last_push};
   }
   return copy;
 }

@@ -71,8 +71,8 @@ class Shard {
   bool IsPinned(uint64_t version) const { return pins_.contains(version); }
   size_t pinned_bytes() const;
 
-  // A shard of their own for the dense tables. It shares their pages until either changes them.
-  Shard CopyDenseTables() const;
+  // A shard of their own for the dense tables and the rows that these deltas would change.
+  Shard CopyFor(std::span<const Payload> deltas) const;
 
   ShardImage Freeze() const;
   // Loads an image's pieces, in order, into a new shard. They include the declarations and digest.

@@ -264,6 +264,26 @@ size_t SparseTable::GrowthFrom(std::span<const uint64_t> keys) const {
          (layout_.width * sizeof(float) + 2 * sizeof(uint64_t));
 }
 
+std::unique_ptr<StoredTable> SparseTable::CopyFor(std::span<const uint64_t> keys,
+                                                  int64_t clock) const {
+  pb::TableSpec lasting = spec();
+  lasting.clear_expire_after();
+  auto copy = std::make_unique<SparseTable>(lasting, ShardIndex{0, 1}, /*salt=*/0);
+  copy->set_progress(progress());
+  std::array<const float*, kBatchRows> rows;
+  for (size_t done = 0; done < keys.size(); done += kBatchRows) {
+    const auto batch = keys.subspan(done, std::min(kBatchRows, keys.size() - done));
+    Locate(batch, lifetime_.At(clock), rows.data());
+    for (size_t i = 0; i < batch.size(); ++i) {
+      if (rows[i] == nullptr) continue;
+      Slot slot = kNoSlot;
+      copy->rows_.AddMissing(batch.subspan(i, 1), &slot);
+      std::copy_n(rows[i], copy->layout_.width, copy->rows_.Row(slot & ~kFresh));
+    }
+  }
+  return copy;
+}
+
 std::unique_ptr<PinnedTable> SparseTable::Pin() const {
   return std::make_unique<PinnedRows>(*this);
 }

@@ -31,6 +31,8 @@ class SparseTable final : public StoredTable {
   size_t GrowthFrom(std::span<const uint64_t> keys) const override;
   void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
   std::unique_ptr<PinnedTable> Pin() const override;
+  std::unique_ptr<StoredTable> CopyFor(std::span<const uint64_t> keys,
+                                       int64_t clock) const override;
   size_t rows() const override { return rows_.size(); }
   size_t bytes() const override { return rows_.bytes() + admission_.bytes(); }
   size_t expiring_bytes() const override { return SweepInterval() ? rows_.page_bytes() : 0; }

@@ -88,6 +88,9 @@ class StoredTable : public TableReader {
   virtual size_t GrowthFrom(std::span<const uint64_t> /*keys*/) const { return 0; }
   virtual void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const = 0;
   virtual std::unique_ptr<PinnedTable> Pin() const = 0;
+  // Weights and state to try updates on: of these rows, or of a whole dense table.
+  virtual std::unique_ptr<StoredTable> CopyFor(std::span<const uint64_t> keys,
+                                               int64_t clock) const = 0;
   virtual size_t rows() const = 0;
 
  private:

@@ -1,6 +1,7 @@
 #include "sim/job/worker.h"
 
 #include "core/model/joint_read.h"
+#include "core/model/preview.h"
 
 #include <algorithm>
 
@@ -92,8 +93,6 @@ bool Worker::TryPhase() {
       if (!membership().TryReadTower()) return false;
       ReadTower();
       return true;
-    case Phase::kPreviewing:
-      return TryFinishPreview();
     case Phase::kReading:
       return TryFinishRead();
     case Phase::kCopying:
@@ -201,37 +200,27 @@ void Worker::Read() {
   if (!random().Percent(habits_.read_percent)) return Compute(kMicroBatches);
   if (random().Percent(habits_.cache_percent) && ReadCache()) return Compute(kMicroBatches);
   if (!habits_.trains_tower) return ReadAfresh();
+  asked_for_preview_ = habits_.previews && membership().AskForPreview(/*of_tower=*/true);
+  seen_at_read_ = session_->view().version();
+  preview_floor_ = job_.oracle.FloorFor(peer());
   phase_ = Phase::kAwaitingQuorum;
 }
 
 void Worker::ReadTower() {
-  if (!habits_.previews || KnownTables() != kTables) return ReadAfresh();
-  Previews& previews = membership().previews();
-  Require(step_.bound != kLockstep || !previews.in_use(),
-          "P4: a lockstep clock would read a preview");
-  preview_.emplace(std::array{AllKeysOf(kStripes, session_->catalog())}, job_.plan.shards);
-  preview_floor_ = job_.oracle.FloorFor(peer());
-  if (previews.in_use() && previews.StartRead(preview_->queries())) {
-    phase_ = Phase::kPreviewing;
-    return;
-  }
-  membership().OnTowerRead(0, /*asked_for_preview=*/true);
-  ReadAfresh();
+  const bool previewed = asked_for_preview_ && KnownTables() == kTables && ReadPreview();
+  membership().OnTowerRead(read_progress_.value_or(0));
+  previewed ? Compute(kMicroBatches) : ReadAfresh();
 }
 
-bool Worker::TryFinishPreview() {
-  const std::optional<Previews::Answer> answer = membership().previews().TakeRead();
+bool Worker::ReadPreview() {
+  const auto answer = membership().previews().Read(step_.bound, seen_at_read_);
   if (!answer) return false;
-  membership().OnTowerRead(answer->freshness.progress, /*asked_for_preview=*/true);
-  if (answer->slices.empty()) {
-    ReadAfresh();
-    return true;
-  }
-  const Bytes values = preview_.value().Assemble(answer->slices).at(0);
-  job_.oracle.OnPreview(step_, values.As<float>(), answer->freshness.version, preview_floor_);
+  const Bytes tower =
+      PreviewReader(answer->slices).Tower(*AllKeysOf(kStripes, session_->catalog()).spec);
+  if (tower.empty()) return false;
+  job_.oracle.OnPreview(step_, tower.As<float>(), answer->freshness.version, preview_floor_);
   read_progress_ = answer->freshness.progress;
   world().Count("preview read");
-  Compute(kMicroBatches);
   return true;
 }
 
@@ -349,10 +338,9 @@ void Worker::Push() {
                         .items_used = pushed.items.size()};
   // Now and then it does not ask, so that rounds of both kinds follow each other.
   contents.clip_norm = pushed.clip_norm = step_.clock % 7 == 6 ? 0 : habits_.clip_norm;
-  contents.mostly_rows = habits_.previews;
-  const auto tower = std::ranges::find(rows.tables(), 0U, [](auto& it) { return it.spec->dim(); });
-  if (membership().WantsHints() && tower != rows.tables().end()) {
-    contents.hints = SplitIntoSlices({&*tower, 1}, job_.plan.shards);
+  if (membership().WantsHints()) {
+    const std::set<TableId> all = {TableIdOf(kMarks), TableIdOf(kStripes), TableIdOf(kWeights)};
+    contents.hints = hint_maker_.HintsOf(contents.slices, all, pushed.examples);
   }
   cache_.NotePush(step_.member, step_.clock, rows.tables());
   job_.history.NotePush({step_.member, step_.clock}, std::move(pushed));

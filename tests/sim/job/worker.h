@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "core/model/hint_maker.h"
 #include "core/protocol/client/row_cache.h"
 #include "sim/job/client.h"
 
@@ -56,7 +57,6 @@ class Worker : public Client {
     kAtGate,
     kAway,
     kAwaitingQuorum,
-    kPreviewing,
     kReading,
     kCopying,
     kComputing,
@@ -85,7 +85,7 @@ class Worker : public Client {
   Duration TakeStall();
   void Read();
   void ReadTower();
-  bool TryFinishPreview();
+  bool ReadPreview();
   void ReadAfresh();
   bool ReadCache();
   bool TryFinishRead();
@@ -115,8 +115,10 @@ class Worker : public Client {
   std::optional<uint64_t> copy_;
   std::vector<TableKeys> copied_;
   Version copy_floor_ = 0;
-  std::optional<ReadPlan> preview_;
+  bool asked_for_preview_ = false;
+  Version seen_at_read_ = 0;
   Version preview_floor_ = 0;
+  HintMaker hint_maker_;
   std::optional<double> read_progress_;
   RowCache cache_;
   Version reshaped_at_ = 0;

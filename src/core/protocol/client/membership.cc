@@ -18,14 +18,16 @@ bool IsBounded(int64_t bound) { return bound != kLockstep && bound != kAsync; }
 
 }  // namespace
 
-Membership::Membership(std::string name, Host& host, const JobView& job, Neighbour& neighbour,
-                       CommandQueue& commands, std::function<void()> beat)
+Membership::Membership(std::string name, Host& host, AggregatorHost* aggregator_host,
+                       const JobView& job, Neighbour& neighbour, CommandQueue& commands,
+                       std::function<void()> beat)
     : name_(std::move(name)),
       host_(host),
       job_(job),
       neighbour_(neighbour),
       beat_(std::move(beat)),
-      pass_(job, commands, member_) {}
+      pass_(job, commands, member_),
+      previews_(host, aggregator_host, job, neighbour) {}
 
 void Membership::OnView(const pb::View::Fleet& fleet) {
   if (state_ == State::kLeft || state_ == State::kReplaced) return;
@@ -37,9 +39,8 @@ void Membership::OnView(const pb::View::Fleet& fleet) {
     cleared_stops_ = stops_at_begin_ = job_.ledger.stops();
   }
   company_.OnView(fleet);
-  wave_.OnView(fleet);
-  previews_.OnView(fleet);
-  if (Staging()) previews_.OnUploading();
+  const bool released = wave_.OnView(fleet);
+  previews_.OnView(fleet, released && wave_.previews());
   if (fleet.size() > 0) fleet_.Note(fleet.size(), fleet.front());
   if (fleet.park() && MayPark() && !std::exchange(parking_, true)) beat_();
 }
@@ -155,7 +156,6 @@ std::optional<OpenStep> Membership::TryBegin(StepKind kind) {
   EndWait();
   asked_to_stop_ = false;
   wave_.OnBegin();
-  if (bound == kLockstep) previews_.OnLockstepClock();
   open_ = {.member = member_, .clock = next_clock_, .bound = bound, .version = view.version()};
   kind_ = pass_.StepKind().value_or(kind);
   if (steps_to_redo_ > 0) {
@@ -172,14 +172,20 @@ std::optional<OpenStep> Membership::TryBegin(StepKind kind) {
 bool Membership::TryReadTower(bool has_time) {
   const Time now = host_.Now();
   const bool waits = wave_.Waits();
-  if (Staging()) previews_.OnUploading();
-  if (!wave_.TryRead(now, has_time && state_ == State::kLive,
-                     FromSeconds(timer_.cycle_seconds()))) {
+  const bool may_wait = has_time && state_ == State::kLive;
+  if (!wave_.TryRead(now, may_wait, FromSeconds(timer_.cycle_seconds()))) {
     if (!waits) timer_.Suspend(now);
     return false;
   }
   if (waits) awaited_quorum_ += timer_.Resume(now);
+  if (may_wait && previews_.Awaited()) return false;
+  previews_.StopHoldingBack();
   return true;
+}
+
+bool Membership::AskForPreview(bool of_tower) {
+  if (of_tower) wave_.AskForPreview();
+  return wave_.previews() && previews_.wanted();
 }
 
 void Membership::MarkRetry() { kind_ = pb::WorkerBeat::RETRY; }
@@ -198,6 +204,7 @@ void Membership::UseStep() {
 void Membership::Pause() {
   EndLoop();
   paused_at_ = next_clock_;
+  previews_.StopHoldingBack();
   if (!std::exchange(paused_, true)) beat_();
 }
 
@@ -249,10 +256,11 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
     return fate;
   }
 
+  const bool lags = IsLaggard(timer_.whole_step_seconds(), job_.pace_seconds);
   pb::Step step;
   step.set_member(member_);
   step.set_clock(fate->step.clock);
-  step.set_next_clock(next_clock_ = NextClockAfter(step.clock(), contents.catch_up));
+  step.set_next_clock(next_clock_ = NextClockAfter(step.clock(), contents.catch_up, lags));
   step.set_bound(fate->step.bound);
   step.set_untouched(UntouchedBy(contents.slices, job_.shards));
   step.set_examples(contents.examples);
@@ -263,29 +271,34 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   for (pb::Tuning& tuning : contents.tunings) *step.add_tunings() = std::move(tuning);
   if (contents.tables) step.set_tables(*std::move(contents.tables));
   if (step.bound() != kLockstep && fleet > 1) step.set_fleet(fleet);
-  pass_.FillStep(step, contents.items_used, unsaved_.size(),
-                 IsLaggard(timer_.whole_step_seconds(), job_.pace_seconds));
   const int64_t next_bound = BoundAt(job_.ledger.schedule(), next_clock_).value_or(step.bound());
   const bool bounded = IsBounded(step.bound()) && IsBounded(next_bound);
   wave_.FillStep(step);
   wave_.OnPush(totals_.steps(), bounded);
-  if (!bounded) contents.hints.clear();
-  previews_.OnPush(step, std::move(contents.hints),
-                   contents.mostly_rows && wave_.asked_for_preview());
+  // In waves, a round may come a step later than the worker would like.
+  pass_.FillStep(step, contents.items_used, unsaved_.size() + (wave_.follows() ? 1 : 0), lags);
+  previews_.OnPush(step, std::move(contents.hints), wave_.previews() && wave_.IsInWave());
   unsaved_.push_back({std::move(step), fate});
   early_.OnPush(contents.slices, host_.Now());
   neighbour_.Add(unsaved_.back().key(), std::move(contents.slices));
-  if (!Staging()) beat_();
+  if (!Staging() || (wave_.previews() && previews_.wanted())) beat_();
   return fate;
 }
 
-Clock Membership::NextClockAfter(Clock clock, bool catch_up) const {
+// The ledger's median is of committed steps, which a previewed wave is ahead of. A worker that has
+// just missed a wave can still make the next, and skips nothing.
+Clock Membership::NextClockAfter(Clock clock, bool catch_up, bool lags) const {
   if (!catch_up) return clock + 1;
-  const Clock fleet = std::max(clock, job_.ledger.median()) + 1;
+  const Clock in_waves = wave_.fleet_clock() + (lags || wave_.IsInWave() ? 1 : 0);
+  const Clock fleet = std::max(std::max(clock, job_.ledger.median()) + 1, in_waves);
   return std::min(fleet, FirstLockstepClockFrom(job_.ledger.schedule(), clock + 1).value_or(fleet));
 }
 
-void Membership::WaitForCommit() { Wait(pb::WorkerBeat::COMMIT); }
+void Membership::WaitForCommit() {
+  wave_.OnTicketWait();
+  previews_.StopHoldingBack();
+  Wait(pb::WorkerBeat::COMMIT);
+}
 
 void Membership::Wait(pb::WorkerBeat::Wait wait) {
   if (wait == wait_) return;
@@ -319,6 +332,7 @@ bool Membership::IsReady(const Unsaved& unsaved) const {
 bool Membership::Staging() const { return !unsaved_.empty() && !IsReady(unsaved_.back()); }
 
 void Membership::Leave() {
+  previews_.StopHoldingBack();
   open_.reset();
   if (std::exchange(leaving_, true)) return;
   const bool never_asked = state_ == State::kJoining && job_.ledger.version() == 0;
@@ -399,7 +413,7 @@ void Membership::FillBeat(pb::WorkerBeat& beat) const {
   beat.set_cycle_seconds(timer_.cycle_seconds());
   beat.set_wanted_clock(next_clock_);
   wave_.FillBeat(beat);
-  previews_.FillBeat(beat);
+  if (previews_.hinted() && !unsaved_.empty()) beat.set_hinted_clock(unsaved_.back().step.clock());
   beat.set_step_seconds(timer_.whole_step_seconds());
   for (const Unsaved& unsaved : unsaved_) {
     if (!IsReady(unsaved)) return beat.set_staging(true);

@@ -40,8 +40,7 @@ struct StepContents {
   bool catch_up = false;
   std::optional<std::string> tables;  // See Step.tables.
   uint64_t items_used = 0;            // From the front of the offer.
-  bool mostly_rows = false;
-  std::vector<Payload> hints;  // The towers' part of each slice, if Membership::WantsHints.
+  std::vector<Payload> hints;         // The urgent part of each slice, if Membership::WantsHints.
   double clip_norm = 0;
 };
 
@@ -61,8 +60,8 @@ class Membership {
   enum class State : uint8_t { kJoining, kLive, kParked, kDead, kLeft, kReplaced };
 
   // `beat` sends the session's heartbeat at once.
-  Membership(std::string name, Host& host, const JobView& job, Neighbour& neighbour,
-             CommandQueue& commands, std::function<void()> beat);
+  Membership(std::string name, Host& host, AggregatorHost* aggregator_host, const JobView& job,
+             Neighbour& neighbour, CommandQueue& commands, std::function<void()> beat);
   Membership(const Membership&) = delete;
   Membership& operator=(const Membership&) = delete;
 
@@ -79,13 +78,13 @@ class Membership {
   // step is of the kind that is redone.
   std::optional<OpenStep> TryBegin(StepKind kind = pb::WorkerBeat::EVERY_CLOCK);
   // Call before the open step reads a dense table under an optimizer, and again after each event
-  // until it is true. It is false while the read should wait for a quorum's round, which it
-  // does not if the caller has no time.
+  // until it is true. It is false while the read should wait for a quorum's round or its
+  // preview, which it does not if the caller has no time.
   bool TryReadTower(bool has_time = true);
-  void OnTowerRead(double progress, bool asked_for_preview) {
-    wave_.OnTowerRead(progress, asked_for_preview);
-  }
-  bool WantsHints() const { return wave_.asked_for_preview() && previews_.wanted(); }
+  void OnTowerRead(double progress) { wave_.OnTowerRead(progress); }
+  // Call before a read that would take a preview. False if it cannot have one.
+  bool AskForPreview(bool of_tower);
+  bool WantsHints() const { return wave_.WantsPreviews() && previews_.wanted(); }
   Previews& previews() { return previews_; }
   // The open step's batch was dropped before, so the fleet waits for it however long it takes.
   void MarkRetry();
@@ -160,7 +159,7 @@ class Membership {
   void EndWait();
   bool IsReady(const Unsaved& unsaved) const;
   bool Staging() const;
-  Clock NextClockAfter(Clock clock, bool catch_up) const;
+  Clock NextClockAfter(Clock clock, bool catch_up, bool lags) const;
   void PursuePass();
   PassShare::Unsaved UnsavedInPass() const;
 
@@ -195,7 +194,7 @@ class Membership {
   bool asked_to_stop_ = false;
 
   QuorumWait wave_;
-  Previews previews_{host_, job_};
+  Previews previews_;
   FleetHistory fleet_;
   Clock own_clock_ = 0;  // Its next clock, had it never skipped one.
 

@@ -1,94 +1,104 @@
 #include "core/protocol/client/previews.h"
 
-#include <algorithm>
+#include "core/protocol/timing/previews.h"
+#include "core/protocol/wire/joined_slices.h"
 
 namespace paceline {
 
-void Previews::OnPush(const pb::Step& step, std::vector<Payload> hints, bool suits) {
-  suits_ = suits;
-  last_upload_ += (std::exchange(upload_, {}) - last_upload_) / 4;
-  pushed_ = host_.Now();
-  hint_.reset();
-  owe_receipts_.clear();
-  for (uint32_t shard = 0; shard < hints.size(); ++shard) {
-    if (hints[shard].empty()) continue;
-    hint_.emplace(step.member(), step.clock());
-    const Peer primary = job_.PrimaryOf(shard);
-    owe_receipts_.insert(primary);
-    Message message{.payload = std::move(hints[shard])};
-    pb::Step& hint = *message.envelope.mutable_preview()->mutable_hint() = step;
-    hint.clear_cursor();
-    if (primary != 0) host_.Send(primary, std::move(message));
-  }
+Previews::Previews(Host& host, AggregatorHost* aggregator_host, const JobView& job,
+                   Neighbour& neighbour)
+    : host_(host),
+      job_(job),
+      neighbour_(neighbour),
+      has_group_(aggregator_host != nullptr),
+      own_relay_(host, aggregator_host, job, [this](Message it) { OnAnswer(std::move(it)); }) {}
+
+void Previews::OnPush(const pb::Step& step, std::vector<Payload> hints, bool in_wave) {
+  EndWait();
+  reply_.Clear();
+  slices_.clear();
+  relay_ = neighbour_.AggregatorFor(hints);
+  hinted_ = !hints.empty() && in_wave;
+  if (!hinted_) return;
+  neighbour_.HoldBack({step.member(), step.clock()});
+  Message message;
+  pb::Preview::Hint& hint = *message.envelope.mutable_preview()->mutable_hint();
+  pb::Step& weighed = *hint.add_steps() = step;
+  weighed.clear_cursor();
+  weighed.clear_pass();
+  hint.set_reshaped_at(job_.ledger.reshaped_at());
+  message.payload = JoinSlices(hints, *hint.mutable_parts());
+  ToRelay(std::move(message));
 }
 
-void Previews::OnView(const pb::View::Fleet& fleet) {
-  wanted_ = fleet.wants_hints();
-  wave_ = fleet.previewed_wave();
-  longest_wait_ = FromSeconds(fleet.longest_wait());
+void Previews::OnView(const pb::View::Fleet& fleet, bool released) {
+  fleet_ = fleet;
+  if (!released) return;
+  if (!fleet.previewed()) return EndWait();
+  wave_ = fleet.wave();
+  deadline_ =
+      host_.Now() + timing::PatienceFrom(timing::kWorkerWaitsForRelay * fleet.longest_wait());
+  Message message;
+  pb::Preview::Request& request = *message.envelope.mutable_preview()->mutable_request();
+  request.set_wave(wave_);
+  request.set_patience(timing::kRelayWaitsForShards * fleet.longest_wait());
+  request.set_awaited(fleet.hint_awaited());
+  ToRelay(std::move(message));
+}
+
+void Previews::ToRelay(Message message) {
+  if (relay_ != 0 && relay_ != job_.session) return host_.Send(relay_, std::move(message));
+  OnMessage(job_.session, std::move(message));
 }
 
 bool Previews::OnMessage(Peer from, Message message) {
   const pb::Preview& body = message.envelope.preview();
-  if (body.has_reply()) {
-    OnReply(from, std::move(message));
-    return false;
+  if (IsSession(from) && from != job_.session && !has_group_) {
+    throw InvalidArgument("this client is in no host group");
   }
-  const bool is_latest = hint_ == std::pair(body.receipt().member(), body.receipt().clock());
-  return is_latest && owe_receipts_.erase(from) > 0 && owe_receipts_.empty();
-}
-
-void Previews::FillBeat(pb::WorkerBeat& beat) const {
-  beat.set_hinted(hint_ && owe_receipts_.empty());
-  if (suits_) beat.set_upload_seconds(static_cast<float>(ToSeconds(last_upload_)));
-}
-
-bool Previews::StartRead(const std::vector<Payload>& queries) {
-  read_.reset();
-  if (wave_ == 0 || !owe_receipts_.empty()) return false;
-  read_ = {.owed_by = std::vector<Peer>(job_.shards),
-           .slices = std::vector<Payload>(job_.shards),
-           .deadline = host_.Now() + longest_wait_};
-  ++reads_;
-  for (uint32_t shard = 0; shard < job_.shards; ++shard) {
-    if (queries[shard].empty()) continue;
-    const Peer primary = read_->owed_by[shard] = job_.PrimaryOf(shard);
-    read_->failed = read_->failed || primary == 0;
-    Message message{.payload = queries[shard], .urgent = true};
-    pb::Preview::Request& request = *message.envelope.mutable_preview()->mutable_request();
-    request.set_id(reads_);
-    request.set_wave(wave_);
-    request.set_seen_version(job_.ledger.version());
-    if (primary != 0) host_.Send(primary, std::move(message));
+  if (body.has_hint()) {
+    own_relay_.OnHint(from, std::move(message));
+  } else if (body.has_request()) {
+    own_relay_.OnRequest(from, body.request());
+  } else if (IsSession(from)) {
+    OnAnswer(std::move(message));
+  } else {
+    own_relay_.OnReply(from, std::move(message));
   }
-  return true;
+  return !Awaited();
 }
 
-void Previews::OnReply(Peer from, Message message) {
-  const pb::Preview::Reply& reply = message.envelope.preview().reply();
-  const uint32_t shard = reply.shard();
-  if (!read_ || reply.id() != reads_ || shard >= job_.shards || read_->owed_by[shard] != from)
-    return;
-  read_->owed_by[shard] = 0;
-  read_->failed = read_->failed || message.payload.empty();
-  read_->slices[shard] = std::move(message.payload);
-  Include(read_->freshness, Freshness{reply.version(), reply.minimum(), reply.progress()});
+void Previews::OnAnswer(Message message) {
+  pb::Preview::Reply& reply = *message.envelope.mutable_preview()->mutable_reply();
+  if (!deadline_ || reply.wave() < wave_) return;
+  slices_ = SeparateSlices(message.payload, reply.parts(), reply.shards_size());
+  reply_ = std::move(reply);
+  EndWait();
 }
 
-std::optional<Previews::Answer> Previews::TakeRead() {
-  Read& read = read_.value();
-  bool complete = true;
-  for (uint32_t shard = 0; shard < job_.shards; ++shard) {
-    if (read.owed_by[shard] == 0) continue;
-    complete = false;
-    read.failed =
-        read.failed || read.owed_by[shard] != job_.PrimaryOf(shard) || host_.Now() > read.deadline;
+void Previews::Tick() {
+  own_relay_.Tick();
+  if (deadline_ && host_.Now() >= *deadline_) EndWait();
+}
+
+void Previews::EndWait() {
+  deadline_.reset();
+  StopHoldingBack();
+}
+
+// A plain read promises no more than the newest version that its reader has seen.
+std::optional<Previews::Answer> Previews::Read(int64_t bound, Version version) const {
+  if (bound == kLockstep || bound == kAsync) return std::nullopt;
+  std::vector<Payload> slices(job_.shards);
+  std::optional<Freshness> freshness;
+  for (int i = 0; i < reply_.shards_size(); ++i) {
+    const pb::Preview::Reply::Shard& shard = reply_.shards(i);
+    if (shard.version() < version || shard.index() >= job_.shards) continue;
+    slices[shard.index()] = slices_[i];
+    Include(freshness, Freshness{shard.version(), shard.minimum(), shard.progress()});
   }
-  if (!complete && !read.failed) return std::nullopt;
-  Answer answer;
-  if (!read.failed && read.freshness) answer = {std::move(read.slices), *read.freshness};
-  read_.reset();
-  return answer;
+  if (!freshness) return std::nullopt;
+  return Answer{std::move(slices), *freshness};
 }
 
 }  // namespace paceline

@@ -1,72 +1,63 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <vector>
 
-#include "core/protocol/client/job_view.h"
+#include "core/protocol/client/neighbours/neighbour.h"
+#include "core/protocol/client/neighbours/preview_relay.h"
 #include "core/protocol/client/row_cache.h"
-#include "core/protocol/host.h"
 
 namespace paceline {
 
-// A worker's side of previews. When steps take long to upload, it sends each primary the towers'
-// part of a step first, as a hint, and reads what the towers will be with the fleet's hints.
+// A worker's side of the fast lane. It sends the towers and hot rows of a step ahead as a hint, and
+// reads what they will be with its wave's hints. The step itself waits until the links are free.
 class Previews {
  public:
   struct Answer {
-    std::vector<Payload> slices;  // One a shard, or none if a primary had no preview in time.
+    std::vector<Payload> slices;  // One a shard, empty where it was late or too old.
     Freshness freshness;
   };
 
-  Previews(Host& host, const JobView& job) : host_(host), job_(job) {}
+  Previews(Host& host, AggregatorHost* aggregator_host, const JobView& job, Neighbour& neighbour);
 
-  // Whether the coordinator asks for hints.
-  bool wanted() const { return wanted_; }
-  // Whether the last step came with them.
-  bool in_use() const { return hint_.has_value(); }
+  // Whether the coordinator releases waves to previews.
+  bool wanted() const { return fleet_.wants_hints(); }
 
-  // `hints` has one slice a shard, or none. `suits` is whether the step could have had them.
-  void OnPush(const pb::Step& step, std::vector<Payload> hints, bool suits);
-  // Call whenever the last step is seen to be still on its way.
-  void OnUploading() { upload_ = host_.Now() - pushed_; }
-  void OnLockstepClock() { hint_.reset(); }
-  void OnView(const pb::View::Fleet& fleet);
-  // True if the coordinator should hear that every primary has the hint.
+  // `hints` has one slice a shard, or none. They are of no use to a wave that has gone.
+  void OnPush(const pb::Step& step, std::vector<Payload> hints, bool in_wave);
+  // `released` is whether the view has just ended the wait of a worker that reads previews.
+  void OnView(const pb::View::Fleet& fleet, bool released);
+  // Whether the worker's wait can have ended.
   bool OnMessage(Peer from, Message message);
-  void FillBeat(pb::WorkerBeat& beat) const;
+  void Tick();
+  // Lets the last step go, if it is still held back.
+  void StopHoldingBack() { neighbour_.StopHoldingBack(); }
+  bool hinted() const { return hinted_; }
 
-  // False if the present wave has no preview, or a primary has not answered the hint. It replaces
-  // any earlier read.
-  bool StartRead(const std::vector<Payload>& queries);
-  std::optional<Answer> TakeRead();
+  // Whether an answer is on its way.
+  bool Awaited() const { return deadline_.has_value(); }
+  // The shards' previews that hold all of `version`, for the step that is open. None under a mode
+  // without a bound, or in lockstep.
+  std::optional<Answer> Read(int64_t bound, Version version) const;
 
  private:
-  struct Read {
-    std::vector<Peer> owed_by;  // For each shard, or 0.
-    std::vector<Payload> slices;
-    std::optional<Freshness> freshness;
-    bool failed = false;
-    Time deadline;
-  };
-
-  void OnReply(Peer from, Message message);
+  void ToRelay(Message message);
+  void OnAnswer(Message message);
+  void EndWait();
 
   Host& host_;
   const JobView& job_;
-  bool wanted_ = false;
-  uint64_t wave_ = 0;
-  Duration longest_wait_{};
+  Neighbour& neighbour_;
+  bool has_group_;
+  PreviewRelay own_relay_;
+  pb::View::Fleet fleet_;
 
-  std::optional<std::pair<MemberId, Clock>> hint_;
-  std::set<Peer> owe_receipts_;
-  bool suits_ = false;
-  Time pushed_;
-  Duration upload_{};
-  Duration last_upload_{};
-
-  std::optional<Read> read_;
-  uint64_t reads_ = 0;
+  Peer relay_ = 0;
+  bool hinted_ = false;
+  Stamp wave_ = 0;  // That was last asked for.
+  std::optional<Time> deadline_;
+  pb::Preview::Reply reply_;
+  std::vector<Payload> slices_;  // Of the reply's shards.
 };
 
 }  // namespace paceline

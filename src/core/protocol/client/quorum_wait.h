@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "core/protocol/timing/workers.h"
 #include "core/protocol/wire/control.pb.h"
+#include "core/protocol/wire/ids.h"
 
 namespace paceline {
 
@@ -17,11 +19,19 @@ class QuorumWait {
     tower_progress_.reset();
   }
 
-  void OnTowerRead(double progress, bool asked_for_preview) {
+  void OnTowerRead(double progress) {
     tower_progress_ = std::min(tower_progress_.value_or(progress), progress);
-    asked_for_preview_ = asked_for_preview_ || asked_for_preview;
+    read_in_ = fleet_wave_;
   }
-  bool asked_for_preview() const { return asked_for_preview_; }
+  void AskForPreview() { asked_for_preview_ = true; }
+  // A loop that waits for its tickets gains nothing by previews.
+  void OnTicketWait() { waited_for_ticket_ = true; }
+  bool WantsPreviews() const { return asked_for_preview_ && !waited_for_ticket_; }
+
+  // Whether no wave has been released since the step read its tower.
+  bool IsInWave() const { return read_tower_ && read_in_ == fleet_wave_; }
+  // Of the present wave's steps, or -1.
+  Clock fleet_clock() const { return fleet_clock_; }
 
   void FillStep(pb::Step& step) const {
     if (tower_progress_ > step.read_progress()) step.set_tower_progress(*tower_progress_);
@@ -31,13 +41,21 @@ class QuorumWait {
   void OnPush(uint64_t steps, bool bounded) {
     follows_ = read_tower_ && bounded;
     awaited_ = follows_ ? steps : 0;
+    previews_ = follows_ && WantsPreviews();
+    waited_for_ticket_ = false;
     waiting_since_.reset();
   }
 
-  void OnView(const pb::View::Fleet& fleet) {
-    if (fleet.released() >= awaited_) awaited_ = 0;
+  // True if it releases the worker.
+  bool OnView(const pb::View::Fleet& fleet) {
     if (fleet.longest_wait() > 0) longest_wait_ = FromSeconds(fleet.longest_wait());
+    if (fleet.wave() >= fleet_wave_) fleet_clock_ = fleet.has_clock() ? fleet.clock() : -1;
+    fleet_wave_ = std::max(fleet_wave_, fleet.wave());
+    return fleet.released() >= awaited_ && std::exchange(awaited_, 0) != 0;
   }
+  bool follows() const { return follows_; }
+  // Whether its last step said that it reads previews.
+  bool previews() const { return previews_; }
 
   // `cycle` is the worker's own step with its input.
   bool TryRead(Time now, bool may_wait, Duration cycle) {
@@ -57,6 +75,7 @@ class QuorumWait {
   void FillBeat(pb::WorkerBeat& beat) const {
     beat.set_follows_waves(follows_);
     beat.set_awaits_wave(awaited_);
+    beat.set_reads_previews(previews_);
   }
 
  private:
@@ -64,7 +83,12 @@ class QuorumWait {
   bool read_tower_ = false;
   bool asked_for_preview_ = false;
   std::optional<double> tower_progress_;
+  Stamp read_in_ = 0;
 
+  Stamp fleet_wave_ = 0;
+  Clock fleet_clock_ = -1;
+  bool waited_for_ticket_ = false;  // Since the last push.
+  bool previews_ = false;
   bool follows_ = false;
   uint64_t awaited_ = 0;
   std::optional<Time> waiting_since_;

@@ -30,8 +30,8 @@ Session::Session(SessionConfig config, Host& host, AggregatorHost* aggregator_ho
   }
   if (!config.worker_name.empty()) {
     own_record_.emplace(config.worker_name, config.default_name, job_, reader_);
-    membership_.emplace(std::move(config.worker_name), host, job_, neighbour_, commands_,
-                        [this] { Beat(); });
+    membership_.emplace(std::move(config.worker_name), host, aggregator_host, job_, neighbour_,
+                        commands_, [this] { Beat(); });
   }
   Beat();
 }
@@ -55,8 +55,7 @@ bool Session::OnMessage(Sender from, Message message) {
       Beat();
       return true;
     case pb::Envelope::kPreview:
-      if (membership_ && membership_->previews().OnMessage(from.peer, std::move(message))) Beat();
-      return true;
+      return membership_ && membership_->previews().OnMessage(from.peer, std::move(message));
     case pb::Envelope::kOffer:
       aggregator().sums.OnOffer(from.peer, std::move(message));
       return false;
@@ -177,6 +176,7 @@ void Session::Tick() {
   stager_.Tick();
   reader_.Tick();
   neighbour_.Tick();
+  if (membership_) membership_->previews().Tick();
   AdvanceLookups();
   if (aggregator_) {
     aggregator_->sums.Review();

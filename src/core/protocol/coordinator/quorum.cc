@@ -5,6 +5,7 @@
 
 #include "core/base/median.h"
 #include "core/protocol/ledger/settings.h"
+#include "core/protocol/timing/previews.h"
 #include "core/protocol/timing/workers.h"
 #include "core/protocol/wire/laggard.h"
 
@@ -15,10 +16,9 @@ using Beat = pb::WorkerBeat;
 
 // Beyond the least quorum, 4% more fresh workers are worth a wave that is 1% longer.
 constexpr double kWorthOfFreshness = 0.25;
-// The part of a step's time that its upload and its commit must take.
-constexpr double kCostToPreview = 0.25;
-// A worker that is not waiting sees its upload end late, or not at all.
-constexpr double kCostToKeepPreviewing = kCostToPreview / 4;
+// Previews round the weights and leave cold rows older, so an upload and its commit must cost
+// this part of a lap.
+constexpr int kLapsPerCommitToPreview = 32;
 
 bool Lags(Duration lap, Duration median) {
   return IsLaggard(static_cast<float>(ToSeconds(lap)), static_cast<float>(ToSeconds(median)));
@@ -36,18 +36,25 @@ bool IsExpected(const Client& client) {
 
 }  // namespace
 
-Quorum::Quorum(Host& host, const Ledger& ledger, ClientRoster& clients)
-    : host_(host), ledger_(ledger), clients_(clients), started_(host.Now()) {}
+Quorum::Quorum(Host& host, const Ledger& ledger, ClientRoster& clients, uint64_t generation)
+    : host_(host),
+      ledger_(ledger),
+      clients_(clients),
+      wave_(FirstStampOf(generation)),
+      started_(host.Now()) {}
 
 void Quorum::OnBeat(Client& client) {
   const Beat& beat = client.beat.worker();
   Client::Wave& wave = client.wave;
+  round_.Review();
   // Time at the gate is no part of a lap.
   if (std::exchange(wave.at_gate, beat.wait() == Beat::GATE) && !client.AwaitsWave()) {
     wave.started = host_.Now();
   }
   if (wave.held && !client.AwaitsWave()) return Release(client);  // Its own deadline has passed.
-  if (client.AwaitsWave() && !wave.held && (!beat.staging() || beat.hinted())) OnArrival(client);
+  const bool has_come =
+      !beat.staging() || beat.has_hinted_clock() || (wants_hints_ && beat.reads_previews());
+  if (client.AwaitsWave() && !wave.held && has_come) OnArrival(client);
 }
 
 void Quorum::OnArrival(Client& client) {
@@ -65,6 +72,7 @@ void Quorum::OnArrival(Client& client) {
   // Otherwise it would need a round of its own.
   const bool can_go_on = beat.wanted_clock() <= ledger_.state().horizon() &&
                          beat.wait() == Beat::NOTHING && ledger_.live().size() > 1;
+  hinted_.erase(client.peer);
   if (!active() || (can_go_on && (catches_up || lags))) return Release(client);
   // One that missed the last wave comes early, and must not use up the others' time.
   if (clients_.tally().held <= held_stale_) held_since_ = now;
@@ -110,8 +118,8 @@ void Quorum::Review() {
   least_size_ = std::min(share, expected_);
   double best = 0;
   for (int size = least_size_; size <= std::ssize(laps); ++size) {
-    const double worth =
-        std::pow(size, kWorthOfFreshness) / ToSeconds(laps[size - 1] + commit_ + 1us);
+    const Duration wave = laps[size - 1] + (wants_hints_ ? 0s : commit_);
+    const double worth = std::pow(size, kWorthOfFreshness) / ToSeconds(wave + 1us);
     if (worth < best) continue;
     best = worth;
     size_ = size;
@@ -119,26 +127,29 @@ void Quorum::Review() {
   }
 }
 
-// Previews leave the rows a clock old, so they must save much.
 void Quorum::ChooseWhetherToPreview() {
-  std::vector<double> costs;
+  std::vector<Duration>
+      uploads;  // Of those who read previews. A previewed wave's are in `commit_`.
   for (const Ledger::Member member : ledger_.live()) {
-    const Beat& beat = clients_.Of(ledger_.record(member)).beat.worker();
-    if (!beat.has_upload_seconds() || !std::isfinite(beat.upload_seconds())) continue;
-    costs.push_back((beat.upload_seconds() + ToSeconds(commit_)) /
-                    std::max<double>(beat.step_seconds(), ToSeconds(1us)));
+    const Client& client = clients_.Of(ledger_.record(member));
+    const Beat& beat = client.beat.worker();
+    if (!beat.reads_previews()) continue;
+    uploads.push_back(std::max(client.wave.lap - FromSeconds(beat.cycle_seconds()), Duration{}));
   }
   wants_hints_ =
-      size_ > 1 && 2 * costs.size() > ledger_.live().size() &&
-      LowerMedian(std::move(costs)) > (wants_hints_ ? kCostToKeepPreviewing : kCostToPreview);
+      active() && uploads.size() > 1 && 2 * uploads.size() > ledger_.live().size() &&
+      (LowerMedian(std::move(uploads)) + commit_) * kLapsPerCommitToPreview > median_lap_;
 }
 
 void Quorum::FillView(const Client& client, pb::View::Fleet& fleet) const {
   fleet.set_released(client.wave.released);
+  fleet.set_wave(wave_);
   if (!active()) return;
-  fleet.set_longest_wait(static_cast<float>(ToSeconds(2 * (Patience() + commit_))));
+  if (wave_clock_) fleet.set_clock(*wave_clock_);
+  fleet.set_longest_wait(static_cast<float>(ToSeconds(LongestWait())));
   fleet.set_wants_hints(wants_hints_);
-  fleet.set_previewed_wave(previewed_wave_);
+  fleet.set_previewed(previewed_);
+  fleet.set_hint_awaited(hinted_.contains(client.peer));
 }
 
 Duration Quorum::Patience() const { return std::max(median_lap_, timing::kShortestRoundDelay); }
@@ -155,38 +166,53 @@ bool Quorum::IsMet() const {
 bool Quorum::IsDue(Duration oldest_ready) const {
   // The wave's round may have been abandoned.
   if (closes_with_) return *closes_with_ > ledger_.version();
-  return IsMet() || PreviewedStepsAreIn() || oldest_ready > 2 * Patience();
+  return IsMet() || round_.IsDue() || oldest_ready > 2 * Patience();
 }
 
-// Their round should be over before the next wave needs the links.
-bool Quorum::PreviewedStepsAreIn() const {
-  return owes_round_ &&
-         (clients_.tally().staging == 0 || host_.Now() - started_ > Patience() * 3 / 4);
-}
-
-bool Quorum::TryPreview() {
-  if (!wants_hints_ || !active() || closes_with_ || !IsMet()) return false;
-  owes_round_ = true;
+std::optional<pb::Preview::Wave> Quorum::TryPreview() {
+  if (!wants_hints_ || !active() || closes_with_ || !IsMet()) return std::nullopt;
+  pb::Preview::Wave wave;
+  WaveRound::Steps steps;
+  hinted_.clear();
+  for (const auto& client : clients_.all()) {
+    const Beat& beat = client->beat.worker();
+    if (!client->wave.held || !beat.has_hinted_clock()) continue;
+    wave.add_members(beat.member());
+    wave.add_clocks(beat.hinted_clock());
+    steps.emplace_back(client->peer, beat.hinted_clock());
+    hinted_.insert(client->peer);
+  }
+  if (steps.empty()) return std::nullopt;
+  round_.OnWave(std::move(steps), host_.Now());
+  previewed_ = true;
   StartWave();
-  // Any number will do that no earlier coordinator has used.
-  previewed_wave_ = started_.time_since_epoch().count();
-  return true;
+  wave.set_number(wave_);
+  wave.set_version(ledger_.version());
+  wave.set_patience(timing::kPrimaryWaitsForHints * static_cast<float>(ToSeconds(LongestWait())));
+  return wave;
 }
 
 void Quorum::OnAllSealed(Version version) {
   // While most wait at the gate, the wave has not begun.
   if (2 * clients_.tally().needs_gate > size_) started_ = host_.Now();
-  if (PreviewedStepsAreIn()) owes_round_ = false;
+  if (const auto released = round_.OnAllSealed(); released && !timed_round_)
+    timed_round_ = {version, *released};
   if (closes_with_ || !IsMet()) return;
   closes_with_ = version;
   closed_ = host_.Now();
 }
 
+void Quorum::NoteCommit(Duration took) {
+  commit_ += (std::min(took, 2 * commit_ + Patience()) - commit_) / 4;
+}
+
 bool Quorum::OnAcknowledged(Version version) {
+  if (timed_round_ && version >= timed_round_->first)
+    NoteCommit(host_.Now() - std::exchange(timed_round_, std::nullopt)->second);
   if (!closes_with_ || version < *closes_with_) return false;
-  commit_ += (std::min(host_.Now() - closed_, 2 * commit_ + Patience()) - commit_) / 4;
+  NoteCommit(host_.Now() - closed_);
   closes_with_.reset();
-  previewed_wave_ = 0;
+  previewed_ = false;
   StartWave();
   return true;
 }
@@ -197,9 +223,14 @@ void Quorum::StartWave() {
   held_stale_ = 0;
   Review();
   ChooseWhetherToPreview();
+  std::vector<Clock> clocks;
   for (const auto& client : clients_.all()) {
-    if (client->wave.held) Release(*client);
+    if (!client->wave.held) continue;
+    clocks.push_back(client->beat.worker().wanted_clock());
+    Release(*client);
   }
+  if (clocks.empty()) return;
+  wave_clock_ = std::min(LowerMedian(std::move(clocks)), ledger_.state().horizon() + 1);
 }
 
 }  // namespace paceline

@@ -1,20 +1,24 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <optional>
 #include <vector>
 
 #include "core/protocol/coordinator/client_roster.h"
+#include "core/protocol/coordinator/wave_round.h"
 
 namespace paceline {
 
 // Keeps most of a bounded fleet in step, so that it computes on the newest tower. A worker that has
-// pushed is held until enough others have and their round has committed. Those that start again
-// together are a wave. Nobody waits for a laggard, whose step joins whichever round comes next.
+// pushed is held until enough others have and their round has committed, or can be previewed. Those
+// that start again together are a wave. Nobody waits for a laggard, whose step joins whichever
+// round comes next.
 //
 // It only delays reads, so no promise depends on it.
 class Quorum {
  public:
-  Quorum(Host& host, const Ledger& ledger, ClientRoster& clients);
+  Quorum(Host& host, const Ledger& ledger, ClientRoster& clients, uint64_t generation);
 
   void OnBeat(Client& client);
   // Chooses the quorum and its deadlines from the workers' last laps.
@@ -29,13 +33,16 @@ class Quorum {
   void OnAllSealed(Version version);
   // True if it has released the wave.
   bool OnAcknowledged(Version version);
-  // True if it has released the wave to read previews, ahead of its round.
-  bool TryPreview();
+  // If it has released the wave to read previews ahead of its round, what the primaries must hear.
+  std::optional<pb::Preview::Wave> TryPreview();
+  // Whether a round is about to come that takes every ready step along.
+  bool OwesRound() const { return round_.IsOwed(); }
   void FillView(const Client& client, pb::View::Fleet& fleet) const;
 
  private:
   bool IsMet() const;
-  bool PreviewedStepsAreIn() const;
+  void NoteCommit(Duration took);
+  Duration LongestWait() const { return 2 * (Patience() + commit_); }
   void ChooseWhetherToPreview();
   void StartWave();
   void OnArrival(Client& client);
@@ -52,18 +59,22 @@ class Quorum {
   int least_size_ = 0;  // and this many once the wave is as old as `usual_wait_`.
   Duration usual_wait_{};
   Duration median_lap_{};
-  Duration commit_{};
+  Duration commit_{};  // From a quorum until its round is acknowledged.
   bool has_followers_ = false;
   bool wants_hints_ = false;
 
-  uint64_t wave_ = 0;
+  Stamp wave_;
+  std::optional<Clock> wave_clock_;
   Time started_;
   Time held_since_;
   int held_stale_ = 0;  // With steps that began in an earlier wave.
   std::optional<Version> closes_with_;
   Time closed_;
-  uint64_t previewed_wave_ = 0;
-  bool owes_round_ = false;  // To the steps that the preview was made of.
+
+  bool previewed_ = false;            // The present wave.
+  absl::flat_hash_set<Peer> hinted_;  // Whose steps its preview holds.
+  WaveRound round_{clients_};
+  std::optional<std::pair<Version, Time>> timed_round_;  // With the release of its wave.
 };
 
 }  // namespace paceline

@@ -101,7 +101,7 @@ bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, const Quorum&
     return (tally.ready_workers == live || some_skipped) &&
            LockstepClockIsComplete(ledger, clients);
   }
-  if (tally.awaiting_commit > 0 || tally.awaiting_memory > 0) return true;
+  if (tally.awaiting_memory > 0 || (tally.awaiting_commit > 0 && !quorum.OwesRound())) return true;
   // Any other round would age the tower that the wave is computing on.
   if (quorum.active() || tally.held > 0) {
     return quorum.IsDue(times.oldest_ready) ||

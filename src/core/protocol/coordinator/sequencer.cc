@@ -34,7 +34,7 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       planner_(host, roster, keeper, event_log_),
       clients_(host, tip_),
       watch_(host, tip_, clients_, roster, director_.primaries()),
-      quorum_(host, tip_, clients_),
+      quorum_(host, tip_, clients_, keeper.generation()),
       announcer_(host, keeper, director_, tip_, clients_, watch_, quorum_),
       unavailable_at_(host.Now()) {
   event_log_.Note("coordinator",
@@ -115,8 +115,12 @@ void Sequencer::ReviewMemory() {
 void Sequencer::Advance() {
   clients_.RequireReceiptsFrom(director_.receipts_epoch());
   FollowSealedRound();
-
-  if (quorum_.TryPreview()) announcer_.SendViewsToAll();
+  if (std::optional<pb::Preview::Wave> wave = quorum_.TryPreview()) {
+    Message message;
+    *message.envelope.mutable_preview()->mutable_wave() = *std::move(wave);
+    director_.SendToPrimaries(message);
+    announcer_.SendViewsToAll();
+  }
   SealIfDue();
   CloseWaveIfDue();
 }

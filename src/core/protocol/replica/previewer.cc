@@ -3,127 +3,172 @@
 #include <algorithm>
 
 #include "core/model/slice.h"
-#include "core/model/summer.h"
 #include "core/protocol/ledger/clipping.h"
 #include "core/protocol/ledger/weighing.h"
+#include "core/protocol/timing/previews.h"
+#include "core/protocol/wire/packed_keys.h"
 
 namespace paceline {
 namespace {
 
-constexpr size_t kStagedBytesPerHintByte = 4;
+constexpr size_t kStagedBytesPerHintByte = 2;
+
+size_t BytesOf(const pb::Preview::Hint& header, const Payload& slice) {
+  return header.ByteSizeLong() + SizeOf(slice);
+}
 
 }  // namespace
 
 Previewer::Previewer(const ReplicaConfig& config, Host& host, const Ledger& ledger,
-                     ServedShard& served)
-    : config_(config), host_(host), ledger_(ledger), served_(served) {}
+                     ServedShard& served, std::function<bool()> serves)
+    : config_(config), host_(host), ledger_(ledger), served_(served), serves_(std::move(serves)) {}
 
-void Previewer::OnMessage(Sender from, Message message, bool serves) {
+void Previewer::OnMessage(Sender from, Message message) {
   const pb::Preview& body = message.envelope.preview();
-  if (body.has_hint()) return OnHint(from.peer, std::move(message));
-  if (!body.has_request()) throw InvalidArgument("a replica cannot take this part of a preview");
-  const uint64_t wave = body.request().wave();
-  // The version that the worker has seen is all that P2 owes it.
-  const bool is_new_enough = body.request().seen_version() <= ledger_.version();
-  Asked asked{from.peer, std::move(message)};
-  if (!serves || !is_new_enough || ledger_.restoring()) return Answer(asked, nullptr);
-  if (!latest_ || latest_->wave != wave || latest_->reply.version() != ledger_.version()) {
-    MakePreview(wave);
+  if (body.has_request()) {
+    askers_[from.peer] = body.request().wave();
+    return AnswerAskers();
   }
-  if (latest_->made) return Answer(asked, latest_.get());
-  latest_->waiting.push_back(std::move(asked));
+  if (body.has_hint()) {
+    OnHint(std::move(message));
+  } else if (body.has_wave() && from.role == Role::kNode) {
+    OnWave(body.wave());
+  } else {
+    throw InvalidArgument("a replica cannot take this part of a preview");
+  }
+  Review();
 }
 
-void Previewer::OnHint(Peer from, Message message) {
-  Hint hint{message.envelope.preview().hint(), std::move(message.payload)};
-  const StagingKey key{hint.step.member(), hint.step.clock()};
-  const pb::WorkerRecord* worker = ledger_.FindLive(key.first);
-  const size_t bytes = SizeOf(hint.slice);
-  DropSettled();
-  if (worker == nullptr || worker->session() != from || bytes == 0 || !Fits(hint) ||
-      bytes_ + bytes > config_.staging_bytes / kStagedBytesPerHintByte) {
+void Previewer::OnHint(Message message) {
+  Hint hint{std::move(*message.envelope.mutable_preview()->mutable_hint()),
+            std::move(message.payload)};
+  bool is_new = !hint.header.steps().empty();
+  for (const pb::Step& step : hint.header.steps()) {
+    Clock& latest = hinted_.try_emplace(step.member(), -1).first->second;
+    is_new = is_new && step.clock() > latest;
+    latest = std::max(latest, step.clock());
+  }
+  const size_t bytes = BytesOf(hint.header, hint.slice);
+  if (!is_new || bytes_ + bytes > config_.staging_bytes / kStagedBytesPerHintByte) return;
+  bytes_ += bytes;
+  hints_.push_back(std::move(hint));
+}
+
+void Previewer::OnWave(const pb::Preview::Wave& wave) {
+  if (wave.members_size() != wave.clocks_size()) throw InvalidArgument("a wave is malformed");
+  if (wave.number() <= last_wave_) return;
+  last_wave_ = wave.number();
+  awaited_ = wave;
+  deadline_ = host_.Now() + timing::PatienceFrom(wave.patience());
+}
+
+bool Previewer::IsSettled(const pb::Step& step) const {
+  const pb::WorkerRecord* worker = ledger_.FindLive(step.member());
+  return worker == nullptr || step.clock() < worker->next_clock();
+}
+
+void Previewer::Review() {
+  // A sum goes as soon as any of its steps is settled, so that no preview holds a step twice.
+  std::erase_if(hints_, [&](const Hint& hint) {
+    if (std::ranges::none_of(hint.header.steps(), std::bind_front(&Previewer::IsSettled, this)))
+      return false;
+    bytes_ -= BytesOf(hint.header, hint.slice);
+    return true;
+  });
+  if (!awaited_) {
+    absl::erase_if(hinted_, [&](const auto& it) { return ledger_.FindLive(it.first) == nullptr; });
     return;
   }
-  if (hints_.try_emplace(key, std::move(hint)).second) bytes_ += bytes;
-  Message receipt{.urgent = true};
-  receipt.envelope.mutable_preview()->mutable_receipt()->set_member(key.first);
-  receipt.envelope.mutable_preview()->mutable_receipt()->set_clock(key.second);
-  host_.Send(from, std::move(receipt));
+  const bool complete = ledger_.version() >= awaited_->version() && HasHintsOf(*awaited_);
+  if (complete || host_.Now() >= deadline_) MakePreview(std::exchange(awaited_, {})->number());
 }
 
-// Whether the ledger would take the step as things stand. A table may have gone since it came.
+// Strikes off the steps that have come, so that a wave's hints cost no more than one scan.
+bool Previewer::HasHintsOf(pb::Preview::Wave& wave) const {
+  for (int last = wave.members_size() - 1; last >= 0; --last) {
+    const auto hinted = hinted_.find(wave.members(last));
+    const bool has_come = hinted != hinted_.end() && hinted->second >= wave.clocks(last);
+    if (!has_come && ledger_.FindLive(wave.members(last)) != nullptr) return false;
+    wave.mutable_members()->RemoveLast();
+  }
+  return true;
+}
+
+// Whether the ledger would take its steps as things stand. A table may have gone since it came.
 bool Previewer::Fits(const Hint& hint) const {
-  const pb::WorkerRecord* worker = ledger_.FindLive(hint.step.member());
-  if (worker == nullptr || !worker->has_pushed() || hint.step.clock() < worker->next_clock() ||
-      hint.step.bound() == kLockstep || !ledger_.StepError(hint.step).empty()) {
+  const auto fits = [&](const pb::Step& step) {
+    return ledger_.FindLive(step.member())->has_pushed() && step.bound() != kLockstep &&
+           ledger_.StepError(step).empty();
+  };
+  if (hint.header.reshaped_at() != ledger_.state().reshaped_at() ||
+      !std::ranges::all_of(hint.header.steps(), fits)) {
     return false;
   }
   try {
     CheckGradientShapes(hint.slice, ledger_.catalog(), config_.shard);
+    return true;
   } catch (const InvalidArgument&) {
     return false;
   }
-  return std::ranges::all_of(DecodeSlice(hint.slice), [](const Section& section) {
-    return section.kind == SectionKind::kDense;
-  });
 }
 
-void Previewer::DropSettled() {
-  std::erase_if(hints_, [&](const auto& entry) {
-    const Hint& hint = entry.second;
-    const pb::WorkerRecord* worker = ledger_.FindLive(hint.step.member());
-    if (worker != nullptr && hint.step.clock() >= worker->next_clock()) return false;
-    bytes_ -= SizeOf(hint.slice);
-    return true;
-  });
-  if (latest_ && latest_->reply.version() != ledger_.version()) latest_.reset();
-}
-
-void Previewer::MakePreview(uint64_t wave) {
-  pb::Manifest round;
-  std::vector<Payload> slices;
-  for (const auto& [key, hint] : hints_) {
+std::vector<HintedWave> Previewer::WeighWaves() const {
+  std::map<Stamp, std::pair<pb::Manifest, std::vector<Payload>>> rounds;
+  for (const Hint& hint : hints_) {
     if (!Fits(hint)) continue;
-    *round.add_steps() = hint.step;
+    auto& [round, slices] = rounds[hint.wave];
+    round.mutable_steps()->MergeFrom(hint.header.steps());
     slices.push_back(hint.slice);
   }
-  RoundScale scale = WeighRound(ledger_, round);
-  // No shard knows the hints' norm, so the last committed clock's stands for it.
-  const pb::Clipping& past = ledger_.state().clipping();
-  scale.clip = ClipFactor(past, round, NormOfClock(past));
-  latest_ = std::make_shared<Preview>();
-  latest_->wave = wave;
-  latest_->reply.set_version(ledger_.version());
-  latest_->reply.set_minimum(ledger_.state().minimum());
-  latest_->reply.set_progress(ledger_.state().progress() + scale.share);
+  std::vector<HintedWave> waves;
+  double ahead = 0;  // Of the ledger, in clocks.
+  for (auto& [number, entry] : rounds) {
+    auto& [round, slices] = entry;
+    for (pb::Step& step : *round.mutable_steps()) {
+      if (step.has_read_progress()) step.set_read_progress(step.read_progress() - ahead);
+      step.set_tower_progress(step.tower_progress() - ahead);
+    }
+    RoundScale scale = WeighRound(ledger_, round);
+    if (scale.progress > 0) scale.progress += ahead;
+    ahead += scale.share;
+    // No shard knows the hints' norm, so the last committed clock's stands for it.
+    const pb::Clipping& past = ledger_.state().clipping();
+    scale.clip = ClipFactor(past, round, NormOfClock(past));
+    waves.push_back({std::move(slices), static_cast<size_t>(round.steps_size()), std::move(scale)});
+  }
+  return waves;
+}
+
+void Previewer::MakePreview(Stamp wave) {
+  for (Hint& hint : hints_) hint.wave = hint.wave == 0 ? wave : hint.wave;
+  std::vector<HintedWave> waves;
+  if (serves_() && !ledger_.restoring()) waves = WeighWaves();
+  const auto made = std::make_shared<Message>();
+  pb::Preview::Reply& reply = *made->envelope.mutable_preview()->mutable_reply();
+  reply.set_wave(wave);
+  pb::Preview::Reply::Shard& shard = *reply.add_shards();
+  shard.set_index(config_.shard.index);
+  shard.set_version(waves.empty() ? 0 : ledger_.version());
+  shard.set_minimum(ledger_.state().minimum());
+  shard.set_progress(ledger_.state().progress());
+  for (const HintedWave& each : waves) shard.set_progress(shard.progress() + each.scale.share);
   served_.Inspect(
-      [this, preview = latest_, scale, slices = std::move(slices)](const Shard& shard) {
-        Shard& towers = preview->towers.emplace(shard.CopyDenseTables());
-        if (slices.empty()) return;
-        Summer summer(config_.shard, config_.parallel);
-        summer.Add(slices);
-        towers.Apply(summer.Finish(), scale);
+      [this, made, waves = std::move(waves)](const Shard& committed) {
+        made->payload = PreviewOf(committed, waves, config_.shard, config_.parallel);
+        PackKeys(*made);
       },
-      [this, preview = latest_] {
-        preview->made = true;
-        for (const Asked& asked : std::exchange(preview->waiting, {})) Answer(asked, preview.get());
+      [this, made] {
+        preview_ = std::move(*made);
+        AnswerAskers();
       });
 }
 
-void Previewer::Answer(const Asked& asked, const Preview* preview) {
-  Message message;
-  pb::Preview::Reply& reply = *message.envelope.mutable_preview()->mutable_reply();
-  try {
-    if (preview != nullptr) {
-      reply = preview->reply;
-      message.payload = preview->towers.value().Read(asked.message.payload);
-    }
-  } catch (const InvalidArgument&) {
-    message.payload.clear();  // The plain read that follows will say what is wrong.
-  }
-  reply.set_id(asked.message.envelope.preview().request().id());
-  reply.set_shard(config_.shard.index);
-  host_.Send(asked.from, std::move(message));
+void Previewer::AnswerAskers() {
+  std::erase_if(askers_, [&](const auto& asker) {
+    if (asker.second > preview_.envelope.preview().reply().wave()) return false;
+    host_.Send(asker.first, preview_);
+    return true;
+  });
 }
 
 }  // namespace paceline

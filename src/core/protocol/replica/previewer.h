@@ -1,56 +1,60 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
-#include <memory>
 #include <optional>
 #include <vector>
 
+#include "core/model/preview.h"
 #include "core/protocol/replica/served_shard.h"
-#include "core/protocol/wire/staging_key.h"
 
 namespace paceline {
 
-// Tells workers what the towers will be once the steps that are still uploading have committed. It
-// runs the optimizers on a copy, with the hints that workers send ahead of those steps. Nothing
-// here is logged, or seen by any other read.
+// A primary's end of the fast lane. It runs the optimizers on a copy of the towers and hot rows,
+// with the hints of each wave that has yet to commit. Nothing here is logged, or seen by a read.
 class Previewer {
  public:
-  Previewer(const ReplicaConfig& config, Host& host, const Ledger& ledger, ServedShard& served);
+  // `serves` is whether the replica may answer reads.
+  Previewer(const ReplicaConfig& config, Host& host, const Ledger& ledger, ServedShard& served,
+            std::function<bool()> serves);
 
-  // A hint's contents must have been screened. `serves` is whether the replica may answer reads.
-  void OnMessage(Sender from, Message message, bool serves);
-  // Call now and then.
-  void DropSettled();
+  // A hint's contents must have been screened.
+  void OnMessage(Sender from, Message message);
+  // Call after each commit, and on each tick.
+  void Review();
 
  private:
   struct Hint {
-    pb::Step step;
+    pb::Preview::Hint header;
     Payload slice;
-  };
-  struct Asked {
-    Peer from;
-    Message message;
-  };
-  struct Preview {
-    uint64_t wave = 0;
-    pb::Preview::Reply reply;
-    std::optional<Shard> towers;  // The lane's own until `made`.
-    bool made = false;
-    std::vector<Asked> waiting;
+    Stamp wave = 0;  // Of the first preview that held it.
   };
 
-  void OnHint(Peer from, Message message);
+  void OnHint(Message message);
+  void OnWave(const pb::Preview::Wave& wave);
+  bool IsSettled(const pb::Step& step) const;
+  bool HasHintsOf(pb::Preview::Wave& wave) const;
   bool Fits(const Hint& hint) const;
-  void MakePreview(uint64_t wave);
-  void Answer(const Asked& asked, const Preview* preview);
+  std::vector<HintedWave> WeighWaves() const;
+  void MakePreview(Stamp wave);
+  void AnswerAskers();
 
   const ReplicaConfig& config_;
   Host& host_;
   const Ledger& ledger_;
   ServedShard& served_;
-  std::map<StagingKey, Hint> hints_;
+  std::function<bool()> serves_;
+
+  std::vector<Hint> hints_;
   size_t bytes_ = 0;
-  std::shared_ptr<Preview> latest_;
+  absl::flat_hash_map<MemberId, Clock> hinted_;  // The latest of each, until it is settled.
+
+  Stamp last_wave_ = 0;
+  std::optional<pb::Preview::Wave> awaited_;  // With the steps whose hints may yet come.
+  Time deadline_;
+  Message preview_;
+  std::map<Peer, Stamp> askers_;
 };
 
 }  // namespace paceline

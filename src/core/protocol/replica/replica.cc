@@ -72,13 +72,14 @@ bool Replica::Screen(Sender from, Message& message) const {
   if (message.envelope.has_rounds()) {
     CheckRoundDigests(message.envelope.rounds().rounds(), message.payload);
   }
-  if (message.envelope.preview().has_hint()) CheckSliceContents(message.payload, config_.shard);
-  if (!message.envelope.has_stage() || message.payload.empty()) return true;
+  const bool is_hint = message.envelope.preview().has_hint();
+  if ((!message.envelope.has_stage() && !is_hint) || message.payload.empty()) return true;
   try {
     message.payload = WidenSlice(message.payload);
     CheckSliceContents(message.payload, config_.shard);
     return true;
   } catch (const InvalidArgument& error) {
+    if (is_hint) return false;
     host_.Send(from.peer, ReceiptFor(message.envelope.stage(), pb::Receipt::INVALID, error.what()));
     return false;
   }
@@ -92,9 +93,7 @@ void Replica::OnMessage(Sender from, Message message) {
     if (brings_slice) TrySeal();
     return;
   }
-  if (message.envelope.has_preview()) {
-    return previewer_.OnMessage(from, std::move(message), CaughtUp());
-  }
+  if (message.envelope.has_preview()) return previewer_.OnMessage(from, std::move(message));
   if (message.envelope.has_image_request() && from.role != Role::kWorker) {
     return OnImageRequest(from, message.envelope.image_request());
   }
@@ -171,7 +170,7 @@ void Replica::Tick() {
   archive_.TrimLog(supplier_.NeededFromLog(), capacity_);
   staging_area_.DropSettled();
   dispatcher_.Tick();
-  previewer_.DropSettled();
+  previewer_.Review();
   TrySeal();
 }
 
@@ -269,6 +268,7 @@ void Replica::Commit(RoundId id) {
   }
   supplier_.Trim(served_.summary().bytes, capacity_);
   staging_area_.DropSettled();
+  previewer_.Review();
   dispatcher_.RetryParked();
 }
 

@@ -23,6 +23,11 @@ bool Neighbour::IsShared(const std::vector<Payload>& slices) const {
              slices, [&](const Payload& slice) { return std::ranges::all_of(slice, is_shared); });
 }
 
+Peer Neighbour::AggregatorFor(const std::vector<Payload>& slices) const {
+  const Peer aggregator = aggregators_.Best();
+  return aggregator != 0 && IsShared(slices) ? aggregator : 0;
+}
+
 void Neighbour::Add(Key key, std::vector<Payload> slices) {
   const bool is_shared = offers_.Open() && IsShared(slices);
   offers_.Add(key, std::move(slices), is_shared);

@@ -32,6 +32,10 @@ class Neighbour {
   // As a Stager's, for steps.
   void Add(Key key, std::vector<Payload> slices);
   void Remove(Key key);
+  void HoldBack(Key key) { offers_.HoldBack(key); }
+  void StopHoldingBack() { offers_.HoldBack(std::nullopt); }
+  // 0 if there is none that is well, or it could not see these slices.
+  Peer AggregatorFor(const std::vector<Payload>& slices) const;
   bool Staged(Key key) const;
   std::string Refusal(Key key) const;
   bool CrowdedOut(Key key) const { return !offers_.Holds(key) && stager_.CrowdedOut(key); }

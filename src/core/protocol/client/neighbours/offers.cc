@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/protocol/timing/host_groups.h"
+#include "core/protocol/wire/joined_slices.h"
 
 namespace paceline {
 
@@ -25,12 +26,17 @@ void Offers::Add(Key key, std::vector<Payload> slices, bool is_shared) {
   Dispatch();
 }
 
+void Offers::HoldBack(std::optional<Key> key) {
+  if (std::exchange(held_back_, key)) Dispatch();
+}
+
 // A step takes another way than the one before it only once that one is staged. Or else it could
 // fill a primary's memory, and hold up its group, while the earlier step waits.
 void Offers::Dispatch() {
   Peer busy_aggregator = 0;
   for (auto next = steps_.begin(); next != steps_.end();) {
     auto& [key, step] = *next;
+    if (key == held_back_) return;
     if (step.wait.aggregator != 0 || step.summed) {
       if (!step.summed) busy_aggregator = step.wait.aggregator;
       ++next;
@@ -60,10 +66,7 @@ void Offers::Offer(Key key, Step& step, Peer aggregator) {
   Message message = OfferOf(key, step.offers++);
   message.envelope.mutable_offer()->set_seen_version(step.seen_version);
   message.envelope.mutable_offer()->set_reshaped_at(step.reshaped_at);
-  for (const Payload& slice : step.slices) {
-    message.envelope.mutable_offer()->add_parts(slice.size());
-    message.payload.insert(message.payload.end(), slice.begin(), slice.end());
-  }
+  message.payload = JoinSlices(step.slices, *message.envelope.mutable_offer()->mutable_parts());
   step.wait = aggregators_.WaitFor(aggregator, SizeOf(message.payload));
   host_.Send(aggregator, std::move(message));
 }

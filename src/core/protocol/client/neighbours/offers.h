@@ -25,6 +25,8 @@ class Offers {
   // Only a step that lies in shared memory can be offered.
   void Add(Key key, std::vector<Payload> slices, bool is_shared);
   void Remove(Key key);
+  // Keeps this step off the links, until it is called with another or with none.
+  void HoldBack(std::optional<Key> key);
   // False for a step that has been given to the stager.
   bool Holds(Key key) const { return steps_.contains(key); }
   // Null unless the step is staged as part of a sum.
@@ -64,6 +66,7 @@ class Offers {
   AggregatorList& aggregators_;
   std::function<void()> beat_;
   Steps steps_;
+  std::optional<Key> held_back_;
   Time rest_until_;
   Time paused_until_;
 };

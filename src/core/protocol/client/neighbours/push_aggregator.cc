@@ -1,14 +1,13 @@
 #include "core/protocol/client/neighbours/push_aggregator.h"
 
 #include <algorithm>
-#include <atomic>
-#include <numeric>
 
-#include "core/model/bf16.h"
 #include "core/model/slice_format.h"
 #include "core/model/summer.h"
+#include "core/protocol/client/neighbours/host_sum.h"
 #include "core/protocol/ledger/settings.h"
 #include "core/protocol/timing/host_groups.h"
+#include "core/protocol/wire/joined_slices.h"
 #include "core/protocol/wire/staging_key.h"
 
 namespace paceline {
@@ -55,17 +54,10 @@ bool PushAggregator::IsNew(Peer from, OfferId id) {
 
 void PushAggregator::Accept(Peer from, OfferId id, Message message) {
   const pb::Offer& offer = message.envelope.offer();
-  if (std::cmp_not_equal(offer.parts_size(), job_.shards) ||
-      std::accumulate(offer.parts().begin(), offer.parts().end(), size_t{0}) !=
-          message.payload.size()) {
-    throw InvalidArgument("an offer does not have a slice for each shard");
-  }
-  Step step{from, id, offer.seen_version(), offer.reshaped_at()};
+  Step step{from, id, offer.seen_version(), offer.reshaped_at(),
+            SeparateSlices(message.payload, offer.parts(), job_.shards)};
   size_t keyed_bytes = 0;
-  auto part = message.payload.begin();
-  for (int shard = 0; shard < offer.parts_size(); part += offer.parts(shard++)) {
-    keyed_bytes += KeyedBytes(step.slices.emplace_back(part, part + offer.parts(shard)));
-  }
+  for (const Payload& slice : step.slices) keyed_bytes += KeyedBytes(slice);
   // Batches are staged in order, so none may hold a step that has to wait for this one.
   const auto overtook = [&](const Step& other) {
     return other.id.first.first == id.first.first && other.id.first > id.first;
@@ -111,67 +103,34 @@ void PushAggregator::Close() {
   batch->group.set_clock(first.second);
   batch->group.set_attempt(attempt);
   batch->group.set_size(batch->steps.size());
-  std::vector<std::vector<Payload>> by_shard(job_.shards);
-  for (Step& step : batch->steps) {
-    batch->seen_version = std::max(batch->seen_version, step.seen_version);
-    std::vector<Payload> slices = std::exchange(step.slices, {});
-    for (uint32_t shard = 0; shard < job_.shards; ++shard) {
-      batch->offered_bytes += SizeOf(slices[shard]);
-      by_shard[shard].push_back(std::move(slices[shard]));
-    }
-  }
   batches_.push_back(batch);
-  Sum(batch, std::move(by_shard));
+  Sum(batch);
 }
 
-void PushAggregator::Sum(const std::shared_ptr<Batch>& batch,
-                         std::vector<std::vector<Payload>> by_shard) {
-  struct Work {
-    std::vector<std::vector<Payload>> by_shard;
-    std::set<TableId> counted;
-    std::vector<Payload> sums;
-    size_t unsummed = 0;
-    std::set<TableId> bf16;
-    std::atomic<bool> failed = false;
-  };
-  const auto work = std::make_shared<Work>();
-  work->by_shard = std::move(by_shard);
-  work->counted = CountedTables(catalog_);
-  work->sums.resize(job_.shards);
-  work->unsummed = job_.shards;
+void PushAggregator::Sum(const std::shared_ptr<Batch>& batch) {
+  std::set<TableId> bf16;
   for (const auto& [id, spec] : catalog_) {
-    if (spec.bf16()) work->bf16.insert(id);
+    if (spec.bf16()) bf16.insert(id);
   }
-  const auto stage = [this, work, wanted = std::weak_ptr(batch)] {
-    const std::shared_ptr<Batch> batch = wanted.lock();
-    if (--work->unsummed > 0 || !batch) return;
-    if (work->failed) {
-      Tell(batch->steps, {});
-      Drop(std::ranges::find(batches_, batch));
-      return Review();
-    }
-    for (const Payload& sum : work->sums) batch->sum_bytes += SizeOf(sum);
-    batch->sums = std::move(work->sums);
-    Review();
-  };
-  for (uint32_t index = 0; index < job_.shards; ++index) {
-    const auto sum = [work, shard = ShardIndex{index, job_.shards},
-                      parallel = aggregator_host_.parallel()] {
-      std::vector<Payload> slices = std::move(work->by_shard[shard.index]);
-      try {
-        if (slices.size() > 1) {
-          Summer summer(shard, parallel);
-          summer.Add(slices, work->counted);
-          slices = {summer.Finish()};
-        }
-        work->sums[shard.index] =
-            NarrowSlice(slices[0], [&](TableId id) { return work->bf16.contains(id); });
-      } catch (const std::exception&) {
-        work->failed = true;  // They do not fit together, or in memory. Each goes alone.
-      }
-    };
-    aggregator_host_.Run(sum, stage);
+  HostSum sum{.counted = CountedTables(catalog_),
+              .is_bf16 = [bf16 = std::move(bf16)](TableId id) { return bf16.contains(id); }};
+  for (Step& step : batch->steps) {
+    batch->seen_version = std::max(batch->seen_version, step.seen_version);
+    for (const Payload& slice : step.slices) batch->offered_bytes += SizeOf(slice);
+    sum.steps.push_back(std::exchange(step.slices, {}));
   }
+  SumOnHost(aggregator_host_, std::move(sum),
+            [this, wanted = std::weak_ptr(batch)](std::vector<Payload> sums) {
+              const std::shared_ptr<Batch> batch = wanted.lock();
+              if (!batch) return;
+              if (sums.empty()) {  // Each goes alone.
+                Tell(batch->steps, {});
+                Drop(std::ranges::find(batches_, batch));
+              }
+              for (const Payload& each : sums) batch->sum_bytes += SizeOf(each);
+              batch->sums = std::move(sums);
+              Review();
+            });
 }
 
 void PushAggregator::Review() {

@@ -54,7 +54,7 @@ class PushAggregator {
   void Accept(Peer from, OfferId id, Message message);
   void Remove(const std::function<bool(const Step&)>& which, bool breaks_group);
   void Close();
-  void Sum(const std::shared_ptr<Batch>& batch, std::vector<std::vector<Payload>> by_shard);
+  void Sum(const std::shared_ptr<Batch>& batch);
   void Announce(Batch& batch);
   Batches::iterator Disband(Batches::iterator batch);
   Batches::iterator Drop(Batches::iterator batch);

@@ -1,0 +1,49 @@
+#include "core/protocol/client/neighbours/host_sum.h"
+
+#include <atomic>
+#include <memory>
+
+#include "core/model/bf16.h"
+#include "core/model/summer.h"
+
+namespace paceline {
+
+void SumOnHost(AggregatorHost& host, HostSum sum, std::function<void(std::vector<Payload>)> done) {
+  struct Work {
+    HostSum sum;
+    std::function<void(std::vector<Payload>)> done;
+    std::vector<Payload> sums;
+    size_t unsummed = 0;
+    std::atomic<bool> failed = false;
+  };
+  const auto shards = static_cast<uint32_t>(sum.steps.front().size());
+  const auto work = std::make_shared<Work>();
+  work->sum = std::move(sum);
+  work->done = std::move(done);
+  work->sums.resize(shards);
+  work->unsummed = shards;
+  const auto finish = [work] {
+    if (--work->unsummed > 0) return;
+    work->done(work->failed ? std::vector<Payload>() : std::move(work->sums));
+  };
+  for (uint32_t index = 0; index < shards; ++index) {
+    const auto add = [work, shard = ShardIndex{index, shards}, parallel = host.parallel()] {
+      std::vector<Payload> slices;
+      for (std::vector<Payload>& step : work->sum.steps)
+        slices.push_back(std::move(step[shard.index]));
+      try {
+        if (slices.size() > 1) {
+          Summer summer(shard, parallel);
+          summer.Add(slices, work->sum.counted);
+          slices = {summer.Finish()};
+        }
+        work->sums[shard.index] = NarrowSlice(slices[0], work->sum.is_bf16);
+      } catch (const std::exception&) {
+        work->failed = true;
+      }
+    };
+    host.Run(add, finish);
+  }
+}
+
+}  // namespace paceline
