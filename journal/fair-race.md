@@ -15,7 +15,7 @@ the running norm, and mixes a share of the raw gradient into Adam's direction, w
 
 The old target was set by the worse of two systems' final losses, so a weak rival made it easy. Now it is a number in
 `benchmarks/race/settings.toml`: 0.5% above the best final loss of the search below. That needed one teacher and one held-out
-set for each model. Before, the seed drew the teacher too, and losses differed by 5% between seeds. A seed now draws only the examples and the
+set for each model. Before, the seed drew the teacher too, so each seed had a loss of its own. A seed now draws only the examples and the
 starting weights. The targets were frozen at 7219589, before any work on the fast lane or on Shampoo.
 
 DIN had been used for design, so MaskNet joined, with a teacher of its own kind. It is tuned like the others, and decides nothing else.
@@ -52,7 +52,7 @@ We had expected the rates to matter most. The batch did: on the DLRM, 512 ends 3
 pushes of 1,024 gives the same number of updates and gains far less, because each gradient is then two updates old. So what a system needs is a short round trip, and
 not only many examples a second.
 
-Reading ahead is worth 0.4 to 1.8%. NAdam, the nearest that `torch.optim` has to a raw share, is 0.6 to 4% worse than Adam with one.
+Reading ahead, with the longer momentum that it allows, is worth 0.4 to 1.8%. NAdam, the nearest that `torch.optim` has to a raw share, is 0.6 to 4% worse than Adam with one.
 
 On separate hosts the rival took 99, 80 and 48 thousand examples a second with batches of 1,024, 512 and 256. At 1,024 it reaches no
 target. At 256 it needs 0.87 to 1 times the examples of 512, at 0.6 of the pace. So it races with 512.

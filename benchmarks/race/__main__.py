@@ -81,7 +81,9 @@ def parse() -> argparse.Namespace:
     add = commands.add_parser("run").add_argument
     add("entries", nargs="+")
     add("--models", nargs="+", default=["dlrm"], choices=TOWERS)
-    add("--optimizers", nargs="+", default=["adam"], choices=["adagrad", "adam", "nadam"])
+    add(
+        "--optimizers", nargs="+", default=["adam"], choices=["adagrad", "adam", "nadam", "shampoo"]
+    )
     add("--seeds", nargs="+", default=[1], type=int)
     add("--all", nargs="+", default=[], metavar="FIELD=VALUE", help="for every entry")
     add("--out", default="/dev/null", help="a file to add the results to")

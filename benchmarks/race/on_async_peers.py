@@ -12,7 +12,7 @@ import torch
 from laggards import slow_down
 from logs import Layout, Log
 from models import make_tower
-from race import ROW_RANGE, Race, Site, on_the_mark, processes, wait_for
+from race import ROW_RANGE, SHAMPOO_BLOCK, Race, Site, on_the_mark, processes, wait_for
 from referee import referee
 from torch import Tensor
 from torch.distributed import rpc
@@ -28,19 +28,41 @@ Exchange = Callable[[Tensor, Push | None, bool], tuple[Tensor, Tensor]]
 _SERVERS = 4
 
 
+def deal_tower(race: Race, servers: int) -> list[list[torch.Size]]:
+    """The shapes of each server's run of the weights. Shampoo needs its blocks whole."""
+    parameters = list(make_tower(race).parameters())
+    whole = parameters_to_vector(parameters)
+    if race.optimizer != "shampoo":
+        return [[part.shape] for part in whole.tensor_split(servers)]
+    shapes, before = [[] for _ in range(servers)], 0
+    for band in (band for it in parameters for band in it.split(SHAMPOO_BLOCK)):
+        shapes[(before + band.numel() // 2) * servers // len(whole)].append(band.shape)
+        before += band.numel()
+    return shapes
+
+
+def sizes_of(shares: list[list[torch.Size]]) -> list[int]:
+    return [sum(shape.numel() for shape in shapes) for shapes in shares]
+
+
 class Tower:
     """A server's part of the tower. Its state is in tensors, so that Hogwild can share it."""
 
-    def __init__(self, race: Race, weights: Tensor) -> None:
+    def __init__(self, race: Race, weights: Tensor, shapes: list[torch.Size]) -> None:
         self.race, self.weights, self.ahead = race, weights, weights.clone()
         self.sum, self.pushes = torch.zeros_like(weights), torch.zeros((), dtype=torch.int64)
-        self.optimizer = race.tower_optimizer([weights], fused=True)
+        sizes = [shape.numel() for shape in shapes]
+        self.parts, self.gradients = (
+            [part.view(shape) for part, shape in zip(it.split(sizes), shapes, strict=True)]
+            for it in (weights, self.sum)
+        )
+        self.optimizer = race.tower_optimizer(self.parts, fused=True)
         self.clip, self.lock = RunningClip(race), processes.Lock()
 
     def make_state(self) -> None:
-        self.weights.grad = self.sum
-        self.optimizer.step()
-        self.optimizer.state[self.weights]["step"].zero_()
+        self._step(0)
+        for state in self.optimizer.state.values():
+            state["step"].zero_()
 
     def push(self, gradient: Tensor) -> float:
         """Returns how far the rates have warmed up."""
@@ -56,7 +78,9 @@ class Tower:
     def _step(self, factor: float) -> None:
         race, before = self.race, self.weights.clone()
         self.sum.div_(race.sums)
-        self.weights.grad = self.sum.mul_(self.clip.scale(self.sum.norm()))
+        self.sum.mul_(self.clip.scale(self.sum.norm()))
+        for part, gradient in zip(self.parts, self.gradients, strict=True):
+            part.grad = gradient
         self.optimizer.param_groups[0]["lr"] = race.rate * factor
         step_with_raw_share(self.optimizer, race)
         torch.lerp(before, self.weights, 1 + race.ahead, out=self.ahead)
@@ -66,7 +90,8 @@ class Tower:
 class Shard:
     def __init__(self, race: Race, number: int = 0, of: int = 1) -> None:
         weights = parameters_to_vector(make_tower(race).parameters()).detach()
-        self.tower, self.race = Tower(race, weights.tensor_split(of)[number].clone()), race
+        shares, self.race = deal_tower(race, of), race
+        self.tower = Tower(race, weights.split(sizes_of(shares))[number].clone(), shares[number])
         self.rows = torch.empty(Layout(race.model).rows // of + 1, race.width)
         self.rows.uniform_(-ROW_RANGE, ROW_RANGE)
         self.squares = torch.full_like(self.rows, race.accumulator / race.batch**2)
@@ -110,6 +135,8 @@ def train_in_memory(rank: int, site: Site, race: Race, shard: Shard) -> None:
 def run_hogwild(site: Site, race: Race) -> None:
     if len({*site.servers, *site.trainers}) > 1:
         raise ValueError("Hogwild needs one machine")
+    if race.optimizer == "shampoo":
+        raise ValueError("Hogwild cannot share Shampoo's state")
     shard = Shard(race)
     shard.tower.make_state()
     with site.running(train_in_memory, list(range(race.workers)), race, shard):
@@ -136,8 +163,9 @@ def claims_ahead() -> Iterator[int]:
         yield number
 
 
-def over_rpc(servers: int) -> Exchange:
+def over_rpc(race: Race, servers: int) -> Exchange:
     """One call to each server a step, all at once."""
+    sizes = sizes_of(deal_tower(race, servers))
 
     def owned(ids: Tensor) -> list[Tensor]:
         owners = ids % servers
@@ -146,7 +174,7 @@ def over_rpc(servers: int) -> Exchange:
     def exchange(ids: Tensor, push: Push | None, ahead: bool) -> tuple[Tensor, Tensor]:
         pushes: list[Push | None] = [None] * servers
         if push is not None:
-            parts = zip(push[0].tensor_split(servers), owned(push[1]), strict=True)
+            parts = zip(push[0].split(sizes), owned(push[1]), strict=True)
             pushes = [(part.clone(), push[1][its] // servers, push[2][its]) for part, its in parts]
         places = owned(ids)
         calls = [
@@ -173,12 +201,13 @@ def join_rpc(rank: int, site: Site, race: Race, servers: int) -> None:
     rpc.init_rpc(
         str(rank), rank=rank, world_size=servers + 1 + race.workers, rpc_backend_options=options
     )
+    exchange = over_rpc(race, servers)
     if rank == servers:
         torch.set_num_threads(len(os.sched_getaffinity(0)))
-        referee(site, race, lambda ids: over_rpc(servers)(ids, None, False))
+        referee(site, race, lambda ids: exchange(ids, None, False))
     elif rank > servers:
-        over_rpc(servers)(torch.arange(servers), None, False)  # Connects before the clock starts.
-        train(rank - servers - 1, site, race, over_rpc(servers), claims_ahead())
+        exchange(torch.arange(servers), None, False)  # Connects before the clock starts.
+        train(rank - servers - 1, site, race, exchange, claims_ahead())
     store = site.store()
     store.wait(["result"])
     rpc.shutdown()

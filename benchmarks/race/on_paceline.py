@@ -43,7 +43,14 @@ def train(rank: int, site: Site, race: Race, job: Path) -> None:
     store, log, model = site.store(), Log(race, site.scratch), Model(race)
     worker = paceline.connect(job)
     tower_optimizer = race.tower_optimizer(model.tower.parameters())
-    optimizer = pt.Optimizer(tower_optimizer, model, worker, bf16=bool(race.bf16))
+    optimizer = pt.Optimizer(
+        tower_optimizer,
+        model,
+        worker,
+        bf16=bool(race.bf16),
+        preview=bool(race.preview),
+        clip_norm="auto" if race.clip else None,
+    )
     schedule = torch.optim.lr_scheduler.LambdaLR(
         optimizer, lambda _: race.factor_at_clock(optimizer.clock)
     )

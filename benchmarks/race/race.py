@@ -14,7 +14,10 @@ import torch
 import torch.multiprocessing
 from torch.distributed import PrefixStore, Store, TCPStore
 
+import paceline.torch as pt
+
 ROW_RANGE = 0.01  # Rows start uniform within this of zero.
+SHAMPOO_BLOCK = 128
 _BETA2 = 0.99
 SETTINGS = tomllib.loads(Path(__file__).with_name("settings.toml").read_text())
 
@@ -43,6 +46,7 @@ class Race:
     laggards: float = 0.05
     shards: int = 0  # Or the system's default.
     bf16: int = 0  # 1 for Paceline's 16-bit mode.
+    preview: int = 1  # 0 keeps Paceline off its fast lane.
     set: str = ""  # One of Paceline's settings, as NAME=VALUE.
 
     def __post_init__(self) -> None:
@@ -69,6 +73,8 @@ class Race:
         betas = self.beta1, _BETA2
         if self.optimizer == "adagrad":
             return torch.optim.Adagrad(parameters, self.rate, **options)
+        if self.optimizer == "shampoo":
+            return pt.Shampoo(parameters, self.rate, betas, SHAMPOO_BLOCK, raw=self.raw)
         if self.optimizer == "nadam":
             return torch.optim.NAdam(parameters, self.rate, betas)
         return torch.optim.Adam(parameters, self.rate, betas, **options)
