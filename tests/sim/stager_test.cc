@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/protocol/replica/staging_area.h"
+
 namespace paceline {
 namespace {
 
@@ -38,6 +40,29 @@ TEST(Stager, AsksAgainSoonIfEveryShardSaysLater) {
   host.now += 200ms;
   stager.Tick();
   EXPECT_EQ(host.sent.size(), kShards);
+}
+
+TEST(Stager, GivesUpAGrantThatAPrimaryPutsOffAndAsksForAnother) {
+  JobView job{.shards = 1};
+  job.placement.add_shards()->set_term(1);
+  job.replicas.push_back({1});
+  RecordingHost host;
+  Stager stager(host, job);
+  stager.OnPlacement();
+  stager.Add({1, 0}, {{Bytes::CopyOf("a slice")}});
+  const auto need_after = [&](pb::Receipt::Result result) {
+    stager.OnReceipt(1, ReceiptFor(host.sent.back().second, result, "").envelope.receipt());
+    pb::ClientBeat beat;
+    stager.FillBeat(beat);
+    return beat.memory();
+  };
+  const uint64_t first = need_after(pb::Receipt::FULL).item();
+  stager.OnGrant(first);
+  EXPECT_TRUE(host.sent.back().second.priority().granted());
+  EXPECT_EQ(need_after(pb::Receipt::QUEUED).granted_share(), 1);
+  EXPECT_EQ(need_after(pb::Receipt::LATER).granted_share(), 0);
+  stager.OnGrant(first);  // A late view.
+  EXPECT_GT(need_after(pb::Receipt::FULL).item(), first);
 }
 
 }  // namespace

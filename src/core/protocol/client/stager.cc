@@ -213,6 +213,11 @@ bool Stager::TakeReceipt(Peer from, const pb::Receipt& receipt) {
       const Item* first = FirstWithoutMemory();
       part.put_off = true;
       part.lacks_memory = receipt.result() == pb::Receipt::FULL;
+      // It may be waiting for a rollback, which would then wait for its room.
+      if (receipt.result() == pb::Receipt::LATER && item.priority.granted()) {
+        item.priority.set_granted(false);
+        item.number = ++last_item_;
+      }
       if (part.lacks_memory) {
         const size_t bytes = std::ranges::max_element(item.parts, {}, &Part::bytes)->bytes;
         item.share =
