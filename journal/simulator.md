@@ -104,8 +104,7 @@ The search now draws those, and rollbacks, drops and expiry, so a seed costs ten
 At `1a4e8e7`, 121 of 926,000 seeds failed. Two kinds were mended: 41 in which a coordinator, cut from the only copy of the last round,
 waited for ever, and 4 in which a shared read told a live worker that it was not. The rule for the first had been written, and was
 removed with the commit ahead of the record, for which we thought it existed. In one seed (2369050) the oracle saw a slot move without a
-round, as an old coordinator's swap landed after etcd had rolled back. That round had been committed before, so we take it for a gap in the
-oracle, but have not shown it.
+round, as an old coordinator's swap landed after etcd had rolled back. The next section explains it.
 
 At `c4631d5`, seeds 4,000,000 to 5,000,999 ran on 308 cores in five minutes. **90 failed.** None lost or doubled a step, or read a wrong value.
 
@@ -116,5 +115,21 @@ At `c4631d5`, seeds 4,000,000 to 5,000,999 ran on 308 cores in five minutes. **9
 | 24 | A healthy worker was declared dead |
 | 11 | A failover with no fault |
 
-They are not yet diagnosed. Of two earlier ones that we traced, one blamed a worker for a shard that was changing slots, and in the other a
-former primary kept a slice.
+## What those failures were
+
+**Seed 2369050 was the oracle's fault.** Round 160 was prepared by a majority that included a newcomer, and its coordinator asked etcd to commit
+it and give the newcomer its slot. The swap timed out. A successor committed the same round and the same move, and etcd was then rolled back to
+exactly the value that the first swap expected, so its retry landed. The oracle knew a commit only as a longer history, and this one was not. It now
+takes any rise of the record's version for one, and checks that the new holders have a majority for that round. They do: the seed passes with
+the same trace, and a story repeats it.
+
+| what failed | cause | mend |
+|---|---|---|
+| Five traced stalls | Primaries evicted each other's steps in turn | [Grants](flow-control.md#when-memory-is-full) |
+| 4529712 | The grace needed a flag that the late beats carried | [No flag](sick-workers.md#three-more-and-one-rule) |
+| 4019764, 4034679 | The oracle gave 30 s to the slices of an upload, which live 120 s once their client has died | It waits that much longer for slices. Catching up still gets 30 s |
+| 10000456 | A pause that all ranks had taken counted against the lockstep step after it, so a long validation cost the last rank its step | The wait starts again when the pause ends |
+| 10001221 | A source let an image expire while its pieces still crossed a slow link, and the rebuild began again for ever | The borrower's reminders keep it. On full links the oracle adds the time that a shard's tables take to cross |
+| 12003981 | A declaration that waited for a rollback kept its grant of the memory that the rollback needed | A slice that is put off gives up its grant |
+
+The last three are seeds of builds in between. We first took 10001221 for an impatient oracle alone, and only the longer wait showed that the rebuild never ended.
