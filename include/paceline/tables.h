@@ -37,6 +37,7 @@ struct Adam {
   double beta2 = 0.999;
   double eps = 1e-8;
   bool amsgrad = false;
+  double raw = 0;  // The share of the newest gradient in the direction.
 };
 struct AdamW {
   double lr = 0.001;
@@ -45,6 +46,16 @@ struct AdamW {
   double eps = 1e-8;
   double weight_decay = 0.01;  // Unless the table's options set one.
   bool amsgrad = false;
+  double raw = 0;
+};
+// For a dense table with a `shape`. One that is not a matrix gets Adam.
+struct Shampoo {
+  double lr = 0.001;
+  double beta1 = 0.9;
+  double beta2 = 0.99;
+  uint32_t block = 128;
+  double eps = 1e-8;
+  double raw = 0;
 };
 struct SparseAdam {
   double lr = 0.001;
@@ -71,7 +82,7 @@ struct NamedOptimizer {
   std::map<std::string, double> options;
 };
 using Optimizer = std::variant<Add, SGD, Adagrad, RowWiseAdagrad, Adam, FTRL, AdamW, SparseAdam,
-                               RMSprop, Mean, NamedOptimizer>;
+                               RMSprop, Mean, NamedOptimizer, Shampoo>;
 
 // The value of a weight that no push has touched: a pure function of seed, table and key.
 struct Constant {
@@ -104,7 +115,7 @@ struct TableOptions {
   bool bf16 = false;
   // A key gets a row once this many steps have pushed to it. Earlier pushes to it are discarded.
   uint32_t min_count = 0;
-  // The shape that a dense table has in exports. Reads and pushes stay flat.
+  // The shape that a dense table has for Shampoo and in exports. Reads and pushes stay flat.
   std::vector<uint64_t> shape = {};
 
   // Starting values, used only by the declaration that creates the table. Dense tables need no

@@ -42,6 +42,7 @@ from paceline._options import (
     Optimizer,
     RMSprop,
     RowWiseAdagrad,
+    Shampoo,
     SparseAdam,
     Uniform,
 )
@@ -77,6 +78,7 @@ __all__ = [
     "Replaced",
     "RolledBack",
     "RowWiseAdagrad",
+    "Shampoo",
     "Snapshot",
     "SnapshotLost",
     "SparseAdam",

@@ -46,9 +46,11 @@ class Optimizer:
         if name == "Mean":
             return Mean()
         kind = _OPTIMIZERS[name]
-        flags = {each.name for each in fields(kind) if each.type is bool}
+        casts: dict[str, Any] = {
+            each.name: each.type for each in fields(kind) if each.type in (bool, int)
+        }
         values: dict[str, Any] = {
-            option: bool(value) if option in flags else value for option, value in options.items()
+            option: casts.get(option, float)(value) for option, value in options.items()
         }
         if "beta1" in values:
             values["betas"] = values.pop("beta1"), values.pop("beta2")
@@ -98,12 +100,16 @@ class RowWiseAdagrad(Adagrad):
 
 @dataclass(frozen=True)
 class Adam(Optimizer):
-    """As torch.optim.Adam, and in a sparse table as torch.optim.SparseAdam."""
+    """As torch.optim.Adam, and in a sparse table as torch.optim.SparseAdam.
+
+    raw is the share of the newest gradient that is mixed into the momentum for each step.
+    """
 
     lr: float = 0.001
     betas: tuple[float, float] = (0.9, 0.999)
     eps: float = 1e-8
     amsgrad: bool = field(default=False, kw_only=True)
+    raw: float = field(default=0.0, kw_only=True)
 
 
 @dataclass(frozen=True)
@@ -111,6 +117,17 @@ class AdamW(Adam):
     """As torch.optim.AdamW, whose weight_decay shrinks the weights and spares the gradient."""
 
     weight_decay: float = field(default=0.01, kw_only=True)
+
+
+@dataclass(frozen=True)
+class Shampoo(Optimizer):
+    """As paceline.torch.Shampoo, for a dense table with a shape. All but a matrix get Adam."""
+
+    lr: float = 0.001
+    betas: tuple[float, float] = (0.9, 0.99)
+    block: int = 128
+    eps: float = field(default=1e-8, kw_only=True)
+    raw: float = field(default=0.0, kw_only=True)
 
 
 @dataclass(frozen=True)

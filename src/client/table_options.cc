@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/model/block_layout.h"
 #include "core/model/optimizer.h"
 
 namespace paceline {
@@ -41,11 +42,23 @@ NamedOptimizer Named(const Adam& o) {
            {"beta1", o.beta1},
            {"beta2", o.beta2},
            {"eps", o.eps},
-           {"amsgrad", Flag(o.amsgrad)}}};
+           {"amsgrad", Flag(o.amsgrad)},
+           {"raw", o.raw}}};
+}
+
+NamedOptimizer Named(const Shampoo& o) {
+  return {"Shampoo",
+          {{"lr", o.lr},
+           {"beta1", o.beta1},
+           {"beta2", o.beta2},
+           {"block", o.block},
+           {"eps", o.eps},
+           {"raw", o.raw}}};
 }
 
 NamedOptimizer Named(const AdamW& o) {
-  NamedOptimizer named = {"AdamW", Named(Adam{o.lr, o.beta1, o.beta2, o.eps, o.amsgrad}).options};
+  NamedOptimizer named = {"AdamW",
+                          Named(Adam{o.lr, o.beta1, o.beta2, o.eps, o.amsgrad, o.raw}).options};
   named.options["weight_decay"] = o.weight_decay;
   return named;
 }
@@ -124,6 +137,8 @@ pb::TableSpec MakeSpec(const Table& shape, const TableOptions& options) {
   spec.set_reduce_mean(options.reduce == Reduce::kMean && optimizer.kind() != pb::Optimizer::MEAN);
   std::visit([&](const auto& chosen) { Fill(chosen, *spec.mutable_init()); }, options.init);
   CheckSpec(spec);
+  CutIntoBlocks(spec);
+  CheckSpec(spec);  // Now with its blocks.
   CheckTuning(spec, 1, std::nullopt);
   return spec;
 }

@@ -5,6 +5,7 @@
 #include "client/table_options.h"
 #include "client/uploads.h"
 #include "client/worker_state.h"
+#include "core/model/block_layout.h"
 
 namespace paceline {
 namespace {
@@ -21,7 +22,9 @@ void NoteChangedRate(Worker::State& worker, const pb::TableSpec& declared) {
 Table Declare(Worker::State& worker, const Table& shape, const TableOptions& options,
               Timeout timeout) {
   worker.With([](Membership&) {});
-  const pb::TableSpec spec = MakeSpec(shape, options);
+  pb::TableSpec spec = MakeSpec(shape, options);
+  const uint32_t shards = worker.driver.config().shards;
+  worker.driver.With([&](const Session& session) { PlaceBlocks(spec, session.catalog(), shards); });
   DeclareTable(worker.driver, {&spec, options.initial_keys, options.initial_values},
                DeadlineAfter(timeout));
   NoteChangedRate(worker, spec);

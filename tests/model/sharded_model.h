@@ -139,7 +139,7 @@ class ShardedModel {
 
   // As a restore does.
   void Restore(const std::vector<ShardImage>& images) {
-    SliceBuilder slices(count_);
+    SliceBuilder slices(count_, catalog_);
     for (const ShardImage& image : images) {
       for (size_t i = 1; i < image.pieces; ++i) {
         const Payload piece = image.piece(i);

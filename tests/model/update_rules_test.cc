@@ -64,7 +64,9 @@ double Travel(const pb::TableSpec& spec, int rounds, double density, double nois
 }
 
 TEST(UpdateRules, MoveAsFarInShortRoundsAsInLockstep) {
-  for (const pb::Optimizer& optimizer : Variants()) {
+  std::vector<pb::Optimizer> all = Variants();
+  all.push_back(MakeOptimizer("Adam", {{"raw", 0.2}}));
+  for (const pb::Optimizer& optimizer : all) {
     const auto spec = With(SparseSpec("t", 1), optimizer);
     for (const auto& [density, noise] :
          {std::pair(1.0, 3.0), {1.0, 10.0}, {0.3, 3.0}, {0.1, 1.0}, {0.01, 1.0}}) {

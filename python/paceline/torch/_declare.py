@@ -13,7 +13,7 @@ from paceline._worker import Reduce
 from paceline.torch._inventory import Converted, Inventory
 from paceline.torch._tables import Tables, pieces
 from paceline.torch._transfer import to_host
-from paceline.torch._translate import momentum_of, rate_of, tuned
+from paceline.torch._translate import for_rows_or_scalar, momentum_of, rate_of, tuned
 
 
 class Rule(NamedTuple):
@@ -38,7 +38,7 @@ class Declarer:
     def declare(self, inventory: Inventory) -> None:
         self._stored = self._worker.tables()
         for name, parameter in inventory.parameters.items():
-            if rule := self._rule(name, parameter):
+            if rule := self._rule(name, parameter, is_dense=True):
                 self._dense(name, parameter, optimizer=rule, **self._options)
         for name, slot in inventory.buffers.items():
             self._dense(name, slot.get(), optimizer=paceline.Mean())
@@ -65,7 +65,7 @@ class Declarer:
         return self._sparse(name, weight, tables, _own_rows(weight))
 
     def _sparse(self, name: str, weight: Tensor, tables: Tables, rows: Any) -> None:
-        rule = tables.optimizer or self._rule(name, weight)
+        rule = tables.optimizer or self._rule(name, weight, is_dense=False)
         if rule is None:
             return
         stored = self._stored.get(name)
@@ -78,9 +78,11 @@ class Declarer:
             **self._options | tables.options,
         )
 
-    def _rule(self, name: str, weight: Tensor) -> Optimizer | None:
+    def _rule(self, name: str, weight: Tensor, is_dense: bool) -> Optimizer | None:
         """None if the table will do as it is. Each push sets the rate and the momentum anyway."""
         rule, trained = self._rule_of(weight)
+        if not (is_dense and weight.dim()):
+            rule = for_rows_or_scalar(rule)
         if name not in self._stored:
             return rule
         declared = self._stored[name].optimizer

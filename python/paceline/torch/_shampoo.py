@@ -1,4 +1,4 @@
-"""Blocked Shampoo in one process. It needs only torch. The servers' twin is shampoo_block.cc."""
+"""Blocked Shampoo in one process. It needs only torch. The servers' twin is shampoo.cc."""
 
 import math
 from collections.abc import Callable, Iterator

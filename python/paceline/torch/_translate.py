@@ -7,7 +7,8 @@ from typing import Any
 import torch
 
 from paceline._errors import InvalidArgument
-from paceline._options import SGD, Adagrad, Adam, AdamW, Optimizer, RMSprop, SparseAdam
+from paceline._options import SGD, Adagrad, Adam, AdamW, Optimizer, RMSprop, Shampoo, SparseAdam
+from paceline.torch import _shampoo
 
 Group = Mapping[str, Any]
 
@@ -19,9 +20,11 @@ _RULES: dict[type, Any] = {
     torch.optim.AdamW: AdamW,
     torch.optim.SparseAdam: SparseAdam,
     torch.optim.RMSprop: RMSprop,
+    _shampoo.Shampoo: Shampoo,
 }
 _OPTIONS = {rule: {each.name for each in fields(rule)} - {"clip"} for rule in _RULES.values()}
 _OPTIONS[SparseAdam].remove("weight_decay")
+_WithBetas = Adam | SparseAdam | Shampoo
 _ACCUMULATOR = "initial_accumulator_value"
 
 
@@ -47,20 +50,27 @@ def translate(optimizer: torch.optim.Optimizer, group: Group, extras: Group) -> 
     return translated
 
 
+def for_rows_or_scalar(rule: Optimizer) -> Optimizer:
+    """Shampoo is Adam there, but the servers take it only for a dense table with a shape."""
+    if not isinstance(rule, Shampoo):
+        return rule
+    return Adam(**{name: value for name, value in vars(rule).items() if name != "block"})
+
+
 def rate_of(rule: Optimizer | None) -> float:
     return getattr(rule, "lr", 0.0)
 
 
 def momentum_of(rule: Optimizer | None) -> float | None:
     """What a schedule may change besides the rate. Without momentum, SGD keeps no state for it."""
-    if isinstance(rule, Adam | SparseAdam):
+    if isinstance(rule, _WithBetas):
         return rule.betas[0]
     return getattr(rule, "momentum", None) or None
 
 
 def tuned(rule: Any, lr: float, momentum: float | None) -> Optimizer:
     changes: dict[str, Any] = {"lr": lr}
-    if momentum is not None and isinstance(rule, Adam | SparseAdam):
+    if momentum is not None and isinstance(rule, _WithBetas):
         changes["betas"] = momentum, rule.betas[1]
     elif momentum is not None and momentum_of(rule) is not None:
         changes["momentum"] = momentum
@@ -74,7 +84,7 @@ def has_state(rule: Optimizer) -> bool:
 
 def what_moves_other_rows(rule: Optimizer) -> str | None:
     """What makes PyTorch change a row, or its state, in a step that does not look it up."""
-    if isinstance(rule, Adam | RMSprop):
+    if isinstance(rule, Adam | RMSprop | Shampoo):
         return type(rule).__name__
     if isinstance(rule, SGD) and rule.momentum:
         return "momentum"
@@ -84,4 +94,4 @@ def what_moves_other_rows(rule: Optimizer) -> str | None:
 def _plain(option: Any) -> Any:
     if isinstance(option, tuple | list):
         return tuple(map(float, option))
-    return option if isinstance(option, bool) else float(option)
+    return option if isinstance(option, int) else float(option)

@@ -19,6 +19,7 @@ pb::TableSpec WithoutTraining(const pb::TableSpec& spec) {
   bare.set_size(spec.size());
   *bare.mutable_init() = spec.init();
   bare.set_expire_after(spec.expire_after());
+  if (spec.has_blocks()) *bare.mutable_blocks() = spec.blocks();
   return bare;
 }
 

@@ -31,7 +31,8 @@ class DenseTable::Pinned final : public PinnedTable {
 };
 
 DenseTable::DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parallel& parallel)
-    : StoredTable(spec), stripe_(StripeOf(spec.size(), shard)) {
+    : StoredTable(spec), stripe_(StripeOf(spec, shard)) {
+  if (TurnsBlocks(spec) && stripe_.size() > 0) shampoo_.emplace(spec, shard);
   const size_t pages = (stripe_.size() + kPartFloats - 1) / kPartFloats;
   planes_.assign(1 + StatePlanes(spec), std::vector<Page>(pages));
   const Initializer initializer(spec);
@@ -54,20 +55,32 @@ std::unique_ptr<StoredTable> DenseTable::CopyFor(std::span<const uint64_t> /*key
                                                  int64_t /*clock*/) const {
   std::unique_ptr<DenseTable> copy(new DenseTable(spec(), stripe_));
   copy->planes_ = planes_;
+  if (shampoo_) copy->shampoo_ = shampoo_->ForPreviews();
   copy->set_progress(progress());
   return copy;
 }
 
 uint64_t DenseTable::Apply(std::span<const Section> delta, const TableUpdate& update,
                            const Parallel& parallel) {
-  const UpdateRule rule = update.rule(update.share);
+  UpdateRule rule = update.rule(update.share);
   std::atomic<uint64_t> fingerprint = 0;
+  Buffer moves;
+  if (shampoo_) {
+    AdamFormula adam = AdamFor(*update.round);
+    moves = Buffer(stripe_.size() * sizeof(float));
+    const uint64_t before = progress() - std::min(progress(), ProgressOf(update.share));
+    fingerprint = shampoo_->FindMoves({planes_[0], planes_[1], planes_[2], delta}, adam, before,
+                                      progress(), parallel, moves.As<float>());
+    adam.lr = 0;  // It only keeps its state.
+    rule = RuleOf<2>(adam);
+  }
   ShareWork(parallel, bytes(), delta.size(),
-            [&](size_t i) { fingerprint += ApplyToPage(delta[i], rule); });
+            [&](size_t i) { fingerprint += ApplyToPage(delta[i], rule, moves.As<float>()); });
   return fingerprint;
 }
 
-uint64_t DenseTable::ApplyToPage(const Section& sum, const UpdateRule& rule) {
+uint64_t DenseTable::ApplyToPage(const Section& sum, const UpdateRule& rule,
+                                 std::span<const float> moves) {
   const size_t page = (sum.first - stripe_.begin) / kPartFloats;
   std::array<Page, kMaxPlanes> old;
   for (size_t plane = 0; plane < planes_.size(); ++plane)
@@ -81,6 +94,8 @@ uint64_t DenseTable::ApplyToPage(const Section& sum, const UpdateRule& rule) {
       if (old[plane].size() > 0) std::copy_n(&old[plane].floats()[done], count, tiles[plane]);
     }
     rule.Apply(sum.values.subspan(done, count), tiles);
+    if (!moves.empty())
+      AddRuns(tiles[0], moves.subspan(page * kPartFloats + done, count), tiles[0]);
     for (size_t plane = 0; plane < planes_.size(); ++plane) {
       fingerprint = Fingerprint({tiles[plane], count}, fingerprint);
     }
@@ -88,7 +103,12 @@ uint64_t DenseTable::ApplyToPage(const Section& sum, const UpdateRule& rule) {
   return fingerprint;
 }
 
+void DenseTable::TakeChores(Chores& chores) {
+  if (shampoo_) shampoo_->TakeChores(chores);
+}
+
 uint64_t DenseTable::Assign(const Section& section, int64_t /*clock*/) {
+  if (section.kind == SectionKind::kBlockState) return shampoo_.value().Assign(section);
   size_t at = section.first - stripe_.begin;
   for (std::span<const float> rest = section.values; !rest.empty();) {
     Page& page = planes_[section.plane][at / kPartFloats];
@@ -111,7 +131,8 @@ Draft DenseTable::SharePage(const std::vector<Page>& pages, uint32_t plane, uint
            .rows = static_cast<uint32_t>(values.floats().size()),
            .width = 1,
            .first = stripe_.begin + page * kPartFloats,
-           .plane = plane},
+           .plane = static_cast<uint16_t>(plane),
+           .layout = LayoutMarkOf(spec())},
           values.Share()};
 }
 
@@ -130,6 +151,7 @@ void DenseTable::AnswerFrom(const std::vector<Page>& weights, const Section& que
 }
 
 void DenseTable::Freeze(int64_t /*clock*/, std::vector<PieceMaker>& pieces) const {
+  if (shampoo_) shampoo_->Freeze(pieces);
   const size_t planes = planes_.size();
   for (uint32_t plane = 0; plane < planes; ++plane) {
     for (uint32_t page = 0; page < planes_[plane].size(); ++page) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/model/page.h"
+#include "core/model/shampoo.h"
 #include "core/model/sharding.h"
 #include "core/model/stored_table.h"
 
@@ -21,20 +23,25 @@ class DenseTable final : public StoredTable {
   std::unique_ptr<PinnedTable> Pin() const override;
   std::unique_ptr<StoredTable> CopyFor(std::span<const uint64_t> keys,
                                        int64_t clock) const override;
+  void TakeChores(Chores& chores) override;
   size_t rows() const override { return 0; }
-  size_t bytes() const override { return planes_.size() * stripe_.size() * sizeof(float); }
+  size_t bytes() const override {
+    return planes_.size() * stripe_.size() * sizeof(float) + (shampoo_ ? shampoo_->bytes() : 0);
+  }
 
  private:
   class Pinned;
 
   DenseTable(const pb::TableSpec& spec, Stripe stripe) : StoredTable(spec), stripe_(stripe) {}
 
-  uint64_t ApplyToPage(const Section& sum, const UpdateRule& rule);
+  // Adds any `moves`, which are for the whole stripe, after the rule.
+  uint64_t ApplyToPage(const Section& sum, const UpdateRule& rule, std::span<const float> moves);
   Draft SharePage(const std::vector<Page>& pages, uint32_t plane, uint32_t page) const;
   void AnswerFrom(const std::vector<Page>& weights, const Section& query, Drafts& answer) const;
 
   Stripe stripe_;
   std::vector<std::vector<Page>> planes_;  // The weights' pages, then those of each state.
+  std::optional<ShampooBlocks> shampoo_;
 };
 
 }  // namespace paceline

@@ -10,7 +10,8 @@
 namespace paceline {
 
 void Footprint::Add(const Section& section) {
-  if (section.kind == SectionKind::kDense) dense_bytes_ += section.bytes();
+  if (section.kind == SectionKind::kDense || section.kind == SectionKind::kBlockState)
+    dense_bytes_ += section.bytes();
   if (section.kind != SectionKind::kSparse && !section.holds_counts()) return;
   Keys& keys = keys_[{section.table, section.holds_counts(), section.plane}];
   keys.width = section.holds_counts() ? 1 : section.width;

@@ -1,5 +1,7 @@
 #include "core/model/joint_read.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 #include <array>
 
@@ -13,6 +15,7 @@ pb::TableSpec ShapeOf(const pb::TableSpec& spec) {
   shape.set_name(spec.name());
   shape.set_dim(spec.dim());
   shape.set_size(spec.size());
+  if (spec.has_blocks()) *shape.mutable_blocks() = spec.blocks();
   return shape;
 }
 
@@ -28,9 +31,11 @@ JointRead::JointRead(std::span<const std::vector<TableKeys>> reads) {
 }
 
 size_t JointRead::IndexOf(const pb::TableSpec& spec) const {
+  using google::protobuf::util::MessageDifferencer;
   const auto same = [&](const Table& table) {
     return table.spec.dim() == spec.dim() && table.spec.size() == spec.size() &&
-           table.spec.name() == spec.name();
+           table.spec.name() == spec.name() &&
+           MessageDifferencer::Equals(table.spec.blocks(), spec.blocks());
   };
   return std::ranges::find_if(tables_, same) - tables_.begin();
 }

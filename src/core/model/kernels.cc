@@ -55,7 +55,7 @@ PACELINE_VECTORIZED double SumOfSquares(std::span<const float> values) {
   const size_t whole = values.size() - values.size() % lanes.size();
   for (size_t first = 0; first < whole; first += lanes.size()) add(first, lanes.size());
   add(whole, values.size() - whole);
-  return std::reduce(lanes.begin(), lanes.end());
+  return std::accumulate(lanes.begin(), lanes.end(), 0.0);
 }
 
 PACELINE_VECTORIZED void AddRuns(const float* a, std::span<const float> b, float* sum) {

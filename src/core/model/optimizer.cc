@@ -19,9 +19,10 @@ bool Has(const OptimizerDefinition& definition, std::string_view option) {
 }
 
 std::vector<OptimizerDefinition> DefineAll() {
-  std::vector all = {
-      DefineAdd(),  DefineMean(),  DefineSgd(),        DefineAdagrad(), DefineRowWiseAdagrad(),
-      DefineAdam(), DefineAdamW(), DefineSparseAdam(), DefineRmsProp(), DefineFtrl()};
+  std::vector all = {DefineAdd(),     DefineMean(),           DefineSgd(),
+                     DefineAdagrad(), DefineRowWiseAdagrad(), DefineAdam(),
+                     DefineAdamW(),   DefineSparseAdam(),     DefineRmsProp(),
+                     DefineFtrl(),    DefineShampoo()};
   for (OptimizerDefinition& definition : all) {
     for (const std::string_view shared : {"weight_decay", "clip"}) {
       if (Has(definition, "lr") && !Has(definition, shared)) {

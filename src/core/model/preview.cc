@@ -14,6 +14,7 @@ constexpr size_t kStepsPerVote = 24;
 
 struct Named {
   uint32_t shape = 0;
+  uint16_t layout = 0;
   std::map<uint32_t, uint32_t> runs;            // A tower's, by their first float.
   absl::flat_hash_map<uint64_t, size_t> votes;  // How many hints name each row.
 };
@@ -25,6 +26,7 @@ std::map<TableId, Named> NamedBy(std::span<const HintedWave> waves) {
       for (const Section& section : DecodeSlice(hint)) {
         Named& table = tables[section.table];
         table.shape = section.shape;
+        table.layout = section.layout;
         if (section.kind == SectionKind::kDense) table.runs[section.first] = section.rows;
         for (const uint64_t key : section.keys) ++table.votes[key];
       }
@@ -44,17 +46,18 @@ Drafts Outline(std::span<const HintedWave> waves) {
   const size_t least_votes = std::min(steps / kStepsPerVote, hints / 2);
   Drafts drafts;
   for (const auto& [id, table] : NamedBy(waves)) {
-    for (const auto [first, rows] : table.runs) {
+    for (const auto& [first, rows] : table.runs) {
       drafts.push_back({{.table = id,
                          .kind = SectionKind::kDense,
                          .shape = table.shape,
                          .rows = rows,
                          .width = 1,
-                         .first = first}});
+                         .first = first,
+                         .layout = table.layout}});
     }
     const Buffer keys(table.votes.size() * sizeof(uint64_t));
     uint32_t rows = 0;
-    for (const auto [key, votes] : table.votes) {
+    for (const auto& [key, votes] : table.votes) {
       if (votes >= least_votes) keys.As<uint64_t>()[rows++] = key;
     }
     std::ranges::sort(keys.As<uint64_t>().first(rows));
@@ -106,12 +109,15 @@ Bytes PreviewReader::Tower(const pb::TableSpec& spec) const {
   std::vector<Drafts> drafts(slices_.size());
   size_t floats = 0;
   for (const auto& [shard, section] : found->second) {
-    if (section.kind != SectionKind::kDense || section.shape != spec.size()) return {};
+    if (section.kind != SectionKind::kDense || section.shape != spec.size() ||
+        section.layout != LayoutMarkOf(spec))
+      return {};
     drafts[shard].push_back({section.header(), section.ShareValues()});
     floats += section.values.size();
   }
   if (floats != spec.size()) return {};
   std::vector<Payload> answers;
+  answers.reserve(drafts.size());
   for (Drafts& answer : drafts) answers.push_back(LayOutSlice(answer));
   const TableKeys table{&spec};
   return ReadPlan({&table, 1}, slices_.size()).Assemble(answers).front();

@@ -66,6 +66,21 @@ Bytes AssembleInOrder(const Route& route, Unread unread, const Buffer& reserved)
   return result.Share();
 }
 
+Bytes AssembleBlocks(const Route& route, const BlockLayout& blocks, Unread unread) {
+  const Buffer result(route.floats() * sizeof(float));
+  float* out = result.As<float>().data();
+  for (uint32_t shard = 0; shard < unread.size(); ++shard) {
+    uint32_t first = blocks.StripeOf({shard, static_cast<uint32_t>(unread.size())}).begin;
+    for (const Section& page : TakeSections(route, shard, unread[shard])) {
+      blocks.ForEachRow(first, page.values, [&](std::span<const float> row, size_t at) {
+        std::ranges::copy(row, out + at);
+      });
+      first += page.rows;
+    }
+  }
+  return result.Share();
+}
+
 Bytes Gather(const Route& route, Unread unread) {
   const Buffer result(route.floats() * sizeof(float));
   float* out = result.As<float>().data();
@@ -94,10 +109,11 @@ ReadPlan::ReadPlan(std::span<const TableKeys> tables, uint32_t shards) : queries
     CountStepBytes(*table.spec, table.keys.size(), "read", bytes);
   std::vector<Drafts> drafts(shards);
   tables_.reserve(tables.size());
-  for (const bool dense : {true, false}) {
+  for (const int turn : {0, 1, 2}) {
     for (size_t i = 0; i < tables.size(); ++i) {
-      if ((tables[i].spec->dim() == 0) != dense) continue;
-      tables_.push_back({i, {*tables[i].spec, tables[i].keys, RouteFor::kRead, drafts}});
+      const pb::TableSpec& spec = *tables[i].spec;
+      if (turn != (spec.has_blocks() ? 2 : spec.dim() != 0 ? 1 : 0)) continue;
+      tables_.push_back({i, {spec, tables[i].keys, RouteFor::kRead, drafts}});
     }
   }
   for (size_t shard = 0; shard < shards; ++shard) queries_[shard] = LayOutSlice(drafts[shard]);
@@ -133,8 +149,10 @@ std::vector<Bytes> ReadPlan::Assemble(std::span<const Payload> answers) const {
   std::vector<std::span<const Section>> unread(sections.begin(), sections.end());
   std::vector<Bytes> tables(tables_.size());
   for (const auto& [index, route, reserved] : tables_) {
-    tables[index] =
-        route.in_order() ? AssembleInOrder(route, unread, reserved) : Gather(route, unread);
+    const std::optional<BlockLayout>& blocks = route.blocks();
+    tables[index] = route.in_order() ? AssembleInOrder(route, unread, reserved)
+                    : blocks         ? AssembleBlocks(route, *blocks, unread)
+                                     : Gather(route, unread);
   }
   for (size_t shard = 0; shard < unread.size(); ++shard) {
     if (!unread[shard].empty()) RefuseAnswer(shard);

@@ -40,7 +40,8 @@ class ReadPlan {
   };
 
   std::vector<Payload> queries_;
-  // Dense ones first. Places go by size alone, so a scattered table's page can take a later one's.
+  // Flat dense ones first, and blocked ones last. Places go by size alone, so a scattered table's
+  // page can take a later one's.
   std::vector<Table> tables_;
 };
 

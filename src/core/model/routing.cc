@@ -35,6 +35,7 @@ Route::Route(const pb::TableSpec& spec, std::span<const uint64_t> keys, RouteFor
     : table_(TableIdOf(spec.name())),
       dim_(spec.dim()),
       floats_(spec.size() + keys.size() * dim_),
+      blocks_(BlockLayout::Of(spec)),
       shares_(drafts.size()) {
   if (purpose != RouteFor::kUpload && RepeatsOften(keys)) {
     KeyNumbering numbering(keys.size());
@@ -51,18 +52,19 @@ Route::Route(const pb::TableSpec& spec, std::span<const uint64_t> keys, RouteFor
     shards[i] = ShardOfKey(table, keys[i], count);
     ++shares_[shards[i]].rows;
   }
-  in_order_ = numbers().empty() && std::ranges::is_sorted(shards);
+  in_order_ = !blocks_ && numbers().empty() && std::ranges::is_sorted(shards);
   const bool with_values = purpose != RouteFor::kRead;
   for (uint32_t shard = 0; shard < count; ++shard) {
     ShardShare& share = shares_[shard];
     SectionHeader whole = {.table = table, .shape = dim_, .width = with_values ? dim_ : 0};
     if (dim_ == 0) {
-      const Stripe stripe = StripeOf(spec.size(), {shard, count});
+      const Stripe stripe = StripeOf(spec, {shard, count});
       share.rows = stripe.size();
       whole.kind = SectionKind::kDense;
       whole.shape = spec.size();
       whole.width = with_values ? 1 : 0;
       whole.first = stripe.begin;
+      whole.layout = LayoutMarkOf(spec);
     }
     whole.rows = share.rows;
     share.first_draft = drafts[shard].size();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/bytes.h"
+#include "core/model/block_layout.h"
 #include "core/model/slice_format.h"
 
 namespace paceline {
@@ -21,7 +22,8 @@ class Route {
   TableId table() const { return table_; }
   uint32_t dim() const { return dim_; }
   size_t floats() const { return floats_; }
-  // Whether the caller's values run through the shards in turn, as a dense table's always do. Each
+  const std::optional<BlockLayout>& blocks() const { return blocks_; }
+  // Whether the caller's values run through the shards in turn, as a flat dense table's do. Each
   // section's values are then one piece of the caller's, and need not be moved.
   bool in_order() const { return in_order_; }
   // For each of the caller's keys, its KeyNumbering among those sent. Empty if all are sent.
@@ -55,6 +57,7 @@ class Route {
   TableId table_;
   uint32_t dim_;
   size_t floats_;
+  std::optional<BlockLayout> blocks_;
   bool in_order_;
   Buffer shards_;
   Buffer numbers_;

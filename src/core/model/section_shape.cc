@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "core/model/block_layout.h"
 #include "core/model/row_layout.h"
-#include "core/model/sharding.h"
 #include "paceline/errors.h"
 
 namespace paceline {
@@ -20,7 +20,7 @@ bool SparseFits(const SectionHeader& section, const pb::TableSpec& spec, Section
 // Gradients come page by page, and queries ask for whole pages. Uploads may be cut anywhere.
 bool DenseFits(const SectionHeader& section, const pb::TableSpec& spec, ShardIndex shard,
                SectionUse use) {
-  const Stripe stripe = StripeOf(spec.size(), shard);
+  const Stripe stripe = StripeOf(spec, shard);
   const uint32_t end = section.first + section.rows;
   if (section.first < stripe.begin || end > stripe.end) return false;
   if (use == SectionUse::kUpload) return section.width == 1 && section.plane <= StatePlanes(spec);
@@ -29,6 +29,16 @@ bool DenseFits(const SectionHeader& section, const pb::TableSpec& spec, ShardInd
   if (!whole_pages || section.plane != 0) return false;
   return use == SectionUse::kQuery ? section.width == 0
                                    : section.width == 1 && section.rows <= kPartFloats;
+}
+
+bool BlockStateFits(const SectionHeader& section, const pb::TableSpec& spec, ShardIndex shard) {
+  const std::optional<BlockLayout> layout = BlockLayout::Of(spec);
+  if (!layout || !TurnsBlocks(spec) || section.layout != layout->mark()) return false;
+  const Stripe stripe = layout->StripeOf(shard);
+  if (section.first < stripe.begin || section.first >= stripe.end) return false;
+  const Block block = layout->BlockAt(section.first);
+  return section.first == block.first && section.width == block.squares() &&
+         section.plane < kBlockPlanes && section.encoding == Encoding::kFloat32;
 }
 
 std::string ShapeText(bool sparse, uint64_t shape) {
@@ -40,6 +50,9 @@ std::string ShapeText(bool sparse, uint64_t shape) {
 void CheckSectionShape(const SectionHeader& section, const pb::TableSpec& spec, ShardIndex shard,
                        SectionUse use) {
   if (section.kind == SectionKind::kProgress && use == SectionUse::kUpload) return;
+  if (section.kind == SectionKind::kBlockState && use == SectionUse::kUpload &&
+      BlockStateFits(section, spec, shard))
+    return;
   const bool for_admission = section.holds_counts() ? use == SectionUse::kUpload
                                                     : section.kind == SectionKind::kRepeats &&
                                                           use == SectionUse::kGradient;
@@ -50,6 +63,11 @@ void CheckSectionShape(const SectionHeader& section, const pb::TableSpec& spec, 
       throw InvalidArgument(fmt::format("table '{}' is {}, not {}", spec.name(),
                                         ShapeText(spec.dim() != 0, spec.dim() + spec.size()),
                                         ShapeText(sparse, section.shape)));
+    }
+    if (section.layout != LayoutMarkOf(spec)) {
+      throw InvalidArgument(
+          fmt::format("table '{}' is now kept in other blocks, since it was declared anew: {}",
+                      spec.name(), Describe(spec)));
     }
     if (sparse ? SparseFits(section, spec, use) : DenseFits(section, spec, shard, use)) return;
   }

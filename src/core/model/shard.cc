@@ -1,7 +1,6 @@
 #include "core/model/shard.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "core/model/age_damping.h"
 #include "core/model/dense_table.h"
@@ -11,11 +10,6 @@
 
 namespace paceline {
 namespace {
-
-uint64_t ProgressOf(double share) {
-  if (!(share > 0)) return 0;
-  return std::max<int64_t>(std::llround(share * kProgressPerClock), 1);
-}
 
 TableRound RoundOf(const StoredTable& table, double share, const RoundScale& scale) {
   const pb::Optimizer& options = table.spec().optimizer();
@@ -112,7 +106,7 @@ void Shard::CountPush(Entry& entry, const RoundScale& scale) {
   entry.last_push = scale.progress;
 }
 
-void Shard::Apply(const Payload& delta, const RoundScale& scale) {
+Chores Shard::Apply(const Payload& delta, const RoundScale& scale) {
   struct Job {
     Entry* entry;
     double share;
@@ -144,13 +138,16 @@ void Shard::Apply(const Payload& delta, const RoundScale& scale) {
     StoredTable& table = *job.entry->table;
     const TableRound round = RoundOf(table, job.share > 0 ? job.share : 1, scale);
     job.fingerprint = table.Apply(
-        job.sections, {PrepareUpdate(round), round.share, clock_before, clock_}, parallel);
+        job.sections, {PrepareUpdate(round), round.share, clock_before, clock_, &round}, parallel);
   });
+  Chores chores;
   for (const Job& job : jobs) {
+    job.entry->table->TakeChores(chores);
     digest_ = Mix(digest_ + job.fingerprint);
     AfterChange(*job.entry);
   }
   Sweep();
+  return chores;
 }
 
 Shard Shard::CopyFor(std::span<const Payload> deltas) const {

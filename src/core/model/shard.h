@@ -45,7 +45,7 @@ class Shard {
   void Alter(const pb::TableSpec& spec);
   // Takes a Summer's delta, in every round that has steps, even if this shard's delta is empty.
   // Runs the optimizers, with bit-identical results on any CPU and with any number of threads.
-  void Apply(const Payload& delta, const RoundScale& scale);
+  Chores Apply(const Payload& delta, const RoundScale& scale);
   // Overwrites rows with a slice that passed CheckUploadShapes. Weights alone leave the state as it
   // is.
   void Assign(const Payload& slice);

@@ -14,6 +14,8 @@ constexpr size_t kMaxNameBytes = 255;  // Of a table, a worker or a pass.
 constexpr int64_t kMaxExpireAfter = int64_t{1} << 28;
 constexpr uint32_t kMaxMinCount = 255;
 constexpr int kMaxShapeRank = 64;
+constexpr uint32_t kMaxBlockSide = 512;
+constexpr uint32_t kMaxBlocks = 1 << 16;  // In one table.
 
 // A count of steps, as slices and tables hold it.
 inline uint8_t CountIn(float value) {

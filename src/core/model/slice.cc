@@ -79,6 +79,20 @@ bool CopyInOrder(const Route& route, std::span<const float> values, float limit,
   return within;
 }
 
+bool CopyByBlocks(const Route& route, std::span<const float> values, float limit,
+                  std::span<Drafts> drafts) {
+  bool within = true;
+  for (size_t shard = 0; shard < drafts.size(); ++shard) {
+    for (const Draft& draft : route.SectionsIn(drafts, shard)) {
+      route.blocks()->ForEachRow(draft.first, draft.values, [&](std::span<float> row, size_t at) {
+        std::copy_n(&values[at], row.size(), row.begin());
+      });
+      within &= AllWithin(draft.values, limit);
+    }
+  }
+  return within;
+}
+
 bool SumRepeats(const Route& route, std::span<const float> values, float limit,
                 std::span<float* const> rows) {
   const std::span<const uint32_t> numbers = route.numbers();
@@ -110,6 +124,7 @@ bool Scatter(const Route& route, std::span<const float> values, float limit,
 }
 
 bool BelongsTo(const Section& section, ShardIndex shard) {
+  if (section.layout != 0) return true;  // Only the table's spec can tell.
   if (section.kind == SectionKind::kDense) {
     const Stripe stripe = StripeOf(section.shape, shard);
     return section.first >= stripe.begin && section.first + section.rows <= stripe.end;
@@ -147,7 +162,9 @@ std::vector<Payload> Split(std::span<const TableRows> tables, uint32_t shards, R
   for (size_t shard = 0; shard < shards; ++shard) slices[shard] = LayOutSlice(drafts[shard]);
   for (size_t i = 0; i < tables.size(); ++i) {
     routes[i].FillKeys(tables[i].keys, drafts);
-    const auto copy = routes[i].in_order() ? CopyInOrder : Scatter;
+    const auto copy = routes[i].in_order() ? CopyInOrder
+                      : routes[i].blocks() ? CopyByBlocks
+                                           : Scatter;
     const float limit = purpose == RouteFor::kPush
                             ? PushLimit(tables[i].spec->optimizer(), tables[i].lr_scale)
                             : kMaxFloat;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "core/model/section_shape.h"
 #include "core/model/sharding.h"
 #include "paceline/errors.h"
 
@@ -23,6 +24,8 @@ void SliceBuilder::Add(const Section& section) {
       return AddBlocks(section);
     case SectionKind::kDense:
       return AddRun(section);
+    case SectionKind::kBlockState:
+      return AddBlockState(section);
     case SectionKind::kProgress:
       for (auto& shard : shards_) shard.push_back({section.header(), {section.keys.front()}, {}});
       bytes_ += shards_.size() * section.bytes();
@@ -65,10 +68,28 @@ void SliceBuilder::Gather(uint32_t index, SectionHeader header, uint64_t key,
   bytes_ += sizeof(key) + row.size_bytes();
 }
 
+Stripe SliceBuilder::StripeFor(const Section& section, uint32_t shard) const {
+  const ShardIndex index = {shard, static_cast<uint32_t>(shards_.size())};
+  if (section.layout == 0) return StripeOf(section.shape, index);
+  const auto table = blocked_.find(section.table);
+  if (table == blocked_.end()) RefuseUnknownTable(section.table);
+  return StripeOf(table->second, index);
+}
+
+void SliceBuilder::AddBlockState(const Section& section) {
+  for (uint32_t index = 0; index < shards_.size(); ++index) {
+    const Stripe stripe = StripeFor(section, index);
+    if (section.first < stripe.begin || section.first >= stripe.end) continue;
+    shards_[index].push_back(
+        {section.header(), {}, {section.values.begin(), section.values.end()}});
+  }
+  bytes_ += section.bytes();
+}
+
 void SliceBuilder::AddRun(const Section& section) {
   const auto count = static_cast<uint32_t>(shards_.size());
   for (uint32_t index = 0; index < count; ++index) {
-    const Stripe stripe = StripeOf(section.shape, {index, count});
+    const Stripe stripe = StripeFor(section, index);
     const uint32_t begin = std::max(stripe.begin, section.first);
     const uint32_t end = std::min(stripe.end, section.first + section.rows);
     if (begin >= end) continue;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/bytes.h"
+#include "core/model/block_layout.h"
 #include "core/model/slice_format.h"
 
 namespace paceline {
@@ -13,7 +14,9 @@ namespace paceline {
 // sections of an image's pieces makes uploads for any number of shards, optimizer state included.
 class SliceBuilder {
  public:
-  explicit SliceBuilder(uint32_t shards) : shards_(shards) {}
+  // It must be told of any tables that are kept in blocks.
+  explicit SliceBuilder(uint32_t shards, Catalog blocked = {})
+      : shards_(shards), blocked_(std::move(blocked)) {}
 
   // Copies a section. Throws InvalidArgument for an answer.
   void Add(const Section& section);
@@ -32,11 +35,14 @@ class SliceBuilder {
     std::vector<float> values;
   };
 
+  Stripe StripeFor(const Section& section, uint32_t shard) const;
   void AddRun(const Section& section);
+  void AddBlockState(const Section& section);
   void AddBlocks(const Section& section);
   void Gather(uint32_t index, SectionHeader header, uint64_t key, std::span<const float> row);
 
   std::vector<std::vector<Gathered>> shards_;
+  Catalog blocked_;
   size_t bytes_ = 0;
 };
 

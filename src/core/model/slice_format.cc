@@ -65,6 +65,9 @@ class BlockReader {
 
 bool IsCoherent(const SectionHeader& header) {
   if (header.rows == 0 || header.encoding > Encoding::kBf16) return false;
+  const bool has_layout =
+      header.kind == SectionKind::kDense || header.kind == SectionKind::kBlockState;
+  if (header.layout != 0 && !has_layout) return false;
   switch (header.kind) {
     case SectionKind::kSparse:
     case SectionKind::kAnswer:
@@ -76,6 +79,8 @@ bool IsCoherent(const SectionHeader& header) {
              uint64_t{header.first} + header.rows <= header.shape;
     case SectionKind::kProgress:
       return header.rows == 1 && header.width == 0;
+    case SectionKind::kBlockState:
+      return header.rows == 1 && header.first < header.shape;
     case SectionKind::kRepeats:
       return header.width == 1 && header.first == 0 && header.plane == 0;
     case SectionKind::kCounts:

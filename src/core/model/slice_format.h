@@ -31,9 +31,10 @@ enum class SectionKind : uint16_t {
   kAnswer,    // Sparse rows without keys, in the order of a query.
   kProgress,  // How far a table has been trained, in one key. Every shard holds the same.
   // For admission by `min_count`:
-  kRepeats,  // In a sum: for the keys that several steps pushed to, how many beyond the first.
-  kCounts,   // In an image: how many steps have pushed to keys that have no row yet.
-  kSketch,   // The same, as blocks of a CountSketch. Each one's key is its PlaceRange.
+  kRepeats,     // In a sum: for the keys that several steps pushed to, how many beyond the first.
+  kCounts,      // In an image: how many steps have pushed to keys that have no row yet.
+  kSketch,      // The same, as blocks of a CountSketch. Each one's key is its PlaceRange.
+  kBlockState,  // In an image: one BlockPlane of the block that starts at `first`, as one row.
 };
 
 constexpr uint32_t kSketchBlockFloats = 16;
@@ -49,13 +50,17 @@ struct SectionHeader {
   Encoding encoding = Encoding::kFloat32;
   uint32_t shape = 0;  // A sparse table's dim, or a dense table's size.
   uint32_t rows = 0;
-  uint32_t width = 0;  // Floats in each row here. 0 in a query.
-  uint32_t first = 0;  // Dense: the run's place in the whole table.
-  uint32_t plane = 0;  // Dense: 0 for weights or gradients, 1 and up for optimizer state.
+  uint32_t width = 0;   // Floats in each row here. 0 in a query.
+  uint32_t first = 0;   // Dense: the run's place in the whole table.
+  uint16_t plane = 0;   // Dense: 0 for weights or gradients, 1 and up for optimizer state.
+  uint16_t layout = 0;  // The mark of a BlockLayout, or 0.
 
   bool operator==(const SectionHeader&) const = default;
   size_t key_count() const {
-    return kind == SectionKind::kDense || kind == SectionKind::kAnswer ? 0 : rows;
+    return kind == SectionKind::kDense || kind == SectionKind::kAnswer ||
+                   kind == SectionKind::kBlockState
+               ? 0
+               : rows;
   }
   bool holds_counts() const { return kind == SectionKind::kCounts || kind == SectionKind::kSketch; }
   size_t value_count() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -15,6 +17,14 @@ namespace paceline {
 
 // A table's progress is the sum of its rounds' shares, counted in these parts of a clock.
 constexpr uint64_t kProgressPerClock = uint64_t{1} << 24;
+
+inline uint64_t ProgressOf(double share) {
+  if (!(share > 0)) return 0;
+  return std::max<int64_t>(std::llround(share * kProgressPerClock), 1);
+}
+
+// Work that later rounds need. Any thread may do it at any time, or they do it themselves.
+using Chores = std::vector<std::function<void()>>;
 
 // An answer is planned, laid out, and then filled where the plan had no values ready. Here and
 // below, `clock` is the one by which rows expire.
@@ -57,6 +67,7 @@ struct TableUpdate {
   double share = 1;
   int64_t clock_before = 0;
   int64_t clock_after = 0;
+  const TableRound* round = nullptr;
 };
 
 // One shard's part of one table. The sections that it is given must fit its shape.
@@ -75,6 +86,8 @@ class StoredTable : public TableReader {
   virtual uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
                          const Parallel& parallel) = 0;
   virtual uint64_t Assign(const Section& section, int64_t clock) = 0;
+
+  virtual void TakeChores(Chores& /*chores*/) {}
 
   // In how many clocks a sweep is worth its cost. None while no row can expire.
   virtual std::optional<int64_t> SweepInterval() const { return std::nullopt; }

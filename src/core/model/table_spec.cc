@@ -82,11 +82,24 @@ void CheckInitializer(const pb::TableSpec& spec) {
 
 }  // namespace
 
+void CheckBlocks(const pb::TableSpec& spec) {
+  if (!spec.has_blocks()) return;
+  const uint64_t rows = spec.blocks().rows();
+  const uint64_t columns = spec.blocks().columns();
+  const uint64_t side = spec.blocks().side();
+  Require(spec.size() > 0 && rows * columns == spec.size() && side > 1 && side <= kMaxBlockSide,
+          spec, "its blocks do not fit it");
+  const uint64_t count = ((rows + side - 1) / side) * ((columns + side - 1) / side);
+  Require(count <= kMaxBlocks, spec, "block={} cuts it into {} blocks, over the limit of {}", side,
+          count, kMaxBlocks);
+}
+
 void CheckSpec(const pb::TableSpec& spec) {
   CheckName(spec.name());
   CheckShape(spec);
   const std::string fault = OptimizerFault(spec);
   Require(fault.empty(), spec, "{}", fault);
+  CheckBlocks(spec);
   CheckInitializer(spec);
 }
 

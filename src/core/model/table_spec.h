@@ -26,6 +26,7 @@ inline bool AdmitsByCount(const pb::TableSpec& spec) { return spec.min_count() >
 
 // Throws InvalidArgument, naming the option at fault.
 void CheckSpec(const pb::TableSpec& spec);
+void CheckBlocks(const pb::TableSpec& spec);  // A part of the same.
 
 // Such as `sparse, dim 16, Adagrad(lr=0.05, ...), Normal(0.01)`. Shows every option that is set.
 std::string Describe(const pb::TableSpec& spec);

@@ -40,7 +40,8 @@ Parallel ThreadedHost::parallel() { return std::bind_front(&TaskPool::ForEach, &
 
 void ThreadedHost::Stop() {
   network().Stop();
-  for (TaskPool* pool : {&read_, &sum_, &log_, &apply_, &snapshot_, &helpers_}) pool->Stop();
+  for (TaskPool* pool : {&read_, &sum_, &log_, &apply_, &chores_, &snapshot_, &helpers_})
+    pool->Stop();
 }
 
 void ThreadedHost::Send(Peer to, Message message) {
@@ -61,6 +62,8 @@ void ThreadedHost::Run(Lane lane, std::function<void()> work, std::function<void
       return post(sum_);
     case Lane::kLog:
       return post(log_);
+    case Lane::kChores:
+      return post(chores_);
     case Lane::kSnapshot:
       return post(snapshot_);
     case Lane::kApply:

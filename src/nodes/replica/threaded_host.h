@@ -56,6 +56,7 @@ class ThreadedHost final : public NetworkHost<ReplicaHost> {
   TaskPool sum_{"sum", 1};
   TaskPool log_{"log", 1};
   TaskPool apply_{"apply", 1};
+  TaskPool chores_{"chores", 1};
   TaskPool snapshot_{"snapshot", 1};
   TaskPool read_;
 };

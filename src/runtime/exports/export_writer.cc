@@ -2,16 +2,30 @@
 
 #include <algorithm>
 
+#include "core/model/block_layout.h"
 #include "runtime/exports/model_entries.h"
 
 namespace paceline {
 namespace {
 
+void VisitInOwnOrder(const pb::TableSpec& spec, const Section& run, const VisitSection& visit) {
+  const std::optional<BlockLayout> layout = BlockLayout::Of(spec);
+  if (!layout) return visit(run);
+  layout->ForEachRow(run.first, run.values, [&](std::span<const float> values, uint32_t at) {
+    Section row{WeightsOf(spec), {}, values};
+    row.first = at;
+    row.rows = values.size();
+    visit(row);
+  });
+}
+
 void ForEachWeights(const ExportSource& source, const VisitSection& visit) {
   std::vector<float> weights;
   source.for_each_section([&](Section section) {
     if (!source.catalog.contains(section.table)) return;
-    if (section.kind == SectionKind::kDense && section.plane == 0) return visit(section);
+    if (section.kind == SectionKind::kDense && section.plane == 0) {
+      return VisitInOwnOrder(source.catalog.at(section.table), section, visit);
+    }
     if (section.kind != SectionKind::kSparse) return;
     if (section.width != section.shape) {
       weights.resize(size_t{section.rows} * section.shape);
@@ -32,6 +46,7 @@ class ExportWriter {
  public:
   ExportWriter(const ExportSource& source, const ExportChain* earlier)
       : source_(source), head_{{source.version, 0}, {}, source.clock, source.catalog} {
+    for (auto& [id, table] : head_.catalog) table.clear_blocks();
     if (earlier == nullptr) return;
     uint64_t checksum = 0;
     const auto older = [&](const VisitSection& visit) {

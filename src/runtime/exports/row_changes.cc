@@ -14,7 +14,9 @@ uint64_t HashOfBytes(std::span<const T> values, uint64_t seed) {
   return HashOf({reinterpret_cast<const char*>(values.data()), values.size_bytes()}, seed);
 }
 
-bool IsRun(const Section& section) { return section.kind == SectionKind::kDense; }
+bool IsRun(const Section& section) {
+  return section.kind == SectionKind::kDense || section.kind == SectionKind::kBlockState;
+}
 size_t RowsIn(const Section& section) { return IsRun(section) ? 1 : section.rows; }
 
 uint64_t KeyAt(const Section& section, size_t row) {

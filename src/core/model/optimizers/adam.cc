@@ -1,44 +1,9 @@
-#include "core/model/optimizers/formula.h"
+#include "core/model/optimizers/adam.h"
+
+#include "core/model/size_limits.h"
 
 namespace paceline {
 namespace {
-
-struct Adam {
-  void operator()(float sum, float& w, float& m, float& v) const {
-    const float ahead = Average(sum, w, m, v);
-    Move(w, ahead, v);
-  }
-
-  // AMSGrad.
-  void operator()(float sum, float& w, float& m, float& v, float& highest_v) const {
-    const float ahead = Average(sum, w, m, v);
-    highest_v = std::max(highest_v, v);
-    Move(w, ahead, highest_v);
-  }
-
-  // Returns the direction to move in.
-  float Average(float sum, float w, float& m, float& v) const {
-    const float g = Clamp(gradient(sum, w), kMaxSquarable);
-    m = Saturate(keep_m * m + gain_m * g);
-    v = Saturate(keep_v * v + gain_v * g * g + gain_vm * m * m);
-    return lead == 0 ? m : Saturate(m + lead * g);
-  }
-
-  void Move(float& w, float m, float v) const {
-    w = Saturate(keep_w * w - lr * Saturate(m / (std::sqrt(v) + eps)));
-  }
-
-  Gradient gradient;
-  float keep_m;
-  float gain_m;
-  float keep_v;
-  float gain_v;
-  float gain_vm;
-  float keep_w;
-  float lr;  // With the share and the bias corrections.
-  float eps;
-  float lead;
-};
 
 OptimizerState State(const pb::Optimizer& options) {
   return {.planes = options.amsgrad() ? 3U : 2U, .by_share = true};
@@ -46,7 +11,7 @@ OptimizerState State(const pb::Optimizer& options) {
 
 // A share s of a clock has s of its gradient's mean and s of its variance. So g / s estimates the
 // whole gradient, and g^2 / s + (1 - s) mean^2 its square.
-RuleForShare Prepare(const TableRound& round) {
+auto FormulaForShare(const TableRound& round) {
   const pb::Optimizer& options = round.spec.optimizer();
   const bool decoupled = options.kind() == pb::Optimizer::ADAMW;
   const double beta1 = round.momentum.value_or(options.beta1());
@@ -59,10 +24,10 @@ RuleForShare Prepare(const TableRound& round) {
   if (round.spec.dim() == 0 || decoupled) eps *= static_cast<float>(root_correction_v);
   const double decay = decoupled ? round.lr * options.weight_decay() : 0;
 
-  return [=, amsgrad = options.amsgrad()](double share) {
+  return [=, raw = options.raw()](double share) {
     const double decay_m = of_m.After(share);
     const double decay_v = of_v.After(share);
-    const Adam adam = {
+    return AdamFormula{
         .gradient = Gradient::Of(round, decoupled ? 0 : share),
         .keep_m = ToFloat(1 - decay_m),
         .gain_m = ToFloat(decay_m / share),
@@ -72,9 +37,26 @@ RuleForShare Prepare(const TableRound& round) {
         .keep_w = ToFloat(1 - decay * share),
         .lr = ToFloat(round.lr * share * root_correction_v / correction_m),
         .eps = eps,
-        .lead = ToFloat(round.lead * decay_m / (share * share))};
-    return amsgrad ? RuleOf<3>(adam) : RuleOf<2>(adam);
+        .trail = ToFloat(1 - raw),
+        .lead = ToFloat((1 - raw) * round.lead * decay_m / (share * share) +
+                        raw * correction_m / share)};
   };
+}
+
+RuleForShare Prepare(const TableRound& round) {
+  return
+      [formula = FormulaForShare(round), amsgrad = round.spec.optimizer().amsgrad()](double share) {
+        return amsgrad ? RuleOf<3>(formula(share)) : RuleOf<2>(formula(share));
+      };
+}
+
+std::string_view ShampooFault(const pb::TableSpec& spec) {
+  static_assert(kMaxBlockSide == 512);
+  const double block = spec.optimizer().block();
+  if (block < 1 || block > kMaxBlockSide || block != std::floor(block)) {
+    return "Shampoo's block must be a whole number from 1 to 512";
+  }
+  return spec.shape().empty() ? "Shampoo needs a dense table with a shape" : "";
 }
 
 std::string_view SparseAdamFault(const pb::TableSpec& spec) {
@@ -82,6 +64,8 @@ std::string_view SparseAdamFault(const pb::TableSpec& spec) {
 }
 
 }  // namespace
+
+AdamFormula AdamFor(const TableRound& round) { return FormulaForShare(round)(round.share); }
 
 OptimizerDefinition DefineAdam() {
   using enum OptimizerOption::Traits;
@@ -91,7 +75,8 @@ OptimizerDefinition DefineAdam() {
                       {"beta1", 0.9, kBelowOne | kMomentum},
                       {"beta2", 0.999, kBelowOne},
                       {"eps", 1e-8},
-                      {"amsgrad", 0, kRare}},
+                      {"amsgrad", 0, kRare},
+                      {"raw", 0, kBelowOne | kRare}},
           .squares_gradients = true,
           .state = State,
           .prepare = Prepare};
@@ -109,8 +94,26 @@ OptimizerDefinition DefineSparseAdam() {
   OptimizerDefinition definition = DefineAdam();
   definition.kind = pb::Optimizer::SPARSE_ADAM;
   definition.name = "SparseAdam";
-  std::erase_if(definition.options, [](const auto& option) { return option.name == "amsgrad"; });
+  std::erase_if(definition.options, [](const auto& option) {
+    return option.name == "amsgrad" || option.name == "raw";
+  });
   definition.fault = SparseAdamFault;
+  return definition;
+}
+
+// This much is Adam's. A table with blocks turns its steps: see core/model/shampoo.h.
+OptimizerDefinition DefineShampoo() {
+  using enum OptimizerOption::Traits;
+  OptimizerDefinition definition = DefineAdam();
+  definition.kind = pb::Optimizer::SHAMPOO;
+  definition.name = "Shampoo";
+  definition.options = {{"lr", 0.001},
+                        {"beta1", 0.9, kBelowOne | kMomentum},
+                        {"beta2", 0.99, kBelowOne},
+                        {"block", 128},
+                        {"eps", 1e-8},
+                        {"raw", 0, kBelowOne | kRare}};
+  definition.fault = ShampooFault;
   return definition;
 }
 

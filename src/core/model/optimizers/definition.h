@@ -68,6 +68,7 @@ OptimizerDefinition DefineRowWiseAdagrad();
 OptimizerDefinition DefineAdam();
 OptimizerDefinition DefineAdamW();
 OptimizerDefinition DefineSparseAdam();
+OptimizerDefinition DefineShampoo();
 OptimizerDefinition DefineRmsProp();
 OptimizerDefinition DefineFtrl();
 

@@ -84,11 +84,12 @@ class PositionFinder {
 // Sends rows a round's worth at a time.
 class Uploads {
  public:
-  Uploads(pb::Command command, const RestoreScript::Target& target, const RestoreScript::Sink& sink)
+  Uploads(pb::Command command, const RestoreScript::Target& target, const RestoreScript::Sink& sink,
+          Catalog blocked = {})
       : command_(std::move(command)),
         round_bytes_(target.round_bytes),
         sink_(sink),
-        slices_(target.shards) {}
+        slices_(target.shards, std::move(blocked)) {}
 
   SliceBuilder& WithCapacity() {
     if (slices_.bytes() >= round_bytes_) Flush();
@@ -132,7 +133,11 @@ void RestoreScript::SendTheRest(const pb::Outcome& begun, const Sink& sink) cons
   pb::Command for_archive = command;
   for_archive.mutable_restore()->set_archive(true);
 
-  Uploads tables(command, target_, sink);
+  Catalog blocked;
+  for (const pb::TableRecord& table : source_.ledger.tables()) {
+    if (table.spec().has_blocks()) blocked[TableIdOf(table.spec().name())] = table.spec();
+  }
+  Uploads tables(command, target_, sink, std::move(blocked));
   Uploads archive(for_archive, target_, sink);
   PositionFinder positions(begun.names());
   source_.for_each_section([&](const Section& section) { tables.WithCapacity().Add(section); },

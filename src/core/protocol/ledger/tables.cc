@@ -7,6 +7,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "core/model/block_layout.h"
 #include "core/model/optimizer.h"
 #include "core/model/row_layout.h"
 #include "core/model/size_limits.h"
@@ -53,7 +54,13 @@ double RateAt(const pb::TableRecord& table, Clock clock) {
 }
 
 uint64_t DenseBytesPerShard(const pb::TableSpec& spec, uint32_t shards) {
-  return spec.size() / std::max(shards, 1U) * (1 + StatePlanes(spec)) * sizeof(float);
+  shards = std::max(shards, 1U);
+  const std::optional<BlockLayout> layout = BlockLayout::Of(spec);
+  if (!layout) return spec.size() / shards * (1 + StatePlanes(spec)) * sizeof(float);
+  uint64_t floats = spec.size() * (1 + StatePlanes(spec));
+  for (const Block& block : layout->BlocksOf({}))
+    floats += uint64_t{kBlockPlanes} * block.squares();
+  return floats / shards * sizeof(float);
 }
 
 std::string Ledger::DeclarationError(const pb::TableSpec& spec) const {
@@ -66,6 +73,7 @@ std::string Ledger::DeclarationError(const pb::TableSpec& spec) const {
   const pb::TableRecord& table = state_.tables(static_cast<int>(*number));
   pb::TableSpec known = table.spec();
   if (known.shape().empty() || spec.shape().empty()) *known.mutable_shape() = spec.shape();
+  if (known.has_blocks()) known.mutable_blocks()->set_rotation(spec.blocks().rotation());
   AllowFormerOptions(table, spec, known);
   if (known.SerializeAsString() == spec.SerializeAsString()) return "";
   if (!UnderFirstRules() && Learns(known.optimizer())) {

@@ -32,7 +32,7 @@ class Disk {
 
 // Slow work leaves the state machine's thread for a lane. Each lane but kRead runs its work in
 // order, one at a time. kRead work may overlap itself, but never overlaps kApply work.
-enum class Lane : uint8_t { kSum, kLog, kApply, kRead, kSnapshot };
+enum class Lane : uint8_t { kSum, kLog, kApply, kRead, kChores, kSnapshot };
 
 class ReplicaHost : public Host {
  public:

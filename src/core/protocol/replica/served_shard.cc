@@ -60,7 +60,7 @@ ServedShard::ServedShard(const ReplicaConfig& config, Host& host, Run run,
 void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger) {
   const size_t bytes = SizeOf(round->parts);
   Change(ledger, bytes, [this, round = std::move(round), effect = std::move(effect)] {
-    if (effect.scale) shard_->Apply(round->Delta(), *effect.scale);
+    if (effect.scale) chores_ = shard_->Apply(round->Delta(), *effect.scale);
     if (effect.cleared) {
       shard_->Clear();
       shard_->Apply({}, {.clock = *effect.cleared});
@@ -93,17 +93,20 @@ void ServedShard::Change(const Ledger& ledger, size_t bytes, std::function<void(
   for (const pb::Pin& pin : state.pins().pins()) clocks.pins.push_back(WithoutHolds(pin));
   queued_bytes_ += bytes;
   const auto summary = std::make_shared<Summary>();
+  const auto chores = std::make_shared<Chores>();
   run_(
       Lane::kApply,
-      [this, summary, most_bytes = most_bytes_, work = std::move(work),
+      [this, summary, chores, most_bytes = most_bytes_, work = std::move(work),
        clocks = std::move(clocks)]() mutable {
         work();
+        chores->swap(chores_);
         clocks_ = std::move(clocks);
         FollowPins(most_bytes);
         *summary = {clocks_.version, shard_->digest() ^ clocks_.ledger_digest,
                     shard_->rows() - shard_->RowsOf(ArchiveTable()), shard_->bytes()};
       },
-      [this, summary, bytes] {
+      [this, summary, chores, bytes] {
+        for (auto& chore : *chores) run_(Lane::kChores, std::move(chore), [] {});
         queued_bytes_ -= bytes;
         summary_ = *summary;
         changed_();

@@ -104,6 +104,7 @@ class ServedShard {
   // The lanes' own.
   std::shared_ptr<Shard> shard_;
   Clocks clocks_;
+  Chores chores_;
 };
 
 }  // namespace paceline

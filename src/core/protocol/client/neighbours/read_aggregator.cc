@@ -43,6 +43,7 @@ void ReadAggregator::OnRequest(Peer from, Message message) {
       std::cmp_not_equal(asker.message.payload.size(), asker.request().tables_size())) {
     throw InvalidArgument("a request for rows does not have each table's keys");
   }
+  for (const pb::TableSpec& spec : asker.request().tables()) CheckBlocks(spec);
   members_[from] = asker.request().member();
   if (asker.wants_rows()) {
     const Asker& added = awaiting_rows_.emplace_back(std::move(asker));
