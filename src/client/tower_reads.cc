@@ -19,7 +19,7 @@ bool HasValues(const Read::State& read) {
 
 Read::State Merge(Read::State later, Read::State earlier) {
   std::optional<Freshness> freshness = later.freshness;
-  if (HasValues(earlier)) Include(freshness, earlier.freshness);
+  if (HasValues(earlier) || earlier.previewed) Include(freshness, earlier.freshness);
   later.freshness = freshness.value();
   later.previewed = later.previewed || earlier.previewed;
   later.values.merge(earlier.values);

@@ -53,8 +53,8 @@ void Previews::ToRelay(Message message) {
 
 bool Previews::OnMessage(Peer from, Message message) {
   const pb::Preview& body = message.envelope.preview();
-  if (IsSession(from) && from != job_.session && !has_group_) {
-    throw InvalidArgument("this client is in no host group");
+  if (IsSession(from) ? from != job_.session && !has_group_ : !body.has_reply()) {
+    throw InvalidArgument("this client cannot take this part of a preview");
   }
   if (body.has_hint()) {
     own_relay_.OnHint(from, std::move(message));

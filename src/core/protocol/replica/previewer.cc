@@ -45,7 +45,7 @@ void Previewer::OnHint(Message message) {
   bool is_new = !hint.header.steps().empty();
   for (const pb::Step& step : hint.header.steps()) {
     Clock& latest = hinted_.try_emplace(step.member(), -1).first->second;
-    is_new = is_new && step.clock() > latest;
+    is_new = is_new && step.clock() > latest && !IsSettled(step);
     latest = std::max(latest, step.clock());
   }
   const size_t bytes = BytesOf(hint.header, hint.slice);
@@ -67,18 +67,21 @@ bool Previewer::IsSettled(const pb::Step& step) const {
   return worker == nullptr || step.clock() < worker->next_clock();
 }
 
-void Previewer::Review() {
-  // A sum goes as soon as any of its steps is settled, so that no preview holds a step twice.
+// A sum goes as soon as any of its steps is settled, so that no preview holds a step twice.
+void Previewer::DropSettled() {
   std::erase_if(hints_, [&](const Hint& hint) {
     if (std::ranges::none_of(hint.header.steps(), std::bind_front(&Previewer::IsSettled, this)))
       return false;
     bytes_ -= BytesOf(hint.header, hint.slice);
     return true;
   });
-  if (!awaited_) {
-    absl::erase_if(hinted_, [&](const auto& it) { return ledger_.FindLive(it.first) == nullptr; });
-    return;
-  }
+  absl::erase_if(hinted_, [&](const auto& it) { return ledger_.FindLive(it.first) == nullptr; });
+}
+
+void Previewer::Review() {
+  if (std::exchange(reviewed_, ledger_.version()) != ledger_.version()) DropSettled();
+  // One at a time, or waves would pile up behind a slow lane.
+  if (!awaited_ || is_making_) return;
   const bool complete = ledger_.version() >= awaited_->version() && HasHintsOf(*awaited_);
   if (complete || host_.Now() >= deadline_) MakePreview(std::exchange(awaited_, {})->number());
 }
@@ -152,14 +155,22 @@ void Previewer::MakePreview(Stamp wave) {
   shard.set_minimum(ledger_.state().minimum());
   shard.set_progress(ledger_.state().progress());
   for (const HintedWave& each : waves) shard.set_progress(shard.progress() + each.scale.share);
+  is_making_ = true;
   served_.Inspect(
       [this, made, waves = std::move(waves)](const Shard& committed) {
-        made->payload = PreviewOf(committed, waves, config_.shard, config_.parallel);
-        PackKeys(*made);
+        try {
+          made->payload = PreviewOf(committed, waves, config_.shard, config_.parallel);
+          PackKeys(*made);
+        } catch (const InvalidArgument&) {
+          // Hints that do not fit each other. No reader takes so old a preview.
+          made->envelope.mutable_preview()->mutable_reply()->mutable_shards(0)->set_version(0);
+        }
       },
       [this, made] {
         preview_ = std::move(*made);
+        is_making_ = false;
         AnswerAskers();
+        Review();
       });
 }
 

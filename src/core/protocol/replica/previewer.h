@@ -34,6 +34,7 @@ class Previewer {
   void OnHint(Message message);
   void OnWave(const pb::Preview::Wave& wave);
   bool IsSettled(const pb::Step& step) const;
+  void DropSettled();
   bool HasHintsOf(pb::Preview::Wave& wave) const;
   bool Fits(const Hint& hint) const;
   std::vector<HintedWave> WeighWaves() const;
@@ -48,11 +49,13 @@ class Previewer {
 
   std::vector<Hint> hints_;
   size_t bytes_ = 0;
-  absl::flat_hash_map<MemberId, Clock> hinted_;  // The latest of each, until it is settled.
+  absl::flat_hash_map<MemberId, Clock> hinted_;  // The latest of each, while it is live.
+  Version reviewed_ = 0;
 
   Stamp last_wave_ = 0;
   std::optional<pb::Preview::Wave> awaited_;  // With the steps whose hints may yet come.
   Time deadline_;
+  bool is_making_ = false;
   Message preview_;
   std::map<Peer, Stamp> askers_;
 };
