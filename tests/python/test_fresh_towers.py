@@ -105,3 +105,39 @@ def test_the_pytorch_adapter_asks_for_previews_unless_told_not_to(up, monkeypatc
                 model(batch).backward()
                 optimizer.step()
         assert any(asked) != bool(options)
+
+
+@pytest.mark.parametrize("way", ["state_dict", "editing", "paused", "step", "break"])
+def test_a_preview_does_not_leave_its_step(up, monkeypatch, way):
+    read = paceline.Step.read
+
+    def preview_far_ahead(step, queries, **options):
+        answer = read(step, queries, **options)
+        answer.previewed = options.get("preview", False)
+        for values in answer.values() if answer.previewed else ():
+            values += 100
+        return answer
+
+    monkeypatch.setattr(paceline.Step, "read", preview_far_ahead)
+    cluster, model = up(), torch.nn.Linear(1, 1, bias=False)
+    with cluster.connect("w") as worker:
+        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
+        for batch in optimizer.steps([torch.ones(1)] * 2):
+            loss = model(batch)
+            assert loss.item() > 90
+            if way == "state_dict":
+                assert model.state_dict()["weight"].item() < 10
+            elif way == "editing":
+                with optimizer.editing(), torch.no_grad():
+                    model.weight.mul_(0.5)
+                assert model.weight.item() < 10
+            elif way == "paused":
+                with optimizer.paused():
+                    assert model.weight.item() < 10
+            elif way == "step":
+                loss.backward()
+                optimizer.step()
+                assert model.weight.item() < 10
+            break
+        assert model.weight.item() < 10
+    assert cluster.observe("weight").item() < 10

@@ -44,7 +44,7 @@ class Edits:
 
     @contextmanager
     def editing(self) -> Iterator[None]:
-        self._mirror.update_if_outdated()
+        self._mirror.show_saved()
         self._editing += 1
         try:
             yield

@@ -134,6 +134,13 @@ class Mirror:
         elif self._outdated:
             self.update()
 
+    def show_saved(self) -> None:
+        """For an edit, which would otherwise write a preview to the job."""
+        if self._is_in_step and (self._outdated or self._shows_preview):
+            assert self.step is not None
+            self._load(self.step, self._timeout, moving_only=True)
+        self.update_if_outdated()
+
     def refresh(self, timeout: float | None = None) -> None:
         """As update, but it discards changes."""
         for weight in self.stand_ins:
