@@ -1,0 +1,275 @@
+#include "core/model/preview.h"
+
+#include "core/model/hint_maker.h"
+#include "model/sharded_model.h"
+
+namespace paceline {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint32_t kShards = 3;
+using Step = std::vector<Payload>;  // One slice a shard.
+
+struct Wave {
+  std::vector<Step> steps;
+  RoundScale scale = {.share = 1};
+};
+
+// A tower and a table of rows, and what a worker reads of their previews.
+class Previewed {
+ public:
+  Previewed(pb::TableSpec tower, pb::TableSpec rows)
+      : tower_(std::move(tower)), rows_(std::move(rows)), model_(kShards, {tower_, rows_}) {}
+
+  Step StepOn(const Keys& keys) {
+    const Floats dense = RandomFloats(tower_.size(), random_);
+    const Floats sparse = RandomFloats(keys.size() * rows_.dim(), random_);
+    return SplitIntoSlices({{{&tower_, {}, dense}, {&rows_, keys, sparse}}}, kShards);
+  }
+
+  void Commit(const Wave& wave) {
+    for (const Step& step : wave.steps) model_.PushSlices(step);
+    model_.Commit(ScaleOf(wave));
+  }
+
+  std::vector<Payload> Preview(const std::vector<Wave>& waves) const {
+    std::vector<Payload> slices;
+    for (uint32_t shard = 0; shard < kShards; ++shard) {
+      std::vector<HintedWave> hinted;
+      for (const Wave& wave : waves) {
+        hinted.push_back({.steps = wave.steps.size(), .scale = ScaleOf(wave)});
+        for (const Step& step : wave.steps) hinted.back().hints.push_back(step[shard]);
+      }
+      slices.push_back(PreviewOf(model_.shard(shard), hinted, {shard, kShards}, RunInTurn));
+    }
+    return slices;
+  }
+
+  Floats Tower() const { return model_.Read(tower_); }
+  Floats Rows(const Keys& keys) const { return model_.Read(rows_, keys); }
+
+  Floats Tower(const std::vector<Payload>& preview) const {
+    const Bytes values = PreviewReader(preview).Tower(tower_);
+    return {values.As<float>().begin(), values.As<float>().end()};
+  }
+  Floats Rows(const Keys& keys, const std::vector<Payload>& preview) const {
+    Floats rows = Rows(keys);
+    PreviewReader(preview).Refresh({&rows_, keys}, rows);
+    return rows;
+  }
+
+  // Commits the waves too.
+  void ExpectPreviewToComeTrue(const std::vector<Wave>& waves, const Keys& keys) {
+    const Floats tower_before = Tower();
+    const Floats rows_before = Rows(keys);
+    const std::vector<Payload> preview = Preview(waves);
+    const Floats rows = Rows(keys, preview);
+    EXPECT_EQ(Tower(), tower_before);
+    EXPECT_EQ(Rows(keys), rows_before);
+    for (const Wave& wave : waves) Commit(wave);
+    EXPECT_NE(Tower(), tower_before);
+    EXPECT_EQ(Tower(preview), Tower());
+    EXPECT_EQ(rows, Rows(keys));
+  }
+
+ private:
+  RoundScale ScaleOf(const Wave& wave) const {
+    RoundScale scale = wave.scale;
+    for (const pb::TableSpec* spec : {&tower_, &rows_})
+      scale.tables[TableIdOf(spec->name())] = {spec->optimizer().lr()};
+    return scale;
+  }
+
+  pb::TableSpec tower_;
+  pb::TableSpec rows_;
+  ShardedModel model_;
+  std::mt19937_64 random_{1};
+};
+
+pb::TableSpec Tower(uint64_t size = 1000, pb::Optimizer::Kind kind = pb::Optimizer::ADAM) {
+  return Trained(DenseSpec("tower", size), kind);
+}
+
+pb::TableSpec Rows(pb::Optimizer::Kind kind = pb::Optimizer::ADAGRAD) {
+  return Trained(SparseSpec("rows", 4), kind);
+}
+
+TEST(Preview, OfOneWaveOrSeveralIsWhatTheyCommitUnderEveryOptimizer) {
+  for (const auto kind : {pb::Optimizer::SGD, pb::Optimizer::ADAGRAD, pb::Optimizer::ADAM,
+                          pb::Optimizer::FTRL, pb::Optimizer::ADAMW, pb::Optimizer::RMSPROP}) {
+    SCOPED_TRACE(pb::Optimizer::Kind_Name(kind));
+    Previewed job(Tower(1000, kind), Rows(kind));
+    std::mt19937_64 random(kind);
+    double progress = 0;
+    for (const int chained : {1, 1, 3, 2}) {
+      std::vector<Wave> waves(chained);
+      for (Wave& wave : waves) {
+        for (int i = 0; i < 3; ++i) wave.steps.push_back(job.StepOn(RandomKeys(20, 100, random)));
+        wave.scale = {.share = 0.75, .age = 0.5};
+        wave.scale.progress = progress += 0.75;
+      }
+      job.ExpectPreviewToComeTrue(waves, KeysBelow(100));
+    }
+  }
+}
+
+TEST(Preview, IsClippedAsItsCommitIs) {
+  pb::TableSpec rows = Rows(pb::Optimizer::SGD);
+  rows.mutable_optimizer()->set_clip(0.1);
+  Previewed job(Tower(1000, pb::Optimizer::SGD), rows);
+  Wave wave{{job.StepOn({1, 2, 3}), job.StepOn({3, 4})}};
+  const Floats unclipped = job.Tower(job.Preview({wave}));
+  wave.scale.clip = 0.25;
+  job.ExpectPreviewToComeTrue({wave}, KeysBelow(6));
+  EXPECT_NE(job.Tower(), unclipped);
+}
+
+TEST(Preview, StartsAnExpiredRowAfresh) {
+  pb::TableSpec rows = Rows();
+  rows.set_expire_after(3);
+  for (int64_t idle_until = 1; idle_until < 8; ++idle_until) {
+    SCOPED_TRACE(idle_until);
+    Previewed job(Tower(), rows);
+    job.Commit({{job.StepOn({1, 2})}});
+    for (int64_t clock = 1; clock < idle_until; ++clock)
+      job.Commit({{job.StepOn({2})}, {.share = 1, .clock = clock}});
+    job.ExpectPreviewToComeTrue({{{job.StepOn({1, 2})}, {.share = 1, .clock = idle_until}}},
+                                {1, 2});
+  }
+}
+
+TEST(Preview, TrainsAdmittedRowsAndAdmitsNoneEarly) {
+  pb::TableSpec rows = Rows();
+  rows.set_min_count(3);
+  Previewed job(Tower(), rows);
+  job.Commit({{job.StepOn({1}), job.StepOn({1}), job.StepOn({1})}});
+  const Floats unadmitted = job.Rows({2});
+  job.ExpectPreviewToComeTrue({{{job.StepOn({1, 2})}}, {{job.StepOn({1, 2, 2})}}}, {1, 2});
+  EXPECT_EQ(job.Rows({2}), unadmitted);
+}
+
+TEST(Preview, IsRoundedOnlyWhenItIsLarge) {
+  Previewed job(Tower(200'000), Rows());
+  const Wave wave{{job.StepOn({1})}};
+  const std::vector<Payload> preview = job.Preview({wave});
+  job.Commit(wave);
+  const Floats exact = job.Tower();
+  const Floats rounded = job.Tower(preview);
+  ASSERT_EQ(rounded.size(), exact.size());
+  EXPECT_NE(rounded, exact);
+  for (size_t i = 0; i < exact.size(); ++i)
+    ASSERT_NEAR(rounded[i], exact[i], std::abs(exact[i]) / 256);
+  EXPECT_LT(SizeOf(preview[0]), exact.size() * sizeof(float) / kShards * 0.6);
+}
+
+TEST(Preview, HasNoTowerWithoutEveryShardButHasTheOthersRows) {
+  Previewed job(Tower(), Rows());
+  std::vector<Payload> preview = job.Preview({{{job.StepOn(KeysBelow(30))}}});
+  const Floats all_rows = job.Rows(KeysBelow(30), preview);
+  preview[1].clear();
+  EXPECT_THAT(job.Tower(preview), IsEmpty());
+  EXPECT_NE(job.Rows(KeysBelow(30), preview), all_rows);
+  EXPECT_NE(job.Rows(KeysBelow(30), preview), job.Rows(KeysBelow(30)));
+}
+
+TEST(Preview, ShowsNothingOfATableThatHasAnotherShapeByNow) {
+  Previewed job(Tower(), Rows());
+  const PreviewReader reader(job.Preview({{{job.StepOn({1})}}}));
+  EXPECT_THAT(reader.Tower(Tower(999)).size(), 0);
+  const pb::TableSpec wider = SparseSpec("rows", 5);
+  Floats row(5);
+  reader.Refresh({&wider, Keys{1}}, row);
+  EXPECT_THAT(row, Each(0));
+}
+
+TEST(Preview, OfALargeFleetLeavesOutRowsThatFewHintsName) {
+  Previewed job(Tower(), Rows());
+  Wave wave;
+  for (uint64_t worker = 0; worker < 48; ++worker)
+    wave.steps.push_back(job.StepOn({0, 1 + worker}));
+  const std::vector<Payload> preview = job.Preview({wave});
+  EXPECT_NE(job.Rows({0}, preview), job.Rows({0}));
+  EXPECT_EQ(job.Rows({1}, preview), job.Rows({1}));
+}
+
+class Hints : public testing::Test {
+ protected:
+  struct Hinted {
+    Keys keys;
+    size_t tower_floats = 0;
+  };
+
+  // Each row's values are its key. The additive table is never hinted.
+  Hinted Push(const Keys& keys, uint64_t examples = 1024) {
+    Floats values;
+    for (const uint64_t key : keys) values.insert(values.end(), 4, static_cast<float>(key));
+    const Floats dense(1000, 1);
+    const Step step = SplitIntoSlices(
+        {{{&tower_, {}, dense}, {&rows_, keys, values}, {&added_, keys, values}}}, kShards);
+    const Step hints = maker_.HintsOf(step, {TableIdOf("tower"), TableIdOf("rows")}, examples);
+    Hinted hinted;
+    for (uint32_t shard = 0; shard < kShards; ++shard) {
+      CheckSliceContents(hints.at(shard), {shard, kShards});
+      for (const Section& section : DecodeSlice(hints[shard])) {
+        EXPECT_NE(section.table, TableIdOf("added"));
+        if (section.kind == SectionKind::kDense) hinted.tower_floats += section.values.size();
+        for (size_t i = 0; i < section.keys.size(); ++i) {
+          EXPECT_THAT(section.Row(i), Each(static_cast<float>(section.keys[i])));
+          hinted.keys.push_back(section.keys[i]);
+        }
+      }
+    }
+    std::ranges::sort(hinted.keys);
+    return hinted;
+  }
+
+  // The first keys, and many that no step has had before.
+  Keys WithRareKeys(size_t first) {
+    Keys keys = KeysBelow(first);
+    while (keys.size() < first + kRare) keys.push_back(next_rare_++);
+    return keys;
+  }
+
+  static constexpr size_t kRare = 2000;
+  const pb::TableSpec tower_ = Tower();
+  const pb::TableSpec rows_ = Rows();
+  const pb::TableSpec added_ = SparseSpec("added", 4);
+  HintMaker maker_;
+  uint64_t next_rare_ = 1000;
+};
+
+TEST_F(Hints, HoldTheWholeTowerAndAllOfAFewRows) {
+  const Hinted hinted = Push({5, 7, 9});
+  EXPECT_EQ(hinted.tower_floats, 1000);
+  EXPECT_THAT(hinted.keys, ElementsAre(5, 7, 9));
+  EXPECT_EQ(Push({}).tower_floats, 1000);
+}
+
+TEST_F(Hints, FollowTheRowsThatKeepComingAndLeaveOutTheRare) {
+  const auto hot_among = [](const Keys& keys) {
+    return std::ranges::lower_bound(keys, 100) - keys.begin();
+  };
+  for (int step = 0; step < 20; ++step) {
+    const Keys keys = Push(WithRareKeys(100)).keys;
+    EXPECT_GE(hot_among(keys), step < 2 ? 0 : 100);
+    EXPECT_LT(keys.size(), 100 + kRare / 50);
+  }
+  for (int step = 0; step < 10; ++step) Push(WithRareKeys(0));
+  EXPECT_LT(hot_among(Push(WithRareKeys(100)).keys), 5);
+}
+
+TEST_F(Hints, OfSmallerBatchesLookFurtherBack) {
+  for (const uint64_t examples : {1024, 128}) {
+    maker_ = {};
+    Keys hinted;
+    for (int step = 0; step <= 30; ++step)
+      hinted = Push(WithRareKeys(step % 10 == 0 ? 1 : 0), examples).keys;
+    EXPECT_EQ(std::ranges::count(hinted, 0), examples == 128);
+  }
+}
+
+}  // namespace
+}  // namespace paceline
