@@ -131,5 +131,6 @@ the same trace, and a story repeats it.
 | 10000456 | A pause that all ranks had taken counted against the lockstep step after it, so a long validation cost the last rank its step | The wait starts again when the pause ends |
 | 10001221 | A source let an image expire while its pieces still crossed a slow link, and the rebuild began again for ever | The borrower's reminders keep it. On full links the oracle adds the time that a shard's tables take to cross |
 | 12003981 | A declaration that waited for a rollback kept its grant of the memory that the rollback needed | A slice that is put off gives up its grant |
+| 13016315 | The only live worker lost its views on a full link, and a standby took the holder for deserted | On full links a worker must call for 2.5 s more. The standby relays for it meanwhile |
 
-The last three are seeds of builds in between. We first took 10001221 for an impatient oracle alone, and only the longer wait showed that the rebuild never ended.
+The last four are seeds of builds in between. We first took 10001221 for an impatient oracle alone, and only the longer wait showed that the rebuild never ended.

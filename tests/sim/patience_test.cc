@@ -122,5 +122,16 @@ TEST_F(OwnTime, ASilenceOnFullLinksGetsTheGraceWhateverTheLastBeatSaid) {
   EXPECT_EQ(deaths(), 0) << Events();
 }
 
+TEST_F(OwnTime, ALoneWorkersLostViewsOnFullLinksCostNoTakeover) {
+  Start(1);
+  job_->network().set_weather({.latency = 30ms});
+  RunFor(5s);
+  Lose(pb::Envelope::kView, &job_->ActiveCoordinator(), &worker(0));
+  RunFor(1400ms);  // Three retransmissions.
+  Deliver();
+  AwaitProgress();
+  EXPECT_EQ(world_.counted("coordinator changed"), 0);
+}
+
 }  // namespace
 }  // namespace paceline::sim

@@ -137,7 +137,8 @@ void Coordinator::Tick() {
   keeper_.Tick(
       {.cut_off = roster_.CutOff(),
        .live_workers = sequencer_ ? sequencer_->live_workers() : keeper_.record().live_workers(),
-       .stray_workers = strays_.Count(host_.Now(), keeper_.record().live_workers()),
+       .stray_workers =
+           strays_.Count(host_.Now(), keeper_.record().live_workers(), roster_.LongestRoundTrip()),
        .holder_heard = roster_.holder_heard(),
        .hears_cut_replica = roster_.HearsOneCutFromHolder()});
   if (recovery_) recovery_->Tick();

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <map>
 
+#include "core/protocol/timing/replication.h"
 #include "core/protocol/timing/views.h"
 #include "core/protocol/wire/fleet_size.h"
 #include "core/protocol/wire/message.h"
@@ -21,12 +22,14 @@ class StrayWorkers {
   }
   bool Has(Peer client) const { return calls_.contains(client); }
 
-  // Leaves out those that called once or twice, as after a pause of their own.
-  size_t Count(Time now, size_t live_workers) {
+  // Leaves out those that called once or twice, as after a pause of their own. Where round trips
+  // show full queues, TCP can keep a sound connection silent for much longer.
+  size_t Count(Time now, size_t live_workers, Duration round_trip) {
     const Duration span = ForFleet(kStrayWorkerSpan, live_workers);
     std::erase_if(calls_, [&](const auto& entry) { return now - entry.second.last > span; });
+    const Duration least = span + (timing::GraceFor(round_trip) > 0s ? timing::kLongestStall : 0s);
     size_t count = 0;
-    for (const auto& [worker, calls] : calls_) count += calls.last - calls.first >= span ? 1 : 0;
+    for (const auto& [worker, calls] : calls_) count += calls.last - calls.first >= least ? 1 : 0;
     return count;
   }
 
