@@ -211,20 +211,25 @@ def test_a_schedule_follows_the_data_though_one_worker_takes_most(job, shape, ev
     assert 0 < slow[-1][1] < 0.2
 
 
+@pytest.mark.parametrize("every", [None, 4])
 @pytest.mark.parametrize("mode", ["lockstep", "async"])
-def test_a_rate_from_a_workers_own_count_is_refused_once_that_is_off(job, mode):
+def test_a_rate_from_a_workers_own_count_is_refused_once_that_is_off(job, mode, every):
     paceline.set_mode(mode, job)
     ready = threading.Barrier(2)
 
     def script(worker, seconds):
         with worker:
             model, optimizer = start(worker)
+            schedule = every and lr_scheduler.ExponentialLR(optimizer, 0.9)
             ready.wait()
             for count, _ in enumerate(optimizer.steps(paceline.Pass("day", 80, 1))):
-                optimizer.param_groups[0]["lr"] = 1 - count / 80
+                if not schedule:
+                    optimizer.param_groups[0]["lr"] = 1 - count / 80
                 model.weight.sum().backward()
                 time.sleep(seconds)
                 optimizer.step()
+                if schedule and count % every == 0:
+                    schedule.step()
 
     scripts = [partial(script, paceline.connect(job), seconds) for seconds in (0.002, 0.08)]
     with pytest.raises(ValueError, match="LambdaLR") if mode == "async" else nullcontext():
@@ -275,6 +280,22 @@ def test_another_day_starts_its_own_schedule_and_a_restart_does_not(job, tmp_pat
 
     assert day("monday") == [1, 0.75, 0.5, 0.25]
     assert day("tuesday", crashes=True) + day("tuesday") == [1, 0.75, 0.5, 0.25]
+
+
+def test_epochs_tell_a_restart_from_another_day_with_data_of_ones_own(job, caplog):
+    def day(name, batches=(2, 2)):
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker)
+            schedule, seen = lr_scheduler.ExponentialLR(optimizer, 0.5), []
+            for epoch in optimizer.epochs(name, 2):
+                seen += moves(model, optimizer, range(batches[epoch]), schedule.step)
+                if batches == (2, 1) and epoch == 1:
+                    break
+            return seen
+
+    assert day("monday") == [1, 0.5, 0.25, 0.125]
+    assert day("tuesday", (2, 1)) + day("tuesday", (0, 1)) == [1, 0.5, 0.25, 0.125]
+    assert "goes on from step" not in caplog.text
 
 
 def test_a_named_schedule_goes_on_from_day_to_day(job):

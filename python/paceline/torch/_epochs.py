@@ -78,21 +78,23 @@ class Epochs:
     def run(self, count: int) -> Iterator[int]:
         self._worker.barrier(self._name, 0, self._timeout)
         try:
-            self._schedules.in_epochs = True
-            self._kept.declare(self._worker)
-            if epoch := self._begin(0):
-                logging.getLogger("paceline").warning(
-                    "the job has finished %d of the %d epochs of '%s'", epoch, count, self._name
-                )
-                self._worker.barrier(self._name, epoch, self._timeout)
-            while epoch < count and not self._worker.stopped:
-                yield epoch
-                self._save(epoch)
-                self._worker.barrier(self._name, epoch + 1, self._timeout)
-                epoch = self._begin(epoch + 1)
+            with self._schedules.epochs(self._name):
+                yield from self._remaining(count)
         finally:
-            self._schedules.in_epochs = False
             self._worker.leave_barrier()
+
+    def _remaining(self, count: int) -> Iterator[int]:
+        self._kept.declare(self._worker)
+        if epoch := self._begin(0):
+            logging.getLogger("paceline").warning(
+                "the job has finished %d of the %d epochs of '%s'", epoch, count, self._name
+            )
+            self._worker.barrier(self._name, epoch, self._timeout)
+        while epoch < count and not self._worker.stopped:
+            yield epoch
+            self._save(epoch)
+            self._worker.barrier(self._name, epoch + 1, self._timeout)
+            epoch = self._begin(epoch + 1)
 
     def _begin(self, earliest: int) -> int:
         """Loads the state of that epoch, or of a later one that the job has come to."""

@@ -5,7 +5,8 @@ import logging
 import math
 import zlib
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -36,6 +37,11 @@ class _Followed(Scheduler):
         self._before: Snapshot | None = None  # As the last step began, if it may be taken back.
         self._held = 0  # How far it is behind the script's own count.
         self._first = copy.deepcopy(self.snapshot())
+
+    @property
+    def may_count(self) -> bool:
+        """Whether the script's own count of steps may be what moves it in a loop."""
+        return self.can_replay and not self.pace
 
     def record(self, position: int, mark: Mark, workers: int, finished: bool = False) -> Tensor:
         """The fields of a Record, until the next call."""
@@ -97,7 +103,7 @@ class _Followed(Scheduler):
 
 
 class Schedules:
-    """A schedule with no name belongs to the passes that its script has looped over."""
+    """A schedule with no name belongs to the passes and epochs that its script has looped over."""
 
     def __init__(
         self,
@@ -116,16 +122,30 @@ class Schedules:
             raise InvalidArgument("workers must be 1 or more")
         self._told_workers, self._workers = workers, workers or 1
         self.followed: list[_Followed] = []
-        self.in_epochs = False  # Which keep the schedulers that step between loops.
+        self._epochs_mark = NO_PASS
         self._seen: list[Any] = []
         self._phases = 0
         self._batches = 1  # In the last step.
         self._stored: Collection[str] = ()
-        self._mark = NO_PASS
+        self._mark, self._in_pass = NO_PASS, False
         self._earlier: set[Mark] = set()
         self._progress: PassProgress | None = None
         self._own_rates: OwnRates | None = None
         self._has_stepped = self._loop_has_stepped = False
+
+    @property
+    def in_epochs(self) -> bool:
+        return self._epochs_mark != NO_PASS
+
+    @contextmanager
+    def epochs(self, name: str) -> Iterator[None]:
+        """They keep the schedulers that step between loops, and name loops that are no pass."""
+        self._epochs_mark = records.mark_of(f"epochs {name}")
+        self._earlier.add(self._epochs_mark)
+        try:
+            yield
+        finally:
+            self._epochs_mark = NO_PASS
 
     def find(self) -> None:
         """Schedulers that are new take the place of those before them."""
@@ -149,7 +169,8 @@ class Schedules:
     def begin_loop(self, pass_name: str | None) -> None:
         self.find()
         self._earlier.add(self._mark)
-        self._mark = NO_PASS if pass_name is None else records.mark_of(pass_name)
+        self._in_pass = pass_name is not None
+        self._mark = self._epochs_mark if pass_name is None else records.mark_of(pass_name)
         self._loop_has_stepped, self._progress = False, None
         self._own_rates = None if pass_name is None or self._told is not None else OwnRates()
         for each in self.followed:
@@ -158,7 +179,7 @@ class Schedules:
     def begin_step(self, step: paceline.Step, rolled_back: bool) -> None:
         if self.followed:
             self._place(step, rolled_back)
-        if self._own_rates is not None and not any(each.pace for each in self.followed):
+        if self._own_rates is not None and all(each.may_count for each in self.followed):
             rate = float(self._optimizers[0].param_groups[0]["lr"])
             self._own_rates.check(step, rate, self._batches)
         self._has_stepped = self._loop_has_stepped = True
@@ -205,13 +226,13 @@ class Schedules:
                 records.declare(self._worker, each.key)  # The checkpoint may lack it.
                 if each.pace:  # The script's epochs do not go back.
                     each.rewind()
-        progress = self._progress = None if self._mark == NO_PASS else step.pass_progress()
+        progress = self._progress = step.pass_progress() if self._in_pass else None
         if rolled_back or not (self._loop_has_stepped if progress else self._has_stepped):
             kept = {each: self._read(step, each) for each in self.followed}
             for each, record in sorted(kept.items(), key=lambda it: it[1].moved_at if it[1] else 0):
                 if progress:
                     self._enter_pass(each, record, progress)
-                elif record:
+                elif record and (not self.in_epochs or self._is_of_this_script(record)):
                     self._go_on(each, record)
         if progress:
             self._workers = self._told_workers or max(self._workers, progress.workers)
@@ -233,8 +254,11 @@ class Schedules:
             self._workers = self._told_workers or max(self._workers, record.workers)
         each.base, each.start, each.span = each.position, math.floor(progress.trained), 0
 
+    def _is_of_this_script(self, record: Record) -> bool:
+        return self._name is not None or record.mark in self._earlier - {NO_PASS}
+
     def _is_same_run(self, record: Record, progress: PassProgress) -> bool:
-        if self._name is not None or record.mark in self._earlier - {NO_PASS}:
+        if self._is_of_this_script(record):
             return True
         names_no_pass = record.pass_high < 0  # Release 0.2.0 wrote it.
         return names_no_pass and (progress.trained > 0 or len(self._earlier) > 1)
