@@ -33,7 +33,11 @@ in the job is this script's, and that a loop with no batches is harmless.
 ## What still differs
 
 A rate that a script computes from its own count of steps follows that worker, and is refused only once it is 5% of a pass
-off. A scheduler that is stepped every hundredth batch follows its worker too, and is not refused.
+off. So does a scheduler that is stepped every hundredth batch. To make that one follow, a worker would have to learn the period
+and its offset from two moves, and could still be a move off, so it is refused in the same way.
+
+After a rollback to an earlier epoch, `epochs()` first went on with the present one and counted those between as finished. It
+now raises. Going back by itself would need every worker to turn round at one barrier, and the state's starting values.
 
 ## Cost
 

@@ -44,7 +44,7 @@ class Stopped(Error):
 
 
 class RolledBack(Error):
-    """The job was rolled back, and a loop cannot go back with it: begin one at worker.cursor."""
+    """The job was rolled back, and a loop cannot go back with it, so another must begin."""
 
     __module__ = "paceline"
 

@@ -93,6 +93,27 @@ def test_nobody_trains_while_a_rank_validates_at_an_epochs_end(job):
     in_threads(*[partial(script, paceline.connect(job, str(rank)), rank) for rank in range(2)])
 
 
+@pytest.mark.parametrize("saved_in", [1, 2])
+def test_a_rollback_loses_no_epoch(job, tmp_path, saved_in):
+    def script(rolls_back):
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker)
+            for epoch in optimizer.epochs("run", 3):
+                if rolls_back and epoch == saved_in:
+                    paceline.checkpoint(tmp_path / "saved", job)
+                for batch in optimizer.steps(paceline.Pass(f"epoch{epoch}", 3, 1)):
+                    descend(model, optimizer, [batch])
+                    if epoch == 2 and rolls_back and not worker.rolled_back_at:
+                        optimizer.ticket.wait()
+                        paceline.restore(tmp_path / "saved", job, replace=True)
+            return model.weight.item()
+
+    if saved_in == 1:
+        with pytest.raises(paceline.RolledBack, match="from epoch 2 of 'run' to epoch 1"):
+            script(rolls_back=True)
+    assert script(rolls_back=saved_in == 2) == -9
+
+
 def test_state_that_the_job_could_not_give_back_is_refused(worker):
     _, optimizer = start(worker)
     for change, message in ({"new": 1}, "starting value"), ({"best": CrashError()}, "plain"):

@@ -5,7 +5,7 @@ from collections.abc import Iterator, MutableMapping
 from typing import Any
 
 import paceline
-from paceline._errors import InvalidArgument
+from paceline._errors import InvalidArgument, RolledBack
 from paceline._kept import Kept
 from paceline.torch._encoding import decode, encode
 from paceline.torch._schedulers import Scheduler
@@ -67,6 +67,7 @@ class Epochs:
         self._worker, self._observer, self._schedules = worker, observer, schedules
         self._name, self._state, self._timeout = name, state, timeout
         self._kept, self._keys = Kept(_TABLE), list(state)
+        self._epoch = 0
         self._at_start: dict[str, bytes] = {}
         schedules.find()
         self._entries: dict[str, _Entry | _SchedulerEntry] = {
@@ -78,7 +79,7 @@ class Epochs:
     def run(self, count: int) -> Iterator[int]:
         self._worker.barrier(self._name, 0, self._timeout)
         try:
-            with self._schedules.epochs(self._name):
+            with self._schedules.epochs(self._name, self._require_same_epoch):
                 yield from self._remaining(count)
         finally:
             self._worker.leave_barrier()
@@ -100,7 +101,7 @@ class Epochs:
         """Loads the state of that epoch, or of a later one that the job has come to."""
         kept = self._kept.read(self._observer, [self._name, *self._entries], timeout=self._timeout)
         finished = int(kept.get(self._name, 0))
-        epoch = max(earliest, finished)
+        epoch = self._epoch = max(earliest, finished)
         if finished < earliest and not self._worker.stopped:
             self._kept.write(self._worker, {self._name: b"%d" % epoch}, self._timeout)
         for key, entry in self._entries.items():
@@ -109,6 +110,16 @@ class Epochs:
                 entry.set(decode(value if since <= epoch else before))
         self._at_start = {key: encode(entry.get()) for key, entry in self._entries.items()}
         return epoch
+
+    def _require_same_epoch(self) -> None:
+        """To go on after a rollback to an earlier one would count those between as finished."""
+        self._kept.declare(self._worker)
+        kept = self._kept.read(self._observer, [self._name], timeout=self._timeout)
+        if (finished := int(kept.get(self._name, 0))) < self._epoch:
+            raise RolledBack(
+                f"the job was rolled back from epoch {self._epoch} of '{self._name}' to epoch "
+                f"{finished}. Start the script again, and it goes on from there"
+            )
 
     def _save(self, epoch: int) -> None:
         if self._state.keys() != set(self._keys):

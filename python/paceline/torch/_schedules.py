@@ -5,7 +5,7 @@ import logging
 import math
 import zlib
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -123,6 +123,7 @@ class Schedules:
         self._told_workers, self._workers = workers, workers or 1
         self.followed: list[_Followed] = []
         self._epochs_mark = NO_PASS
+        self._after_rollback: Callable[[], None] = lambda: None
         self._seen: list[Any] = []
         self._phases = 0
         self._batches = 1  # In the last step.
@@ -138,14 +139,15 @@ class Schedules:
         return self._epochs_mark != NO_PASS
 
     @contextmanager
-    def epochs(self, name: str) -> Iterator[None]:
+    def epochs(self, name: str, after_rollback: Callable[[], None]) -> Iterator[None]:
         """They keep the schedulers that step between loops, and name loops that are no pass."""
         self._epochs_mark = records.mark_of(f"epochs {name}")
         self._earlier.add(self._epochs_mark)
+        self._after_rollback = after_rollback
         try:
             yield
         finally:
-            self._epochs_mark = NO_PASS
+            self._epochs_mark, self._after_rollback = NO_PASS, lambda: None
 
     def find(self) -> None:
         """Schedulers that are new take the place of those before them."""
@@ -177,6 +179,8 @@ class Schedules:
             each.begin_loop()
 
     def begin_step(self, step: paceline.Step, rolled_back: bool) -> None:
+        if rolled_back:
+            self._after_rollback()
         if self.followed:
             self._place(step, rolled_back)
         if self._own_rates is not None and all(each.may_count for each in self.followed):
