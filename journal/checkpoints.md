@@ -78,6 +78,11 @@ Another job's checkpoint may be all that is left of it, so a series removed only
 for ever. Removing whatever is oldest would let a job that was started by mistake rotate a good model away. So the ledger lists the jobs
 that its state was restored from, and a series removes theirs too.
 
+The job's id proved too weak a test of "its own". Three old disks, or a job folder that is lost with all of the data, leave a job with the same
+id and less, and its schedule rotated the good checkpoints away. Comparing versions fails once it has caught up, so the series compares the ledgers' terms.
+Refusing to save would leave a running job without checkpoints. Only sparing the others would last until a later job was restored from the newest, and
+claimed the id as a forebear. So they are renamed out of the series.
+
 ## Without locks
 
 | Option | Verdict |

@@ -41,8 +41,8 @@ paceline init --job "$run/job" --hosts "$run/hosts" "${init[@]}"
 paceline credentials "$run/workers" --job "$run/job"
 export PACELINE_JOB=$run/job
 
-# The replicas' data is deleted only while this file has text in it: until training begins, and
-# after a checkpoint that succeeded. Other nodes may cache its name, but not its contents.
+# The replicas' data is deleted only while this file has text in it: unless the latest checkpoint
+# failed, or the last is still to come. Other nodes may cache its name, but not its contents.
 expendable=$run/expendable
 echo yes >"$expendable"
 save() {

@@ -129,5 +129,23 @@ TEST_F(TakeTest, ASeriesRotatesTheCheckpointsOfJobsThatThisOneGoesOnFrom) {
   EXPECT_TRUE(exists(series / "checkpoint-000004"));
 }
 
+TEST_F(TakeTest, ASeriesSetsAsideTheStepsThatItsJobHasLost) {
+  StartCluster({.shards = 1});
+  const fs::path series = scratch() / "series";
+  const fs::path folder = job();
+  for (const int steps : {5, 1, 30}) {  // Each time it begins again: with less, and then with more.
+    Train(job(), steps);
+    for (int i = 0; i < 2; ++i) AddToSeries(AccessTo(job()), series, 1);
+    cluster().Down();
+    fs::remove_all(folder / "data");
+    fs::remove(folder / "job.founded");
+    for (const LocalNode& node : cluster().nodes()) cluster().Start(node.name);
+  }
+  EXPECT_EQ(Checkpoint(series / "checkpoint-000002.set-aside").next_clock(), 5);
+  EXPECT_EQ(Checkpoint(series / "checkpoint-000004.set-aside").next_clock(), 1);
+  EXPECT_EQ(OpenCheckpoint(series).next_clock(), 30);
+  EXPECT_EQ(std::distance(fs::directory_iterator(series), {}), 3);
+}
+
 }  // namespace
 }  // namespace paceline

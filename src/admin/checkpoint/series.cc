@@ -3,12 +3,15 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <vector>
 
 #include "admin/checkpoint/take.h"
+#include "core/protocol/ledger/lineage.h"
 #include "paceline/errors.h"
+#include "runtime/storage/file.h"
 
 namespace paceline {
 namespace {
@@ -17,6 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kPrefix = "checkpoint-";
 constexpr const char* kDraft = ".partial";
+constexpr const char* kSetAside = ".set-aside";
 
 // They are counted, not named by version: a restored job's versions start again.
 fs::path PathOf(const fs::path& series, uint64_t number, std::string_view suffix = "") {
@@ -45,6 +49,27 @@ bool Supersedes(const Checkpoint& newest, const fs::path& older) {
   return job == newest.index().job_id() || std::ranges::count(newest.ledger().forebears(), job) > 0;
 }
 
+// As when the job has gone on from old disks, or begun again after losing its folders too.
+bool HoldsLostSteps(const Checkpoint& newest, const fs::path& older) {
+  const std::optional<Checkpoint> checkpoint = Checkpoint::TryOpen(older);
+  if (!checkpoint || checkpoint->index().job_id() != newest.index().job_id()) return false;
+  const pb::LedgerState& saved = checkpoint->ledger();
+  return saved.version() > newest.ledger().version() ||
+         DifferAt(saved.version(), newest.ledger().terms(), saved.terms());
+}
+
+// They leave the series, so that no later job rotates them away either.
+void SetAsideLostSteps(const Checkpoint& newest, const fs::path& series,
+                       std::span<const uint64_t> older) {
+  for (const uint64_t number : older) {
+    if (!HoldsLostSteps(newest, PathOf(series, number))) continue;
+    const fs::path aside = PathOf(series, number, kSetAside);
+    Rename(PathOf(series, number), aside);
+    spdlog::warn("the job has lost steps that a checkpoint holds. That is kept as {}",
+                 aside.string());
+  }
+}
+
 // What killed writers have left. One that still runs would only make a checkpoint too old to keep.
 void RemoveDraftsBelow(const fs::path& series, uint64_t oldest_kept) {
   for (const std::string& suffix : {std::string(kDraft), ClaimFile(kDraft).string()}) {
@@ -67,6 +92,7 @@ Checkpoint AddToSeries(const JobAccess& access, const fs::path& series, size_t k
   uint64_t next = last + 1;
   while (exists(ClaimFile(PathOf(series, next, kDraft)))) ++next;
   Checkpoint newest = TakeCheckpoint(access, PathOf(series, next), earlier ? &*earlier : nullptr);
+  SetAsideLostSteps(newest, series, numbers);
   numbers.push_back(next);
   if (numbers.size() < keep) return newest;
   const auto oldest_kept = numbers.end() - static_cast<ptrdiff_t>(keep);

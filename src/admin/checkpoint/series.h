@@ -9,7 +9,8 @@
 
 namespace paceline {
 
-// Takes the series' next checkpoint, and only then removes the oldest beyond `keep`.
+// Takes the series' next checkpoint, and only then removes the oldest beyond `keep`. Those
+// that hold steps which the job has lost are set aside.
 Checkpoint AddToSeries(const JobAccess& access, const std::filesystem::path& series, size_t keep);
 
 // `folder` is a checkpoint, or a series, which stands for its newest.
