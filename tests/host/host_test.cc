@@ -6,6 +6,7 @@
 #include "cluster/cli_test.h"
 #include "runtime/config/certificate_expiry.h"
 #include "runtime/config/files.h"
+#include "runtime/config/founding.h"
 #include "support/reissue.h"
 
 namespace paceline {
@@ -64,6 +65,16 @@ TEST_F(HostCommand, RefusesAStrangersNameAndWorkersCredentials) {
               HasSubstr("only worker credentials"));
   ExpectRefusal({"credentials", scratch() / "workers", "--host"}, "already holds a job file");
   ExpectRefusal({"credentials", job(), "--host"}, "already holds a job file");
+}
+
+TEST_F(HostCommand, AFolderForNewHostsSaysThatTheJobHasBeenFounded) {
+  const auto is_handed_on = [&] {
+    Succeed({"credentials", scratch() / "host", "--host"});
+    return IsMarkedAsFounded(LoadJob(scratch() / "host"));
+  };
+  EXPECT_FALSE(is_handed_on());
+  MarkAsFounded(LoadJob(job()));
+  EXPECT_TRUE(is_handed_on());
 }
 
 TEST_F(HostCommand, WarnsOfACertificateUntilAUsableOneReplacesIt) {

@@ -7,6 +7,7 @@
 #include "admin/cli/command.h"
 #include "runtime/config/certify.h"
 #include "runtime/config/files.h"
+#include "runtime/config/founding.h"
 #include "runtime/net/certificates.h"
 
 namespace paceline {
@@ -50,6 +51,7 @@ void CopyForHosts(const Job& job, const fs::path& folder) {
   if (job.etcd.tls) std::ranges::for_each(job.etcd.tls->All(), copy);
   if (!job.etcd_members.empty()) std::ranges::for_each(EtcdMemberTls(job).All(), copy);
   WritePrivateFile(folder / kJobFileName, ReadFile(job.file));
+  if (IsMarkedAsFounded(job)) MarkAsFounded(ReadJobFile(folder));
 }
 
 // A job file that leads to the same nodes, and holds only what `role` needs.
