@@ -24,7 +24,9 @@ Floats = NDArray[np.float32]
 _WIDTH = 64
 _ROW_BYTES = 2 * _WIDTH
 _ROW_BITS = 21  # The low bits of a key number a record's rows. The others are a hash of its name.
-_HEADER = struct.Struct("<III")  # The lengths of the name and the value, and the value's CRC-32.
+_FORMAT = 1
+# The format, the lengths of the name and the value, and the value's CRC-32.
+_HEADER = struct.Struct("<HHII")
 _PIECE_ROWS = 2**16
 _SECONDS_TO_MEND = 30.0
 
@@ -83,7 +85,9 @@ class Kept:
             data, start, rows = rows.astype("<u2").tobytes(), 0, None
             for name, count in list(counts.items()):
                 record, start = data[start : start + count * _ROW_BYTES], start + count * _ROW_BYTES
-                name_size, size, checksum = _HEADER.unpack_from(record)
+                layout, name_size, size, checksum = _HEADER.unpack_from(record)
+                if layout > _FORMAT:
+                    raise InvalidArgument(f"a later release wrote table '{self.table}': upgrade")
                 end = _HEADER.size + name_size + size
                 value = record[end - size : end]
                 counts[name] = self._counts[name] = -(-end // _ROW_BYTES)
@@ -114,7 +118,7 @@ def _words_of(name: str, value: bytes) -> NDArray[np.uint16]:
     count = -(-(_HEADER.size + len(text) + len(value)) // _ROW_BYTES)
     if count > 2**_ROW_BITS:
         raise InvalidArgument(f"{name} has {len(value)} bytes, and a job keeps up to 256 MiB")
-    record = _HEADER.pack(len(text), len(value), zlib.crc32(value)) + text + value
+    record = _HEADER.pack(_FORMAT, len(text), len(value), zlib.crc32(value)) + text + value
     return np.frombuffer(record.ljust(count * _ROW_BYTES, b"\0"), "<u2").reshape(count, _WIDTH)
 
 

@@ -38,8 +38,11 @@ def test_the_layout_that_jobs_have_stored_stays(worker):
         row = snapshot.read({KEPT.table: [key]})[KEPT.table][0].tolist()
     assert (key, row) == (
         0x2F42665B39800000,
-        [1, 0, 3, 0, 0x5B79, 0xB01D, 0x6261, 0x6463, *[0] * 56],
+        [1, 1, 3, 0, 0x5B79, 0xB01D, 0x6261, 0x6463, *[0] * 56],
     )
+    worker.assign({KEPT.table: ([key], [[2, *row[1:]]])})
+    with pytest.raises(paceline.InvalidArgument, match="a later release"):
+        KEPT.read(paceline.observe(worker.job), ["a"])
 
 
 def test_changes_go_with_steps_and_are_never_read_torn(worker):

@@ -14,8 +14,11 @@ namespace {
 
 constexpr uint64_t kMostRows = uint64_t{1} << 21;  // A record's first key is a multiple of this.
 
+constexpr uint16_t kFormat = 1;
+
 struct RecordHeader {
-  uint32_t name_bytes;
+  uint16_t format;
+  uint16_t name_bytes;
   uint32_t value_bytes;
   uint32_t checksum;
 };
@@ -57,7 +60,7 @@ std::map<std::string, std::string> ModelEntries::Records() const {
     if (bytes.size() < sizeof header) continue;
     std::memcpy(&header, bytes.data(), sizeof header);
     const size_t value_at = sizeof header + header.name_bytes;
-    if (value_at + header.value_bytes > bytes.size()) continue;
+    if (header.format != kFormat || value_at + header.value_bytes > bytes.size()) continue;
     records[bytes.substr(sizeof header, header.name_bytes)] =
         bytes.substr(value_at, header.value_bytes);
   }
