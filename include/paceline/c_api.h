@@ -121,6 +121,7 @@ typedef struct {
   const uint64_t* shuffle;  // Null for none.
   uint64_t ahead;
   const paceline_listing* listing;  // Null unless the pass grows.
+  bool drop_last;                   // Every step offers a whole batch, and the rest is skipped.
 } paceline_pass_options;
 
 typedef struct {

@@ -99,6 +99,7 @@ class PassOptions(ctypes.Structure):
         ("shuffle", ctypes.POINTER(c_uint64)),
         ("ahead", c_uint64),
         ("listing", c_void_p),
+        ("drop_last", c_bool),
     )
 
 

@@ -58,5 +58,21 @@ TEST_F(CApiTest, TheFirstReleasesCallsTrainAPass) {
   EXPECT_THAT(Observe({.name = "s", .dim = 1}, {key}), testing::ElementsAre(testing::FloatEq(-10)));
 }
 
+TEST_F(CApiTest, APassCanDropItsShortBatch) {
+  Start(kLockstep);
+  const std::string path = job();
+  auto* worker = Make<paceline_worker>(paceline_connect, path.c_str(), "w", "", 60);
+  const paceline_pass pass{.name = "p", .items = 10, .batch = 4};
+  const paceline_pass_options options{.drop_last = true};
+  const paceline_push_options push{.lr_scale = 1};
+  int steps = 0;
+  while (auto* step = Make<paceline_step>(paceline_worker_next_in_pass, worker, &pass, &options,
+                                          true, true, 60)) {
+    Make<paceline_ticket>(paceline_step_push, step, nullptr, 0, &push);
+    ++steps;
+  }
+  EXPECT_EQ(steps, 2);
+}
+
 }  // namespace
 }  // namespace paceline
