@@ -14,7 +14,8 @@ Previews::Previews(Host& host, AggregatorHost* aggregator_host, const JobView& j
       own_relay_(host, aggregator_host, job, [this](Message it) { OnAnswer(std::move(it)); }) {}
 
 void Previews::OnPush(const pb::Step& step, std::vector<Payload> hints, bool in_wave) {
-  EndWait();
+  StopHoldingBack();
+  deadline_.reset();
   reply_.Clear();
   slices_.clear();
   relay_ = neighbour_.AggregatorFor(hints);
@@ -34,7 +35,7 @@ void Previews::OnPush(const pb::Step& step, std::vector<Payload> hints, bool in_
 void Previews::OnView(const pb::View::Fleet& fleet, bool released) {
   fleet_ = fleet;
   if (!released) return;
-  if (!fleet.previewed()) return EndWait();
+  if (!fleet.previewed()) return StopHoldingBack();
   wave_ = fleet.wave();
   deadline_ =
       host_.Now() + timing::PatienceFrom(timing::kWorkerWaitsForRelay * fleet.longest_wait());
@@ -44,6 +45,8 @@ void Previews::OnView(const pb::View::Fleet& fleet, bool released) {
   request.set_patience(timing::kRelayWaitsForShards * fleet.longest_wait());
   request.set_awaited(fleet.hint_awaited());
   ToRelay(std::move(message));
+  // Behind the hints, and while the cores are idle.
+  StopHoldingBack();
 }
 
 void Previews::ToRelay(Message message) {
@@ -73,17 +76,12 @@ void Previews::OnAnswer(Message message) {
   if (!deadline_ || reply.wave() < wave_) return;
   slices_ = SeparateSlices(message.payload, reply.parts(), reply.shards_size());
   reply_ = std::move(reply);
-  EndWait();
+  deadline_.reset();
 }
 
 void Previews::Tick() {
   own_relay_.Tick();
-  if (deadline_ && host_.Now() >= *deadline_) EndWait();
-}
-
-void Previews::EndWait() {
-  deadline_.reset();
-  StopHoldingBack();
+  if (deadline_ && host_.Now() >= *deadline_) deadline_.reset();
 }
 
 // A plain read promises no more than the newest version that its reader has seen.

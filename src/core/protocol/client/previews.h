@@ -10,7 +10,8 @@
 namespace paceline {
 
 // A worker's side of the fast lane. It sends the towers and hot rows of a step ahead as a hint, and
-// reads what they will be with its wave's hints. The step itself waits until the links are free.
+// reads what they will be with its wave's hints. The step itself is held back until the wave
+// closes.
 class Previews {
  public:
   struct Answer {
@@ -43,7 +44,6 @@ class Previews {
  private:
   void ToRelay(Message message);
   void OnAnswer(Message message);
-  void EndWait();
 
   Host& host_;
   const JobView& job_;
