@@ -17,6 +17,8 @@ pause of 0.6 s lost no work at all.
 
 ## Who notices what
 
+This is the first design. [Who reaches whom](reach.md) has since replaced its rules for cuts between workers and servers.
+
 | failure | evidence | wait |
 |---|---|---|
 | A replica is killed | Its connection breaks | none |

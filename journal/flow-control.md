@@ -31,7 +31,8 @@ drops in a wave of 24 lockstep workers on three machines (2.8 MB steps, 45 ms of
 
 Fewer bytes mattered three times as much, and a short horizon starves a replica whose turns are slow for want of CPU. It stays at 100 ms.
 
-A link that narrows a thousandfold at once, with every worker holding a turn, can still cost one false failover in the simulator.
+A link that narrows a thousandfold at once, with every worker holding a turn, cost a false failover until replicas
+learned to [shed such a crowd](reach.md#a-link-that-narrows-at-once).
 
 ## When memory is full
 

@@ -121,7 +121,7 @@ TEST_F(ServerLinks, APrimaryIsReplacedIfItsDeltaCrawlsWhileItsNeighboursDoNot) {
     return Verdict::kPass;
   });
   const auto says_why = [](const pb::Event& event) {
-    return event.text().find("much slower than its neighbours") != std::string::npos;
+    return event.text().find("much slower than others") != std::string::npos;
   };
   Await(
       "a failover", [&] { return std::ranges::any_of(ledger().events(), says_why); }, 5s);

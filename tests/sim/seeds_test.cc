@@ -62,7 +62,8 @@ constexpr std::array kRarePaths = {"coordinator changed",
                                    "unsynced write survived",
                                    "worker declared dead",
                                    "worker left",
-                                   "worker replaced under its name"};
+                                   "worker replaced under its name",
+                                   "zone cut alone"};
 
 std::string TraceOf(uint64_t seed) {
   std::ostringstream trace;

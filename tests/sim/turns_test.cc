@@ -46,11 +46,9 @@ class Turns : public Story {
 TEST_F(Turns, AFullLinkCarriesAFewSlicesAtATimeAndBlamesNobody) {
   plan_.shards = 1;
   plan_.habits.read_percent = 0;
-  Start(1);
+  Start(32);
   job_->network().set_bandwidth({.bytes_per_second = 10 * kSliceBytes});
-  RunFor(5s);
-  for (int i = 1; i < 32; ++i) job_->StartWorker(fmt::format("w{}", i), plan_.habits);
-  RunFor(10s);
+  RunFor(15s);
   std::map<Peer, Duration> sent;
   Duration slowest{};
   job_->network().set_filter([&](const Process& from, const Process& to, const Message& message) {

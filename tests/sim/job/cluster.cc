@@ -17,8 +17,10 @@ std::vector<pb::Node> MakeNodes(const std::string& prefix, size_t count) {
 
 std::vector<pb::Node> NodesOfShard(const Plan& plan, uint32_t shard) {
   std::vector<pb::Node> nodes = MakeNodes(fmt::format("s{}", shard), plan.replicas);
-  for (size_t i = 0; plan.shards_share_hosts && i < nodes.size(); ++i) {
-    nodes[(shard + i) % nodes.size()].set_address(fmt::format("host{}:{}", i, shard + 1));
+  if (!plan.shards_share_hosts && !plan.slots_share_hosts) return nodes;
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    const size_t slot = plan.slots_share_hosts ? i : (shard + i) % nodes.size();
+    nodes[slot].set_address(fmt::format("host{}:{}", i, shard + 1));
   }
   return nodes;
 }

@@ -8,6 +8,7 @@
 
 #include "core/protocol/ledger/clipping.h"
 #include "core/protocol/timing/staging.h"
+#include "sim/job/zone_cut.h"
 #include "sim/search/faults.h"
 
 namespace paceline::sim {
@@ -40,7 +41,12 @@ class Run {
 
   void Go() {
     for (int workers = random_.Between(1, 4); workers > 0; --workers) AddWorker();
-    random_.OneIn(10) ? Calm() : Storm();
+    const bool has_zones = cluster_.plan().replicas == 3 && cluster_.plan().coordinators == 3;
+    if (has_zones && random_.OneIn(6)) {
+      OneCut();
+    } else {
+      random_.OneIn(10) ? Calm() : Storm();
+    }
     RequireTablesWithinRoom();
     cluster_.SetCapacity(std::nullopt);
     RequireProgress();
@@ -146,6 +152,25 @@ class Run {
     Require(world_.counted("coordinator changed") == 0, "a takeover without any fault");
     Require(world_.counted("primary changed") <= world_.counted("slot moved"),
             "a failover without any fault");
+  }
+
+  // One cut between groups of machines, perhaps with a takeover, must cost no worker its place.
+  void OneCut() {
+    world_.Count("zone cut alone");
+    AddEnoughWorkers();
+    RequireProgress();
+    world_.RunFor(random_.Between(0s, 2s));
+    const auto mend = ZoneCut::Draw(cluster_.plan(), random_).Make(cluster_);
+    if (random_.OneIn(2)) {
+      world_.RunFor(random_.Skewed(3s));
+      Process& holder = cluster_.ActiveCoordinator();
+      random_.OneIn(2) ? holder.Kill() : holder.CutPower();
+      world_.After(random_.Skewed(3s), [&holder] { holder.Start(); });
+    }
+    world_.RunFor(3s);
+    RequireProgress();
+    mend();
+    Require(world_.counted("worker declared dead") == 0, "one cut cost a worker its place");
   }
 
   void Storm() {

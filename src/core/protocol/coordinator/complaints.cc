@@ -33,17 +33,16 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
 
   shards_.resize(replicas_.shards());
   for (Reach& shard : shards_) shard.unreached.assign(replicas_.voters(), 0);
-  std::vector<Duration> lost(shards_.size());
-  for (const Client* worker : workers) Tally(*worker, lost);
+  std::vector<Loss> losses(shards_.size());
+  for (const Client* worker : workers) Tally(*worker, losses);
   // A change of primary stops every worker for a moment, and a lost packet only one.
-  const Duration price = workers_ * Stretched(timing::kRetransmission);
+  const Duration price = Stretched(timing::kRetransmission);
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    shards_[shard].costly = lost[shard] > price;
+    shards_[shard].costly = std::max(losses[shard].on_average, losses[shard].in_waiting) > price;
   }
 }
 
-// Adds to each shard the workers' time that its silent primary has cost.
-void Complaints::Tally(const Client& client, std::vector<Duration>& lost) {
+void Complaints::Tally(const Client& client, std::vector<Loss>& losses) {
   for (const pb::ClientBeat::Unreached& entry : client.beat.unreached()) {
     const uint32_t shard = entry.shard();
     if (shard >= shards_.size()) continue;
@@ -52,8 +51,10 @@ void Complaints::Tally(const Client& client, std::vector<Duration>& lost) {
     }
     const bool names_primary = (entry.slots() >> primaries_.Likely(shard) & 1U) != 0;
     if (!names_primary || !client.complains_since) continue;
-    lost[shard] +=
-        (host_.Now() - *client.complains_since) * (client.waited_on_since ? workers_ : 1);
+    const Duration lasted = host_.Now() - *client.complains_since;
+    Loss& loss = losses[shard];
+    loss.on_average += lasted / workers_;
+    if (client.waited_on_since) loss.in_waiting = std::max(loss.in_waiting, lasted);
   }
 }
 

@@ -32,7 +32,13 @@ class Complaints {
   std::string Describe(const Client& client) const;
 
  private:
-  void Tally(const Client& client, std::vector<Duration>& lost);
+  // What a silent primary has cost each worker.
+  struct Loss {
+    Duration on_average{};
+    Duration in_waiting{};  // For one that it does not answer.
+  };
+
+  void Tally(const Client& client, std::vector<Loss>& losses);
   Duration Stretched(Duration patience) const;
   const pb::Node& PrimaryOf(uint32_t shard) const;
 

@@ -203,9 +203,11 @@ bool ReplicaRoster::IsRecent(std::optional<Time> heard, Duration grace) const {
          timing::kReplicaSilence + grace;
 }
 
+// One that follows a deposed coordinator does not take itself for deaf, and may still be.
 bool ReplicaRoster::Reachable(const Slot& slot) const {
   return IsRecent(slot.heard, timing::GraceFor(slot.beat.round_trip_micros() * 1us)) ||
-         (IsRecent(slot.sighted) && slot.heard > host_.Now() - timing::kLongestStall);
+         (IsRecent(slot.sighted) && slot.heard > host_.Now() - timing::kLongestStall &&
+          slot.beat.promised() >= generation_);
 }
 
 bool ReplicaRoster::HasMajority(uint32_t shard) const {

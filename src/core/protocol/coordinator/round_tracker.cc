@@ -40,7 +40,6 @@ bool RoundTracker::OnPrimaryBeat(uint32_t index, const pb::ReplicaBeat& beat) {
   if (beat.received_round() == round_->id && !shard.summed) {
     shard.summed = true;
     shard.moved_at = host_.Now();
-    shard.bytes = beat.received_bytes();
   }
   return beat.missing_round() != round_->id;
 }
@@ -56,10 +55,7 @@ void RoundTracker::CountVotes(uint32_t shard, bool moving) {
     if (moving && !roster_.MajorityOnceMoved(shard, agrees)) return;
     shards_[shard].with_newcomer = moving;
     shards_[shard].prepared = true;
-    shards_[shard].took = Age();
     shards_[shard].part = voter.beat.prepared_part();
-    // Its backups may have voted before the primary has reported.
-    shards_[shard].bytes = std::max(shards_[shard].bytes, voter.beat.received_bytes());
     if (--round_->shards_left == 0) usual_round_ = std::max(Age(), usual_round_ * 7 / 8);
     return;
   }
@@ -121,10 +117,7 @@ std::optional<std::string_view> RoundTracker::WhyStraggling(uint32_t index, int 
   if (roster_.Majority(index, std::bind_front(&RoundTracker::HasRound, this))) return std::nullopt;
   if (host_.Now() - shard.moved_at > StallLimit(index) * patience)
     return "cannot reach its backups";
-  if (round_.value().shards_left > 1 || shards_.size() == 1) return std::nullopt;
-  const Duration expected = std::max(usual_round_, TimeAtNeighboursPace(shard));
-  if (Age() <= (timing::kSlownessMargin + 8 * expected) * patience) return std::nullopt;
-  return "is much slower than its neighbours to reach its backups";
+  return std::nullopt;
 }
 
 Duration RoundTracker::StallLimit(uint32_t shard) const {
@@ -134,18 +127,6 @@ Duration RoundTracker::StallLimit(uint32_t shard) const {
   }
   return timing::StretchedBy(
       round_trip, std::clamp(2 * usual_round_, timing::kDeltaSilence, timing::kLongestStall));
-}
-
-// How long the slowest of the other shards would have taken with this shard's delta.
-Duration RoundTracker::TimeAtNeighboursPace(const Shard& shard) const {
-  constexpr uint64_t kLargestRatio = 1 << 16;
-  Duration longest{};
-  for (const Shard& other : shards_) {
-    const uint64_t ratio =
-        std::min(shard.bytes / std::max<uint64_t>(other.bytes, 1), kLargestRatio);
-    longest = std::max(longest, other.took * static_cast<int64_t>(ratio + 1));
-  }
-  return longest;
 }
 
 const ReplicaRoster::Slot& RoundTracker::PrimaryOf(uint32_t shard) const {

@@ -57,10 +57,8 @@ class RoundTracker {
     bool with_newcomer = false;
     Time sealed_at;
     bool summed = false;
-    uint64_t bytes = 0;
     uint64_t progress = 0;  // Of the replicas that lack the round.
     Time moved_at;
-    Duration took{};
     pb::Squares part = {};
   };
   struct Round {
@@ -74,7 +72,6 @@ class RoundTracker {
   void ReviewProgress(uint32_t shard);
   bool HasRound(const ReplicaRoster::Slot& slot) const;
   Duration StallLimit(uint32_t shard) const;
-  Duration TimeAtNeighboursPace(const Shard& shard) const;
   void SendSeal(uint32_t shard);
   std::optional<std::string_view> WhyStraggling(uint32_t shard, int patience) const;
 

@@ -10,17 +10,31 @@
 #include "core/protocol/timing/replication.h"
 
 namespace paceline {
+namespace {
 
-void Lateness::Add(Duration elapsed, bool busy, Duration usual, Duration limit) {
+// The median of the others, for each. There must be two or more.
+std::vector<double> MediansOfOthers(std::vector<double> values) {
+  std::vector<double> sorted = values;
+  std::ranges::sort(sorted);
+  const size_t middle = (values.size() - 1) / 2;
+  for (double& value : values) value = sorted[value <= sorted[middle] ? middle + 1 : middle];
+  return values;
+}
+
+}  // namespace
+
+void Lateness::Compare(Duration span, Duration usual, Duration limit) {
   constexpr int kSlowFactor = 3;
-  constexpr int kNegligiblePart = 10;  // Of the time.
-  spell_ += (busy ? elapsed : 0s) - kSlowFactor * usual - elapsed / kNegligiblePart;
-  if (!busy) {
-    const Duration excess = std::min(std::exchange(spell_, 0s), limit * 2 / 3);
-    carried_ = std::clamp<Duration>(carried_ + excess, 0s, limit);
-  }
-  slow_ = spell_ > timing::kSlownessMargin + limit || carried_ == limit ||
-          (slow_ && carried_ + spell_ > 0s);
+  const Duration busy = std::exchange(busy_, 0s);
+  const Duration negligible = span / 20;
+  spell_ += busy - kSlowFactor * usual - negligible;
+  // One hiccup is no reason to move, so past its start a spell counts for a quarter.
+  const Duration start = std::min(spell_, limit / 3);
+  const Duration total = std::clamp<Duration>(carried_ + start + (spell_ - start) / 4, 0s, limit);
+  slow_ = total == limit || (slow_ && total > 0s);
+  if (busy >= span - negligible) return;
+  carried_ = total;
+  spell_ = 0s;
 }
 
 SpeedWatch::SpeedWatch(const Host& host, const ReplicaRoster& roster, const Primaries& primaries,
@@ -30,41 +44,91 @@ SpeedWatch::SpeedWatch(const Host& host, const ReplicaRoster& roster, const Prim
       primaries_(primaries),
       round_(round),
       shards_(roster.shards(), std::vector<Slot>(roster.voters())),
-      reviewed_(host.Now()) {}
+      sampled_(host.Now()) {}
 
 void SpeedWatch::Review(Version committed) {
   // What happened during a stall of this process is unknown.
-  const Duration elapsed = std::min<Duration>(host_.Now() - std::exchange(reviewed_, host_.Now()),
-                                              4 * timing::kCoordinatorTick);
-  const Duration limit = timing::StretchedBy(roster_.LongestRoundTrip(), timing::kReplicaSilence);
-  uint32_t delivering = 0;
-  uint64_t bytes = 0;
-  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    delivering += IsDelivering(shard) ? 1 : 0;
-    bytes += RoundBytes(shard);
+  const Duration elapsed =
+      std::min<Duration>(host_.Now() - std::exchange(sampled_, host_.Now()), timing::kReplicaTick);
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) Sample(shard, committed, elapsed);
+  span_ += elapsed;
+  if (span_ >= 2 * timing::kReplicaBeatGap) Compare(std::exchange(span_, 0s));
+}
+
+void SpeedWatch::Sample(uint32_t shard, Version committed, Duration elapsed) {
+  for (uint32_t index = 0; index < roster_.voters(); ++index) {
+    const ReplicaRoster::Slot& heard = roster_.slot({shard, index});
+    Slot& slot = shards_[shard][index];
+    if (!roster_.Serving(heard)) {
+      slot = {};
+      continue;
+    }
+    const bool reports = heard.heard > host_.Now() - 2 * timing::kReplicaBeatGap;
+    if (reports && heard.beat.applied_version() < committed) slot.applying.Busy(elapsed);
+    const Duration intake = heard.beat.intake_micros() * 1us;
+    const Duration before = std::exchange(slot.reported_intake, intake).value_or(intake);
+    if (primaries_.of(shard) != index) continue;
+    const Duration taking_in = std::max<Duration>(intake - before, 0s);
+    slot.intake.Busy(taking_in);
+    slot.leading.Busy(taking_in + (IsDelivering(shard) ? elapsed : 0s));
   }
-  const auto lacks_commit = [&](const ReplicaRoster::Slot& slot) {
-    return slot.beat.applied_version() < committed;
-  };
-  const uint32_t others = roster_.shards() - 1;
+}
+
+void SpeedWatch::Compare(Duration span) {
+  // A full queue drops packets, and each loss holds up one connection alone.
+  const Duration limit = timing::kReplicaSilence + timing::GraceFor(roster_.LongestRoundTrip());
+  for (const auto work : {&Slot::intake, &Slot::leading}) ComparePrimaries(work, span, limit);
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    const bool delivers = IsDelivering(shard);
-    const bool others_deliver = 2 * (delivering - (delivers ? 1 : 0)) >= others;
-    // A larger delta may take longer in proportion.
-    const auto weight =
-        static_cast<int64_t>(RoundBytes(shard) * others / (bytes - RoundBytes(shard) + 1));
-    const Duration to_deliver =
-        others_deliver ? elapsed * std::clamp<int64_t>(weight, 1, 1 << 16) : 0s;
-    const Duration to_apply = roster_.Majority(shard, std::not_fn(lacks_commit)) ? 0s : elapsed;
+    std::vector<Duration> times;
     for (uint32_t index = 0; index < roster_.voters(); ++index) {
-      const ReplicaRoster::Slot& heard = roster_.slot({shard, index});
+      const bool serves = roster_.Serving(roster_.slot({shard, index}));
+      times.push_back(serves ? shards_[shard][index].applying.busy() : span);
+    }
+    std::ranges::sort(times);
+    for (Slot& slot : shards_[shard]) slot.applying.Compare(span, times[times.size() / 2], limit);
+  }
+}
+
+void SpeedWatch::ComparePrimaries(Lateness Slot::*work, Duration span, Duration limit) {
+  if (shards_.size() == 1) return;
+  std::vector<double> seconds;
+  std::vector<double> bytes;
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    const uint32_t primary = primaries_.Likely(shard);
+    seconds.push_back(ToSeconds((shards_[shard][primary].*work).busy()));
+    bytes.push_back(static_cast<double>(roster_.slot({shard, primary}).beat.received_bytes() + 1));
+  }
+  const std::vector<double> usual_seconds = MediansOfOthers(seconds);
+  const std::vector<double> usual_bytes = MediansOfOthers(bytes);
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    // A shard with larger deltas may take longer in proportion. With a backup away there is no
+    // telling: the primary may be supplying it, or waiting for the other.
+    const bool is_whole = std::ranges::all_of(
+        roster_.slots(shard), [this](const auto& slot) { return roster_.Serving(slot); });
+    const double allowed =
+        is_whole ? usual_seconds[shard] * bytes[shard] / usual_bytes[shard] : seconds[shard];
+    const double usual = std::max(usual_seconds[shard], std::min(allowed, seconds[shard]));
+    for (uint32_t index = 0; index < roster_.voters(); ++index) {
       Slot& slot = shards_[shard][index];
-      if (!roster_.Serving(heard)) {
-        slot = {};
-        continue;
-      }
-      slot.delivering.Add(elapsed, delivers && primaries_.of(shard) == index, to_deliver, limit);
-      slot.applying.Add(elapsed, lacks_commit(heard), to_apply, limit);
+      const bool was_slow = (slot.*work).slow();
+      (slot.*work).Compare(span, FromSeconds(usual), limit);
+      if (was_slow || !(slot.*work).slow()) continue;
+      slot.applying.Presume(limit);
+      PresumeMachineSlow(roster_.slot({shard, index}).node, limit);
+    }
+  }
+}
+
+// A machine's backups share its link and its cores, but have too little work to show it as soon.
+void SpeedWatch::PresumeMachineSlow(const pb::Node& node, Duration limit) {
+  const auto is_there = [&](const ReplicaRoster::Slot& slot) {
+    return OnOneHost(slot.node.address(), node.address());
+  };
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    if (roster_.Majority(shard, is_there)) continue;
+    for (uint32_t index = 0; index < roster_.voters(); ++index) {
+      if (primaries_.of(shard) == index || !is_there(roster_.slot({shard, index}))) continue;
+      shards_[shard][index].applying.Presume(limit);
     }
   }
 }
@@ -73,7 +137,7 @@ uint32_t SpeedWatch::SlowSlots(uint32_t shard) const {
   uint32_t slots = 0;
   for (uint32_t index = 0; index < roster_.voters(); ++index) {
     const Slot& slot = shards_[shard][index];
-    if (slot.delivering.slow() || slot.applying.slow()) slots |= 1U << index;
+    if (slot.intake.slow() || slot.leading.slow() || slot.applying.slow()) slots |= 1U << index;
   }
   return slots;
 }
@@ -97,10 +161,6 @@ bool SpeedWatch::IsDelivering(uint32_t shard) const {
   const RoundId summed = round_.SummedRound(shard);
   const auto has_it = [&](const auto& slot) { return slot.beat.received_round() == summed; };
   return round_.Awaits(shard) && (summed == 0 || !roster_.Majority(shard, has_it));
-}
-
-uint64_t SpeedWatch::RoundBytes(uint32_t shard) const {
-  return roster_.slot({shard, primaries_.Likely(shard)}).beat.received_bytes();
 }
 
 }  // namespace paceline

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -7,23 +8,31 @@
 
 namespace paceline {
 
-// How much longer a server has been busy than others with the same work, lately.
+// By how much a server has lately been busy for more than three times as long as others with the
+// same work.
 class Lateness {
  public:
-  // `usual` is for how much of `elapsed` the others were busy. An excess of `limit`, gathered over
-  // two or more spells of work, makes it slow until it has made all of that up.
-  void Add(Duration elapsed, bool busy, Duration usual, Duration limit);
+  void Busy(Duration time) { busy_ += time; }
+  Duration busy() const { return busy_; }
+  // Ends a span, for `usual` of which the others were busy. An excess of `limit` makes it slow,
+  // until it has made all of that up.
+  void Compare(Duration span, Duration usual, Duration limit);
+  void Presume(Duration limit) {
+    carried_ = limit;
+    slow_ = true;
+  }
   bool slow() const { return slow_; }
 
  private:
+  Duration busy_{};  // Within the present span.
   Duration carried_{};
-  Duration spell_{};
+  Duration spell_{};  // Since it was last idle.
   bool slow_ = false;
 };
 
 // Finds the replicas that are several times slower than others. It compares like with like: a
-// primary with the other shards' primaries, at getting a round to its backups, and a replica with
-// its own peers, at applying it. So links or cores that are full everywhere blame nobody.
+// primary with the other shards' primaries, at taking pushes in and getting rounds out, and a
+// replica with its own peers, at applying them. So an overload that all share blames nobody.
 class SpeedWatch {
  public:
   SpeedWatch(const Host& host, const ReplicaRoster& roster, const Primaries& primaries,
@@ -38,19 +47,25 @@ class SpeedWatch {
 
  private:
   struct Slot {
-    Lateness delivering;
+    std::optional<Duration> reported_intake;
+    Lateness intake;   // Timed by the replica, so a slow link of our own cannot blur it.
+    Lateness leading;  // That, and getting rounds to the backups.
     Lateness applying;
   };
 
+  void Sample(uint32_t shard, Version committed, Duration elapsed);
+  void Compare(Duration span);
+  void ComparePrimaries(Lateness Slot::*work, Duration span, Duration limit);
+  void PresumeMachineSlow(const pb::Node& node, Duration limit);
   bool IsDelivering(uint32_t shard) const;
-  uint64_t RoundBytes(uint32_t shard) const;
 
   const Host& host_;
   const ReplicaRoster& roster_;
   const Primaries& primaries_;
   const RoundTracker& round_;
   std::vector<std::vector<Slot>> shards_;
-  Time reviewed_;
+  Time sampled_;
+  Duration span_{};  // Sampled since the last comparison.
 };
 
 }  // namespace paceline

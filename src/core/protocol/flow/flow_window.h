@@ -34,6 +34,8 @@ class FlowWindow {
     return static_cast<double>(open.bytes + bytes) <= limit_;
   }
 
+  size_t fewest() const { return fewest_; }
+
   // A transfer took this long, while `crowd` bytes were in flight with its own.
   void OnFinished(size_t crowd, Duration took) {
     constexpr double kWeight = 0.125;

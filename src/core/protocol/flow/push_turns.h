@@ -25,6 +25,8 @@ class PushTurns {
   // Call when the ledger or the served tables have moved on.
   void OnProgress();
   void Tick();
+  bool Shed() { return turns_.Shed(); }
+  Duration BusyTime() const { return turns_.BusyTime(); }
   void set_yielding(bool yielding) { turns_.set_yielding(yielding); }
 
  private:

@@ -37,6 +37,7 @@ TurnQueue::Turn* TurnQueue::Next() {
 
 void TurnQueue::Grant(Turn& turn) {
   waiting_.erase(turn.rank);
+  if (holders_.empty()) busy_since_ = host_.Now();
   holders_.push_back(&turn);
   granted_.Add(turn.bytes);
   reserved_bytes_ += turn.bytes;
@@ -60,6 +61,7 @@ void TurnQueue::Finish(Turn& turn) {
 void TurnQueue::Vacate(Turn& turn, State next) {
   if (std::exchange(turn.state, next) != State::kGranted) return;
   std::erase(holders_, &turn);
+  if (holders_.empty()) busy_ += host_.Now() - busy_since_;
   --granted_.transfers;
   granted_.bytes -= turn.bytes;
 }
@@ -82,6 +84,20 @@ void TurnQueue::Review() {
     if (!Watch(turn)) expired.push_back(id);
   }
   for (const TransferId& id : expired) Drop(id);
+}
+
+bool TurnQueue::Shed() {
+  std::vector<TransferId> crowd;
+  for (const auto& [id, turn] : turns_) {
+    if (turn.state == State::kGranted || turn.state == State::kLapsed) crowd.push_back(id);
+  }
+  if (crowd.size() <= 2 * window_.fewest()) return false;
+  for (const TransferId& id : crowd) {
+    host_.Disconnect(turns_.at(id).peer);
+    Drop(id);
+  }
+  window_ = FlowWindow(window_.fewest());
+  return true;
 }
 
 bool TurnQueue::Watch(Turn& turn) {

@@ -55,12 +55,17 @@ class TurnQueue {
   void Drop(TransferId id);
   // Call it on each tick. It takes turns away from peers whose bytes have stopped.
   void Review();
+  // For when nothing else gets through. If the link has narrowed under a crowd of turns, this hangs
+  // up on them, and starts again with a few. False if there is no crowd.
+  bool Shed();
 
   // While a delta shares the link, one turn is enough to keep it full.
   void set_yielding(bool yielding) { yielding_ = yielding; }
 
   const std::map<TurnRank, Turn*>& waiting() const { return waiting_; }
   InFlight granted() const { return granted_; }
+  // For how long any turn has been granted, in all.
+  Duration BusyTime() const { return busy_ + (holders_.empty() ? 0s : host_.Now() - busy_since_); }
   // Of every turn that is past waiting.
   size_t reserved_bytes() const { return reserved_bytes_; }
 
@@ -76,6 +81,8 @@ class TurnQueue {
   std::map<TurnRank, Turn*> waiting_;
   std::vector<Turn*> holders_;  // The granted ones, in the order of their grants.
   InFlight granted_;
+  Duration busy_{};
+  Time busy_since_;
   size_t reserved_bytes_ = 0;
   bool yielding_ = false;
 };

@@ -7,6 +7,8 @@ namespace paceline {
 
 void PeerWatch::Tick(pb::Pulse pulse) {
   Sample();
+  if (host_.Now() < excused_until_) pulse.clear_deaf();
+  deaf_ticks_ = pulse.deaf() ? deaf_ticks_ + 1 : 0;
   const Time now = host_.Now();
   if (now - pulsed_ < timing::kReplicaBeatDue) return;
   pulsed_ = now;

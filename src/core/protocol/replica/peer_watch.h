@@ -25,6 +25,10 @@ class PeerWatch {
   Duration round_trip() const { return round_trip_.at(host_.Now()); }
   // Whether data was on its way to or from a peer at the last tick.
   bool in_transit() const { return in_transit_; }
+  // One deaf tick may only follow a stall of this process.
+  bool stays_deaf() const { return deaf_ticks_ > 1; }
+  // Its cause is gone, but stalled connections need a while to try again.
+  void ExcuseDeafness() { excused_until_ = host_.Now() + timing::kReplicaSilence; }
   void Report(pb::ReplicaBeat& beat) const;
 
  private:
@@ -44,6 +48,8 @@ class PeerWatch {
   Time pulsed_;
   uint64_t arrivals_ = 0;
   bool in_transit_ = false;
+  uint64_t deaf_ticks_ = 0;
+  std::optional<Time> excused_until_;
 };
 
 }  // namespace paceline

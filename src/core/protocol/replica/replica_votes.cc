@@ -55,6 +55,7 @@ void Replica::WatchPeers() {
   pulse.set_deaf(!heartbeat_.HearsActive() && !watch_.HearsAny());
   pulse.set_have_version(ledger_.version());
   watch_.Tick(std::move(pulse));
+  if (watch_.stays_deaf() && dispatcher_.ShedPushes()) watch_.ExcuseDeafness();
   dispatcher_.YieldToDeltas(watch_.in_transit());
   const Duration tick = std::min(host_.Now() - std::exchange(ticked_, host_.Now()), 2 * kTick);
   if (watch_.in_transit() || staging_area_.WaitsForLink()) link_time_ += tick;
@@ -179,6 +180,7 @@ pb::ReplicaBeat Replica::Report() const {
   beat.set_missing_round(missing_);
   beat.set_received_round(received_.id);
   beat.set_received_bytes(received_.bytes);
+  beat.set_intake_micros(dispatcher_.IntakeTime() / 1us);
   beat.set_rebuilds(rebuilder_.images());
   // A backup that is busy with earlier rounds is on its way to this one too.
   beat.set_progress(archive_.logged_bytes() + served.version);

@@ -22,6 +22,8 @@ class RequestDispatcher {
   // Call when the ledger or the served tables have moved on.
   void RetryParked();
   void Tick();
+  bool ShedPushes() { return pushes_.Shed(); }
+  Duration IntakeTime() const { return pushes_.BusyTime(); }
   // Deltas come first, since they free memory and open the gate.
   void YieldToDeltas(bool in_transit) {
     pushes_.set_yielding(in_transit);

@@ -1,0 +1,86 @@
+# Who reaches whom, and where primaries go
+
+## The problem
+
+With a majority of everything alive, single faults still stopped the job. They lay between the rules of
+[failure detection](failure-detection.md), each of which had been added for one fault.
+
+| Fault | What happened | Why |
+|---|---|---|
+| The coordinator's host lost the other servers | Nothing was saved until the cut healed | Only etcd tells a holder that it is deposed. It went on answering its workers, so they never looked elsewhere |
+| The workers lost the zone with most primaries | No failover, ever | Many silent hosts were taken for an overload |
+| A takeover during a cut | 2 to 4 s each | A new term reset each worker's watch, to a patience of 3 s. If the primary's promise came late, the shard went to its cut-off home |
+| All workers lost one primary | The first to notice were declared dead | Until a quarter had noticed, the cut looked like their own |
+| One link slowed to a hundredth | A fifth of the pace, for ever | A round was judged against earlier rounds, which had slowed too |
+| A primary was paused | It never led again | A demotion lasted until a restart |
+
+The common cause: a worker said only "my primary is silent", and the coordinator guessed the rest from how many said so.
+
+## Ask, and do not guess
+
+A worker whose primary falls silent now pings the shard's other replicas, and names in every beat those that have yet to
+answer. A primary moves when another replica leaves fewer workers unanswered, and a worker is to blame only when none would.
+That replaced the quarter, the majority, the overload guess and two time windows. It also serves one worker's cut link, which
+used to cost that worker its place.
+
+| Option for the picture | Verdict |
+|---|---|
+| In etcd or the ledger | Not built. It would be stale after a cut has healed, and needs a commit just when there is none |
+| Every worker pings every replica all the time | Not built. 800 workers would open 100,000 more connections |
+| Try the next replica, and see | Not built. One worker that is cut from everything would walk every shard's primary round its slots |
+| By machine, inferring one server from its neighbours | Not built. A shard's replicas are on different machines, so it adds nothing to the choice, and a local cluster has one machine. `status` groups by machine |
+| **In the workers, restated in each beat** | A new coordinator has it after one beat. A home stays ruled out for as long as some worker still pings it in vain |
+
+The first ping was an empty read, since reads had one already. A story that loses only one worker's pushes then moved the primary
+for nothing. It is now an empty push.
+
+A change must be worth its price. It comes once the silence has cost the average worker 200 ms, or has lasted that long for a
+worker that others wait for. We first added up the workers that were waited for, and four of them beat the longer price of a full link.
+
+The patience after a change doubled, and was forgiven only after 20 s. With a cut every 5 s, the fifth was never mended. Our first
+cure scaled that time with the patience, and failed alike. Now three seconds of commits without a complaint forgive everything.
+
+## A coordinator's workers
+
+A view now says whether etcd has confirmed its sender lately, and how long ago that coordinator heard the worker. A worker calls
+every coordinator unless both are recent. The holder does not resign: if etcd is down for all, it is the one that can say so.
+
+For a standby on a cut-off host that wins a takeover, we planned a shorter term and a proof that workers can hear it. Instead a
+standby passes beats and views on, as a replica does for its peers. That covers the wrong winner, one-way cuts, and a few workers
+that are cut from the holder, which no takeover could help. A standby that most workers call still takes over, so that the
+operator's `status` finds it and the detour ends.
+
+The simulator's cuts between zones found one more stall, of 3 s: replicas that could send but not receive, beside a deposed
+holder. They heard a coordinator, so they did not call themselves deaf, and their peers vouched for them. A peer's word now counts
+only for a replica that has obeyed the present generation.
+
+## Slow servers
+
+We compare busy time, since a queue says little: in a closed loop nearly all of it sits at whichever server is a fifth slower.
+A replica is slow once it has been busy for 450 ms more than three times as long as others with the same work. A primary is
+compared with the other shards' primaries, and any replica with its own peers at applying rounds. This replaced the rule for a delta that
+crawls. Seconds until the primary moved, one run each; the real ones on a machine with a load average of 25 to 85:
+
+| What is compared | Simulator: link at a tenth; a hundredth | Namespaces: link at a tenth; a hundredth |
+|---|---|---|
+| Getting a round to the backups | 6.3; 8.2 | Not run; never |
+| Also the time in which pushes arrive | 3.1; 8.2 | Not run |
+| And a long spell counts for a quarter, not a fixed amount | Within 5 | Never; 2 |
+| Those two times apart | 6.7; within 5 | Too noisy to tell |
+| **Their sum, and the pushes alone** | Within 5 | Not yet run |
+
+The "never" at a tenth had the coordinator on the slow host, whose link then made every other shard's round look slow too. A replica
+times its pushes itself. Reads from the slow machine's backups cost as much again for 2 to 5 s more, until each was found by
+itself, so they are now presumed slow along with its primary. A shard with a replica away is not judged. We first stopped its clock instead,
+and the other primaries then looked slow beside it, in 4 of 6,000 seeds. A slow disk needs no rule: the other two are a majority.
+
+Not solved: with one shard, or most primaries on the slow machine, there is no sound primary to compare with. Trying another would
+also move primaries whenever all links fill. Pushes under 64 KB take no turn, and are not timed.
+
+## A link that narrows at once
+
+With 32 workers holding turns on a link that narrows a thousandfold, their packets keep its queue full for seconds, and the primary
+hears no coordinator or peer. We first let peers vouch for a replica whose turns were all taken, and then gave it its witnesses' grace. Neither
+helped, since it really was deaf. Now a replica that stays deaf under a crowd of turns hangs up on them and starts again with a
+few. That left 3 false failovers in 10 seeds, each some 40 ms before TCP's next retry. With its deafness excused for 450 ms afterwards,
+there were none in 14. This was tried in the simulator only.
