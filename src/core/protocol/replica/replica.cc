@@ -155,6 +155,8 @@ void Replica::OnCoordinatorMessage(Peer from, const Message& message) {
       return;
     case pb::Envelope::kSeal:
       return OnSeal(message);
+    case pb::Envelope::kPreview:
+      return previewer_.OnMessage({from, Role::kNode}, message);
     default:
       throw InvalidArgument("a replica cannot take this kind of message");
   }
