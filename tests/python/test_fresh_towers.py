@@ -1,5 +1,7 @@
 """Under a bound, most workers compute on the newest tower."""
 
+import copy
+import pickle
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -107,7 +109,7 @@ def test_the_pytorch_adapter_asks_for_previews_unless_told_not_to(up, monkeypatc
         assert any(asked) != bool(options)
 
 
-@pytest.mark.parametrize("way", ["state_dict", "editing", "paused", "step", "break"])
+@pytest.mark.parametrize("way", ["state_dict", "copy", "editing", "paused", "step", "break"])
 def test_a_preview_does_not_leave_its_step(up, monkeypatch, way):
     read = paceline.Step.read
 
@@ -127,6 +129,11 @@ def test_a_preview_does_not_leave_its_step(up, monkeypatch, way):
             assert loss.item() > 90
             if way == "state_dict":
                 assert model.state_dict()["weight"].item() < 10
+            elif way == "copy":
+                for twin in copy.deepcopy(model), pickle.loads(pickle.dumps(model)):
+                    assert twin.weight.item() < 10
+                    assert not vars(twin.weight)
+                assert model.weight.item() > 90
             elif way == "editing":
                 with optimizer.editing(), torch.no_grad():
                     model.weight.mul_(0.5)

@@ -1,6 +1,6 @@
 """Keeps a model at one version of its job, tower and rows alike."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
@@ -19,7 +19,7 @@ from paceline.torch._lazy import Outdated
 from paceline.torch._link import relink
 from paceline.torch._lookups import Lookup, read_rows
 from paceline.torch._pin import Pin
-from paceline.torch._transfer import shaped_like
+from paceline.torch._preview import Preview
 
 _NO_ROWS = Packed()
 
@@ -45,7 +45,7 @@ class Mirror:
         self.ticket: paceline.Ticket | None = None  # Of the latest push.
         self.released = False
         self.previews = False  # Whether a step may train on a preview of the parameters.
-        self._shows_preview = False  # Whether they hold one.
+        self._preview = Preview(self.parameters)
         self._outdated = Outdated(list(inventory.parameters.values()), self.update_if_outdated)
         self._forecast = Forecast()
         self._was_called = False  # Since the latest step began.
@@ -64,7 +64,7 @@ class Mirror:
             self.add_hook(self.model.register_state_dict_pre_hook, self._return_to_validated)
             for module in self.model.modules():
                 if next(module.parameters(recurse=False), None) is not None:
-                    self.add_hook(module.register_state_dict_post_hook, self._hide_preview)
+                    self.add_hook(module.register_state_dict_post_hook, self._preview.hide)
         self._keeps_validated = not follows_calls
         stored = observer.tables()
         for weight in self.stand_ins:
@@ -102,12 +102,14 @@ class Mirror:
     def leave_step(self) -> None:
         """For a step that ends without a push. Its preview must not outlive it."""
         self.step = None
-        if self._shows_preview and not self._outdated and not self._changed(self.parameters, True):
+        if self._preview and not self._outdated and not self._changed(self.parameters, True):
             self._outdated.set()
+        self._preview.end()
 
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._move_on()
         self.step, self.ticket = None, ticket
+        self._preview.end()
         for weight in self.stand_ins:
             weight.forget_whole()
         if self.parameters.have_aliases():
@@ -136,7 +138,7 @@ class Mirror:
 
     def show_saved(self) -> None:
         """For an edit, which would otherwise write a preview to the job."""
-        if self._is_in_step and (self._outdated or self._shows_preview):
+        if self._is_in_step and (self._outdated or self._preview):
             assert self.step is not None
             self._load(self.step, self._timeout, moving_only=True)
         self.update_if_outdated()
@@ -178,6 +180,7 @@ class Mirror:
         """Leaves the model to another mirror."""
         self._move_on()
         self._outdated.clear()
+        self._preview.end()
         for hook in self._hooks:
             hook.remove()
         self.released = True
@@ -224,19 +227,8 @@ class Mirror:
             )
         return self.step.read(rows, preview=preview, timeout=self._timeout)
 
-    def _hide_preview(self, module: nn.Module, state: Any, prefix: str, _: object) -> None:
-        """The parameters stay as they are, since autograd may still need them."""
-        if not self._shows_preview or self.step is None:
-            return
-        tables = {id(self.parameters.all[name]): name for name in self.parameters.moving}
-        own = {
-            key: tables[id(it)]
-            for key, it in module.named_parameters(prefix[:-1], False, remove_duplicate=False)
-            if id(it) in tables and key in state and state[key] is not it
-        }
-        read = self.step.read(Packed.dense([*{*own.values()}]), timeout=self._timeout)
-        saved = shaped_like([read[table] for table in own.values()], [state[key] for key in own])
-        state.update(zip(own, saved, strict=True))
+    def _read_saved(self, step: paceline.Step, tables: Collection[str]) -> paceline.Read:
+        return step.read(Packed.dense(tables), timeout=self._timeout)
 
     def _follow(self) -> None:
         """Each call of the model gets the newest version."""
@@ -328,5 +320,9 @@ class Mirror:
         for weight in self.stand_ins:
             if weight.shared.whole is not None and not weight.is_edited():
                 weight.forget_whole()
-        self._version, self._shows_preview = read.version, read.previewed
+        self._version = read.version
+        if read.previewed and isinstance(reader, paceline.Step):
+            self._preview.begin(partial(self._read_saved, reader))
+        else:
+            self._preview.end()
         return read
