@@ -102,6 +102,8 @@ CLIPS = {
     "foreach": lambda it: clip_grad_norm_(it[1:], 0.3, foreach=True),
     "value": lambda it: clip_grad_value_(it[1:], 0.05),
     "clamp": lambda it: it[1].grad.data.clamp_(-1, 1),
+    "out": lambda it: torch.clamp(it[1].grad, -1, 1, out=it[1].grad),
+    "view": lambda it: it[1].grad.t().reshape(-1).clamp_(-1, 1),
     "by hand": by_hand,
     "replacing": replacing,
     "through data": through_data,

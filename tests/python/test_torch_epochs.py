@@ -114,6 +114,26 @@ def test_a_rollback_loses_no_epoch(job, tmp_path, saved_in):
     assert script(rolls_back=saved_in == 2) == -9
 
 
+def test_the_model_and_the_optimizer_may_be_in_the_state(job):
+    def script(crash_at=None):
+        with paceline.connect(job) as worker:
+            model = nn.Linear(1, 1, bias=False)
+            nn.init.zeros_(model.weight)
+            optimizer = pt.Optimizer(torch.optim.Adagrad(model.parameters(), 1), model, worker)
+            state = {"model": model, "optimizer": optimizer, "seen": (seen := [])}
+            for epoch in optimizer.epochs("run", 3, state):
+                descend(model, optimizer, optimizer.steps(paceline.Pass(f"epoch{epoch}", 1, 1)))
+                if epoch == crash_at:
+                    raise CrashError
+                optimizer.param_groups[0]["lr"] /= 2
+                seen.append(epoch)
+            return model.weight.item(), optimizer.param_groups[0]["lr"], state["seen"]
+
+    with pytest.raises(CrashError):
+        script(crash_at=2)
+    assert script() == (pytest.approx(-1 - 0.5 / 2**0.5 - 0.25 / 3**0.5), 0.125, [0, 1])
+
+
 def test_state_that_the_job_could_not_give_back_is_refused(worker):
     _, optimizer = start(worker)
     for change, message in ({"new": 1}, "starting value"), ({"best": CrashError()}, "plain"):

@@ -59,13 +59,15 @@ class Watched(Tensor):
             return result
         verb = name.removeprefix("_foreach").strip("_")
         used = _uses_in((args, kwargs))
-        for uses in () if verb in _LINEAR else used:
-            uses.measured = True
         in_place = name.endswith("_") and not name.endswith("__") and verb != "detach"
-        if in_place or function.__name__ in ("__set__", "__setitem__"):
-            for uses in _uses_in(args[:1]):
-                uses.clipped = uses.measured = uses.measured and verb != "zero"
-        elif verb in _LINEAR and used and type(result) is Tensor:
+        writes = in_place or function.__name__ in ("__set__", "__setitem__")
+        written = _uses_in(args[:1] if writes else (kwargs or {}).get("out"))
+        is_linear = verb in _LINEAR or (type(result) is Tensor and result._is_view())
+        for uses in () if is_linear else used:
+            uses.measured = True
+        for uses in written:
+            uses.clipped = uses.measured = uses.measured and verb != "zero"
+        if not writes and is_linear and used and type(result) is Tensor:
             _watch(result, used[0]).is_derived = True
         return result
 
@@ -113,7 +115,7 @@ class ClipWatch:
                 "DDP would do that to the mean of all workers. In place of clip_grad_norm_(..., X) "
                 "write Optimizer(..., clip_norm=X), and in place of clip_grad_value_(..., X) write "
                 "Optimizer(..., clip_value=X). A change that is meant for each worker's own "
-                "gradient belongs in a tensor's register_hook"
+                "gradient belongs in a tensor's register_hook. To log the norm, use get_total_norm"
             )
 
 

@@ -4,14 +4,19 @@ import logging
 from collections.abc import Iterator, MutableMapping
 from typing import Any
 
+import torch
+
 import paceline
 from paceline._errors import InvalidArgument, RolledBack
 from paceline._kept import Kept
 from paceline.torch._encoding import decode, encode
-from paceline.torch._schedulers import Scheduler
+from paceline.torch._link import keeper_of
+from paceline.torch._schedulers import Scheduler, options_of, set_options
 from paceline.torch._schedules import Schedules
+from paceline.torch._wrapped import RemoteState
 
 _TABLE = "paceline.epochs.v1"  # Its name has the version of its format.
+_log = logging.getLogger("paceline")
 
 
 class _Entry:
@@ -21,12 +26,20 @@ class _Entry:
         self._state, self._key = state, key
 
     def get(self) -> Any:
+        """Of a connected model or an optimizer, only what the job does not keep anyway."""
         value = self._state[self._key]
+        if isinstance(value, torch.nn.Module) and keeper_of(value):
+            return None
+        if isinstance(getattr(value, "state", None), RemoteState):
+            return options_of(value)
         return value.state_dict() if hasattr(value, "load_state_dict") else value
 
     def set(self, value: Any) -> None:
-        if hasattr(self._state[self._key], "load_state_dict"):
-            self._state[self._key].load_state_dict(value)
+        own = self._state[self._key]
+        if isinstance(getattr(own, "state", None), RemoteState):
+            set_options(own, value)
+        elif hasattr(own, "load_state_dict"):
+            own.load_state_dict(value)
         else:
             self._state[self._key] = value
 
@@ -85,9 +98,11 @@ class Epochs:
             self._worker.leave_barrier()
 
     def _remaining(self, count: int) -> Iterator[int]:
+        if self._worker.stopped:
+            _log.warning("'%s' trains nothing after a stop. See worker.clear_stop()", self._name)
         self._kept.declare(self._worker)
         if epoch := self._begin(0):
-            logging.getLogger("paceline").warning(
+            _log.warning(
                 "the job has finished %d of the %d epochs of '%s'", epoch, count, self._name
             )
             self._worker.barrier(self._name, epoch, self._timeout)
@@ -107,7 +122,9 @@ class Epochs:
         for key, entry in self._entries.items():
             if key in kept:
                 since, value, before = decode(kept[key])
-                entry.set(decode(value if since <= epoch else before))
+                value = value if since <= epoch else before
+                if value != encode(entry.get()):  # Else the script's own object stays.
+                    entry.set(decode(value))
         self._at_start = {key: encode(entry.get()) for key, entry in self._entries.items()}
         return epoch
 

@@ -56,13 +56,12 @@ class Scheduler:
         return [float(group["lr"]) for group in self.own.optimizer.param_groups]
 
     def snapshot(self) -> Snapshot:
-        return self.own.state_dict(), [_copied(it) for it in self.own.optimizer.param_groups]
+        return self.own.state_dict(), options_of(self.own.optimizer)
 
     def restore(self, snapshot: Snapshot) -> None:
         state, options = snapshot
         self.own.load_state_dict(state)
-        for group, saved in zip(self.own.optimizer.param_groups, options, strict=False):
-            group.update(_copied(saved))
+        set_options(self.own.optimizer, options)
 
     def advance_to(self, position: int) -> None:
         end = getattr(self.own, "total_steps", position)
@@ -111,6 +110,15 @@ class Scheduler:
             return True
         finally:
             self.restore(now)
+
+
+def options_of(optimizer: torch.optim.Optimizer) -> list[dict[str, Any]]:
+    return [_copied(group) for group in optimizer.param_groups]
+
+
+def set_options(optimizer: torch.optim.Optimizer, options: list[dict[str, Any]]) -> None:
+    for group, saved in zip(optimizer.param_groups, options, strict=False):
+        group.update(_copied(saved))
 
 
 def _copied(group: dict[str, Any]) -> dict[str, Any]:
