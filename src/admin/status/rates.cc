@@ -52,6 +52,18 @@ pb::WorkerTotals SinceTheirStart(const pb::Status& status) {
   return sum;
 }
 
+StepTime StepTimeOf(const pb::WorkerTotals& growth) {
+  if (growth.steps() == 0) return {};
+  const double reads = growth.quorum_seconds() + growth.transfer_seconds();
+  StepTime parts = {{"input", growth.input_seconds()},
+                    {"compute", growth.busy_seconds()},
+                    {"quorum", growth.quorum_seconds()},
+                    {"transfer", growth.transfer_seconds()},
+                    {"commit", std::max(growth.blocked_seconds() - reads, 0.0)}};
+  for (auto& [name, seconds] : parts) seconds /= static_cast<double>(growth.steps());
+  return parts;
+}
+
 struct Usage {
   double share = 0;
   std::string replica;
@@ -122,7 +134,8 @@ Rates RatesBetween(const Report& earlier, const Report& later) {
           .read_age = Ratio(growth.read_age(), static_cast<double>(growth.reads())),
           .loss = Ratio(growth.loss(), static_cast<double>(growth.loss_examples())),
           .input_share = Ratio(growth.input_seconds(), SecondsIn(growth)),
-          .bottleneck = FindBottleneck(earlier, later, growth)};
+          .bottleneck = FindBottleneck(earlier, later, growth),
+          .step_time = StepTimeOf(growth)};
 }
 
 }  // namespace paceline

@@ -2,6 +2,8 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "admin/status/report.h"
 
@@ -13,6 +15,9 @@ struct Bottleneck {
   std::string text;
 };
 
+// Where the time of a worker's mean step goes, in seconds.
+using StepTime = std::vector<std::pair<std::string_view, double>>;
+
 // Between two reports.
 struct Rates {
   double examples_per_second = 0;
@@ -22,6 +27,7 @@ struct Rates {
   std::optional<double> loss;
   std::optional<double> input_share;
   std::optional<Bottleneck> bottleneck;
+  StepTime step_time;  // Empty if no step has ended.
 };
 Rates RatesBetween(const Report& earlier, const Report& later);
 

@@ -131,12 +131,15 @@ json StatusJson(const Report& report) {
 }
 
 json RatesJson(const Rates& rates) {
+  json step_seconds;
+  for (const auto& [name, seconds] : rates.step_time) step_seconds[std::string(name)] = seconds;
   return {{"examples_per_second", rates.examples_per_second},
           {"commits_per_second", rates.commits_per_second},
           {"blocked_share", OrNull(rates.blocked_share)},
           {"read_age", OrNull(rates.read_age)},
           {"loss", OrNull(rates.loss)},
           {"input_share", OrNull(rates.input_share)},
+          {"step_seconds", step_seconds},
           {"bound_by", rates.bottleneck ? json(rates.bottleneck->cause) : json()},
           {"bottleneck", rates.bottleneck ? json(rates.bottleneck->text) : json()}};
 }

@@ -108,6 +108,10 @@ std::string Progress(const Report& report, const Rates& rates) {
   if (rates.blocked_share) {
     text += Line("Blocked", fmt::format("{:.1f}% of workers' time", 100 * *rates.blocked_share));
   }
+  std::vector<std::string> parts;
+  for (const auto& [name, seconds] : rates.step_time)
+    parts.push_back(fmt::format("{} {:.0f} ms", name, 1000 * seconds));
+  text += Line("A step", fmt::format("{}", fmt::join(parts, ", ")));
   if (rates.read_age) text += Line("Read age", fmt::format("{:.1f} clocks", *rates.read_age));
   if (status.has_fresh_share()) {
     text +=

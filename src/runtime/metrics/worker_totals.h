@@ -9,6 +9,9 @@ inline void AddGrowth(const pb::WorkerTotals& from, const pb::WorkerTotals& to,
   sum.set_steps(sum.steps() + to.steps() - from.steps());
   sum.set_busy_seconds(sum.busy_seconds() + (to.busy_seconds() - from.busy_seconds()));
   sum.set_blocked_seconds(sum.blocked_seconds() + (to.blocked_seconds() - from.blocked_seconds()));
+  sum.set_quorum_seconds(sum.quorum_seconds() + (to.quorum_seconds() - from.quorum_seconds()));
+  sum.set_transfer_seconds(sum.transfer_seconds() +
+                           (to.transfer_seconds() - from.transfer_seconds()));
   sum.set_input_seconds(sum.input_seconds() + (to.input_seconds() - from.input_seconds()));
   sum.set_reads(sum.reads() + to.reads() - from.reads());
   sum.set_read_age(sum.read_age() + (to.read_age() - from.read_age()));

@@ -61,6 +61,12 @@ function showFigures(state) {
     age: recent((sample) => sample.read_age, (age) => `${age.toFixed(1)} clocks`),
     fresh: state.fresh_share === null ? "–" : percent(state.fresh_share),
   };
+  for (const part of ["compute", "quorum", "transfer", "commit"]) {
+    figures[part] = recent(
+      (sample) => sample.step_seconds?.[part] ?? null,
+      (seconds) => `${whole(1000 * seconds)} ms`,
+    );
+  }
   for (const [id, text] of Object.entries(figures)) byId(id).textContent = text;
 }
 

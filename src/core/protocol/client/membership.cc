@@ -380,7 +380,10 @@ PassShare::Unsaved Membership::UnsavedInPass() const {
 
 void Membership::CountRead(Clock clock, Clock minimum, Duration took) {
   totals_.set_blocked_seconds(totals_.blocked_seconds() + ToSeconds(took));
-  reading_ += std::max(took - std::exchange(awaited_quorum_, {}), Duration{});
+  const Duration awaited = std::min(took, std::exchange(awaited_quorum_, {}));
+  totals_.set_quorum_seconds(totals_.quorum_seconds() + ToSeconds(awaited));
+  totals_.set_transfer_seconds(totals_.transfer_seconds() + ToSeconds(took - awaited));
+  reading_ += took - awaited;
   timer_.OnRead(host_.Now());
   totals_.set_reads(totals_.reads() + 1);
   totals_.set_read_age(totals_.read_age() +

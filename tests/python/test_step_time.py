@@ -1,0 +1,34 @@
+"""`status` says where a step's time goes."""
+
+import itertools
+import json
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import paceline
+
+
+def test_status_says_where_a_steps_time_goes(up):
+    cluster, done = up(min_workers=2), threading.Event()
+
+    def work(seconds):
+        with cluster.connect(f"w{seconds}") as worker:
+            tower = worker.dense("tower", size=1, optimizer=paceline.SGD(lr=1))
+            for step in itertools.takewhile(lambda _: not done.is_set(), worker.steps()):
+                step.read({tower: None})
+                time.sleep(seconds)
+                step.push({tower: [1]})
+
+    with ThreadPoolExecutor(2) as pool:
+        pool.map(work, [0.1, 0.11])
+        time.sleep(2)
+        try:
+            report = json.loads(cluster.run("status", "--json", "--interval", "2"))
+        finally:
+            done.set()
+    parts = report["step_seconds"]
+    assert parts.keys() == {"input", "compute", "quorum", "transfer", "commit"}
+    assert parts["compute"] >= 0.1
+    assert parts["quorum"] > 0
+    assert parts["transfer"] > 0
