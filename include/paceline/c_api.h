@@ -265,6 +265,7 @@ paceline_result paceline_key_list_get(const paceline_key_list* list, const uint6
 paceline_result paceline_load_export(const char* const* paths, size_t count,
                                      paceline_model** model);
 paceline_result paceline_model_version(const paceline_model* model, uint64_t* version);
+paceline_result paceline_model_serial(const paceline_model* model, uint64_t* serial);
 paceline_result paceline_model_table(const paceline_model* model, const char* name,
                                      paceline_table** table);
 paceline_result paceline_model_tables(const paceline_model* model, paceline_table_list** tables);

@@ -16,6 +16,8 @@ namespace paceline {
 class PACELINE_API Model {
  public:
   uint64_t version() const;
+  // Tells it from every other model in this process. A rebuilt job uses its versions again.
+  uint64_t serial() const;
   Table table(std::string_view name) const;
   std::vector<TableInfo> tables() const;
   // A key without a row gives its initial row, as it did in the job.

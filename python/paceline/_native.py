@@ -201,6 +201,7 @@ _PARAMETERS = {
     "key_list_get": (_P, _P, _P),
     "load_export": (_P, c_size_t, _P),
     "model_version": (_P, _P),
+    "model_serial": (_P, _P),
     "model_table": (_P, c_char_p, _P),
     "model_tables": (_P, _P),
     "model_read": (_P, _P, c_size_t, _P),

@@ -27,9 +27,10 @@ class Model(Closable[Catalog]):
 
     def __init__(self, handle: _native.Handle) -> None:
         super().__init__(_LocalCatalog("model_table", handle))
-        version = ctypes.c_uint64()
+        version, serial = ctypes.c_uint64(), ctypes.c_uint64()
         _native.call("model_version", handle.pointer, ctypes.byref(version))
-        self.version = version.value
+        _native.call("model_serial", handle.pointer, ctypes.byref(serial))
+        self.version, self.serial = version.value, serial.value
 
     def table(self, name: str) -> Table:
         return self._held().find(name)

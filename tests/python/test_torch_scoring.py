@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import shutil
 import time
 
 import pytest
@@ -134,6 +135,21 @@ def test_each_call_of_a_follower_sees_one_version_while_threads_share_it(worker)
             model.table(IDS[0])
     with pytest.raises(paceline.Error, match="closed"):
         model()
+
+
+def test_a_follower_loads_a_rebuilt_job_that_is_at_the_same_version(worker, tmp_path):
+    trainer, model, job = Trainer(worker), Pair(), tmp_path / "job"
+    follower = None
+    for day in 1, 2, 3:
+        trainer.train(1)
+        paceline.checkpoint(tmp_path / f"day{day}", worker.job)
+        with paceline.local_cluster(1, replicas=1, folder=job):
+            paceline.restore(tmp_path / f"day{day}", job)
+            follower = follower or pt.follow(model, job)
+            follower.refresh(60)
+            assert model().tolist() == [day, day]
+        shutil.rmtree(job)
+    follower.close()
 
 
 def test_a_follower_serves_on_when_its_job_is_gone():

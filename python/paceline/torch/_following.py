@@ -38,13 +38,13 @@ class _LastGood:
         self.fault: InvalidArgument | None = None  # Of the newest version.
         self.fresh_at = time.monotonic() - follower.staleness
         self._weights: paceline.Model | None = None
-        self._judged = -1
+        self._judged = 0  # A serial, since a rebuilt job uses its versions again.
         threading.Thread(target=_keep_moving, args=[weakref.ref(self)], daemon=True).start()
 
     def get(self) -> paceline.Model:
         with self._lock:
             latest = self.follower.latest()
-            if latest.version != self._judged:
+            if latest.serial != self._judged:
                 self._judge(latest)
             assert self._weights is not None
             return self._weights
@@ -68,7 +68,7 @@ class _LastGood:
         else:
             self._weights, self.fault = latest, None
             self.fresh_at = time.monotonic() - self.follower.staleness
-        self._judged = latest.version
+        self._judged = latest.serial
 
 
 def _keep_moving(reference: "weakref.ref[_LastGood]") -> None:
@@ -90,6 +90,7 @@ class Follower:
         model, inventory = unwrap(model), watch.inventory
         relink(model, self)
         self.version = -1  # Of the latest call.
+        self._loaded = 0
         self.skipped = watch.skipped
         self._good = _LastGood(follower, watch)
         self._dense = Parameters(inventory.parameters), Buffers(inventory.buffers)
@@ -171,9 +172,9 @@ class Follower:
         if not self._depth.calls:
             with self._idle:
                 # The parameters are overwritten in place, so the calls under way must end first.
-                while (latest := self._good.get()).version != self.version and self._users:
+                while (latest := self._good.get()).serial != self._loaded and self._users:
                     self._idle.wait()
-                if latest.version != self.version:
+                if latest.serial != self._loaded:
                     self._load(latest)
                 self._weights = self._weights or latest
                 self._users += 1
@@ -197,7 +198,7 @@ class Follower:
         self._entries.fill(weights)
         for weight in self._stand_ins:
             weight.forget_whole()
-        self.version = weights.version
+        self.version, self._loaded = weights.version, weights.serial
 
 
 def follow(

@@ -27,6 +27,11 @@ paceline_result paceline_model_version(const paceline_model* model, uint64_t* ve
   return PACELINE_OK;
 }
 
+paceline_result paceline_model_serial(const paceline_model* model, uint64_t* serial) {
+  *serial = model->object.serial();
+  return PACELINE_OK;
+}
+
 paceline_result paceline_model_table(const paceline_model* model, const char* name,
                                      paceline_table** table) {
   return Guard([&] { *table = new paceline_table(model->object.table(name)); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
@@ -51,6 +52,9 @@ struct Model::State {
   uint64_t version = 0;
   int64_t clock = 0;
   Catalog catalog;
+  uint64_t serial = ++made;
+
+  static inline std::atomic<uint64_t> made = 0;
 };
 
 }  // namespace paceline

@@ -30,6 +30,7 @@ const pb::TableSpec& Find(const Catalog& catalog, const Table& table) {
 }  // namespace
 
 uint64_t Model::version() const { return state_->version; }
+uint64_t Model::serial() const { return state_->serial; }
 
 Table Model::table(std::string_view name) const { return TableOf(Find(state_->catalog, name)); }
 
