@@ -67,14 +67,19 @@ crawls. Seconds until the primary moved, one run each; the real ones on a machin
 | Also the time in which pushes arrive | 3.1; 8.2 | Not run |
 | And a long spell counts for a quarter, not a fixed amount | Within 5 | Never; 2 |
 | Those two times apart | 6.7; within 5 | Too noisy to tell |
-| **Their sum, and the pushes alone** | Within 5 | Not yet run |
+| **Their sum, and the pushes alone** | Within 5 | Never; 4.5, both with the coordinator on the slow host |
 
-The "never" at a tenth had the coordinator on the slow host, whose link then made every other shard's round look slow too. A replica
-times its pushes itself. Reads from the slow machine's backups cost as much again for 2 to 5 s more, until each was found by
+The "never" at a tenth had the coordinator on the slow host, whose link then made every other shard's round look slow too. We expected
+the pushes alone, which a replica times itself, to show it all the same. They did not. Reads from the slow machine's backups cost as much again for 2 to 5 s more, until each was found by
 itself, so they are now presumed slow along with its primary. A shard with a replica away is not judged. We first stopped its clock instead,
 and the other primaries then looked slow beside it, in 4 of 6,000 seeds. A slow disk needs no rule: the other two are a majority.
 
-Not solved: with one shard, or most primaries on the slow machine, there is no sound primary to compare with. Trying another would
+Not solved: the active coordinator stays on a slow link. With it elsewhere, a link at a hundredth left the fleet 95% of its pace from
+the fifth second on. With it there, the fleet kept 31%, and the primary went home too soon and had to move again; at a tenth, 81%.
+That is one run each. It should yield to a standby when its own machine is the slow one. A server that got a tenth of the time was found
+after 7 s, and the fleet then kept 91%.
+
+Also not solved: with one shard, or most primaries on the slow machine, there is no sound primary to compare with. Trying another would
 also move primaries whenever all links fill. Pushes under 64 KB take no turn, and are not timed.
 
 ## A link that narrows at once
@@ -84,3 +89,8 @@ hears no coordinator or peer. We first let peers vouch for a replica whose turns
 helped, since it really was deaf. Now a replica that stays deaf under a crowd of turns hangs up on them and starts again with a
 few. That left 3 false failovers in 10 seeds, each some 40 ms before TCP's next retry. With its deafness excused for 450 ms afterwards,
 there were none in 14. This was tried in the simulator only.
+
+## What it costs
+
+On a machine at a load average of 85 to 200, two of six jobs replaced a healthy primary on complaints in their first seconds. A worker
+used to give an unknown primary 3 s. We did not run the old build beside it.

@@ -149,5 +149,21 @@ TEST_F(Cuts, BetweenOneWorkerAndTheCoordinatorAreNamedAndMoveNothing) {
   EXPECT_EQ(world_.counted("coordinator changed") + deaths(), 0);
 }
 
+TEST_F(Cuts, ThatMakeTheCoordinatorDeafToAWorkerAreFoundThoughItsNewsGoesOn) {
+  Start(4);
+  job_->network().Cut(worker(0), job_->ActiveCoordinator());
+  for (int news = 0; news < 30; ++news) {
+    job_->admin().SetWindow(4 + news % 2);
+    RunFor(100ms);
+  }
+  EXPECT_EQ(deaths(), 0);
+}
+
+TEST_F(Cuts, ThatDeafenAPrimaryBesideADeposedCoordinatorAreFoundSoon) {
+  Start(4);
+  ZoneCut{HoldersZone(), From::kServers, ZoneCut::Way::kIn}.Make(*job_);
+  EXPECT_LE(LongestGapIn(5s), kLongestGap);
+}
+
 }  // namespace
 }  // namespace paceline::sim
