@@ -49,6 +49,25 @@ TEST_F(TablesTest, LargeDenseTablesOfOddSizesAreLentAndReadBesideRows) {
   EXPECT_TRUE(std::ranges::equal(read[whole], *ramp));
 }
 
+// Shampoo evens out a gradient's singular values, where Adam evens out its elements.
+TEST_F(TablesTest, ShampooTurnsTheStepsOfAMatrixThatWorkersDeclareInAnyOrder) {
+  Start(kLockstep);
+  Worker first = Connect("first");
+  Worker second = Connect("second");
+  const TableOptions options = {.optimizer = Shampoo{.lr = 1}, .shape = {2, 2}};
+  first.dense("other", 4, options);
+  const Table table = second.dense("t", 4, options);
+  EXPECT_EQ(first.dense("t", 4, options).id, table.id);
+  first.close();
+  Floats move;
+  for (int i = 0; i < 8; ++i) {
+    move = Observe(table, {});
+    second.begin(kPatient).push({{table, {}, Floats{2, 1, 1, 2}}}).wait(kPatient);
+  }
+  std::ranges::transform(Observe(table, {}), move, move.begin(), std::minus());
+  EXPECT_THAT(move, testing::Pointwise(testing::FloatNear(0.01), Floats{-1.414, 0, 0, -1.414}));
+}
+
 TEST_F(TablesTest, RedeclaringIsHarmlessAndAnotherShapeNamesBoth) {
   Start(3);
   Worker first = Connect("first");

@@ -72,12 +72,14 @@ def test_the_bits_survive_failovers_a_rollback_and_another_shard_count(up, tmp_p
         train(worker, range(35))
         expected = weights(paceline.observe(job))
 
-    cluster = up(mode="lockstep", shards=2)
+    cluster = up(mode="lockstep", shards=2, spares=1)
     with cluster.connect("worker") as worker:
         declare(worker)
         train(worker, range(10))
+        cluster.run("move", "shard0-c")  # The majority will need the spare that it rebuilds.
+        train(worker, range(10, 14))
         cluster.kill_primary()  # While roots are being found.
-        train(worker, range(10, 29))
+        train(worker, range(14, 29))
         paceline.checkpoint(tmp_path / "series", cluster.job, keep=2)
         train(worker, range(29, 31))
         paceline.checkpoint(tmp_path / "series", cluster.job, keep=2)  # New roots are not yet due.
