@@ -108,6 +108,7 @@ typedef struct {
   const uint64_t* shape;  // Of a dense table in exports.
   size_t rank;            // 0 for none.
   uint32_t min_count;
+  double average;
 } paceline_table_spec;
 
 typedef struct {
@@ -254,6 +255,9 @@ paceline_result paceline_snapshot_version(const paceline_snapshot* snapshot, uin
 paceline_result paceline_snapshot_read(const paceline_snapshot* snapshot,
                                        const paceline_rows* queries, size_t count, double timeout,
                                        paceline_read** read);
+paceline_result paceline_snapshot_read_averaged(const paceline_snapshot* snapshot,
+                                                const paceline_rows* queries, size_t count,
+                                                double timeout, paceline_read** read);
 paceline_result paceline_snapshot_keys(const paceline_snapshot* snapshot,
                                        const paceline_table* table, double timeout,
                                        paceline_key_list** keys);
@@ -275,6 +279,9 @@ paceline_result paceline_model_keys(const paceline_model* model, const paceline_
                                     paceline_key_list** keys);
 paceline_result paceline_follow(const char* job, const char* const* tables, size_t table_count,
                                 double interval, double timeout, paceline_follower** follower);
+paceline_result paceline_follow_averaged(const char* job, const char* const* tables,
+                                         size_t table_count, double interval, double timeout,
+                                         paceline_follower** follower);
 paceline_result paceline_follower_latest(const paceline_follower* follower, paceline_model** model);
 paceline_result paceline_follower_wait(const paceline_follower* follower, double timeout,
                                        paceline_model** model);

@@ -342,6 +342,8 @@ class PACELINE_API Snapshot {
   uint64_t version() const;
   // Holds exactly that version. Throws SnapshotLost if no replica of some shard has it any more.
   Read read(const std::vector<Query>& queries, Timeout timeout = {}) const;
+  // The same with moving averages in place of the weights, for the tables that keep one.
+  Read read_averaged(const std::vector<Query>& queries, Timeout timeout = {}) const;
   // The keys that have a row, sorted.
   std::vector<uint64_t> keys(const Table& table, Timeout timeout = {}) const;
 

@@ -58,6 +58,7 @@ struct FollowOptions {
   std::vector<std::string> tables = {};  // Empty for all. Each appears once it has been declared.
   std::chrono::duration<double> interval{0.25};  // From one look at the job to the next.
   Timeout timeout = {};                          // For the first version.
+  bool averaged = false;  // Moving averages in place of the weights, for the tables that keep one.
 };
 
 // Returns once it has a first version, and has caught up with what was trained meanwhile.

@@ -24,12 +24,15 @@ struct Adagrad {
   double eps = 1e-10;
   double initial_accumulator_value = 0;
   double lr_decay = 0;
+  // An initial accumulator for the gradient of the summed loss, whatever `reduce` and the fleet.
+  double summed_accumulator = 0;
 };
 struct RowWiseAdagrad {
   double lr = 0.01;
   double eps = 1e-10;
   double initial_accumulator_value = 0;
   double lr_decay = 0;
+  double summed_accumulator = 0;
 };
 struct Adam {
   double lr = 0.001;
@@ -122,6 +125,9 @@ struct TableOptions {
   // keys.
   std::span<const uint64_t> initial_keys;
   std::span<const float> initial_values;
+
+  // If positive, the servers keep a moving average of the weights, with this decay for each clock.
+  double average = 0;
 };
 
 }  // namespace paceline

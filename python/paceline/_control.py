@@ -134,15 +134,18 @@ def export(
     job: JobPath | None = None,
     *,
     since: JobPath | None = None,
+    averaged: bool = False,
     timeout: float | None = None,
 ) -> Report:
     """Writes one version of a running job's weights as safetensors.
 
     With `since`, it writes only what differs from that export or increment.
+    If `averaged`, tables that keep a moving average give that in place of their weights.
     """
     _unsaved.settle(_convert.job_path(job), timeout)
     earlier = None if since is None else os.fspath(since)
-    return _run("export", job, os.fspath(path), since=earlier, timeout=timeout)
+    options = {"since": earlier, "averaged": bool(averaged), "timeout": timeout}
+    return _run("export", job, os.fspath(path), **options)
 
 
 def set_mode(

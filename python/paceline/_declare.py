@@ -32,6 +32,7 @@ class TableInfo(Table):
     lr: float
     min_count: int
     shape: tuple[int, ...]
+    average: float | None = None
 
 
 def describe_table(
@@ -41,6 +42,7 @@ def describe_table(
     reduce: Reduce,
     age_aware: bool,
     bf16: bool,
+    average: float | None,
 ) -> _native.TableSpec:
     if reduce not in ("sum", "mean"):
         raise InvalidArgument(f"reduce must be 'sum' or 'mean', not {reduce!r}")
@@ -49,6 +51,7 @@ def describe_table(
     spec = _native.TableSpec(_convert.text("a table's name", name))
     spec.options.init = _describe_initializer(init)
     spec.options.reduce_mean, spec.options.bf16 = reduce == "mean", bool(bf16)
+    spec.average = 0.0 if average is None else _convert.real("average", average)
     if optimizer is not None:
         kind, numbers = optimizer._named()
         options = [_native.Option(option.encode(), value) for option, value in numbers.items()]
@@ -145,4 +148,5 @@ def _info(spec: _native.TableSpec, lr: float) -> TableInfo:
         lr,
         spec.min_count,
         tuple(spec.shape[: spec.rank]),
+        spec.average or None,
     )

@@ -85,6 +85,7 @@ class TableSpec(ctypes.Structure):
         ("shape", ctypes.POINTER(c_uint64)),
         ("rank", c_size_t),
         ("min_count", c_uint32),
+        ("average", c_double),
     )
 
 
@@ -197,6 +198,7 @@ _PARAMETERS = {
     "observer_snapshot": (_P, c_bool, c_double, _P),
     "snapshot_version": (_P, _P),
     "snapshot_read": (_P, _P, c_size_t, c_double, _P),
+    "snapshot_read_averaged": (_P, _P, c_size_t, c_double, _P),
     "snapshot_keys": (_P, _P, c_double, _P),
     "key_list_get": (_P, _P, _P),
     "load_export": (_P, c_size_t, _P),
@@ -207,6 +209,7 @@ _PARAMETERS = {
     "model_read": (_P, _P, c_size_t, _P),
     "model_keys": (_P, _P, _P),
     "follow": (c_char_p, _P, c_size_t, c_double, c_double, _P),
+    "follow_averaged": (c_char_p, _P, c_size_t, c_double, c_double, _P),
     "follower_latest": (_P, _P),
     "follower_wait": (_P, c_double, _P),
     "follower_staleness": (_P, _P),

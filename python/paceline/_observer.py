@@ -57,15 +57,18 @@ class _Reader(Closable[tuple[_native.Handle, Catalog]]):
 
     def read(self, queries: Queries, *, timeout: float | None = None) -> Read:
         """Reads as Step.read does."""
+        return self._read(f"{self._KIND}_read", queries, timeout)
+
+    def _read(self, function: str, queries: Queries, timeout: float | None) -> Read:
         source, catalog = self._held()
         request = Request.of_queries(catalog, queries, timeout)
         arguments = source.pointer, *request.arguments, _convert.seconds(timeout)
         try:
-            return Read(_native.Handle(f"{self._KIND}_read", *arguments), request)
+            return Read(_native.Handle(function, *arguments), request)
         except InvalidArgument:
             if not catalog.refresh([table for table, _ in request.parts], timeout):
                 raise
-        return self.read(queries, timeout=timeout)
+        return self._read(function, queries, timeout)
 
 
 class Snapshot(_Reader):
@@ -78,6 +81,13 @@ class Snapshot(_Reader):
         version = ctypes.c_uint64()
         _native.call("snapshot_version", handle.pointer, ctypes.byref(version))
         self.version = version.value
+
+    def read(
+        self, queries: Queries, *, averaged: bool = False, timeout: float | None = None
+    ) -> Read:
+        """Reads as Step.read does. If `averaged`, tables that keep a moving average give that."""
+        function = "snapshot_read_averaged" if averaged else "snapshot_read"
+        return self._read(function, queries, timeout)
 
     def keys(self, table: Table | str, *, timeout: float | None = None) -> NDArray[np.uint64]:
         """The keys that have a row, sorted."""

@@ -85,12 +85,17 @@ class SGD(Optimizer):
 
 @dataclass(frozen=True)
 class Adagrad(Optimizer):
-    """As torch.optim.Adagrad."""
+    """As torch.optim.Adagrad.
+
+    summed_accumulator is an initial accumulator for the gradient of the summed loss. It needs no
+    change with the size of the batch or the fleet, whatever the table's `reduce`.
+    """
 
     lr: float = 0.01
     eps: float = field(default=1e-10, kw_only=True)
     initial_accumulator_value: float = field(default=0.0, kw_only=True)
     lr_decay: float = field(default=0.0, kw_only=True)
+    summed_accumulator: float = field(default=0.0, kw_only=True)
 
 
 @dataclass(frozen=True)

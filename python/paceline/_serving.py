@@ -94,18 +94,21 @@ def follow(
     *,
     tables: Iterable[str] | None = None,
     interval: float = 0.25,
+    averaged: bool = False,
     timeout: float | None = None,
 ) -> Follower:
     """Copies a job's weights, or only those of `tables`, and looks for news every `interval`.
 
     It returns once it has caught up with the job. Nobody waits for a follower.
+    If `averaged`, tables that keep a moving average give that in place of their weights.
     """
     names = [_convert.text("a table's name", name) for name in tables or ()]
     if isinstance(tables, str) or (tables is not None and not names):
         raise InvalidArgument("tables must be a list of names, or None for all")
     times = _convert.seconds(interval), _convert.seconds(timeout)
     path = os.fsencode(_convert.job_path(job))
-    return Follower(_native.Handle("follow", path, *_texts(names), *times))
+    function = "follow_averaged" if averaged else "follow"
+    return Follower(_native.Handle(function, path, *_texts(names), *times))
 
 
 def _texts(texts: Iterable[bytes]) -> tuple[object, int]:

@@ -62,6 +62,7 @@ class Worker:
         age_aware: bool = True,
         expire_after: int = 0,
         min_count: int = 0,
+        average: float | None = None,
         bf16: bool = False,
         timeout: float | None = None,
     ) -> Table:
@@ -74,8 +75,9 @@ class Worker:
         positive, rows untouched for that many clocks are forgotten. A key gets a row once
         `min_count` steps have pushed to it, and earlier pushes to it are discarded. `bf16` is
         lossy: workers' pushes and reads cross the network with 8 bits of precision.
+        With `average`, the servers keep a moving average of the weights, with that decay a clock.
         """
-        spec = describe_table(name, optimizer, init, reduce, age_aware, bf16)
+        spec = describe_table(name, optimizer, init, reduce, age_aware, bf16, average)
         spec.dim = _convert.count("dim", dim, bits=32)
         spec.options.expire_after = _convert.count("expire_after", expire_after, bits=63)
         spec.min_count = _convert.count("min_count", min_count, bits=8)
@@ -94,6 +96,7 @@ class Worker:
         values: ArrayLike | None = None,
         reduce: Reduce = "sum",
         age_aware: bool = True,
+        average: float | None = None,
         bf16: bool = False,
         shape: Iterable[int] = (),
         timeout: float | None = None,
@@ -102,7 +105,7 @@ class Worker:
 
         `shape` is the one that it has in exports. Reads stay flat.
         """
-        spec = describe_table(name, optimizer, init, reduce, age_aware, bf16)
+        spec = describe_table(name, optimizer, init, reduce, age_aware, bf16, average)
         spec.size = _convert.count("size", size)
         lengths = [_convert.count("each length of shape", length) for length in shape]
         spec.shape, spec.rank = (ctypes.c_uint64 * len(lengths))(*lengths), len(lengths)

@@ -4,6 +4,7 @@
 #include "client/observer_state.h"
 #include "client/read.h"
 #include "client/row_listing.h"
+#include "core/model/moving_average.h"
 #include "core/protocol/ledger/schedule.h"
 
 namespace paceline {
@@ -23,6 +24,13 @@ int64_t PresentBound(Driver& driver) {
   return driver.With([](const Session& session) {
     return BoundAt(session.view().schedule(), session.view().minimum()).value();
   });
+}
+
+Read ReadAt(Version version, Driver& driver, std::span<const TableKeys> tables, Timeout timeout) {
+  Read::State read = ReadAfresh(driver, tables, std::nullopt, PresentBound(driver),
+                                DeadlineAfter(timeout), version);
+  read.freshness.version = version;  // Also if no shard was asked.
+  return Read(std::make_shared<const Read::State>(std::move(read)));
 }
 
 }  // namespace
@@ -108,10 +116,15 @@ uint64_t Snapshot::version() const { return state_->version; }
 
 Read Snapshot::read(const std::vector<Query>& queries, Timeout timeout) const {
   Driver& driver = state_->observer->driver;
-  Read::State read = ReadAfresh(driver, Resolve(driver, queries), std::nullopt,
-                                PresentBound(driver), DeadlineAfter(timeout), state_->version);
-  read.freshness.version = state_->version;  // Also if no shard was asked.
-  return Read(std::make_shared<const Read::State>(std::move(read)));
+  return ReadAt(state_->version, driver, Resolve(driver, queries), timeout);
+}
+
+Read Snapshot::read_averaged(const std::vector<Query>& queries, Timeout timeout) const {
+  Driver& driver = state_->observer->driver;
+  std::vector<TableKeys> tables = Resolve(driver, queries);
+  driver.With([](const Session& session) { RequireAverage(session.catalog()); });
+  for (TableKeys& table : tables) table.averaged = true;
+  return ReadAt(state_->version, driver, tables, timeout);
 }
 
 std::vector<uint64_t> Snapshot::keys(const Table& table, Timeout timeout) const {

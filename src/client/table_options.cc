@@ -28,12 +28,14 @@ NamedOptimizer Named(const Adagrad& o) {
           {{"lr", o.lr},
            {"eps", o.eps},
            {"initial_accumulator_value", o.initial_accumulator_value},
-           {"lr_decay", o.lr_decay}}};
+           {"lr_decay", o.lr_decay},
+           {"summed_accumulator", o.summed_accumulator}}};
 }
 
 NamedOptimizer Named(const RowWiseAdagrad& o) {
   return {"RowWiseAdagrad",
-          Named(Adagrad{o.lr, o.eps, o.initial_accumulator_value, o.lr_decay}).options};
+          Named(Adagrad{o.lr, o.eps, o.initial_accumulator_value, o.lr_decay, o.summed_accumulator})
+              .options};
 }
 
 NamedOptimizer Named(const Adam& o) {
@@ -127,6 +129,7 @@ pb::TableSpec MakeSpec(const Table& shape, const TableOptions& options) {
   spec.set_bf16(options.bf16);
   spec.set_expire_after(options.expire_after);
   spec.set_min_count(options.min_count);
+  spec.set_average(options.average);
   spec.mutable_shape()->Add(options.shape.begin(), options.shape.end());
   const NamedOptimizer named =
       std::visit([](const auto& o) { return Named(o); }, options.optimizer);
@@ -154,7 +157,8 @@ TableOptions OptionsOf(const pb::TableSpec& spec) {
           .expire_after = spec.expire_after(),
           .bf16 = spec.bf16(),
           .min_count = spec.min_count(),
-          .shape = {spec.shape().begin(), spec.shape().end()}};
+          .shape = {spec.shape().begin(), spec.shape().end()},
+          .average = spec.average()};
 }
 
 Table TableOf(const pb::TableSpec& spec) {

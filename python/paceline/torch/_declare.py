@@ -29,10 +29,11 @@ class Declarer:
         worker: paceline.Worker,
         reduction: Reduce,
         bf16: bool,
+        average: float | None,
         rule_of: Callable[[Tensor], Rule],
     ) -> None:
         self._worker, self._rule_of = worker, rule_of
-        self._options: dict[str, Any] = {"reduce": reduction, "bf16": bf16}
+        self._options: dict[str, Any] = {"reduce": reduction, "bf16": bf16, "average": average}
         self._stored: Mapping[str, paceline.TableInfo] = {}
 
     def declare(self, inventory: Inventory) -> None:

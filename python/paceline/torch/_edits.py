@@ -53,9 +53,9 @@ class Edits:
         self._write()
 
     @contextmanager
-    def frozen(self, timeout: float | None) -> Iterator[None]:
+    def frozen(self, timeout: float | None, averaged: bool) -> Iterator[None]:
         """Weights that are loaded for validation, and then put back, never reach the job."""
-        with self._mirror.frozen(timeout):
+        with self._mirror.frozen(timeout), self._mirror.averaged(averaged, timeout):
             yield
             if self._loaded_while_frozen:
                 self._loaded_while_frozen = False

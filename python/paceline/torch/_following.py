@@ -207,6 +207,7 @@ def follow(
     *,
     strict: bool = True,
     names: Mapping[str, str] | None = None,
+    averaged: bool = False,
     timeout: float | None = None,
 ) -> Follower:
     """Keeps a copy of a running job's weights in this process, and lets the model predict from it.
@@ -214,7 +215,9 @@ def follow(
     Each call of the model uses the newest whole version that has arrived, and needs no network.
     If the job goes on with another model, it keeps the last version of this one.
     `job` is as for connect, and `strict` and `names` are as for load.
+    If `averaged`, the model has the moving average of the weights.
     """
     with paceline.observe(job) as observer:
         watch = Watch(model, Stored.in_job(observer, timeout), names or {}, strict)
-    return Follower(model, watch, paceline.follow(job, tables=watch.tables(), timeout=timeout))
+    follower = paceline.follow(job, tables=watch.tables(), averaged=averaged, timeout=timeout)
+    return Follower(model, watch, follower)

@@ -41,8 +41,18 @@ class _Trained:
 
 class Groups:
     def __init__(
-        self, optimizers: Sequence[torch.optim.Optimizer], age_aware: bool, clip: float
+        self,
+        optimizers: Sequence[torch.optim.Optimizer],
+        age_aware: bool,
+        clip: float,
+        summed_accumulator: float,
     ) -> None:
+        if summed_accumulator and torch.optim.Adagrad not in map(type, optimizers):
+            raise InvalidArgument(
+                "summed_accumulator is for torch.optim.Adagrad. A table with an optimizer of its "
+                "own takes it there, as in paceline.Adagrad(0.25, summed_accumulator=0.2)"
+            )
+        self._for_adagrad = {"summed_accumulator": summed_accumulator}
         self._optimizers, self._extras = optimizers, {"age_aware": age_aware, "clip": clip}
         self._groups: list[Group] = []
         self._group_of: dict[int, Group] = {}
@@ -167,7 +177,7 @@ class Groups:
         return scales, momenta
 
     def _tuning(self, group: Group) -> tuple[float, float | None]:
-        rule = translate(group.owner, group.options, self._extras)
+        rule = self._translate(group.owner, group.options)
         rate, momentum = rate_of(rule), momentum_of(rule)
         if tuned(group.first, rate, momentum) != rule:
             raise InvalidArgument(
@@ -176,8 +186,12 @@ class Groups:
             )
         return rate, momentum
 
+    def _translate(self, owner: torch.optim.Optimizer, options: dict[str, Any]) -> Optimizer:
+        own = self._for_adagrad if type(owner) is torch.optim.Adagrad else {}
+        return translate(owner, options, self._extras | own)
+
     def _group(self, owner: torch.optim.Optimizer, options: dict[str, Any]) -> Group:
-        rule = translate(owner, options, self._extras)
+        rule = self._translate(owner, options)
         # A rate of 0 could not be scaled up.
         rate = float(options.get("initial_lr", options["lr"])) or 1.0
         return Group(options, owner, tuned(rule, rate, options.get("max_momentum")))

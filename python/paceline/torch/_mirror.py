@@ -52,6 +52,7 @@ class Mirror:
         self._timeout: float | None = None  # Of the loop's waits.
         self._pin: Pin | None = None
         self._frozen = 0
+        self._averaged = False
         self._validated: Pin | None = None  # Kept for state_dict(), until training goes on.
         self._version = -1  # Of the parameters.
         self._hooks: list[Any] = []
@@ -167,6 +168,16 @@ class Mirror:
             elif not self._frozen:
                 self._validated = self._pin
 
+    @contextmanager
+    def averaged(self, wanted: bool, timeout: float | None) -> Iterator[None]:
+        """While frozen. The model has that version's moving average, and then its weights again."""
+        before = self._averaged
+        try:
+            self._show(before or wanted, timeout)
+            yield
+        finally:
+            self._show(before, timeout)
+
     def changed_parameters(self, moving_only: bool = False) -> dict[str, Tensor]:
         return self._changed(self.parameters, moving_only)
 
@@ -246,6 +257,13 @@ class Mirror:
             self._load(self._validated, self._timeout)
             self._pin = self._validated
 
+    def _show(self, averaged: bool, timeout: float | None) -> None:
+        if averaged != self._averaged:
+            self._averaged = averaged
+            pin = self._pinned()
+            pin.averaged = averaged
+            self._load(pin, timeout)
+
     def _move_on(self) -> None:
         self.unpin()
         if self._validated is not None:
@@ -261,6 +279,7 @@ class Mirror:
         self.unpin()
         self._await_push(timeout)
         pin = Pin(self.observer, kept, timeout)
+        pin.averaged = self._averaged
         try:
             self.check_version(pin)
             self._load(pin, timeout)

@@ -65,6 +65,9 @@ class Optimizer(torch.optim.Optimizer):
 
     `clip_norm` and `clip_value` clip the mean gradient of all workers, as clip_grad_norm_ and
     clip_grad_value_ do under DDP. A `clip_norm` of "auto" is twice the running norm.
+
+    With `average`, the servers keep a moving average of the parameters, with that decay a clock.
+    `summed_accumulator` gives torch.optim.Adagrad the option of that name of paceline.Adagrad.
     """
 
     _step_supports_amp_scaling = True  # GradScaler then calls step() after an overflow too.
@@ -78,6 +81,8 @@ class Optimizer(torch.optim.Optimizer):
         reduction: Reduce = "mean",
         clip_norm: _convert.ClipNorm = None,
         clip_value: float | None = None,
+        average: float | None = None,
+        summed_accumulator: float = 0.0,
         age_aware: bool = True,
         bf16: bool = False,
         preview: bool = True,
@@ -95,7 +100,8 @@ class Optimizer(torch.optim.Optimizer):
         if clip_value is not None and not _convert.real("clip_value", clip_value) > 0:
             raise InvalidArgument(f"clip_value must be positive or None, not {clip_value}")
         self.clip_norm, self._clip_watch = clip_norm, ClipWatch()
-        self._inner, self._groups = inner, Groups(inner, age_aware, clip_value or 0.0)
+        self._inner = inner
+        self._groups = Groups(inner, age_aware, clip_value or 0.0, summed_accumulator)
         self._observer = paceline.observe(worker.job)
         job_had_trained = self._observer.read({}).clock > 0
         start = Start(model, self._observer, names or {}, strict, rank_of(rank))
@@ -108,7 +114,7 @@ class Optimizer(torch.optim.Optimizer):
         self.clock = 0  # Of the latest step.
         self._reduction, self._has_looped = reduction, False
         self._rolled_back_at = worker.rolled_back_at
-        self._declarer = Declarer(worker, reduction, bf16, self._groups.rule_of)
+        self._declarer = Declarer(worker, reduction, bf16, average, self._groups.rule_of)
         start.finish(worker, self._declarer.declare)
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         self._mirror.previews = preview
@@ -225,9 +231,12 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror.refresh(timeout)
 
     @contextmanager
-    def paused(self, timeout: float | None = None) -> Iterator[None]:
-        """For validation: nobody waits for this worker, and the model stays at one version."""
-        with self._edits.frozen(timeout), self.worker.paused(timeout):
+    def paused(self, timeout: float | None = None, *, averaged: bool = False) -> Iterator[None]:
+        """For validation: nobody waits for this worker, and the model stays at one version.
+
+        If `averaged`, the model has the moving average until the block ends.
+        """
+        with self._edits.frozen(timeout, bool(averaged)), self.worker.paused(timeout):
             yield
 
     def editing(self) -> AbstractContextManager[None]:

@@ -19,6 +19,7 @@ class Pin:
 
     def __init__(self, observer: paceline.Observer, kept: bool, timeout: float | None) -> None:
         self._snapshot = observer.snapshot(may_be_older=True, timeout=timeout)
+        self.averaged = False  # Whether reads give moving averages.
         self._lock = threading.Lock()
         self._released = threading.Event()
         self._last_use = time.monotonic()
@@ -33,7 +34,7 @@ class Pin:
 
     def read(self, queries: Packed, *, timeout: float | None = None) -> paceline.Read:
         with self._reading():
-            return self._snapshot.read(queries, timeout=timeout)
+            return self._snapshot.read(queries, averaged=self.averaged, timeout=timeout)
 
     def keys(self, table: str) -> Keys:
         with self._reading():

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
+#include "admin/checkpoint/averaged_weights.h"
 #include "admin/checkpoint/take.h"
 #include "paceline/errors.h"
 
@@ -11,13 +12,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-ExportSource SourceOf(const Checkpoint& checkpoint) {
+ExportSource SourceOf(const Checkpoint& checkpoint, bool averaged) {
   Catalog whole = checkpoint.catalog();
   for (const pb::TableRecord& table : checkpoint.ledger().tables()) {
     if (table.loader() != 0) whole.erase(TableIdOf(table.spec().name()));
   }
   return {checkpoint.ledger().version(), checkpoint.next_clock(), std::move(whole),
-          [&](const VisitSection& visit) { checkpoint.ForEachSection(visit); }};
+          std::bind_front(&AveragedWeights::ForEachSection, AveragedWeights(checkpoint, averaged))};
 }
 
 // `use` calls its argument with the source, which need not outlive that call.
@@ -43,11 +44,14 @@ Exported Export(const fs::path& file, const Since& since, const UseSource& use) 
 
 }  // namespace
 
-Exported ExportCheckpoint(const Checkpoint& checkpoint, const fs::path& file, const Since& since) {
-  return Export(file, since, [&](const auto& write) { return write(SourceOf(checkpoint)); });
+Exported ExportCheckpoint(const Checkpoint& checkpoint, const fs::path& file, const Since& since,
+                          bool averaged) {
+  return Export(file, since,
+                [&](const auto& write) { return write(SourceOf(checkpoint, averaged)); });
 }
 
-Exported ExportJob(const JobAccess& access, const fs::path& file, const Since& since) {
+Exported ExportJob(const JobAccess& access, const fs::path& file, const Since& since,
+                   bool averaged) {
   return Export(file, since, [&](const auto& write) {
     const fs::path scratch = file.string() + ".scratch.partial";  // The file's lock guards it.
     fs::remove_all(scratch);
@@ -55,7 +59,7 @@ Exported ExportJob(const JobAccess& access, const fs::path& file, const Since& s
       std::error_code ignored;
       fs::remove_all(scratch, ignored);
     };
-    return write(SourceOf(TakeCheckpoint(access, scratch)));
+    return write(SourceOf(TakeCheckpoint(access, scratch), averaged));
   });
 }
 

@@ -13,10 +13,10 @@ namespace paceline {
 using Since = std::vector<std::filesystem::path>;
 
 Exported ExportCheckpoint(const Checkpoint& checkpoint, const std::filesystem::path& file,
-                          const Since& since = {});
+                          const Since& since = {}, bool averaged = false);
 // Goes through a checkpoint beside the file, since the header must count the rows first.
 Exported ExportJob(const JobAccess& access, const std::filesystem::path& file,
-                   const Since& since = {});
+                   const Since& since = {}, bool averaged = false);
 Exported ExportAgain(const ExportChain& chain, const std::filesystem::path& file,
                      const Since& since = {});
 

@@ -13,20 +13,27 @@ struct Options : ActionOptions {
   std::string path;
   std::vector<fs::path> from;
   Since since;
+  bool averaged = false;
 };
 
 Exported Write(const Options& options) {
   if (options.from.size() > 1 || (!options.from.empty() && is_regular_file(options.from[0]))) {
+    if (options.averaged) {
+      throw InvalidArgument(
+          "--averaged needs a job or a checkpoint: an export holds one set of weights, averaged or "
+          "not");
+    }
     return ExportAgain(ExportChain::Complete(options.from), options.path, options.since);
   }
   if (!options.from.empty()) {
-    return ExportCheckpoint(OpenCheckpoint(options.from[0]), options.path, options.since);
+    return ExportCheckpoint(OpenCheckpoint(options.from[0]), options.path, options.since,
+                            options.averaged);
   }
   if (options.job.empty()) {
     throw InvalidArgument("name a running job with --job, or a checkpoint with --from");
   }
   return ExportJob({options.job, FromSeconds(options.timeout), Author()}, options.path,
-                   options.since);
+                   options.since, options.averaged);
 }
 
 int Export(const Options& options) {
@@ -64,6 +71,7 @@ const CliCommand kExport("export", "Write the weights as safetensors", [](CLI::A
                  "be in its folder, or be named before it with more --since")
       ->type_name("EARLIER")
       ->allow_extra_args(false);
+  app.add_flag("--averaged", options->averaged, "Write moving averages in place of the weights");
   return [options] { return Export(*options); };
 });
 

@@ -58,6 +58,7 @@ pl::TableOptions Convert(const paceline_table_options& in) {
 pl::TableOptions Convert(const paceline_table_spec& in) {
   pl::TableOptions options = Convert(in.options);
   options.min_count = in.min_count;
+  options.average = in.average;
   options.shape.assign(in.shape, in.shape + in.rank);
   if (in.optimizer == nullptr) return options;
   pl::NamedOptimizer named{in.optimizer};

@@ -43,6 +43,15 @@ paceline_result paceline_snapshot_read(const paceline_snapshot* snapshot,
   });
 }
 
+paceline_result paceline_snapshot_read_averaged(const paceline_snapshot* snapshot,
+                                                const paceline_rows* queries, size_t count,
+                                                double timeout, paceline_read** read) {
+  return Guard([&] {
+    *read = new paceline_read(
+        snapshot->object.read_averaged(Queries(queries, count), Seconds(timeout)));
+  });
+}
+
 paceline_result paceline_read_describe(const paceline_read* read, paceline_read_info* info) {
   const pl::Read& in = read->object;
   *info = {in.clock(), in.bound().value_or(pl::kAsync), in.min_clock(), in.version()};

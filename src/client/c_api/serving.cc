@@ -17,6 +17,20 @@ struct paceline_follower : HandleTo<pl::Follower> {
 };
 // NOLINTEND(readability-identifier-naming)
 
+namespace {
+
+paceline_result Follow(const char* job, std::span<const char* const> tables, double interval,
+                       double timeout, bool averaged, paceline_follower** follower) {
+  return Guard([&] {
+    *follower = new paceline_follower(pl::follow(job, {{tables.begin(), tables.end()},
+                                                       std::chrono::duration<double>(interval),
+                                                       Seconds(timeout),
+                                                       averaged}));
+  });
+}
+
+}  // namespace
+
 paceline_result paceline_load_export(const char* const* paths, size_t count,
                                      paceline_model** model) {
   return Guard([&] { *model = new paceline_model(pl::load_export({paths, paths + count})); });
@@ -53,11 +67,13 @@ paceline_result paceline_model_keys(const paceline_model* model, const paceline_
 
 paceline_result paceline_follow(const char* job, const char* const* tables, size_t table_count,
                                 double interval, double timeout, paceline_follower** follower) {
-  return Guard([&] {
-    *follower = new paceline_follower(pl::follow(job, {{tables, tables + table_count},
-                                                       std::chrono::duration<double>(interval),
-                                                       Seconds(timeout)}));
-  });
+  return Follow(job, {tables, table_count}, interval, timeout, /*averaged=*/false, follower);
+}
+
+paceline_result paceline_follow_averaged(const char* job, const char* const* tables,
+                                         size_t table_count, double interval, double timeout,
+                                         paceline_follower** follower) {
+  return Follow(job, {tables, table_count}, interval, timeout, /*averaged=*/true, follower);
 }
 
 paceline_result paceline_follower_latest(const paceline_follower* follower,

@@ -73,7 +73,8 @@ paceline_result paceline_table_list_get(const paceline_table_list* tables, size_
              .options = Describe(info.options),
              .shape = info.options.shape.data(),
              .rank = info.options.shape.size(),
-             .min_count = info.options.min_count};
+             .min_count = info.options.min_count,
+             .average = info.options.average};
     *lr = info.lr;
   });
 }

@@ -38,8 +38,9 @@ class Follower::State {
       : interval_(std::chrono::duration_cast<Duration>(options.interval)),
         job_file_(job.file),
         tables_(options.tables),
+        averaged_(options.averaged),
         identity_(IdentityOf(job)),
-        tracker_(std::make_unique<Tracker>(job_file_, tables_)),
+        tracker_(std::make_unique<Tracker>(job_file_, tables_, averaged_)),
         thread_(std::bind_front(&State::Run, this)) {}
 
   Model Latest() {
@@ -107,7 +108,7 @@ class Follower::State {
   // The new job's versions and shards have nothing to do with the old one's.
   void FollowSuccessor() {
     std::vector<std::string> identity = std::exchange(successor_, std::nullopt).value();
-    auto tracker = std::make_unique<Tracker>(job_file_, tables_);
+    auto tracker = std::make_unique<Tracker>(job_file_, tables_, averaged_);
     tracker->Log("the follower has found another job in " + job_file_);
     identity_ = std::move(identity);
     needs_.clear();
@@ -172,6 +173,7 @@ class Follower::State {
   const Duration interval_;
   const std::string job_file_;
   const std::vector<std::string> tables_;
+  const bool averaged_;
   // The thread's own.
   std::vector<std::string> identity_;
   std::optional<std::vector<std::string>> successor_;

@@ -12,7 +12,10 @@ namespace {
 // A read waits for this many rows to be written, at most.
 constexpr size_t kRowsPerLock = 512;
 
-pb::TableSpec WithoutTraining(const pb::TableSpec& spec) {
+// A row's average goes on moving after its last push, so it is worked out here, when it is read.
+bool KeepsLags(const pb::TableSpec& spec, bool averaged) { return averaged && spec.dim() != 0; }
+
+pb::TableSpec WithoutTraining(const pb::TableSpec& spec, bool averaged) {
   pb::TableSpec bare;
   bare.set_name(spec.name());
   bare.set_dim(spec.dim());
@@ -20,12 +23,13 @@ pb::TableSpec WithoutTraining(const pb::TableSpec& spec) {
   *bare.mutable_init() = spec.init();
   bare.set_expire_after(spec.expire_after());
   if (spec.has_blocks()) *bare.mutable_blocks() = spec.blocks();
+  if (KeepsLags(spec, averaged)) bare.set_average(spec.average());
   return bare;
 }
 
 }  // namespace
 
-LocalCopy::LocalCopy(uint32_t shards) {
+LocalCopy::LocalCopy(uint32_t shards, bool averaged) : averaged_(averaged) {
   for (uint32_t index = 0; index < shards; ++index) parts_.emplace_back(ShardIndex{index, shards});
 }
 
@@ -36,7 +40,7 @@ void LocalCopy::StartPage(uint32_t shard, const pb::ListPage& page, const Catalo
   if (page.clock() < std::exchange(part.clock, page.clock())) part.shard.Clear();
   for (const TableId table : page.begun()) {
     part.shard.Drop(table);
-    part.shard.Declare(WithoutTraining(catalog.at(table)));
+    part.shard.Declare(WithoutTraining(catalog.at(table), averaged_));
     part.tables.insert(table);
   }
 }
@@ -82,7 +86,8 @@ void LocalCopy::FreeUnused() {
   }
 }
 
-std::vector<Bytes> LocalCopy::Read(std::span<const TableKeys> tables, uint64_t version) const {
+std::vector<Bytes> LocalCopy::Read(std::vector<TableKeys> tables, uint64_t version) const {
+  for (TableKeys& table : tables) table.averaged = KeepsLags(*table.spec, averaged_);
   const ReadPlan plan(tables, parts_.size());
   std::vector<Payload> answers(parts_.size());
   for (size_t i = 0; i < parts_.size(); ++i) {

@@ -18,7 +18,10 @@ namespace paceline {
 // been published, so one thread can write the next one at leisure.
 class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
  public:
-  explicit LocalCopy(uint32_t shards);
+  explicit LocalCopy(uint32_t shards, bool averaged = false);
+
+  // Whether it takes listings of moving averages, and reads give those.
+  bool averaged() const { return averaged_; }
 
   // Different shards may be written at once. `catalog` has the tables that the page begins.
   void StartPage(uint32_t shard, const pb::ListPage& page, const Catalog& catalog);
@@ -28,7 +31,7 @@ class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
   // Of the versions that nobody holds any more.
   void FreeUnused();
 
-  std::vector<Bytes> Read(std::span<const TableKeys> tables, uint64_t version) const;
+  std::vector<Bytes> Read(std::vector<TableKeys> tables, uint64_t version) const;
   std::vector<uint64_t> Keys(const pb::TableSpec& table, uint64_t version) const;
 
  private:
@@ -43,6 +46,7 @@ class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
     int64_t clock = 0;
   };
 
+  bool averaged_;
   std::deque<Part> parts_;
   std::map<uint64_t, std::weak_ptr<const Model::State>> published_;
 };

@@ -14,9 +14,9 @@ constexpr Duration kPatience = 30s;
 
 }  // namespace
 
-Tracker::Tracker(const std::string& job, const std::vector<std::string>& tables)
+Tracker::Tracker(const std::string& job, const std::vector<std::string>& tables, bool averaged)
     : observer_(std::make_shared<Observer::State>(job)),
-      copy_(std::make_shared<LocalCopy>(observer_->driver.config().shards)),
+      copy_(std::make_shared<LocalCopy>(observer_->driver.config().shards, averaged)),
       writers_("follower", std::min(observer_->driver.config().shards, kMostWriters) - 1) {
   for (const std::string& name : tables) wanted_.insert(TableIdOf(name));
 }
@@ -62,6 +62,7 @@ std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
   const Version version = snapshot->version;
   std::optional<Catalog> catalog = CatalogAt(version);
   if (!catalog || version <= published_) return std::nullopt;
+  if (copy_->averaged()) RequireAverage(*catalog);
   Clock minimum = 0;
   try {
     minimum = Fetch(*catalog, snapshot->base_version, version);
@@ -88,6 +89,7 @@ void Tracker::Tidy() {
 Clock Tracker::Fetch(const Catalog& catalog, Version since, Version version) {
   pb::ListQuery query;
   query.set_since(since);
+  query.set_averaged(copy_->averaged());
   for (const auto& [id, spec] : catalog) {
     pb::ListQuery::Table& table = *query.add_tables();
     table.set_id(id);

@@ -15,7 +15,7 @@ namespace paceline {
 class Tracker {
  public:
   // No `tables` means all.
-  Tracker(const std::string& job, const std::vector<std::string>& tables);
+  Tracker(const std::string& job, const std::vector<std::string>& tables, bool averaged);
   ~Tracker();
 
   // The version that a copy needs, to hold all that has been acknowledged.

@@ -11,7 +11,7 @@
 namespace paceline {
 
 // A stripe of a dense table, in copy-on-write pages of one part each. Answers share the pages.
-class DenseTable final : public StoredTable {
+class DenseTable : public StoredTable {
  public:
   DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parallel& parallel);
 

@@ -18,8 +18,10 @@ constexpr size_t kLeastRowBytes = 128;
 PinnedRows::PinnedRows(const SparseTable& table)
     : table_(table),
       lifetime_(table.lifetime()),
+      average_(table.average()),
       dim_(table.spec().dim()),
-      saved_(dim_ + 1, table.row_map().salt()) {}
+      lag_floats_(table.layout().lags != 0 ? dim_ + kLagStampFloats : 0),
+      saved_(dim_ + 1 + lag_floats_, table.row_map().salt()) {}
 
 template <typename Visit>
 void PinnedRows::ForEachRow(std::span<const uint64_t> keys, int64_t clock, bool look_in_saved,
@@ -35,10 +37,12 @@ void PinnedRows::ForEachRow(std::span<const uint64_t> keys, int64_t clock, bool 
     for (size_t i = 0; i < batch.size(); ++i) {
       if (look_in_saved && slots[i] != kNoSlot) {
         const float* saved = saved_.Row(slots[i]);
-        rows[i] = {saved[dim_] == kNoRow ? nullptr : saved, saved[dim_]};
+        rows[i] = {saved[dim_] == kNoRow ? nullptr : saved, saved[dim_], saved + dim_ + 1};
+      } else if (live[i] != nullptr) {
+        rows[i] = {live[i], expired.stamp != 0 ? expired.StampIn(live[i]) : 0,
+                   live[i] + table_.layout().lags};
       } else {
-        rows[i] = {live[i],
-                   live[i] != nullptr && expired.stamp != 0 ? expired.StampIn(live[i]) : 0};
+        rows[i] = {};
       }
     }
     for (size_t i = 0; i < batch.size(); ++i) {
@@ -61,7 +65,9 @@ void PinnedRows::Preserve(std::span<const uint64_t> keys, int64_t clock) {
   ForEachRow(added, clock, /*look_in_saved=*/false, [&](size_t i, Row row) {
     float* copy = saved_.Row(first + i);
     copy[dim_] = row.weights == nullptr ? kNoRow : row.stamp;
-    if (row.weights != nullptr) std::copy_n(row.weights, dim_, copy);
+    if (row.weights == nullptr) return;
+    std::copy_n(row.weights, dim_, copy);
+    std::copy_n(row.lags, lag_floats_, copy + dim_ + 1);
   });
 }
 
@@ -75,6 +81,17 @@ void PinnedRows::FillAnswer(std::span<const uint64_t> keys, int64_t clock, float
       table_.initializer().FillRow(keys[i], {values + i * dim_, dim_});
     } else {
       std::copy_n(row.weights, dim_, values + i * dim_);
+    }
+  });
+}
+
+void PinnedRows::FillAverages(std::span<const uint64_t> keys, int64_t clock, float* values) const {
+  if (lag_floats_ == 0) return FillAnswer(keys, clock, values);
+  ForEachRow(keys, clock, /*look_in_saved=*/true, [&](size_t i, Row row) {
+    if (row.weights == nullptr) {
+      table_.initializer().FillRow(keys[i], {values + i * dim_, dim_});
+    } else {
+      average_.ReadRow(row.weights, row.lags, values + i * dim_);
     }
   });
 }
@@ -94,7 +111,9 @@ std::vector<uint64_t> PinnedRows::KeysBetween(uint32_t begin, uint32_t end) cons
 uint32_t PinnedRows::List(const Listing& listing, uint32_t position, Drafts& drafts) const {
   const auto* since = static_cast<const PinnedRows*>(listing.since);
   const bool stamped = lifetime_.expire_after() > 0;
-  const uint32_t width = listing.keys_only ? 0 : dim_ + (stamped ? 1 : 0);
+  const uint32_t lags = listing.averaged ? lag_floats_ : 0;
+  const uint32_t width = listing.keys_only ? 0 : dim_ + lags + (stamped ? 1 : 0);
+  if (lags > 0 && position == 0) average_.AppendTime(drafts);
   const size_t rows = since != nullptr ? listing.changes : table_.rows() + saved_.size();
   const size_t bytes = (rows + 1) * std::max(width * sizeof(float), kLeastRowBytes);
   const auto end = static_cast<uint32_t>(std::min<size_t>(
@@ -109,8 +128,10 @@ uint32_t PinnedRows::List(const Listing& listing, uint32_t position, Drafts& dra
     if (row.weights == nullptr) return;
     float* out = values.As<float>().data() + keys.size() * width;
     keys.push_back(candidates[i]);
-    if (width > 0) std::copy_n(row.weights, dim_, out);
-    if (width > dim_) out[dim_] = row.stamp;
+    if (listing.keys_only) return;
+    std::copy_n(row.weights, dim_, out);
+    std::copy_n(row.lags, lags, out + dim_);
+    if (stamped) out[dim_ + lags] = row.stamp;
   });
   AppendRows({.table = table_.id(), .shape = dim_, .width = width}, keys, values.Share(), drafts);
   return end == RowMap::kPositions ? 0 : end;

@@ -12,6 +12,7 @@ class PinnedRows final : public PinnedTable {
   void Preserve(std::span<const uint64_t> keys, int64_t clock) override;
   void PlanAnswer(const Section& query, Drafts& answer) const override;
   void FillAnswer(std::span<const uint64_t> keys, int64_t clock, float* values) const override;
+  void FillAverages(std::span<const uint64_t> keys, int64_t clock, float* values) const override;
   uint32_t List(const Listing& listing, uint32_t position, Drafts& drafts) const override;
   size_t preserved_rows() const override { return saved_.size(); }
   size_t bytes() const override { return saved_.bytes(); }
@@ -21,6 +22,7 @@ class PinnedRows final : public PinnedTable {
   struct Row {
     const float* weights = nullptr;  // Null if the key had no row.
     float stamp = 0;
+    const float* lags = nullptr;
   };
 
   template <typename Visit>
@@ -30,8 +32,10 @@ class PinnedRows final : public PinnedTable {
 
   const SparseTable& table_;
   const Lifetime lifetime_;  // The table's may change.
+  const MovingAverage average_;
   uint32_t dim_;
-  RowMap saved_;  // Weights, then the clock stamp or kNoRow.
+  uint32_t lag_floats_;  // With their stamp. 0 if there is no average.
+  RowMap saved_;         // Weights, the clock stamp or kNoRow, and any lags.
 };
 
 }  // namespace paceline

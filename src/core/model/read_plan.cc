@@ -8,6 +8,7 @@
 #include "core/model/bf16.h"
 #include "core/model/kernels.h"
 #include "core/model/key_numbering.h"
+#include "core/model/moving_average.h"
 #include "paceline/errors.h"
 
 namespace paceline {
@@ -114,6 +115,12 @@ ReadPlan::ReadPlan(std::span<const TableKeys> tables, uint32_t shards) : queries
       const pb::TableSpec& spec = *tables[i].spec;
       if (turn != (spec.has_blocks() ? 2 : spec.dim() != 0 ? 1 : 0)) continue;
       tables_.push_back({i, {spec, tables[i].keys, RouteFor::kRead, drafts}});
+    }
+  }
+  for (const Table& table : tables_) {
+    if (!tables[table.index].averaged || tables[table.index].spec->average() == 0) continue;
+    for (size_t shard = 0; shard < shards; ++shard) {
+      for (Draft& query : table.route.SectionsIn(drafts, shard)) query.plane = kAveragePlane;
     }
   }
   for (size_t shard = 0; shard < shards; ++shard) queries_[shard] = LayOutSlice(drafts[shard]);

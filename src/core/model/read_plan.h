@@ -13,6 +13,7 @@ namespace paceline {
 struct TableKeys {
   const pb::TableSpec* spec = nullptr;
   std::span<const uint64_t> keys;
+  bool averaged = false;  // Its moving average, if it has one.
 };
 
 // For each shard, where the large pages of its answer are wanted, in their order.

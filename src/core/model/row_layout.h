@@ -2,7 +2,9 @@
 
 #include <bit>
 #include <cstdint>
+#include <utility>
 
+#include "core/model/moving_average.h"
 #include "core/model/optimizer.h"
 #include "core/model/table_spec.h"
 
@@ -11,7 +13,12 @@ namespace paceline {
 // Arrays of optimizer state that are as long as the weights. In a dense table each float is a row.
 inline uint32_t StatePlanes(const pb::TableSpec& spec) { return StateOf(spec.optimizer()).planes; }
 
-// A stored sparse row: weights, optimizer state, then the stamps that its table needs.
+// A dense table's weights, state and lags.
+inline uint32_t DensePlanes(const pb::TableSpec& spec) {
+  return 1 + StatePlanes(spec) + (spec.average() > 0 ? 1 : 0);
+}
+
+// A stored sparse row: weights, optimizer state, then the stamps and lags that its table needs.
 struct RowLayout {
   explicit RowLayout(const pb::TableSpec& spec) : dim(spec.dim()) {
     const OptimizerState kept = StateOf(spec.optimizer());
@@ -19,6 +26,7 @@ struct RowLayout {
     state = kept.per_row ? 1 : dim * planes;
     width = dim + state;
     if (kept.by_share) progress_stamp = width++;
+    if (spec.average() > 0) lags = std::exchange(width, width + dim + kLagStampFloats);
     if (spec.expire_after() > 0) clock_stamp = width++;
   }
 
@@ -29,6 +37,7 @@ struct RowLayout {
   // Where the row notes the table's progress and the clock at its last write; 0 if it does not.
   uint32_t progress_stamp = 0;
   uint32_t clock_stamp = 0;
+  uint32_t lags = 0;  // Where those of its MovingAverage begin; 0 if it has none.
 };
 
 // A stamp is the low 30 bits of a counter. They make a finite float, so it travels like any value.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/model/block_layout.h"
+#include "core/model/moving_average.h"
 #include "core/model/row_layout.h"
 #include "paceline/errors.h"
 
@@ -23,10 +24,13 @@ bool DenseFits(const SectionHeader& section, const pb::TableSpec& spec, ShardInd
   const Stripe stripe = StripeOf(spec, shard);
   const uint32_t end = section.first + section.rows;
   if (section.first < stripe.begin || end > stripe.end) return false;
+  const bool of_average = section.plane == kAveragePlane && spec.average() > 0;
+  if (use == SectionUse::kUpload && of_average) return section.width == 2;
   if (use == SectionUse::kUpload) return section.width == 1 && section.plane <= StatePlanes(spec);
   const bool whole_pages = (section.first - stripe.begin) % kPartFloats == 0 &&
                            (section.rows % kPartFloats == 0 || end == stripe.end);
-  if (!whole_pages || section.plane != 0) return false;
+  if (!whole_pages || (section.plane != 0 && !(of_average && use == SectionUse::kQuery)))
+    return false;
   return use == SectionUse::kQuery ? section.width == 0
                                    : section.width == 1 && section.rows <= kPartFloats;
 }

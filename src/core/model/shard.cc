@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/model/age_damping.h"
-#include "core/model/dense_table.h"
+#include "core/model/averaged_dense_table.h"
 #include "core/model/section_shape.h"
 #include "core/model/sparse_table.h"
 #include "core/model/work_sharing.h"
@@ -44,8 +44,11 @@ Shard::~Shard() = default;
 void Shard::Declare(const pb::TableSpec& spec) {
   const TableId id = TableIdOf(spec.name());
   if (tables_.contains(id)) return;
+  if (spec.average() > 0) averaged_.insert(id);
   if (spec.dim() != 0) {
     Add(std::make_shared<SparseTable>(spec, index_, salt_));
+  } else if (spec.average() > 0) {
+    Add(std::make_shared<AveragedDenseTable>(spec, index_, parallel_));
   } else {
     Add(std::make_shared<DenseTable>(spec, index_, parallel_));
   }
@@ -65,6 +68,7 @@ void Shard::Drop(TableId table) {
     if (entry.declared_after < pin.tables()) pin.Inherit(entry.table);
   }
   std::erase_if(sweeps_, [&](const auto& sweep) { return sweep.second == table; });
+  averaged_.erase(table);
   rows_ -= entry.rows;
   bytes_ -= entry.bytes;
   digest_ = Mix(digest_ - table);
@@ -106,6 +110,14 @@ void Shard::CountPush(Entry& entry, const RoundScale& scale) {
   entry.last_push = scale.progress;
 }
 
+void Shard::AdvanceAverages(double share) {
+  for (const TableId id : averaged_) {
+    const Entry& entry = tables_.at(id);
+    if (share > 0) BeforeChange(entry, {});
+    entry.table->average().BeginRound(ProgressOf(share));
+  }
+}
+
 Chores Shard::Apply(const Payload& delta, const RoundScale& scale) {
   struct Job {
     Entry* entry;
@@ -133,6 +145,7 @@ Chores Shard::Apply(const Payload& delta, const RoundScale& scale) {
       CountPush(found->second, scale);
   }
 
+  AdvanceAverages(scale.share);
   const int64_t clock_before = std::exchange(clock_, std::max(clock_, scale.clock));
   ShareJobs(parallel_, jobs, [&](Job& job, const Parallel& parallel) {
     StoredTable& table = *job.entry->table;
@@ -196,7 +209,11 @@ uint64_t Shard::Overwrite(std::span<const Section> sections) {
   for (const Section& section : sections) {
     Entry& entry = tables_.at(section.table);
     StoredTable& table = *entry.table;
-    if (section.kind == SectionKind::kProgress) {
+    if (section.kind == SectionKind::kProgress && section.plane != 0) {
+      BeforeChange(entry, {});
+      table.average().Load(section);
+      fingerprint += Mix(table.id() + section.plane + section.keys.front());
+    } else if (section.kind == SectionKind::kProgress) {
       table.set_progress(section.keys.front());
       fingerprint += Mix(table.id() + table.progress());
     } else {

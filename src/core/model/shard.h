@@ -101,6 +101,7 @@ class Shard {
   const StoredTable* FindPinned(const PinnedShard& pin, TableId table) const;
   const StoredTable& TableFor(const PinnedShard* pin, TableId table) const;
   void Add(std::shared_ptr<StoredTable> table);
+  void AdvanceAverages(double share);
   static double ShareOf(const Entry& entry, const RoundScale& scale);
   static void CountPush(Entry& entry, const RoundScale& scale);
   uint64_t Overwrite(std::span<const Section> sections);
@@ -111,9 +112,10 @@ class Shard {
   ShardIndex index_;
   Parallel parallel_;
   uint64_t salt_;
-  // A round visits only the tables that it trains, or whose sweep is due.
+  // A round visits only the tables that it trains, that keep an average, or whose sweep is due.
   std::map<TableId, Entry> tables_;
   std::set<std::pair<int64_t, TableId>> sweeps_;
+  std::set<TableId> averaged_;
   std::map<uint64_t, PinnedShard> pins_;
   size_t tables_added_ = 0;
   int64_t clock_ = 0;

@@ -35,6 +35,9 @@ ShardImage Shard::Freeze() const {
   auto pieces = std::make_shared<std::vector<PieceMaker>>();
   pieces->emplace_back([piece = EncodeImageHead(head)] { return piece; });
   if (!progress.empty()) pieces->emplace_back([piece = ProgressSlice(progress)] { return piece; });
+  Drafts times;
+  for (const TableId id : averaged_) tables_.at(id).table->average().AppendTime(times);
+  if (!times.empty()) pieces->emplace_back([piece = LayOutSlice(times)] { return piece; });
   for (const auto& [id, entry] : tables_) entry.table->Freeze(clock_, *pieces);
   return {pieces->size(), [pieces](size_t i) { return pieces->at(i)(); }};
 }

@@ -48,6 +48,7 @@ Payload Shard::Read(const Payload& query, std::optional<uint64_t> version) const
     const TableReader* table;
     std::span<const uint64_t> keys;
     size_t draft;
+    bool averaged;
   };
   Drafts drafts;
   absl::InlinedVector<Fill, 4> fills;
@@ -64,8 +65,10 @@ Payload Shard::Read(const Payload& query, std::optional<uint64_t> version) const
     }
     size_t draft = drafts.size();
     reader.PlanAnswer(section, drafts);
+    for (Draft& answer : std::span(drafts).subspan(draft)) answer.plane = 0;
     for (std::span<const uint64_t> keys = section.keys; !keys.empty(); ++draft) {
-      fills.push_back({&reader, keys.first(drafts[draft].rows), draft});
+      fills.push_back(
+          {&reader, keys.first(drafts[draft].rows), draft, section.plane == kAveragePlane});
       keys = keys.subspan(drafts[draft].rows);
       filled_bytes += drafts[draft].bytes();
       if (drafts[draft].bytes() < kMinSharedBytes) continue;
@@ -77,7 +80,8 @@ Payload Shard::Read(const Payload& query, std::optional<uint64_t> version) const
   }
   Payload answer = LayOutSlice(drafts);
   ShareWork(parallel_, filled_bytes, fills.size(), [&](size_t i) {
-    fills[i].table->FillAnswer(fills[i].keys, clock, drafts[fills[i].draft].values.data());
+    const auto fill = fills[i].averaged ? &TableReader::FillAverages : &TableReader::FillAnswer;
+    (fills[i].table->*fill)(fills[i].keys, clock, drafts[fills[i].draft].values.data());
   });
   return answer;
 }
@@ -109,9 +113,10 @@ ListedRows Shard::List(const pb::ListQuery& query, uint64_t version) const {
       const PinnedTable* changed = pin.Changed(asked.id());
       const std::unique_ptr<PinnedTable> unchanged = changed == nullptr ? table.Pin() : nullptr;
       const size_t first = drafts.size();
-      position = (changed != nullptr ? *changed : *unchanged)
-                     .List({pin.clock(), before, changes.value_or(0), query.keys_only()}, position,
-                           drafts);
+      position =
+          (changed != nullptr ? *changed : *unchanged)
+              .List({pin.clock(), before, changes.value_or(0), query.keys_only(), query.averaged()},
+                    position, drafts);
       bytes += position != 0 ? kPartBytes : SizeOfRows(std::span(drafts).subspan(first));
     } else {
       position = 0;

@@ -27,7 +27,7 @@ static_assert(sizeof(Preamble) == 8 && sizeof(SectionHeader) == 32);
 static_assert(std::has_unique_object_representations_v<SectionHeader>);
 
 constexpr size_t kAlignment = 8;
-constexpr uint32_t kMaxWidth = (kMaxPlanes + 1) * kMaxDim;
+constexpr uint32_t kMaxWidth = (kMaxPlanes + 2) * kMaxDim;
 
 constexpr size_t Padded(size_t size) { return (size + kAlignment - 1) / kAlignment * kAlignment; }
 
@@ -73,9 +73,9 @@ bool IsCoherent(const SectionHeader& header) {
     case SectionKind::kAnswer:
       return header.shape >= 1 && header.shape <= kMaxDim && header.width <= kMaxWidth &&
              (header.width == 0 || header.width >= header.shape) && header.first == 0 &&
-             header.plane == 0;
+             (header.plane == 0 || header.width == 0);
     case SectionKind::kDense:
-      return header.shape <= kMaxDenseSize && header.width <= 1 &&
+      return header.shape <= kMaxDenseSize && header.width <= 2 &&
              uint64_t{header.first} + header.rows <= header.shape;
     case SectionKind::kProgress:
       return header.rows == 1 && header.width == 0;

@@ -135,6 +135,7 @@ uint64_t SparseTable::UpdateRows(const Section& sum, const Slot* slots,
   const Expiry expired = lifetime_.At(update.clock_before);  // As the round's readers saw it.
   const size_t dim = layout_.dim;
   RowRules rules(update, progress());
+  std::vector<float> before(layout_.lags != 0 ? dim : 0);
   uint64_t fingerprint = 0;
   for (size_t i = 0; i < sum.rows; ++i) {
     if (slots[i] == kHeldBack) continue;
@@ -146,6 +147,7 @@ uint64_t SparseTable::UpdateRows(const Section& sum, const Slot* slots,
       initializer_.FillRow(sum.keys[i], {row, dim});
       ResetState(row);
     }
+    std::copy_n(row, before.size(), before.begin());
     const bool stamped = layout_.progress_stamp != 0;
     Planes planes = {row};
     for (size_t plane = 1; plane <= layout_.planes; ++plane) planes[plane] = row + plane * dim;
@@ -154,12 +156,16 @@ uint64_t SparseTable::UpdateRows(const Section& sum, const Slot* slots,
     if (stamped) row[layout_.progress_stamp] = StampOf(TicksOf(progress()));
     if (expired.stamp != 0) row[expired.stamp] = StampOf(update.clock_after);
     fingerprint += Fingerprint({row, dim + layout_.state}, sum.keys[i] ^ id());
+    if (layout_.lags == 0) continue;
+    average().FollowRow(before.data(), row, row + layout_.lags, MovingAverage::Change::kRound);
+    fingerprint += Fingerprint({row + layout_.lags, dim}, ~sum.keys[i] ^ id());
   }
   return fingerprint;
 }
 
 void SparseTable::ResetState(float* row) const {
   std::fill_n(row + layout_.dim, layout_.state, initial_state_);
+  if (layout_.lags != 0) average().StartRow(row + layout_.lags);
   if (layout_.progress_stamp != 0) {
     // As if last written a clock ago, or when the table began.
     row[layout_.progress_stamp] =
@@ -184,10 +190,14 @@ uint64_t SparseTable::Assign(const Section& section, int64_t clock) {
   uint64_t fingerprint = 0;
   for (size_t i = 0; i < section.rows; ++i) {
     float* row = rows_.Row(slots[i] & ~kFresh);
-    std::ranges::copy(section.Row(i), row);
-    if (section.width < layout_.width && ((slots[i] & kFresh) != 0 || expired.Covers(row))) {
+    const bool weights_alone = section.width < layout_.width;
+    if (weights_alone && ((slots[i] & kFresh) != 0 || expired.Covers(row))) {
       ResetState(row);
+    } else if (weights_alone && layout_.lags != 0) {
+      average().FollowRow(row, section.Row(i).data(), row + layout_.lags,
+                          MovingAverage::Change::kAssignment);
     }
+    std::ranges::copy(section.Row(i), row);
     if (section.width <= expired.stamp) row[expired.stamp] = StampOf(clock);
     fingerprint += Fingerprint(section.Row(i), section.keys[i] ^ id());
   }
@@ -257,6 +267,10 @@ void SparseTable::FillAnswer(std::span<const uint64_t> keys, int64_t clock, floa
   }
 }
 
+void SparseTable::FillAverages(std::span<const uint64_t> keys, int64_t clock, float* values) const {
+  PinnedRows(*this).FillAverages(keys, clock, values);
+}
+
 size_t SparseTable::GrowthFrom(std::span<const uint64_t> keys) const {
   std::vector<Slot> slots(keys.size());
   rows_.Find(keys, slots.data());
@@ -268,6 +282,7 @@ std::unique_ptr<StoredTable> SparseTable::CopyFor(std::span<const uint64_t> keys
                                                   int64_t clock) const {
   pb::TableSpec lasting = spec();
   lasting.clear_expire_after();
+  lasting.clear_average();
   auto copy = std::make_unique<SparseTable>(lasting, ShardIndex{0, 1}, /*salt=*/0);
   copy->set_progress(progress());
   std::array<const float*, kBatchRows> rows;

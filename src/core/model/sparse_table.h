@@ -28,6 +28,7 @@ class SparseTable final : public StoredTable {
              const std::function<void(uint64_t key)>& before_erasing) override;
   void PlanAnswer(const Section& query, Drafts& answer) const override;
   void FillAnswer(std::span<const uint64_t> keys, int64_t clock, float* values) const override;
+  void FillAverages(std::span<const uint64_t> keys, int64_t clock, float* values) const override;
   size_t GrowthFrom(std::span<const uint64_t> keys) const override;
   void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
   std::unique_ptr<PinnedTable> Pin() const override;
@@ -40,6 +41,7 @@ class SparseTable final : public StoredTable {
 
   // Gives each key's row, or null if it has none. Takes kBatchRows keys at most.
   void Locate(std::span<const uint64_t> keys, const Expiry& expired, const float** rows) const;
+  const RowLayout& layout() const { return layout_; }
   const Lifetime& lifetime() const { return lifetime_; }
   const Initializer& initializer() const { return initializer_; }
   const RowMap& row_map() const { return rows_; }

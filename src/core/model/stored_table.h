@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "core/base/parallel.h"
+#include "core/model/moving_average.h"
 #include "core/model/optimizer.h"
 #include "core/model/slice_format.h"
 
@@ -38,6 +39,9 @@ class TableReader {
   virtual void PlanAnswer(const Section& query, Drafts& answer) const = 0;
   virtual void FillAnswer(std::span<const uint64_t> /*keys*/, int64_t /*clock*/,
                           float* /*values*/) const {}
+  virtual void FillAverages(std::span<const uint64_t> keys, int64_t clock, float* values) const {
+    FillAnswer(keys, clock, values);
+  }
   virtual size_t bytes() const = 0;
   // Each of these changes the age of every row.
   virtual uint64_t expiry_changes() const { return 0; }
@@ -51,6 +55,7 @@ class PinnedTable : public TableReader {
     const PinnedTable* since = nullptr;  // An earlier pin of the table, to list only changes.
     size_t changes = 0;                  // How many rows it had preserved when this was pinned.
     bool keys_only = false;
+    bool averaged = false;
   };
 
   // Appends about a part's worth of rows, from a position that is 0 at first and means the same on
@@ -73,7 +78,8 @@ struct TableUpdate {
 // One shard's part of one table. The sections that it is given must fit its shape.
 class StoredTable : public TableReader {
  public:
-  explicit StoredTable(const pb::TableSpec& spec) : spec_(spec), id_(TableIdOf(spec.name())) {}
+  explicit StoredTable(const pb::TableSpec& spec)
+      : spec_(spec), id_(TableIdOf(spec.name())), average_(spec) {}
 
   const pb::TableSpec& spec() const { return spec_; }
   // Rows must keep their layout and their expiry.
@@ -81,6 +87,8 @@ class StoredTable : public TableReader {
   TableId id() const { return id_; }
   uint64_t progress() const { return progress_; }
   void set_progress(uint64_t progress) { progress_ = progress; }
+  const MovingAverage& average() const { return average_; }
+  MovingAverage& average() { return average_; }
 
   // Both return a fingerprint of what they wrote.
   virtual uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
@@ -110,6 +118,7 @@ class StoredTable : public TableReader {
   pb::TableSpec spec_;
   TableId id_;
   uint64_t progress_ = 0;
+  MovingAverage average_;
 };
 
 }  // namespace paceline

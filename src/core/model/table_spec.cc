@@ -101,6 +101,8 @@ void CheckSpec(const pb::TableSpec& spec) {
   Require(fault.empty(), spec, "{}", fault);
   CheckBlocks(spec);
   CheckInitializer(spec);
+  Require(spec.average() >= 0 && spec.average() < 1, spec,
+          "average must be a decay of 0 or more and below 1, such as 0.99, not {}", spec.average());
 }
 
 std::string Describe(const pb::TableSpec& spec) {
@@ -111,6 +113,7 @@ std::string Describe(const pb::TableSpec& spec) {
   if (spec.bf16()) text += ", bf16 (lossy)";
   if (spec.expire_after() != 0) text += fmt::format(", expire_after={}", spec.expire_after());
   if (spec.min_count() != 0) text += fmt::format(", min_count={}", spec.min_count());
+  if (spec.average() != 0) text += fmt::format(", average={}", spec.average());
   if (!spec.shape().empty()) text += fmt::format(", shape=[{}]", fmt::join(spec.shape(), ", "));
   return text;
 }

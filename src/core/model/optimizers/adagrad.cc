@@ -8,12 +8,13 @@ struct Adagrad {
     const float g = gradient(sum, w);
     squares = Saturate(squares + g * g);
     // Once the squares saturate, the gradient can exceed their root.
-    w = Saturate(w - lr * Clamp(g / (std::sqrt(squares) + eps), 1));
+    w = Saturate(w - lr * Clamp(g / (std::sqrt(squares + floor) + eps), 1));
   }
 
   Gradient gradient;
   float lr;
   float eps;
+  float floor;
 };
 
 // Float addition is not associative, so the lanes are fixed here and not left to the CPU.
@@ -39,7 +40,7 @@ struct RowWiseAdagrad {
   void operator()(std::span<const float> sums, const Planes& planes) const {
     float& squares = *planes[1];
     squares = Saturate(squares + MeanSquare(gradient, sums, planes[0]));
-    const float inverse = 1 / (std::sqrt(squares) + eps);
+    const float inverse = 1 / (std::sqrt(squares + floor) + eps);
     const auto most = static_cast<float>(sums.size());  // Reached only once the squares saturate.
     const auto step = [*this, inverse, most](float sum, float& w) {
       w = Saturate(w - lr * Clamp(gradient(sum, w) * inverse, most));
@@ -50,6 +51,7 @@ struct RowWiseAdagrad {
   Gradient gradient;
   float lr;
   float eps;
+  float floor;
 };
 
 OptimizerState State(const pb::Optimizer& options) {
@@ -62,10 +64,13 @@ RuleForShare Prepare(const TableRound& round) {
   const pb::Optimizer& options = round.spec.optimizer();
   const float lr = ToFloat(round.lr / (1 + std::max(round.clocks - 1, 0.0) * options.lr_decay()));
   const float eps = Divisor(options.eps());
+  // Kept out of the state, since a clock's examples are not known when a row starts, and change.
+  const double examples = round.spec.reduce_mean() ? std::max(round.clock_examples, 1.0) : 1;
+  const float floor = ToFloat(options.summed_accumulator() / (examples * examples));
   return [=, by_row = State(options).per_row && round.spec.dim() != 0](double share) {
     const Gradient gradient = Gradient::Of(round, share);
-    return by_row ? RuleOf<1>(RowWiseAdagrad{gradient, lr, eps})
-                  : RuleOf<1>(Adagrad{gradient, lr, eps});
+    return by_row ? RuleOf<1>(RowWiseAdagrad{gradient, lr, eps, floor})
+                  : RuleOf<1>(Adagrad{gradient, lr, eps, floor});
   };
 }
 
@@ -77,7 +82,8 @@ OptimizerDefinition DefineAdagrad() {
           .options = {{"lr", 0.01},
                       {"eps", 1e-10},
                       {"initial_accumulator_value"},
-                      {"lr_decay", 0, OptimizerOption::kRare}},
+                      {"lr_decay", 0, OptimizerOption::kRare},
+                      {"summed_accumulator", 0, OptimizerOption::kRare}},
           .squares_gradients = true,
           .state = State,
           .prepare = Prepare};

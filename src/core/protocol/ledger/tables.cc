@@ -56,8 +56,8 @@ double RateAt(const pb::TableRecord& table, Clock clock) {
 uint64_t DenseBytesPerShard(const pb::TableSpec& spec, uint32_t shards) {
   shards = std::max(shards, 1U);
   const std::optional<BlockLayout> layout = BlockLayout::Of(spec);
-  if (!layout) return spec.size() / shards * (1 + StatePlanes(spec)) * sizeof(float);
-  uint64_t floats = spec.size() * (1 + StatePlanes(spec));
+  if (!layout) return spec.size() / shards * DensePlanes(spec) * sizeof(float);
+  uint64_t floats = spec.size() * DensePlanes(spec);
   for (const Block& block : layout->BlocksOf({}))
     floats += uint64_t{kBlockPlanes} * block.squares();
   return floats / shards * sizeof(float);
