@@ -2,6 +2,7 @@
 #include "core/model/block_layout.h"
 #include "core/model/kernels.h"
 #include "core/model/matrices.h"
+#include "core/model/preview.h"
 #include "model/sharded_model.h"
 
 namespace paceline {
@@ -198,6 +199,23 @@ TEST(Shampoo, ACopyPreviewsTheNextRoundButWaitsForNoRoot) {
           << clock;
     }
   }
+}
+
+TEST(Shampoo, AWorkerAssemblesThePreviewsOfAllShards) {
+  constexpr uint32_t kShards = 7;  // More than there are blocks.
+  const auto spec = Matrix("t", 11, 21, 8);
+  ShardedModel model(kShards, {spec});
+  Train(model, spec, 0, 6);
+  const Floats gradient = GradientAt(spec, 6);
+  const TableRows rows{&spec, {}, gradient};
+  std::vector<Payload> slices = SplitIntoSlices({&rows, 1}, kShards);
+  for (uint32_t i = 0; i < kShards; ++i) {
+    const HintedWave wave{{slices[i]}, 1, {.share = 1}};
+    slices[i] = PreviewOf(model.shard(i), {&wave, 1}, {i, kShards}, RunInTurn);
+  }
+  const PreviewReader reader(slices);
+  EXPECT_TRUE(std::ranges::equal(reader.Tower(spec).As<float>(), Trained(spec, 7)));
+  EXPECT_TRUE(reader.Tower(DenseSpec("t", spec.size())).empty());
 }
 
 TEST(Shampoo, ABlockWithoutRootsTakesAdamsStep) {
