@@ -41,6 +41,7 @@ const std::vector<Load>& Loads() {
       {"CUSTOMER", 1, 200, kAdagrad, {64}, 146'000, 2400},
       {"CUSTOMER_ADAM", 1, 200, pb::Optimizer::ADAM, {64}, 146'000, 2400},
       {"CUSTOMER_ROW_WISE", 1, 200, pb::Optimizer::ROW_WISE_ADAGRAD, {64}, 146'000, 2400},
+      {"CUSTOMER_AVERAGED", 1, 200, kAdagrad, {64}, 146'000, 2400, 0, true, 0.99},
       {"CUSTOMER_X10", 1, 200, kAdagrad, {64}, 1'460'000, 24'000},
       // Unlike the step from CUSTOMER to CUSTOMER_X10, both of these outgrow the cache.
       {"UNCACHED", 1, 32, kAdagrad, {64}, 1'460'000, 24'000},
@@ -65,6 +66,7 @@ Steps::Steps(const Load& load) : keys_(load.steps) {
   for (pb::TableSpec& spec : specs_) {
     spec.set_name("table " + std::to_string(&spec - specs_.data()));
     spec.mutable_optimizer()->set_kind(load.optimizer);
+    spec.set_average(load.average);
     spec.mutable_optimizer()->set_lr(0.01);
     spec.mutable_optimizer()->set_beta1(0.9);
     spec.mutable_optimizer()->set_beta2(0.999);
@@ -77,7 +79,7 @@ Steps::Steps(const Load& load) : keys_(load.steps) {
 
 std::vector<TableRows> Steps::Push(size_t step) const {
   std::vector<TableRows> tables;
-  for (const auto& [spec, keys] : Read(step)) {
+  for (const auto& [spec, keys, averaged] : Read(step)) {
     tables.push_back({spec, keys, {ones_.data(), spec->size() + keys.size() * spec->dim()}});
   }
   return tables;

@@ -19,6 +19,7 @@ struct Load {
   size_t step_rows = 0;  // Zipf(1.05) keys that a step has in each sparse table.
   uint64_t dense_size = 0;
   bool distinct = true;
+  double average = 0;
 };
 
 const std::vector<Load>& Loads();
