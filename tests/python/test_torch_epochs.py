@@ -114,6 +114,21 @@ def test_a_rollback_loses_no_epoch(job, tmp_path, saved_in):
     assert script(rolls_back=saved_in == 2) == -9
 
 
+def test_a_script_that_crashed_after_its_last_step_may_save_the_model(job):
+    def script(crashes):
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker)
+            for epoch in optimizer.epochs("run", 2):
+                descend(model, optimizer, optimizer.steps(paceline.Pass(f"epoch{epoch}", 2, 1)))
+                if crashes and epoch == 1:
+                    raise CrashError
+            return model.state_dict()["weight"].item()
+
+    with pytest.raises(CrashError):
+        script(crashes=True)
+    assert script(crashes=False) == -4
+
+
 def test_the_model_and_the_optimizer_may_be_in_the_state(job):
     def script(crash_at=None):
         with paceline.connect(job) as worker:

@@ -179,7 +179,10 @@ class Optimizer(torch.optim.Optimizer):
         epochs = Epochs(self.worker, self._observer, self._schedules, name, state, timeout)
         self._skipped.lift()
         try:
-            yield from epochs.run(count)
+            for index, epoch in enumerate(epochs.run(count)):
+                if index < epoch:  # The run is the script's own, though no step of it may be left.
+                    self._skipped.accept()
+                yield epoch
         finally:
             self._skipped.note(f"the epochs of '{name}'")
 

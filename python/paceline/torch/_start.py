@@ -138,11 +138,18 @@ class Start:
         """Workers that only drew other random weights have written to them equally often."""
         found = Kept(TABLE).read(self._observer, [DESCRIPTION])[DESCRIPTION]
         (writes, checksum), first = self._mark, Description.decode(found).start
-        if writes > first[0] and checksum != first[1] and self._observer.read({}).min_clock == 0:
+        if checksum == first[1] or self._observer.read({}).min_clock:
+            return
+        if writes > first[0]:
             raise InvalidArgument(
                 "this worker has loaded or set starting weights, but the job has begun with "
                 "another's. Start a new job, and give each worker its rank=, as torchrun does: "
                 "those of rank 0 then count"
+            )
+        if self.rank == 0:  # Its own may be meant, or a script before it has set the job up.
+            _log.warning(
+                "the job keeps an earlier launch's starting weights. To replace them, start a new "
+                "job, or call load_state_dict() after making the optimizer"
             )
 
 
