@@ -105,6 +105,53 @@ def test_a_rate_that_a_plateau_lowered_survives_a_restart(job):
                 schedule.step(1.0)
 
 
+@pytest.mark.parametrize("gamma", [0.95, 1.05])
+@pytest.mark.parametrize("in_epochs", [False, True])
+def test_a_restart_keeps_the_rate_of_a_schedule_beside_a_plateau(job, in_epochs, gamma):
+    def script(crashes):
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker)
+            decay = lr_scheduler.ExponentialLR(optimizer, gamma)
+            plateau = lr_scheduler.ReduceLROnPlateau(optimizer, factor=0.5, patience=0)
+            for epoch in optimizer.epochs("run", 3) if in_epochs else range(0 if crashes else 2, 3):
+                for count, _ in enumerate(optimizer.steps(paceline.Pass(f"epoch{epoch}", 8, 1))):
+                    if epoch == 2 and (count == 4 or not crashes):
+                        return optimizer.param_groups[0]["lr"]
+                    model.weight.sum().backward()
+                    optimizer.step()
+                    decay.step()
+                plateau.step(1.0)
+        return None
+
+    assert [script(crashes=True), script(crashes=False)] == pytest.approx([0.5 * gamma**20] * 2)
+
+
+def test_a_plateau_at_its_least_rate_stays_there_after_a_restart(job):
+    for expected in ([1, 1, 0.6], [0.6]):
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker)
+            schedule = lr_scheduler.ReduceLROnPlateau(optimizer, patience=0, min_lr=0.6)
+            for rate in expected:
+                assert moves(model, optimizer, range(2)) == [rate] * 2
+                schedule.step(1.0)
+
+
+def test_a_pass_over_files_that_was_left_at_its_floor_says_so(job, tmp_path, caplog):
+    for day, expected in ("monday", [1, 0.5]), ("tuesday", [0.125, 0.125]):
+        assert not caplog.text
+        (tmp_path / day).write_text("a\n" * 3)
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker)
+            schedule, seen = to_a_floor(optimizer, steps=2), []
+            for _ in islice(optimizer.steps(paceline.FilePass("clicks", tmp_path, 1)), 2):
+                seen.append(optimizer.param_groups[0]["lr"])
+                model.weight.sum().backward()
+                optimizer.step()
+                schedule.step()
+        assert seen == expected
+    assert "goes on from step 2" in caplog.text
+
+
 @pytest.mark.parametrize("wrapped", [False, True])
 def test_a_scheduler_still_acts_after_the_optimizers_state_is_loaded(worker, wrapped):
     model = nn.Linear(1, 1, bias=False)

@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import math
 import weakref
 from collections.abc import Sequence
 from typing import Any
@@ -79,12 +80,17 @@ class Scheduler:
         return is_all
 
     def lower_rate_to(self, rate: float) -> None:
-        """Of the first group. The others fall in proportion."""
-        groups = self.own.optimizer.param_groups
-        if rate < 0.999 * groups[0]["lr"]:
-            factor = rate / groups[0]["lr"]
-            for group in groups:
-                group["lr"] *= factor
+        """Repeats a plateau's reductions, until the first group's rate is the nearest to that.
+
+        Another scheduler may have taken a step since the rate was recorded.
+        """
+        plateau = self.own
+        while (before := self.rates[0]) * math.sqrt(plateau.factor) > rate > 0 or (
+            before > rate and math.isclose(rate, plateau.min_lrs[0], rel_tol=1e-3)
+        ):
+            plateau._reduce_lr(self.position)
+            if self.rates[0] == before:
+                return
 
     def keep_within_cycle(self) -> None:
         """After repeated batches, OneCycleLR would outrun its loop, and raise."""

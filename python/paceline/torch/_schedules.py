@@ -102,6 +102,14 @@ class _Followed(Scheduler):
         self._held = 0
 
 
+def _note_going_on(scheduler: Scheduler) -> None:
+    logging.getLogger("paceline").warning(
+        "the job's %s goes on from step %d. To start another, pass a new schedule= name",
+        scheduler.kind,
+        scheduler.position,
+    )
+
+
 class Schedules:
     """A schedule with no name belongs to the passes and epochs that its script has looped over."""
 
@@ -233,7 +241,11 @@ class Schedules:
         progress = self._progress = step.pass_progress() if self._in_pass else None
         if rolled_back or not (self._loop_has_stepped if progress else self._has_stepped):
             kept = {each: self._read(step, each) for each in self.followed}
-            for each, record in sorted(kept.items(), key=lambda it: it[1].moved_at if it[1] else 0):
+            # A plateau's record has the rate that all have led to, so it comes last.
+            order = {
+                it: (not it.can_replay, own.moved_at if own else 0) for it, own in kept.items()
+            }
+            for each, record in sorted(kept.items(), key=lambda it: order[it[0]]):
                 if progress:
                     self._enter_pass(each, record, progress)
                 elif record and (not self.in_epochs or self._is_of_this_script(record)):
@@ -249,7 +261,12 @@ class Schedules:
     def _enter_pass(self, each: _Followed, record: Record | None, progress: PassProgress) -> None:
         is_under_way = record is not None and record.mark == self._mark and not record.finished
         if record and is_under_way:
+            own = each.position
             each.go_on_from(record, not self._has_stepped)
+            # A loop over files that was left early looks like one that crashed.
+            is_inherited = self._name is None and each.position > own and not self._has_stepped
+            if is_inherited and (each.is_at_end() or each.is_at_floor()):
+                _note_going_on(each)
             each.base, each.start, each.span = record.base, record.start, record.span
             self._workers = self._told_workers or max(self._workers, record.workers)
             return
@@ -282,11 +299,7 @@ class Schedules:
                 "Optimizer(..., schedule='day 2')"
                 + ("" if each.is_at_end() else ". To go on with the job's, pass schedule=''")
             )
-        logging.getLogger("paceline").warning(
-            "the job's %s goes on from step %d. To start another, pass a new schedule= name",
-            each.kind,
-            each.position,
-        )
+        _note_going_on(each)
 
     def _read(
         self,
