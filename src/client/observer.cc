@@ -59,9 +59,12 @@ void Snapshot::State::Tell(bool release, uint64_t base) const {
   Driver& driver = observer->driver;
   pb::Command command = PinCommand(hold, release);
   command.mutable_pin()->set_base(base);
+  // A garbage collector may get here in the middle of a step, long after this job has ended.
+  const bool waits = !driver.gave_up() &&
+                     driver.With([](const Session& session) { return session.HasCoordinator(); });
   try {
     driver.Run("to release a snapshot", std::move(command),
-               DeadlineAfter(driver.gave_up() ? 0s : kReleaseTimeout));
+               DeadlineAfter(waits ? kReleaseTimeout : 0s));
   } catch (const Error&) {
     return;
   }

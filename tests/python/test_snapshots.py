@@ -95,3 +95,12 @@ time.sleep(300)
             with contextlib.suppress(ValueError):
                 another = observer.snapshot()
         assert values_in(kept) == {1}
+
+
+def test_dropping_the_snapshots_of_a_job_that_is_gone_does_not_wait_for_it(up):
+    cluster = up(shards=1)
+    held = [paceline.observe(cluster.job).snapshot() for _ in range(30)]
+    cluster.run("down")
+    began = time.monotonic()
+    held.clear()
+    assert time.monotonic() - began < 15  # A wait takes a second for each.

@@ -69,6 +69,8 @@ class Session {
   // With its rates. Null if the table is not in the catalog.
   const pb::TableRecord* RecordOf(TableId table) const { return tables_.RecordOf(table); }
   bool DroppedAfter(TableId table, Version seen) const { return tables_.DroppedAfter(table, seen); }
+  // False from when its connection to the active one breaks, until a coordinator answers again.
+  bool HasCoordinator() const { return viewed_.has_value(); }
   // One sentence for a timeout's message, naming the shard or the workers at fault.
   std::string WaitingFor() const;
   // Empty unless the job has lost what this client has seen. The client then falls silent.
