@@ -29,6 +29,13 @@ in the job is this script's, and that a loop with no batches is harmless.
   also be below its peak.
 - Lightning's DDP itself was not at fault. It adds its sampler only to a `DataLoader`, and `steps()` is none. With the sampler
   given by hand, two ranks ended on the same bias as plain Lightning, to every digit.
+- Two seeds of the comparison with DDP failed once each under load, both with a scheduler stepped by epoch, so the schedules were
+  suspected. Random sleeps in the library's calls (28 runs) and stopping the processes at random (40 runs) showed nothing. One of
+  about 80 plain runs in a row failed: a worker had stood still for 48 s in a step, and was declared dead. Freeing a snapshot of a cluster
+  that had ended waited a second, and the garbage collector does that in whichever thread it meets. One run's garbage took 6.4 s to
+  collect, and takes 0.4 s now that a release does not wait without a coordinator. No stack was taken during the stall itself.
+- A plateau's record holds the rate that all schedulers have led to. Restored first, it had a decay beside it applied twice.
+  Restored last, it cut a warm-up by one step's ratio. It now comes last, and repeats only whole reductions.
 
 ## What still differs
 

@@ -40,8 +40,8 @@ class _Followed(Scheduler):
 
     @property
     def may_count(self) -> bool:
-        """Whether the script's own count of steps may be what moves it in a loop."""
-        return self.can_replay and not self.pace
+        """False if it explains a loop's rates otherwise than by the script's count of steps."""
+        return not self.pace and (self.can_replay or not self.moved_at)
 
     def record(self, position: int, mark: Mark, workers: int, finished: bool = False) -> Tensor:
         """The fields of a Record, until the next call."""
