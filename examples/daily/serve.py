@@ -14,7 +14,7 @@ import paceline.torch as pt
 
 def main() -> None:
     model = ClickModel().eval()
-    follower = pt.follow(model)
+    follower = pt.follow(model, averaged=True)
     for request in map(json.loads, sys.stdin):
         if request.get("latest"):  # Otherwise it never waits, and may be a moment behind.
             follower.refresh()

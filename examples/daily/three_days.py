@@ -105,7 +105,7 @@ def run_days(home: Path, inbox: Inbox, server: "subprocess.Popen[str]") -> None:
         report("night", server, day)
         paceline.checkpoint(home / "checkpoints", keep=2)
         exports.append(home / f"day{day}.safetensors")
-        paceline.export(exports[-1], since=exports[-2] if day > 1 else None)
+        paceline.export(exports[-1], since=exports[-2] if day > 1 else None, averaged=True)
 
     offline, table = ClickModel().eval(), clicks(3, hour=24)
     pt.load(offline, *exports)

@@ -18,7 +18,9 @@ def main(folder: str) -> None:
     model = ClickModel()
     files = paceline.FilePass("clicks", folder, batch=128, shuffle=0, wait=math.inf)
     with paceline.connect() as worker:
-        optimizer = pt.Optimizer(torch.optim.Adagrad(model.parameters(), lr=0.1), model, worker)
+        adagrad = torch.optim.Adagrad(model.parameters(), lr=0.1)
+        # The average looks back 10 clocks, since these files are small. It is what gets served.
+        optimizer = pt.Optimizer(adagrad, model, worker, average=0.9)
         for batch in optimizer.steps(files):
             optimizer.zero_grad()
             optimizer.backward(log_loss(model(ids_in(batch)), clicks_in(batch)), len(batch))
