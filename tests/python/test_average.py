@@ -10,7 +10,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 from torch import nn
 from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
 from torch.testing import assert_close
-from torch_support import in_threads, lockstep_job, lone_worker, loop  # noqa: F401
+from torch_support import in_threads, lockstep_job, lone_worker, loop, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt
@@ -76,7 +76,7 @@ def test_snapshots_followers_and_increments_agree_with_one_kept_by_hand(job, wor
     assert_array_equal(flat(paceline.load_export(tmp_path / "weights").read(EVERYTHING)), weights)
 
 
-def test_it_survives_failovers_rollbacks_and_another_shard_count(up, tmp_path):
+def test_it_survives_failovers_rollbacks_restarts_and_another_shard_count(up, tmp_path):
     cluster, saved = up(mode="lockstep"), tmp_path / "saved"
     with cluster.connect("w") as worker, paceline.follow(cluster.job, averaged=True) as follower:
         trainer = Trainer(worker)
@@ -93,6 +93,9 @@ def test_it_survives_failovers_rollbacks_and_another_shard_count(up, tmp_path):
         assert_array_equal(flat(follower.wait().read(EVERYTHING)), then)
         Trainer(worker, seed=1).train(3)
         later = averages(cluster.job)
+    cluster.run("down")
+    cluster.run("up")
+    assert_array_equal(averages(cluster.job), later)
     with paceline.local_cluster(shards=3, replicas=1, spares=0, mode="lockstep") as job:
         paceline.restore(saved, job)
         assert_array_equal(averages(job), then)
@@ -187,3 +190,27 @@ def test_a_paused_model_has_pytorchs_average_and_then_its_weights_again(job, wor
     paceline.export(tmp_path / "model", job, averaged=True)
     pt.load(loaded, tmp_path / "model")
     assert_close(loaded(ids), by_hand(ids))
+
+
+def test_the_average_reaches_the_jobs_weights_only_if_it_is_loaded_after_the_block(job, worker):
+    model = pt.convert(Net())
+    optimizer = pt.Optimizer(sgd(model), model, worker, average=DECAY)
+    train(model, optimizer)
+    weights = copy.deepcopy(model.state_dict())
+
+    def in_job():
+        pt.attach(other := Net(), job)
+        return other.state_dict()
+
+    with optimizer.paused():
+        with pytest.raises(KeyError), optimizer.paused(averaged=True):
+            model.state_dict()["absent"]
+        assert_close(model.state_dict(), weights)
+    with optimizer.paused(averaged=True):
+        average = copy.deepcopy(model.state_dict())
+        model.load_state_dict(Net().state_dict())
+        model.load_state_dict(average)
+    assert_close(model.state_dict(), weights)
+    assert_close(in_job(), weights)
+    model.load_state_dict(average)
+    assert_close(in_job(), average)
