@@ -96,3 +96,12 @@ An update cannot begin before the last has come back, so a clock is the compute 
 for each worker that is a lap of 101 ms, 8 ms for the spread and 12 for the commit; Hogwild's clock is 87 ms. Across
 machines it is 122, 11 and 32, of which about half is bytes crossing the links one way at a time. Reaching 90% of Hogwild needs a
 rule that lets every gradient be old, and rows are where that still fails.
+
+## A worker that just missed a wave skipped a clock
+
+With 2 laggards among 24, the simulated fleet kept 85% of its pace, and its clock ran 5% ahead of its steps. A worker that pushed just after
+its wave's commit caught up to one past the new median, so it ran a clock ahead, drew the others after it, and met the gate early.
+It now goes to the median. Over 12 timings the pace is 0.85 to 0.87, with 88 to 90% fresh.
+
+We first counted a laggard as only a part of a worker in the quorum's floor. That gave 0.84 to 0.87 with 84 to 87% fresh, and was dropped.
+Little is left to gain: the 20th of 22 steps ends after about 226 ms, and its commit takes 5 ms, which allows 0.865.

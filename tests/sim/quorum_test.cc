@@ -58,6 +58,14 @@ TEST_F(QuorumRounds, WaitForNoLaggard) {
   EXPECT_EQ(deaths(), 0);
 }
 
+// Or it would stay a clock ahead, drag the others after it, and meet the gate a step early.
+TEST_F(QuorumRounds, SkipNoClockOfAWorkerThatJustMissesAWave) {
+  Start(24);
+  const Clock before = ledger().median();
+  const double steps = 100 * Measure().pace;
+  EXPECT_LE(ledger().median() - before, steps + 2);
+}
+
 // Its steps end between waves, where waiting for the next would cost it a sixth of its pace.
 TEST_F(QuorumRounds, HoldNoLaggardBack) {
   constexpr Duration kSlowStep = 330ms;
@@ -69,12 +77,19 @@ TEST_F(QuorumRounds, HoldNoLaggardBack) {
   EXPECT_GT(worker(0).saved() - saved, 91);
 }
 
-// With half, the median clock would be a laggard's, and the gate would set the pace.
 TEST_F(QuorumRounds, ShrinkWhenOverAQuarterOfTheFleetLags) {
   Start(8);
   for (int i = 0; i < 3; ++i) worker(i).habits().step_time = 5 * kStep / 2;
   EXPECT_GT(Measure().pace, 0.83);
   EXPECT_LE(Status().quorum(), 5);
+}
+
+// The median clock is then a laggard's, so catching up must follow the wave's.
+TEST_F(QuorumRounds, ShrinkWhenHalfOfTheFleetLags) {
+  Start(8);
+  for (int i = 0; i < 4; ++i) worker(i).habits().step_time = 5 * kStep / 2;
+  EXPECT_GT(Measure().pace, 0.8);
+  EXPECT_LE(Status().quorum(), 4);
 }
 
 TEST_F(QuorumRounds, ServeAPass) {

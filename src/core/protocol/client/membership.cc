@@ -290,7 +290,8 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
 Clock Membership::NextClockAfter(Clock clock, bool catch_up, bool lags) const {
   if (!catch_up) return clock + 1;
   const Clock in_waves = wave_.fleet_clock() + (lags || wave_.IsInWave() ? 1 : 0);
-  const Clock fleet = std::max(std::max(clock, job_.ledger.median()) + 1, in_waves);
+  const Clock by_median = job_.ledger.median() + (!lags && wave_.HasMissedWave() ? 0 : 1);
+  const Clock fleet = std::max({clock + 1, by_median, in_waves});
   return std::min(fleet, FirstLockstepClockFrom(job_.ledger.schedule(), clock + 1).value_or(fleet));
 }
 

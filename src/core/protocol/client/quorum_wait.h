@@ -30,6 +30,7 @@ class QuorumWait {
 
   // Whether no wave has been released since the step read its tower.
   bool IsInWave() const { return read_tower_ && read_in_ == fleet_wave_; }
+  bool HasMissedWave() const { return read_tower_ && !IsInWave() && fleet_clock_ >= 0; }
   // Of the present wave's steps, or -1.
   Clock fleet_clock() const { return fleet_clock_; }
 
