@@ -93,4 +93,17 @@ there were none in 14. This was tried in the simulator only.
 ## What it costs
 
 On a machine at a load average of 85 to 200, two of six jobs replaced a healthy primary on complaints in their first seconds. A worker
-used to give an unknown primary 3 s. We did not run the old build beside it.
+used to give an unknown primary 3 s. We did not run the old build beside it. A shard's first answer now gets 2.5 s, and a complaint is
+as old as the last beat that repeats it, since a worker that has stalled may have its answer. Both are guesses at that cause, with stories.
+
+## False failovers on full links
+
+At `bf4d1b1`, 4 of 54,000 seeds replaced a primary in a run with no fault.
+
+| Seeds | Cause | Mend | Price |
+|---|---|---|---|
+| 3126, 50860 | One connection lost three packets running, and its worker was waited for | On full links one worker's silence must last three times as long, up to 2.5 s in all. The average's price stays | One worker's cut is routed around that much later |
+| 34273 | A replica lost two greetings and so stopped beating, then lost two beats. One grace had to cover both | It beats on for the grace | 0.3 s more to find a deaf replica on full links |
+| 14337 | Only a primary that was short of memory gave turns to small pushes, so only it was timed | Such a primary is not timed | Until memory has been ample for 3 s, only its rounds can show a slow link |
+
+For the first we considered the longer price for all complaints. A busy machine's round trips look like a full link's, so every cut there would have cost 2.5 s.

@@ -1,5 +1,6 @@
 // Servers behind links that are full, lossy or cut.
 #include <algorithm>
+#include <bit>
 
 #include "sim/story.h"
 
@@ -88,6 +89,78 @@ TEST_F(ServerLinks, APeerVouchesForAPrimaryWhoseConnectionStalls) {
   ExpectNoFalseAlarm();
   Await(
       "an end to that", [&] { return world_.counted("primary changed") == 1; }, 1s);
+}
+
+TEST_F(ServerLinks, ThatAreFullMayStallOneWorkersConnectionThreeTimesRunning) {
+  plan_.bound = kLockstep;
+  Start(4);
+  job_->network().set_weather({.latency = 10ms});
+  RunFor(2s);
+  Lose(pb::Envelope::kReceipt, &job_->Primary(0), &worker(0));
+  RunFor(1600ms);
+  ExpectNoFalseAlarm();
+  Await(
+      "an end to that", [&] { return world_.counted("primary changed") == 1; }, 1400ms);
+  EXPECT_EQ(deaths(), 0);
+}
+
+TEST_F(ServerLinks, ThatAreFullMayStallAPrimarysGreetingsAndThenItsBeats) {
+  Start(3);
+  job_->network().set_weather({.latency = 10ms});
+  RunFor(2s);
+  const Process* primary = &job_->Primary(0);
+  Quiesce();
+  job_->network().set_filter([&](const Process&, const Process& to, const Message&) {
+    return &to == primary ? Verdict::kDrop : Verdict::kPass;
+  });
+  RunFor(600ms);
+  job_->network().set_filter([&](const Process& from, const Process&, const Message&) {
+    return &from == primary ? Verdict::kDrop : Verdict::kPass;
+  });
+  RunFor(420ms);
+  Deliver();
+  RunFor(1s);
+  ExpectNoFalseAlarm();
+}
+
+TEST_F(ServerLinks, APrimaryThatIsShortOfMemoryIsNotTimedAgainstOneThatIsNot) {
+  plan_.limits.staging_bytes = 2000;
+  Start(4);
+  LimitReplicas({.bytes_per_second = 2000});
+  EXPECT_GT(SavedIn(120s), 100);
+  ExpectNoFalseAlarm();
+}
+
+TEST_F(ServerLinks, APrimarysFirstAnswerMayTakeSeconds) {
+  Start(1);
+  const Process* primary = &job_->Primary(0);
+  job_->network().set_filter([&](const Process& from, const Process& to, const Message& message) {
+    const bool lost = &from == primary && &to != &worker(0) && message.envelope.has_receipt();
+    return lost ? Verdict::kDrop : Verdict::kPass;
+  });
+  for (const char* name : {"w1", "w2", "w3"}) job_->StartWorker(name, plan_.habits);
+  RunFor(2s);
+  Deliver();
+  AwaitProgress();
+  ExpectNoFalseAlarm();
+  EXPECT_EQ(deaths(), 0);
+}
+
+TEST_F(ServerLinks, AComplaintDoesNotGrowWhileItsWorkerStalls) {
+  Start(1);
+  const Process* primary = &job_->Primary(0);
+  bool blames_primary = false;
+  job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
+    for (const auto& entry : message.envelope.client_beat().unreached()) {
+      blames_primary = blames_primary || std::has_single_bit(entry.slots());
+    }
+    return &from == primary && message.envelope.has_receipt() ? Verdict::kDrop : Verdict::kPass;
+  });
+  Await("a complaint", [&] { return blames_primary; });
+  worker(0).Pause();
+  Deliver();
+  RunFor(280ms);
+  ExpectNoFalseAlarm();
 }
 
 TEST_F(ServerLinks, AHolderThatReplicasHearIsGivenLongerWhileEtcdHasBeenSlow) {

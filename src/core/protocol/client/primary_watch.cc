@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/protocol/timing/replication.h"
+
 namespace paceline {
 namespace {
 
@@ -12,7 +14,8 @@ constexpr size_t kMostWatched = 8;
 
 void PrimaryWatch::OnNewTerm(uint32_t shard, Peer peer) {
   // A new term, as after a takeover, does not mend the link.
-  if (primaries_[shard].peer != peer) primaries_[shard] = {.peer = peer};
+  Primary& primary = primaries_[shard];
+  if (primary.peer != peer) primary = {.peer = peer, .has_answered = primary.has_answered};
 }
 
 void PrimaryWatch::OnAsked(uint32_t shard) {
@@ -26,6 +29,7 @@ void PrimaryWatch::OnAnswer(uint32_t shard) {
   // The end of a cut says nothing of the load, and must not hide the next one.
   const Duration took = host_.Now() - primary.quiet_since.value_or(host_.Now());
   if (!IsSilent(primary) && took >= Slowness()) slowest_answer_ = {took, host_.Now()};
+  primary.has_answered = true;
   primary.presumed_silent = false;
   primary.quiet_since.reset();
 }
@@ -68,7 +72,9 @@ Duration PrimaryWatch::Slowness() const {
 bool PrimaryWatch::IsSilent(const Primary& primary) const {
   if (primary.presumed_silent) return true;
   if (!primary.quiet_since) return false;
-  return host_.Now() - *primary.quiet_since > std::max(timing::kPrimarySilence, 3 * Slowness());
+  // As a job starts, every process connects and loads at once, and no answer has shown the load.
+  const Duration least = primary.has_answered ? timing::kPrimarySilence : timing::kLongestStall;
+  return host_.Now() - *primary.quiet_since > std::max(least, 3 * Slowness());
 }
 
 bool PrimaryWatch::IsSilent(Peer peer) const {

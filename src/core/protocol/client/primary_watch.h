@@ -30,6 +30,7 @@ class PrimaryWatch {
  private:
   struct Primary {
     Peer peer = 0;
+    bool has_answered = false;     // It, or an earlier primary of its shard.
     bool presumed_silent = false;  // It has not answered, and nor does it answer a neighbour.
     std::optional<Time> quiet_since;
     Time asked;

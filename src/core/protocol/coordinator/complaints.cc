@@ -12,6 +12,11 @@
 #include "core/protocol/timing/workers.h"
 
 namespace paceline {
+namespace {
+
+constexpr int kWitnessesOnFullLinks = 3;
+
+}  // namespace
 
 void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
   round_trip_ = replicas_.LongestRoundTrip();
@@ -22,7 +27,7 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
     const pb::ClientBeat& beat = client->beat;
     const bool complains = !beat.silent_shards().empty() || !beat.unread_shards().empty();
     if (!complains) client->complains_since.reset();
-    if (complains && !client->complains_since) client->complains_since = host_.Now();
+    if (complains && !client->complains_since) client->complains_since = client->heard;
     if (!beat.has_worker() || !clients.IsPresent(*client)) continue;
     workers.push_back(client.get());
     if (client->via != 0) ++relayed_;
@@ -37,8 +42,14 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
   for (const Client* worker : workers) Tally(*worker, losses);
   // A change of primary stops every worker for a moment, and a lost packet only one.
   const Duration price = Stretched(timing::kRetransmission);
+  // A full queue can drop one connection's packets several times running, but seldom those of many.
+  const int64_t witnesses = timing::GraceFor(round_trip_) > 0s ? kWitnessesOnFullLinks : 1;
+  const Duration lone_price =
+      std::max(price, std::min(witnesses * price, timing::kLongestStall - timing::kPrimarySilence));
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    shards_[shard].costly = std::max(losses[shard].on_average, losses[shard].in_waiting) > price;
+    const Loss& loss = losses[shard];
+    shards_[shard].costly =
+        loss.in_all > std::max(workers_ * price, lone_price) || loss.in_waiting > lone_price;
   }
 }
 
@@ -51,9 +62,10 @@ void Complaints::Tally(const Client& client, std::vector<Loss>& losses) {
     }
     const bool names_primary = (entry.slots() >> primaries_.Likely(shard) & 1U) != 0;
     if (!names_primary || !client.complains_since) continue;
-    const Duration lasted = host_.Now() - *client.complains_since;
+    // A worker that has stalled since its last beat may have its answer by now.
+    const Duration lasted = client.heard - *client.complains_since;
     Loss& loss = losses[shard];
-    loss.on_average += lasted / workers_;
+    loss.in_all += lasted;
     if (client.waited_on_since) loss.in_waiting = std::max(loss.in_waiting, lasted);
   }
 }

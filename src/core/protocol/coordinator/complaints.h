@@ -32,9 +32,9 @@ class Complaints {
   std::string Describe(const Client& client) const;
 
  private:
-  // What a silent primary has cost each worker.
+  // What a silent primary has cost the workers.
   struct Loss {
-    Duration on_average{};
+    Duration in_all{};
     Duration in_waiting{};  // For one that it does not answer.
   };
 

@@ -26,7 +26,8 @@ class PushTurns {
   void OnProgress();
   void Tick();
   bool Shed() { return turns_.Shed(); }
-  Duration BusyTime() const { return turns_.BusyTime(); }
+  // For how long pushes have been arriving in their turns, while memory was ample.
+  Duration BusyTime() const { return busy_; }
   void set_yielding(bool yielding) { turns_.set_yielding(yielding); }
 
  private:
@@ -54,6 +55,9 @@ class PushTurns {
   bool lacks_memory_ = false;  // For the first waiter.
   StagingKey last_arrival_;    // It has a turn until it is staged.
   size_t largest_slice_ = 0;
+  Duration busy_{};
+  Duration busy_at_tick_{};  // By the queue's count.
+  std::optional<Time> lacked_memory_;
 };
 
 }  // namespace paceline

@@ -56,8 +56,10 @@ void Heartbeat::Beat() {
     return host_.Send(active_, std::move(message));
   }
   ticks_since_wide_beat_ = 0;
+  // Falling silent for greetings that a full queue has dropped would use up the grace for beats.
+  const Duration grace = timing::GraceFor(beat.round_trip_micros() * 1us);
   for (const auto& [coordinator, when] : greeted_) {
-    if (Hears(coordinator)) host_.Send(coordinator, message);
+    if (Hears(coordinator, grace)) host_.Send(coordinator, message);
   }
 }
 
@@ -72,11 +74,12 @@ void Heartbeat::SendByDetour(const Message& direct) {
   host_.Send(detour_->via, std::move(message));
 }
 
-bool Heartbeat::Hears(Peer coordinator) const {
+bool Heartbeat::Hears(Peer coordinator, Duration grace) const {
   const auto greeted = greeted_.find(coordinator);
   const Duration silence =
       coordinator == active_ ? timing::kGreetingSilence : timing::kStandbyGreetingSilence;
-  return greeted != greeted_.end() && host_.Now() - greeted->second < ForShards(silence, shards_);
+  return greeted != greeted_.end() &&
+         host_.Now() - greeted->second < ForShards(silence, shards_) + grace;
 }
 
 }  // namespace paceline

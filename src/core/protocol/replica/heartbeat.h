@@ -35,7 +35,7 @@ class Heartbeat {
     Time used;
   };
 
-  bool Hears(Peer coordinator) const;
+  bool Hears(Peer coordinator, Duration grace = 0s) const;
   void SendByDetour(const Message& direct);
 
   Host& host_;
