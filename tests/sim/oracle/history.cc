@@ -80,16 +80,33 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
   for (const double gradient : sum.contains(kWeights) ? sum.at(kWeights) : Cells{}) {
     squares.set_of_sums(squares.of_sums() + gradient * gradient);
   }
+  std::vector<std::string> crowded_out;
+  for (const pb::Departure& departure : manifest.departures()) {
+    const pb::WorkerRecord* worker = ledger_.FindLive(departure.member());
+    if (departure.crowded_out() && worker != nullptr) crowded_out.push_back(worker->name());
+  }
   const RoundEffect effect = ledger_.Apply(manifest, squares);
   state.model.CountTraining(trained);
-  if (std::ranges::any_of(manifest.departures(), &pb::Departure::crowded_out)) {
-    state.model.AgeTo(ledger_.TrainingClock());
+  if (!crowded_out.empty() && !effect.cleared) {
+    AgeWhileFull(crowded_out, state.model);
     if (examples == 0) state.model.Apply({}, 0);
   }
   if (examples == 0) return;
   const double clip = state.model.Clip(squares.of_sums(), effect.scale.value().share, clip_norms);
   if (clip < 1) world_.Count("round clipped");
   state.model.Apply(sum, rate_by_examples / examples, clip);
+}
+
+// The ledger may have forgotten a worker, so it chooses. But it may let only one clock pass, and
+// only for a worker that was crowded out in this clock before.
+void History::AgeWhileFull(const std::vector<std::string>& crowded_out, ReferenceModel& model) {
+  const bool again = std::ranges::any_of(crowded_out, [&](const std::string& name) {
+    return crowded_out_at_.contains(name) && crowded_out_at_.at(name) >= model.now();
+  });
+  Require(ledger_.TrainingClock() <= model.now() + (again ? 1 : 0),
+          "a full shard aged its rows from clock {} to {}", model.now(), ledger_.TrainingClock());
+  model.AgeTo(ledger_.TrainingClock());
+  for (const std::string& name : crowded_out) crowded_out_at_[name] = model.now();
 }
 
 void History::SaveStep(const pb::Step& step, PushedStep& pushed, State& state) {

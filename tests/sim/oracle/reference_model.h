@@ -26,6 +26,8 @@ class ReferenceModel {
   void CountTraining(const std::set<int64_t>& clocks);
   // Likewise, if a full shard has let clocks pass.
   void AgeTo(int64_t clock) { trained_clocks_ = std::max(trained_clocks_, clock + 1); }
+  // The first clock of training counts as 0, like the time before it.
+  int64_t now() const { return std::max<int64_t>(trained_clocks_ - 1, 0); }
   size_t expired_rows() const { return expired_rows_; }
 
   bool Has(const std::string& table) const { return tables_.contains(table); }
@@ -43,8 +45,6 @@ class ReferenceModel {
     std::array<std::optional<int64_t>, kCells> pushed_at{};
   };
 
-  // The first clock of training counts as 0, like the time before it.
-  int64_t now() const { return std::max<int64_t>(trained_clocks_ - 1, 0); }
   void Expire(Table& table);
 
   std::map<std::string, Table> tables_;

@@ -342,14 +342,18 @@ std::vector<Process*> Faults::BreakMinority() {
       if (how == 3) cluster_.network().Cut(*other, *server);
     }
   }
-  // Only while the record is empty or old may the job need the operator's word.
-  if (world_.counted("etcd rolled back") > 0 || cluster_.history().latest() == 0) {
-    pb::GoOn consent;
-    consent.set_found(cluster_.history().latest() == 0);
-    for (const Process* server : lost) consent.add_without(server->name());
-    KeepSayingToGoOn(consent);
-  }
+  GoOnIfRecordIsBehind(lost);
   return lost;
+}
+
+// Only while the record is empty or old may the job need the operator's word.
+void Faults::GoOnIfRecordIsBehind(const std::vector<Process*>& lost) {
+  const Version latest = cluster_.history().latest();
+  if (latest > 0 && cluster_.etcd().record().version() >= latest) return;
+  pb::GoOn consent;
+  consent.set_found(latest == 0);
+  for (const Process* server : lost) consent.add_without(server->name());
+  KeepSayingToGoOn(consent);
 }
 
 void Faults::KeepSayingToGoOn(const pb::GoOn& consent) {

@@ -65,6 +65,7 @@ class Faults {
   void CutForAWhile(const std::vector<Process*>& from, const std::vector<Process*>& to);
   // Heal takes the place of any `undo` that is not yet due.
   void Later(std::function<void()> undo);
+  void GoOnIfRecordIsBehind(const std::vector<Process*>& lost);
   void KeepSayingToGoOn(const pb::GoOn& consent);
   bool Recovered(const Amnesia& amnesia) const;
 
