@@ -20,6 +20,7 @@ using Status = paceline::Ticket::Status;
 constexpr size_t kWidth = 16, kSpread = 64, kDim = kSpread * kWidth, kRows = 24, kDenseRows = 48;
 constexpr size_t kCells = 24, kPassItems = 600, kLanes = 8, kExpireAfter = 50, kMinCount = 3;
 constexpr size_t kLargeRows = 1024;
+constexpr double kClipNorm = 8000, kUnreachedNorm = 1e12;
 constexpr Seconds kTimeout{1};
 
 std::atomic<bool> stopping = false;
@@ -45,6 +46,7 @@ class Client {
             config.find("hosts") == std::string::npos ? "" : "host" + std::to_string(lane / 2 % 2)),
         bf16_(config.find("bf16") != std::string::npos),
         previews_(config.find("previews") != std::string::npos),
+        clipped_(config.find("clipped") != std::string::npos),
         added_rows_(Keys(0, config.find("large") == std::string::npos ? kRows : kLargeRows)) {}
 
   void Record(const char* event, Json fields = Json::object()) {
@@ -73,9 +75,10 @@ class Client {
       added_ = worker.sparse("added", kDim, {.bf16 = bf16_}, kTimeout);
       const paceline::TableOptions descent{
           .optimizer = paceline::SGD{1}, .age_aware = false, .bf16 = bf16_};
-      descended_ = worker.sparse("descended", kDim, descent, kTimeout);
+      const auto counting = clipped_ ? paceline::TableOptions{.bf16 = bf16_} : descent;
+      descended_ = worker.sparse("descended", kDim, counting, kTimeout);
       dense_ = worker.dense("dense", kDenseRows * kDim, {.bf16 = bf16_}, kTimeout);
-      tower_ = worker.dense("tower", kDenseRows * kDim, descent, kTimeout);
+      tower_ = worker.dense("tower", kDenseRows * kDim, counting, kTimeout);
       admitted_ = worker.sparse("admitted", 1, {.bf16 = bf16_, .min_count = kMinCount}, kTimeout);
       steps_ = worker.sparse("steps", 1, {.bf16 = bf16_}, kTimeout);
       rated_ = worker.sparse("rated", 1, descent, kTimeout);
@@ -155,16 +158,18 @@ class Client {
       }
       rows[query.table.name] = distinct;
     }
-    Json previewed = Json::array();
-    if (preview) {
-      previewed = rows["tower"];
-      rows.erase("tower");
+    Json previewed = Json::object();
+    for (const char* table : {"descended", "tower"}) {
+      if (!read.previewed()) break;
+      previewed[table] = rows[table];
+      rows.erase(table);
     }
     Record("read", {{"began", began},
                     {"clock", read.clock()},
                     {"bound", OrNull(read.bound())},
                     {"min_clock", read.min_clock()},
                     {"version", read.version()},
+                    {"asked", preview},
                     {"preview", previewed},
                     {"rows", rows}});
   }
@@ -176,6 +181,8 @@ class Client {
     const bool cached = reuses && Chance(0.6);
     const bool preview = !reuses && Chance(previews_ ? 0.95 : 0.6);
     Read([&] { return step.read(queries_, {cached, kTimeout, preview}); }, preview);
+    if (previews_ && Chance(0.15))  // No preview may show in this one.
+      Read([&] { return step.read(queries_, {lane_ % 2 == 1, kTimeout}); });
     if (reuses && Chance(0.3)) worker.prefetch(queries_);
     std::vector<uint64_t> items;
     for (int part = 0; part < 3 && (part == 0 || !step.out_of_time()); ++part) {
@@ -202,27 +209,34 @@ class Client {
 
   void Push(paceline::Step& step, const std::string& stream, const std::vector<uint64_t>& items) {
     const uint64_t id = next_id_++;
-    const int largest = bf16_ ? 5 : 1000;
+    const int largest = bf16_ || previews_ ? 5 : 1000;
+    const float sign = clipped_ ? 1 : -1;
+    const double unclipped = previews_ ? kUnreachedNorm : 0;
     const int token = std::uniform_int_distribution(-largest, largest)(random_);
     const std::string cursor = std::to_string(id);
     const auto dense = std::make_shared<std::vector<float>>(Marks(kDenseRows, 1, id, token));
     const std::vector<uint64_t> cells = Keys(id * kCells, kCells);
     std::vector<float> gradients(kRows * kLanes);
     for (size_t at = lane_; at < gradients.size(); at += kLanes) gradients[at] = token;
-    Record(
-        "push",
-        {{"step", id}, {"token", token}, {"cursor", cursor}, {"stream", stream}, {"items", items}});
+    Record("push", {{"step", id},
+                    {"token", token},
+                    {"cursor", cursor},
+                    {"stream", stream},
+                    {"items", items},
+                    {"clipped", clipped_}});
     pending_.emplace(
         id, step.push({{added_, added_rows_, Marks(added_rows_.size(), 1, id, token)},
-                       {tower_, {}, Marks(kDenseRows, -1, id, token)},
+                       {tower_, {}, Marks(kDenseRows, sign, id, token)},
                        {admitted_, Keys(step.clock() * kCells, kCells), std::vector(kCells, 1.F)},
-                       {descended_, rows_, Marks(kRows, -1, id, token)},
+                       {descended_, rows_, Marks(kRows, sign, id, token)},
                        {dense_, {}, *dense, Chance(0.5) ? dense : nullptr},
                        {steps_, cells, std::vector(kCells, 1.F)},
                        {rated_, cells, std::vector(kCells, -1.F)},
                        {fleeting_, cells, std::vector(kCells, 1.F)},
                        {adapted_, rows_, gradients}},
-                      {.examples = items.size(), .cursor = cursor}));
+                      {.examples = items.size(),
+                       .cursor = cursor,
+                       .clip_norm = clipped_ ? kClipNorm : unclipped}));
   }
 
   std::ofstream file_;
@@ -230,7 +244,7 @@ class Client {
   uint64_t next_id_;
   std::mt19937 random_;
   std::string host_group_;
-  bool bf16_, previews_;
+  bool bf16_, previews_, clipped_;
   const std::vector<uint64_t> added_rows_;
   std::map<uint64_t, paceline::Ticket> pending_;
   paceline::Table added_, descended_, dense_, tower_, admitted_, steps_, rated_, fleeting_,

@@ -25,7 +25,10 @@ class Client:
         self.ids = itertools.count(self.life << 20)
         # The job grants previews only if most workers ask for them.
         self.reuses = self.lane % 2 == 1 and "previews" not in config
-        self.share = 0.95 if "previews" in config else 0.6
+        self.previews, self.clipped = "previews" in config, "clipped" in config
+        self.share = 0.95 if self.previews else 0.6
+        unclipped = marks.UNREACHED_NORM if self.previews else None
+        self.clip_norm = marks.CLIP_NORM if self.clipped else unclipped
         self.pending = {}
         self.stopping = False
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "stopping", True))
@@ -58,7 +61,8 @@ class Client:
             bound=read.bound,
             min_clock=read.min_clock,
             version=read.version,
-            preview=rows.pop("tower") if options.get("preview") else [],
+            asked=options.get("preview", False),
+            preview={table: rows.pop(table) for table in marks.LEARNED if read.previewed},
             rows=rows,
         )
 
@@ -110,12 +114,13 @@ class Client:
         self.worker = worker
         self.record("joined", cursor=(worker.cursor or b"").decode())
         descent = {"optimizer": paceline.SGD(lr=1), "age_aware": False}
+        counting = {} if self.clipped else descent
         dim = marks.SPREAD * marks.WIDTH
         declare = functools.partial(self.patiently, bf16=self.bf16)
         self.added = declare(worker.sparse, "added", dim)
-        self.descended = declare(worker.sparse, "descended", dim, **descent)
+        self.descended = declare(worker.sparse, "descended", dim, **counting)
         self.dense = declare(worker.dense, "dense", marks.DENSE_ROWS * dim)
-        self.tower = declare(worker.dense, "tower", marks.DENSE_ROWS * dim, **descent)
+        self.tower = declare(worker.dense, "tower", marks.DENSE_ROWS * dim, **counting)
         self.admitted = declare(worker.sparse, "admitted", 1, min_count=marks.MIN_COUNT)
         self.steps = declare(worker.sparse, "steps", 1)
         self.rated = declare(worker.sparse, "rated", 1, **descent)
@@ -164,6 +169,8 @@ class Client:
         self.poll()
         way = "cached" if self.reuses else "preview"
         self.read(step, self.queries, **{way: self.random.random() < self.share})
+        if self.previews and self.random.random() < 0.15:  # No preview may show in this one.
+            self.read(step, self.queries, cached=self.lane % 2 == 1)
         if self.reuses and self.random.random() < 0.3:
             self.worker.prefetch(self.queries)
         items = []
@@ -177,7 +184,8 @@ class Client:
             self.drain()
 
     def push(self, step, stream, items):
-        largest = 5 if self.bf16 else 1000
+        largest = marks.SMALL_TOKEN if self.bf16 or self.previews else 1000
+        sign = 1 if self.clipped else -1
         step_id, token = next(self.ids), self.random.randint(-largest, largest)
         row = np.zeros(marks.SPREAD * marks.WIDTH, np.float32)
         place = step_id % marks.SPREAD * marks.WIDTH + 2 * self.lane
@@ -187,9 +195,9 @@ class Client:
         gradient = token * np.eye(marks.LANES)[self.lane]
         updates = {
             self.added: (self.rows, rows),
-            self.descended: (marks.ROWS, -rows[: len(marks.ROWS)]),
+            self.descended: (marks.ROWS, sign * rows[: len(marks.ROWS)]),
             self.dense: np.tile(row, marks.DENSE_ROWS),
-            self.tower: np.tile(-row, marks.DENSE_ROWS),
+            self.tower: np.tile(sign * row, marks.DENSE_ROWS),
             self.admitted: (marks.cells([step.clock])[0], np.ones(marks.CELLS)),
             self.steps: (cells, np.ones(marks.CELLS)),
             self.rated: (cells, -np.ones(marks.CELLS)),
@@ -203,8 +211,11 @@ class Client:
             except ValueError:
                 pass  # If any of it is applied, the marks show this step twice.
         cursor = f"{step_id} {max(items, default=0) + 1}"
-        self.record("push", step=step_id, token=token, cursor=cursor, stream=stream, items=items)
-        self.pending[step_id] = step.push(updates, examples=len(items), cursor=cursor.encode())
+        fields = {"token": token, "cursor": cursor, "stream": stream, "items": items}
+        self.record("push", step=step_id, clipped=self.clipped, **fields)
+        self.pending[step_id] = step.push(
+            updates, examples=len(items), cursor=cursor.encode(), clip_norm=self.clip_norm
+        )
         # A push must have finished with its arguments.
         rows.fill(7)
         updates[self.dense].fill(7)

@@ -82,9 +82,39 @@ def observe_the_past(history):
     roll_back(history, read, 0, history.lanes[0].acknowledged_by(read["began"]) - 1)
 
 
-@trips(judge.previews_hold_what_is_owed_and_only_what_was_pushed)
-def preview_the_past(history):
-    last_read(history, lambda read: read["preview"])["preview"] = [[0] * marks.WIDTH]
+def plain_read_as_preview(history):
+    read = last_read(history, lambda read: read["bound"] and not read["preview"])
+    read["asked"], read["preview"] = True, {"descended": read["rows"]["descended"]}
+    return read
+
+
+@trips(judge.previews_come_only_when_asked_for)
+def preview_unasked(history):
+    plain_read_as_preview(history)["asked"] = False
+
+
+@trips(judge.previews_come_only_when_asked_for)
+def preview_in_lockstep(history):
+    plain_read_as_preview(history)["bound"] = 0
+
+
+@trips(judge.previews_hold_what_is_owed)
+def preview_one_step_too_stale(history):
+    read = plain_read_as_preview(history)
+    roll_back(history, read, 2, history.lanes[2].below_clock(read["clock"] - read["bound"]) - 1)
+
+
+@trips(judge.previews_hold_only_pushed_steps_once_each)
+def preview_a_step_twice(history):
+    read = plain_read_as_preview(history)
+    pushed = history.pushed_after(2, 0, read["at"] + history.skew)
+    read["preview"]["descended"][-1][4] = len(pushed) + 1
+
+
+@trips(judge.rates_change_at_their_boundary)
+def leave_a_lockstep_clock_unclipped(history):
+    step = next(step for step in history.applied if step.bound == 0)
+    step.push.update(clipped=True, token=100 * marks.CLIP_NORM)
 
 
 @trips(judge.a_version_never_changes)

@@ -1,11 +1,12 @@
 """A run's records, joined into steps, lanes and reads."""
 
 import json
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
 from itertools import accumulate
 from math import inf
+from operator import attrgetter
 
 import marks
 
@@ -88,6 +89,10 @@ class History:
         # By how many seconds the times of two machines may disagree.
         self.skew = max((event["seconds"] for event in self.events["skew"]), default=0)
         self.applied = self.steps_in(self.events["final"][0]) if self.events["final"] else []
+        self.pushed = [
+            [step for step in self.steps.values() if step.lane == lane]
+            for lane in range(marks.LANES)
+        ]
         self.lanes = [
             Lane([step for step in self.applied if step.lane == lane])
             for lane in range(marks.LANES)
@@ -102,6 +107,12 @@ class History:
         lane = self.lanes[step.lane]
         place = lane.pushed_by(step.pushed_at)
         return lane.acks[place] if place < len(lane.acks) else inf
+
+    def pushed_after(self, number, count, time):
+        """A name's steps, saved or not, that came after its first `count` saved ones."""
+        since = self.lanes[number].pushes[count - 1] if count else -inf
+        steps, key = self.pushed[number], attrgetter("pushed_at")
+        return steps[bisect_right(steps, since, key=key) : bisect_left(steps, time, key=key)]
 
     def in_flight_with(self, step):
         """The saved steps that may have shared its round."""

@@ -138,23 +138,59 @@ def observers_hold_all_acknowledged(history):
             yield from lacks(history, read, acknowledged(history, read["began"] - history.skew))
 
 
+def previews(history):
+    """Each as a read of just its previewed tables."""
+    return [{**read, "rows": read["preview"]} for read in worker_reads(history) if read["preview"]]
+
+
 @rule
-def previews_hold_what_is_owed_and_only_what_was_pushed(history):
-    for read in worker_reads(history):
-        if not read["preview"]:
-            continue
-        preview, own = {**read, "rows": {"preview": read["preview"]}}, history.lane_of[read["by"]]
-        yield from lacks(history, preview, {own: own_steps(history, read)})
+def previews_come_only_when_asked_for(history):
+    """Any other read meets the rules above in all its tables."""
+    for read in history.events["read"]:
+        if read.get("preview") and (not read["asked"] or read["bound"] == 0):
+            yield f"{name(read)} is previewed, under bound {read['bound']}"
+
+
+@rule
+def previews_hold_what_is_owed(history):
+    """P2, for towers, hot rows and cold rows."""
+    for read in previews(history):
+        yield from lacks(history, read, {history.lane_of[read["by"]]: own_steps(history, read)})
+        yield from lacks(history, read, below(history, read["min_clock"]))
         if read["bound"] is not None:
-            yield from lacks(history, preview, below(history, read["clock"] - read["bound"]))
-        for row in read["preview"]:
-            for number, lane in enumerate(history.lanes):
-                count, tokens = int(row[2 * number]), row[2 * number + 1]
-                pushed = lane.pushed_by(read["at"] + history.skew)
-                if count > pushed + WINDOW or (
-                    read["bound"] == 0 and lane.sums[count : count + 1] != [tokens]
-                ):
-                    yield f"{name(read)}: the preview holds {count}, {tokens} for w{number}"
+            yield from lacks(history, read, below(history, read["clock"] - read["bound"]))
+
+
+def possible_tokens(history, read, number, count):
+    """Of a name's first saved steps and any of those pushed since, `count` in all."""
+    lane = history.lanes[number]
+    for saved in range(min(count, len(lane.steps)), max(count - 2 * WINDOW, 0) - 1, -1):
+        sums = (
+            {(saved, lane.sums[saved])}
+            if lane.pushed_by(read["at"] + history.skew) >= saved
+            else set()
+        )
+        for step in history.pushed_after(number, saved, read["at"] + history.skew):
+            if (
+                step.life != read["by"]
+                or step.ticket != "dropped"
+                or step.settled_at > read["began"]
+            ):
+                sums |= {(n + 1, total + step.push["token"]) for n, total in sums if n < count}
+        yield from (total for n, total in sums if n == count)
+
+
+@rule
+def previews_hold_only_pushed_steps_once_each(history):
+    """Nor one that its reader knew to be dropped. Large tokens are rounded, unlike counts."""
+    exact = all(abs(step.push["token"]) <= marks.SMALL_TOKEN for step in history.steps.values())
+    for read in previews(history):
+        for table, row in rows_of(read):
+            for number in range(marks.LANES):
+                count, tokens = row[2 * number : 2 * number + 2]
+                possible = possible_tokens(history, read, number, int(count))
+                if count % 1 or not any(tokens == it or not exact for it in possible):
+                    yield f"{name(read)}: previewed '{table}' has {count}, {tokens} for w{number}"
 
 
 @rule
@@ -287,21 +323,38 @@ def boundaries_lie_ahead(history):
             yield f"{name(change)} chose {change['boundary']}, but clock {begun} had begun"
 
 
+def clip_factors(step, of_its_clock):
+    """The least and the most. In lockstep it is that of clip_grad_norm_, over all shards."""
+    if not step.push["clipped"]:
+        return 1, 1
+    if step.bound != 0:
+        return 0, 1
+    squares = sum(marks.CELLS + len(marks.ROWS) * it.push["token"] ** 2 for it in of_its_clock)
+    factor = min(1, marks.CLIP_NORM / (squares**0.5 + 1e-6))
+    return factor * (1 - 1e-5), factor * (1 + 1e-5)
+
+
 @rule
 def rates_change_at_their_boundary(history):
-    """A step meets one rate on every shard: its clock's, or a blend with those of its round."""
+    """A step meets one rate on every shard: its clock's, or a blend with those of its round.
+
+    It is also clipped by one factor.
+    """
     commands = history.commands("rate")
     due = {
         step.id: in_force(commands, 1, step.clock, step.pushed_at + history.skew)
         for step in history.applied
     }
-    rates = dict(history.events["final"][0]["rated"])
+    rates, by_clock = dict(history.events["final"][0]["rated"]), defaultdict(list)
+    for step in history.applied:
+        by_clock[step.clock].append(step)
     for step in history.applied:
         fellows = [step] if step.bound == 0 else history.in_flight_with(step)
         allowed = set().union(*(due[fellow.id] for fellow in fellows))
         met = rates.get(step.id, [])
-        if len(met) != 1 or not min(allowed) <= met[0] <= max(allowed):
-            yield f"{step} met the rates {met}, not {allowed}"
+        least, most = clip_factors(step, by_clock[step.clock])
+        if len(met) != 1 or not min(allowed) * least <= met[0] <= max(allowed) * most:
+            yield f"{step} met the rates {met}, not {allowed} times {least} to {most}"
 
 
 @rule
@@ -496,9 +549,9 @@ def restores_go_on(history):
                 yield f"{event['stream']} did not train each item once across the restore"
 
 
-def runs_ahead(read):
+def runs_ahead(read, table):
     newest = max(sum(row[::2]) for _, row in rows_of(read))
-    return any(sum(row[::2]) > newest for row in read["preview"])
+    return any(sum(row[::2]) > newest for row in read["preview"].get(table, []))
 
 
 def report(history, title):
@@ -512,7 +565,8 @@ def report(history, title):
     counts = {kind: len(history.events[kind]) for kind in kinds}
     counts |= {kind: len(history.commands(kind)) for kind in ("mode", "rate")}
     counts["whole read"] = sum("whole" in read for read in history.events["read"])
-    counts["preview ahead"] = sum(map(runs_ahead, worker_reads(history)))
+    for table in marks.LEARNED:
+        counts[f"{table} ahead"] = sum(runs_ahead(read, table) for read in worker_reads(history))
     counts = ", ".join(f"{count} {kind}" for kind, count in counts.items() if count)
     print(f"{title}: {counts}: {sum(map(len, breaches.values()))} violations")
     for check, found in breaches.items():
