@@ -1,4 +1,5 @@
 // Previews keep towers fresh while steps upload, and stay out of everything else.
+#include "core/model/slice_format.h"
 #include "sim/story.h"
 
 namespace paceline::sim {
@@ -15,24 +16,25 @@ class Previewing : public Story {
   // Slices arrive only once a turn, as after a long upload. Hints are not held.
   void StartWithSlowUploads() {
     Start(8);
-    job_->network().set_filter([this](const Process&, const Process& to, const Message& message) {
+    job_->network().set_filter([this](const Process& from, const Process& to,
+                                      const Message& message) {
+      const pb::Preview& preview = message.envelope.preview();
       if (message.envelope.has_stage() && !releasing_) return Network::Verdict::kHold;
-      const bool lost = message.envelope.has_preview() && &to == deaf_to_previews_;
+      const bool lost = message.envelope.has_preview() && is_lost_ && is_lost_(from, to, preview);
       return lost ? Network::Verdict::kDrop : Network::Verdict::kPass;
     });
     Pace();
   }
 
-  double Pace() {
-    constexpr int kTurns = 50;
+  double Pace(int turns = 50) {
     const uint64_t saved = worker(0).saved();
-    for (int turn = 0; turn < kTurns; ++turn) {
-      RunFor(kTurn);
+    for (int turn = 0; turn < turns; ++turn) {
+      RunFor(turn_);
       releasing_ = true;
       job_->network().ReleaseHeld();
       releasing_ = false;
     }
-    return static_cast<double>(worker(0).saved() - saved) / (kTurns * ToSeconds(kTurn)) *
+    return static_cast<double>(worker(0).saved() - saved) / (turns * ToSeconds(turn_)) *
            ToSeconds(kStep);
   }
 
@@ -45,9 +47,35 @@ class Previewing : public Story {
 
   uint64_t previews() const { return world_.counted("preview read"); }
 
-  static constexpr Duration kTurn = 290ms;
+  // How often this happens during the next turns.
+  uint64_t InNextTurns(std::string_view what) {
+    const uint64_t before = world_.counted(what);
+    pace_ = Pace();
+    return world_.counted(what) - before;
+  }
+
+  void LoseHintsOf(const Worker& worker) {
+    is_lost_ = [&worker](const Process& from, auto&, const pb::Preview& preview) {
+      return &from == &worker && preview.has_hint();
+    };
+  }
+
+  Worker& Relay() {
+    const Process* relay = nullptr;
+    is_lost_ = [&](const Process& from, const Process& to, const pb::Preview& preview) {
+      if (preview.has_hint() && !IsSession(to.peer())) relay = &from;
+      return false;
+    };
+    Pace();
+    is_lost_ = nullptr;
+    return *std::ranges::find(job_->workers(), relay->peer(), &Worker::peer);
+  }
+
+  using Rule = std::function<bool(const Process& from, const Process& to, const pb::Preview&)>;
+  Duration turn_ = 290ms;
   bool releasing_ = false;
-  const Process* deaf_to_previews_ = nullptr;
+  double pace_ = 0;
+  Rule is_lost_;
 };
 
 TEST_F(Previewing, TakesTheUploadOutOfTheWait) {
@@ -85,8 +113,157 @@ TEST_F(Previewing, EndsAtALockstepBoundary) {
 
 TEST_F(Previewing, FallsBackOnCommitsIfAPrimaryMissesTheHints) {
   StartWithSlowUploads();
-  deaf_to_previews_ = &job_->Primary(1);
+  is_lost_ = [this](auto&, const Process& to, auto&) { return &to == &job_->Primary(1); };
   EXPECT_GT(Pace(), 0.25);
+  EXPECT_EQ(deaths(), 0);
+  Finish();
+}
+
+TEST_F(Previewing, DoesNotWaitForASlowShardButTakesTheOthersRows) {
+  plan_.shards = 3;
+  StartWithSlowUploads();
+  is_lost_ = [this](const Process& from, auto&, auto&) { return &from == &job_->Primary(1); };
+  EXPECT_GT(InNextTurns("hot rows read without a tower"), 150);
+  EXPECT_GT(pace_, 0.7);  // Each wave still gives it the least wait, of 50 ms.
+  Finish();
+}
+
+TEST_F(Previewing, WaitsForALostHintNoLongerThanForItsCommit) {
+  turn_ = 50ms;
+  StartWithSlowUploads();
+  LoseHintsOf(worker(3));
+  EXPECT_GT(Pace(400), 0.75);
+  Finish();
+}
+
+TEST_F(Previewing, GoesOnWithoutALostHintWhoseCommitIsSlow) {
+  turn_ = kStep * 5 / 2;
+  StartWithSlowUploads();
+  LoseHintsOf(worker(3));
+  EXPECT_GT(InNextTurns("preview read"), 100);
+  EXPECT_GT(pace_, 0.5);
+  EXPECT_EQ(deaths(), 0);
+  Finish();
+}
+
+TEST_F(Previewing, ShowsNoStepTwiceThoughHintsAreRepeatedOrComeAfterTheirCommit) {
+  StartWithSlowUploads();
+  job_->network().set_weather({.repeated_percent = 30, .late_percent = 3, .lateness = 2 * kStep});
+  EXPECT_GT(InNextTurns("preview read") + InNextTurns("preview read"), 100);
+  Finish();
+}
+
+TEST_F(Previewing, ShowsNoStepTwiceThoughPartOfAHostsSumHasCommitted) {
+  plan_.habits.host_group = 1;
+  StartWithSlowUploads();
+  const Worker& relay = Relay();
+  Worker& cut_off = &worker(0) == &relay ? worker(1) : worker(0);
+  // Its step stays held back, while the others of its sum commit.
+  is_lost_ = [&](auto&, const Process& to, auto&) { return &to == &cut_off; };
+  EXPECT_GT(InNextTurns("preview read"), 50);
+  Finish();
+}
+
+TEST_F(Previewing, OutlivesARelayThatFreezesAndThenDies) {
+  plan_.habits.host_group = 1;
+  StartWithSlowUploads();
+  Worker& relay = Relay();
+  EXPECT_GT(InNextTurns("preview read"), 200);
+  relay.Pause();
+  EXPECT_GT(InNextTurns("preview read"), 100);
+  relay.Kill();
+  EXPECT_GT(InNextTurns("preview read"), 150);
+  EXPECT_EQ(deaths(), 1);
+  Finish();
+}
+
+TEST_F(Previewing, ChainsWavesWhileACommitOutlastsACompute) {
+  turn_ = kStep * 5 / 2;
+  StartWithSlowUploads();
+  EXPECT_GT(InNextTurns("preview read over several waves"), 100);
+  EXPECT_GT(pace_, 0.7);
+  Finish();
+}
+
+TEST_F(Previewing, KeepsTheTightestBoundAndWindow) {
+  plan_.bound = 1;
+  StartWithSlowUploads();
+  EXPECT_GT(InNextTurns("preview read"), 100);
+  job_->admin().SetWindow(1);
+  EXPECT_GT(Pace(), 0.3);
+  EXPECT_EQ(deaths(), 0);
+  Finish();
+}
+
+TEST_F(Previewing, IsNotGivenToALoopThatHasSeenANewerVersion) {
+  StartWithSlowUploads();
+  worker(0).habits().wait_percent = 50;
+  worker(1).habits().load_time = kStep;
+  worker(1).habits().step_time = kStep / 10;
+  EXPECT_GT(InNextTurns("preview read"), 100);
+  EXPECT_EQ(deaths(), 0);
+  Finish();
+}
+
+TEST_F(Previewing, HoldsBackNoStepOfAWorkerThatHasGoneIdle) {
+  StartWithSlowUploads();
+  // Not even if it hears nothing of its preview.
+  is_lost_ = [this](auto&, const Process& to, auto&) { return &to == &worker(0); };
+  worker(0).IdleFor(1h);
+  Pace();
+  EXPECT_EQ(worker(0).pending(), 0);
+  EXPECT_EQ(worker(0).dropped(), 0);
+}
+
+TEST_F(Previewing, ShowsNoStepOfADroppedTableOrOfAnUndoneTime) {
+  turn_ = 2 * kStep;
+  StartWithSlowUploads();
+  job_->TakeCheckpoint();
+  Pace();
+  job_->admin().Drop(kStripes);
+  EXPECT_GT(InNextTurns("preview read"), 100);
+  job_->StartRestorer(job_->checkpoints().at(0));
+  EXPECT_GT(InNextTurns("preview read"), 100);
+  EXPECT_EQ(world_.counted("rollback begun"), 1);
+  Finish();
+}
+
+TEST_F(Previewing, SurvivesHintsThatPassTheirChecksButCannotBeApplied) {
+  plan_.shards = 1;
+  StartWithSlowUploads();
+  bool forging = false;
+  is_lost_ = [&](const Process& from, auto&, const pb::Preview& preview) {
+    if (forging || !preview.has_hint()) return false;
+    // Only the shape is wrong, which nothing else reads in a count of repeats.
+    Drafts drafts = {{{.table = TableIdOf(kMarks),
+                       .kind = SectionKind::kRepeats,
+                       .shape = 7,
+                       .rows = 1,
+                       .width = 1}}};
+    Message forged{.payload = LayOutSlice(drafts)};
+    drafts[0].keys[0] = kKeys[0];
+    drafts[0].values[0] = 1;
+    *forged.envelope.mutable_preview() = preview;
+    forging = true;
+    job_->network().Send(*std::ranges::find(job_->workers(), from.peer(), &Worker::peer),
+                         job_->Primary(0).peer(), forged);
+    forging = false;
+    return true;
+  };
+  EXPECT_GT(Pace(), 0.5);
+  Finish();
+}
+
+TEST_F(Previewing, CountsNoWaitForItAgainstAWorker) {
+  plan_.bound = 1;
+  plan_.habits.redoes = true;
+  plan_.habits.step_time = 30ms;
+  StartWithSlowUploads();
+  turn_ = 2s;
+  Pace(40);
+  is_lost_ = [this](auto&, const Process& to, auto&) { return &to == &worker(0); };
+  turn_ = 10ms;
+  Pace(1000);
   EXPECT_EQ(deaths(), 0);
   Finish();
 }

@@ -20,6 +20,9 @@ Plan RandomPlan(Random& random) {
   plan.habits.step_time = random.OneOf<Duration>({30ms, 100ms, 100ms, 300ms});
   plan.habits.trains_tower = random.OneIn(2);
   plan.habits.previews = plan.habits.step_time <= 100ms;
+  plan.in_waves =
+      plan.habits.trains_tower && plan.habits.previews && !plan.age_aware && !random.OneIn(4);
+  if (plan.in_waves) plan.bound = random.OneOf<int64_t>({1, 1, 2, 3, 10});
 
   plan.settings.set_min_workers(random.OneOf<uint32_t>({1, 1, 2}));
   plan.settings.set_window(random.OneOf<uint32_t>({1, 2, 4, 8}));
@@ -39,21 +42,30 @@ Plan RandomPlan(Random& random) {
 }
 
 Habits RandomHabits(const Plan& plan, Random& random) {
-  return {.step_time = plan.habits.step_time * random.OneOf({1, 1, 1, 3}),
-          .catches_up = random.OneIn(2),
-          .trims = random.OneIn(3),
-          .read_percent = random.OneOf<uint64_t>({20, 60, 100}),
-          .cache_percent = random.OneOf<uint64_t>({0, 50, 100}),
-          .wait_percent = random.OneOf<uint64_t>({0, 0, 20, 100}),
-          .sparse_percent = random.OneOf<uint64_t>({0, 30, 70}),
-          .host_group =
-              plan.host_groups == 0 || random.OneIn(8) ? 0 : random.Between(1, plan.host_groups),
-          .redoes = random.OneIn(2),
-          .idle_percent = random.OneOf<uint64_t>({0, 0, 10}),
-          .pause_percent = random.OneOf<uint64_t>({0, 0, 0, 5}),
-          .trains_tower = plan.habits.trains_tower && !random.OneIn(10),
-          .previews = plan.habits.previews,
-          .clip_norm = plan.habits.clip_norm};
+  Habits habits{.step_time = plan.habits.step_time * random.OneOf({1, 1, 1, 3}),
+                .catches_up = random.OneIn(2),
+                .trims = random.OneIn(3),
+                .read_percent = random.OneOf<uint64_t>({20, 60, 100}),
+                .cache_percent = random.OneOf<uint64_t>({0, 50, 100}),
+                .wait_percent = random.OneOf<uint64_t>({0, 0, 20, 100}),
+                .sparse_percent = random.OneOf<uint64_t>({0, 30, 70}),
+                .host_group = plan.host_groups == 0 || random.OneIn(8)
+                                  ? 0
+                                  : random.Between(1, plan.host_groups),
+                .redoes = random.OneIn(2),
+                .idle_percent = random.OneOf<uint64_t>({0, 0, 10}),
+                .pause_percent = random.OneOf<uint64_t>({0, 0, 0, 5}),
+                .trains_tower = plan.habits.trains_tower && !random.OneIn(10),
+                .previews = plan.habits.previews,
+                .clip_norm = plan.habits.clip_norm};
+  if (!plan.in_waves || random.OneIn(8)) return habits;
+  habits.trains_tower = true;
+  habits.read_percent = 100;
+  habits.cache_percent = random.OneOf<uint64_t>({0, 0, 0, 10});
+  habits.wait_percent = random.OneOf<uint64_t>({0, 0, 0, 10});
+  if (!random.OneIn(3)) habits.step_time = plan.habits.step_time;
+  if (random.OneIn(5)) habits.load_time = plan.habits.step_time / 2;
+  return habits;
 }
 
 }  // namespace paceline::sim

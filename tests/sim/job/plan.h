@@ -25,6 +25,7 @@ struct Habits {
   bool trains_tower = false;    // Its reads wait for quorums, as those of a learned dense table do.
   bool previews = false;        // Then it also asks for previews, with kStripes as its tower.
   double clip_norm = 0;
+  Duration load_time{};  // Between the start of a step and its read.
 };
 
 // The shape of a job. The defaults suit scripted tests.
@@ -41,6 +42,7 @@ struct Plan {
   bool age_aware = false;
   uint64_t pass_items = 0;  // If positive, workers go through one such pass after another.
   int host_groups = 0;
+  bool in_waves = false;  // Most workers read a preview in most steps, if the mode lets them.
   bool shards_share_hosts = false;  // By their addresses, with all first primaries on one.
   bool slots_share_hosts = false;   // Likewise, with slot i of every shard on host i.
   bool own_etcd = false;            // The operator's.

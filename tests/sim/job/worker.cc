@@ -4,6 +4,7 @@
 #include "core/model/preview.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace paceline::sim {
 namespace {
@@ -89,6 +90,8 @@ bool Worker::TryPhase() {
       membership().StopWaiting();
       phase_ = Phase::kConnecting;
       return true;
+    case Phase::kReadingColdRows:
+      return TryFinishColdRows();
     case Phase::kAwaitingQuorum:
       if (!membership().TryReadTower()) return false;
       ReadTower();
@@ -190,9 +193,18 @@ bool Worker::TryBegin() {
   if (habits_.skips_idle_steps && membership().pass().offer().empty()) {
     phase_ = Phase::kComputed;
   } else {
-    Read();
+    habits_.load_time > 0s ? Load() : Read();
   }
   return true;
+}
+
+void Worker::Load() {
+  phase_ = Phase::kComputing;
+  After(habits_.load_time, [this] {
+    if (leaving()) return;
+    KnownTables() == kTables ? Read() : Compute(kMicroBatches);
+    Advance();
+  });
 }
 
 void Worker::Read() {
@@ -200,10 +212,20 @@ void Worker::Read() {
   if (!random().Percent(habits_.read_percent)) return Compute(kMicroBatches);
   if (random().Percent(habits_.cache_percent) && ReadCache()) return Compute(kMicroBatches);
   if (!habits_.trains_tower) return ReadAfresh();
-  asked_for_preview_ = habits_.previews && membership().AskForPreview(/*of_tower=*/true);
+  asked_for_preview_ =
+      habits_.previews && membership().AskForPreview(/*of_tower=*/true) && KnownTables() == kTables;
   seen_at_read_ = session_->view().version();
   preview_floor_ = job_.oracle.FloorFor(peer());
+  if (asked_for_preview_) read_ = StartRead({kMarks, kWeights}, step_.clock, preview_floor_);
+  phase_ = asked_for_preview_ ? Phase::kReadingColdRows : Phase::kAwaitingQuorum;
+}
+
+bool Worker::TryFinishColdRows() {
+  const std::optional<Answer> answer = TakeRead(*read_);
+  if (!answer) return false;
+  if (!answer->values.empty()) job_.oracle.OnStepRead(step_, answer->result);
   phase_ = Phase::kAwaitingQuorum;
+  return true;
 }
 
 void Worker::ReadTower() {
@@ -212,15 +234,31 @@ void Worker::ReadTower() {
   previewed ? Compute(kMicroBatches) : ReadAfresh();
 }
 
+// Returns whether it had the tower.
 bool Worker::ReadPreview() {
   const auto answer = membership().previews().Read(step_.bound, seen_at_read_);
   if (!answer) return false;
-  const Bytes tower =
-      PreviewReader(answer->slices).Tower(*AllKeysOf(kStripes, session_->catalog()).spec);
-  if (tower.empty()) return false;
-  job_.oracle.OnPreview(step_, tower.As<float>(), answer->freshness.version, preview_floor_);
+  // A lockstep clock hardly ever meets so new a preview by chance.
+  Require(!membership().previews().Read(kLockstep, seen_at_read_), "lockstep would get a preview");
+  const PreviewReader preview(answer->slices);
+  Rows values;
+  for (const std::string& table : kTables) {
+    values[table].fill(NAN);
+    if (table != kStripes) preview.Refresh(AllKeysOf(table, session_->catalog()), values[table]);
+  }
+  const Bytes tower = preview.Tower(*AllKeysOf(kStripes, session_->catalog()).spec);
+  std::ranges::copy(tower.As<float>(), values[kStripes].begin());
+  job_.oracle.OnPreview(step_, values, answer->freshness.version, preview_floor_);
+  if (tower.empty()) {
+    const auto is_hot = [](float value) { return !std::isnan(value); };
+    if (std::ranges::any_of(values[kMarks], is_hot)) world().Count("hot rows read without a tower");
+    return false;
+  }
   read_progress_ = answer->freshness.progress;
   world().Count("preview read");
+  if (step_.bound == 1) world().Count("preview read at s = 1");
+  if (habits_.host_group != 0) world().Count("preview read in a host group");
+  if (tickets_.size() > 1) world().Count("preview read over several waves");
   return true;
 }
 

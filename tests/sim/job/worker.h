@@ -56,6 +56,7 @@ class Worker : public Client {
     kDeclaring,
     kAtGate,
     kAway,
+    kReadingColdRows,
     kAwaitingQuorum,
     kReading,
     kCopying,
@@ -83,7 +84,9 @@ class Worker : public Client {
   void StayAway(Duration time);
   bool TryBegin();
   Duration TakeStall();
+  void Load();
   void Read();
+  bool TryFinishColdRows();
   void ReadTower();
   bool ReadPreview();
   void ReadAfresh();

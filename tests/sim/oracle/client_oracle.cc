@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sim/oracle/preview_oracle.h"
+
 namespace paceline::sim {
 
 void ClientOracle::OnBegin(const OpenStep& step, const pb::LedgerView& view) {
@@ -122,22 +124,14 @@ void ClientOracle::OnSharedCopy(const OpenStep& step, const TableKeys& table,
   }
 }
 
-// Pushes to kStripes are positive, so a preview is at least the version that it holds.
-void ClientOracle::OnPreview(const OpenStep& step, std::span<const float> stripes, Version reported,
+void ClientOracle::OnPreview(const OpenStep& step, const Rows& values, Version reported,
                              Version floor) {
   Require(step.bound != kLockstep, "a lockstep clock was computed on a preview");
   Require(reported >= floor, "P2: a preview lacks what was acknowledged at version {}", floor);
   if (step.bound != kAsync) {
     history_.RequireComplete(reported, step.clock - step.bound, "P2: a preview");
   }
-  for (size_t cell = 0; cell < kCells; ++cell) {
-    bool holds = false;
-    for (Version version = reported; version <= history_.latest() && !holds; ++version) {
-      const ReferenceModel& model = history_.at(version).model;
-      holds = model.Has(kStripes) && stripes[cell] >= model.Value(kStripes, cell);
-    }
-    Require(holds, "P2: a preview gave only {} for cell {}", stripes[cell], cell);
-  }
+  RequireSoundPreview(history_, values, reported);
 }
 
 void ClientOracle::OnCachedValue(Peer session, const OpenStep& step, const std::string& table,

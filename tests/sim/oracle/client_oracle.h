@@ -32,8 +32,7 @@ class ClientOracle {
   void OnStepRead(const OpenStep& step, const ReadResult& result);
   void OnSharedCopy(const OpenStep& step, const TableKeys& table, std::span<const float> values,
                     const SharedCopy& copy, Version floor);
-  void OnPreview(const OpenStep& step, std::span<const float> stripes, Version reported,
-                 Version floor);
+  void OnPreview(const OpenStep& step, const Rows& values, Version reported, Version floor);
   void OnCachedValue(Peer session, const OpenStep& step, const std::string& table, size_t cell,
                      float value, Version reported);
 

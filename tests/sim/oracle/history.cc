@@ -250,6 +250,23 @@ void History::RequireComplete(Version version, Clock clock, std::string_view cla
   closed_below_ = std::max(closed_below_, clock);
 }
 
+std::vector<const PushedStep*> History::Unsaved(Version version) const {
+  std::vector<const PushedStep*> unsaved;
+  for (const auto& [member, next_clock] : at(version).next_clocks) {
+    for (auto next = steps_.lower_bound({member, next_clock});
+         next != steps_.end() && next->first.first == member; ++next) {
+      const PushedStep& step = next->second;
+      const auto has_lost_table = [&](const auto& drop) {
+        const auto cells = step.updates.find(drop.first);
+        return step.seen_version < drop.second && drop.second <= version &&
+               cells != step.updates.end() && cells->second != Cells{};
+      };
+      if (std::ranges::none_of(dropped_at_, has_lost_table)) unsaved.push_back(&step);
+    }
+  }
+  return unsaved;
+}
+
 const History::State& History::at(Version version) const {
   Require(version <= latest(), "version {} was exposed before its commit", version);
   return states_[version];

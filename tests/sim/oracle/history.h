@@ -55,6 +55,9 @@ class History {
   // Fails now, or at a later commit, if a step below `clock` is saved after `version`.
   void RequireComplete(Version version, Clock clock, std::string_view claim);
 
+  // The steps that could yet be saved on top of `version`.
+  std::vector<const PushedStep*> Unsaved(Version version) const;
+
   Version latest() const { return states_.size() - 1; }
   const State& at(Version version) const;
   PushedStep& step(StepId id) { return steps_.at(id); }

@@ -194,8 +194,9 @@ void Faults::NarrowLinks() {
 
 // Holds the protocol at one of its stages, while other faults strike.
 void Faults::LoseOneKindOfMessage() {
-  const auto kind = static_cast<pb::Envelope::BodyCase>(
+  auto kind = static_cast<pb::Envelope::BodyCase>(
       random_.Between(pb::Envelope::kClientBeat, pb::Envelope::kImagePiece));
+  if (cluster_.plan().in_waves && random_.OneIn(3)) kind = pb::Envelope::kPreview;
   const Process* only = random_.OneIn(2) ? &AnyServer() : nullptr;
   const auto verdict = random_.OneOf({Network::Verdict::kDrop, Network::Verdict::kHold});
   Network& network = cluster_.network();

@@ -26,6 +26,7 @@ Plan PlanWithLimits(World& world) {
   plan.capacity_bytes = random.OneOf<uint64_t>({0, 0, 0, 1 << 20});
   plan.turn_free_bytes = random.OneOf<size_t>({0, 100, 1 << 16});
   plan.limits.staging_bytes = random.OneOf<size_t>({1, 300, 2000, 1 << 30});
+  if (plan.in_waves && !random.OneIn(4)) plan.limits.staging_bytes = 1 << 30;  // Room for hints.
   plan.habits.clip_norm = std::array{0.0, 0.0, 2.0, kAutoClip}[world.seed() % 4];
   return plan;
 }
@@ -40,6 +41,7 @@ class Run {
         faults_(cluster_) {}
 
   void Go() {
+    if (cluster_.plan().in_waves) AddWorker();
     for (int workers = random_.Between(1, 4); workers > 0; --workers) AddWorker();
     const bool has_zones = cluster_.plan().replicas == 3 && cluster_.plan().coordinators == 3;
     if (has_zones && random_.OneIn(6)) {

@@ -1,0 +1,80 @@
+#include "sim/oracle/preview_oracle.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace paceline::sim {
+namespace {
+
+constexpr double kHighestRate = 1.0 / 16;
+constexpr double kRounding = 1e-4;
+
+using Amounts = std::vector<double>;  // One for each additive cell.
+
+double UpdateOf(const PushedStep& step, const std::string& table, size_t cell) {
+  return step.updates.contains(table) ? step.updates.at(table)[cell] : 0;
+}
+
+// No amount is negative, and `total` is the sum of all the `steps`.
+bool IsSumOfSome(std::span<const Amounts> steps, Amounts wanted, Amounts total) {
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    if (wanted[i] < 0 || wanted[i] > total[i]) return false;
+  }
+  if (steps.empty()) return true;
+  std::ranges::transform(total, steps[0], total.begin(), std::minus{});
+  if (IsSumOfSome(steps.subspan(1), wanted, total)) return true;
+  std::ranges::transform(wanted, steps[0], wanted.begin(), std::minus{});
+  return IsSumOfSome(steps.subspan(1), std::move(wanted), std::move(total));
+}
+
+// Gradients are positive, so each can only lower a weight, and by no more than this.
+bool CouldBeTrained(double fall, std::span<const PushedStep* const> steps, size_t cell) {
+  double most = 0;
+  for (const PushedStep* step : steps) {
+    const double gradient = UpdateOf(*step, kWeights, cell);
+    if (gradient != 0) most += kHighestRate * std::max(gradient, 1.0);
+  }
+  return fall >= -kRounding && fall <= most + kRounding;
+}
+
+bool IsBuiltOn(const History& history, Version version, const Rows& values, uint32_t shard) {
+  const ReferenceModel& model = history.at(version).model;
+  const std::vector<const PushedStep*> unsaved = history.Unsaved(version);
+  std::vector<Amounts> steps(unsaved.size());
+  Amounts wanted;
+  Amounts total;
+  for (const auto& [table, cells] : values) {
+    for (size_t cell = 0; cell < kCells; ++cell) {
+      if (std::isnan(cells[cell])) continue;
+      if (ShardOfCell(table, cell, history.ledger().state().shards()) != shard) continue;
+      if (!model.Has(table)) return false;
+      const double rise = cells[cell] - model.Value(table, cell);
+      if (table == kWeights) {
+        if (!CouldBeTrained(-rise, unsaved, cell)) return false;
+        continue;
+      }
+      wanted.push_back(rise);
+      total.push_back(0);
+      for (size_t i = 0; i < unsaved.size(); ++i)
+        total.back() += steps[i].emplace_back(UpdateOf(*unsaved[i], table, cell));
+    }
+  }
+  return IsSumOfSome(steps, std::move(wanted), std::move(total));
+}
+
+}  // namespace
+
+void RequireSoundPreview(const History& history, const Rows& values, Version reported) {
+  for (uint32_t shard = 0; shard < history.ledger().state().shards(); ++shard) {
+    Version version = reported;
+    while (!IsBuiltOn(history, version, values, shard)) {
+      Require(++version <= history.latest(),
+              "P2: shard {}'s preview is not version {} and unsaved steps, once each: {}", shard,
+              reported, values);
+    }
+  }
+}
+
+}  // namespace paceline::sim
