@@ -45,7 +45,7 @@ void Previewer::OnHint(Message message) {
   bool is_new = !hint.header.steps().empty();
   for (const pb::Step& step : hint.header.steps()) {
     Clock& latest = hinted_.try_emplace(step.member(), -1).first->second;
-    is_new = is_new && step.clock() > latest && !IsSettled(step);
+    is_new = is_new && step.clock() > latest && !IsSettled(step.member(), step.clock());
     latest = std::max(latest, step.clock());
   }
   const size_t bytes = BytesOf(hint.header, hint.slice);
@@ -62,16 +62,16 @@ void Previewer::OnWave(const pb::Preview::Wave& wave) {
   deadline_ = host_.Now() + timing::PatienceFrom(wave.patience());
 }
 
-bool Previewer::IsSettled(const pb::Step& step) const {
-  const pb::WorkerRecord* worker = ledger_.FindLive(step.member());
-  return worker == nullptr || step.clock() < worker->next_clock();
+bool Previewer::IsSettled(MemberId member, Clock clock) const {
+  const pb::WorkerRecord* worker = ledger_.FindLive(member);
+  return worker == nullptr || clock < worker->next_clock();
 }
 
 // A sum goes as soon as any of its steps is settled, so that no preview holds a step twice.
 void Previewer::DropSettled() {
+  const auto is_settled = [&](const pb::Step& it) { return IsSettled(it.member(), it.clock()); };
   std::erase_if(hints_, [&](const Hint& hint) {
-    if (std::ranges::none_of(hint.header.steps(), std::bind_front(&Previewer::IsSettled, this)))
-      return false;
+    if (std::ranges::none_of(hint.header.steps(), is_settled)) return false;
     bytes_ -= BytesOf(hint.header, hint.slice);
     return true;
   });
@@ -91,7 +91,7 @@ bool Previewer::HasHintsOf(pb::Preview::Wave& wave) const {
   for (int last = wave.members_size() - 1; last >= 0; --last) {
     const auto hinted = hinted_.find(wave.members(last));
     const bool has_come = hinted != hinted_.end() && hinted->second >= wave.clocks(last);
-    if (!has_come && ledger_.FindLive(wave.members(last)) != nullptr) return false;
+    if (!has_come && !IsSettled(wave.members(last), wave.clocks(last))) return false;
     wave.mutable_members()->RemoveLast();
   }
   return true;

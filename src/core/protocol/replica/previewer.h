@@ -33,7 +33,7 @@ class Previewer {
 
   void OnHint(Message message);
   void OnWave(const pb::Preview::Wave& wave);
-  bool IsSettled(const pb::Step& step) const;
+  bool IsSettled(MemberId member, Clock clock) const;
   void DropSettled();
   bool HasHintsOf(pb::Preview::Wave& wave) const;
   bool Fits(const Hint& hint) const;
