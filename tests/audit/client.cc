@@ -19,7 +19,7 @@ using Status = paceline::Ticket::Status;
 
 constexpr size_t kWidth = 16, kSpread = 64, kDim = kSpread * kWidth, kRows = 24, kDenseRows = 48;
 constexpr size_t kCells = 24, kPassItems = 600, kLanes = 8, kExpireAfter = 50, kMinCount = 3;
-constexpr size_t kLargeRows = 1024;
+constexpr size_t kLargeRows = 1024, kBlocks = 6, kBlock = kLanes * kLanes;
 constexpr double kClipNorm = 8000, kUnreachedNorm = 1e12;
 constexpr Seconds kTimeout{1};
 
@@ -84,8 +84,13 @@ class Client {
       rated_ = worker.sparse("rated", 1, descent, kTimeout);
       fleeting_ =
           worker.sparse("fleeting", 1, {.expire_after = kExpireAfter, .bf16 = bf16_}, kTimeout);
-      adapted_ = worker.sparse("adapted", kLanes, {.optimizer = paceline::Adam{}, .bf16 = bf16_},
-                               kTimeout);
+      adapted_ =
+          worker.sparse("adapted", kLanes,
+                        {.optimizer = paceline::Adam{}, .bf16 = bf16_, .average = 0.9}, kTimeout);
+      const paceline::TableOptions shampoo{.optimizer = paceline::Shampoo{.block = kLanes},
+                                           .bf16 = bf16_,
+                                           .shape = {kBlocks * kLanes, kLanes}};
+      curved_ = worker.dense("curved", kBlocks * kBlock, shampoo, kTimeout);
     });
     for (int number = 0; !stopping;) {
       const paceline::Pass pass{"pass" + std::to_string(number), kPassItems, 6};
@@ -218,6 +223,9 @@ class Client {
     const std::vector<uint64_t> cells = Keys(id * kCells, kCells);
     std::vector<float> gradients(kRows * kLanes);
     for (size_t at = lane_; at < gradients.size(); at += kLanes) gradients[at] = token;
+    std::vector<float> blocks(kBlocks * kBlock);
+    for (size_t at = lane_ * kLanes + id % kLanes; at < blocks.size(); at += kBlock)
+      blocks[at] = token;
     Record("push", {{"step", id},
                     {"token", token},
                     {"cursor", cursor},
@@ -233,6 +241,7 @@ class Client {
                        {steps_, cells, std::vector(kCells, 1.F)},
                        {rated_, cells, std::vector(kCells, -1.F)},
                        {fleeting_, cells, std::vector(kCells, 1.F)},
+                       {curved_, {}, blocks},
                        {adapted_, rows_, gradients}},
                       {.examples = items.size(),
                        .cursor = cursor,
@@ -248,7 +257,7 @@ class Client {
   const std::vector<uint64_t> added_rows_;
   std::map<uint64_t, paceline::Ticket> pending_;
   paceline::Table added_, descended_, dense_, tower_, admitted_, steps_, rated_, fleeting_,
-      adapted_;
+      adapted_, curved_;
   const std::vector<uint64_t> rows_ = Keys(0, kRows);
   const std::vector<paceline::Query> queries_ = {
       {added_, added_rows_}, {descended_, rows_}, {dense_}, {tower_}};

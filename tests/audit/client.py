@@ -125,7 +125,11 @@ class Client:
         self.steps = declare(worker.sparse, "steps", 1)
         self.rated = declare(worker.sparse, "rated", 1, **descent)
         self.fleeting = declare(worker.sparse, "fleeting", 1, expire_after=marks.EXPIRE_AFTER)
-        self.adapted = declare(worker.sparse, "adapted", marks.LANES, optimizer=paceline.Adam())
+        adam = {"optimizer": paceline.Adam(), "average": marks.AVERAGE}
+        self.adapted = declare(worker.sparse, "adapted", marks.LANES, **adam)
+        shape = marks.BLOCKS * marks.LANES, marks.LANES
+        shampoo = {"optimizer": paceline.Shampoo(block=marks.LANES), "shape": shape}
+        self.curved = declare(worker.dense, "curved", shape[0] * shape[1], **shampoo)
         self.queries = {**marks.QUERIES, "added": self.rows}
         for step, stream, items in getattr(self, f"loop_{self.style}")():
             self.take_step(step, stream, items)
@@ -193,7 +197,9 @@ class Client:
         rows = np.tile(row, (len(self.rows), 1))
         cells = marks.cells([step_id])[0]
         gradient = token * np.eye(marks.LANES)[self.lane]
+        block = np.outer(gradient, np.eye(marks.LANES)[step_id % marks.LANES]).ravel()
         updates = {
+            self.curved: np.tile(block, marks.BLOCKS),
             self.added: (self.rows, rows),
             self.descended: (marks.ROWS, sign * rows[: len(marks.ROWS)]),
             self.dense: np.tile(row, marks.DENSE_ROWS),

@@ -329,7 +329,8 @@ def clip_factors(step, of_its_clock):
         return 1, 1
     if step.bound != 0:
         return 0, 1
-    squares = sum(marks.CELLS + len(marks.ROWS) * it.push["token"] ** 2 for it in of_its_clock)
+    copies = len(marks.ROWS) + marks.BLOCKS
+    squares = sum(marks.CELLS + copies * it.push["token"] ** 2 for it in of_its_clock)
     factor = min(1, marks.CLIP_NORM / (squares**0.5 + 1e-6))
     return factor * (1 - 1e-5), factor * (1 + 1e-5)
 
@@ -359,13 +360,17 @@ def rates_change_at_their_boundary(history):
 
 @rule
 def optimizers_keep_their_state(history):
-    """Through failovers, rebuilds and restores, to the bit."""
-    for state in states(history):
-        if len(state["adapted"]) != 1:
-            yield f"{name(state)}: rows with equal gradients differ: {state['adapted']}"
-    for restored in history.events["restored"]:
-        if restored["adapted"] != history.events["checkpoint"][-1]["adapted"]:
-            yield "the restored job has other weights than its checkpoint"
+    """Through failovers, rebuilds and restores, to the bit. So do moving averages."""
+    for table in ("adapted", "curved", "averaged"):
+        for state in states(history):
+            if len(state[table]) != 1:
+                yield f"{name(state)}: '{table}' differs for equal gradients: {state[table]}"
+        for restored in history.events["restored"]:
+            if restored[table] != history.events["checkpoint"][-1][table]:
+                yield f"the restored job has another '{table}' than its checkpoint"
+    final = history.events["final"][0]
+    if final["averaged"] == final["adapted"] or not all(final["curved"][0]):
+        yield "the average is just the weights, or Shampoo has left some as they began"
 
 
 @rule

@@ -5,7 +5,8 @@ steps adds 1 and a random token there, so a row gives, for every lane, how many 
 has applied and which. Each step also adds 1 to cells of its own in the table "steps", which settle
 its fate. A row is the sum of SPREAD parts, which keeps each float small enough for bf16 to carry
 exactly. The same cells in "rated" show the learning rate that a step met, and in "fleeting" when
-they expire. Every row of "adapted" gets the same gradients, so under Adam they must stay equal.
+they expire. Every row of "adapted" gets the same gradients, so under Adam they must stay equal,
+as must their moving averages, and the blocks of "curved" under Shampoo.
 In "admitted" the steps of one clock share their cells. In a run with clipping the COUNTERS are all
 additive, and "rated" shows the factor too. client.cc repeats these numbers.
 """
@@ -24,6 +25,8 @@ LARGE_ROWS = np.arange(1024, dtype=np.uint64)  # 4 MB, in a run with large steps
 SPREAD = 64
 DENSE_ROWS = 48
 CELLS = 24
+BLOCKS = 6  # Each is LANES x LANES.
+AVERAGE = 0.9
 COUNTERS = ("added", "descended", "dense", "tower")
 LEARNED = ("descended", "tower")  # Only these may be previewed.
 QUERIES = {"added": ROWS, "descended": ROWS, "dense": None, "tower": None}
@@ -42,6 +45,10 @@ def cells(steps):
 
 def distinct_rows(values):
     return sorted(set(map(tuple, values.reshape(-1, SPREAD, WIDTH).sum(axis=1).tolist())))
+
+
+def distinct_blocks(values):
+    return np.unique(np.reshape(values, (BLOCKS, -1)), axis=0).tolist()
 
 
 def counters(read):

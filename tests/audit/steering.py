@@ -106,6 +106,7 @@ class Steering:
         version = self.job.run("checkpoint", path, "--timeout", 20, "--json")["version"]
         try:
             tensors = self.export("--from", path)
+            averages = self.export("--from", path, "--averaged")
             merged = self.export("--from", self.add_increment(path))
         except Broken as error:
             self.record("broken", text=str(error))
@@ -120,6 +121,8 @@ class Steering:
             admitted=exported_fates(tensors, "admitted"),
             fleeting=exported_fates(tensors, "fleeting"),
             adapted=np.unique(tensors["adapted.values"], axis=0).tolist(),
+            curved=marks.distinct_blocks(tensors["curved"]),
+            averaged=np.unique(averages["adapted.values"], axis=0).tolist(),
         )
         shutil.rmtree(self.last_checkpoint, ignore_errors=True)
         path.rename(self.last_checkpoint)
@@ -148,8 +151,11 @@ class Steering:
         tensors = self.export("--job", job.folder)
         steps = [step for step, _ in exported_fates(tensors, "steps")]
         queries = dict.fromkeys(("steps", "rated", "fleeting"), marks.cells(steps))
-        queries |= {**marks.QUERIES, "adapted": marks.ROWS}
-        read = paceline.observe(job.folder).read(queries, timeout=PATIENCE)
+        queries |= {**marks.QUERIES, "adapted": marks.ROWS, "curved": None}
+        observer = paceline.observe(job.folder)
+        read = observer.read(queries, timeout=PATIENCE)
+        with observer.snapshot(timeout=PATIENCE) as snapshot:
+            averages = snapshot.read({"adapted": marks.ROWS}, averaged=True, timeout=PATIENCE)
         status = job.status()
         self.record(
             event,
@@ -159,6 +165,8 @@ class Steering:
             rated=marks.fates(steps, read["rated"]),
             fleeting=marks.fates(steps, read["fleeting"]),
             adapted=np.unique(read["adapted"], axis=0).tolist(),
+            curved=marks.distinct_blocks(read["curved"]),
+            averaged=np.unique(averages["adapted"], axis=0).tolist(),
             examples=status["examples"],
             min_workers=status["settings"]["min_workers"],
         )
