@@ -215,7 +215,7 @@ void Session::Beat() {
   reach_.Probe(beat);
   beat.set_hears_no_coordinator(!IsRecent(heard_));
   beat.set_transferring(stager_.Uploading() || reader_.Downloading() || neighbour_.Transferring());
-  beat.set_reading(reader_.UnansweredShard().has_value());
+  beat.set_reading(reader_.UnansweredShard() || (membership_ && membership_->previews().Awaited()));
   stager_.FillBeat(beat);
   commands_.FillBeat(beat);
   if (membership_) membership_->FillBeat(*beat.mutable_worker());
