@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <vector>
 
 namespace paceline {
@@ -67,6 +68,41 @@ TEST(EtcdWarden, MembersThatCannotElectAreReplaced) {
   EXPECT_EQ(warden.Decide(survey, {}).action, kWait);
   EXPECT_EQ(warden.Decide(survey, Time() + 2 * EtcdWarden::kLongestElection),
             (EtcdDecision{kFound, 2}));
+}
+
+// The hosts act in turn, and a majority of voters of one founding has a leader.
+std::vector<EtcdStanding> Settle(std::vector<EtcdStanding> all) {
+  std::vector<EtcdWarden> wardens = {{0, all[0]}, {1, all[1]}, {2, all[2]}};
+  for (size_t turn = 0; turn < 12; ++turn) {
+    EtcdWarden& warden = wardens[turn % 3];
+    const EtcdStanding& own = warden.standing();
+    const auto is_fellow = [&](const EtcdStanding& other) {
+      return other.voting && other.founding == own.founding;
+    };
+    warden.OnHealth(own.voting && std::ranges::count_if(all, is_fellow) >= 2);
+    const EtcdDecision decision = warden.Decide(std::vector<Answer>(all.begin(), all.end()), {});
+    if (!own.led && decision.action != kWait) warden.OnStarted(decision);
+    all[turn % 3] = own;
+  }
+  return all;
+}
+
+TEST(EtcdWarden, FromAnyDisksAllEndInOneClusterAndTheLatestMajorityIsKept) {
+  constexpr size_t kKinds = 7;
+  const auto kind = [](size_t index) {
+    return EtcdStanding{(index % kKinds + 1) / 2, index % kKinds > 0 && index % kKinds % 2 == 0};
+  };
+  for (size_t state = 0; state < kKinds * kKinds * kKinds; ++state) {
+    SCOPED_TRACE(state);
+    const std::vector disks = {kind(state), kind(state / kKinds), kind(state / kKinds / kKinds)};
+    const std::vector<EtcdStanding> all = Settle(disks);
+    EXPECT_TRUE(std::ranges::all_of(all, &EtcdStanding::led));
+    EXPECT_EQ(std::ranges::count(all, all[0].founding, &EtcdStanding::founding), 3);
+    const uint64_t latest = std::ranges::max(disks, {}, &EtcdStanding::founding).founding;
+    const bool kept = latest > 0 && std::ranges::count(disks, latest, &EtcdStanding::founding) >= 2;
+    EXPECT_GE(all[0].founding, latest);
+    EXPECT_LE(all[0].founding, kept ? latest : latest + 1);
+  }
 }
 
 }  // namespace
