@@ -134,3 +134,7 @@ the same trace, and a story repeats it.
 | 13016315 | The only live worker lost its views on a full link, and a standby took the holder for deserted | On full links a worker must call for 2.5 s more. The standby relays for it meanwhile |
 
 The last four are seeds of builds in between. We first took 10001221 for an impatient oracle alone, and only the longer wait showed that the rebuild never ended.
+
+A second reader found all three changes to the oracle wider than their causes. The wait for slices could hide one that a live client had leaked, so it
+is longer only where an uploader may have died. The wait to catch up is longer only if a replica has rebuilt. And a round that commits again
+must name the holders that the ledger had at its version, as it must the first time.

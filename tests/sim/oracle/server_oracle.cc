@@ -158,8 +158,9 @@ void ServerOracle::OnRecord(const pb::CommitRecord& record) {
                 manifest.slot_map().stamp() > history_.ledger().state().slot_map().stamp(),
             "version {} brings back an earlier slot_map", manifest.version());
     history_.Commit(manifest);
+    logged_slot_maps_[manifest.version()] = history_.ledger().state().slot_map();
   }
-  if (!chain.empty()) RequireSlotsOfLedger();
+  if (!chain.empty()) RequireSlotsOfLedger(history_.latest());
 }
 
 void ServerOracle::RequireDurable(const Round& round) const {
@@ -187,6 +188,8 @@ void ServerOracle::FollowSlots(const pb::CommitRecord& record, bool commits) {
   if (std::exchange(slot_map_, slot_map) == slot_map) return;
   if (commits) {
     world_.Count("slot moved");
+    if (!held_before && record.version() <= history_.latest())
+      RequireSlotsOfLedger(record.version());
     return RequireDurable(rounds_.at(record.round()));
   }
   // etcd has gone back to an earlier value, or a coordinator has put back what a round recorded.
@@ -196,8 +199,8 @@ void ServerOracle::FollowSlots(const pb::CommitRecord& record, bool commits) {
 }
 
 // Whatever etcd has forgotten, no round commits on other holders than those that it names itself.
-void ServerOracle::RequireSlotsOfLedger() const {
-  const pb::SlotMap& logged = history_.ledger().state().slot_map();
+void ServerOracle::RequireSlotsOfLedger(Version version) const {
+  const pb::SlotMap& logged = logged_slot_maps_.at(version);
   for (const auto& [slot, holder] : HoldersIn(logged)) {
     const std::string& recorded = slot_map_.at(slot);
     const auto closes_move = [&, slot = slot](const pb::Assignment& entry) {
@@ -206,7 +209,7 @@ void ServerOracle::RequireSlotsOfLedger() const {
              entry.node().name() == recorded;
     };
     Require(recorded == holder || std::ranges::any_of(logged.assignments(), closes_move),
-            "version {} commits with {} in the slot of {}", history_.latest(), recorded, holder);
+            "version {} commits with {} in the slot of {}", version, recorded, holder);
   }
 }
 

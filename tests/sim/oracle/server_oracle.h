@@ -52,7 +52,7 @@ class ServerOracle {
   void OnDirective(const pb::Directive& directive);
   SlotMap HoldersIn(const pb::SlotMap& slot_map) const;
   void FollowSlots(const pb::CommitRecord& record, bool commits);
-  void RequireSlotsOfLedger() const;
+  void RequireSlotsOfLedger(Version version) const;
   void RequireDurable(const Round& round) const;
 
   World& world_;
@@ -61,6 +61,7 @@ class ServerOracle {
   SlotMap slot_map_;
   Stamp slot_map_stamp_ = 0;
   std::set<std::string> sealed_slot_maps_;
+  std::map<Version, pb::SlotMap> logged_slot_maps_;
   // All that etcd has held, by the writer's boot and count. It starts empty.
   std::set<std::pair<uint64_t, uint64_t>> records_{{0, 0}};
   std::map<Peer, Replica> replicas_;

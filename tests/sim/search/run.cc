@@ -116,7 +116,9 @@ class Run {
   void RollBack() {
     const auto& saved = cluster_.checkpoints();
     Restorer& restorer = cluster_.StartRestorer(saved[random_.Below(saved.size())]);
-    if (random_.OneIn(3)) restorer.After(random_.Skewed(300ms), [&restorer] { restorer.Kill(); });
+    if (!random_.OneIn(3)) return;
+    kills_restorer_ = true;
+    restorer.After(random_.Skewed(300ms), [&restorer] { restorer.Kill(); });
   }
 
   void FinishRollback() {
@@ -255,18 +257,21 @@ class Run {
     cluster_.admin().SetWindow(1);  // A last round, which settles all that is still staged.
     Observe();
     const Version version = cluster_.history().latest();
+    const bool has_rebuild = std::ranges::any_of(
+        cluster_.replicas(), [](const auto& replica) { return replica.Report().rebuilds() > 0; });
+    const bool uploader_may_be_dead = kills_restorer_ || !faults_.spares_workers();
     for (const auto& [slot, name] : SlotMap(cluster_.server_oracle().slot_map())) {
       const auto holder = [&, slot = slot] { return &cluster_.replica(slot.first, slot.second); };
       const auto is_lost = [&] { return std::ranges::count(lost_, holder()) > 0; };
       Await(
           fmt::format("{} to catch up", name),
           [&] { return is_lost() || holder()->Report().applied_version() >= version; },
-          kPatience + time_to_rebuild_);
+          kPatience + (has_rebuild ? time_to_rebuild_ : 0s));
       // Only time tells a replica that an upload's client has died. A step's slice never expires.
       Await(
           fmt::format("{} to keep no slice", name),
           [&] { return is_lost() || holder()->Report().totals().staged_bytes() == 0; },
-          timing::kUploadLifetime + kPatience);
+          kPatience + (uploader_may_be_dead ? timing::kUploadLifetime : 0s));
     }
   }
 
@@ -310,6 +315,7 @@ class Run {
   Faults faults_;
   std::vector<Process*> lost_;
   Duration time_to_rebuild_{};
+  bool kills_restorer_ = false;
   bool has_cut_link_ = false;
   const Worker* cut_worker_ = nullptr;
 };
