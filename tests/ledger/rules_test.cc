@@ -32,6 +32,24 @@ TEST_F(Rules, AnIdleWorkerFarAheadDoesNotKeepRowsFromAgeing) {
   for (int clock = 0; clock < 5; ++clock) EXPECT_EQ(Train("busy"), clock);
 }
 
+TEST_F(Rules, AClockAgesRowsOnceThoughALaterOneWasSavedFirst) {
+  Begin(kAsync, {"skipper", "a", "b"});
+  Step("skipper", 3);
+  Commit();
+  EXPECT_EQ(Train("skipper"), 1);
+  for (const Clock aged : {1, 2, 3, 3, 4}) EXPECT_EQ(Train("a"), aged);
+  for (int clock = 0; clock < 5; ++clock) EXPECT_EQ(Train("b"), 4);
+}
+
+TEST_F(Rules, InAnOldLogAnOvertakenClockAgesNoRows) {
+  rules_ = kRulesWithTerms;
+  Begin(kAsync, {"skipper", "a"});
+  Step("skipper", 3);
+  Commit();
+  EXPECT_EQ(Train("skipper"), 1);
+  for (const Clock aged : {1, 1, 1, 1, 2}) EXPECT_EQ(Train("a"), aged);
+}
+
 TEST_F(Rules, CommandsOnAnIdleJobAgeNothing) {
   Begin(3, {"a"});
   Train("a");

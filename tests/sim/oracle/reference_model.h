@@ -48,7 +48,7 @@ class ReferenceModel {
   void Expire(Table& table);
 
   std::map<std::string, Table> tables_;
-  int64_t highest_trained_ = -1;
+  std::set<int64_t> trained_;  // The latest clocks.
   int64_t trained_clocks_ = 0;
   size_t expired_rows_ = 0;
   std::vector<std::pair<double, double>> clipped_rounds_;  // Squares and share, the newest first.

@@ -152,14 +152,25 @@ void Ledger::CountTraining(const pb::Manifest& manifest) {
   if (UnderFirstRules()) {
     return state_.set_highest_trained_clock(state_.highest_clock());
   }
-  const Clock before = state_.highest_trained_clock();
+  constexpr Clock kRemembered = 64;
+  const auto bit = [](Clock below) { return below < kRemembered ? uint64_t{1} << below : 0; };
   std::set<Clock> trained;
   for (const pb::Step& step : manifest.steps()) {
-    if (step.clock() > before && WeightOf(step, state_.shards()) > 0) trained.insert(step.clock());
+    if (WeightOf(step, state_.shards()) > 0) trained.insert(step.clock());
   }
-  if (trained.empty()) return;
-  state_.set_highest_trained_clock(*trained.rbegin());
-  state_.set_idle_clocks(state_.idle_clocks() + (*trained.rbegin() - before) - std::ssize(trained));
+  uint64_t overtaken = state_.overtaken_clocks();
+  for (const Clock clock : trained) {
+    const Clock ahead = clock - state_.highest_trained_clock();
+    if (ahead > 0) {
+      state_.set_highest_trained_clock(clock);
+      state_.set_idle_clocks(state_.idle_clocks() + ahead - 1);
+      overtaken = overtaken * bit(ahead) | (bit(ahead) - 2);
+    } else if (state_.rules() >= kRulesWithLateClocks && (overtaken & bit(-ahead)) != 0) {
+      state_.set_idle_clocks(state_.idle_clocks() - 1);
+      overtaken &= ~bit(-ahead);
+    }
+  }
+  if (state_.rules() >= kRulesWithLateClocks) state_.set_overtaken_clocks(overtaken);
 }
 
 void Ledger::Depart(const pb::Departure& departure) {

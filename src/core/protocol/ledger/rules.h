@@ -10,6 +10,8 @@ namespace paceline {
 constexpr uint32_t kFirstRules = 0;
 // Release 0.3.0: the ledger lists its terms.
 constexpr uint32_t kRulesWithTerms = 2;
-constexpr uint32_t kRules = 2;
+// Likewise: a clock ages rows even if a later one is saved first.
+constexpr uint32_t kRulesWithLateClocks = 3;
+constexpr uint32_t kRules = 3;
 
 }  // namespace paceline
