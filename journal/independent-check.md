@@ -59,7 +59,11 @@ Rules are functions in `judge.py`, and episodes are methods in `faults.py`.
 | A refused push applies nothing and leaves the step open; `push` copies | One push in 50 first comes with a NaN, and arrays are overwritten after each |
 | A second `connect` replaces the first, which is told | `worker_replace` |
 | A snapshot, a follower's model and a checkpoint are one version, which never changes | `a_version_never_changes`. They hold what was acknowledged before, a follower's as of its `staleness` |
-| A preview is seen by no other read, nor in lockstep | Plain reads of the tower meet every rule. `previews_hold_what_is_owed_and_only_what_was_pushed` |
+| A preview is seen by no other read, nor in lockstep, and `read.previewed` marks it | Every read without the mark meets every rule, also a plain or cached one just after a preview. `previews_come_only_when_asked_for` |
+| P2 and `min_clock` hold for a previewed tower and its rows | `previews_hold_what_is_owed` |
+| A preview adds only steps that were pushed, once each, and none that its reader knows to be dropped | `previews_hold_only_pushed_steps_once_each`. These previews are rounded, so their runs use the small tokens |
+| Clipping scales a round by one factor on every shard, in lockstep by that of `clip_grad_norm_` | `rates_change_at_their_boundary` in a `clipped` run, where the judge works out each lockstep clock's norm |
+| Shampoo's state and the moving average survive failovers, rebuilds and a restore onto other shards | `optimizers_keep_their_state`: six blocks and 24 averaged rows get equal gradients |
 | Admission counts steps, alike on every shard and through host groups | `keys_are_admitted_at_their_count`: the steps of a clock share 24 keys |
 | A base and its increments equal the full export | `increments_give_the_full_export`, for each checkpoint |
 | A parked or passed-over worker loses no saved step, and stops nobody | Workers rest, in `paused()` or not, and hang. The rules of P1, P3 and progress |
@@ -67,7 +71,7 @@ Rules are functions in `judge.py`, and episodes are methods in `faults.py`.
 | A rollback keeps just the checkpoint's steps and passes; a dropped table stays gone; PyTorch trains each item once | `rollbacks.py`, whose judge caught seven forgeries made by hand |
 | `up` restarts nodes and rebuilds etcd; moves; workers' credentials suffice | Every episode ends with `up` and all nodes `ok`; `empty_etcd`; `move`; clients have only those |
 
-`--doctor` forges a clean record in 38 ways, at least one for each rule, and requires that rule to
+`--doctor` forges a clean record in over 40 ways, at least one for each rule, and requires that rule to
 fail. The forged stale reads are short by exactly one step, in one row of one table.
 
 Tried once by hand, and true: an unseen drop is logged and raised at `close`; in async a cached row
@@ -207,6 +211,51 @@ third that was `hosts+bf16+tls` in list A and `disk` otherwise. No rule about va
 dropped tables and two changes of coordinator fell in that time. The cut-off primary was replaced after 6 s, led again under a new
 coordinator, and was replaced once more. `rollbacks.py` prints the longest such gap, and has no limit for it.
 
+## The third audit: the fast lane
+
+Someone who had not written it read the fast lane for faults, extended the simulator and this rig to it, and ran both on one machine.
+
+| what was wrong | how it showed | now |
+|---|---|---|
+| A read whose tower fell back on the commit reported that version, though its hot rows came from an older preview | Reading | It reports the older. No test provokes it |
+| `editing()` inside a step wrote previewed parameters to the job | Reading | It reads the saved ones first |
+| A hint with a count of repeats in a wrong shape ended the primary | Reading, then a story | That wave has no preview |
+| Previews queued without limit behind a slow apply lane, and each hint cost a scan of all the others | Reading | One at a time, and one scan a commit. Not measured |
+| After a lost hint the primary waited out its patience, even once that step had committed | A story, at 0.60 of the pace | 0.88 |
+| A worker that was cut from a primary was declared dead for the 0.7 s that it waited for a preview | A seed | That wait counts as a read |
+| Rows outlived `expire_after` by a clock | `rows_expire_on_time`, in both of the first two runs of `large+previews` | See below |
+
+The ledger took a clock for idle, for good, if a step of a later clock was saved before any of its own. That needs a worker that
+skips the clock and overtakes all who did not, which steps that are held back for a wave make common. The simulator's model had the
+same rule, so only the manual's wording could tell. Counting every clock that is passed would expire rows early, which loses data.
+So the ledger remembers which of the last 64 clocks were passed, and counts one when its first step comes. The rule is unchanged.
+
+**The simulator** had 36 previews in 600 seeds, and checked a lower bound on one tower. Its random workers seldom all read, under a
+bound, at one pace. Now about a quarter of the plans are drawn for waves, and 4,000 seeds read 16,700 previews: 3,900 at s = 1, 7,500 in host
+groups and 1,200 over several waves. The oracle searches for the set of unsaved steps that explains each shard's part, exactly.
+Two stories' limits were first guessed, and failed. One showed the lost hint above. The other left out the 50 ms that a slow shard always
+gets, and went from 0.75 to 0.7, which its mutant still fails. The primary's deadline for hints has no mutant: without it that story
+ran faster (0.60 against 0.54), since the commit ends the wait anyway.
+
+What a preview does not equal in its commit: it counts no steps towards admission, so a new row shows a wave later. And it is clipped by the
+last committed clock's norm, so the very wave that brings a spike is previewed unclipped.
+
+One Python worker of the second run ended with SIGHUP while it was paused. Neither the product nor the rig sends that. The shell that had
+started the run in the background exited in the same second, so later runs stayed in the foreground. That cause is likely, and not proven.
+It may also be the unexplained exit of the first audit.
+
+### Two changes to the rig
+
+Both were made after alarms in the second audit, and had been checked by nobody else. Those records are gone, so this judges the rules alone.
+
+**Nodes start after their witness has written a line.** As strict. An outage now ends, for the judge, no later than it really does, so the
+10 s for progress start earlier, and P5 is judged only while nodes are surely down. Power cuts last up to 3 s longer. No code enforces the order,
+but breaking it can only raise a false alarm of P5, or excuse those 3 s.
+
+**An outage counts only coordinators that etcd could elect.** As strict wherever progress is possible. Both versions were given all 64 ways to cut the links of
+four machines. Every old outage is still one, so P5 is judged for at least as long. Three cuts are newly excused from progress, and in each
+no connected part holds all the majorities. Both versions also excuse 16 cuts in which a shard's replicas are joined only through another machine.
+
 ## Not checked
 
 - **Which workers were live.** A client cannot see that, so P2 and P3 are judged by the steps that
@@ -217,6 +266,7 @@ coordinator, and was replaced once more. `rollbacks.py` prints the longest such 
 - Full disks, capacity limits, memory bounds, starting values, `lr_scale`, `copy=False`, the formulas
   of optimizers other than SGD, Ctrl-C, refusals of bad credentials, metrics, and all speeds.
 - How soon a worker is parked or passed over, how fresh a quorum makes a tower, and the bytes that host groups save.
+- Shampoo's formula, the average's value, `clip_norm="auto"`, and a clip's size outside lockstep. Previews under power cuts on several machines.
 - Rounding in bf16, since the marks are exact in it. The limits on snapshots, and admission past its exact range.
 - In the second audit, on several machines: `memory`, spares and a destroyed machine.
 - The job is small: eight workers, four readers, three shards.
