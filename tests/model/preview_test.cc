@@ -162,7 +162,7 @@ TEST(Preview, IsRoundedOnlyWhenItIsLarge) {
   EXPECT_NE(rounded, exact);
   for (size_t i = 0; i < exact.size(); ++i)
     ASSERT_NEAR(rounded[i], exact[i], std::abs(exact[i]) / 256);
-  EXPECT_LT(SizeOf(preview[0]), exact.size() * sizeof(float) / kShards * 0.6);
+  EXPECT_LT(SizeOf(preview[0]) * kShards, exact.size() * sizeof(float) * 6 / 10);
 }
 
 TEST(Preview, HasNoTowerWithoutEveryShardButHasTheOthersRows) {
