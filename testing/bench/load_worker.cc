@@ -143,7 +143,8 @@ class LoadWorker {
     recorder_.Began(step);
     line_.clock = step.clock();
     line_.bound = step.bound().value_or(-1);
-    recorder_.Read(step, QueriesOf(count), {.cached = scenario_.cached_reads},
+    recorder_.Read(step, QueriesOf(count),
+                   {.cached = scenario_.cached_reads, .preview = scenario_.previews},
                    [&](const Read& read) { return Inspect(read, count); });
     if (scenario_.prefetch) worker_.prefetch(QueriesOf(count + 1));
     const uint64_t examples = Compute(step, work);

@@ -200,6 +200,7 @@ void ReadWorkers(TomlSection& top, Scenario& scenario) {
   Read(top, "read_tables", scenario.read_tables);
   Read(top, "cached_reads", scenario.cached_reads);
   Read(top, "bf16", scenario.bf16);
+  Read(top, "previews", scenario.previews);
   Read(top, "prefetch", scenario.prefetch);
   Read(top, "lend", scenario.lend);
   Read(top, "host_groups", scenario.host_groups);

@@ -65,6 +65,7 @@ struct Scenario {
   bool stagger = false;
   bool read_tables = true;
   bool cached_reads = false;
+  bool previews = false;
   bool prefetch = false;
   bool bf16 = false;
   bool lend = false;

@@ -24,29 +24,40 @@ GroupRead::GroupRead(Driver& driver, std::span<const TableKeys> tables, MemberId
   size_t bytes = 0;
   for (const TableKeys& table : tables)
     CountStepBytes(*table.spec, table.keys.size(), "read", bytes);
-  for (Part* part : {&dense_, &rows_}) TryToShare(tables, *part, member);
+  if (driver_.host_group() != nullptr && tables.size() <= kMostSharedTables) Share(tables, member);
   for (size_t i = 0; i < tables.size(); ++i) {
-    const Part& part = tables[i].spec->dim() == 0 ? dense_ : rows_;
-    if (!std::ranges::binary_search(part.indices, i)) alone_.Add(tables[i], i);
+    if (!dense_.Has(i) && !rows_.Has(i)) alone_.Add(tables[i], i);
   }
   if (!alone_.tables.empty()) alone_.read.emplace(driver_, alone_.tables, clock_);
 }
 
-void GroupRead::TryToShare(std::span<const TableKeys> tables, Part& part, MemberId member) {
-  const auto belongs = [&](const TableKeys& table) {
-    return &part == &dense_ ? table.spec->dim() == 0 : !table.keys.empty();
-  };
-  Load load;
-  for (const TableKeys& table : tables) {
-    if (belongs(table)) load.Add(*table.spec, table.keys.size());
+void GroupRead::Share(std::span<const TableKeys> tables, MemberId member) {
+  Load dense;
+  Load rows;
+  for (const TableKeys& table : tables)
+    (table.spec->dim() == 0 ? dense : rows).Add(*table.spec, table.keys.size());
+  if (driver_.host_group()->Shares(rows)) {
+    // A fetch of their own would cost small dense tables more than their bytes do.
+    const bool with_dense = dense.dense < driver_.config().shards * kBytesPerMessage;
+    for (size_t i = 0; i < tables.size(); ++i) {
+      if (tables[i].spec->dim() == 0 ? with_dense : !tables[i].keys.empty())
+        rows_.Add(tables[i], i);
+    }
+    StartCopy(rows_, member);
   }
-  HostGroup* group = driver_.host_group();
-  if (group == nullptr || tables.size() > kMostSharedTables || !group->Shares(load)) return;
   for (size_t i = 0; i < tables.size(); ++i) {
-    if (belongs(tables[i])) part.Add(tables[i], i);
+    if (tables[i].spec->dim() == 0 && !rows_.Has(i)) dense_.Add(tables[i], i);
   }
-  part.copy = driver_.With(
-      [&](Session& session) { return session.neighbour().StartCopy(part.tables, member, clock_); });
+  if (!dense_.tables.empty() && driver_.host_group()->Shares(dense))
+    return StartCopy(dense_, member);
+  dense_.indices.clear();
+}
+
+void GroupRead::StartCopy(Part& part, MemberId member) {
+  part.copy = driver_.With([&](Session& session) {
+    return session.neighbour().StartCopy(part.tables, member, clock_,
+                                         session.membership().CohortOfRead());
+  });
   if (!part.copy) part.indices.clear();
 }
 
@@ -89,7 +100,7 @@ PendingRead::Answer GroupRead::Wait(Deadline deadline) {
 }
 
 bool GroupRead::IsShared(size_t table) const {
-  return !dense_.read && std::ranges::binary_search(dense_.indices, table);
+  return (!dense_.read && dense_.Has(table)) || (!rows_.read && rows_.Has(table));
 }
 
 Read::State ReadWithNeighbours(Driver& driver, std::span<const TableKeys> tables,
@@ -97,7 +108,7 @@ Read::State ReadWithNeighbours(Driver& driver, std::span<const TableKeys> tables
   GroupRead pending(driver, tables, step.member, step.clock);
   Read::State read = StateOf(driver, tables, pending.Wait(deadline), step.clock, step.bound);
   for (size_t i = 0; i < tables.size(); ++i) {
-    if (!pending.IsShared(i)) continue;
+    if (tables[i].spec->dim() > 0 || !pending.IsShared(i)) continue;
     const TableId table = TableIdOf(tables[i].spec->name());
     const Bytes& values = read.values[table];
     read.shared[table] =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <span>
@@ -22,7 +23,7 @@ class GroupRead {
 
   // Can be called again after Unavailable or Interrupted. The replies are in no order.
   PendingRead::Answer Wait(Deadline deadline);
-  // After Wait: whether neighbours read the same memory.
+  // After Wait: whether neighbours read the same memory, if the table is dense.
   bool IsShared(size_t table) const;
 
  private:
@@ -34,16 +35,18 @@ class GroupRead {
     std::optional<PendingRead::Answer> answer;
 
     void Add(const TableKeys& table, size_t index);
+    bool Has(size_t index) const { return std::ranges::binary_search(indices, index); }
   };
 
-  void TryToShare(std::span<const TableKeys> tables, Part& part, MemberId member);
+  void Share(std::span<const TableKeys> tables, MemberId member);
+  void StartCopy(Part& part, MemberId member);
   void Finish(Part& part, Deadline deadline);
 
   Driver& driver_;
   const Clock clock_;
   const size_t tables_;
   Part dense_;
-  Part rows_;
+  Part rows_;  // With the dense tables, if those are small.
   Part alone_;
 };
 

@@ -14,10 +14,12 @@
 namespace paceline {
 namespace {
 
-constexpr int kFormat = 3;
+constexpr int kFormat = 4;
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr uint32_t kMostAggregatorThreads = 12;
 constexpr size_t kMostMembers = 32;
+// The way through an aggregator costs a few messages itself.
+constexpr size_t kFewestShardsToShare = 16;
 constexpr Duration kQuickRetry = 5ms;
 constexpr Duration kRetry = 100ms;
 
@@ -72,6 +74,7 @@ HostGroup::Post::Post(IoThread& thread, Descriptor socket)
 HostGroup::HostGroup(const Job& job, std::string_view name, Peer self, Owner owner)
     : named_(!name.empty()),
       fewest_(FewestBytes(job, named_)),
+      shards_(job.ShardCount()),
       self_(self),
       owner_(std::move(owner)),
       secret_(SecretFor(Role::kWorker, job.credentials.secret)),
@@ -86,7 +89,10 @@ void HostGroup::Start() {
 bool HostGroup::Shares(Load load) {
   const bool gains =
       load.dense + load.rows >= fewest_.rows || load.dense >= std::max(fewest_.dense, load.rows);
-  return gains && (joined_ || Join());
+  const size_t messages = std::min(load.pieces, shards_);
+  const bool saves_messages =
+      messages >= kFewestShardsToShare && load.dense + load.rows < messages * kBytesPerMessage;
+  return (gains || saves_messages) && (joined_ || Join());
 }
 
 bool HostGroup::Join() {

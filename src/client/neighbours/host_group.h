@@ -21,10 +21,12 @@ struct Job;
 struct Load {
   size_t dense = 0;
   size_t rows = 0;
+  size_t pieces = 0;  // It touches no more shards than this.
 
   void Add(const pb::TableSpec& spec, size_t keys) {
     dense += spec.size() * sizeof(float);
     rows += keys * spec.dim() * sizeof(float);
+    pieces += spec.size() + keys;
   }
 };
 
@@ -42,7 +44,7 @@ class HostGroup final : public AggregatorHost {
   };
   static constexpr std::string_view kOff = "off";
 
-  // Without a name, it shares only loads that are large enough to gain.
+  // Without a name, it shares only loads that have enough bytes or messages to gain.
   HostGroup(const Job& job, std::string_view name, Peer self, Owner owner);
   ~HostGroup() override { Stop(); }
 
@@ -94,6 +96,7 @@ class HostGroup final : public AggregatorHost {
 
   const bool named_;
   const Load fewest_;
+  const size_t shards_;
   const Peer self_;
   const Owner owner_;
   const std::string secret_;

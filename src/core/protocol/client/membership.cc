@@ -256,7 +256,7 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
     return fate;
   }
 
-  const bool lags = IsLaggard(timer_.whole_step_seconds(), job_.pace_seconds);
+  const bool lags = Lags();
   pb::Step step;
   step.set_member(member_);
   step.set_clock(fate->step.clock);
@@ -280,9 +280,17 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   previews_.OnPush(step, std::move(contents.hints), wave_.previews() && wave_.IsInWave());
   unsaved_.push_back({std::move(step), fate});
   early_.OnPush(contents.slices, host_.Now());
-  neighbour_.Add(unsaved_.back().key(), std::move(contents.slices));
+  neighbour_.Add(unsaved_.back().key(), std::move(contents.slices),
+                 UnlessLagging(wave_.CohortOfPush()));
   if (!Staging() || (wave_.previews() && previews_.wanted())) beat_();
   return fate;
+}
+
+bool Membership::Lags() const { return IsLaggard(timer_.whole_step_seconds(), job_.pace_seconds); }
+
+pb::Cohort Membership::UnlessLagging(pb::Cohort cohort) const {
+  if (Lags()) cohort.set_stray(true);
+  return cohort;
 }
 
 // The ledger's median is of committed steps, which a previewed wave is ahead of. A worker that has

@@ -85,6 +85,7 @@ class Membership {
   // Call before a read that would take a preview. False if it cannot have one.
   bool AskForPreview(bool of_tower);
   bool WantsHints() const { return wave_.WantsPreviews() && previews_.wanted(); }
+  pb::Cohort CohortOfRead() const { return UnlessLagging(wave_.CohortOfRead()); }
   Previews& previews() { return previews_; }
   // The open step's batch was dropped before, so the fleet waits for it however long it takes.
   void MarkRetry();
@@ -159,6 +160,8 @@ class Membership {
   void EndWait();
   bool IsReady(const Unsaved& unsaved) const;
   bool Staging() const;
+  bool Lags() const;
+  pb::Cohort UnlessLagging(pb::Cohort cohort) const;
   Clock NextClockAfter(Clock clock, bool catch_up, bool lags) const;
   void PursuePass();
   PassShare::Unsaved UnsavedInPass() const;

@@ -34,6 +34,24 @@ class QuorumWait {
   // Of the present wave's steps, or -1.
   Clock fleet_clock() const { return fleet_clock_; }
 
+  // Of a read that the open step makes now.
+  pb::Cohort CohortOfRead() const {
+    pb::Cohort cohort;
+    if (!follows_) return cohort;
+    cohort.set_early(awaited_ != 0);
+    cohort.set_wave(fleet_wave_ + (cohort.early() ? 1 : 0));
+    cohort.set_stray(cohort.early() ? read_in_ != fleet_wave_ : pushed_in_ == fleet_wave_);
+    return cohort;
+  }
+  // Of the step that has just been pushed.
+  pb::Cohort CohortOfPush() const {
+    pb::Cohort cohort;
+    if (!follows_) return cohort;
+    cohort.set_wave(read_in_);
+    cohort.set_stray(!IsInWave());
+    return cohort;
+  }
+
   void FillStep(pb::Step& step) const {
     if (tower_progress_ > step.read_progress()) step.set_tower_progress(*tower_progress_);
   }
@@ -43,6 +61,7 @@ class QuorumWait {
     follows_ = read_tower_ && bounded;
     awaited_ = follows_ ? steps : 0;
     previews_ = follows_ && WantsPreviews();
+    pushed_in_ = fleet_wave_;
     waited_for_ticket_ = false;
     waiting_since_.reset();
   }
@@ -87,6 +106,7 @@ class QuorumWait {
   Stamp read_in_ = 0;
 
   Stamp fleet_wave_ = 0;
+  Stamp pushed_in_ = 0;
   Clock fleet_clock_ = -1;
   bool waited_for_ticket_ = false;  // Since the last push.
   bool previews_ = false;

@@ -10,7 +10,8 @@
 namespace paceline {
 
 Session::Aggregator::Aggregator(Session& session, AggregatorHost& aggregator_host)
-    : sums(session.host_, aggregator_host, session.job_, session.catalog(), session.stager_),
+    : sums(session.host_, aggregator_host, session.job_, session.catalog(), session.stager_,
+           std::bind_front(&ReadAggregator::Expect, &copies)),
       copies(session.host_, aggregator_host, session.job_, session.reader_) {}
 
 Session::Session(SessionConfig config, Host& host, AggregatorHost* aggregator_host)

@@ -22,7 +22,8 @@ Gathering::Gathering(Host& host, AggregatorHost& aggregator_host, const JobView&
                      std::function<void()> close)
     : host_(host), aggregator_host_(aggregator_host), job_(job), close_(std::move(close)) {}
 
-void Gathering::Add(Peer peer, Clock clock, size_t keyed_bytes, bool again) {
+void Gathering::Add(Peer peer, Clock clock, const pb::Cohort& cohort, size_t keyed_bytes,
+                    bool again) {
   Worker& worker = workers_[peer];
   worker.position = {clock,
                      clock == worker.position.first && !again ? worker.position.second + 1 : 0};
@@ -30,23 +31,43 @@ void Gathering::Add(Peer peer, Clock clock, size_t keyed_bytes, bool again) {
     worker.misses /= 2;
     worker.awaited_from = 0;
   }
-  worker.present = true;
-  if (!open_) open_ = {host_.Now(), worker.position};
-  open_->furthest = std::max(open_->furthest, worker.position);
+  if (!open_) open_ = {host_.Now(), host_.Now()};
+  if (!std::exchange(worker.present, true)) open_->last_arrival = host_.Now();
+  worker.follows_waves = cohort.wave() != 0;
+  if (!worker.follows_waves) open_->furthest = std::max(open_->furthest, {worker.position});
+  if (IsInWave(cohort)) {
+    worker.in_wave = {cohort.wave(), worker.position.second};
+    if (cohort.early() || worker.expected_with != cohort.wave())
+      worker.due_with = cohort.wave() + 1;
+    open_->in_wave = std::max(open_->in_wave, {worker.in_wave});
+    open_->early = cohort.early();
+  }
+  ++open_->requests;
   open_->keyed_bytes += keyed_bytes;
   open_->regroups = open_->regroups || again;
   Review();
+}
+
+void Gathering::Expect(Peer peer, Stamp wave) {
+  const auto found = workers_.find(peer);
+  if (found == workers_.end()) return;
+  found->second.expected_with = wave;
+  found->second.due_with = std::max(found->second.due_with, wave);
 }
 
 void Gathering::OnGone(Peer peer) {
   if (workers_.erase(peer) > 0) Review();
 }
 
-// One that is further on may be at the gate, waiting for this very batch.
 bool Gathering::IsAwaited(const Worker& worker, const Batch& batch) const {
   if (worker.present || closed_ < worker.awaited_from) return false;
-  return worker.position < batch.furthest ||
-         BoundAt(job_.ledger.schedule(), batch.furthest.first) == kAsync;
+  if (worker.follows_waves) {
+    if (!batch.in_wave || worker.in_wave >= *batch.in_wave) return false;
+    return worker.due_with == batch.in_wave->first || worker.in_wave.first == batch.in_wave->first;
+  }
+  // One that is further on may be at the gate, waiting for this very batch.
+  return batch.furthest && (worker.position < *batch.furthest ||
+                            BoundAt(job_.ledger.schedule(), batch.furthest->first) == kAsync);
 }
 
 std::optional<Time> Gathering::DueTime(const Batch& batch) const {
@@ -57,9 +78,14 @@ std::optional<Time> Gathering::DueTime(const Batch& batch) const {
     return under_way_ < kMostUnderWay ? std::optional(earliest) : std::nullopt;
   }
   if (under_way_ > 0) return std::nullopt;
+  const bool is_small = batch.keyed_bytes < batch.requests * job_.shards * kBytesPerMessage;
+  // What is fetched while the link is idle need not be fetched after the last worker has come.
+  if (batch.early && !is_small) return earliest;
+  // Each batch of small requests costs the same, so it stays open while its wave keeps coming.
+  const Time since = batch.in_wave && is_small ? batch.last_arrival : batch.opened;
   const Duration window =
       std::clamp(usual_transfer_ / 2, timing::kShortestGathering, timing::kLongestGathering);
-  return std::max(earliest, std::max(batch.opened, last_ended_) + window);
+  return std::max(earliest, std::max(since, last_ended_) + window);
 }
 
 void Gathering::Review() {
@@ -79,6 +105,8 @@ void Gathering::Review() {
     }
     worker.present = false;
   }
+  savings_.asked_bytes += open_->requests * job_.shards * kBytesPerMessage;
+  savings_.moved_bytes += job_.shards * kBytesPerMessage;
   open_.reset();
   ++closed_;
   ++under_way_;

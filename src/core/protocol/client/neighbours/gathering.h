@@ -11,9 +11,14 @@
 
 namespace paceline {
 
+// The bytes that cost as much CPU as a message and its answer do. See journal/packed-fleet.md.
+inline constexpr size_t kBytesPerMessage = 16 << 10;
+
+inline bool IsInWave(const pb::Cohort& cohort) { return cohort.wave() != 0 && !cohort.stray(); }
+
 // Decides when an aggregator stops waiting for more of its workers, and sends what it has as one
 // batch. A wait is worth a part of the time that transfers take, so batches grow just when links
-// are full.
+// are full. Workers are awaited by their waves, or by their clocks if they follow none.
 class Gathering {
  public:
   // `close` must start the batch's transfer, and that must end in OnFinished or OnAbandoned.
@@ -22,7 +27,10 @@ class Gathering {
 
   // `keyed_bytes` are those that make the batch larger. A step that comes `again` has left a group,
   // and the rest of that group is about to follow.
-  void Add(Peer peer, Clock clock, size_t keyed_bytes, bool again = false);
+  void Add(Peer peer, Clock clock, const pb::Cohort& cohort, size_t keyed_bytes,
+           bool again = false);
+  // From now on the worker is awaited with a wave only once this has named it.
+  void Expect(Peer peer, Stamp wave);
   void OnGone(Peer peer);
   void OnFinished(Duration took, size_t asked_bytes, size_t moved_bytes);
   void OnAbandoned();
@@ -31,16 +39,26 @@ class Gathering {
   float RestSeconds() const;
 
  private:
-  using Position = std::pair<Clock, int>;  // A step may read several times.
+  // A step may read several times.
+  using Position = std::pair<Clock, int>;
+  using WavePosition = std::pair<Stamp, int>;
   struct Worker {
     Position position{-1, 0};
+    bool follows_waves = false;
+    WavePosition in_wave;  // Of its last request that was no stray.
+    Stamp due_with = 0;
+    Stamp expected_with = 0;
     bool present = false;
     int misses = 0;
     uint64_t awaited_from = 0;  // The number of a batch.
   };
   struct Batch {
     Time opened;
-    Position furthest;
+    Time last_arrival;
+    std::optional<Position> furthest;  // Of those who follow no waves.
+    std::optional<WavePosition> in_wave;
+    bool early = false;
+    size_t requests = 0;
     size_t keyed_bytes = 0;
     bool regroups = false;
   };

@@ -28,9 +28,9 @@ Peer Neighbour::AggregatorFor(const std::vector<Payload>& slices) const {
   return aggregator != 0 && IsShared(slices) ? aggregator : 0;
 }
 
-void Neighbour::Add(Key key, std::vector<Payload> slices) {
+void Neighbour::Add(Key key, std::vector<Payload> slices, pb::Cohort cohort) {
   const bool is_shared = offers_.Open() && IsShared(slices);
-  offers_.Add(key, std::move(slices), is_shared);
+  offers_.Add(key, std::move(slices), is_shared, std::move(cohort));
 }
 
 void Neighbour::Remove(Key key) {
@@ -52,9 +52,11 @@ bool Neighbour::Transferring() const {
 }
 
 std::optional<uint64_t> Neighbour::StartCopy(std::span<const TableKeys> tables, MemberId member,
-                                             Clock clock) {
+                                             Clock clock, const pb::Cohort& cohort) {
   const Peer aggregator = aggregators_.Best();
-  const bool of_rows = tables.front().spec->dim() > 0;
+  size_t key_bytes = 0;
+  for (const TableKeys& table : tables) key_bytes += table.keys.size_bytes();
+  const bool of_rows = key_bytes > 0;
   if (aggregator == 0 || (of_rows && host_.Now() < rows_rest_until_)) return std::nullopt;
   Message message;
   pb::CopyRequest& request = *message.envelope.mutable_copy_request();
@@ -62,15 +64,20 @@ std::optional<uint64_t> Neighbour::StartCopy(std::span<const TableKeys> tables, 
   request.set_seen_version(job_.ledger.version());
   request.set_member(member);
   request.set_clock(clock);
+  *request.mutable_cohort() = cohort;
   const BufferScope scope(aggregator_host_->shared_memory());
+  const Buffer keys(key_bytes);
+  size_t offset = 0;
   size_t floats = 0;
   for (const TableKeys& table : tables) {
     *request.add_tables() = ShapeOf(*table.spec);
     floats += FloatsOf(table);
     if (!of_rows) continue;
-    const Buffer keys(table.keys.size_bytes());
-    std::ranges::copy(table.keys, keys.As<uint64_t>().begin());
-    message.payload.push_back(keys.Share());
+    // Even an empty part must lie inside shared memory.
+    const Buffer part = keys.Slice(table.keys.empty() ? 0 : offset, table.keys.size_bytes());
+    std::ranges::copy(table.keys, part.As<uint64_t>().begin());
+    message.payload.push_back(part.Share());
+    offset += part.size();
   }
   copies_[last_copy_] = {aggregators_.WaitFor(aggregator, floats * sizeof(float))};
   host_.Send(aggregator, std::move(message));

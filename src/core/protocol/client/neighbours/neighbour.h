@@ -30,7 +30,7 @@ class Neighbour {
   // Whether a step would now go to an aggregator, if it lay in shared memory.
   bool OffersSteps() const { return offers_.Open(); }
   // As a Stager's, for steps.
-  void Add(Key key, std::vector<Payload> slices);
+  void Add(Key key, std::vector<Payload> slices, pb::Cohort cohort);
   void Remove(Key key);
   void HoldBack(Key key) { offers_.HoldBack(key); }
   void StopHoldingBack() { offers_.HoldBack(std::nullopt); }
@@ -44,9 +44,9 @@ class Neighbour {
   // Whether a step or a copy is with an aggregator that is making progress.
   bool Transferring() const;
 
-  // The tables are all dense, or all sparse with some keys. None if there is no aggregator to ask.
-  std::optional<uint64_t> StartCopy(std::span<const TableKeys> tables, MemberId member,
-                                    Clock clock);
+  // The tables that are sparse have some keys. None if there is no aggregator to ask.
+  std::optional<uint64_t> StartCopy(std::span<const TableKeys> tables, MemberId member, Clock clock,
+                                    const pb::Cohort& cohort = {});
   std::optional<SharedCopy> TakeCopy(uint64_t id);
   void CancelCopy(uint64_t id) { copies_.erase(id); }
 

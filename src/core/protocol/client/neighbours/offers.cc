@@ -20,9 +20,9 @@ bool Offers::Open() const {
   return host_.Now() >= rest_until_ && (aggregators_.Best() != 0 || aggregators_.Seeking());
 }
 
-void Offers::Add(Key key, std::vector<Payload> slices, bool is_shared) {
+void Offers::Add(Key key, std::vector<Payload> slices, bool is_shared, pb::Cohort cohort) {
   steps_[key] = {std::move(slices), is_shared ? 0 : kOffersOfOneStep, job_.ledger.version(),
-                 job_.ledger.reshaped_at()};
+                 job_.ledger.reshaped_at(), std::move(cohort)};
   Dispatch();
 }
 
@@ -66,6 +66,7 @@ void Offers::Offer(Key key, Step& step, Peer aggregator) {
   Message message = OfferOf(key, step.offers++);
   message.envelope.mutable_offer()->set_seen_version(step.seen_version);
   message.envelope.mutable_offer()->set_reshaped_at(step.reshaped_at);
+  *message.envelope.mutable_offer()->mutable_cohort() = step.cohort;
   message.payload = JoinSlices(step.slices, *message.envelope.mutable_offer()->mutable_parts());
   step.wait = aggregators_.WaitFor(aggregator, SizeOf(message.payload));
   host_.Send(aggregator, std::move(message));

@@ -23,7 +23,7 @@ class Offers {
   // Whether an aggregator would be offered a step now.
   bool Open() const;
   // Only a step that lies in shared memory can be offered.
-  void Add(Key key, std::vector<Payload> slices, bool is_shared);
+  void Add(Key key, std::vector<Payload> slices, bool is_shared, pb::Cohort cohort);
   void Remove(Key key);
   // Keeps this step off the links, until it is called with another or with none.
   void HoldBack(std::optional<Key> key);
@@ -47,6 +47,7 @@ class Offers {
     uint32_t offers = 0;
     Version seen_version = 0;  // When it was pushed, which says what tables it means.
     Version reshaped_at = 0;
+    pb::Cohort cohort;
     AggregatorList::Wait wait;  // Names no aggregator unless an offer stands.
     std::optional<pb::Summed> summed;
     bool announced = false;  // It has had a `summed` since it was offered.

@@ -24,12 +24,14 @@ size_t KeyedBytes(const Payload& slice) {
 }  // namespace
 
 PushAggregator::PushAggregator(Host& host, AggregatorHost& aggregator_host, const JobView& job,
-                               const Catalog& catalog, Stager& stager)
+                               const Catalog& catalog, Stager& stager,
+                               std::function<void(Peer, Stamp)> expect_read)
     : host_(host),
       aggregator_host_(aggregator_host),
       job_(job),
       catalog_(catalog),
       stager_(stager),
+      expect_read_(std::move(expect_read)),
       gathering_(host, aggregator_host, job, [this] { Close(); }) {}
 
 void PushAggregator::OnOffer(Peer from, Message message) {
@@ -54,7 +56,11 @@ bool PushAggregator::IsNew(Peer from, OfferId id) {
 
 void PushAggregator::Accept(Peer from, OfferId id, Message message) {
   const pb::Offer& offer = message.envelope.offer();
-  Step step{from, id, offer.seen_version(), offer.reshaped_at(),
+  Step step{from,
+            id,
+            offer.seen_version(),
+            offer.reshaped_at(),
+            offer.cohort(),
             SeparateSlices(message.payload, offer.parts(), job_.shards)};
   size_t keyed_bytes = 0;
   for (const Payload& slice : step.slices) keyed_bytes += KeyedBytes(slice);
@@ -66,7 +72,7 @@ void PushAggregator::Accept(Peer from, OfferId id, Message message) {
     next = std::ranges::any_of((*next)->steps, overtook) ? Disband(next) : std::next(next);
   }
   open_.push_back(std::move(step));
-  gathering_.Add(from, offer.clock(), keyed_bytes, /*again=*/offer.attempt() > 0);
+  gathering_.Add(from, offer.clock(), offer.cohort(), keyed_bytes, /*again=*/offer.attempt() > 0);
 }
 
 // If the coordinator has not heard of a step that goes, the rest of its group can never be sealed.
@@ -164,6 +170,9 @@ void PushAggregator::Review() {
 void PushAggregator::Announce(Batch& batch) {
   if (!batch.announced) {
     gathering_.OnFinished(host_.Now() - batch.since, batch.offered_bytes, batch.sum_bytes);
+    for (const Step& step : batch.steps) {
+      if (IsInWave(step.cohort)) expect_read_(step.from, step.cohort.wave() + 1);
+    }
   }
   batch.announced = job_.placement.epoch();
   batch.since = host_.Now();

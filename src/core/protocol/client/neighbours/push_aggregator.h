@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
@@ -16,8 +17,10 @@ namespace paceline {
 // Sums the steps that a host's workers offer, keeps the sum staged, and tells them its group.
 class PushAggregator {
  public:
+  // `expect_read` is told whom a wave will release, since their steps are staged in time.
   PushAggregator(Host& host, AggregatorHost& aggregator_host, const JobView& job,
-                 const Catalog& catalog, Stager& stager);
+                 const Catalog& catalog, Stager& stager,
+                 std::function<void(Peer, Stamp wave)> expect_read);
 
   void OnOffer(Peer from, Message message);
   void OnDisconnect(Peer peer);
@@ -31,6 +34,7 @@ class PushAggregator {
     OfferId id;
     Version seen_version = 0;
     Version reshaped_at = 0;
+    pb::Cohort cohort;
     std::vector<Payload> slices;  // Until it is in a batch.
   };
   struct Batch {
@@ -66,6 +70,7 @@ class PushAggregator {
   const JobView& job_;
   const Catalog& catalog_;
   Stager& stager_;
+  std::function<void(Peer, Stamp)> expect_read_;
   Gathering gathering_;
   std::map<Peer, Offerer> offerers_;
   std::vector<Step> open_;

@@ -47,7 +47,8 @@ void ReadAggregator::OnRequest(Peer from, Message message) {
   members_[from] = asker.request().member();
   if (asker.wants_rows()) {
     const Asker& added = awaiting_rows_.emplace_back(std::move(asker));
-    gathering_.Add(from, added.request().clock(), BytesOf(added.tables()));
+    gathering_.Add(from, added.request().clock(), added.request().cohort(),
+                   BytesOf(added.tables()));
   } else if (!TryJoin(asker)) {
     awaiting_dense_.push_back(std::move(asker));
     FetchDense();

@@ -20,6 +20,7 @@ class ReadAggregator {
   ReadAggregator(Host& host, AggregatorHost& aggregator_host, const JobView& job, Reader& reader);
 
   void OnRequest(Peer from, Message message);
+  void Expect(Peer peer, Stamp wave) { gathering_.Expect(peer, wave); }
   void OnDisconnect(Peer peer);
   // Call when a read is complete, and on each tick.
   void Review();
