@@ -12,6 +12,7 @@ GroupBarrier::Holds GroupBarrier::Update(Peer worker, std::span<const pb::Step* 
   const auto found = entries_.find(worker);
   if (found == entries_.end() ? now.empty() : found->second == now) return {};
 
+  const bool was_held = IsHeldFromFirst(entries_[worker]);
   std::vector<StagingKey> changed;
   for (const Entry& entry : entries_[worker]) {
     changed.push_back(entry.group);
@@ -22,21 +23,29 @@ GroupBarrier::Holds GroupBarrier::Update(Peer worker, std::span<const pb::Step* 
     changed.push_back(entry.group);
     workers_[entry.group].insert(worker);
   }
+  // So only a group's last worker to come and its first to go cost a search.
+  const bool affects_others = !was_held || !IsHeldFromFirst(now);
+  Holds holds = {{worker, std::nullopt}};
+  if (!now.empty()) holds[worker] = now.front().clock;
   entries_.erase(worker);
   if (!now.empty()) entries_[worker] = std::move(now);
 
-  Holds holds = {{worker, std::nullopt}};
-  FindHolds(LinkedTo(std::move(changed)), holds);
+  if (affects_others) FindHolds(LinkedTo(std::move(changed)), holds);
   return holds;
+}
+
+bool GroupBarrier::IsHeldFromFirst(std::span<const Entry> entries) const {
+  return entries.empty() || workers_.at(entries.front().group).size() < entries.front().size;
 }
 
 // Groups link only the workers of one host, so this is quick in a fleet of any size.
 GroupBarrier::Entries GroupBarrier::LinkedTo(std::vector<StagingKey> groups) const {
   Entries linked;
+  std::set<StagingKey> visited;
   while (!groups.empty()) {
     const auto group = workers_.find(groups.back());
     groups.pop_back();
-    if (group == workers_.end()) continue;
+    if (group == workers_.end() || !visited.insert(group->first).second) continue;
     for (const Peer worker : group->second) {
       if (!linked.emplace(worker, entries_.at(worker)).second) continue;
       for (const Entry& entry : linked[worker]) groups.push_back(entry.group);

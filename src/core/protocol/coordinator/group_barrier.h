@@ -29,11 +29,13 @@ class GroupBarrier {
   };
   using Entries = std::map<Peer, std::span<const Entry>>;
 
+  // Whether a worker with these steps adds nothing to what can be sealed.
+  bool IsHeldFromFirst(std::span<const Entry> entries) const;
   Entries LinkedTo(std::vector<StagingKey> groups) const;
   static void FindHolds(Entries sealable, Holds& holds);
 
-  std::map<Peer, std::vector<Entry>> entries_;  // Only steps in groups, and no empty lists.
-  std::map<StagingKey, std::set<Peer>> workers_;
+  std::map<Peer, std::vector<Entry>> entries_;         // Only steps in groups, and no empty lists.
+  std::map<StagingKey, std::multiset<Peer>> workers_;  // Once for each of its steps in the group.
 };
 
 }  // namespace paceline
