@@ -34,12 +34,26 @@ class NetworkHost : public Interface {
   Network network_;
 };
 
+// A message holds the mutex for less time than a thread takes to sleep and wake.
+inline std::unique_lock<std::mutex> SpinThenLock(std::mutex& mutex) {
+  constexpr Duration kLongestSpin = 80us;
+  std::unique_lock lock(mutex, std::try_to_lock);
+  if (lock) return lock;
+  const Time until = Time::clock::now() + kLongestSpin;
+  while (!lock.try_lock()) {
+    if (Time::clock::now() < until) continue;
+    lock.lock();
+    break;
+  }
+  return lock;
+}
+
 // Handlers that hand each event to a state machine, one at a time, under `mutex`.
 template <typename Machine>
 NetworkHandlers HandlersFor(Machine& machine, std::mutex& mutex) {
   return {.on_message =
               [&](Sender from, Message message) {
-                const std::scoped_lock lock(mutex);
+                const std::unique_lock lock = SpinThenLock(mutex);
                 machine.OnMessage(from, std::move(message));
               },
           .on_disconnect =

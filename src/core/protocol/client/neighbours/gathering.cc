@@ -24,6 +24,8 @@ Gathering::Gathering(Host& host, AggregatorHost& aggregator_host, const JobView&
 
 void Gathering::Add(Peer peer, Clock clock, const pb::Cohort& cohort, size_t keyed_bytes,
                     bool again) {
+  // A newcomer could not be awaited, so its batch says nothing of what sharing saves.
+  if (!workers_.contains(peer)) savings_ = {};
   Worker& worker = workers_[peer];
   worker.position = {clock,
                      clock == worker.position.first && !again ? worker.position.second + 1 : 0};

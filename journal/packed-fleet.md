@@ -1,0 +1,50 @@
+# The packed fleet
+
+## The problem
+
+`paceline bench tallowmere-small` has 800 workers and 64 x 3 replicas on one machine. Each worker sent every shard four messages a clock,
+since host groups judged by bytes and left loopback alone. Goodput was 51%, with 19 of 32 cores busy.
+
+## What each change gave
+
+32 cores of an AMD EPYC VM, `--set warmup=3 --seconds 8`. Each figure is one run, and sittings differ by about 4 points.
+
+| change, on top of those above it | plain reads, % | `--set previews=true` | cores of workers and replicas, plain |
+|---|---|---|---|
+| No groups | 51 | Not run | 18.6 |
+| Groups for 16 shards or more, towers in the rows' fetch, and gathering by wave | 66 | 73 | 8.1 |
+| The coordinator searches a group's holds once, not at each beat | 62, 63 | 60, 73 | 10.5 |
+| The coordinator's threads spin for its lock | 69, 68 | 73 | 9.3 |
+
+The three parts of the second line were not timed apart. The third gains nothing at 32 workers a group. With groups of 100 goodput was 26 to 35% before it,
+and with groups of 128, 57% after it. On `laggards --workers 400 --set shards=16`, sharing gave 79% against 76%, and halved the replicas' CPU.
+Fewer shards were not tried, which is why the limit is 16. That a message costs as much as 16 KB is an estimate.
+
+## Gathering by wave
+
+A batch awaited every worker at a lower clock. But one wave has several clocks, a laggard that skips is furthest of all, and a worker that missed
+the quorum will not read yet. Now each request names its wave, or says that it is a stray. A read awaits just those whose steps the aggregator staged
+in time, which are those whom the coordinator releases. Large reads ahead of a preview wait only for the link, so that little is left after the last.
+Neither rule has been timed on separate hosts.
+
+## What failed
+
+| tried | result |
+|---|---|
+| Groups of 16, 64 or 128 | 63, 63 and 57%, against 62 or 63% for 32 |
+| A least window of 4 or 10 ms, not 1 | 68 against 69%, and 60 against 66% |
+| Fewer tasks for a sum, and loans returned with the next message | 63 against 66%, with the same CPU. Dropped |
+| One thread for the coordinator's clients | 69%, like spinning, but its views take 40 ms to leave and not 20 |
+| Holding durable steps back until the preview has come | 71 against 72%, and 73 against 73% |
+
+A trace showed that steps were staged within 20 ms, and reached the quorum over 70. We blamed the search for holds, which did cost the square of a group's size.
+But beats held the coordinator's lock for only half of that time: the rest went on putting its four threads to sleep and waking them.
+The first fast path of that search counted a group's workers and not its steps, and the simulator's full links caught it.
+
+## What is left
+
+With plain reads a wave takes 470 ms, of which compute is 333. The views and reads take 40, the sums and their staging 25, the quorum 20, and the commit 47.
+Of the commit, about 35 ms is 192 logs on one disk, and `durability=memory` gave 70% against 63%. 75% needs a wave of about 435 ms.
+
+With previews the primaries start 35 to 55 ms after the release, and workers have their answers at 70 to 90. A relay sends its hints only at the release if any of its
+workers is late. And the scenario repeats four sets of keys, so every row looks hot, and a hint is a whole step. 90% needs all of this in 35 ms.
