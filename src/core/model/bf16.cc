@@ -21,9 +21,12 @@ PACELINE_VECTORIZED void Narrow(std::span<const float> from, std::span<float> to
   }
 }
 
-PACELINE_VECTORIZED void Widen(std::span<const float> from, std::span<float> to) {
-  const auto* halves = reinterpret_cast<const Half*>(from.data());
+PACELINE_VECTORIZED void WidenHalves(const Half* halves, std::span<float> to) {
   for (size_t i = 0; i < to.size(); ++i) to[i] = std::bit_cast<float>(uint32_t{halves[i]} << 16);
+}
+
+void Widen(std::span<const float> from, std::span<float> to) {
+  WidenHalves(reinterpret_cast<const Half*>(from.data()), to);
 }
 
 Payload Recode(const Payload& slice, const std::function<Encoding(const Section&)>& wanted) {
@@ -52,6 +55,14 @@ Payload NarrowSlice(const Payload& slice, const std::function<bool(TableId)>& is
     const bool narrows = section.kind != SectionKind::kRepeats && is_bf16(section.table);
     return narrows ? Encoding::kBf16 : section.encoding;
   });
+}
+
+void WidenRow(const Section& section, size_t row, std::span<float> to) {
+  if (section.encoding == Encoding::kBf16) {
+    WidenHalves(reinterpret_cast<const Half*>(section.values.data()) + row * section.width, to);
+  } else {
+    std::ranges::copy(section.Row(row), to.begin());
+  }
 }
 
 Payload WidenSlice(const Payload& slice) {

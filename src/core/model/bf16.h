@@ -8,9 +8,13 @@
 
 namespace paceline {
 
+struct Section;
+
 // Rounds these tables' values to the nearest bf16, ties to even. Finite values stay finite.
 Payload NarrowSlice(const Payload& slice, const std::function<bool(TableId)>& is_bf16);
 // Gives float32 again. Throws InvalidArgument for a malformed slice.
 Payload WidenSlice(const Payload& slice);
+// Copies a row of a section in either encoding, as float32.
+void WidenRow(const Section& section, size_t row, std::span<float> to);
 
 }  // namespace paceline

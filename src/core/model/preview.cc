@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/model/bf16.h"
+#include "core/model/sharding.h"
 #include "core/model/summer.h"
 
 namespace paceline {
@@ -72,6 +73,14 @@ Drafts Outline(std::span<const HintedWave> waves) {
   return drafts;
 }
 
+// Or 0. The keys are sorted, and not none. Its branches do not depend on them.
+size_t LastNotAbove(std::span<const uint64_t> keys, uint64_t key) {
+  size_t first = 0;
+  for (size_t count = keys.size(); count > 1; count -= count / 2)
+    first += keys[first + count / 2] <= key ? count / 2 : 0;
+  return first;
+}
+
 }  // namespace
 
 Payload PreviewOf(const Shard& committed, std::span<const HintedWave> waves, ShardIndex index,
@@ -95,9 +104,9 @@ Payload PreviewOf(const Shard& committed, std::span<const HintedWave> waves, Sha
   return NarrowSlice(LayOutSlice(drafts), [&](TableId) { return narrows; });
 }
 
-PreviewReader::PreviewReader(std::span<const Payload> slices) : slices_(slices.size()) {
+PreviewReader::PreviewReader(std::span<const Payload> slices)
+    : slices_(slices.begin(), slices.end()) {
   for (uint32_t shard = 0; shard < slices.size(); ++shard) {
-    slices_[shard] = WidenSlice(slices[shard]);
     for (const Section& section : DecodeSlice(slices_[shard]))
       sections_[section.table].emplace_back(shard, section);
   }
@@ -113,12 +122,12 @@ Bytes PreviewReader::Tower(const pb::TableSpec& spec) const {
         section.layout != LayoutMarkOf(spec))
       return {};
     drafts[shard].push_back({section.header(), section.ShareValues()});
-    floats += section.values.size();
+    floats += section.rows;
   }
   if (floats != spec.size()) return {};
   std::vector<Payload> answers;
   answers.reserve(drafts.size());
-  for (Drafts& answer : drafts) answers.push_back(LayOutSlice(answer));
+  for (Drafts& answer : drafts) answers.push_back(WidenSlice(LayOutSlice(answer)));
   const TableKeys table{&spec};
   return ReadPlan({&table, 1}, slices_.size()).Assemble(answers).front();
 }
@@ -127,16 +136,18 @@ void PreviewReader::Refresh(const TableKeys& table, std::span<float> rows) const
   const auto found = sections_.find(TableIdOf(table.spec->name()));
   if (found == sections_.end()) return;
   const uint32_t dim = table.spec->dim();
-  size_t count = 0;
-  for (const auto& [shard, section] : found->second) count += section.keys.size();
-  absl::flat_hash_map<uint64_t, const float*> hot(count);
+  std::vector<absl::InlinedVector<const Section*, 1>> by_shard(slices_.size());
   for (const auto& [shard, section] : found->second) {
     if (section.kind != SectionKind::kSparse || section.width != dim) return;
-    for (size_t i = 0; i < section.rows; ++i) hot[section.keys[i]] = section.Row(i).data();
+    by_shard[shard].push_back(&section);
   }
+  // A large fleet's preview has many times the rows of one read, so it is searched where it lies.
   for (size_t i = 0; i < table.keys.size(); ++i) {
-    const auto row = hot.find(table.keys[i]);
-    if (row != hot.end()) std::copy_n(row->second, dim, &rows[i * dim]);
+    const uint64_t key = table.keys[i];
+    for (const Section* section : by_shard[ShardOfKey(found->first, key, by_shard.size())]) {
+      const size_t row = LastNotAbove(section->keys, key);
+      if (section->keys[row] == key) WidenRow(*section, row, rows.subspan(i * dim, dim));
+    }
   }
 }
 
