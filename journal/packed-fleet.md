@@ -18,7 +18,8 @@ since host groups judged by bytes and left loopback alone. Goodput was 51%, with
 
 The three parts of the second line were not timed apart. The third gains nothing at 32 workers a group. With groups of 100 goodput was 26 to 35% before it,
 and with groups of 128, 57% after it. On `laggards --workers 400 --set shards=16`, sharing gave 79% against 76%, and halved the replicas' CPU.
-Fewer shards were not tried, which is why the limit is 16. That a message costs as much as 16 KB is an estimate.
+The last two figures for previews
+also have each worker search the preview where it lies, and no longer widen and hash all of it, which saved under a core. Fewer shards were not tried, which is why the limit is 16. That a message costs as much as 16 KB is an estimate.
 
 ## Gathering by wave
 

@@ -314,7 +314,8 @@ bool Worker::StartCopy() {
   copied_ = {AllKeysOf(random().OneOf({kStripes, kMarks}), session_->catalog())};
   TableKeys& table = copied_.front();
   if (!table.keys.empty()) table.keys = table.keys.subspan(random().Between(0, 3), kCells / 2);
-  copy_ = session_->neighbour().StartCopy(copied_, step_.member, step_.clock);
+  copy_ = session_->neighbour().StartCopy(copied_, step_.member, step_.clock,
+                                          session_->membership().CohortOfRead());
   if (copy_) phase_ = Phase::kCopying;
   return copy_.has_value();
 }

@@ -46,7 +46,7 @@ class Neighbour {
 
   // The tables that are sparse have some keys. None if there is no aggregator to ask.
   std::optional<uint64_t> StartCopy(std::span<const TableKeys> tables, MemberId member, Clock clock,
-                                    const pb::Cohort& cohort = {});
+                                    const pb::Cohort& cohort);
   std::optional<SharedCopy> TakeCopy(uint64_t id);
   void CancelCopy(uint64_t id) { copies_.erase(id); }
 
