@@ -15,10 +15,11 @@ since host groups judged by bytes and left loopback alone. Goodput was 51%, with
 | Groups for 16 shards or more, towers in the rows' fetch, and gathering by wave | 66 | 73 | 8.1 |
 | The coordinator searches a group's holds once, not at each beat | 62, 63 | 60, 73 | 10.5 |
 | The coordinator's threads spin for its lock | 69, 68 | 73 | 9.3 |
+| No rest for the batches in which a group first meets. The host was busier | 68, 62 | 70, 70 | 10.1 |
 
 The three parts of the second line were not timed apart. The third gains nothing at 32 workers a group. With groups of 100 goodput was 26 to 35% before it,
 and with groups of 128, 57% after it. On `laggards --workers 400 --set shards=16`, sharing gave 79% against 76%, and halved the replicas' CPU.
-The last two figures for previews
+From the third line on, previews
 also have each worker search the preview where it lies, and no longer widen and hash all of it, which saved under a core. Fewer shards were not tried, which is why the limit is 16. That a message costs as much as 16 KB is an estimate.
 
 ## Gathering by wave
