@@ -21,11 +21,11 @@ from pathlib import Path
 
 from logs import Log
 from models import TOWERS
-from race import SETTINGS, Race, Site, processes, wait_for
+from race import PACELINE_SYSTEMS, SETTINGS, Race, Site, processes, wait_for
 from report import report
 
 _RUNNERS = {
-    **dict.fromkeys(("paceline", "lockstep", "async", "tour"), ("on_paceline", "run")),
+    **dict.fromkeys(PACELINE_SYSTEMS, ("on_paceline", "run")),
     **dict.fromkeys(("torchrec", "ddp"), ("on_sync_peers", "run")),
     "rpc": ("on_async_peers", "run_rpc"),
     "hogwild": ("on_async_peers", "run_hogwild"),

@@ -18,6 +18,7 @@ import paceline.torch as pt
 
 ROW_RANGE = 0.01  # Rows start uniform within this of zero.
 SHAMPOO_BLOCK = 128
+PACELINE_SYSTEMS = "paceline", "lockstep", "async", "tour"
 _BETA2 = 0.99
 SETTINGS = tomllib.loads(Path(__file__).with_name("settings.toml").read_text())
 
@@ -77,6 +78,8 @@ class Race:
             return pt.Shampoo(parameters, self.rate, betas, SHAMPOO_BLOCK, raw=self.raw)
         if self.optimizer == "nadam":
             return torch.optim.NAdam(parameters, self.rate, betas)
+        if self.raw and self.system in PACELINE_SYSTEMS:  # Blocks of one make it Adam, with `raw`.
+            return pt.Shampoo(parameters, self.rate, betas, 1, raw=self.raw)
         return torch.optim.Adam(parameters, self.rate, betas, **options)
 
 

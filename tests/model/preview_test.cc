@@ -252,9 +252,11 @@ TEST_F(Hints, FollowTheRowsThatKeepComingAndLeaveOutTheRare) {
   const auto hot_among = [](const Keys& keys) {
     return std::ranges::lower_bound(keys, 100) - keys.begin();
   };
-  for (int step = 0; step < 20; ++step) {
+  // Until it can tell them apart, it leaves out none.
+  for (int step = 0; step < 2; ++step) EXPECT_EQ(Push(WithRareKeys(100)).keys.size(), 100 + kRare);
+  for (int step = 2; step < 20; ++step) {
     const Keys keys = Push(WithRareKeys(100)).keys;
-    EXPECT_GE(hot_among(keys), step < 2 ? 0 : 100);
+    EXPECT_EQ(hot_among(keys), 100);
     EXPECT_LT(keys.size(), 100 + kRare / 50);
   }
   for (int step = 0; step < 10; ++step) Push(WithRareKeys(0));

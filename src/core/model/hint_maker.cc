@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <utility>
 
 #include "core/base/hash.h"
 
@@ -43,11 +44,17 @@ std::vector<Payload> HintMaker::HintsOf(std::span<const Payload> slices,
   const uint32_t window = WindowFor(examples);
   const size_t slots = std::min(std::bit_ceil(keys * window * kSlotsPerSighting), kMostSlots);
   // With slack, since growing forgets all.
-  if (sightings_.size() * 2 < slots) sightings_.assign(slots, {});
+  if (sightings_.size() * 2 < slots) {
+    sightings_.assign(slots, {});
+    blind_steps_ = 2;
+  }
+  // Until it can tell, every row counts as hot: the hottest ones must never be old.
+  const bool sorts =
+      std::exchange(blind_steps_, std::max(blind_steps_ - 1, 0)) == 0 && row_bytes > kFewRowBytes;
   ++step_;
   std::vector<Payload> hints;
   for (const Sections& sections : by_shard)
-    hints.push_back(HintOf(sections, row_bytes > kFewRowBytes ? window : kEveryRow));
+    hints.push_back(HintOf(sections, sorts ? window : kEveryRow));
   return hints;
 }
 

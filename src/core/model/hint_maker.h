@@ -28,6 +28,7 @@ class HintMaker {
   bool NoteAndJudge(TableId table, uint64_t key, uint32_t window);
 
   std::vector<Sightings> sightings_;
+  int blind_steps_ = 0;
   uint16_t step_ = UINT16_MAX / 2;
 };
 
