@@ -41,6 +41,7 @@ class Quorum {
 
  private:
   bool IsMet() const;
+  bool MayClose() const;
   void NoteCommit(Duration took);
   Duration LongestWait() const { return 2 * (Patience() + commit_); }
   void ChooseWhetherToPreview();
