@@ -163,20 +163,14 @@ bool Quorum::IsMet() const {
          (fresh >= least_size_ && now - started_ >= usual_wait_) || now - held_since_ >= Patience();
 }
 
-// A wave's steps set out as it closes. So until the last wave's round is sealed, closing would mix
-// the two in one update. A step that never comes is not waited for long.
-bool Quorum::MayClose() const {
-  return !closes_with_ && IsMet() && !round_.IsOwedSince(host_.Now() - LongestWait() / 2);
-}
-
 bool Quorum::IsDue(Duration oldest_ready) const {
   // The wave's round may have been abandoned.
   if (closes_with_) return *closes_with_ > ledger_.version();
-  return MayClose() || round_.IsDue() || oldest_ready > 2 * Patience();
+  return IsMet() || round_.IsDue() || oldest_ready > 2 * Patience();
 }
 
 std::optional<pb::Preview::Wave> Quorum::TryPreview() {
-  if (!wants_hints_ || !active() || !MayClose()) return std::nullopt;
+  if (!wants_hints_ || !active() || closes_with_ || !IsMet()) return std::nullopt;
   pb::Preview::Wave wave;
   WaveRound::Steps steps;
   hinted_.clear();
@@ -201,11 +195,9 @@ std::optional<pb::Preview::Wave> Quorum::TryPreview() {
 void Quorum::OnAllSealed(Version version) {
   // While most wait at the gate, the wave has not begun.
   if (2 * clients_.tally().needs_gate > size_) started_ = host_.Now();
-  if (const std::optional<Time> released = round_.OnAllSealed()) {
-    if (!timed_round_) timed_round_ = {version, *released};
-    return;  // The next wave may be previewed now.
-  }
-  if (!MayClose()) return;
+  if (const auto released = round_.OnAllSealed(); released && !timed_round_)
+    timed_round_ = {version, *released};
+  if (closes_with_ || !IsMet()) return;
   closes_with_ = version;
   closed_ = host_.Now();
 }

@@ -41,7 +41,6 @@ class Quorum {
 
  private:
   bool IsMet() const;
-  bool MayClose() const;
   void NoteCommit(Duration took);
   Duration LongestWait() const { return 2 * (Patience() + commit_); }
   void ChooseWhetherToPreview();

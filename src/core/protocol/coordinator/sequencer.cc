@@ -115,19 +115,14 @@ void Sequencer::ReviewMemory() {
 void Sequencer::Advance() {
   clients_.RequireReceiptsFrom(director_.receipts_epoch());
   FollowSealedRound();
-  PreviewIfDue();
+  if (std::optional<pb::Preview::Wave> wave = quorum_.TryPreview()) {
+    Message message;
+    *message.envelope.mutable_preview()->mutable_wave() = *std::move(wave);
+    director_.SendToPrimaries(message);
+    announcer_.SendViewsToAll();
+  }
   SealIfDue();
   CloseWaveIfDue();
-  PreviewIfDue();  // It may have waited for that seal.
-}
-
-void Sequencer::PreviewIfDue() {
-  std::optional<pb::Preview::Wave> wave = quorum_.TryPreview();
-  if (!wave) return;
-  Message message;
-  *message.envelope.mutable_preview()->mutable_wave() = *std::move(wave);
-  director_.SendToPrimaries(message);
-  announcer_.SendViewsToAll();
 }
 
 void Sequencer::CloseWaveIfDue() {

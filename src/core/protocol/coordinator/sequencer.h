@@ -44,7 +44,6 @@ class Sequencer {
   void Commit(const pb::Manifest& manifest);
   Version Unapplied() const;
   void SealIfDue();
-  void PreviewIfDue();
   void CloseWaveIfDue();
   void Seal();
   void Complete(pb::Manifest& manifest);

@@ -29,7 +29,6 @@ class WaveRound {
   }
 
   bool IsOwed() const { return owed_since_.has_value(); }
-  bool IsOwedSince(Time time) const { return owed_since_ > time; }
   bool IsDue() const { return is_overdue_ || (IsOwed() && uploading_.empty()); }
 
   // Call when every ready step is in a round. If the wave's all are, gives the time of its release.

@@ -159,7 +159,7 @@ void Previewer::MakePreview(Stamp wave) {
   served_.Inspect(
       [this, made, waves = std::move(waves)](const Shard& committed) {
         try {
-        made->payload = PreviewOf(committed, waves, config_.shard, config_.parallel);
+          made->payload = PreviewOf(committed, waves, config_.shard, config_.parallel);
           PackKeys(*made);
         } catch (const InvalidArgument&) {
           // Hints that do not fit each other. No reader takes so old a preview.
