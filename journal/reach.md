@@ -104,6 +104,7 @@ At `bf4d1b1`, 4 of 54,000 seeds replaced a primary in a run with no fault.
 |---|---|---|---|
 | 3126, 50860 | One connection lost three packets running, and its worker was waited for | On full links one worker's silence must last three times as long, up to 2.5 s in all. The average's price stays | One worker's cut is routed around that much later |
 | 34273 | A replica lost two greetings and so stopped beating, then lost two beats. One grace had to cover both | It beats on for the grace | 0.3 s more to find a deaf replica on full links |
-| 14337 | Only a primary that was short of memory gave turns to small pushes, so only it was timed | Such a primary is not timed | Until memory has been ample for 3 s, only its rounds can show a slow link |
+| 14337 | Only a primary that was short of memory gave turns to small pushes, so only it was timed | No intake is timed while a worker waits for memory | Until memory has been ample for 3 s, only rounds can show a slow link |
 
-For the first we considered the longer price for all complaints. A busy machine's round trips look like a full link's, so every cut there would have cost 2.5 s.
+We first stopped the clock of the full primary alone, and its neighbours then looked slow beside it, in 2 of 72,000 seeds.
+For the first kind we considered the longer price for all complaints. A busy machine's round trips look like a full link's, so every cut there would have cost 2.5 s.

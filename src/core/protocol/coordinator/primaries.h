@@ -15,6 +15,7 @@ namespace paceline {
 struct Reach {
   std::vector<uint32_t> unreached;  // By slot: the workers that it does not answer.
   bool costly = false;              // The primary's silence has cost as much as a change would.
+  bool short_of_memory = false;     // Some worker waits for it, here or at another shard.
 };
 
 // Which replica is each shard's primary, and which should be. It proposes changes, and the director

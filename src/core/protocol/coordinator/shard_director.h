@@ -27,7 +27,10 @@ class ShardDirector {
   void OnBeat(ReplicaRoster::Position at);
   // Call when the roster has changed who sits where.
   void OnSlotsChanged();
-  void OnReach(uint32_t shard, const Reach& reach) { primaries_.OnReach(shard, reach); }
+  void OnReach(uint32_t shard, const Reach& reach) {
+    primaries_.OnReach(shard, reach);
+    if (reach.short_of_memory) speeds_.OnMemoryShort();
+  }
   // Acts on timeouts and lost connections.
   void Review();
 

@@ -8,6 +8,7 @@
 
 #include "core/base/host_name.h"
 #include "core/protocol/timing/replication.h"
+#include "core/protocol/timing/staging.h"
 
 namespace paceline {
 namespace {
@@ -68,7 +69,8 @@ void SpeedWatch::Sample(uint32_t shard, Version committed, Duration elapsed) {
     const Duration intake = heard.beat.intake_micros() * 1us;
     const Duration before = std::exchange(slot.reported_intake, intake).value_or(intake);
     if (primaries_.of(shard) != index) continue;
-    const Duration taking_in = std::max<Duration>(intake - before, 0s);
+    const bool comparable = memory_short_ < host_.Now() - timing::kTurnExpiry;
+    const Duration taking_in = comparable ? std::max<Duration>(intake - before, 0s) : 0s;
     slot.intake.Busy(taking_in);
     slot.leading.Busy(taking_in + (IsDelivering(shard) ? elapsed : 0s));
   }

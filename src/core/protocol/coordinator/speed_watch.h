@@ -40,6 +40,9 @@ class SpeedWatch {
 
   // Call it on each tick.
   void Review(Version committed);
+  // At a primary that is short of memory small pushes take turns too, and come twice. So for a
+  // while, times of intake cannot be compared.
+  void OnMemoryShort() { memory_short_ = host_.Now(); }
   // A bit for each slot.
   uint32_t SlowSlots(uint32_t shard) const;
   // A sentence; empty if no replica is slow.
@@ -65,6 +68,7 @@ class SpeedWatch {
   const RoundTracker& round_;
   std::vector<std::vector<Slot>> shards_;
   Time sampled_;
+  std::optional<Time> memory_short_;
   Duration span_{};  // Sampled since the last comparison.
 };
 

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "core/protocol/timing/staging.h"
 #include "core/protocol/wire/capacity.h"
 
 namespace paceline {
@@ -184,7 +183,6 @@ void PushTurns::GrantTurns() {
       const bool is_busy =
           turns_.granted().transfers > 0 || (last && last->state == State::kArrived);
       if (!granted || is_busy) {
-        lacked_memory_ = host_.Now();
         if (!std::exchange(lacks_memory_, true)) Answer(turn->peer, ask, pb::Receipt::FULL);
         return;
       }
@@ -200,9 +198,6 @@ void PushTurns::GrantTurns() {
 void PushTurns::Tick() {
   turns_.Review();
   OnProgress();
-  // Without memory, small pushes take turns too, and come twice. Other primaries have no such work.
-  const Duration busy = turns_.BusyTime() - std::exchange(busy_at_tick_, turns_.BusyTime());
-  if (lacked_memory_ < host_.Now() - timing::kTurnExpiry) busy_ += busy;
   staging_area_.set_waits_for_link(!turns_.waiting().empty() && turns_.Next() == nullptr);
 }
 

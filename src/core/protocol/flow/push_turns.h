@@ -26,8 +26,7 @@ class PushTurns {
   void OnProgress();
   void Tick();
   bool Shed() { return turns_.Shed(); }
-  // For how long pushes have been arriving in their turns, while memory was ample.
-  Duration BusyTime() const { return busy_; }
+  Duration BusyTime() const { return turns_.BusyTime(); }
   void set_yielding(bool yielding) { turns_.set_yielding(yielding); }
 
  private:
@@ -55,9 +54,6 @@ class PushTurns {
   bool lacks_memory_ = false;  // For the first waiter.
   StagingKey last_arrival_;    // It has a turn until it is staged.
   size_t largest_slice_ = 0;
-  Duration busy_{};
-  Duration busy_at_tick_{};  // By the queue's count.
-  std::optional<Time> lacked_memory_;
 };
 
 }  // namespace paceline
