@@ -240,6 +240,13 @@ ran faster (0.60 against 0.54), since the commit ends the wait anyway.
 What a preview does not equal in its commit: it counts no steps towards admission, so a new row shows a wave later. And it is clipped by the
 last committed clock's norm, so the very wave that brings a spike is previewed unclipped.
 
+| run | configurations | saved steps | reads | verdict |
+|---|---|---|---|---|
+| Seed 21, at `eacb223` | `clipped`, `hosts+previews`, `large+previews` | 10,155 | 17,751 | **Rows expired late** |
+| Seed 22, on `7a76374` | `clipped`, and previews with `memory`, `large` and `tls+hosts+bf16` | 25,983 | 43,814 | **Rows expired late, and a worker exited** |
+| Seed 22, with the ledger mended | `clipped`, `large+previews` | 17,865 | 28,274 | No violation |
+| Seed 23, at `a4adb8d`: 175 episodes | Those of the second run, and `disk` | 42,081 | 67,748 | No violation. In 4,088 reads the tower was ahead of the commit |
+
 One Python worker of the second run ended with SIGHUP while it was paused. Neither the product nor the rig sends that. The shell that had
 started the run in the background exited in the same second, so later runs stayed in the foreground. That cause is likely, and not proven.
 It may also be the unexplained exit of the first audit.
