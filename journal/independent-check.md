@@ -246,6 +246,7 @@ last committed clock's norm, so the very wave that brings a spike is previewed u
 | Seed 22, on `7a76374` | `clipped`, and previews with `memory`, `large` and `tls+hosts+bf16` | 25,983 | 43,814 | **Rows expired late, and a worker exited** |
 | Seed 22, with the ledger mended | `clipped`, `large+previews` | 17,865 | 28,274 | No violation |
 | Seed 23, at `a4adb8d`: 175 episodes | Those of the second run, and `disk` | 42,081 | 67,748 | No violation. In 4,088 reads the tower was ahead of the commit |
+| Seed 24, at `5b27336`: 45 episodes | `clipped`, and previews with `large` and `tls+hosts+bf16` | 11,366 | 18,413 | No violation |
 
 One Python worker of the second run ended with SIGHUP while it was paused. Neither the product nor the rig sends that. The shell that had
 started the run in the background exited in the same second, so later runs stayed in the foreground. That cause is likely, and not proven.
