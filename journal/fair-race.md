@@ -56,3 +56,38 @@ Reading ahead, with the longer momentum that it allows, is worth 0.4 to 1.8%. NA
 
 On separate hosts the rival took 99, 80 and 48 thousand examples a second with batches of 1,024, 512 and 256. At 1,024 it reaches no
 target. At 256 it needs 0.87 to 1 times the examples of 512, at 0.6 of the pace. So it races with 512.
+
+## The searches with Shampoo, and ours
+
+The share of the pass after which the target was passed for good, by the same method. The rival had eight tries with Shampoo, and so had we. With Adam we had seven to its twenty, and Adagrad is not tuned for us.
+A larger batch is quicker on separate hosts: 1,024 gave us about 1.3 times the pace of 512. We chose by the share over that pace, except that for the DLRM we took the run with the lowest final loss,
+since its curve drops at a time that varies much between runs. The rival's tries were judged likewise.
+
+| system | tower | batch | rate | beta1 | raw share | rows' rate | accumulator | warm-up | DLRM | DCN | DIN | MaskNet |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| rpc | shampoo | 512 | 0.003 | 0.92 | 0.07 | 0.13 | 0.15 | 0.05 | 0.85 | 0.72 | never | 0.92 |
+| rpc | shampoo | 512 | 0.003 | 0.96 | 0.04 | 0.13 | 0.15 | 0.05 | 0.80 | 0.74 | 1.00 | 0.85 |
+| rpc | shampoo | 512 | 0.005 | 0.92 | 0.07 | 0.13 | 0.15 | 0.05 | never | 0.81 | never | never |
+| rpc | shampoo | 512 | 0.003 | 0.92 | 0.07 | 0.13 | 0.15 | 0.02 | never | 0.76 | never | 0.86 |
+| rpc | shampoo | 512 | 0.0018 | 0.92 | 0.07 | 0.13 | 0.15 | 0.05 | never | 0.74 | never | never |
+| rpc | shampoo | 512 | 0.003 | 0.92 | 0.07 | 0.25 | 0.4 | 0.05 | 0.92 | 0.94 | never | never |
+| rpc | shampoo | 512 | 0.003 | 0.85 | 0.1 | 0.13 | 0.15 | 0.05 | never | 0.78 | never | 0.90 |
+| rpc | shampoo | 1024 | 0.004 | 0.92 | 0.07 | 0.13 | 0.15 | 0.05 | never | 0.81 | never | never |
+| paceline | adam | 256 | 0.002 | 0.9 | 0.0 | 0.13 | 0.15 | 0.05 | never | 0.91 | 0.80 | 0.84 |
+| paceline | adam | 512 | 0.003 | 0.9 | 0.0 | 0.13 | 0.15 | 0.05 | 0.90 | 0.95 | 0.85 | 0.91 |
+| paceline | adam | 512 | 0.005 | 0.9 | 0.0 | 0.2 | 0.15 | 0.05 | 0.99 | never | 0.81 | 0.85 |
+| paceline | adam | 640 | 0.004 | 0.93 | 0.05 | 0.2 | 0.15 | 0.06 | never | never | 0.85 | not run |
+| paceline | adam | 800 | 0.005 | 0.93 | 0.05 | 0.2 | 0.15 | 0.06 | 0.90 | never | 0.88 | 0.99 |
+| paceline | adam | 1024 | 0.006 | 0.93 | 0.05 | 0.25 | 0.15 | 0.06 | 0.98 | never | never | never |
+| paceline | adam, quorum 0.5 | 512 | 0.003 | 0.9 | 0.0 | 0.13 | 0.15 | 0.05 | 0.99 | 0.97 | 1.00 | 0.95 |
+| paceline | shampoo | 512 | 0.003 | 0.93 | 0.05 | 0.13 | 0.15 | 0.05 | 0.87 | 0.74 | 0.93 | 0.82 |
+| paceline | shampoo | 640 | 0.006 | 0.93 | 0.05 | 0.13 | 0.15 | 0.03 | 0.98 | 0.76 | never | 0.86 |
+| paceline | shampoo | 640 | 0.0018 | 0.95 | 0.05 | 0.13 | 0.15 | 0.05 | 0.94 | 0.71 | 0.94 | 0.95 |
+| paceline | shampoo | 640 | 0.003 | 0.93 | 0.05 | 0.07 | 0.02 | 0.05 | never | 0.83 | never | never |
+| paceline | shampoo | 640 | 0.003 | 0.93 | 0.05 | 0.2 | 0.1 | 0.12 | 0.87 | 0.76 | 0.91 | 0.90 |
+| paceline | shampoo | 800 | 0.004 | 0.93 | 0.05 | 0.2 | 0.3 | 0.05 | 0.99 | 0.73 | 0.95 | 0.90 |
+| paceline | shampoo | 800 | 0.003 | 0.85 | 0.0 | 0.13 | 0.15 | 0.05 | 0.98 | 0.74 | never | 0.91 |
+| paceline | shampoo | 1024 | 0.004 | 0.93 | 0.05 | 0.13 | 0.15 | 0.05 | never | 0.77 | never | 0.98 |
+
+An outside imitation had found Shampoo 1.0 to 1.5 times better than Adam, at batches of 1,024. With Adam free to take a smaller batch, it is clearly better only on DCN, somewhat on MaskNet, and
+worse on DIN. The rival's Shampoo finds its roots while it holds its lock, as plain PyTorch does.

@@ -31,7 +31,7 @@ just missed a wave goes on at once, and usually makes the next.
 tables are in every batch, and behave like the tower. That ruled out fetching rows early, and it is what spoils previews.
 Letting the quickest go on doubles the old share for 5% of speed. Both were edits of a few lines, and were not committed.
 
-**Previews** (d11ff14) stay, for those who ask. Workers send the towers' gradients a second time, as hints, so staging,
+**Previews** (d11ff14, since replaced by [the fast lane](fast-lane.md)) stayed, for those who asked. Workers send the towers' gradients a second time, as hints, so staging,
 flow control and the log are untouched. We first meant to preview a sealed round from its staged slices, which saves
 only the commit, 12 ms of 122 on one machine, and leaves the rows just as old. What previews lack is the hot rows: hinting and
 previewing those too is the next thing to try for 40 MB steps.

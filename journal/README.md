@@ -1,0 +1,85 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. An entry tells what was known at its time. [The manual](../README.md#documentation) describes today.
+
+## The main job
+
+- [A fair race](fair-race.md)
+- [The fast lane](fast-lane.md)
+- [Shampoo on the servers](shampoo.md)
+- [A moving average on the servers](moving-average.md)
+- [The rows' accumulator, and what suits the built-in models](row-settings.md)
+- [Clipping by the fleet's norm](global-clipping.md)
+- [Fresh towers](fresh-towers.md)
+- [The race](race.md)
+- [Age-aware steps](age-aware-steps.md)
+- [Adam and FTRL when rounds are short](short-rounds-and-adam.md)
+- [The trim deadline](trim-deadline.md)
+- [The packed fleet](packed-fleet.md)
+
+## Rounds and the data path
+
+- [The round protocol](round-protocol.md)
+- [When to seal a round](round-pacing.md)
+- [Keeping the pipeline full](overlapping-rounds.md)
+- [A shorter commit](short-commit.md)
+- [Making the data path fast](data-path.md)
+- [The transport](transport.md)
+- [How the client waits, and how Python reaches it](client-threads.md)
+- [Host groups by default](host-groups.md)
+- [A read that its worker may change, in a host group](private-reads.md)
+- [Sending fewer bytes](fewer-bytes.md)
+- [The bytes that replication costs](replicated-bytes.md)
+- [Flow control](flow-control.md)
+- [Telling a full link from a dead server](full-links.md)
+- [The row cache and prefetch](row-cache.md)
+- [One read a step from PyTorch](one-read-a-step.md)
+- [Pushing from Python without a copy](lending-from-python.md)
+- [Huge pages, the second time](huge-pages.md)
+- [Messages at fleet scale](fleet-scale.md)
+
+## Faults
+
+- [Failure detection](failure-detection.md)
+- [Who reaches whom, and where primaries go](reach.md)
+- [Idle, stalled and cut workers](sick-workers.md)
+- [One command for each host](hosts.md)
+- [etcd, and how we use it](etcd.md)
+- [Rebuilding a replica under load](rebuilding.md)
+- [Moving a replica](moving-replicas.md)
+- [Restarting under load](planned-handover.md)
+
+## Stored state
+
+- [How a shard stores and sums rows](table-storage.md)
+- [The log and snapshot files](log-and-snapshots.md)
+- [A ledger that forgets](bounded-ledger.md)
+- [A shard that fills up](capacity.md)
+- [Admitting rows by count](admission.md)
+- [Checkpoints, restores and running without a log](checkpoints.md)
+- [Rolling back, and dropping tables](rollback.md)
+- [Increments, and checkpoints that share rows](increments.md)
+- [Snapshots and followers](followers.md)
+- [Starting rows that do not fit one step](loading-large-tables.md)
+
+## Users and their data
+
+- [Giving PyTorch's result](pytorch-parity.md)
+- [The job owns the whole model](model-state.md)
+- [The loop's own state](loop-state.md)
+- [Passes over files, and loading ahead](passes-over-files.md)
+- [Reading data files](data-files.md)
+- [Default names and stops](default-names.md)
+- [The job and the loss target](job-and-target.md)
+- [Local clusters: ports, orphans and etcd](local-clusters.md)
+
+## Evidence
+
+- [The simulator, and what it found](simulator.md)
+- [Checking the promises from outside](checker.md)
+- [An independent check](independent-check.md)
+- [Running the whole suite](test-suite.md)
+- [What we assume of other software](outside-assumptions.md)
+- [Prior work: what we take and what we leave](prior-work.md)
+- [The baseline](baseline.md)
+- [The figures of 0.1.0 on one machine, and what became of them](figures-0.1.0.md)
