@@ -61,7 +61,7 @@ target. At 256 it needs 0.87 to 1 times the examples of 512, at 0.6 of the pace.
 
 The share of the pass after which the target was passed for good, by the same method. The rival had eight tries with Shampoo, and so had we. With Adam we had seven to its twenty, and Adagrad is not tuned for us.
 A larger batch is quicker on separate hosts: 1,024 gave us about 1.3 times the pace of 512. We chose by the share over that pace, except that for the DLRM we took the run with the lowest final loss,
-since its curve drops at a time that varies much between runs. The rival's tries were judged likewise.
+since its curve drops at a time that varies much between runs. The rival's were chosen by the share over its own pace.
 
 | system | tower | batch | rate | beta1 | raw share | rows' rate | accumulator | warm-up | DLRM | DCN | DIN | MaskNet |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|

@@ -50,7 +50,7 @@ When the step sets out was switched every 1.7 s inside one run. Milliseconds a c
 We had expected the first to win, since it leaves the links to the fast lane. But the host's sum then competes with the next compute, while during the wave all cores are idle. And the round
 then commits just as the next wave closes, so 7 to 10% of reads found their preview too old, against 4 to 5%.
 
-A quorum of 16 or 12 in place of 20 shortened the clock by 0 to 7%, and by up to 24% with `bf16` tables. With a quorum of 12, three of the four models needed 4 to 18% more examples. We left it at 0.8.
+A quorum of 16 or 12 in place of 20 shortened the clock by 0 to 7%, and by up to 24% with `bf16` tables. With a quorum of 12, the four models needed 2 to 18% more examples. We left it at 0.8.
 
 ## Where a clock goes now
 
@@ -69,7 +69,8 @@ Of those 25, the host's sum takes 2 to 3, the upload of 1.4 MB about 8, the prim
 
 The lane uses about two of the default bound's three clocks, since a step commits a clock after its wave. At 96 workers, 18 to 22% of steps then waited at the gate. The commit that
 opens it is newer than the preview in hand, so 14 to 16% of reads fell back on the committed tower, which is a wave old. With a bound of 8 nobody waited, 1 to 4% fell back, the pace
-rose from 311 to 353, and the loss fell from 0.5242 to 0.5219. Previews still reached a loss of 0.54 to 0.525 sooner than plain reads there, by 1.0 to 1.2 times, in three runs of four. In the fourth they were up to 9% later, or never got there.
+rose from 311 to 353, and the loss fell from 0.5242 to 0.5219. Under the default bound, two runs of four reached each loss from 0.54 to 0.525 sooner than plain reads, by 1.1 to 1.2 times.
+The other two were within 10% of plain reads down to 0.533, and ended there.
 
 **Open:** the primaries should make a preview again when a reader has seen a newer version. That takes as long as the plain read that it would replace. About 1% of loss at 96 workers
 is unexplained even with a wide bound. The suspects are the late fifth of the steps, which no preview shows, and the clipping's estimate.
