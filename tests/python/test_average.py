@@ -2,6 +2,7 @@
 
 import copy
 import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -135,7 +136,16 @@ def test_asking_for_an_average_that_nobody_keeps_is_refused(job, worker, tmp_pat
         with pytest.raises(ValueError, match="keeps a moving average"):
             ask()
     paceline.export(tmp_path / "model", job)
-    again = ["paceline", "export", tmp_path / "again", "--averaged", "--from", tmp_path / "model"]
+    again = [
+        sys.executable,
+        "-m",
+        "paceline",
+        "export",
+        tmp_path / "again",
+        "--averaged",
+        "--from",
+        tmp_path / "model",
+    ]
     assert "needs a job" in subprocess.run(again, capture_output=True, text=True).stderr
 
 
