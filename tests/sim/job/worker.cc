@@ -410,6 +410,7 @@ void Worker::TakeItems(PushedStep& pushed) {
     for (uint64_t item = range.begin(); item < range.end(); ++item) pushed.items.push_back(item);
   }
   Require(pushed.items.size() <= kBatchItems, "{} was offered more than a batch", name());
+  if (pushed.items.size() == 1) world().Count("short batch offered");
   if (trimmed_ && pushed.items.size() > 1) pushed.items.resize(1);
 }
 

@@ -114,9 +114,9 @@ bool PassShare::PrepareOffer(const Unsaved& unsaved) {
   if (!Joined() || unsaved.releases || AwaitsExtension()) return false;
   const Ranges& share = job_.ledger.worker().share();
   const uint64_t free = CountItems(share) - unsaved.items_used;
-  const bool more_to_come = job_.ledger.pass_unclaimed() > 0;
-  if (unsaved.steps > 0 && free < (more_to_come ? batch_ + FairlyAhead(job_, ahead_) : 1))
-    return false;
+  // Even the pass's last short batch waits, since a laggard may yet give items back. An earlier
+  // step's commit would then round this share up to whole batches, and leave two more short ones.
+  if (unsaved.steps > 0 && free < batch_ + FairlyAhead(job_, ahead_)) return false;
   Offer(batch_, unsaved);
   return true;
 }
