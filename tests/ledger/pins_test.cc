@@ -99,18 +99,20 @@ TEST_F(Pins, AnyNumberOfRestingFollowersLeaveRoomForEachOtherAndForObservers) {
     SetResting(pins_, {session, 1}, true);
   }
   EXPECT_EQ(pins_.pins_size(), kMaxPins / 2);
+  std::map<Peer, Version> fetching_from;
   for (const auto& [session, version] : copied) {
-    EXPECT_THAT(SetResting(pins_, {session, 1}, false),
-                testing::AllOf(testing::Gt(0), testing::Le(version)));
+    fetching_from[session] = SetResting(pins_, {session, 1}, false);
+    EXPECT_THAT(fetching_from[session], testing::AllOf(testing::Gt(0), testing::Le(version)));
   }
 
   // Now that all are fetching, nobody is moved, and the last to come make do with the newest.
-  const Version fetching_from = SetResting(pins_, {100, 1}, false);
   for (Peer session = 101; session <= 200; ++session) {
     Train();
     Ask(session, follower);
   }
-  EXPECT_EQ(SetResting(pins_, {100, 1}, false), fetching_from);
+  for (const auto& [session, version] : fetching_from) {
+    EXPECT_EQ(SetResting(pins_, {session, 1}, false), version);
+  }
   EXPECT_LT(pins_.pins_size(), kMaxPins);
 }
 

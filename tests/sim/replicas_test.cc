@@ -56,11 +56,17 @@ TEST_F(Replicas, TheOldHoldersCannotGoOnAloneAfterEtcdForgetsAMove) {
   for (auto& coordinator : job_->coordinators()) coordinator.Start();
   RunFor(3s);
   EXPECT_EQ(version(), before);
-  replicas[3].Start();
-  RunFor(3s);
-  EXPECT_EQ(version(), before);  // With an empty record, every holder must answer.
   pb::GoOn consent;
   consent.add_without(replicas[2].name());
+  // Consent lapses each time that a stage of the move is restored.
+  for (int stage = 0; stage < 3; ++stage) {
+    job_->ActiveCoordinator().GoOn(consent);
+    RunFor(2s);
+  }
+  EXPECT_EQ(version(), before);  // It does not stand in for a majority of the new holders.
+  replicas[3].Start();
+  RunFor(3s);
+  EXPECT_EQ(version(), before);  // With the move restored, every holder must answer again.
   job_->ActiveCoordinator().GoOn(consent);
   AwaitProgress();
   Observe();

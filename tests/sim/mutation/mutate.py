@@ -5,7 +5,7 @@ The checkout is never changed. A mutant is a test program linked with patched co
 source files, which take the place of their originals in the libraries.
 
 An edit's `old` must match its file, under src/, exactly once; spacing does not count. `target` is
-the test program that must notice, by default sim_test.
+the test program that must notice, by default sim_test, and `tests` picks among its tests.
 """
 
 import argparse
@@ -31,6 +31,7 @@ class Mutant:
     name: str
     edits: list[dict[str, str]]
     target: str = "sim_test"
+    tests: str = "*"
 
     def patched_files(self) -> dict[Path, str]:
         """Each edit must match exactly once, however the code is wrapped."""
@@ -76,14 +77,14 @@ class Build:
 
 def first_failure(build: Build, mutant: Mutant, seeds: int) -> str | None:
     """What caught the mutant, if anything did."""
-    with tempfile.TemporaryDirectory() as folder:
+    # A test of a real cluster looks for the `paceline` program in the folders above its own.
+    with tempfile.TemporaryDirectory(dir=build.folder) as folder:
         scratch = Path(folder)
         objects = [build.compile(*file, scratch) for file in mutant.patched_files().items()]
         program = build.link(mutant.target, objects, scratch)
         # The stories go first, since they are quick and name the rule that broke.
-        tries = [
-            ["--gtest_fail_fast", f"--gtest_filter={tests}"] for tests in ("-Seeds*", "Seeds*")
-        ]
+        filters = (f"{mutant.tests}-Seeds*", "Seeds*")
+        tries = [["--gtest_fail_fast", f"--gtest_filter={tests}"] for tests in filters]
         if seeds:
             tries = [["--seeds", str(seeds), "--threads", "1", "--max-failures", "1"]]
         for options in tries:
@@ -125,7 +126,8 @@ def main() -> int:
     build.output_of("ninja", f"-j{options.jobs}", *targets)
 
     # A test that fails anyway would seem to catch everything.
-    controls = [Mutant(f"unchanged {target}", [], target) for target in targets]
+    suites = sorted({(mutant.target, mutant.tests) for mutant in mutants})
+    controls = [Mutant(f"unchanged {target}", [], target, tests) for target, tests in suites]
     runs = controls + mutants
     wrong = 0
     with ThreadPoolExecutor(options.jobs) as pool:
