@@ -108,3 +108,9 @@ At `bf4d1b1`, 4 of 54,000 seeds replaced a primary in a run with no fault.
 
 We first stopped the clock of the full primary alone, and its neighbours then looked slow beside it, in 2 of 72,000 seeds.
 For the first kind we considered the longer price for all complaints. A busy machine's round trips look like a full link's, so every cut there would have cost 2.5 s.
+
+## A cut worker while the others are parked
+
+A mutant showed that the story of a cut worker with a pass's last items no longer reached its safeguard: one cut link now only moves the primary. Cutting the worker from all three replicas
+reached it again, and stalled the real code for good in 6 of 24 timings. A worker counted as cut off only while a live one was well, and the others had run out of items and parked.
+Now one that is out of items counts as well too. We could instead have waited on any holder that complains, but that ends only at `stuck_timeout`.

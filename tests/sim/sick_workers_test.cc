@@ -187,21 +187,24 @@ class ShortPass : public WorkerStory, public testing::WithParamInterface<int> {}
 
 TEST_P(ShortPass, DoesNotLeaveItsLastItemsWithACutWorkerAtTheGate) {
   plan_.bound = kAsync;
-  plan_.pass_items = GetParam();
+  plan_.pass_items = 8 + GetParam() % 4;
   plan_.settings.set_window(1);
   job_.emplace(world_, plan_);
-  for (int i = 0; i < 5; ++i) job_->StartWorker(fmt::format("w{}", i), plan_.habits);
-  RunFor(timing::kWorkerTakeoverGrace + 2s);
+  for (int i = 0; i < 3; ++i) job_->StartWorker(fmt::format("w{}", i), plan_.habits);
+  RunFor(timing::kWorkerTakeoverGrace + 2s + GetParam() / 4 * 37ms);
   const auto holder = [&] { return std::ranges::find_if(job_->workers(), &Worker::computing); };
   Await("a step", [&] { return holder() != job_->workers().end(); });
-  job_->network().CutLink(*holder(), job_->Primary(1));
+  // From every replica, or another would take over as the primary.
+  for (uint32_t slot = 0; slot < 3; ++slot) {
+    job_->network().CutLink(*holder(), job_->replica(1, slot));
+  }
   const uint64_t passes = world_.counted("pass finished");
   Await(
       "more passes", [&] { return world_.counted("pass finished") >= passes + 10; }, 15s);
   Observe();
 }
 
-INSTANTIATE_TEST_SUITE_P(Items, ShortPass, testing::Range(1, 5));
+INSTANTIATE_TEST_SUITE_P(SizesAndTimes, ShortPass, testing::Range(0, 24));
 
 using CutLink = WorkerStory;
 

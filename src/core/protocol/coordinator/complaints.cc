@@ -31,7 +31,10 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
     if (!beat.has_worker() || !clients.IsPresent(*client)) continue;
     workers.push_back(client.get());
     if (client->via != 0) ++relayed_;
-    if (!complains && clients.WorkerOf(*client) != nullptr) some_are_well_ = true;
+    // One that is out of items may be parked, and would still take over those of a cut worker.
+    const bool would_work = clients.WorkerOf(*client) != nullptr ||
+                            beat.worker().activity() == pb::WorkerBeat::OUT_OF_ITEMS;
+    if (!complains && would_work) some_are_well_ = true;
   }
   if (!some_are_well_ || servers_at_fault) outage_at_ = host_.Now();
   workers_ = std::ssize(workers);
