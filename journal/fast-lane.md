@@ -83,3 +83,15 @@ its gradients' age. What freshness buys is a larger batch: at 800 we still reach
 So pace matters more than we thought, and a worker idles for 40% of each clock. **Not built:** not waiting at all, with a tower that is read ahead. By our estimate it would
 give 1.4 times the pace at the rival's age. It needs a wider bound, and a rule for P2 that does not ask for the newest version. Also not built: batches sized to each worker's speed, worth
 about 15% where hosts differ, and 8-bit hints, worth about 4%.
+
+## Against the release
+
+The DLRM with Adam and batches of 512, for 200 clocks, on three sets of six machines. Each set ran the three builds in a different order. Thousand examples a second:
+
+| | set 1 | set 2 | set 3 |
+|---|---|---|---|
+| The release, e325f9c | 79 | 47 | 46 |
+| With previews, c1c399b | 112 | 84 | 91 |
+| After the changes for packed fleets, 5e5c32b | 109 | 90 | 78 |
+
+So the default mode is 1.4 to 1.9 times as quick as it was. The last two rows differ by less than runs of one build do.
