@@ -53,6 +53,7 @@ std::vector<Payload> HintMaker::HintsOf(std::span<const Payload> slices,
       std::exchange(blind_steps_, std::max(blind_steps_ - 1, 0)) == 0 && row_bytes > kFewRowBytes;
   ++step_;
   std::vector<Payload> hints;
+  hints.reserve(by_shard.size());
   for (const Sections& sections : by_shard)
     hints.push_back(HintOf(sections, sorts ? window : kEveryRow));
   return hints;
