@@ -45,6 +45,7 @@ from paceline._options import (
     Shampoo,
     SparseAdam,
     Uniform,
+    WhitenedAdagrad,
 )
 from paceline._pass import Pass, fingerprint
 from paceline._read import Read
@@ -91,6 +92,7 @@ __all__ = [
     "Ticket",
     "Unavailable",
     "Uniform",
+    "WhitenedAdagrad",
     "Worker",
     "__version__",
     "checkpoint",

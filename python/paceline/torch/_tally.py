@@ -9,6 +9,7 @@ import torch
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
+from paceline.torch._intercept import unintercepted
 
 
 class _Loss(NamedTuple):
@@ -98,7 +99,8 @@ class Tally:
 
 
 def _stamps(tensors: list[Tensor]) -> list[tuple[int, int]]:
-    return [(id(each), each._version) for each in tensors]
+    with unintercepted():
+        return [(id(each), each._version) for each in tensors]
 
 
 def _last_factor(loss: Tensor) -> Tensor | None:

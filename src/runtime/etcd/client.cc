@@ -71,6 +71,11 @@ class EtcdClient::Connections {
                                   ok ? "its reply is malformed" : text));
   }
 
+  void PassOver(const std::vector<std::string>& machines) {
+    if (std::ranges::count(machines, members_[current_].address.host) > 0)
+      current_ = (current_ + 1) % members_.size();
+  }
+
  private:
   struct Member {
     Address address;
@@ -179,6 +184,16 @@ void EtcdClient::RemoveMember(uint64_t id) {
   connections_->Call<api::Empty>("Cluster/MemberRemove", request);
 }
 
+void EtcdClient::MoveLeader(uint64_t to_member) {
+  api::MoveLeader request;
+  request.set_target(to_member);
+  connections_->Call<api::Empty>("Maintenance/MoveLeader", request);
+}
+
+void EtcdClient::PassOver(const std::vector<std::string>& machines) {
+  connections_->PassOver(machines);
+}
+
 EtcdHealth EtcdClient::Health(size_t index, const std::string& own_key) {
   try {
     const auto status =
@@ -187,7 +202,8 @@ EtcdHealth EtcdClient::Health(size_t index, const std::string& own_key) {
             .has_leader = status.leader() != 0,
             .is_leader = status.leader() == status.header().member(),
             .alarmed = std::ranges::any_of(status.errors(), IsAlarm),
-            .cluster = status.header().cluster()};
+            .cluster = status.header().cluster(),
+            .member = status.header().member()};
   } catch (const Unavailable& error) {
     if (std::string_view(error.what()).find("permission denied") == std::string::npos) return {};
   }

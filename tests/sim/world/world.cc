@@ -1,6 +1,7 @@
 #include "sim/world/world.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/base/check.h"
 
@@ -14,7 +15,13 @@ void FailCheck(const char* condition, const char* file, int line) {
 namespace sim {
 
 void World::After(Duration delay, std::function<void()> event) {
-  events_.push_back({now_ + delay, scheduled_++, std::move(event)});
+  if (free_actions_.empty()) {
+    free_actions_.push_back(actions_.size());
+    actions_.emplace_back();
+  }
+  actions_[free_actions_.back()] = std::move(event);
+  events_.push_back({now_ + delay, scheduled_++, free_actions_.back()});
+  free_actions_.pop_back();
   std::ranges::push_heap(events_, std::greater{});
 }
 
@@ -26,10 +33,11 @@ bool World::RunUntil(const std::function<bool()>& done, Duration limit) {
       return false;
     }
     std::ranges::pop_heap(events_, std::greater{});
-    const Event event = std::move(events_.back());
+    const Event event = events_.back();
     events_.pop_back();
+    free_actions_.push_back(event.action);
     now_ = event.at;
-    event.run();
+    std::exchange(actions_[event.action], nullptr)();
   }
   return true;
 }

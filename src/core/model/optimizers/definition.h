@@ -65,6 +65,7 @@ OptimizerDefinition DefineMean();
 OptimizerDefinition DefineSgd();
 OptimizerDefinition DefineAdagrad();
 OptimizerDefinition DefineRowWiseAdagrad();
+OptimizerDefinition DefineWhitenedAdagrad();
 OptimizerDefinition DefineAdam();
 OptimizerDefinition DefineAdamW();
 OptimizerDefinition DefineSparseAdam();

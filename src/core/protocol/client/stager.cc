@@ -132,7 +132,8 @@ void Stager::Send(Item& item, uint32_t shard, bool with_slice) {
   part.sent = host_.Now();
   part.put_off = false;
   watch_.OnAsked(shard);
-  if (with_slice && part.bytes <= kSmallPayloadBytes) {
+  // No read follows a sum.
+  if (with_slice && part.bytes <= kSmallPayloadBytes && !IsGroup(item.key)) {
     return host_.SendSoon(primary, std::move(message));
   }
   host_.Send(primary, std::move(message));

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/protocol/ledger/clipping.h"
+#include "core/protocol/timing/replication.h"
 #include "core/protocol/timing/views.h"
 
 namespace paceline {
@@ -15,7 +16,7 @@ Recovery::Recovery(const CoordinatorConfig& config, const pb::CommitRecord& reco
       roster_(roster),
       roll_call_(config, record.round(), roster, replies_),
       started_(host.Now()),
-      asked_at_(started_ - kRecoveryRetry) {
+      asked_at_(started_ - timing::kRepeatRequest) {
   promise_.set_generation(record.generation());
   promise_.set_holder_boot(record.holder_boot());
   slot_map_ = record.slot_map();
@@ -26,7 +27,7 @@ Recovery::Recovery(const CoordinatorConfig& config, const pb::CommitRecord& reco
 
 // Everyone is asked again, since what a replica holds can change.
 void Recovery::Tick() {
-  if (host_.Now() - asked_at_ < kRecoveryRetry) return;
+  if (host_.Now() - asked_at_ < timing::kRepeatRequest) return;
   asked_at_ = host_.Now();
   ForgetTheUnreachable();
   Message request;
@@ -148,7 +149,7 @@ void Recovery::AskForLedger() {
   const Time now = host_.Now();
   if (const RoundId base = ChooseBase(); std::exchange(base_, base) != base) {
     base_since_ = now;
-  } else if (now - ledger_asked_at_ < std::min((now - base_since_) / 2, kSlowestLedgerRetry)) {
+  } else if (now - ledger_asked_at_ < std::min((now - base_since_) / 2, timing::kSlowestRetry)) {
     return;
   }
   if (base_ == 0) return OnLedger({});
@@ -180,7 +181,7 @@ void Recovery::OnLedger(pb::LedgerState ledger) {
 }
 
 void Recovery::ExplainDelay(Peer client) {
-  if (host_.Now() - started_ < kNoticeableRecovery) return;
+  if (host_.Now() - started_ < kNoticeableDelay) return;
   Message message;
   message.envelope.mutable_view()->set_generation(promise_.generation());
   message.envelope.mutable_view()->set_waiting_for(WaitingFor());

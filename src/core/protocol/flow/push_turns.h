@@ -26,7 +26,7 @@ class PushTurns {
   void OnProgress();
   void Tick();
   bool Shed() { return turns_.Shed(); }
-  Duration BusyTime() const { return turns_.BusyTime(); }
+  const TurnQueue& turns() const { return turns_; }
   void set_yielding(bool yielding) { turns_.set_yielding(yielding); }
 
  private:
