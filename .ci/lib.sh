@@ -2,14 +2,12 @@
 # Shared by ./dev and the stages, which all run at the top of the repository.
 
 export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
-# ccache tells locales apart, and where there is none, Python gives pip's build this one.
-[[ ${LANG:-} ]] || export LC_CTYPE=C.UTF-8
 
-# jobs_that_fit MOST TAKEN: beside those that run already. A compiler or clang-tidy takes up to 1.5 GB.
+# A compiler or clang-tidy takes up to about 1.5 GB.
 jobs_that_fit() {
-  awk -v most="$1" -v taken="$2" '/^MemTotal/ { n = int($2 / 1500000) - taken; print (n < 1 ? 1 : n < most ? n : most) }' /proc/meminfo
+  awk -v cores="$(nproc)" '/^MemTotal/ { n = int($2 / 1500000); print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo
 }
-JOBS=${JOBS:-$(jobs_that_fit "$(nproc)" 0)}
+JOBS=${JOBS:-$(jobs_that_fit)}
 export CMAKE_BUILD_PARALLEL_LEVEL=$JOBS PIP_DISABLE_PIP_VERSION_CHECK=1
 
 # runs_on SYSTEM...: each is a distribution or a release, such as debian or bookworm.
@@ -51,16 +49,6 @@ install_python_tools() {
   python3 -m venv .venv
   .venv/bin/pip install -q -r .ci/requirements.txt
   cp .ci/requirements.txt .venv/
-}
-
-# The oldest NumPy, pyarrow and PyTorch that the package allows. They need the Python of Debian 12.
-install_oldest_python_tools() {
-  local oldest tools
-  runs_on bookworm || return 0
-  mapfile -t oldest < <(grep -oE '"(numpy|pyarrow|torch)>=[0-9.]+"' pyproject.toml | tr -d '"' | tr '>' '=')
-  mapfile -t tools < <(grep -E '^(pytest|safetensors)' .ci/requirements.txt)
-  python3 -m venv build-oldest
-  build-oldest/bin/pip install -q --no-compile "${oldest[@]}" "${tools[@]}"
 }
 
 # build FOLDER TARGETS [CMAKE_OPTION]...

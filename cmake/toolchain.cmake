@@ -15,8 +15,7 @@ add_compile_options(-ffp-contract=off -fno-math-errno)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 
 if(PACELINE_SANITIZE)
-  # Instrumented code compiles a third sooner at -O1, and fewer of its accesses are optimized away.
-  add_compile_options(-O1 -fsanitize=${PACELINE_SANITIZE} -fno-sanitize-recover=all
+  add_compile_options(-fsanitize=${PACELINE_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   # Instrumented, Asio and <regex> draw these warnings.
   add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-tsan;-Wno-maybe-uninitialized>")

@@ -35,10 +35,6 @@ price is that a new job needs all three hosts up.
 The first rule for discarding was "a majority holds another founding". Working through two losses in a row gave three members with
 three numbers, and none would give way. So with every host answering and no majority, the highest number wins.
 
-The numbers first counted from 1. An audit on real machines emptied all three disks, which founded number 1 again, with the same token and so the same identities. After a later power cut one host
-came back with a disk of the *first* 1, and made a majority with a good member of the second. Coordinators took over from each other every 20 ms, and one job in four went on from an old version. Nothing on an empty
-disk can say which numbers are used, so a new founding now takes the Unix time if that is higher. Hosts whose clocks differ need no agreement: the highest number already wins until a cluster has had a leader.
-
 ## Old disks
 
 That rule guarded only against empty members, and an outside audit lost data in three ways. Two empty hosts founded a new etcd, made
@@ -79,12 +75,6 @@ machine's rounds could outrank the new ones.
 The simulator runs the real rule over a model of Raft, which has no identities and takes a survey at one instant. `tests/deploy/old_disks` covers etcd itself.
 Its random episodes at first let two mutants through, so each now has a story. Another story found that a replica obeyed a directive meant for its
 previous boot, which carries no list of terms, and began to fetch rounds.
-
-**The price is paid more than once.** While one machine stays dead, every restart of another needs `go-on` again. The first time, that cannot be helped without
-removing the third from etcd. After a `go-on` it could be: the new etcd has only ever had two members, so one that has stayed up holds every commit, and the other
-could start from any disk of that founding. But the third must then be unable to join until both have taken back that claim, through surveys that are not taken at one
-instant, which is just what the simulator's model leaves out. It would not cover a power cut or an empty disk either. We did not build it. Starting an empty machine under the
-dead one's name ends the waiting.
 
 ## A healed cut
 

@@ -32,7 +32,6 @@ failure just leaves the whole file in place. It also reads every byte of the ear
 
 ## Memory for narrow rows
 
-On `benchmarks/increments.py`, release 0.2.0 took 873 MB for an increment and 475 MB for a series' next checkpoint, against under 40 MB for whole ones.
 A hash map from key to hash took up to 58 bytes a row while it grew, and a row of one float is 12 bytes in a file. The comparison now holds the newer keys, to
 find the removed ones, and then one hash for each older row, each in a flat array that is up to eight ninths full. That costs one more pass over both versions. With 30 million
 such rows, 567 MB on the server, of which 5% changed, an increment took 336 MB and 28 s, against 1,653 MB and 29 s: one run each, on a busy machine.

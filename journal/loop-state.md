@@ -15,7 +15,7 @@ in the job is this script's, and that a loop with no batches is harmless.
 | How many workers a step of DDP has | `WORLD_SIZE`; the live ones; the most that shared a pass | The most, or `workers=`. A crashed process stays live for a while, so only connected ones count. Too large a number leaves a decay unfinished, which costs less than a rate of 0 |
 | A fast worker's scheduler is ahead | Compute rates on a hidden copy; take its last step back | Take it back, so that `param_groups` and the script's logs are true. The step is replayed first, and stands if the script has changed the rate by hand too |
 | Finding schedulers | The garbage collector; only `scheduler=`; a descriptor on `LRScheduler.optimizer` | The descriptor, with `scheduler=` for the rest. Requiring the option would refuse every released script. It does patch one public attribute of PyTorch |
-| Restart or another day | A name each day; the passes | The passes: the record names the one that it is in. Other batches tell nothing, so there a schedule that has fallen to its floor is refused. That test looks ahead, and is the one guess left. It can only refuse, and has [since been replaced](failing-closed.md) |
+| Restart or another day | A name each day; the passes | The passes: the record names the one that it is in. Other batches tell nothing, so there a schedule that has fallen to its floor is refused. That test looks ahead, and is the one guess left. It can only refuse |
 | The barrier | A pass with an item for each worker; a table of heartbeats; the beats | The beats. An open step is given up when it is slow, and a table needs a thread. It costs up to 0.3 s an epoch, since a view answers every second beat |
 | Whose state counts | Rank 0's; whoever changed a value | Whoever changed it. A job has no ranks, and a rank that does not validate needs the verdict |
 | A second experiment | Compare hyperparameters; refuse every finished pass; refuse using the model | The last. A comparison misses a changed loss or seed, and late workers must get past finished passes |

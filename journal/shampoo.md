@@ -6,8 +6,6 @@ that cut through every row and block, and replicas must keep the same bits, whic
 
 All times are from one core of an AMD EPYC with AVX-512, on a machine that had two to four times more busy threads than cores.
 
-The formula has [since changed](whitened-rows.md#the-tower).
-
 ## Who finds the roots
 
 | Option | Cost | Verdict |

@@ -45,7 +45,7 @@ void AddGradient(const Batch& batch, size_t begin, size_t end, const ClickWeight
 struct LearningOptions {
   double lr = 0.07;
   bool age_aware = true;
-  bool bf16 = false;  // TableOptions says what it gains, and why it is off.
+  bool bf16 = false;
   uint64_t seed = 0;  // Of the initial weights.
 };
 

@@ -26,7 +26,7 @@ struct TrainOptions {
   LearningOptions learning;
   bool catch_up = true;
   bool trim = true;
-  ReadPolicy reads = ReadPolicy::kFresh;  // The others are older: see journal/row-cache.md.
+  ReadPolicy reads = ReadPolicy::kFresh;
   double step_seconds = 0;  // If positive, a whole batch's compute is padded to last this long.
   SlowSpellOptions spells{.share = 0};
   bool audit = false;  // Count every step and every example in an additive table.

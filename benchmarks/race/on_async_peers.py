@@ -6,17 +6,14 @@ Rows take each push at once. The tower steps on the sum of many, and is read a m
 
 import itertools
 import os
-import threading
 from collections.abc import Callable, Iterator
 
 import torch
-from hosts import Site, await_result, processes
 from laggards import slow_down
-from logs import Layout, open_log
+from logs import Layout, Log
 from models import make_tower
-from race import ROW_RANGE, SHAMPOO_BLOCK, Race
-from referee import PROBE_TIMEOUT, referee
-from steps import StepNotes
+from race import ROW_RANGE, SHAMPOO_BLOCK, Race, Site, on_the_mark, processes, wait_for
+from referee import referee
 from torch import Tensor
 from torch.distributed import rpc
 from torch.nn.functional import binary_cross_entropy_with_logits as log_loss
@@ -29,8 +26,6 @@ Push = tuple[Tensor, Tensor, Tensor]  # The tower's gradient, ids, and their row
 Exchange = Callable[[Tensor, Push | None, bool], tuple[Tensor, Tensor]]
 
 _SERVERS = 4
-_TIMEOUT = 900
-_SECONDS_TO_CONNECT = 0.015
 
 
 def deal_tower(race: Race, servers: int) -> list[list[torch.Size]]:
@@ -43,7 +38,7 @@ def deal_tower(race: Race, servers: int) -> list[list[torch.Size]]:
     for band in (band for it in parameters for band in it.split(SHAMPOO_BLOCK)):
         shapes[(before + band.numel() // 2) * servers // len(whole)].append(band.shape)
         before += band.numel()
-    return [its or [torch.Size([0])] for its in shapes]  # Servers may outnumber the blocks.
+    return shapes
 
 
 def sizes_of(shares: list[list[torch.Size]]) -> list[int]:
@@ -62,8 +57,7 @@ class Tower:
             for it in (weights, self.sum)
         )
         self.optimizer = race.tower_optimizer(self.parts, fused=True)
-        self.clip = RunningClip(race)
-        self.lock = (processes if race.system == "hogwild" else threading).Lock()
+        self.clip, self.lock = RunningClip(race), processes.Lock()
 
     def make_state(self) -> None:
         self._step(0)
@@ -115,22 +109,22 @@ class Shard:
 
 
 def train(rank: int, site: Site, race: Race, exchange: Exchange, claims: Iterator[int]) -> None:
-    store, log, tower = site.store(), open_log(race, site.scratch), make_tower(race)
-    offsets, notes = Layout(race.model).offsets, StepNotes(store)
+    store, log, tower = site.store(), Log(race, site.scratch), make_tower(race)
+    on_the_mark(store)
     slow_down(tower, race, rank)
-    push = None
+    push, trained = None, 0
     for number in itertools.takewhile(lambda it: it * race.batch < race.examples, claims):
-        runs = [(number * race.batch, (number + 1) * race.batch)]
-        counts, ids, clicks = log.batch(runs)
-        distinct, places = (ids + offsets).unique(return_inverse=True)
+        counts, ids, clicks = log.batch(number * race.batch, race.batch)
+        distinct, places = (ids + log.layout.offsets).unique(return_inverse=True)
         weights, rows = exchange(distinct, push, True)
         vector_to_parameters(weights, tower.parameters())
         tower.zero_grad()
         log_loss(tower(counts, embedding(places, rows.requires_grad_())), clicks).backward()
         push = parameters_to_vector(it.grad for it in tower.parameters()), distinct, rows.grad
-        notes.add(runs)
+        trained += len(clicks)
     exchange(torch.zeros(1, dtype=torch.int64), push, False)
-    notes.finish()
+    store.add("trained", trained)
+    store.add("finished", 1)
 
 
 def train_in_memory(rank: int, site: Site, race: Race, shard: Shard) -> None:
@@ -139,7 +133,7 @@ def train_in_memory(rank: int, site: Site, race: Race, shard: Shard) -> None:
 
 
 def run_hogwild(site: Site, race: Race) -> None:
-    if len(site.hosts) > 1:
+    if len({*site.servers, *site.trainers}) > 1:
         raise ValueError("Hogwild needs one machine")
     if race.optimizer == "shampoo":
         raise ValueError("Hogwild cannot share Shampoo's state")
@@ -162,14 +156,14 @@ def _claim() -> int:
     return next(_claims)
 
 
-def claims_ahead(keeper: str) -> Iterator[int]:
-    ahead = rpc.rpc_async(keeper, _claim)
+def claims_ahead() -> Iterator[int]:
+    ahead = rpc.rpc_async("0", _claim)
     while True:
-        number, ahead = ahead.wait(), rpc.rpc_async(keeper, _claim)
+        number, ahead = ahead.wait(), rpc.rpc_async("0", _claim)
         yield number
 
 
-def over_rpc(race: Race, servers: int, timeout: float) -> Exchange:
+def over_rpc(race: Race, servers: int) -> Exchange:
     """One call to each server a step, all at once."""
     sizes = sizes_of(deal_tower(race, servers))
 
@@ -184,9 +178,7 @@ def over_rpc(race: Race, servers: int, timeout: float) -> Exchange:
             pushes = [(part.clone(), push[1][its] // servers, push[2][its]) for part, its in parts]
         places = owned(ids)
         calls = [
-            rpc.rpc_async(
-                str(it), _serve, (ids[places[it]] // servers, pushes[it], ahead), timeout=timeout
-            )
+            rpc.rpc_async(str(it), _serve, (ids[places[it]] // servers, pushes[it], ahead))
             for it in range(servers)
         ]
         towers, parts = zip(*torch.futures.wait_all(calls), strict=True)
@@ -197,30 +189,31 @@ def over_rpc(race: Race, servers: int, timeout: float) -> Exchange:
 
 
 def join_rpc(rank: int, site: Site, race: Race, servers: int) -> None:
-    """The servers have the first ranks, then comes the referee, who deals the batches."""
+    """The servers have the first ranks, then comes the referee, then the workers."""
     global _shard
     if rank < servers:
         _shard = Shard(race, rank, servers)
     # Left to choose, it takes clones of one virtual machine for a single host, and hangs.
-    over_tcp = {"_transports": ["uv"], "_channels": ["basic"]} if len(site.hosts) > 1 else {}
-    # Or its rendezvous connects every pair of processes. It needs a ring.
-    os.environ["TORCH_GLOO_LAZY_INIT"] = "1"
+    over_tcp = {"_transports": ["uv"], "_channels": ["basic"]} if len(site.servers) > 1 else {}
     options = rpc.TensorPipeRpcBackendOptions(
-        num_worker_threads=4, rpc_timeout=_TIMEOUT, init_method=site.rendezvous, **over_tcp
+        num_worker_threads=4, rpc_timeout=900, init_method=site.rendezvous, **over_tcp
     )
     rpc.init_rpc(
         str(rank), rank=rank, world_size=servers + 1 + race.workers, rpc_backend_options=options
     )
-    exchange = over_rpc(race, servers, PROBE_TIMEOUT if rank == servers else _TIMEOUT)
+    exchange = over_rpc(race, servers)
     if rank == servers:
+        torch.set_num_threads(len(os.sched_getaffinity(0)))
         referee(site, race, lambda ids: exchange(ids, None, False))
     elif rank > servers:
-        # It connects before the clock starts, and in turn, since a listener's queue holds 128.
-        threading.Event().wait((rank - servers) * _SECONDS_TO_CONNECT)
-        exchange(torch.arange(servers), None, False)
-        rpc.rpc_sync(str(servers), int)
-        train(rank - servers - 1, site, race, exchange, claims_ahead(str(servers)))
-    threading.Event().wait()  # Its host ends it.
+        exchange(torch.arange(servers), None, False)  # Connects before the clock starts.
+        train(rank - servers - 1, site, race, exchange, claims_ahead())
+    store = site.store()
+    store.wait(["result"])
+    rpc.shutdown()
+    store.add("shut down", 1)
+    if rank == 0:  # It holds the rendezvous, which the others need to the last.
+        wait_for(store, "shut down", servers + 1 + race.workers)
 
 
 def run_rpc(site: Site, race: Race) -> None:
@@ -228,4 +221,4 @@ def run_rpc(site: Site, race: Race) -> None:
     ranks = site.mine(site.servers, servers) + ([servers] if site.keeps_time else [])
     ranks += [servers + 1 + rank for rank in site.mine(site.trainers, race.workers)]
     with site.running(join_rpc, ranks, race, servers):
-        await_result(site, race)
+        wait_for(site.store(), "published", 1)

@@ -342,11 +342,6 @@ paceline_result paceline_step_push_tuned(paceline_step* step, const paceline_row
                                          size_t count, const paceline_push_options* options,
                                          const paceline_tuning* tunings, size_t tuning_count,
                                          paceline_ticket** ticket);
-// `factors` is null, or has for each update what its values are multiplied by as they are copied.
-paceline_result paceline_step_push_scaled(paceline_step* step, const paceline_rows* updates,
-                                          size_t count, const paceline_push_options* options,
-                                          const paceline_tuning* tunings, size_t tuning_count,
-                                          const float* factors, paceline_ticket** ticket);
 
 // A push that names a loan may send its values without a copy. They must then stay alive
 // and unchanged until the loan is no longer in use, some time after the step is saved or dropped.

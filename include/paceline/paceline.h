@@ -46,22 +46,15 @@ struct Update {
   std::span<const uint64_t> keys;
   std::span<const float> values;
   // Optional: what keeps `values` alive. They may then be sent without a copy, so they must not
-  // change until Paceline lets go of this, some time after the step is saved or dropped. That
-  // halves the caller's CPU, and pays from a few megabytes. It is not the default, since a caller
-  // that reused its buffer would corrupt the step. See journal/lending-from-python.md.
+  // change until Paceline lets go of this, some time after the step is saved or dropped.
   std::shared_ptr<const void> owner = {};
 };
 
 struct ReadOptions {
-  // Accept rows from earlier reads, while the mode's bound allows them. That saves bytes if most
-  // rows repeat and links are full. It is off because those rows are older, and it was slower on
-  // skewed keys. See journal/row-cache.md.
-  bool cached = false;
+  bool cached = false;  // Accept rows from earlier reads, while the mode's bound allows them.
   Timeout timeout;
   // For computing gradients only: towers and hot rows may come, rounded, as they will be once the
-  // steps that are still uploading have committed, if they do. The commit then runs behind the next
-  // compute, so use it in every training loop with a tower. It is off because only the caller
-  // knows that the values go nowhere else. See journal/fast-lane.md.
+  // steps that are still uploading have committed, if they do. See docs/modes.md.
   bool preview = false;
 };
 
@@ -119,13 +112,8 @@ struct PushOptions {
   double lr_scale = 1;                // Multiplies the learning rates, for schedules.
   std::optional<double> loss;         // Mean loss of the examples, shown to the operator.
   std::vector<Tuning> tunings = {};
-  // Limits the norm of the fleet's gradient, over all tables with an optimizer. 0 for no limit, as
-  // in PyTorch. Set it if the loss has spikes, at the price of one more pass over each round's sum.
-  // See journal/global-clipping.md.
+  // Limits the norm of the fleet's gradient, over all tables with an optimizer. 0 for no limit.
   double clip_norm = 0;
-  // None, or one for each update, whose values are multiplied by it as they are copied. A caller
-  // that has mean gradients gives its count of examples, and saves a copy of its own.
-  std::vector<float> factors = {};
 };
 
 // The whole of a file that may yet grow, as a pass once took it in.
@@ -227,9 +215,7 @@ struct StepOptions {
   bool catch_up = true;  // A laggard skips to the fleet's clock.
   bool trim = true;      // If false, out_of_time() is never true.
   Timeout timeout;
-  // The caller redoes dropped steps, with mark_retry(), so a stalled one can be dropped sooner:
-  // after 0.5 s, not 2. It is off because a loop that redoes nothing would lose more data. See
-  // journal/sick-workers.md.
+  // The caller redoes dropped steps, with mark_retry(), so a stalled one can be dropped sooner.
   bool redoes_drops = false;
 };
 
@@ -332,9 +318,7 @@ class PACELINE_API Worker {
   // Uninitialised floats, which can be pushed without a copy even in a host group.
   std::shared_ptr<float> allocate(size_t floats) const;
 
-  // Starts fetching rows for the next step, whose reads use them if its bound allows. On a full
-  // link that spares up to two thirds of the wait. No loop does it unasked, since the rows are a
-  // step older, and it is slower on a quick link. See journal/row-cache.md.
+  // Starts fetching rows for the next step, whose reads use them if its bound allows.
   void prefetch(const std::vector<Query>& queries);
   // The cursor of this name's last saved step. Under torchrun, a worker with no name and no cursor
   // throws InvalidArgument, since it could never find the cursor of an earlier run.
@@ -372,8 +356,7 @@ class PACELINE_API Snapshot {
 
 struct SnapshotOptions {
   // A job keeps few versions at once. When they are all in use, share the newest instead of
-  // failing. Use it where many readers take snapshots. It is off because the snapshot may then lack
-  // steps that were acknowledged. See journal/followers.md.
+  // failing.
   bool may_be_older = false;
   Timeout timeout;
 };

@@ -25,19 +25,9 @@ struct Adagrad {
   double initial_accumulator_value = 0;
   double lr_decay = 0;
   // An initial accumulator for the gradient of the summed loss, whatever `reduce` and the fleet.
-  // It allows a higher rate where ids have a long tail. It is off because it slows tables without
-  // one, and PyTorch lacks it. See journal/row-settings.md.
   double summed_accumulator = 0;
 };
 struct RowWiseAdagrad {
-  double lr = 0.01;
-  double eps = 1e-10;
-  double initial_accumulator_value = 0;
-  double lr_decay = 0;
-  double summed_accumulator = 0;
-};
-// For a sparse table: RowWiseAdagrad on gradients whose directions are evened out over the table.
-struct WhitenedAdagrad {
   double lr = 0.01;
   double eps = 1e-10;
   double initial_accumulator_value = 0;
@@ -50,10 +40,7 @@ struct Adam {
   double beta2 = 0.999;
   double eps = 1e-8;
   bool amsgrad = false;
-  // The share of the newest gradient in the direction. At 0.07, with a beta1 of 0.94, it beat NAdam
-  // by 0.6 to 4% of loss, so try it when you tune. It is off so that this is PyTorch's Adam. See
-  // journal/fair-race.md.
-  double raw = 0;
+  double raw = 0;  // The share of the newest gradient in the direction.
 };
 struct AdamW {
   double lr = 0.001;
@@ -98,7 +85,7 @@ struct NamedOptimizer {
   std::map<std::string, double> options;
 };
 using Optimizer = std::variant<Add, SGD, Adagrad, RowWiseAdagrad, Adam, FTRL, AdamW, SparseAdam,
-                               RMSprop, Mean, NamedOptimizer, Shampoo, WhitenedAdagrad>;
+                               RMSprop, Mean, NamedOptimizer, Shampoo>;
 
 // The value of a weight that no push has touched: a pure function of seed, table and key.
 struct Constant {
@@ -125,17 +112,11 @@ struct TableOptions {
   double weight_decay = 0;
   double clip = 0;        // If positive, clamps each element of a round's gradient to +-clip.
   bool age_aware = true;  // Damp the learning rate when gradients come from old reads.
-  // If positive, forget a row after this many clocks of training without a push. That bounds
-  // a table that meets new keys for ever. It is off because it discards what was learned. See
-  // journal/capacity.md.
+  // If positive, forget a row after this many clocks of training without a push.
   int64_t expire_after = 0;
-  // Lossy: workers' pushes and reads cross the network with 8 bits of precision. That gave 1.8
-  // times the steps on full links, so use it there. It is off because it rounds, and costs CPU.
-  // See journal/fewer-bytes.md.
+  // Lossy: workers' pushes and reads cross the network with 8 bits of precision.
   bool bf16 = false;
   // A key gets a row once this many steps have pushed to it. Earlier pushes to it are discarded.
-  // Where most ids are rare, 3 saves over half of the memory for about 0.1% of loss. It is off
-  // because it discards pushes. See journal/admission.md.
   uint32_t min_count = 0;
   // The shape that a dense table has for Shampoo and in exports. Reads and pushes stay flat.
   std::vector<uint64_t> shape = {};
@@ -146,8 +127,6 @@ struct TableOptions {
   std::span<const float> initial_values;
 
   // If positive, the servers keep a moving average of the weights, with this decay for each clock.
-  // Serving it gained 0.7% of loss on the examples. It is off because it takes a float for each
-  // weight, and 75% more time for each row applied. See journal/moving-average.md.
   double average = 0;
 };
 

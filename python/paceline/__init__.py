@@ -45,7 +45,6 @@ from paceline._options import (
     Shampoo,
     SparseAdam,
     Uniform,
-    WhitenedAdagrad,
 )
 from paceline._pass import Pass, fingerprint
 from paceline._read import Read
@@ -92,7 +91,6 @@ __all__ = [
     "Ticket",
     "Unavailable",
     "Uniform",
-    "WhitenedAdagrad",
     "Worker",
     "__version__",
     "checkpoint",

@@ -75,11 +75,10 @@ class Kept:
         """Leaves out names that were never written. `rows` are those of keys(names), if at hand."""
         found: dict[str, bytes] = {}
         counts = {name: self._counts.get(name, 1) for name in names}
-        patience = _SECONDS_TO_MEND
+        deadline = time.monotonic() + _SECONDS_TO_MEND
         # Shards may answer from different versions, so a record that is being written can be torn.
         while counts:
-            began = time.monotonic()
-            if patience < 0:
+            if time.monotonic() > deadline:
                 raise Error(f"table '{self.table}' has only part of {list(counts)}: write it again")
             if rows is None:
                 rows = reader.read({self.table: _keys_of(counts)}, **options)[self.table]
@@ -95,7 +94,6 @@ class Kept:
                 if len(value) == size and zlib.crc32(value) == checksum:
                     del counts[name]
                     found |= {name: value} if name_size else {}
-            patience -= min(time.monotonic() - began, 1)  # An outage holds the writer up too.
         return found
 
     @staticmethod

@@ -235,7 +235,7 @@ _PARAMETERS = {
     "step_extend": (_P, c_uint64, c_double),
     "step_mark_retry": (_P,),
     "step_end_loop": (_P,),
-    "step_push_scaled": (_P, _P, c_size_t, _P, _P, c_size_t, _P, _P),
+    "step_push_tuned": (_P, _P, c_size_t, _P, _P, c_size_t, _P),
     "loan_create": (_P,),
     "loan_in_use": (_P, _P),
     "read_describe": (_P, _P),

@@ -66,7 +66,7 @@ class _Reader(Closable[tuple[_native.Handle, Catalog]]):
         try:
             return Read(_native.Handle(function, *arguments), request)
         except InvalidArgument:
-            if not catalog.refresh(request.lineup.tables, timeout):
+            if not catalog.refresh([table for table, _ in request.parts], timeout):
                 raise
         return self._read(function, queries, timeout)
 

@@ -104,14 +104,6 @@ class RowWiseAdagrad(Adagrad):
 
 
 @dataclass(frozen=True)
-class WhitenedAdagrad(Adagrad):
-    """RowWiseAdagrad on gradients whose directions are evened out over the table's rows.
-
-    It is for sparse tables. Each shard keeps the second moments of its own rows' gradients.
-    """
-
-
-@dataclass(frozen=True)
 class Adam(Optimizer):
     """As torch.optim.Adam, and in a sparse table as torch.optim.SparseAdam.
 

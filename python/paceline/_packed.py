@@ -1,9 +1,7 @@
 """Reads and pushes of many tables that cost next to no Python for each."""
 
-import struct
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import accumulate, pairwise, repeat
-from operator import add, mul
+from itertools import accumulate, chain, pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,16 +14,6 @@ Keys = NDArray[np.int64]
 _NO_KEYS = np.empty(0, np.int64)
 
 
-class Run(NamedTuple):
-    """The float32 values of so many tables, end to end. A push copies them times the factor."""
-
-    tables: int
-    address: int
-    size: int
-    factor: float
-    owner: object
-
-
 class Packed(NamedTuple):
     """The keys of several tables end to end, and for a push their values too.
 
@@ -35,7 +23,7 @@ class Packed(NamedTuple):
     tables: Sequence[str] = ()
     counts: Sequence[int] = ()  # Of keys. A dense table has none.
     keys: Keys = _NO_KEYS
-    values: Sequence[Run] | None = None
+    values: NDArray[np.float32] | None = None
 
     @classmethod
     def of(cls, tables: Sequence[str], keys: Sequence[NDArray[Any]]) -> "Packed":
@@ -50,31 +38,21 @@ class Packed(NamedTuple):
 
     @classmethod
     def join(cls, parts: Sequence["Packed"]) -> "Packed":
-        """Without their values. It may share the keys of a part."""
-        tables: list[str] = []
-        counts: list[int] = []
-        for each in parts:
-            tables += each.tables
-            counts += each.counts
-        keys = [each.keys for each in parts if each.keys.size] or [_NO_KEYS]
-        return cls(tables, counts, keys[0] if len(keys) == 1 else np.concatenate(keys))
+        """Without their values."""
+        return cls(
+            list(chain.from_iterable(each.tables for each in parts)),
+            list(chain.from_iterable(each.counts for each in parts)),
+            np.concatenate([_NO_KEYS, *(each.keys for each in parts)]),
+        )
 
-    def columns(self, dims: Sequence[int], sizes: Sequence[int]) -> Sequence[Sequence[int]]:
-        """The addresses and the sizes of the tables' keys, and of their values if any."""
-        keys = _addresses(self.keys.ctypes.data, self.keys.size, 8, self.counts)
-        if self.values is None:
-            return keys, self.counts
-        floats = list(map(add, map(mul, self.counts, dims), sizes))
-        starts: list[int] = []
-        for tables, address, size, _, _ in self.values:
-            own = floats[len(starts) : len(starts) + tables]
-            starts += [address] if own == [size] else _addresses(address, size, 4, own)
-        return keys, self.counts, starts, floats
-
-    def factors(self) -> bytes:
-        """A float32 for each table."""
-        factors = [run.factor for run in self.values or () for _ in range(run.tables)]
-        return struct.pack(f"{len(self.tables)}f", *factors)
+    def places(self, dims: Sequence[int], sizes: Sequence[int]) -> NDArray[np.int64]:
+        """For each table, the address and the size of its keys, and of its values."""
+        places, counts = np.zeros((len(dims), 4), np.int64), np.array(self.counts, np.int64)
+        places[:, 0], places[:, 1] = _addresses(self.keys, counts), counts
+        if self.values is not None:
+            floats = counts * np.array(dims, np.int64) + np.array(sizes, np.int64)
+            places[:, 2], places[:, 3] = _addresses(self.values, floats), floats
+        return places
 
     def split(self) -> list[Keys]:
         return [self.keys[start:end] for start, end in pairwise(accumulate([0, *self.counts]))]
@@ -93,8 +71,8 @@ class Packed(NamedTuple):
         return Packed.of(list(by_table), list(by_table.values()))
 
 
-def _addresses(start: int, size: int, item_bytes: int, sizes: Sequence[int]) -> list[int]:
-    """Not with NumPy, each of whose functions is slow the first time after a step's compute."""
-    if sum(sizes) != size:
-        raise InvalidArgument(f"these tables need {sum(sizes)} numbers, not {size}")
-    return list(accumulate(map(mul, sizes, repeat(item_bytes)), initial=start))[:-1]
+def _addresses(array: NDArray[Any], sizes: NDArray[np.int64]) -> NDArray[np.int64]:
+    if sizes.sum() != array.size:
+        raise InvalidArgument(f"these tables need {sizes.sum()} numbers, not {array.size}")
+    starts: NDArray[np.int64] = array.itemsize * (sizes.cumsum() - sizes)
+    return starts + int(array.ctypes.data)

@@ -1,7 +1,6 @@
 """The result of a read."""
 
 import ctypes
-from array import array
 from collections.abc import Iterator, Mapping
 from typing import Literal
 
@@ -21,6 +20,15 @@ def mode_and_bound(bound: int) -> tuple[Mode, int | None]:
     return "bounded" if bound else "lockstep", bound
 
 
+def _arrays(read: _native.Handle, request: Request) -> dict[str, NDArray[np.float32]]:
+    addresses = (ctypes.c_void_p * len(request.parts))()
+    _native.call("read_all_values", read.pointer, *request.arguments, addresses)
+    return {
+        table.name: floats_at(read, address, (*keys, table.dim) if table.dim else (table.size,))
+        for (table, keys), address in zip(request.parts, addresses, strict=True)
+    }
+
+
 class Read(Mapping[Table | str, NDArray[np.float32]]):
     """Float32 arrays by table or by table name, which are the caller's to keep and to change.
 
@@ -38,33 +46,16 @@ class Read(Mapping[Table | str, NDArray[np.float32]]):
         self.mode, self.bound = mode_and_bound(info.bound)
         self.version: int = info.version
         self.min_clock: int = info.min_clock
-        self._addresses = array("Q", [0]) * len(request.key_shapes)  # Quicker than ctypes' array.
-        answer = self._addresses.buffer_info()[0]
-        _native.call("read_all_values", handle.pointer, *request.arguments, answer)
-        self._handle, self._lineup, self._key_shapes = handle, request.lineup, request.key_shapes
-        self._arrays: dict[str, NDArray[np.float32]] = {}
+        self._arrays = _arrays(handle, request)
 
     def __getitem__(self, table: Table | str) -> NDArray[np.float32]:
-        name = table.name if isinstance(table, Table) else table
-        if name not in self._arrays:
-            self._arrays[name] = floats_at(self._handle, *self._place(name))
-        return self._arrays[name]
+        return self._arrays[table.name if isinstance(table, Table) else table]
 
     def __iter__(self) -> Iterator[str]:
-        return iter(self._lineup.places)
+        return iter(self._arrays)
 
     def __len__(self) -> int:
-        return len(self._lineup.places)
-
-    def __getstate__(self) -> dict[str, object]:
-        """A copy has the arrays alone."""
-        return {**vars(self), "_arrays": dict(self), "_handle": None}
-
-    def _place(self, table: str) -> tuple[int, tuple[int, ...]]:
-        """The address and the shape of its array, which lasts as long as this."""
-        _, _, dims, sizes, places = self._lineup
-        at = places[table]
-        return self._addresses[at], (*self._key_shapes[at], dims[at]) if dims[at] else (sizes[at],)
+        return len(self._arrays)
 
     def __repr__(self) -> str:
         return f"<Read of {list(self)} at clock {self.clock}, {self.mode}, version {self.version}>"

@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 
 from paceline import _convert, _loans, _native
 from paceline._errors import InvalidArgument
-from paceline._packed import Packed
 from paceline._read import Read, mode_and_bound
 from paceline._table import Catalog, Queries, Request, Table, Updates
 
@@ -77,14 +76,9 @@ class Step:
     ) -> Read:
         """Reads {sparse_table: keys, dense_table: None}. Keys come in any order, and may repeat.
 
-        With `cached`, rows from earlier cached reads are used while the mode's bound allows. That
-        saves bytes if most rows repeat and links are full. It is off because those rows are older,
-        and it was slower on skewed keys. See journal/row-cache.md.
-
+        With `cached`, rows from earlier cached reads are used while the mode's bound allows.
         With `preview`, towers and hot rows may come, rounded, as they will be once the steps that
-        are still uploading have committed. The commit then runs behind the next compute, so use it
-        in every training loop with a tower. It is off because such values are only for computing
-        gradients. See journal/fast-lane.md.
+        are still uploading have committed. Use such values only to compute gradients.
         """
         request = Request.of_queries(self._catalog, queries, timeout)
         seconds = _convert.seconds(timeout)
@@ -139,12 +133,10 @@ class Step:
         declared momentum or Adam's beta1. Each is a number, or a dict of numbers by table.
 
         `clip_norm` limits the norm of the fleet's gradient, over all tables with an optimizer.
-        "auto" is twice its running mean. It is off, as in PyTorch: set it if the loss has spikes.
-        See journal/global-clipping.md.
+        "auto" is twice its running mean.
 
         With copy=False, the arrays of values are given away: they become read-only, and their
-        memory must not be changed through any other array or tensor either. That halves the
-        caller's CPU, and pays from a few megabytes. See journal/lending-from-python.md.
+        memory must not be changed through any other array or tensor either.
         """
         request = Request.of_updates(self._catalog, {} if updates is None else updates)
         options = _native.PushOptions(
@@ -164,15 +156,14 @@ class Step:
             *request.arguments,
             ctypes.byref(options),
             tunings,
-            len(tunings or ()),
-            updates.factors() if isinstance(updates, Packed) else None,
+            len(tunings),
         )
         _loans.collect()
         if copy:
-            handle = _native.Handle("step_push_scaled", *arguments)
+            handle = _native.Handle("step_push_tuned", *arguments)
         else:
             with _loans.lend(request.values()) as options.loan:
-                handle = _native.Handle("step_push_scaled", *arguments)
+                handle = _native.Handle("step_push_tuned", *arguments)
         self._has_cursor = cursor is not None
         self.ticket = Ticket(self._catalog.connection, handle)
         return self.ticket
@@ -219,7 +210,7 @@ class Step:
 
 def _tunings(
     request: Request, lr_scale: ByTable, momentum: ByTable | None
-) -> ctypes.Array[_native.Tuning] | None:
+) -> ctypes.Array[_native.Tuning]:
     catalog = request.catalog
     tunings: dict[str, _native.Tuning] = {}
 
@@ -231,8 +222,8 @@ def _tunings(
         for table, scale in lr_scale.items():
             tuning_of(table).lr_scale = _convert.real("lr_scale", scale)
     if momentum is not None and not isinstance(momentum, Mapping):
-        momentum = dict.fromkeys(request.lineup.tables, momentum)
+        momentum = {table: momentum for table, _ in request.parts}
     for table, value in (momentum or {}).items():
         tuning = tuning_of(table)
         tuning.has_momentum, tuning.momentum = True, _convert.real("momentum", value)
-    return (_native.Tuning * len(tunings))(*tunings.values()) if tunings else None
+    return (_native.Tuning * len(tunings))(*tunings.values())

@@ -1,10 +1,9 @@
 """Tables, and the arrays that go to them."""
 
 import ctypes
-import struct
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -17,8 +16,6 @@ from paceline._packed import Packed
 Queries = Mapping[Any, ArrayLike | None] | Packed
 Updates = Mapping[Any, ArrayLike | tuple[ArrayLike, ArrayLike]] | Packed
 
-_MOST_LINEUPS = 1024
-
 
 @dataclass(frozen=True)
 class Table:
@@ -29,16 +26,6 @@ class Table:
     size: int
 
 
-class Lineup(NamedTuple):
-    """The tables of a call, in columns that need no Python for each."""
-
-    tables: list[Table]
-    addresses: list[int | None]
-    dims: list[int]
-    sizes: list[int]
-    places: dict[str, int]
-
-
 class Catalog:
     """The tables that one connection has declared or looked up."""
 
@@ -47,7 +34,6 @@ class Catalog:
         self._tables: dict[str, Table] = {}
         self._handles: list[_native.Handle] = []
         self.addresses: dict[str, int | None] = {}  # Of the handles, by table name.
-        self._lineups: dict[tuple[str, ...], Lineup] = {}
 
     def add(self, name: str, handle: _native.Handle) -> Table:
         dim, size = ctypes.c_uint32(), ctypes.c_uint64()
@@ -57,7 +43,6 @@ class Catalog:
             self._handles.append(handle)
             self.addresses[name] = handle.pointer.value
             self._tables[name] = table
-            self._lineups = {}
         return self._tables[name]
 
     def look_up(self, name: str, timeout: float | None = None) -> Table:
@@ -77,20 +62,6 @@ class Catalog:
         if isinstance(table, Table) and (table.dim, table.size) != (known.dim, known.size):
             raise InvalidArgument(f"this job has {known}, not {table}")
         return known
-
-    def line_up(self, tables: list[Table]) -> Lineup:
-        addresses = [self.addresses[it.name] for it in tables]
-        dims, sizes = [it.dim for it in tables], [it.size for it in tables]
-        return Lineup(tables, addresses, dims, sizes, {it.name: at for at, it in enumerate(tables)})
-
-    def line_up_named(self, names: tuple[str, ...], timeout: float | None) -> Lineup:
-        """A loop names the same tables in each step."""
-        lineups = self._lineups  # Another thread may find that a table has changed.
-        if (lineup := lineups.get(names)) is None:
-            if len(lineups) >= _MOST_LINEUPS:
-                lineups.clear()
-            lineup = lineups[names] = self.line_up([self.find(it, timeout) for it in names])
-        return lineup
 
     def _fetch(self, name: bytes, timeout: float | None) -> _native.Handle:
         seconds = _convert.seconds(timeout)
@@ -150,21 +121,20 @@ class Request:
     def __init__(
         self,
         catalog: Catalog,
-        lineup: Lineup,
+        tables: list[Table],
         key_shapes: list[tuple[int, ...]],
         arrays: Sequence[Arrays | Packed],
-        columns: Sequence[Sequence[int]],
+        places: ArrayLike,
     ) -> None:
-        """`columns` are the fields of the paceline_rows but the first. Those left out are 0."""
-        self.catalog, self.lineup, self.key_shapes = catalog, lineup, key_shapes
-        fields: list[Any] = [0] * 5 * len(key_shapes)
-        for at, column in enumerate([lineup.addresses, *columns]):
-            fields[at::5] = column
-        self._arrays = arrays
-        self.arguments = struct.pack(f"{len(fields)}P", *fields), len(key_shapes)
+        """`places` has for each table the fields of a paceline_rows but the first."""
+        self.catalog, self.parts = catalog, list(zip(tables, key_shapes, strict=True))
+        self._arrays, self._rows = arrays, np.empty((len(tables), 5), np.uintp)
+        self._rows[:, 0] = np.array([catalog.addresses[it.name] for it in tables], np.uintp)
+        self._rows[:, 1:] = np.reshape(places, (-1, 4))
+        self.arguments = self._rows.ctypes.data, len(tables)
 
     def values(self) -> list[NDArray[np.float32]]:
-        return [it.values for it in self._arrays if isinstance(it.values, np.ndarray)]
+        return [each.values for each in self._arrays if each.values is not None]
 
     @classmethod
     def of_queries(cls, catalog: Catalog, queries: Queries, timeout: float | None) -> "Request":
@@ -188,13 +158,12 @@ class Request:
         convert: Callable[[Table, Any], Arrays],
     ) -> "Request":
         if isinstance(given, Packed):
-            lineup = catalog.line_up_named(tuple(given.tables), timeout)
-            columns = given.columns(lineup.dims, lineup.sizes)
-            return cls(catalog, lineup, list(zip(given.counts)), [given], columns)
+            tables = [catalog.find(table, timeout) for table in given.tables]
+            places = given.places([it.dim for it in tables], [it.size for it in tables])
+            return cls(catalog, tables, [(count,) for count in given.counts], [given], places)
         if not isinstance(given, Mapping):
             raise InvalidArgument(f"expected a dict keyed by table, not {type(given).__name__}")
         tables = [catalog.find(table, timeout) for table in given]
         arrays = list(map(convert, tables, given.values()))
         shapes = [() if each.keys is None else each.keys.shape for each in arrays]
-        columns = list(zip(*[each.places() for each in arrays], strict=True))
-        return cls(catalog, catalog.line_up(tables), shapes, arrays, columns)
+        return cls(catalog, tables, shapes, arrays, [each.places() for each in arrays])

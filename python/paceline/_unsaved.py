@@ -2,7 +2,6 @@
 
 import threading
 import weakref
-from collections.abc import Callable
 from typing import Any, Protocol
 
 
@@ -17,8 +16,6 @@ class _Copies(threading.local):
 
     def __init__(self) -> None:
         self.all: weakref.WeakSet[Copy] = weakref.WeakSet()
-        self.on_failure: weakref.WeakKeyDictionary[Any, weakref.WeakMethod[Callable[[], None]]]
-        self.on_failure = weakref.WeakKeyDictionary()
 
 
 _copies = _Copies()
@@ -26,20 +23,6 @@ _copies = _Copies()
 
 def watch(copy: Copy) -> None:
     _copies.all.add(copy)
-
-
-def on_failure(worker: object, method: Callable[[], None]) -> None:
-    """It is called if an exception ends the worker's script."""
-    _copies.on_failure[worker] = weakref.WeakMethod(method)
-
-
-def note_exit(error: BaseException | None, worker: object = None) -> None:
-    """Of one worker, or of all."""
-    if error is None or isinstance(error, SystemExit):
-        return
-    for each, reference in list(_copies.on_failure.items()):
-        if worker in (None, each) and not each._handle.inherited and (method := reference()):
-            method()
 
 
 def settle(owner: object, timeout: float | None) -> None:

@@ -5,7 +5,6 @@ import contextlib
 import ctypes
 import math
 import os
-import sys
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
@@ -77,7 +76,6 @@ class Worker:
         `min_count` steps have pushed to it, and earlier pushes to it are discarded. `bf16` is
         lossy: workers' pushes and reads cross the network with 8 bits of precision.
         With `average`, the servers keep a moving average of the weights, with that decay a clock.
-        include/paceline/tables.h says what each option gains, why it is off, and when to use it.
         """
         spec = describe_table(name, optimizer, init, reduce, age_aware, bf16, average)
         spec.dim = _convert.count("dim", dim, bits=32)
@@ -344,7 +342,6 @@ class Worker:
 
         Raises StepDropped for a drop that was neither seen on its ticket nor handed out again.
         """
-        _unsaved.note_exit(sys.exc_info()[1], self)  # As in a `finally`.
         _native.call("worker_close", self._handle.pointer, _convert.seconds(timeout))
         _loans.collect()
         _unsaved.settle(self, timeout)
@@ -352,10 +349,9 @@ class Worker:
     def __enter__(self) -> "Worker":
         return self
 
-    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
-        if error is not None:
-            _unsaved.note_exit(error, self)
-            _leave(self._handle, 1 if isinstance(error, KeyboardInterrupt) else None)
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        if kind is not None:
+            _leave(self._handle, 1 if issubclass(kind, KeyboardInterrupt) else None)
         elif not self._handle.inherited:
             self.close()
 
@@ -389,6 +385,5 @@ def _leave(connection: _native.Handle, timeout: float | None = None) -> None:
 
 @atexit.register
 def _leave_all() -> None:
-    _unsaved.note_exit(getattr(sys, "last_value", None))
     for connection in list(_connections):
         _leave(connection)

@@ -10,7 +10,6 @@
 #include "client/tunings.h"
 #include "client/worker_state.h"
 #include "core/model/bf16.h"
-#include "core/model/kernels.h"
 #include "core/model/slice.h"
 #include "core/protocol/ledger/settings.h"
 
@@ -19,11 +18,7 @@ namespace {
 
 constexpr uint64_t kMaxStepExamples = uint64_t{1} << 40;
 
-void CheckOptions(const PushOptions& options, size_t updates) {
-  if (!options.factors.empty() && options.factors.size() != updates) {
-    throw InvalidArgument(
-        fmt::format("{} updates need as many factors, not {}", updates, options.factors.size()));
-  }
+void CheckOptions(const PushOptions& options) {
   if (options.cursor && options.cursor->size() > kMaxCursorBytes) {
     throw InvalidArgument(fmt::format("a cursor of {} bytes is over the limit of {}",
                                       options.cursor->size(), kMaxCursorBytes));
@@ -41,16 +36,8 @@ void CheckOptions(const PushOptions& options, size_t updates) {
   }
 }
 
-// Each worker that goes alone costs every primary a hint and a preview, while all the others wait.
-bool GainsByRelay(Session& session) {
-  constexpr uint32_t kFewestWorkers = 96;  // 64 gained nothing. See journal/packed-fleet.md.
-  return session.membership().WantsHints() && session.view().live_workers() >= kFewestWorkers;
-}
-
 // Null unless an aggregator is to sum the rows.
 BufferSource* SharedMemoryFor(std::span<const TableRows> rows, Driver& driver) {
-  if (driver.host_group() != nullptr && driver.With(GainsByRelay))
-    driver.host_group()->ShareAsOverLinks();
   Load load;
   for (const TableRows& table : rows) load.Add(*table.spec, table.keys.size());
   BufferSource* shared = driver.SharedMemoryFor(load);
@@ -58,24 +45,8 @@ BufferSource* SharedMemoryFor(std::span<const TableRows> rows, Driver& driver) {
   return shared != nullptr && driver.With(offers) ? shared : nullptr;
 }
 
-// Points the rows at their products, which the result keeps.
-std::vector<Buffer> Scale(std::span<TableRows> rows, std::span<const float> factors,
-                          BufferSource* shared) {
-  std::vector<Buffer> products;
-  products.reserve(factors.size());
-  for (size_t i = 0; i < factors.size(); ++i) {
-    // A dense table is sent from where it lies, but rows are still to be sorted by shard.
-    const BufferScope scope(rows[i].keys.empty() ? shared : nullptr);
-    const Buffer& product = products.emplace_back(rows[i].values.size_bytes());
-    CopyScaled(rows[i].values, factors[i], product.As<float>().data());
-    rows[i].values = product.As<float>();
-    rows[i].owner = product.memory();
-  }
-  return products;
-}
-
-void Split(std::span<TableRows> rows, BufferSource* shared, Driver& driver, TowerReads& towers,
-           StepContents& contents) {
+void Split(std::span<TableRows> rows, Driver& driver, TowerReads& towers, StepContents& contents) {
+  BufferSource* shared = SharedMemoryFor(rows, driver);
   for (TableRows& table : rows) {
     if (shared != nullptr && !shared->Holds(table.values.data())) table.owner.reset();
   }
@@ -177,7 +148,7 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
   State& step = *state_;
   Worker::State& worker = *step.worker;
   step.With([](Membership&) {});
-  CheckOptions(options, updates.size());
+  CheckOptions(options);
   std::vector<TableRows> rows;
   rows.reserve(updates.size());
   for (const Update& update : updates) {
@@ -190,12 +161,9 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
                         .loss = options.loss,
                         .catch_up = step.options.catch_up,
                         .items_used = step.taken.value_or(CountItems(step.offer))};
-  std::vector<Buffer> products;
   try {
     ApplyTunings(worker.driver, options, rows, contents);
-    BufferSource* shared = SharedMemoryFor(rows, worker.driver);
-    products = Scale(rows, options.factors, shared);
-    Split(rows, shared, worker.driver, worker.towers, contents);
+    Split(rows, worker.driver, worker.towers, contents);
   } catch (const InvalidArgument& error) {
     throw InvalidArgument(fmt::format("worker '{}' at clock {}: {}",
                                       worker.driver.config().worker_name, step.step.clock,

@@ -38,12 +38,6 @@ NamedOptimizer Named(const RowWiseAdagrad& o) {
               .options};
 }
 
-NamedOptimizer Named(const WhitenedAdagrad& o) {
-  return {"WhitenedAdagrad",
-          Named(Adagrad{o.lr, o.eps, o.initial_accumulator_value, o.lr_decay, o.summed_accumulator})
-              .options};
-}
-
 NamedOptimizer Named(const Adam& o) {
   return {"Adam",
           {{"lr", o.lr},

@@ -64,8 +64,6 @@ struct Scenario {
   bool closed_loop = false;
   bool stagger = false;
   bool read_tables = true;
-  // These stand for the client's switches, and are off as those are. paceline.h and tables.h say
-  // what each gains.
   bool cached_reads = false;
   bool previews = false;
   bool prefetch = false;

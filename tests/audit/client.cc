@@ -87,8 +87,6 @@ class Client {
       adapted_ =
           worker.sparse("adapted", kLanes,
                         {.optimizer = paceline::Adam{}, .bf16 = bf16_, .average = 0.9}, kTimeout);
-      whitened_ = worker.sparse(
-          "whitened", kLanes, {.optimizer = paceline::WhitenedAdagrad{}, .bf16 = bf16_}, kTimeout);
       const paceline::TableOptions shampoo{.optimizer = paceline::Shampoo{.block = kLanes},
                                            .bf16 = bf16_,
                                            .shape = {kBlocks * kLanes, kLanes}};
@@ -244,7 +242,6 @@ class Client {
                        {rated_, cells, std::vector(kCells, -1.F)},
                        {fleeting_, cells, std::vector(kCells, 1.F)},
                        {curved_, {}, blocks},
-                       {whitened_, rows_, gradients},
                        {adapted_, rows_, gradients}},
                       {.examples = items.size(),
                        .cursor = cursor,
@@ -260,7 +257,7 @@ class Client {
   const std::vector<uint64_t> added_rows_;
   std::map<uint64_t, paceline::Ticket> pending_;
   paceline::Table added_, descended_, dense_, tower_, admitted_, steps_, rated_, fleeting_,
-      adapted_, whitened_, curved_;
+      adapted_, curved_;
   const std::vector<uint64_t> rows_ = Keys(0, kRows);
   const std::vector<paceline::Query> queries_ = {
       {added_, added_rows_}, {descended_, rows_}, {dense_}, {tower_}};

@@ -127,8 +127,6 @@ class Client:
         self.fleeting = declare(worker.sparse, "fleeting", 1, expire_after=marks.EXPIRE_AFTER)
         adam = {"optimizer": paceline.Adam(), "average": marks.AVERAGE}
         self.adapted = declare(worker.sparse, "adapted", marks.LANES, **adam)
-        whitening = paceline.WhitenedAdagrad()
-        self.whitened = declare(worker.sparse, "whitened", marks.LANES, optimizer=whitening)
         shape = marks.BLOCKS * marks.LANES, marks.LANES
         shampoo = {"optimizer": paceline.Shampoo(block=marks.LANES), "shape": shape}
         self.curved = declare(worker.dense, "curved", shape[0] * shape[1], **shampoo)
@@ -200,7 +198,6 @@ class Client:
         cells = marks.cells([step_id])[0]
         gradient = token * np.eye(marks.LANES)[self.lane]
         block = np.outer(gradient, np.eye(marks.LANES)[step_id % marks.LANES]).ravel()
-        gradients = marks.ROWS, np.tile(gradient, (len(marks.ROWS), 1))
         updates = {
             self.curved: np.tile(block, marks.BLOCKS),
             self.added: (self.rows, rows),
@@ -211,8 +208,7 @@ class Client:
             self.steps: (cells, np.ones(marks.CELLS)),
             self.rated: (cells, -np.ones(marks.CELLS)),
             self.fleeting: (cells, np.ones(marks.CELLS)),
-            self.adapted: gradients,
-            self.whitened: gradients,
+            self.adapted: (marks.ROWS, np.tile(gradient, (len(marks.ROWS), 1))),
         }
         if self.random.random() < 0.02:
             try:

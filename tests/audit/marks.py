@@ -6,8 +6,7 @@ has applied and which. Each step also adds 1 to cells of its own in the table "s
 its fate. A row is the sum of SPREAD parts, which keeps each float small enough for bf16 to carry
 exactly. The same cells in "rated" show the learning rate that a step met, and in "fleeting" when
 they expire. Every row of "adapted" gets the same gradients, so under Adam they must stay equal,
-as must their moving averages, and the blocks of "curved" under Shampoo. So do the rows of
-"whitened", but only to rounding between shards, since each whitens by its own rows.
+as must their moving averages, and the blocks of "curved" under Shampoo.
 In "admitted" the steps of one clock share their cells. In a run with clipping the COUNTERS are all
 additive, and "rated" shows the factor too. client.cc repeats these numbers.
 """
@@ -35,7 +34,6 @@ PASS_ITEMS = 600
 EXPIRE_AFTER = 50
 MIN_COUNT = 3
 TIMEOUT = 1.0
-WHITENING_SPREAD = 1e-3  # Of the largest weight.
 SMALL_TOKEN = 5  # Sums of these stay exact in bf16.
 CLIP_NORM = 8000  # About that of a clock's gradient.
 UNREACHED_NORM = 1e12

@@ -2,7 +2,7 @@
 
 Each step adds 1 to its items' rows, 1 to a row of its own, and its size to all of the tower.
 Between checkpoint k and the rollback to it, the operator sets row k of "doomed", which must not
-come back. The tower starts at a half, which a rounded preview loses once it has passed 128.
+come back.
 """
 
 import argparse
@@ -27,7 +27,6 @@ import paceline.torch as pt
 
 PASS = "rollbacks", 500_000
 TOWER = 1 << 19
-START = 0.5
 DOOMED = np.arange(256)
 SKEW = 0.1  # Seconds by which the machines' clocks may differ.
 
@@ -37,16 +36,12 @@ class Model(torch.nn.Module):
         super().__init__()
         dims = dict.fromkeys(("items", "steps", "doomed"), 1)
         self.rows = pt.EmbeddingCollection(dims, init=paceline.Constant(0))
-        self.tower = torch.nn.Parameter(torch.full((TOWER,), START))
+        self.tower = torch.nn.Parameter(torch.zeros(TOWER))
 
     def forward(self, items, step, doomed):
         rows = self.rows({"items": items, "steps": step, "doomed": doomed})
         gain = rows["items"].sum() + rows["steps"].sum() + len(items) * self.tower.sum()
         return -gain, rows["doomed"].flatten().nonzero().flatten().tolist()
-
-
-def is_rounded(tower):
-    return bool((tower.detach()[::1024] % 1 != START).any())
 
 
 def work(job, record, ending, life):
@@ -60,17 +55,11 @@ def work(job, record, ending, life):
             ids = torch.as_tensor(items), torch.tensor([step]), torch.as_tensor(DOOMED)
             loss, doomed = model(*ids)
             record("read", began=began, doomed=doomed)
-            record("rounded" if is_rounded(model.tower) else "exact")
             loss.backward()
-            if step % 8 == 0:
-                record("state_dict", rounded=is_rounded(model.state_dict()["tower"]))
             time.sleep(0.05)
             record("push", step=step, clock=optimizer.clock, items=items.tolist())
             optimizer.step()
             pending[step] = optimizer.ticket
-            if step % 32 == 4:
-                with optimizer.paused():
-                    record("paused", rounded=is_rounded(model.tower))
             for pushed, ticket in list(pending.items()):
                 if (state := ticket.state) != "pending":
                     record(state, step=pushed)
@@ -100,7 +89,7 @@ def contents(reader):
         **{table: keys.tolist() for table, keys in queries.items()},
         "counts": np.union1d(read["items"], read["steps"]).tolist(),
         "doomed": np.flatnonzero(read["doomed"]).tolist(),
-        "tower": (np.unique(read["tower"]) - START).tolist(),
+        "tower": np.unique(read["tower"]).tolist(),
         "version": reader.version,
     }
 
@@ -177,9 +166,6 @@ def breaches(events):
     pushes = {push["step"]: push for push in of["push"]}
     if not of["rollback"] or not of["state"][-1].get("covered"):
         yield "the run did not end with each item trained, or still to train, exactly once"
-    for event in events:
-        if event.get("rounded"):
-            yield f"{event['event']} gave previewed weights at {event['at']}"
     for event in of.get("redeclared", []):
         if np.any(event["row"]):
             yield f"a dropped table's row came back at {event['at']}"

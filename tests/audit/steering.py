@@ -121,7 +121,6 @@ class Steering:
             admitted=exported_fates(tensors, "admitted"),
             fleeting=exported_fates(tensors, "fleeting"),
             adapted=np.unique(tensors["adapted.values"], axis=0).tolist(),
-            whitened=np.unique(tensors["whitened.values"], axis=0).tolist(),
             curved=marks.distinct_blocks(tensors["curved"]),
             averaged=np.unique(averages["adapted.values"], axis=0).tolist(),
         )
@@ -152,7 +151,7 @@ class Steering:
         tensors = self.export("--job", job.folder)
         steps = [step for step, _ in exported_fates(tensors, "steps")]
         queries = dict.fromkeys(("steps", "rated", "fleeting"), marks.cells(steps))
-        queries |= {**marks.QUERIES, "adapted": marks.ROWS, "whitened": marks.ROWS, "curved": None}
+        queries |= {**marks.QUERIES, "adapted": marks.ROWS, "curved": None}
         observer = paceline.observe(job.folder)
         read = observer.read(queries, timeout=PATIENCE)
         with observer.snapshot(timeout=PATIENCE) as snapshot:
@@ -166,7 +165,6 @@ class Steering:
             rated=marks.fates(steps, read["rated"]),
             fleeting=marks.fates(steps, read["fleeting"]),
             adapted=np.unique(read["adapted"], axis=0).tolist(),
-            whitened=np.unique(read["whitened"], axis=0).tolist(),
             curved=marks.distinct_blocks(read["curved"]),
             averaged=np.unique(averages["adapted"], axis=0).tolist(),
             examples=status["examples"],

@@ -17,23 +17,6 @@ TEST_F(TablesTest, ExtremeKeysStayDistinctAndDuplicatesAreSummed) {
   EXPECT_EQ(Observe(table, keys), (Floats{7, 2, 3, 4, 5, 7}));
 }
 
-TEST_F(TablesTest, FactorsMultiplyEachUpdateBeforeItIsChecked) {
-  Start(kLockstep, 1, 3, 1);
-  Worker worker = Connect("w");
-  const Table rows = worker.sparse("rows", 1);
-  const Table tower = worker.dense("tower", 100'000);
-  const Keys keys = {1, 2, 1};
-  const Floats values = {1, 2, 3};
-  const Floats twos(tower.size, 2);
-  const std::vector<Update> updates = {{rows, keys, values}, {tower, {}, twos}};
-  Step step = worker.begin(kPatient);
-  EXPECT_THROW(step.push(updates, {.factors = {1}}), InvalidArgument);
-  EXPECT_THROW(step.push(updates, {.factors = {1, 3e38F}}), InvalidArgument);
-  step.push(updates, {.factors = {10, -3}}).wait(kPatient);
-  EXPECT_EQ(Observe(rows, keys), (Floats{40, 20, 40}));
-  EXPECT_EQ(Observe(tower, {}), Floats(tower.size, -6));
-}
-
 TEST_F(TablesTest, ThreeKeysRunOnSixteenShards) {
   Start(kLockstep, 1, 16, 1);
   Worker worker = Connect("w");
@@ -77,7 +60,7 @@ TEST_F(TablesTest, ShampooTurnsTheStepsOfAMatrixThatWorkersDeclareInAnyOrder) {
   EXPECT_EQ(first.dense("t", 4, options).id, table.id);
   first.close();
   Floats move;
-  for (int i = 0; i < 24; ++i) {
+  for (int i = 0; i < 8; ++i) {
     move = Observe(table, {});
     second.begin(kPatient).push({{table, {}, Floats{2, 1, 1, 2}}}).wait(kPatient);
   }

@@ -75,8 +75,7 @@ def train(worker, chapter, seeds):
 def train_module(worker):
     """Buffers and a scheduler's position are tables. Returns the rate that it ends with."""
     model = torch.nn.ModuleDict({"norm": torch.nn.BatchNorm1d(2)})
-    inner = torch.optim.SGD(model.parameters(), lr=1, momentum=0.5)
-    optimizer = pt.Optimizer(inner, model, worker, schedule="")
+    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1, momentum=0.5), model, worker)
     schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
     for batch in optimizer.steps(torch.arange(16.0).reshape(2, 4, 2)):
         optimizer.zero_grad()
@@ -114,7 +113,7 @@ def train_passes(worker, job, chapter, steps=None):
     return {name: sorted(examples) for name, examples in trained.items()}
 
 
-def tell(job, chapter, train_module=train_module):
+def tell(job, chapter):
     for number in range(DEPARTED):
         with paceline.connect(job, name=f"{chapter}{number}") as worker:
             worker.begin().push(cursor=f"{chapter} {number}".encode()).wait(60)
@@ -134,6 +133,13 @@ def tell(job, chapter, train_module=train_module):
         train_passes(worker, job, chapter, steps=2)
 
 
+def roll_back(job):
+    checkpoint = f"{job}-before"
+    run(job, "checkpoint", checkpoint)
+    tell(job, UNDONE)
+    run(job, "restore", checkpoint, "--replace")
+
+
 def weights(job):
     """Of every table that there is, so that a dropped one would show."""
     keys = np.concatenate([np.arange(10, dtype=np.uint64), KEYS[-2:]])
@@ -146,7 +152,7 @@ def weights(job):
     return {name: read[name].ravel().tolist() for name in queries} | story.weights(job)
 
 
-def go_on(job, train_module=train_module):
+def go_on(job):
     results = story.go_on(job)
     chapters = *CHAPTERS, UNDONE
     with paceline.connect(job, name="w", timeout=60) as worker:

@@ -29,23 +29,6 @@ TEST(EtcdWarden, AClusterIsFoundedOnlyOnceEveryHostAnswers) {
   EXPECT_EQ(Decide({kEmpty}), (EtcdDecision{kFound, 1}));
 }
 
-TEST(EtcdWarden, NoFoundingTakesTheNumberOfOneThatEveryDiskHasForgotten) {
-  const auto decide = [](const std::vector<Answer>& survey, uint64_t unix_seconds) {
-    return EtcdWarden(0, survey[0].value()).Decide(survey, {}, unix_seconds);
-  };
-  EXPECT_EQ(decide({kEmpty, kEmpty, kEmpty}, 500), (EtcdDecision{kFound, 500}));
-  EXPECT_EQ(decide({kEmpty, kEmpty, kEmpty}, 900), (EtcdDecision{kFound, 900}));
-  // Hosts whose clocks differ agree on the highest.
-  const EtcdStanding ahead{.founding = 901, .voting = true};
-  const EtcdStanding behind{.founding = 900, .voting = true};
-  EXPECT_EQ(decide({behind, ahead, kEmpty}, 902), (EtcdDecision{kFound, 901}));
-  // A disk of the first then makes no majority with one of the second.
-  const EtcdStanding old{.founding = 500, .established = true};
-  const EtcdStanding good{.founding = 901, .established = true};
-  EXPECT_EQ(decide({old, kEmpty, good}, 1000), (EtcdDecision{kFound, 1000}));
-  EXPECT_EQ(decide({old, kEmpty, good}, 7), (EtcdDecision{kFound, 902}));
-}
-
 TEST(EtcdWarden, ALostDiskNeverVotesUnderItsOldIdentity) {
   EXPECT_EQ(Decide({kEmpty, kLed, kLed}), (EtcdDecision{kJoin, 1}));
   EXPECT_EQ(Decide({kEmpty, kLong, kLong}).action, kWait);

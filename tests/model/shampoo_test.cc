@@ -107,7 +107,7 @@ TEST(Blocks, BadOnesAreRefused) {
   EXPECT_THAT([&] { upload(64, 128, kBlockPlanes); }, Refuses("do not fit"));
 }
 
-TEST(Shampoo, ARootsSquareInvertsTheMean) {
+TEST(Shampoo, ARootsFourthPowerInvertsTheMean) {
   std::mt19937_64 random(1);
   for (const size_t side : {1, 2, 17, 100, 128}) {
     for (const size_t rank : {size_t{1}, side, 4 * side}) {
@@ -116,11 +116,11 @@ TEST(Shampoo, ARootsSquareInvertsTheMean) {
       const MatrixView view(g.data(), side, rank);
       Floats mean(side * side), root = mean, product = mean, next = mean;
       BlendGram(view, 0, 1, mean.data());
-      InverseSquareRoot(mean.data(), side, kDamping, root.data());
+      InverseFourthRoot(mean.data(), side, kDamping, root.data());
       Multiply(view, view.Transposed(), product.data());
       for (float& x : product) x /= static_cast<float>(SumOfSquares(g));
       for (size_t i = 0; i < side; ++i) product[i * side + i] += kDamping;
-      for (int power = 0; power < 2; ++power) {
+      for (int power = 0; power < 4; ++power) {
         Multiply({product.data(), side, side}, {root.data(), side, side}, next.data());
         product.swap(next);
       }
@@ -132,8 +132,8 @@ TEST(Shampoo, ARootsSquareInvertsTheMean) {
 
 // A stored log must replay to the same bits on every CPU, and in every later release.
 TEST(Shampoo, KeepsItsBits) {
-  EXPECT_EQ(Fingerprint(Trained(Matrix("t", 150, 131, 128), 24), 0), 18285952771417704294U);
-  EXPECT_EQ(Fingerprint(Trained(Matrix("t", 40, 19, 16), 120, 0.3), 0), 11616345753788464176U);
+  EXPECT_EQ(Fingerprint(Trained(Matrix("t", 150, 131, 128), 24), 0), 11356517701226818403U);
+  EXPECT_EQ(Fingerprint(Trained(Matrix("t", 40, 19, 16), 120, 0.3), 0), 9624210006447137010U);
 }
 
 TEST(Shampoo, ItDoesNotMatterWhoFindsTheRootsOrWhen) {

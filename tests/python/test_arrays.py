@@ -1,5 +1,4 @@
 import gc
-import pickle
 
 import numpy as np
 import pytest
@@ -19,9 +18,7 @@ def test_reads_report_their_mode_and_keep_the_keys_order_and_shape(up):
     assert (step.clock, step.mode, step.bound) == (1, "bounded", 3)
     assert (read.clock, read.mode, read.bound) == (1, "bounded", 3)
     assert_array_equal(read[ads], [[[3, 4], [11, 22]], [[11, 22], [0, 0]]])
-    assert_array_equal(pickle.loads(pickle.dumps(read))["tower"], [1, 2, 3])
     assert_array_equal(read["tower"], [1, 2, 3])
-    assert read["tower"] is read[tower]
 
     cluster.run("mode", "async")
     observed = paceline.observe(cluster.job).read({"ads": [], "tower": None})

@@ -111,27 +111,3 @@ def test_follows_the_job_and_switches_its_mode(up, browser):
     assert browser.get_log("browser") == []
     fetched = browser.execute_script("return performance.getEntriesByType('resource')")
     assert all(entry["name"].startswith(page.login["urls"][0]) for entry in fetched)
-
-
-def test_shows_where_a_steps_time_goes(up, browser):
-    cluster = up(shards=1, mode="lockstep")
-    page = Page(browser, cluster)
-    page.log_in()
-
-    def milliseconds(part):
-        text = page.element(part).text
-        return int(text.removesuffix(" ms").replace(",", "")) if text.endswith(" ms") else None
-
-    with cluster.connect("w") as worker:
-        tower, steps = worker.dense("tower", 1, optimizer=paceline.SGD(1)), worker.steps()
-
-        def train_and_look():
-            step = next(steps)
-            step.read({tower: None})
-            time.sleep(0.2)
-            step.push({tower: [1]}).wait()
-            return (milliseconds("compute") or 0) >= 200 and milliseconds("commit")
-
-        page.until(train_and_look)
-        assert milliseconds("quorum") == 0
-        assert milliseconds("transfer") is not None

@@ -116,19 +116,6 @@ def test_text_that_was_edited_is_named_and_not_trained_again(up, tmp_path, capfd
     assert trained(cluster, "p", folder, 8) == [7, 8]
 
 
-@pytest.mark.parametrize("last_lines", [0, 2])
-def test_a_rotated_log_leaves_its_name_to_the_next(up, tmp_path, last_lines):
-    cluster, folder = up(), tmp_path / "data"
-    write(folder / "log", 0, 3)
-    found = trained(cluster, "p", folder, 8)
-    if last_lines:
-        write(folder / "log", 0, 3 + last_lines)
-    (folder / "log").rename(folder / "log.1")
-    write(folder / "log", 3 + last_lines, 12)
-    assert sorted(found + trained(cluster, "p", folder, 8)) == list(range(12))
-    assert not warnings(cluster)
-
-
 def as_release_0_2_0(listing):
     parts = []
     for name, (_, file) in listing.files.items():

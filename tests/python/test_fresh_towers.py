@@ -109,8 +109,8 @@ def test_the_pytorch_adapter_asks_for_previews_unless_told_not_to(up, monkeypatc
         assert any(asked) != bool(options)
 
 
-@pytest.fixture
-def previews_far_ahead(monkeypatch):
+@pytest.mark.parametrize("way", ["state_dict", "copy", "editing", "paused", "step", "break"])
+def test_a_preview_does_not_leave_its_step(up, monkeypatch, way):
     read = paceline.Step.read
 
     def preview_far_ahead(step, queries, **options):
@@ -121,61 +121,6 @@ def previews_far_ahead(monkeypatch):
         return answer
 
     monkeypatch.setattr(paceline.Step, "read", preview_far_ahead)
-
-
-@pytest.mark.usefixtures("previews_far_ahead")
-@pytest.mark.parametrize("way", ["break", "editing", "paused", "load"])
-def test_a_change_to_a_preview_is_refused_wherever_it_would_leave_its_step(up, way):
-    def edit():
-        for batch in optimizer.steps([torch.ones(1)] * 2):
-            assert model(batch).item() > 90
-            model.weight.data.mul_(0.5)
-            if way == "load":
-                model.load_state_dict({"bias": torch.zeros(1)}, strict=False)
-            elif way != "break":
-                with getattr(optimizer, way)():
-                    pass
-            break
-        model.bias.item()
-
-    cluster, model = up(), torch.nn.Linear(1, 1)
-    first = copy.deepcopy(model.state_dict())
-    with cluster.connect("w") as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
-        for use in edit, model.state_dict, lambda: paceline.export("unused", cluster.job):
-            with pytest.raises(ValueError, match="held a preview"):
-                use()
-        optimizer.refresh()
-        torch.testing.assert_close(model.state_dict(), first)
-
-
-def test_a_change_before_break_is_refused_when_the_worker_closes(up):
-    model, worker = torch.nn.Linear(1, 1), up().connect("w")
-    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker, preview=False)
-    for index in optimizer.steps(range(3)):
-        if index:
-            model.weight.data.mul_(0.5)
-            break
-        model.weight.sum().backward()
-        optimizer.step()
-    with pytest.raises(ValueError, match="editing"):
-        worker.close()
-
-
-@pytest.mark.usefixtures("previews_far_ahead")
-def test_a_preview_does_not_reach_a_state_dict_from_before(up):
-    model = torch.nn.Linear(1, 1)
-    with up().connect("w") as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
-        state = model.state_dict()
-        for batch in optimizer.steps([torch.ones(1)]):
-            model(batch)
-            assert state["weight"].item() < 10
-
-
-@pytest.mark.usefixtures("previews_far_ahead")
-@pytest.mark.parametrize("way", ["state_dict", "copy", "editing", "paused", "step", "break"])
-def test_a_preview_does_not_leave_its_step(up, way):
     cluster, model = up(), torch.nn.Linear(1, 1, bias=False)
     with cluster.connect("w") as worker:
         optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)

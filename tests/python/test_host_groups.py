@@ -4,13 +4,10 @@ import multiprocessing
 import os
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
-
-import paceline
 
 
 @contextlib.contextmanager
@@ -152,23 +149,3 @@ def test_a_worker_short_of_threads_or_memory_trains_or_raises(up, group):
         assert worker.returncode == 0, spare_mb
     assert "cannot start a thread" in outcomes[0]
     assert outcomes[-1] == "trained\n"
-
-
-@pytest.mark.parametrize("preview", [False, True])
-def test_on_loopback_a_fleet_shares_once_it_reads_previews(up, preview):
-    cluster, size, clocks = up(mode=3, shards=1), 20_000, 20
-    before = set(open_files().items())
-
-    def train(worker):
-        for step, _ in worker.steps(range(clocks), catch_up=False):
-            step.read({"tower": None}, preview=preview)
-            step.push({"tower": np.ones(size)})
-        opened = set(open_files().items()) - before
-        worker.close()
-        return any("memfd:paceline" in file for _, file in opened)
-
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(100) as threads:
-        workers = [stack.enter_context(cluster.connect(f"w{i}")) for i in range(100)]
-        for worker in workers:
-            worker.dense("tower", size, optimizer=paceline.SGD(0.1))
-        assert any(list(threads.map(train, workers))) == preview

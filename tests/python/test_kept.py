@@ -1,13 +1,10 @@
 """Bytes that a job keeps come back exactly."""
 
 import random
-from types import SimpleNamespace
 
 import pytest
-from safetensors.numpy import load_file
 
 import paceline
-from paceline import _kept
 from paceline._kept import Kept
 
 KEPT = Kept("paceline.test")
@@ -57,31 +54,3 @@ def test_changes_go_with_steps_and_are_never_read_torn(worker):
     ticket.wait()
     assert KEPT.read(paceline.observe(worker.job), ["value"]) == {"value": values[-1]}
     assert KEPT.change("value", b"short", values[0]) is None
-
-
-def test_a_read_that_waits_out_an_outage_is_not_taken_for_a_torn_record(worker, monkeypatch):
-    value, seconds = bytes(range(256)), [0]
-    KEPT.declare(worker, {"whole": value, "torn": value})
-    worker.assign({KEPT.table: (KEPT.first_keys(["torn"]) + 1, [[0] * 64])})
-    observer = paceline.observe(worker.job)
-
-    def read_after_an_outage(queries):
-        seconds[0] += 100
-        return observer.read(queries)
-
-    monkeypatch.setattr(_kept, "time", SimpleNamespace(monotonic=lambda: seconds[0]))
-    slow = SimpleNamespace(read=read_after_an_outage)
-    assert Kept(KEPT.table).read(slow, ["whole"]) == {"whole": value}
-    with pytest.raises(paceline.Error, match="only part of"):
-        KEPT.read(slow, ["torn"])
-
-
-def test_an_export_has_no_tensor_for_a_record_that_is_half_written(worker, tmp_path):
-    model, value = Kept("paceline.model"), b"U8 300\n" + bytes([1] * 300)
-    description = b'{"entries": {"whole": [300], "torn": [300]}}'
-    model.declare(worker, {"description": description, "entry\nwhole": value, "entry\ntorn": value})
-    worker.assign({model.table: (model.first_keys(["entry\ntorn"]) + 1, [[0] * 64])})
-    paceline.export(tmp_path / "model", worker.job)
-    tensors = load_file(tmp_path / "model")
-    assert tensors["whole"].tolist() == [1] * 300
-    assert "torn" not in tensors

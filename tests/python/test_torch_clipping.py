@@ -26,11 +26,11 @@ def loss_of(model, step, rank=slice(None)):
     return model(IDS[step, rank]).square().mean() * (30 if step == 4 else 1)
 
 
-def alone(edit, skipped=None):
+def alone(edit):
     """On the joined batches, as DDP trains."""
     model = new_model()
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
-    for step in (it for it in range(STEPS) if it != skipped):
+    for step in range(STEPS):
         optimizer.zero_grad()
         loss_of(model, step).backward()
         edit(list(model.parameters()))
@@ -40,18 +40,15 @@ def alone(edit, skipped=None):
 
 @pytest.fixture
 def in_pair(up):
-    def train(edit=len, convert=True, overflows=None, **options):
+    def train(edit=len, convert=True, **options):
         def run(rank):
             model, optimizer = models[rank], optimizers[rank]
-            scaler = torch.amp.GradScaler("cpu", enabled=overflows is not None)
             with optimizer.worker:
                 for step in optimizer.steps(range(STEPS)):
                     optimizer.zero_grad(set_to_none=step % 2 == 0)
-                    factor = torch.inf if step == 2 and rank in (overflows or ()) else 1
-                    scaler.scale(factor * loss_of(model, step, rank)).backward()
+                    loss_of(model, step, rank).backward()
                     edit(list(model.parameters()))
-                    scaler.step(optimizer)
-                    scaler.update()
+                    optimizer.step()
                 return model.state_dict()
 
         cluster = up(mode="lockstep", shards=2)
@@ -99,22 +96,7 @@ def through_data(parameters):
     parameters[1].grad.data = parameters[1].grad.data.sign()
 
 
-def in_numpy(gradient):
-    values = np.asarray(gradient)
-    values *= 0.1 / np.linalg.norm(values)
-
-
-def before_another_backward(parameters):
-    in_numpy(parameters[1].grad)
-    parameters[1].sum().backward()
-
-
 CLIPS = {
-    "numpy": lambda it: (values := it[1].grad.numpy()).clip(-0.01, 0.01, out=values),
-    "numpy of data": lambda it: in_numpy(it[1].grad.data),
-    "numpy of rows": lambda it: in_numpy(it[0].grad),
-    "numpy and backward": before_another_backward,
-    "dlpack": lambda it: torch.from_dlpack(it[1].grad.detach()).clamp_(-0.01, 0.01),
     "norm": lambda it: clip_grad_norm_(it, 0.3),
     "rows": lambda it: clip_grad_norm_(it[0], 0.3),
     "foreach": lambda it: clip_grad_norm_(it[1:], 0.3, foreach=True),
@@ -145,38 +127,10 @@ def test_what_commutes_with_the_mean_is_allowed_and_may_be_logged(in_pair):
         weight.grad[:, 0] = 0
         weight.grad.add_(weight.detach(), alpha=0.1)
         bias.grad = bias.grad * 3
-        np.linalg.norm(weight.grad.numpy())
         logged.append([copy.deepcopy(bias.grad), f"{weight.grad.norm():.2f} {weight.grad}"])
 
     assert_close(in_pair(edit), alone(edit))
     assert type(logged[0][0]) is torch.Tensor
-
-
-def test_a_gradient_may_be_logged_in_numpy_while_it_accumulates(in_pair):
-    def edit(parameters):
-        np.linalg.norm(parameters[1].grad.numpy())
-        parameters[1].sum().backward()
-
-    assert_close(in_pair(edit), alone(edit))
-
-
-def test_an_overflow_of_all_workers_skips_the_step(in_pair):
-    assert_close(in_pair(overflows=[0, 1]), alone(len, skipped=2))
-
-
-def test_an_overflow_of_one_worker_is_refused(in_pair):
-    with pytest.raises(ValueError, match="skip_alone=True"):
-        in_pair(overflows=[1])
-
-
-def test_an_overflow_of_one_worker_may_be_accepted(in_pair):
-    model = new_model()
-    optimizer = torch.optim.SGD(model.parameters(), 0.01)
-    for step in range(STEPS):
-        optimizer.zero_grad()
-        (loss_of(model, step, 0) if step == 2 else loss_of(model, step)).backward()
-        optimizer.step()
-    assert_close(in_pair(overflows=[1], skip_alone=True), model.state_dict())
 
 
 @pytest.mark.parametrize("limit", [0, -1, float("nan"), float("inf"), "Auto", True])

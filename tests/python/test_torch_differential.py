@@ -183,7 +183,7 @@ class Script:
         if plan.schedule_first:
             self._make_schedulers(inner)
         if worker:
-            self.optimizers = [pt.Optimizer(inner, self.model, worker, schedule="run")]
+            self.optimizers = [pt.Optimizer(inner, self.model, worker)]
         if not plan.schedule_first:
             self._make_schedulers(inner if len(inner) > 1 else self.optimizers)
         self.scaler = torch.amp.GradScaler("cpu", enabled=plan.overflow_at is not None)

@@ -66,38 +66,6 @@ def test_epochs_resume_with_their_state_and_schedulers(job, crash_at):
         assert_close(stop_early(worker), stop_early(None), atol=1e-5, rtol=1e-5)
 
 
-def test_a_schedule_outlives_a_launch_that_only_ends_an_epoch(job):
-    def script(worker, crash_at=None):
-        model, optimizer = start(worker)
-        decay = lr_scheduler.ExponentialLR(optimizer, 0.9)
-        for epoch in optimizer.epochs("run", 2) if worker else range(2):
-            if crash_at == (epoch, "before"):
-                raise CrashError
-            batches = paceline.Pass(f"epoch{epoch}", 4, 1, fingerprint="same")
-            for _ in optimizer.steps(batches) if worker else range(4):
-                descend(model, optimizer, range(1))
-                decay.step()
-            if crash_at == (epoch, "after"):
-                raise CrashError
-        return model.weight.item()
-
-    for crash_at in (0, "after"), (1, "before"):
-        with pytest.raises(CrashError), paceline.connect(job) as worker:
-            script(worker, crash_at)
-    with paceline.connect(job) as worker:
-        assert script(worker) == pytest.approx(script(None))
-
-
-def test_epochs_after_those_that_a_stop_ended_ask_for_clear_stop(worker):
-    _, optimizer = start(worker)
-    for _ in optimizer.epochs("first", 3):
-        optimizer.stop_job()
-    with pytest.raises(ValueError, match="clear_stop"):
-        list(optimizer.epochs("second", 2))
-    worker.clear_stop()
-    assert list(optimizer.epochs("second", 2)) == [0, 1]
-
-
 def test_one_rank_may_judge_for_all(job):
     def script(worker, judges):
         with worker:

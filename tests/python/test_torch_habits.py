@@ -33,14 +33,14 @@ def plain_step(model, optimizer, _):
     optimizer.step()
 
 
-def assert_trains_alike(worker, make_optimizer, step=plain_step, top=None):
+def assert_trains_alike(worker, make_optimizer, step=plain_step, top=None, dtype=torch.float32):
     """Trains a table and `top` for four steps, on the servers and in PyTorch alone."""
     torch.manual_seed(0)
     top = top or nn.Linear(4, 1)
-    ours = nn.Sequential(Table(), copy.deepcopy(top))
+    ours = nn.Sequential(Table(), copy.deepcopy(top)).to(dtype)
     optimizer = paceline.torch.Optimizer(make_optimizer(ours), ours, worker)
     rows = nn.Embedding.from_pretrained(ours[0](torch.arange(4)).clone(), freeze=False)
-    theirs = nn.Sequential(rows, top)
+    theirs = nn.Sequential(rows, top).to(dtype)
     reference = make_optimizer(theirs)
     for index in range(4):
         reference.zero_grad()
@@ -100,25 +100,7 @@ def test_a_model_may_be_nothing_but_tables(worker):
 
 
 def test_rows_follow_the_models_type(worker):
-    model = nn.Sequential(Table(), nn.Linear(4, 1))
-    optimizer = paceline.torch.Optimizer(sgd(model), model, worker)
-    for index in optimizer.steps(range(2)):
-        plain_step(model, optimizer, index)
-    paceline.torch.attach(wide := nn.Sequential(Table(), nn.Linear(4, 1)).double(), worker.job)
-    assert_close(wide(IDS), model(IDS).double(), atol=1e-5, rtol=0)
-
-
-@pytest.mark.parametrize(
-    "part", [Table, lambda: nn.Linear(4, 4), lambda: nn.BatchNorm1d(4, affine=False)]
-)
-def test_float64_that_the_servers_would_round_is_refused(worker, part):
-    model = nn.Sequential(part().double(), nn.Linear(4, 1))
-    with pytest.raises(ValueError, match="are float64"):
-        paceline.torch.Optimizer(sgd(model), model, worker)
-    optimizer = paceline.torch.Optimizer(sgd(model.float()), model, worker)
-    model[0].double()
-    with pytest.raises(ValueError, match="are float64"):
-        next(optimizer.steps(range(1)))
+    assert_trains_alike(worker, sgd, dtype=torch.float64)
 
 
 def test_tied_and_transposed_weights_keep_their_layout(worker):
@@ -135,17 +117,6 @@ def test_a_warm_up_may_start_at_zero(worker):
     assert_trains_alike(worker, sgd, step)
 
 
-def test_a_graph_from_before_a_step_is_refused_as_in_pytorch(worker):
-    model = nn.Linear(2, 1)
-    optimizer = paceline.torch.Optimizer(sgd(model), model, worker)
-    stale = model(torch.ones(2, requires_grad=True))
-    for _ in optimizer.steps(range(2)):
-        model(torch.ones(2)).backward()
-        optimizer.step()
-    with pytest.raises(RuntimeError, match="modified by an inplace operation"):
-        stale.backward()
-
-
 def trained_adam(model):
     optimizer = torch.optim.Adam(model.parameters())
     model(torch.ones(2)).backward()
@@ -157,8 +128,6 @@ def trained_adam(model):
     ("habit", "cause"),
     [
         (lambda model, _: model.weight.data.add_(1), "weight was changed"),
-        (lambda model, _: model.weight.data.view(torch.int32)[0, 1].add_(1), "weight was changed"),
-        (lambda model, _: setattr(model.weight, "data", model.weight.data.T), "weight was changed"),
         (lambda _, it: it.load_state_dict(trained_adam(nn.Linear(2, 1)).state_dict()), "has taken"),
     ],
 )

@@ -1,11 +1,10 @@
 """Rates are the same as in one process, also for a worker that restarts or misses clocks."""
 
 import gc
-import os
 import threading
 import time
 import zlib
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from functools import partial
 from itertools import islice
 
@@ -99,7 +98,7 @@ def test_a_second_scheduler_starts_at_its_beginning(worker):
 def test_a_rate_that_a_plateau_lowered_survives_a_restart(job):
     for expected in ([1, 1, 0.1], [0.1]):
         with paceline.connect(job) as worker:
-            model, optimizer = start(worker, schedule="run")
+            model, optimizer = start(worker)
             schedule = lr_scheduler.ReduceLROnPlateau(optimizer, patience=0)
             for rate in expected:
                 assert moves(model, optimizer, range(2)) == [rate] * 2
@@ -130,107 +129,27 @@ def test_a_restart_keeps_the_rate_of_a_schedule_beside_a_plateau(job, in_epochs,
 def test_a_plateau_at_its_least_rate_stays_there_after_a_restart(job):
     for expected in ([1, 1, 0.6], [0.6]):
         with paceline.connect(job) as worker:
-            model, optimizer = start(worker, schedule="run")
+            model, optimizer = start(worker)
             schedule = lr_scheduler.ReduceLROnPlateau(optimizer, patience=0, min_lr=0.6)
             for rate in expected:
                 assert moves(model, optimizer, range(2)) == [rate] * 2
                 schedule.step(1.0)
 
 
-class CrashError(Exception):
-    pass
-
-
-def add_file(path):
-    path.write_text(f"{path.name}\n" * 9)
-    os.utime(path, (0, 0))  # Text that is fresh waits its turn.
-
-
-def launch(job, batches, steps=2, crashes=False, in_epochs=None, **options):
-    """The rates of a script that leaves its loop after so many steps."""
-    seen = []
-    with suppress(CrashError), paceline.connect(job) as worker:
-        model, optimizer = start(worker, **options)
-        schedule = lr_scheduler.ExponentialLR(optimizer, 0.5)
-        for _ in optimizer.epochs(in_epochs, 1) if in_epochs else [0]:
-            for _ in optimizer.steps(batches):
+def test_a_pass_over_files_that_was_left_at_its_floor_says_so(job, tmp_path, caplog):
+    for day, expected in ("monday", [1, 0.5]), ("tuesday", [0.125, 0.125]):
+        assert not caplog.text
+        (tmp_path / day).write_text("a\n" * 3)
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker)
+            schedule, seen = to_a_floor(optimizer, steps=2), []
+            for _ in islice(optimizer.steps(paceline.FilePass("clicks", tmp_path, 1)), 2):
                 seen.append(optimizer.param_groups[0]["lr"])
                 model.weight.sum().backward()
                 optimizer.step()
                 schedule.step()
-                if len(seen) == steps and crashes:
-                    raise CrashError
-                if len(seen) == steps:
-                    break
-    return seen
-
-
-@pytest.mark.parametrize("data", ["ended", "left", "files"])
-def test_another_launch_must_say_whether_it_goes_on_unless_the_last_one_crashed(
-    job, tmp_path, data
-):
-    def day(name, **options):
-        add_file(tmp_path / name)
-        batches = paceline.FilePass("clicks", tmp_path, 1) if data == "files" else range(2)
-        return launch(job, batches, None if data == "ended" else 2, **options)
-
-    assert day("monday") == [1, 0.5]
-    with pytest.raises(ValueError, match=r"schedule='day 2'.*schedule=''"):
-        day("tuesday")
-    assert day("tuesday", schedule="") == [0.25, 0.125]
-    assert day("wednesday", schedule="wednesday") == [1, 0.5]
-
-
-@pytest.mark.parametrize("data", ["own", "files"])
-def test_a_launch_after_an_exception_goes_on(job, tmp_path, data):
-    batches = paceline.FilePass("clicks", tmp_path, 1) if data == "files" else range(9)
-    for day, expected in ("monday", [1, 0.5]), ("tuesday", [0.25, 0.125]):
-        add_file(tmp_path / day)
-        assert launch(job, batches, crashes=True) == expected
-
-
-@pytest.mark.parametrize("ending", ["1 / 0", "os._exit(1)"])
-def test_a_launch_after_a_process_that_died_goes_on(job, python, ending):
-    script = f"""
-import os, torch, paceline, paceline.torch as pt
-def main():
-    model = torch.nn.Linear(1, 1, bias=False)
-    worker = paceline.connect(name="w")
-    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
-    schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
-    for index in optimizer.steps(range(9)):
-        model.weight.sum().backward()
-        optimizer.step()
-        schedule.step()
-        optimizer.ticket.wait()
-        index and {ending}
-main()
-"""
-    assert python("-c", script, job=job).wait() == 1
-    with paceline.connect(job, name="w") as worker:
-        model, optimizer = start(worker)
-        schedule = lr_scheduler.ExponentialLR(optimizer, 0.5)
-        assert moves(model, optimizer, range(2), schedule.step) == [0.25, 0.125]
-
-
-def test_epochs_tell_the_days_of_one_pass_over_files_apart(job, tmp_path):
-    for day in "monday", "tuesday":
-        add_file(tmp_path / day)
-        assert launch(job, paceline.FilePass("clicks", tmp_path, 1), in_epochs=day) == [1, 0.5]
-
-
-def test_a_rate_that_a_plateau_lowered_is_not_inherited_unasked(job):
-    def day():
-        with paceline.connect(job) as worker:
-            model, optimizer = start(worker)
-            schedule = lr_scheduler.ReduceLROnPlateau(optimizer, patience=0)
-            for _ in range(3):
-                moves(model, optimizer, range(2))
-                schedule.step(1.0)
-
-    day()
-    with pytest.raises(ValueError, match="schedule='day 2'"):
-        day()
+        assert seen == expected
+    assert "goes on from step 2" in caplog.text
 
 
 @pytest.mark.parametrize("wrapped", [False, True])
@@ -410,7 +329,7 @@ def test_another_day_starts_its_own_schedule_and_a_restart_does_not(job, tmp_pat
     assert day("tuesday", crashes=True) + day("tuesday") == [1, 0.75, 0.5, 0.25]
 
 
-def test_epochs_tell_a_restart_from_another_day_with_data_of_ones_own(job):
+def test_epochs_tell_a_restart_from_another_day_with_data_of_ones_own(job, caplog):
     def day(name, batches=(2, 2)):
         with paceline.connect(job) as worker:
             model, optimizer = start(worker)
@@ -423,6 +342,7 @@ def test_epochs_tell_a_restart_from_another_day_with_data_of_ones_own(job):
 
     assert day("monday") == [1, 0.5, 0.25, 0.125]
     assert day("tuesday", (2, 1)) + day("tuesday", (0, 1)) == [1, 0.5, 0.25, 0.125]
+    assert "goes on from step" not in caplog.text
 
 
 def test_a_named_schedule_goes_on_from_day_to_day(job):
@@ -448,7 +368,7 @@ def test_a_schedule_at_its_floor_is_not_inherited_with_data_of_ones_own(job):
 def test_a_frozen_scheduler_is_followed(job):
     for expected in ([1, 0.5], [0.25, 0.125]):
         with paceline.connect(job) as worker:
-            model, optimizer = start(worker, schedule="run")
+            model, optimizer = start(worker)
             schedule = lr_scheduler.ExponentialLR(optimizer, 0.5)
             gc.freeze()
             try:
@@ -480,8 +400,7 @@ def test_a_scheduler_of_an_unknown_kind_must_be_named(job):
         model = nn.Linear(1, 1, bias=False)
         schedule = Halving(inner := sgd(model, 1))
         with paceline.connect(job) as worker:
-            options = {"scheduler": schedule if told else None, "schedule": "run"}
-            optimizer = pt.Optimizer(inner, model, worker, **options)
+            optimizer = pt.Optimizer(inner, model, worker, scheduler=schedule if told else None)
             return moves(model, optimizer, range(2), schedule.step)
 
     with pytest.raises(ValueError, match="scheduler=it"):

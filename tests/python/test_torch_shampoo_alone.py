@@ -25,19 +25,17 @@ def train(make, all_gradients):
 
 def by_the_formulas(block_gradients, lr, raw):
     def root(mean):
-        values, vectors = np.linalg.eigh(mean + 1e-4 * np.trace(mean) * np.eye(len(mean)))
-        return vectors @ np.diag(values**-0.5) @ vectors.T
+        values, vectors = np.linalg.eigh(mean + 1e-6 * np.trace(mean) * np.eye(len(mean)))
+        return vectors @ np.diag(values**-0.25) @ vectors.T
 
     w = m = v = left = right = 0
     due, roots = {}, None
     for step, g in enumerate(block_gradients, 1):
         m, v = 0.9 * m + 0.1 * g, 0.99 * v + 0.01 * g * g
-        roots = due.get(step, roots)
-        a, b = (g @ roots[1], roots[0] @ g) if roots else (g, g)
-        a, b = (it * np.linalg.norm(g) / np.linalg.norm(it) for it in (a, b))
-        left, right = 0.95 * left + a @ a.T, 0.95 * right + b.T @ b
+        left, right = 0.95 * left + g @ g.T, 0.95 * right + g.T @ g
         if step in (*range(2, 21, 2), 30, 40):
             due[step + 2] = root(left), root(right)
+        roots = due.get(step, roots)
         mixed = (1 - raw) * m / (1 - 0.9**step) + raw * g
         adam = mixed / (np.sqrt(v / (1 - 0.99**step)) + 1e-8)
         turned = roots[0] @ mixed @ roots[1] if roots else adam

@@ -7,7 +7,7 @@ import pytest
 import torch
 from torch import nn
 from torch.testing import assert_close
-from torch_support import IDS, Table, in_threads, lockstep_job, lone_worker, sgd, train  # noqa: F401
+from torch_support import IDS, in_threads, lockstep_job, lone_worker, sgd, train  # noqa: F401
 
 import paceline
 import paceline.torch as pt
@@ -158,36 +158,6 @@ def test_a_follower_keeps_its_last_good_version(job, change, caplog):
             attached(IDS)
 
 
-@pytest.mark.parametrize("connect", [pt.attach, pt.follow])
-def test_a_layer_that_is_replaced_in_a_served_model_is_not_served_stale(worker, connect):
-    optimizer = trained(worker, model := make())
-    reader = connect(served := make(), worker.job)
-    served[1] = copy.deepcopy(served[1])
-    train(model, optimizer)
-    with pytest.raises(ValueError, match=r"1\.bias'\] were replaced"):
-        reader.refresh(), served(IDS)
-
-
-def test_a_weight_that_was_tied_is_not_skipped_as_a_new_one(worker, tmp_path):
-    def untied():
-        return nn.Sequential(nn.Embedding(4, 2), nn.Linear(2, 4, bias=False))
-
-    tied = untied()
-    tied[1].weight = tied[0].weight
-    trained(worker, tied)
-    paceline.export(path := tmp_path / "model.safetensors", worker.job)
-    with pytest.raises(ValueError, match=r"one weight with 0\.weight"):
-        pt.load(untied(), path, strict=False)
-    with pytest.raises(ValueError, match=r"one weight with 0\.weight"):
-        trained(worker, untied(), strict=False)
-
-
-def test_options_that_a_job_cannot_change_say_how_to_go_on(worker):
-    trained(worker, make())
-    with pytest.raises(ValueError, match=r"cannot be declared.*paceline\.export"):
-        trained(worker, make(), average=0.9)
-
-
 @pytest.mark.parametrize("told_by", ["rank", "RANK"])
 def test_the_starting_weights_are_rank_0s(job, told_by, monkeypatch):
     models = [make(), make()]
@@ -204,26 +174,11 @@ def test_the_starting_weights_are_rank_0s(job, told_by, monkeypatch):
         assert_close(state, expected)
 
 
-def loaded():
-    (model := make()).load_state_dict(make().state_dict())
-    return model
-
-
-@pytest.mark.parametrize(("new", "rank"), [(make, 0), (loaded, None)])
-def test_a_relaunch_does_not_lose_its_starting_weights_to_an_untrained_job(worker, new, rank):
-    trained(worker, first := new(), 0, rank=rank)
-    expected = copy.deepcopy(first.state_dict())
-    with pytest.raises(ValueError, match="start_from_job=True"):
-        trained(worker, new(), 0, rank=rank)
-    trained(worker, second := new(), 0, rank=rank, start_from_job=True)
-    assert_close(second.state_dict(), expected)
-
-
-def test_a_relaunch_does_not_lose_its_init_to_an_untrained_job(worker):
-    for std in 1, 1:
-        trained(worker, Table(init=paceline.Normal(std)), 0)
-    with pytest.raises(ValueError, match="start_from_job=True"):
-        trained(worker, Table(init=paceline.Normal(0.01)), 0)
+def test_rank_0_is_told_when_an_earlier_launchs_weights_stay(worker, caplog):
+    trained(worker, make(), 0, rank=0)
+    assert not caplog.text
+    trained(worker, make(), 0, rank=0)
+    assert "an earlier launch's starting weights" in caplog.text
 
 
 def test_without_ranks_a_warm_start_that_comes_second_is_refused(job):

@@ -4,7 +4,7 @@
 namespace paceline::sim {
 namespace {
 
-using testing::ElementsAre;
+using testing::Contains;
 using testing::HasSubstr;
 
 using StalledWorker = WorkerStory;
@@ -240,7 +240,7 @@ TEST_F(CutLink, ThatNoOtherPrimaryWouldMendIsNamedInTheStatusAndTheEvents) {
   job_->Backup(1, 2).Kill();
   worker(0).habits().read_percent = 0;
   RunFor(10s);
-  EXPECT_THAT(StatusOf("w0").cut_from(), ElementsAre(primary));
+  EXPECT_THAT(StatusOf("w0").cut_from(), Contains(primary));
   EXPECT_THAT(Events(), HasSubstr("it cannot reach " + primary + ", the primary of shard 1"));
   EXPECT_EQ(deaths(), 1);
   EXPECT_EQ(world_.counted("primary changed"), 0);

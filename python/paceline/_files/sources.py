@@ -95,18 +95,7 @@ class Sources:
             assert isinstance(rest, Text)
             rest.known_bytes = max(known)
             return Source(source.name, rest, source.contents)
-        is_in_place = short(file.path.name).decode() == file_name(source.name)
-        if part.at_place.mark and is_in_place and not self._has_moved(part.at_place, file):
+        if part.at_place.mark and short(file.path.name).decode() == file_name(source.name):
             refusal = "has changed since it was trained. Rename it to train all of it as a new file"
             return Source(source.name, file, source.contents, refusal)
         return source
-
-    def _has_moved(self, former: _native.Extent, successor: Text) -> bool:
-        """As a rotated log has, perhaps with more lines. Its path is then free for another file."""
-        size = former.items // successor.items_per_byte
-        for path, entry in self._listing.entries.items():
-            with suppress(OSError, Unusable):
-                may_hold = path != successor.path and 0 < size <= entry.status.st_size
-                if may_hold and number(mark_of(path, size)) == former.mark:
-                    return True
-        return False

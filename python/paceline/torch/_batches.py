@@ -44,8 +44,7 @@ class Batches:
 class Looper:
     """Hands out a step's batches until the script pushes it. It runs one loop at a time.
 
-    It calls `begin` for each step, `unstepped` after a batch that has not ended its step, and
-    `end` with whether the loop ran to its last batch.
+    It calls `begin` for each step, and `end` with whether the loop ran to its last batch.
     """
 
     def __init__(
@@ -53,13 +52,11 @@ class Looper:
         mirror: Mirror,
         tally: Tally,
         begin: Callable[[paceline.Step, float | None], None],
-        unstepped: Callable[[paceline.Step], None],
         end: Callable[[bool, float | None], None],
     ) -> None:
         self.examples = 0  # Of the latest step, if a pass knows them. They weigh a plain backward.
         self.batches = 1  # In the latest step. A set of micro-batches is one.
         self._mirror, self._tally, self._begin, self._end = mirror, tally, begin, end
-        self._unstepped = unstepped
         self._loop: paceline.Loop[Any] | None = None
 
     def run(self, loop: paceline.Loop[Any], in_parts: bool, timeout: float | None) -> Iterator[Any]:
@@ -91,7 +88,7 @@ class Looper:
             self.examples = loop.examples
             self._tally.begin_batch(batch)
             yield batch
-            if not self._end_batch():
+            if not self._is_accumulating():
                 return
             try:
                 batch = loop.extend()
@@ -101,7 +98,7 @@ class Looper:
 
     def _in_parts(self, parts: Iterable[Any]) -> Iterator[Any]:
         yield self._counted(parts)
-        if self._end_batch():
+        if self._is_accumulating():
             raise InvalidArgument(
                 "with micro_batches, call step() or zero_grad() after each set of parts. To "
                 "accumulate over more batches, raise micro_batches"
@@ -112,12 +109,8 @@ class Looper:
             self._tally.begin_batch(part, is_part=index > 0)
             yield part
 
-    def _end_batch(self) -> bool:
-        """True if its gradient is being accumulated."""
-        if self._mirror.step is None:
-            return False
-        self._unstepped(self._mirror.step)
-        return self._tally.has_gradients()
+    def _is_accumulating(self) -> bool:
+        return self._mirror.step is not None and self._tally.has_gradients()
 
     def _leave(self, loop: paceline.Loop[Any]) -> bool:
         """False if another loop has begun since."""

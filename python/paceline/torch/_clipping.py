@@ -4,12 +4,11 @@ To scale, mask or shift each worker's gradient is to do so to their mean. That f
 that depends on the gradient's values, so a gradient must not change once it has been measured.
 """
 
-from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterable
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-import torch
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
@@ -27,10 +26,6 @@ _LINEAR = frozenset(
     | {"clone", "contiguous", "copy", "data", "detach", "getitem", "setitem", "to", "view"}
     | {"amp_foreach_non_finite_check_and_unscale"}
 )
-# They hand out the memory, so that no later write passes through PyTorch.
-_LENDING = frozenset(
-    {"array", "cuda_array_interface", "data_ptr", "dlpack", "numpy", "storage", "untyped_storage"}
-)
 
 
 @dataclass
@@ -39,25 +34,9 @@ class Uses:
 
     measured: bool = False
     clipped: bool = False
-    lent: list[tuple[Tensor, Tensor]] = field(default_factory=list)  # Each with its values then.
-    on_first_loan: Callable[[], object] | None = None
-    on_measure: Callable[[], None] = lambda: None
-    held: Tensor | None = None  # The gradient that an earlier batch left, until it is zeroed.
 
     def clear(self) -> None:
         self.measured = self.clipped = False
-        self.lent = []
-
-    def lend(self, gradient: Tensor) -> None:
-        self.lent.append((gradient, gradient.clone()))
-        notify, self.on_first_loan = self.on_first_loan, None
-        if notify is not None:
-            notify()
-
-    def end_loans(self, *_: object) -> None:
-        """Before backward() adds to the gradient, and before the step."""
-        while self.lent:
-            self.clipped |= not torch.allclose(*self.lent.pop(), rtol=0, atol=0, equal_nan=True)
 
 
 class Watched(Tensor):
@@ -86,13 +65,8 @@ class Watched(Tensor):
         is_linear = verb in _LINEAR or (type(result) is Tensor and result._is_view())
         for uses in () if is_linear else used:
             uses.measured = True
-            uses.on_measure()
-        if verb in _LENDING and isinstance(args[0], Watched):
-            args[0].uses.lend(unwatched(args[0]))
         for uses in written:
-            uses.lent = []
             uses.clipped = uses.measured = uses.measured and verb != "zero"
-            uses.held = None if verb == "zero" else uses.held
         if not writes and is_linear and used and type(result) is Tensor:
             _watch(result, used[0]).is_derived = True
         return result
@@ -117,45 +91,20 @@ def unwatched(gradient: Tensor) -> Tensor:
 class ClipWatch:
     """Watches the gradients of parameters, from the first step in which the worker is not alone."""
 
-    def __init__(self, on_measure: Callable[[], None]) -> None:
-        self._on_measure, self._holds_any = on_measure, False
+    def __init__(self) -> None:
         self._watched: dict[int, tuple[Tensor, Uses]] = {}
 
-    def begin_step(self, parameters: Iterable[Tensor], rows: Sequence[Uses]) -> None:
-        for uses in rows:
-            uses.on_measure = self._on_measure
+    def begin_step(self, parameters: Iterable[Tensor]) -> None:
         for _, uses in self._watched.values():
             uses.clear()
         with unintercepted():
             for parameter in parameters:
                 if id(parameter) not in self._watched and parameter.requires_grad:
                     self._watched[id(parameter)] = parameter, (uses := Uses())
-                    uses.on_measure = self._on_measure
-                    uses.on_first_loan = partial(
-                        parameter.register_hook, uncompiled(uses.end_loans)
-                    )
                     hook = uncompiled(partial(_watch_gradient, uses))
                     parameter.register_post_accumulate_grad_hook(hook)  # type: ignore[no-untyped-call]
 
-    def hold(self) -> None:
-        with unintercepted():
-            for parameter, uses in self._watched.values():
-                gradient = parameter.grad
-                uses.held = gradient if gradient is not None and gradient.any() else None
-            self._holds_any = any(each.grad is not None for each, _ in self._watched.values())
-
-    def are_held(self) -> bool:
-        """False if all that there were at `hold` were or have been zeroed, or are gone."""
-        with unintercepted():
-            return not self._holds_any or any(
-                uses.held is not None and uses.held is parameter.grad
-                for parameter, uses in self._watched.values()
-            )
-
-    def refuse_clipping(self, rows: Sequence[Uses]) -> None:
-        for uses in (*rows, *(uses for _, uses in self._watched.values())):
-            if uses.lent:
-                uses.end_loans()
+    def refuse_clipping(self, rows: Iterable[Uses]) -> None:
         clipped = any(uses.clipped for uses in rows) or any(
             uses.clipped or (uses.measured and _is_replaced(parameter.grad))
             for parameter, uses in self._watched.values()

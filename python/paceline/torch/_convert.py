@@ -47,9 +47,7 @@ def convert(
     named_modules(), and those in `exclude` stay dense.
 
     The servers update only the rows of a batch. If the optimizer would move others too,
-    `sparse_updates` must accept the difference, for all modules or for those that it names. It is
-    off since the model is then not PyTorch's, and is worth it for any table too large to push
-    whole in each step. See journal/pytorch-parity.md.
+    `sparse_updates` must accept the difference, for all modules or for those that it names.
 
     A module on the meta device starts from `init`, or from a later call of nn.init, except for the
     rows in its `values`, which are (ids, rows) pieces. `optimizer` replaces its group's formula,
@@ -58,7 +56,7 @@ def convert(
     embeddings = {
         plain_name(name): module
         for name, module in model.named_modules(remove_duplicate=False)
-        if isinstance(module, Embedding) and own_weight(module) is not None
+        if isinstance(module, Embedding) and "weight" in module._parameters
     }
     accepted = set(embeddings if sparse_updates is True else sparse_updates or ())
     inits = init if isinstance(init, Mapping) else {}
@@ -94,11 +92,6 @@ def conversion_of(module: nn.Module) -> Conversion | None:
     return vars(module).get("_conversion")
 
 
-def own_weight(module: nn.Module) -> Tensor | None:
-    """None also if it is computed, as under a parametrization."""
-    return dict(module.named_parameters(recurse=False, remove_duplicate=False)).get("weight")
-
-
 def _starts_without_rows(weight: Tensor) -> bool:
     return weight.is_meta or (isinstance(weight, StandIn) and not weight.shared.was_whole)
 
@@ -111,6 +104,4 @@ def _replace_meta(model: nn.Module, module: Embedding, init: Initializer | None)
     if module.padding_idx is not None:
         new[module.padding_idx] = 0
     for each in model.modules():
-        for key, parameter in list(each.named_parameters(recurse=False, remove_duplicate=False)):
-            if parameter is old:
-                each.register_parameter(key, empty)
+        each._parameters.update({key: empty for key, it in each._parameters.items() if it is old})

@@ -37,20 +37,6 @@ class Declarer:
         self._stored: Mapping[str, paceline.TableInfo] = {}
 
     def declare(self, inventory: Inventory) -> None:
-        try:
-            self._declare(inventory)
-        except InvalidArgument as error:
-            if "cannot be declared as" not in str(error):
-                raise
-            raise InvalidArgument(
-                f"{error}. A script may change only the rate and the momentum, and `paceline table "
-                "set` the clip, expire_after and min_count. For anything else, write "
-                "paceline.export(path), and paceline.torch.load(model, path) for a new job. A "
-                "group that trains later with options of its own must be in the optimizer from the "
-                "start, with requires_grad_(False) until then"
-            ) from None
-
-    def _declare(self, inventory: Inventory) -> None:
         self._stored = self._worker.tables()
         for name, parameter in inventory.parameters.items():
             if rule := self._rule(name, parameter, is_dense=True):

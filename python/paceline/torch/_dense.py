@@ -1,33 +1,15 @@
 """A model's parameters and buffers, beside the values that the job last gave them."""
 
-import ctypes
 from collections import Counter
 from collections.abc import Collection, Mapping
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 from torch import Tensor
 
-from paceline._read import Read
 from paceline.torch._intercept import unintercepted
 from paceline.torch._slots import Slot
-from paceline.torch._transfer import address_of, differing, shaped_like
-
-_memcmp = ctypes.CDLL(None).memcmp
-_memcmp.argtypes = ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t
-
-
-class _AsRead(NamedTuple):
-    """Values that stay where the library put them, since making a tensor costs more than a copy."""
-
-    read: Read
-    address: int
-    shape: torch.Size
-
-    def are_in(self, tensor: Tensor) -> bool:
-        """Bit for bit."""
-        there = address_of(tensor) if tensor.shape == self.shape else 0
-        return there != 0 and _memcmp(there, self.address, tensor.nbytes) == 0
+from paceline.torch._transfer import Floats, differing, shaped_like
 
 
 class Copies:
@@ -36,7 +18,7 @@ class Copies:
     all: Mapping[str, Any]
 
     def __init__(self) -> None:
-        self._synced: dict[str, Tensor | _AsRead] = {}
+        self._synced: dict[str, Tensor] = {}
 
     @property
     def moving(self) -> Collection[str]:
@@ -46,41 +28,20 @@ class Copies:
     def tensors(self, names: Collection[str]) -> list[Tensor]:
         raise NotImplementedError
 
-    def load(self, read: Read, names: Collection[str]) -> None:
-        if not names:
-            return
-        tensors, others = self.tensors(names), {}
-        for name, tensor in zip(names, tensors, strict=True):
-            source, shape = read._place(name)
-            if (target := address_of(tensor)) and shape == (tensor.numel(),):
-                ctypes.memmove(target, source, tensor.nbytes)
-                self._synced[name] = _AsRead(read, source, tensor.shape)
-            else:
-                others[name] = tensor
-        torch.autograd.graph.increment_version(tensors)
-        if others:
-            values = shaped_like([read[name] for name in others], list(others.values()))
-            with torch.no_grad():
-                for tensor, value in zip(others.values(), values, strict=True):
-                    tensor.copy_(value)
-            self._synced.update(zip(others, values, strict=True))
+    def load(self, read: Mapping[Any, Floats], names: Collection[str]) -> None:
+        tensors = self.tensors(names)
+        values = shaped_like([read[name] for name in names], tensors)
+        with torch.no_grad():
+            for tensor, value in zip(tensors, values, strict=True):
+                tensor.copy_(value)
         torch.clear_autocast_cache()  # It would go on giving casts of the old values.
+        self._synced.update(zip(names, values, strict=True))
 
     def changed(self, names: Collection[str]) -> dict[str, Tensor]:
-        if not names:
-            return {}
         known = [name for name in names if name in self._synced]
-        suspects, now, before = [], [], []
-        for name, tensor in zip(known, self.tensors(known), strict=True):
-            synced = self._synced[name]
-            if isinstance(synced, _AsRead):
-                if synced.are_in(tensor):
-                    continue
-                synced = torch.from_numpy(synced.read[name]).view(synced.shape)
-            suspects.append(name)
-            now.append(tensor)
-            before.append(synced)
-        return {suspects[at]: now[at] for at in differing(now, before)} if suspects else {}
+        tensors = self.tensors(known)
+        places = differing(tensors, [self._synced[name] for name in known])
+        return {known[at]: tensors[at] for at in places}
 
     def mark_synced(self, tensors: Mapping[str, Tensor]) -> None:
         self._synced.update({name: each.detach().clone() for name, each in tensors.items()})

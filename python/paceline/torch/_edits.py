@@ -12,7 +12,6 @@ from paceline._errors import InvalidArgument
 from paceline.torch._author import Author
 from paceline.torch._intercept import unintercepted
 from paceline.torch._inventory import outline
-from paceline.torch._last_edit import LastEdit
 from paceline.torch._mirror import Mirror
 from paceline.torch._row_gradients import Part
 from paceline.torch._transfer import to_host
@@ -32,7 +31,6 @@ class Edits:
     def __init__(self, mirror: Mirror, worker: paceline.Worker, rank: int | None) -> None:
         self._mirror, self.worker = mirror, worker
         self._author = Author(mirror.entries, worker, rank)
-        self._last, self._has_rank = LastEdit(worker, mirror.observer), rank is not None
         self._outline, self._steps = outline(mirror.model), 0
         self._editing, self._has_refused = 0, False
         self._loading: nn.Module | None = None  # The module whose load_state_dict() was called.
@@ -63,16 +61,10 @@ class Edits:
                 self._loaded_while_frozen = False
                 self._write_loaded()
 
-    def refresh(self, timeout: float | None) -> None:
-        """Takes the job's model as it is, with any other worker's edit."""
-        self._last.accept()
-        self._mirror.refresh(timeout)
-
     def before_loop(self) -> None:
         self._write_if_new()
         self._audit()
         self._author.begin_loop()
-        self._last.begin_loop()
         self._steps = 0
 
     def before_step(self) -> None:
@@ -92,11 +84,9 @@ class Edits:
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._author.note_push(ticket)
 
-    def after_loop(self, finished: bool, timeout: float | None) -> None:
-        self._last.end_loop()
+    def after_loop(self, timeout: float | None) -> None:
         self._save_buffers(timeout, thorough=True)
-        if finished:  # After `break`, no error could reach the script.
-            self._audit()
+        self._audit()
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         """The worker is leaving, or the job is about to be saved."""
@@ -134,7 +124,6 @@ class Edits:
         self._refuse(moving_only=False)
 
     def _refuse(self, moving_only: bool) -> None:
-        self._has_refused = True  # Also if the next line raises.
         edited = self._edited(moving_only)
         self._has_refused = bool(edited)
         if not edited:
@@ -156,7 +145,7 @@ class Edits:
     def _before_load(self, module: nn.Module, state: Any, prefix: str, *_: object) -> None:
         if not prefix or module is self._mirror.model:
             self._loading = module
-            self._mirror.show_saved()
+            self._mirror.update_if_outdated()
 
     def _after_load(self, module: nn.Module, *_: object) -> None:
         if module is not self._loading or self._editing:
@@ -180,7 +169,6 @@ class Edits:
             edits = weight.take_edits().items()
             values |= {table: (ids.numpy(), rows.numpy()) for table, (ids, rows) in edits}
         if not values and not entries:
-            self._last.accept()  # Another rank may have made this very edit.
             return
         if not may_overwrite:
             mirror.refresh()
@@ -188,16 +176,6 @@ class Edits:
                 "the job has trained, and has other weights than these. To resume it, load "
                 "nothing, or load before making the optimizer. To take the job back to these "
                 "weights, load them in `with optimizer.editing():`"
-            )
-        if not self._has_rank and self._job_is_new():
-            self._last.accept()  # Workers with no ranks may each draw starting weights.
-        if not self._last.try_to_make(values | entries):
-            mirror.refresh()
-            raise InvalidArgument(
-                "another worker has overwritten the job's weights, and this one would now write "
-                "others. Ranks share one model, so make the change on one rank, at the end of an "
-                "epoch of optimizer.epochs(). To swap weights in for validation, do so in `with "
-                "optimizer.paused():`. To build on the other's, call optimizer.refresh() first"
             )
         self._author.overwrite(entries)
         if values:

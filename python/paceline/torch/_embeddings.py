@@ -74,8 +74,8 @@ class Collection(nn.Module):
     def extra_repr(self) -> str:
         return repr(self.dims)
 
-    def _look_up(self, ids: Mapping[str, Tensor], as_ids: bool) -> list[Tensor]:
-        """For each feature a row for each id: in the ids' shape, or else in a matrix."""
+    def _look_up(self, ids: Mapping[str, Tensor]) -> list[Tensor]:
+        """For each feature, a matrix with a row for each id."""
         if unknown := [feature for feature in ids if feature not in self.features]:
             raise InvalidArgument(
                 f"unknown tables {unknown}: this collection has {list(self.features)}"
@@ -83,14 +83,12 @@ class Collection(nn.Module):
         tables = [self.features[feature] for feature in ids]
         if is_traced(self._tables):
             parts = zip(tables, ids.values(), strict=True)
-            rows = [traced_rows(self._tables, *part, self.weight) for part in parts]
-            return list(map(shaped, rows, ids.values())) if as_ids else rows
-        return self._read(tables, list(ids.values()), as_ids)
+            return [traced_rows(self._tables, *part, self.weight) for part in parts]
+        return self._read(tables, list(ids.values()))
 
     @uncompiled
-    def _read(self, tables: list[str], ids: list[Tensor], as_ids: bool) -> list[Tensor]:
-        shapes = [each.shape for each in ids] if as_ids else []
-        return self.weight.look_up(pack_ids(tables, ids), self.padding_idx, shapes)
+    def _read(self, tables: list[str], ids: list[Tensor]) -> list[Tensor]:
+        return self.weight.look_up(pack_ids(tables, ids), self.padding_idx)
 
     def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
         super()._save_to_state_dict(destination, prefix, keep_vars)
@@ -130,7 +128,8 @@ class EmbeddingCollection(Collection):
     def forward(self, ids: Mapping[str, Tensor] | KeyedJagged) -> dict[str, Any]:
         """Keyed jagged ids give jagged rows, of the class that their parts have."""
         if isinstance(ids, Mapping):
-            return dict(zip(ids, self._look_up(ids, as_ids=True), strict=True))
+            rows = self._look_up(ids)
+            return dict(zip(ids, map(shaped, rows, ids.values()), strict=True))
         parts: Mapping[str, Any] = _own_features(ids, self.features)
         found = EmbeddingCollection.forward(self, {name: it.values() for name, it in parts.items()})
         return {
@@ -168,7 +167,7 @@ class EmbeddingBagCollection(Collection):
                 name: (part.values(), part.offsets(), part.weights_or_none())
                 for name, part in _own_features(bags, self.features).items()
             }
-        found = self._look_up({name: ids for name, (ids, _, _) in inputs.items()}, as_ids=False)
+        found = self._look_up({name: ids for name, (ids, _, _) in inputs.items()})
         return {
             name: pooled(rows, ids, self.padding_idx, self.mode, offsets, weights, has_last)
             for (name, (ids, offsets, weights)), rows in zip(inputs.items(), found, strict=True)

@@ -77,13 +77,8 @@ class Entries:
         if any(name in self.in_job and name in self.authors for name in news):
             self.moved_at = time.monotonic()
         self.in_job |= news
-        # Under a bound, the author's like change may only be on its way.
-        may_come = overwrite and getattr(reader, "bound", None) != 0
-        names = news.keys() | (() if may_come else self._conceded)
-        # Where the ranks agreed, a change that the script has made since is the author's next too.
-        agreed = {name: self.in_job[name] for name in names if self._agrees(name)}
-        self.mark_synced(agreed)
-        if names := names - agreed.keys():
+        names = news.keys() if overwrite else news.keys() | self._conceded
+        if names:
             self._restore(names if overwrite else names - self._differing(names).keys())
 
     def forget(self) -> None:
@@ -119,9 +114,6 @@ class Entries:
         """These changes give way to the job's values."""
         self._here |= values
         self._conceded.update(values)
-
-    def _agrees(self, name: str) -> bool:
-        return self._here.get(name) == self.in_job[name]
 
     def _followed(self) -> dict[str, str]:
         others = (name for name in self.authors if name not in self.own)

@@ -1,7 +1,6 @@
 """The epoch loop that resumes, and the state that it keeps in the job."""
 
 import logging
-import weakref
 from collections.abc import Iterator, MutableMapping
 from typing import Any
 
@@ -18,7 +17,6 @@ from paceline.torch._wrapped import RemoteState
 
 _TABLE = "paceline.epochs.v1"  # Its name has the version of its format.
 _log = logging.getLogger("paceline")
-_stopped_in: "weakref.WeakKeyDictionary[paceline.Worker, str]" = weakref.WeakKeyDictionary()
 
 
 class _Entry:
@@ -92,23 +90,16 @@ class Epochs:
         self._entries |= {f"{name}/state/{key}": _Entry(state, key) for key in state}
 
     def run(self, count: int) -> Iterator[int]:
-        earlier = _stopped_in.get(self._worker)
-        if earlier is not None and self._worker.stopped:
-            raise InvalidArgument(
-                f"a stop has ended the epochs of '{earlier}', and those of '{self._name}' would "
-                "train nothing. To go on, call worker.clear_stop() first"
-            )
-        _stopped_in.pop(self._worker, None)
         self._worker.barrier(self._name, 0, self._timeout)
         try:
             with self._schedules.epochs(self._name, self._require_same_epoch):
                 yield from self._remaining(count)
         finally:
             self._worker.leave_barrier()
-            if not self._worker._handle.inherited and self._worker.stopped:
-                _stopped_in[self._worker] = self._name
 
     def _remaining(self, count: int) -> Iterator[int]:
+        if self._worker.stopped:
+            _log.warning("'%s' trains nothing after a stop. See worker.clear_stop()", self._name)
         self._kept.declare(self._worker)
         if epoch := self._begin(0):
             _log.warning(

@@ -7,7 +7,6 @@ from torch import nn
 import paceline
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
-from paceline.torch._convert import own_weight
 from paceline.torch._groups import Groups
 from paceline.torch._intercept import unintercepted
 from paceline.torch._row_gradients import Part
@@ -25,7 +24,7 @@ class Expiry:
         stored = self._worker.tables()
         self._expiring, self._paddings = {}, []
         for module in self._model.modules():
-            weight, padding = own_weight(module), vars(module).get("padding_idx")
+            weight, padding = module._parameters.get("weight"), vars(module).get("padding_idx")
             if not isinstance(weight, StandIn):
                 continue
             for table, dim in weight.tables.dims.items():

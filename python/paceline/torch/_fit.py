@@ -61,12 +61,6 @@ def compare(inventory: Inventory, stored: Stored) -> Misfit:
             if None not in (found, shape) and found != shape and _changes_size(name, stored):
                 continue
         elif name not in stored.tables:
-            if theirs and name in theirs.tied:  # To skip it would pass for a new layer.
-                raise InvalidArgument(
-                    f"{name} was trained as one weight with {theirs.tied[name]}. Tie them in this "
-                    "model too. To part them, load an export into the tied model, and give its "
-                    "state_dict() to this one"
-                )
             # Before 0.3.0, entries that float32 would spoil stayed in each process.
             misfit.missing += [name] if theirs or name in ours.tables else []
             continue

@@ -92,7 +92,7 @@ class Follower:
         self.version = -1  # Of the latest call.
         self._loaded = 0
         self.skipped = watch.skipped
-        self._watch, self._good = watch, _LastGood(follower, watch)
+        self._good = _LastGood(follower, watch)
         self._dense = Parameters(inventory.parameters), Buffers(inventory.buffers)
         self._entries = Entries(inventory.entries)
         self._stand_ins = inventory.stand_ins()
@@ -148,7 +148,7 @@ class Follower:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def foretold(self, lookup: Lookup) -> None:
+    def foretold(self, lookup: Lookup, trained: bool) -> None:
         """A read needs no network, so nothing is gained by guessing."""
 
     def rows(self, ids: Packed, to_compute: bool = True) -> paceline.Read:
@@ -193,7 +193,6 @@ class Follower:
                     self._idle.notify_all()
 
     def _load(self, weights: paceline.Model) -> None:
-        self._watch.require_same_parts()
         for copies in self._dense:
             copies.load(weights.read(Packed.dense(copies.all)), copies.all)
         self._entries.fill(weights)

@@ -71,16 +71,15 @@ class Forecast:
         for each in zip(lookups, rows, strict=True):
             self._ready.setdefault(id(each[0].weight), []).append(each)
 
-    def take(self, lookup: Lookup) -> list[Tensor] | None:
+    def take(self, lookup: Lookup, trained: bool) -> list[Tensor] | None:
         if self._inputs is None or not lookup.ids.tables:
             return None
         self._made.append(lookup)
         ready = self._ready.get(id(lookup.weight), [])
         for at, (expected, rows) in enumerate(ready):
-            is_usable = not rows[0].is_inference() or torch.is_inference_mode_enabled()
-            if is_usable and _are_alike(expected, lookup):
+            if _are_alike(expected, lookup) and (rows[0].requires_grad or not trained):
                 del ready[at]
-                return rows
+                return rows if trained == rows[0].requires_grad else [it.detach() for it in rows]
         self._missed = True
         return None
 

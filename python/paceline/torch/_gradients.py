@@ -5,23 +5,18 @@ from collections.abc import Mapping, Sequence
 import torch
 from torch import Tensor
 
-from paceline._packed import Packed, Run
-from paceline.torch._clipping import ClipWatch, Uses, unwatched
+from paceline._packed import Packed
+from paceline.torch._clipping import ClipWatch, unwatched
 from paceline.torch._intercept import unintercepted
 from paceline.torch._row_gradients import Part
 from paceline.torch._stand_in import StandIn
-from paceline.torch._transfer import plain_on_host
+from paceline.torch._transfer import joined_on_host
 
 
 def pack(parts: Sequence[Part], factors: Sequence[float]) -> Packed:
     """A push of each part times its factor."""
-    with unintercepted():
-        places = plain_on_host([part.values for part in parts])
-        runs = [
-            Run(len(part.ids.tables), address, values.numel(), factor, owner=values)
-            for part, (address, values), factor in zip(parts, places, factors, strict=True)
-        ]
-    return Packed.join([part.ids for part in parts])._replace(values=runs)
+    values = joined_on_host([part.values for part in parts], factors)
+    return Packed.join([part.ids for part in parts])._replace(values=values)
 
 
 class Gradients:
@@ -29,7 +24,6 @@ class Gradients:
         self, dense: Mapping[str, Tensor], trained: Sequence[StandIn], others: Sequence[StandIn]
     ) -> None:
         self._dense, self._trained, self._others = dense, trained, others
-        self._ids = {name: Packed.dense([name]) for name in dense}
         self._pushed: list[tuple[Tensor, Tensor, int]] = []
         self._cleared: list[Tensor] = []
 
@@ -38,12 +32,11 @@ class Gradients:
         return [*self._of_parameters().values(), *rows]
 
     def parts(self) -> list[Part]:
-        """They are watched, so only pack() may use their values."""
-        with unintercepted():
-            dense = [
-                Part(self._ids[name], it if it.layout == torch.strided else it.to_dense())
-                for name, it in self._of_parameters().items()
-            ]
+        dense = [
+            Part(Packed((name,), (0,)), it if it.layout == torch.strided else it.to_dense())
+            for name, gradient in self._of_parameters().items()
+            for it in [unwatched(gradient)]
+        ]
         return dense + [part for it in self._trained for part in it.shared.gradients.parts]
 
     def unscale(self, scale: float) -> None:
@@ -51,16 +44,16 @@ class Gradients:
             unwatched(gradient).div_(scale)
 
     def watch(self, watch: ClipWatch) -> None:
-        watch.begin_step(self._dense.values(), self._uses_of_rows())
+        watch.begin_step(self._dense.values())
 
     def refuse_clipping(self, watch: ClipWatch) -> None:
-        watch.refuse_clipping(self._uses_of_rows())
+        watch.refuse_clipping(weight.shared.gradients.uses for weight in self._trained)
 
     def note_push(self) -> None:
         """They stay until the next step, for scripts that log them."""
         with unintercepted():
             present = [(each, each.grad) for each in self._dense.values()]
-            self._pushed = [(it, grad, grad._version) for it, grad in present if grad is not None]
+        self._pushed = [(each, grad, grad._version) for each, grad in present if grad is not None]
         for weight in (*self._trained, *self._others):
             weight.shared.gradients.pushed = True
 
@@ -92,9 +85,6 @@ class Gradients:
         self._cleared = []
         for weight in self._trained:
             weight.shared.gradients.clear()
-
-    def _uses_of_rows(self) -> list[Uses]:
-        return [weight.shared.gradients.uses for weight in self._trained]
 
     def _of_parameters(self) -> dict[str, Tensor]:
         with unintercepted():

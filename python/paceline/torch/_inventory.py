@@ -10,7 +10,7 @@ from torch import Tensor, nn
 
 from paceline._errors import InvalidArgument
 from paceline._options import Constant
-from paceline.torch._convert import Conversion, conversion_of, own_weight
+from paceline.torch._convert import Conversion, conversion_of
 from paceline.torch._names import match_names, plain_name
 from paceline.torch._slots import Entry, ExtraState, Slot
 from paceline.torch._stand_in import StandIn
@@ -57,7 +57,6 @@ class Inventory:
     converted: dict[str, Converted] = field(default_factory=dict)
     collections: list[StandIn] = field(default_factory=list)
     unkept: list[str] = field(default_factory=list)  # Only a module's own code saves these.
-    tied: dict[str, str] = field(default_factory=dict)  # Further names of a weight, with its table.
 
     def stand_ins(self) -> list[StandIn]:
         return [*self.collections, *(each.stand_in(name) for name, each in self.converted.items())]
@@ -70,25 +69,12 @@ class Inventory:
         meta = [name for name, it in self.converted.items() if isinstance(it.weight, StandIn)]
         return [*meta, *self._dims()]
 
-    def require_float32(self) -> None:
-        """Of a model that trains. One that only reads may have any type."""
-        tensors = self.parameters | {name: slot.get() for name, slot in self.buffers.items()}
-        tensors |= {name: each.weight for name, each in self.converted.items()}
-        tensors |= {name: each for each in self.collections for name in each.tables.dims}
-        if wide := [name for name, each in tensors.items() if each.dtype == torch.float64]:
-            raise InvalidArgument(
-                f"{wide} are float64, but the servers keep weights and normalisation statistics "
-                "as float32. Call float() on their modules, and cast with double() in forward() "
-                "where it matters. Other buffers keep their type"
-            )
-
     def describe(self) -> Description:
         weights = self.parameters | {name: each.weight for name, each in self.converted.items()}
         tables: dict[str, Shape] = {name: tuple(each.shape) for name, each in weights.items()}
         tables |= {name: slot.shape() for name, slot in self.buffers.items()}
         tables |= {name: (None, dim) for name, dim in self._dims().items()}
-        entries: dict[str, Shape] = {name: each.shape() for name, each in self.entries.items()}
-        return Description(tables, entries, tied=self.tied)
+        return Description(tables, {name: each.shape() for name, each in self.entries.items()})
 
     def _dims(self) -> dict[str, int]:
         return {name: dim for each in self.collections for name, dim in each.tables.dims.items()}
@@ -97,7 +83,7 @@ class Inventory:
 def unwrap(model: nn.Module) -> nn.Module:
     """The model inside torch.compile or a data-parallel wrapper."""
     while True:
-        if hasattr(model, "_orig_mod"):
+        if "_orig_mod" in model._modules:
             model = model.get_submodule("_orig_mod")
         elif isinstance(model, nn.DataParallel | nn.parallel.DistributedDataParallel):
             model = model.module
@@ -120,10 +106,6 @@ def take_inventory(model: nn.Module, stored: Stored, names: Mapping[str, str]) -
     named = Inventory(collections=found.collections, unkept=found.unkept)
     named.buffers = {tables[name]: slot for name, slot in found.buffers.items()}
     named.entries = {tables[name]: entry for name, entry in found.entries.items()}
-    first = {id(weight): name for name, weight in weights.items()}
-    for name, weight in unwrap(model).named_parameters(remove_duplicate=False):
-        if (other := first.get(id(weight))) and other != plain_name(name):
-            named.tied[plain_name(name)] = tables[other]
     for name, weight in weights.items():
         # An embedding stays the kind of table that it is stored as, converted or not.
         table = tables[name]
@@ -158,7 +140,7 @@ def _walk(model: nn.Module) -> Inventory:
     conversions: dict[int, Conversion] = {}
     for module in model.modules():
         if conversion := conversion_of(module):
-            first = conversions.setdefault(id(own_weight(module)), conversion)
+            first = conversions.setdefault(id(module._parameters.get("weight")), conversion)
             first.sparse_updates |= conversion.sparse_updates
     for name, parameter in model.named_parameters():
         name = plain_name(name)

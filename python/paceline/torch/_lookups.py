@@ -62,29 +62,31 @@ def pack_ids(tables: Sequence[str], ids: Sequence[Tensor]) -> Packed:
 def read_rows(
     lookups: Sequence[Lookup], read: Callable[[Packed], Mapping[Any, Floats]]
 ) -> list[list[Tensor]]:
-    """For each lookup, a matrix for each of its tables, not yet tracked. It calls `read` once."""
+    """For each lookup, a matrix for each of its tables. It calls `read` once."""
     wanted = Packed.join([each.ids for each in lookups])
-    merged = wanted.merged()
-    found = read(merged)
-    arrays = [found[table] for table in wanted.tables]
-    if merged is not wanted:
-        used = dict.fromkeys(wanted.tables, 0)
-        for at, (table, count) in enumerate(zip(wanted.tables, wanted.counts, strict=True)):
-            arrays[at] = arrays[at][used[table] : used[table] + count]
-            used[table] += count
+    found, used, rows = read(wanted.merged()), dict.fromkeys(wanted.tables, 0), []
+    for table, count in zip(wanted.tables, wanted.counts, strict=True):
+        start = used[table]
+        used[table] = end = start + count
+        rows.append(torch.from_numpy(found[table][start:end]))
     kinds: list[Kind] = []
     with unintercepted():
         for weight, ids, _ in lookups:
             kinds += [(weight.device, weight.dtype)] * len(ids.tables)
-    moved = iter(to_devices(list(map(torch.from_numpy, arrays)), kinds))
-    return [list(islice(moved, len(each.ids.tables))) for each in lookups]
+    moved = iter(to_devices(rows, kinds))
+    return tracked(lookups, [list(islice(moved, len(each.ids.tables))) for each in lookups])
 
 
-def tracked(lookup: Lookup, rows: list[Tensor]) -> list[Tensor]:
+def tracked(lookups: Sequence[Lookup], rows: list[list[Tensor]]) -> list[list[Tensor]]:
+    if not torch.is_grad_enabled():
+        return rows
     with unintercepted():
-        if rows and lookup.weight.requires_grad and torch.is_grad_enabled():
-            return list(_Track.apply(lookup, rows, lookup.weight))
-    return rows
+        return [
+            list(_Track.apply(lookup, own, lookup.weight))
+            if own and lookup.weight.requires_grad
+            else own
+            for lookup, own in zip(lookups, rows, strict=True)
+        ]
 
 
 class _Track(torch.autograd.Function):

@@ -9,7 +9,6 @@ import numpy as np
 from torch import Tensor, nn
 
 import paceline
-from paceline._errors import InvalidArgument
 from paceline._packed import Keys, Packed
 from paceline.torch._dense import Buffers, Copies, Parameters
 from paceline.torch._entries import Entries
@@ -47,7 +46,6 @@ class Mirror:
         self.released = False
         self.previews = False  # Whether a step may train on a preview of the parameters.
         self._preview = Preview(self.parameters)
-        self._spoilt: list[str] = []  # Parameters that were changed while they held a preview.
         self._outdated = Outdated(list(inventory.parameters.values()), self.update_if_outdated)
         self._forecast = Forecast()
         self._was_called = False  # Since the latest step began.
@@ -100,14 +98,14 @@ class Mirror:
         can_wait = self._outdated and self._was_called and self._forecast
         self._was_called = False
         if not can_wait:
-            # Nothing would take a preview out of another tensor over a parameter's memory.
-            preview = self.previews and (bool(self._outdated) or not self.parameters.have_aliases())
-            self._load(step, timeout, moving_only=True, preview=preview)
+            self._load(step, timeout, moving_only=True, preview=self.previews)
 
     def leave_step(self) -> None:
         """For a step that ends without a push. Its preview must not outlive it."""
         self.step = None
-        self._drop_preview()
+        if self._preview and not self._outdated and not self._changed(self.parameters, True):
+            self._outdated.set()
+        self._preview.end()
 
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._move_on()
@@ -152,8 +150,6 @@ class Mirror:
             weight.forget_whole()
             weight.tables.held = {}
         self.entries.forget()
-        self._preview.end()
-        self._spoilt = []
         self._load(self._newest(timeout), timeout, keep_changes=False)
 
     @contextmanager
@@ -183,7 +179,6 @@ class Mirror:
             self._show(before, timeout)
 
     def changed_parameters(self, moving_only: bool = False) -> dict[str, Tensor]:
-        self._refuse_spoilt()
         return self._changed(self.parameters, moving_only)
 
     def unpin(self) -> None:
@@ -201,8 +196,8 @@ class Mirror:
             hook.remove()
         self.released = True
 
-    def foretold(self, lookup: Lookup) -> list[Tensor] | None:
-        return self._forecast.take(lookup)
+    def foretold(self, lookup: Lookup, trained: bool) -> list[Tensor] | None:
+        return self._forecast.take(lookup, trained)
 
     def rows(self, queries: Packed, to_compute: bool = True) -> paceline.Read:
         if self._is_in_step:
@@ -242,21 +237,6 @@ class Mirror:
                 self.step, self._timeout, moving_only=True, rows=rows, preview=preview
             )
         return self.step.read(rows, preview=preview, timeout=self._timeout)
-
-    def _drop_preview(self) -> None:
-        """The parameters are then read again before any use."""
-        if self._preview:
-            self._spoilt = list(self._changed(self.parameters, moving_only=True))
-            self._outdated.set()
-            self._preview.end()
-
-    def _refuse_spoilt(self) -> None:
-        if self._spoilt:
-            raise InvalidArgument(
-                f"{self._spoilt[0]} was changed in a step, where it held a preview that the job "
-                "never had. optimizer.refresh() discards the change. To overwrite the job's, make "
-                "it in `with optimizer.editing():`"
-            )
 
     def _read_saved(self, step: paceline.Step, tables: Collection[str]) -> paceline.Read:
         return step.read(Packed.dense(tables), timeout=self._timeout)
@@ -339,8 +319,6 @@ class Mirror:
         rows: Packed = _NO_ROWS,
         preview: bool = False,
     ) -> paceline.Read:
-        self._drop_preview()
-        self._refuse_spoilt()
         wanted: dict[Copies, list[str]] = {}
         copies: Copies
         for copies in (self.parameters, self.buffers):
@@ -364,4 +342,6 @@ class Mirror:
         self._version = read.version
         if read.previewed and isinstance(reader, paceline.Step):
             self._preview.begin(partial(self._read_saved, reader))
+        else:
+            self._preview.end()
         return read

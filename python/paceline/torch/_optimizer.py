@@ -18,7 +18,7 @@ from paceline._packed import Packed
 from paceline._table import Queries
 from paceline._worker import Reduce
 from paceline.torch._batches import Batches, Looper
-from paceline.torch._decisions import DecisionWatch
+from paceline.torch._clipping import ClipWatch
 from paceline.torch._declare import Declarer
 from paceline.torch._distributed import require_sharded
 from paceline.torch._edits import Edits
@@ -55,8 +55,7 @@ class Optimizer(torch.optim.Optimizer):
 
     The job keeps the model's state_dict() under its names, or under those in `names`, and starts
     from the values of rank 0. `rank` is by default torch.distributed's or $RANK. With none, the
-    first worker's count. A job that has another model is refused if `strict`. So is one that an
-    earlier launch has given other starting weights and not trained, unless `start_from_job`.
+    first worker's count. A job that has another model is refused if `strict`.
     `reduction` says whether the loss is a mean or a sum over the batch. `age_aware` and `bf16` are
     as for Worker.dense, and `preview` as for Step.read.
 
@@ -66,12 +65,9 @@ class Optimizer(torch.optim.Optimizer):
 
     `clip_norm` and `clip_value` clip the mean gradient of all workers, as clip_grad_norm_ and
     clip_grad_value_ do under DDP. A `clip_norm` of "auto" is twice the running norm.
-    `skip_alone` lets float16 train in lockstep, and a loop skip a step by its gradient. It is off
-    since that skips only this worker's part, where DDP skips all. See journal/failing-closed.md.
 
     With `average`, the servers keep a moving average of the parameters, with that decay a clock.
     `summed_accumulator` gives torch.optim.Adagrad the option of that name of paceline.Adagrad.
-    include/paceline/tables.h and paceline.h say what those that are off gain, and when to use them.
     """
 
     _step_supports_amp_scaling = True  # GradScaler then calls step() after an overflow too.
@@ -85,7 +81,6 @@ class Optimizer(torch.optim.Optimizer):
         reduction: Reduce = "mean",
         clip_norm: _convert.ClipNorm = None,
         clip_value: float | None = None,
-        skip_alone: bool = False,
         average: float | None = None,
         summed_accumulator: float = 0.0,
         age_aware: bool = True,
@@ -94,7 +89,6 @@ class Optimizer(torch.optim.Optimizer):
         names: Mapping[str, str] | None = None,
         strict: bool = True,
         rank: int | None = None,
-        start_from_job: bool = False,
         scheduler: Any = None,
         schedule: str | None = None,
         workers: int | None = None,
@@ -105,9 +99,8 @@ class Optimizer(torch.optim.Optimizer):
         _convert.clip_norm(clip_norm)
         if clip_value is not None and not _convert.real("clip_value", clip_value) > 0:
             raise InvalidArgument(f"clip_value must be positive or None, not {clip_value}")
-        self.clip_norm = clip_norm
-        self._decisions = DecisionWatch(inner, lambda: self._gradients.tensors(), skip_alone)
-        self._inner, self._skip_alone = inner, skip_alone
+        self.clip_norm, self._clip_watch = clip_norm, ClipWatch()
+        self._inner = inner
         self._groups = Groups(inner, age_aware, clip_value or 0.0, summed_accumulator)
         self._observer = paceline.observe(worker.job)
         job_had_trained = self._observer.read({}).clock > 0
@@ -122,19 +115,15 @@ class Optimizer(torch.optim.Optimizer):
         self._reduction, self._has_looped = reduction, False
         self._rolled_back_at = worker.rolled_back_at
         self._declarer = Declarer(worker, reduction, bf16, average, self._groups.rule_of)
-        start.finish(worker, self._declarer.declare, start_from_job)
+        start.finish(worker, self._declarer.declare)
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         self._mirror.previews = preview
         self._edits = Edits(self._mirror, worker, start.rank)
         self._expiry = Expiry(model, worker, self._groups)
-        self._schedules = Schedules(
-            [self, *inner], worker, self._observer, job_had_trained, scheduler, schedule, workers
-        )
+        self._schedules = Schedules([self, *inner], worker, scheduler, schedule, workers)
         self._skipped = Skipped(self._mirror, self._schedules, job_had_trained)
         self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
-        self._looper = Looper(
-            self._mirror, self._tally, self._begin, self._end_unstepped_batch, self._end_loop
-        )
+        self._looper = Looper(self._mirror, self._tally, self._begin, self._end_loop)
         self._bind()
         self._groups.show_job_rates(worker.tables())
         self._remote_state = RemoteState(self._has_remote_state)
@@ -242,7 +231,7 @@ class Optimizer(torch.optim.Optimizer):
     def refresh(self, timeout: float | None = None) -> None:
         """Loads the job's latest parameters into the model, also after the worker has left."""
         self._skipped.accept()
-        self._edits.refresh(timeout)
+        self._mirror.refresh(timeout)
 
     @contextmanager
     def paused(self, timeout: float | None = None, *, averaged: bool = False) -> Iterator[None]:
@@ -267,47 +256,41 @@ class Optimizer(torch.optim.Optimizer):
     ) -> Iterator[Any]:
         role = sampler_role(batches)
         name = (getattr(batches, role) if role else batches).name if loop.shared else None
-        self._prepare_loop(name, isinstance(batches, paceline.FilePass))
+        self._prepare_loop(name)
         yield from self._looper.run(loop, in_parts, timeout)
         if loop.shared and self.worker.came_late and not self._schedules.in_epochs:
             self._skipped.note(f"pass '{name}'")
 
-    def _prepare_loop(self, pass_name: str | None, over_files: bool) -> None:
+    def _prepare_loop(self, pass_name: str | None) -> None:
         self._require_usable()
         self._skipped.lift()
         self._follow_groups()
-        self._inventory.require_float32()
         self._edits.before_loop()
         self._expiry.scan()
         self._groups.show_job_rates(self.worker.tables())
-        self._schedules.begin_loop(pass_name, over_files)
+        self._schedules.begin_loop(pass_name)
         self._has_looped = True
 
     def _begin(self, step: paceline.Step, timeout: float | None) -> None:
         earlier, self._rolled_back_at = self._rolled_back_at, self.worker.rolled_back_at
         if rolled_back := earlier != self._rolled_back_at:
-            self._edits.refresh(timeout)  # Steps read only what is being trained.
+            self._mirror.refresh(timeout)  # Steps read only what is being trained.
         self._edits.before_step()
         self._skipped.accept()
         self._gradients.clear_pushed()
-        self._decisions.begin_batch()
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
         self._schedules.begin_step(step, rolled_back)
         self.clock = step.clock
         self._mirror.begin(step, timeout)
         if self.worker.live_workers > 1:
-            self._gradients.watch(self._decisions.clips)
-
-    def _end_unstepped_batch(self, step: paceline.Step) -> None:
-        if self.worker.live_workers > 1:
-            self._decisions.end_unstepped_batch(step)
+            self._gradients.watch(self._clip_watch)
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
-        self._edits.after_loop(finished, timeout)
+        self._edits.after_loop(timeout)
         ends_early = not finished or self.worker.stopped
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
-        self._schedules.end_loop(finished, timeout)
+        self._schedules.end_loop(self._observer, finished, timeout)
 
     def _step(self, cursor: bytes | None, closure: Callable[[], Any] | None) -> Any:
         with torch.enable_grad():
@@ -319,33 +302,10 @@ class Optimizer(torch.optim.Optimizer):
             if each.state is not self._remote_state:
                 self._remote_state.refuse()
                 each.state = self._remote_state
-        has_company = self.worker.live_workers > 1
-        if has_company:
-            self._gradients.refuse_clipping(self._decisions.clips)
-            assert self._mirror.step is not None
-            self._decisions.before_push(self._mirror.step)
-        self._decisions.note_push()
-        if has_company and getattr(self, "found_inf", False) and not self._skip_alone:
-            self._skip_with_all(cursor)
-        else:
-            self._push(cursor)
-        return result
-
-    def _skip_with_all(self, cursor: bytes | None) -> None:
-        """DDP skips a step for all. Under a bound the workers have no common step to skip."""
-        step, parameters = self._mirror.step, self._mirror.parameters.trained.values()
-        assert step is not None
-        if step.bound != 0:
-            return self._push(cursor)
-        before = [each.detach().clone() for each in parameters]
+        if self.worker.live_workers > 1:
+            self._gradients.refuse_clipping(self._clip_watch)
         self._push(cursor)
-        if not before or not all(map(torch.equal, parameters, before)):  # It waits for the commit.
-            raise InvalidArgument(
-                "this worker's gradient overflowed, and the others have taken the step without it, "
-                "where DDP would skip it for all. Accept that with Optimizer(..., "
-                "skip_alone=True), or use bfloat16, which needs no GradScaler"
-            )
-        return None
+        return result
 
     def _begin_outside_loop(self) -> bool:
         """For the rest of an accumulated gradient, or a second step on one batch."""
@@ -389,6 +349,7 @@ class Optimizer(torch.optim.Optimizer):
                 momentum=momentum,
                 clip_norm=self.clip_norm,
                 loss=tally.mean_loss(is_scaled),
+                copy=False,
             )
             buffers.mark_synced(changed)
             self._edits.note_push(ticket)

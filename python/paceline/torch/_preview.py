@@ -18,10 +18,6 @@ class Preview:
 
     def __init__(self, parameters: Parameters) -> None:
         self._parameters = parameters
-        self._copying = {
-            name: {method: partial(self._copy, parameter, method) for method in _COPYING}
-            for name, parameter in parameters.all.items()
-        }
         self._read: ReadSaved | None = None
         self._shown: dict[str, Tensor] = {}
         self._saved: dict[int, Tensor] = {}
@@ -34,8 +30,9 @@ class Preview:
         self.end()
         self._read = read
         self._shown = {name: self._parameters.all[name] for name in self._parameters.moving}
-        for name, parameter in self._shown.items():
-            vars(parameter).update(self._copying[name])
+        for parameter in self._shown.values():
+            for method in _COPYING:
+                vars(parameter)[method] = partial(self._copy, parameter, method)
 
     def end(self) -> None:
         for parameter in self._shown.values():

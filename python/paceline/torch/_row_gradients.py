@@ -10,7 +10,6 @@ from torch import Tensor
 from paceline._errors import InvalidArgument
 from paceline._packed import Keys, Packed
 from paceline.torch._clipping import Uses, Watched
-from paceline.torch._intercept import name_of, uncompiled, unintercepted
 
 
 class Part(NamedTuple):
@@ -47,7 +46,6 @@ class RowGradients:
             ids = Packed.of(tables, keys)
         if self.pushed:
             self.clear()
-        self.uses.end_loans()
         self.parts.append(Part(ids, _flat(gradients).detach()))
         self._joined, self.uses.measured = None, self.uses.clipped
 
@@ -73,18 +71,17 @@ class RowGradients:
         return self._joined
 
 
-def _flat(rows: Sequence[Tensor]) -> Tensor:
-    if len(rows) > 1 and len({each.shape[1:] for each in rows}) > 1:
-        rows = [each.reshape(-1) for each in rows]
-    return torch.cat(list(rows)).reshape(-1)
+def _flat(matrices: Sequence[Tensor]) -> Tensor:
+    if len(matrices) > 1 and len({each.shape[1] for each in matrices}) > 1:
+        matrices = [each.reshape(-1) for each in matrices]
+    return torch.cat(list(matrices)).reshape(-1)
 
 
 def _without(padding: int | None, keys: Keys, rows: Tensor) -> tuple[Keys, Tensor]:
     if padding is None:
         return keys, rows
     kept = np.flatnonzero(keys != padding)
-    matrix = rows.reshape(len(keys), rows.shape[-1])
-    return keys[kept], matrix.index_select(0, torch.from_numpy(kept).to(rows.device))
+    return keys[kept], rows.index_select(0, torch.from_numpy(kept).to(rows.device))
 
 
 def _summed(keys: Keys, rows: Tensor) -> tuple[Keys, Tensor]:
@@ -103,22 +100,6 @@ class _Joined(Watched):
         joined = values.as_subclass(_Joined)
         joined._owner, joined.uses = owner, owner.uses
         return joined
-
-    @classmethod
-    @uncompiled
-    def __torch_function__(
-        cls, function: Any, types: Any, args: Any = (), kwargs: Any = None
-    ) -> Any:
-        with unintercepted():
-            sizes = {it.shape for it in args if isinstance(it, Tensor) and it.numel() != 1}
-        if len(sizes) > 1 and name_of(function) not in ("to", "type_as"):
-            raise InvalidArgument(
-                "a table's .grad holds only the rows that were looked up, so it does not fit a "
-                "whole table. To train the table, step the paceline.torch.Optimizer and no other. "
-                "For a penalty, use weight_decay or a term in the loss. For noise, write "
-                "`torch.randn_like(parameter.grad)`. Perturb the rows that you look up"
-            )
-        return super().__torch_function__(function, types, args, kwargs)
 
     @property
     def data(self) -> Tensor:
@@ -140,3 +121,21 @@ class _Joined(Watched):
         )
 
     __setitem__ = __getitem__
+
+    def add_(self, other: Any, **options: Any) -> Tensor:
+        return super().add_(_not_whole(other), **options)
+
+    def __add__(self, other: Any) -> Tensor:
+        return super().__add__(_not_whole(other))
+
+    __iadd__ = add_
+
+
+def _not_whole(addend: Any) -> Any:
+    if isinstance(addend, Tensor) and addend.dim() > 1:
+        raise InvalidArgument(
+            "a table's .grad holds only the rows that were looked up, so a whole table cannot be "
+            "added to it. Use weight_decay, or a term in the loss. For noise, write "
+            "`torch.randn_like(parameter.grad)`"
+        )
+    return addend

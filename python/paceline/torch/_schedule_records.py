@@ -14,8 +14,6 @@ from paceline.torch._transfer import Floats
 _FORMAT = 2
 Mark = tuple[int, int]
 NO_PASS: Mark = (0, 0)
-# How a loop ended. One that crashed is still running, and one that `break` or a stop ended is left.
-RUNNING, FINISHED, LEFT = range(3)
 
 
 class Record(NamedTuple):
@@ -28,21 +26,15 @@ class Record(NamedTuple):
     rate: float
     pass_high: int = -1  # The mark of the pass. -1 if unknown.
     pass_low: int = -1
-    ending: int = RUNNING
+    finished: int = 0  # Whether the loop ran to its end.
     base: int = 0  # The position at which the schedule came to the pass,
     start: int = 0  # and the batches that had been trained by then.
     span: int = 0  # The batches in a step.
     workers: int = 1
-    total: int = 0  # The batches of a pass that was left.
 
     @property
     def mark(self) -> Mark:
         return self.pass_high, self.pass_low
-
-    @staticmethod
-    def of(floats: Floats) -> "Record":
-        fields = floats.tolist()
-        return Record(*map(round, fields))._replace(rate=fields[4])
 
     def floats(self) -> Floats:
         return np.array(self, np.float32)
@@ -80,4 +72,8 @@ def read(
     first = f"paceline.schedule.{key}"
     tables = [table_for(key), *([first] if first in stored else [])]
     values = reader.read(dict.fromkeys(tables), timeout=timeout)
-    return next((Record.of(values[table]) for table in tables if values[table][0]), None)
+    for table in tables:
+        fields = values[table].tolist()
+        if fields[0]:
+            return Record(*map(round, fields))._replace(rate=fields[4])
+    return None

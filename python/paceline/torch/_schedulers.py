@@ -1,5 +1,6 @@
 """Knows an optimizer's schedulers, and moves one to a position."""
 
+import copy
 import itertools
 import math
 import weakref
@@ -45,6 +46,7 @@ class Scheduler:
         self.can_replay = not isinstance(scheduler, ReduceLROnPlateau)
         # ChainedScheduler counts no steps of its own.
         self._counter = scheduler if hasattr(scheduler, "last_epoch") else _parts(scheduler)[0]
+        self._peak = self.rates  # Of the positions that it was advanced from.
 
     @property
     def position(self) -> int:
@@ -65,6 +67,7 @@ class Scheduler:
     def advance_to(self, position: int) -> None:
         end = getattr(self.own, "total_steps", position)
         for _ in range(min(position, end) - self.position):
+            self._peak = max(self._peak, self.rates)
             self.own.step()
 
     def take_back(self, before: Snapshot, steps: int) -> bool:
@@ -85,9 +88,7 @@ class Scheduler:
         while (before := self.rates[0]) * math.sqrt(plateau.factor) > rate > 0 or (
             before > rate and math.isclose(rate, plateau.min_lrs[0], rel_tol=1e-3)
         ):
-            for group, least in zip(plateau.optimizer.param_groups, plateau.min_lrs, strict=False):
-                if group["lr"] - (lower := max(group["lr"] * plateau.factor, least)) > plateau.eps:
-                    group["lr"] = lower
+            plateau._reduce_lr(self.position)
             if self.rates[0] == before:
                 return
 
@@ -101,6 +102,20 @@ class Scheduler:
         if end := getattr(self.own, "total_steps", None):
             return bool(self.position >= end)
         return self.position == getattr(self.own, "T_max", None) or not any(self.rates)
+
+    def is_at_floor(self) -> bool:
+        """Whether it has fallen, and would fall no further in as many steps again."""
+        now, rates = copy.deepcopy(self.snapshot()), self.rates
+        if rates >= self._peak:
+            return False
+        try:
+            for _ in range(self.position):
+                self.advance_to(self.position + 1)
+                if self.rates < rates:
+                    return False
+            return True
+        finally:
+            self.restore(now)
 
 
 def options_of(optimizer: torch.optim.Optimizer) -> list[dict[str, Any]]:

@@ -1,26 +1,25 @@
 """Keeps each scheduler at the position that the job's data has reached."""
 
 import copy
+import logging
 import math
 import zlib
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import Any
 
 import torch
 from torch import Tensor
 
 import paceline
-from paceline import _convert, _unsaved
-from paceline._errors import Error, InvalidArgument
+from paceline import _convert
+from paceline._errors import InvalidArgument
 from paceline._step import PassProgress
 from paceline.torch import _schedule_records as records
 from paceline.torch._own_rates import OwnRates
-from paceline.torch._schedule_records import FINISHED, LEFT, NO_PASS, RUNNING, Mark, Record
+from paceline.torch._schedule_records import NO_PASS, Mark, Record
 from paceline.torch._schedulers import Scheduler, Snapshot, schedulers_of
-
-_SECONDS_AFTER_FAILURE = 1.0
 
 
 class _Followed(Scheduler):
@@ -44,11 +43,11 @@ class _Followed(Scheduler):
         """False if it explains a loop's rates otherwise than by the script's count of steps."""
         return not self.pace and (self.can_replay or not self.moved_at)
 
-    def record(self, position: int, mark: Mark, workers: int) -> Tensor:
+    def record(self, position: int, mark: Mark, workers: int, finished: bool = False) -> Tensor:
         """The fields of a Record, until the next call."""
         rate = float(self.own.optimizer.param_groups[0]["lr"])
         own = self.phase, position, self.pace, self.moved_at, rate
-        self._floats[:] = *own, *mark, RUNNING, self.base, self.start, self.span, workers, 0
+        self._floats[:] = *own, *mark, finished, self.base, self.start, self.span, workers
         return self._tensor
 
     def note_push(self, batches: int) -> None:
@@ -65,16 +64,13 @@ class _Followed(Scheduler):
             self.advance_to(self.position + self._held)
             self._held = 0
 
-    def go_on_from(self, record: Record, is_first: bool) -> bool:
-        """True if that has moved it."""
-        before = self.position, self.rates
+    def go_on_from(self, record: Record, is_first: bool) -> None:
         if is_first:
             self.pace, self.moved_at = record.pace, record.moved_at
         if not self.can_replay and is_first:
             self.lower_rate_to(record.rate)
         elif self.can_replay and (is_first or self.pace):
             self.advance_to(record.position)
-        return (self.position, self.rates) != before
 
     def position_after(self, steps: int) -> int:
         return self.base + self.pace * steps
@@ -106,6 +102,14 @@ class _Followed(Scheduler):
         self._held = 0
 
 
+def _note_going_on(scheduler: Scheduler) -> None:
+    logging.getLogger("paceline").warning(
+        "the job's %s goes on from step %d. To start another, pass a new schedule= name",
+        scheduler.kind,
+        scheduler.position,
+    )
+
+
 class Schedules:
     """A schedule with no name belongs to the passes and epochs that its script has looped over."""
 
@@ -113,14 +117,11 @@ class Schedules:
         self,
         optimizers: Sequence[torch.optim.Optimizer],
         worker: paceline.Worker,
-        observer: paceline.Observer,
-        job_had_trained: bool,
         told: Any,
         name: str | None,
         workers: int | None,
     ) -> None:
         self._optimizers, self._worker, self._name = optimizers, worker, name
-        self._observer, self._job_had_trained = observer, job_had_trained
         self._told = told if told is None or isinstance(told, Sequence) else [told]
         for each in self._told or ():
             if not any(getattr(each, "optimizer", None) is it for it in optimizers):
@@ -135,13 +136,11 @@ class Schedules:
         self._phases = 0
         self._batches = 1  # In the last step.
         self._stored: Collection[str] = ()
-        self._mark, self._in_pass, self._is_named_run = NO_PASS, False, False
+        self._mark, self._in_pass = NO_PASS, False
         self._earlier: set[Mark] = set()
         self._progress: PassProgress | None = None
         self._own_rates: OwnRates | None = None
         self._has_stepped = self._loop_has_stepped = False
-        self._left: list[_Followed] = []  # Whose records this worker's last loop has marked so.
-        _unsaved.on_failure(worker, self._note_failure)
 
     @property
     def in_epochs(self) -> bool:
@@ -177,14 +176,10 @@ class Schedules:
             records.declare(self._worker, self.followed[-1].key)
             counts[kind] += 1
 
-    def begin_loop(self, pass_name: str | None, over_files: bool) -> None:
+    def begin_loop(self, pass_name: str | None) -> None:
         self.find()
         self._earlier.add(self._mark)
-        self._in_pass, self._left = pass_name is not None, []
-        # One pass over files may serve for months, so its name does not tell the days apart.
-        self._is_named_run = self.in_epochs or (self._in_pass and not over_files)
-        if over_files and self.in_epochs:
-            pass_name = f"{self._epochs_mark} {pass_name}"
+        self._in_pass = pass_name is not None
         self._mark = self._epochs_mark if pass_name is None else records.mark_of(pass_name)
         self._loop_has_stepped, self._progress = False, None
         self._own_rates = None if pass_name is None or self._told is not None else OwnRates()
@@ -211,15 +206,12 @@ class Schedules:
                 pushed[each.table] = each.record(position, self._mark, self._workers)
         return pushed
 
-    def end_loop(self, finished: bool, timeout: float | None) -> None:
+    def end_loop(self, observer: paceline.Observer, finished: bool, timeout: float | None) -> None:
         """Puts every worker's scheduler at the pass's end, and saves what no step has pushed."""
         finished = finished and not self._worker.stopped
-        ending = FINISHED if finished else RUNNING if self._is_named_run else LEFT
         news = {}
         for each in self.followed:
             if each.at_begin is None:
-                if finished and self.in_epochs and self._in_pass and not self._has_stepped:
-                    self._go_past_finished_pass(each, timeout)
                 continue
             if finished and self._progress and self._workers > 1 and each.pace and each.span:
                 steps = math.ceil(each.steps_in(self._progress.total, self._workers))
@@ -227,39 +219,15 @@ class Schedules:
             # One that stood still through a whole loop is about to be stepped.
             stood_still = not each.pace and each.position == each.at_begin and not each.moved_at
             position = each.position + (finished and stood_still)
-            new = kept = self._read(self._observer, each, timeout)
-            # There is none if every step so far was skipped, as after an overflow.
-            if position > kept.position if kept else each.position > 0:
-                new = Record.of(each.record(position, self._mark, self._workers).numpy())
-            if new is None:
-                continue
-            if ending != RUNNING and new.mark == self._mark and new.ending != FINISHED:
-                new = new._replace(ending=ending, total=self._total())
-                self._left += [each] if ending == LEFT else []
-            if new != kept:
-                news[each.table] = new.floats()
+            kept = self._read(observer, each, timeout)
+            if kept and position > kept.position:
+                news[each.table] = each.record(
+                    position, self._mark, self._workers, finished
+                ).numpy()
+            elif kept and kept.mark == self._mark and finished > kept.finished:
+                news[each.table] = kept._replace(finished=True).floats()
         if news:
             self._worker.assign(news, timeout=timeout)
-
-    def _go_past_finished_pass(self, each: _Followed, timeout: float | None) -> None:
-        """The epoch's end must save the job's position: a later launch will not see this pass."""
-        record = self._read(self._observer, each, timeout)
-        if record and record.pace and record.mark == self._mark:
-            each.go_on_from(record, is_first=True)
-
-    def _note_failure(self) -> None:
-        """A loop cannot tell an exception from `break`, and the next launch is then a restart."""
-        left, self._left = self._left, []
-        with suppress(Error):  # That launch is then asked which it is.
-            for each in left:
-                kept = self._read(self._observer, each, _SECONDS_AFTER_FAILURE)
-                if kept and kept.ending == LEFT:
-                    running = {each.table: kept._replace(ending=RUNNING).floats()}
-                    self._worker.assign(running, timeout=_SECONDS_AFTER_FAILURE)
-
-    def _total(self) -> int:
-        """Cut to what a float holds."""
-        return round(self._progress.total) % 2**24 if self._progress else 0
 
     def _place(self, step: paceline.Step, rolled_back: bool) -> None:
         for each in self.followed:
@@ -291,10 +259,14 @@ class Schedules:
             each.at_begin = each.position
 
     def _enter_pass(self, each: _Followed, record: Record | None, progress: PassProgress) -> None:
-        if record and record.mark == self._mark and record.ending != FINISHED:
-            has_moved = each.go_on_from(record, not self._has_stepped)
-            if has_moved and record.ending == LEFT and record.total != self._total():
-                self._refuse_if_in_doubt(each, "in a loop that was left early, and has new files")
+        is_under_way = record is not None and record.mark == self._mark and not record.finished
+        if record and is_under_way:
+            own = each.position
+            each.go_on_from(record, not self._has_stepped)
+            # A loop over files that was left early looks like one that crashed.
+            is_inherited = self._name is None and each.position > own and not self._has_stepped
+            if is_inherited and (each.is_at_end() or each.is_at_floor()):
+                _note_going_on(each)
             each.base, each.start, each.span = record.base, record.start, record.span
             self._workers = self._told_workers or max(self._workers, record.workers)
             return
@@ -316,27 +288,18 @@ class Schedules:
         """From where the job's schedule is, unless a new run would begin at its end."""
         if self.in_epochs and not record.pace:
             return
-        is_first = not self._has_stepped
-        has_moved = each.go_on_from(record, is_first)
-        if not (is_first and has_moved) or record.mark in self._earlier - {NO_PASS}:
+        own, is_first = each.position, not self._has_stepped
+        each.go_on_from(record, is_first)
+        if not is_first or each.position == own or record.mark in self._earlier - {NO_PASS}:
             return
-        if each.is_at_end():
+        # Data of the worker's own does not tell a restart from another day.
+        if each.is_at_end() or (self._name is None and record.finished and each.is_at_floor()):
             raise InvalidArgument(
                 f"the job has run its {each.kind} to the end. To start another, name it, as in "
                 "Optimizer(..., schedule='day 2')"
+                + ("" if each.is_at_end() else ". To go on with the job's, pass schedule=''")
             )
-        if record.ending != RUNNING or record.mark > NO_PASS:
-            self._refuse_if_in_doubt(each, "in a loop that has ended")
-
-    def _refuse_if_in_doubt(self, each: _Followed, how: str) -> None:
-        """Nothing tells a restart from another day, unless the job began with this launch."""
-        if self._name is None and self._job_had_trained and not self._has_stepped:
-            each.rewind()
-            raise InvalidArgument(
-                f"the job has run a {each.kind} before, {how}. To start another, name it, as in "
-                "Optimizer(..., schedule='day 2'), and give a restart the same name. To go on "
-                "with the job's, pass schedule=''"
-            )
+        _note_going_on(each)
 
     def _read(
         self,

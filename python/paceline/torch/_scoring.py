@@ -11,7 +11,6 @@ from torch import nn
 import paceline
 from paceline import _convert
 from paceline.torch._mirror import Mirror
-from paceline.torch._pin import Pin
 from paceline.torch._stored import Stored
 from paceline.torch._watch import Watch
 
@@ -20,11 +19,8 @@ class Scorer:
     """What attach gives. The model stays attached without it."""
 
     def __init__(self, mirror: Mirror, watch: Watch) -> None:
-        def check_version(version: Pin) -> None:
-            watch.require_same_model(version)
-            watch.require_same_parts()
-
-        self.skipped, mirror.check_version = watch.skipped, check_version
+        self.skipped = watch.skipped
+        mirror.check_version = watch.require_same_model
         self._mirror, self._lock = mirror, threading.RLock()
         # Threads take turns, since a call may overwrite the parameters.
         before = partial(mirror.model.register_forward_pre_hook, prepend=True)

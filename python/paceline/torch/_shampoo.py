@@ -9,7 +9,7 @@ from torch import Tensor
 from torch.optim.optimizer import ParamsT
 
 _DECAY = 0.95  # Of the statistics, in each step.
-_DAMPING = 1e-4  # This share of a statistic's trace is added to its diagonal.
+_DAMPING = 1e-6  # This share of a statistic's trace is added to its diagonal.
 _DELAY = 2  # Steps until new roots take effect. The servers find them meanwhile.
 _PERIOD, _EARLY_STEPS = 10, 20
 
@@ -18,10 +18,9 @@ class Shampoo(torch.optim.Optimizer):
     """Adam whose step is turned, block by block, by the gradients' row and column statistics.
 
     A matrix is cut into blocks of at most `block` rows and columns. Each moves along
-    L^(-1/2) M R^(-1/2), as far as Adam would move it. M is Adam's momentum, and L and R are running
-    means of G R^-1 G^T and G^T L^-1 G, as in KL-Shampoo (arXiv 2509.03378). Other parameters get
-    Adam, as do all with block=1. `raw` is the share of the newest gradient that is mixed into M.
-    `eps` and `weight_decay` are Adam's.
+    L^(-1/4) M R^(-1/4), as far as Adam would move it. M is Adam's momentum, and L and R are running
+    means of G G^T and G^T G. Other parameters get Adam, as do all with block=1. `raw` is the share
+    of the newest gradient that is mixed into M. `eps` and `weight_decay` are Adam's.
     """
 
     def __init__(
@@ -104,25 +103,20 @@ def _turn(
     if _renews(step - _DELAY) and "next_roots" in state:
         state["roots"] = state.pop("next_roots")
     means = state.get("means") or [g.new_zeros(len(g), size, size) for size in g.shape[1:]]
-    sides = g, g.mT
-    if "roots" in state:
-        left, right = (root.to(exact) for root in state["roots"])
-        sides = _grafted(g @ right, g), _grafted(left @ g, g).mT
-        turned = (left @ momentum.flatten(0, 1).to(exact) @ right).view(move.shape)
-        move.copy_(_grafted(turned, move.to(exact)))
     state["means"] = [
         mean.to(exact).baddbmm_(side, side.mT, beta=_DECAY, alpha=1 - _DECAY)
-        for mean, side in zip(means, sides, strict=True)
+        for mean, side in zip(means, (g, g.mT), strict=True)
     ]
     if _renews(step):
-        state["next_roots"] = [_inverse_square_roots(mean) for mean in state["means"]]
-
-
-def _grafted(turned: Tensor, plain: Tensor) -> Tensor:
-    """Each turned block at the plain one's length, or the plain one if it has no length."""
-    graft = _lengths(plain) / _lengths(turned)
-    usable = graft.isfinite() & (graft > 0)
-    return turned.mul_(graft) if usable.all() else torch.where(usable, turned * graft, plain)
+        state["next_roots"] = [_inverse_fourth_roots(mean) for mean in state["means"]]
+    if "roots" in state:
+        left, right = (root.to(exact) for root in state["roots"])
+        turned = (left @ momentum.flatten(0, 1).to(exact) @ right).view(move.shape)
+        graft = _lengths(move.to(exact)) / _lengths(turned)
+        usable = graft.isfinite() & (graft > 0)
+        move.copy_(
+            turned.mul_(graft) if usable.all() else torch.where(usable, turned * graft, move)
+        )
 
 
 def _renews(step: int) -> bool:
@@ -130,11 +124,11 @@ def _renews(step: int) -> bool:
 
 
 def _lengths(blocks: Tensor) -> Tensor:
-    lengths: Tensor = torch.linalg.vector_norm(blocks, dim=(-2, -1), keepdim=True)
+    lengths: Tensor = torch.linalg.vector_norm(blocks, dim=(2, 3), keepdim=True)
     return lengths
 
 
-def _inverse_square_roots(means: Tensor) -> Tensor:
+def _inverse_fourth_roots(means: Tensor) -> Tensor:
     """Each up to a factor, which grafting removes. Zero where there is none."""
     scaled = means.double() / means.diagonal(dim1=1, dim2=2).double().sum(1)[:, None, None]
     usable = scaled.isfinite().all(2, keepdim=True).all(1, keepdim=True)
@@ -144,4 +138,4 @@ def _inverse_square_roots(means: Tensor) -> Tensor:
         return torch.zeros_like(means)
     values = (values + _DAMPING)[:, None, :]
     usable &= (values > 0).all(2, keepdim=True)
-    return torch.where(usable, (vectors * values**-0.5) @ vectors.mT, 0).to(means.dtype)
+    return torch.where(usable, (vectors * values**-0.25) @ vectors.mT, 0).to(means.dtype)

@@ -2,7 +2,7 @@
 
 import copy
 import weakref
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -107,19 +107,16 @@ class StandIn(Weight):
                 "a table's .grad comes from backward(). It can be scaled in place, but not replaced"
             )
 
-    def look_up(
-        self, ids: Packed, padding: int | None, shapes: Sequence[torch.Size] = ()
-    ) -> list[Tensor]:
-        """For each table a row for each id, in a matrix or in the ids' `shapes`, from one read."""
+    def look_up(self, ids: Packed, padding: int | None) -> list[Tensor]:
+        """For each table, a matrix with a row for each id. It takes one read at most."""
         lookup, source = Lookup(self, ids, padding), self.shared.tables.source
-        rows = source.foretold(lookup) if source is not None and self.is_remote else None
-        if not rows:
-            lookup.require_in_range()
-            rows = read_rows([lookup], self._fetch)[0]
-        for matrix, shape in zip(rows, shapes, strict=False):
-            if len(shape) != 1:  # A view of what is tracked would add a node to the graph.
-                matrix.resize_(*shape, matrix.shape[1])
-        return tracked(lookup, rows)
+        if source is not None and self.is_remote:
+            with unintercepted():
+                trained = self.requires_grad and torch.is_grad_enabled()
+            if rows := source.foretold(lookup, trained):
+                return rows
+        lookup.require_in_range()
+        return read_rows([lookup], self._fetch)[0]
 
     @property
     def is_remote(self) -> bool:
@@ -301,7 +298,7 @@ def _values_of(weight: Tensor) -> Tensor:
     if not trained:
         return whole
     ids = Packed.of([weight.tables.only], [np.arange(len(whole))])
-    return tracked(Lookup(weight, ids), [whole])[0]
+    return tracked([Lookup(weight, ids)], [[whole]])[0][0]
 
 
 def _embed(function: Callable[..., Tensor], ids: Tensor, weight: Tensor, **options: Any) -> Tensor:
@@ -313,8 +310,6 @@ def _embed(function: Callable[..., Tensor], ids: Tensor, weight: Tensor, **optio
     if padding is not None and padding < 0:
         padding += weight.tables.count or 0
     packed = pack_ids([weight.tables.only], [ids])
-    if function is functional.embedding and not options.get("scale_grad_by_freq"):
-        return weight.look_up(packed, padding, [ids.shape])[0]
     (rows,) = weight.look_up(packed, padding)
     if options.get("scale_grad_by_freq"):
         rows = with_gradient_by_frequency(rows, packed.keys)

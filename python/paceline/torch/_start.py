@@ -19,8 +19,7 @@ from paceline._packed import Packed
 from paceline.torch._encoding import encode, require_readable
 from paceline.torch._entries import as_records
 from paceline.torch._fit import Misfit, compare
-from paceline.torch._inventory import Converted, Inventory, outline, take_inventory, unwrap
-from paceline.torch._names import plain_name
+from paceline.torch._inventory import Converted, Inventory, take_inventory
 from paceline.torch._stand_in import MAX_WHOLE, StandIn
 from paceline.torch._stored import DESCRIPTION, TABLE, Description, Stored
 from paceline.torch._tables import pieces
@@ -56,7 +55,6 @@ class Start:
             self._stored = Stored.in_job(observer)
             self._dropped = _take_dropped(self._stored)
             self.inventory = take_inventory(model, self._stored, names)
-            self.inventory.require_float32()
             self._misfit = self._judge()
             if not rank or self._is_ready():
                 break
@@ -67,14 +65,10 @@ class Start:
                 noted = now
                 _log.warning("rank %d waits for rank 0's starting weights. See rank=", rank)
             time.sleep(min(0.02 + (now - began) / 10, 1))
-        self._mark, self._is_as_drawn = _mark_of(self.inventory)
-        self._mark.append(_checksum_of_unsaved(unwrap(model)))
-        self._has_other_init = _has_other_init(self.inventory, self._stored)
+        self._mark = _mark_of(self.inventory)
         self.skipped = self._misfit.report("the job")
 
-    def finish(
-        self, worker: paceline.Worker, declare: Callable[[Inventory], None], from_job: bool
-    ) -> None:
+    def finish(self, worker: paceline.Worker, declare: Callable[[Inventory], None]) -> None:
         """The description comes last, since other ranks go on once they see it."""
         inventory, stored, kept = self.inventory, self._stored, Kept(TABLE)
         redone = {name for name in inventory.entries if name in self._misfit.mismatched}
@@ -97,8 +91,8 @@ class Start:
             kept.declare(worker, records)
         elif description != stored.model or self._misfit:
             kept.write(worker, records)
-        if not from_job:
-            self._require_same_start(is_alone=worker.live_workers <= 1)
+        if not self.rank:
+            self._require_same_start()
 
     def _judge(self) -> Misfit:
         misfit, model = compare(self.inventory, self._stored), self._stored.model
@@ -140,32 +134,22 @@ class Start:
         require_readable(name, data := encode(value))
         return data
 
-    def _require_same_start(self, is_alone: bool) -> None:
+    def _require_same_start(self) -> None:
         """Workers that only drew other random weights have written to them equally often."""
         found = Kept(TABLE).read(self._observer, [DESCRIPTION])[DESCRIPTION]
-        (writes, checksum, unsaved), first = self._mark, Description.decode(found).start
-        if self._observer.read({}).min_clock:
+        (writes, checksum), first = self._mark, Description.decode(found).start
+        if checksum == first[1] or self._observer.read({}).min_clock:
             return
-        if first[2:] not in ([], [unsaved]):
-            raise InvalidArgument(
-                "this model's buffers with persistent=False differ from those that the job began "
-                "with. DDP would copy rank 0's, and the job has only what state_dict() has: make "
-                "them persistent. If they may differ, pass Optimizer(..., start_from_job=True)"
-            )
-        if self.rank or (checksum == first[1] and not self._has_other_init):
-            return
-        was_set_again = writes == first[0] and not self._is_as_drawn
-        if self.rank == 0 or self._has_other_init or (is_alone and was_set_again):
-            raise InvalidArgument(
-                "an earlier launch has given the job other starting weights, and has not trained "
-                "them. To start from this model's, start a new job. To keep the job's, as when "
-                "both are just random, pass Optimizer(..., start_from_job=True)"
-            )
         if writes > first[0]:
             raise InvalidArgument(
                 "this worker has loaded or set starting weights, but the job has begun with "
                 "another's. Start a new job, and give each worker its rank=, as torchrun does: "
                 "those of rank 0 then count"
+            )
+        if self.rank == 0:  # Its own may be meant, or a script before it has set the job up.
+            _log.warning(
+                "the job keeps an earlier launch's starting weights. To replace them, start a new "
+                "job, or call load_state_dict() after making the optimizer"
             )
 
 
@@ -180,37 +164,13 @@ def _take_dropped(stored: Stored) -> set[str]:
     return dropped
 
 
-def _mark_of(inventory: Inventory) -> tuple[list[int], bool]:
-    """How often the weights were written to, a checksum of a sample, and whether each only once."""
+def _mark_of(inventory: Inventory) -> list[int]:
+    """How often the weights were written to, and a checksum of a sample."""
     weights = [*inventory.parameters.values(), *(it.weight for it in inventory.converted.values())]
     weights = [each for each in weights if not isinstance(each, StandIn)]
     samples = to_host([each.detach().reshape(-1)[:1024] for each in weights])
     checksum = zlib.crc32(b"".join(each.tobytes() for each in samples))
-    writes = [each._version for each in weights]
-    return [sum(writes), checksum], max(writes, default=0) <= 1
-
-
-def _checksum_of_unsaved(model: nn.Module) -> int:
-    saved, checksum = outline(model), 0
-    for name, buffer in model.named_buffers():
-        if plain_name(name) not in saved and not buffer.is_meta:
-            checksum = zlib.crc32(encode(buffer), checksum)
-    return checksum
-
-
-def _has_other_init(inventory: Inventory, stored: Stored) -> bool:
-    """Than the job's, for the rows that the servers draw."""
-    inits = {
-        name: it.weight.tables.init
-        for name, it in inventory.converted.items()
-        if isinstance(it.weight, StandIn) and not it.is_uploaded
-    }
-    inits |= {name: it.tables.init for it in inventory.collections for name in it.tables.dims}
-    return any(
-        it not in (None, stored.tables[name].init)
-        for name, it in inits.items()
-        if name in stored.tables
-    )
+    return [sum(each._version for each in weights), checksum]
 
 
 def _add_rows(

@@ -27,7 +27,6 @@ class Description:
     tables: dict[str, Shape] = field(default_factory=dict)
     entries: dict[str, Shape] = field(default_factory=dict)  # As they began. Some change size.
     start: list[int] = field(default_factory=list)  # See _start.py.
-    tied: dict[str, str] = field(default_factory=dict)  # Further names of a weight, with its table.
 
     def encode(self) -> bytes:
         return json.dumps({"format": _FORMAT, **vars(self)}).encode()
@@ -37,8 +36,7 @@ class Description:
         fields = json.loads(data)
         if fields["format"] > _FORMAT:
             raise InvalidArgument("a later release of Paceline has described this model: upgrade")
-        tables, entries = _shapes(fields["tables"]), _shapes(fields["entries"])
-        return Description(tables, entries, fields["start"], fields.get("tied", {}))
+        return Description(_shapes(fields["tables"]), _shapes(fields["entries"]), fields["start"])
 
 
 @dataclass

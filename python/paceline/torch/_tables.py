@@ -27,7 +27,7 @@ class WithoutRows(OrderedDict[str, Any]):
 class Source(Protocol):
     """A running job."""
 
-    def foretold(self, lookup: Lookup) -> list[Tensor] | None: ...
+    def foretold(self, lookup: Lookup, trained: bool) -> list[Tensor] | None: ...
 
     def rows(self, ids: Packed, to_compute: bool) -> Mapping[Any, Floats]:
         """Rows that are only to compute with may be a preview."""

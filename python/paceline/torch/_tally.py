@@ -9,7 +9,6 @@ import torch
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
-from paceline.torch._intercept import unintercepted
 
 
 class _Loss(NamedTuple):
@@ -99,8 +98,7 @@ class Tally:
 
 
 def _stamps(tensors: list[Tensor]) -> list[tuple[int, int]]:
-    with unintercepted():
-        return [(id(each), each._version) for each in tensors]
+    return [(id(each), each._version) for each in tensors]
 
 
 def _last_factor(loss: Tensor) -> Tensor | None:

@@ -9,7 +9,6 @@ from torch import Tensor, nn
 
 import paceline
 from paceline._options import Constant, Normal, Uniform
-from paceline.torch._convert import own_weight
 from paceline.torch._intercept import is_tracing
 from paceline.torch._pooling import pooled, shaped
 from paceline.torch._stand_in import StandIn
@@ -42,7 +41,7 @@ def traced_rows(tables: Tables, table: str, ids: Tensor, weight: Tensor) -> Tens
 def make_traceable(model: nn.Module) -> None:
     """For the embeddings that are too large to be one tensor."""
     for module in model.modules():
-        weight = own_weight(module)
+        weight = module._parameters.get("weight")
         is_plain = type(module).forward in (nn.Embedding.forward, nn.EmbeddingBag.forward)
         if is_plain and isinstance(weight, StandIn):
             vars(module)["forward"] = _Forward(module, weight.tables).forward

@@ -20,20 +20,15 @@ def to_host(tensors: Sequence[Tensor]) -> list[Floats]:
     return arrays_on_host([it if it.dtype == torch.float32 else it.float() for it in tensors])
 
 
-def address_of(tensor: Tensor) -> int:
-    """Of its values if they are float32 in order in the host's memory, and otherwise 0."""
-    is_plain = tensor.dtype is torch.float32 and tensor.is_cpu and tensor.is_contiguous()
-    return tensor.data_ptr() if is_plain and not tensor.is_neg() else 0
-
-
-def plain_on_host(tensors: Sequence[Tensor]) -> list[tuple[int, Tensor]]:
-    """For each, such an address and the tensor that has it. It is a copy only if need be."""
-    results = [(address_of(each), each) for each in tensors]
-    if others := [at for at, (address, _) in enumerate(results) if not address]:
-        for at, array in zip(others, to_host([tensors[at] for at in others]), strict=True):
-            copy = torch.from_numpy(np.ascontiguousarray(array))
-            results[at] = copy.data_ptr(), copy
-    return results
+def joined_on_host(tensors: Sequence[Tensor], factors: Sequence[float]) -> Floats:
+    """Each times its factor, in one new array."""
+    arrays = to_host(tensors)
+    joined, start = np.empty(sum(each.size for each in arrays), np.float32), 0
+    with np.errstate(over="ignore"):  # The library refuses the infinities that result.
+        for array, factor in zip(arrays, factors, strict=True):
+            np.multiply(array, factor, out=joined[start : start + array.size].reshape(array.shape))
+            start += array.size
+    return joined
 
 
 def arrays_on_host(tensors: Sequence[Tensor]) -> list[NDArray[Any]]:

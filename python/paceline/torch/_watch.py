@@ -28,7 +28,6 @@ class Watch:
         leave_out(self.inventory, misfit.missing, stored)
         self._tables = [stored.tables[name] for name in self.inventory.tables()]
         self._fitted, self._kept = stored.model, Kept(TABLE)
-        self._model = model
 
     def tables(self) -> list[str]:
         return [*self.inventory.tables(), *([TABLE] if self._fitted else [])]
@@ -44,21 +43,6 @@ class Watch:
         if changed:
             raise InvalidArgument(
                 f"the job now trains another model, which differs in {sorted(changed)}"
-            )
-
-    def require_same_parts(self) -> None:
-        """A layer that has taken another's place would stay as it is, beside fresh ones."""
-        inventory, model = self.inventory, self._model
-        present = {*map(id, model.parameters()), *map(id, model.modules())}
-        parts: dict[str, object] = dict(inventory.parameters)
-        parts |= {name: each.weight for name, each in inventory.converted.items()}
-        parts |= {name: each for each in inventory.collections for name in each.tables.dims}
-        parts |= {name: it.module for name, it in (inventory.buffers | inventory.entries).items()}
-        if gone := [name for name, each in parts.items() if id(each) not in present]:
-            raise InvalidArgument(
-                f"{gone} were replaced or removed after the model was connected, so it cannot get "
-                "the job's newer weights. To quantize or fuse a model, fill it with load first. To "
-                "leave a part out, remove it first, and pass strict=False"
             )
 
     def require_same_tables(self, version: paceline.Model) -> None:

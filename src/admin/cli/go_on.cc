@@ -1,8 +1,6 @@
 // `found` and `go-on`: the operator's word for what a job may not decide by itself.
 #include <fmt/ranges.h>
 
-#include <ctime>
-
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
 #include "admin/process/poll.h"
@@ -45,7 +43,7 @@ std::set<std::string> SilentNodes(const Report& report, const std::vector<std::s
 void RestartEtcdIfItWaits(const Job& job, const std::set<std::string>& without) {
   if (!job.etcd_on_hosts) return;
   const auto survey = SurveyStandings(job);
-  uint64_t latest = std::time(nullptr);  // Foundings are numbered by their time.
+  uint64_t latest = 0;
   bool waits = false;
   for (const std::optional<EtcdStanding>& standing : survey) {
     if (standing && standing->led) return;

@@ -8,11 +8,7 @@ namespace {
 struct UpOptions {
   std::string job;
   ClusterShape shape;
-  // Restarts nodes that die, for a job that runs unattended. It is off so that a node which is
-  // killed to try a fault stays down. See journal/hosts.md.
   bool supervise = false;
-  // Gives a job something to roll back to. It is off with a log, which loses nothing, since each
-  // checkpoint costs the model's size on disk. See journal/checkpoints.md.
   std::optional<double> checkpoint_every;
   double timeout = 120;
   bool json = false;

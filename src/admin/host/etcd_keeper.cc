@@ -5,7 +5,6 @@
 
 #include <condition_variable>
 #include <csignal>
-#include <ctime>
 
 #include "admin/local_cluster/etcd_member.h"
 #include "runtime/config/files.h"
@@ -102,7 +101,7 @@ void EtcdKeeper::WatchProcess(const Job& job, EtcdWarden& warden) {
 }
 
 void EtcdKeeper::Act(const Job& job, EtcdWarden& warden, EtcdWarden::Survey survey) {
-  const EtcdDecision decision = warden.Decide(survey, Time::clock::now(), std::time(nullptr));
+  const EtcdDecision decision = warden.Decide(survey, Time::clock::now());
   if (decision.action == EtcdDecision::kWait) {
     std::vector<std::string> silent;
     for (size_t i = 0; i < survey.size(); ++i) {

@@ -121,19 +121,9 @@ paceline_result paceline_step_push_tuned(paceline_step* step, const paceline_row
                                          size_t count, const paceline_push_options* options,
                                          const paceline_tuning* tunings, size_t tuning_count,
                                          paceline_ticket** ticket) {
-  return paceline_step_push_scaled(step, updates, count, options, tunings, tuning_count, nullptr,
-                                   ticket);
-}
-
-paceline_result paceline_step_push_scaled(paceline_step* step, const paceline_rows* updates,
-                                          size_t count, const paceline_push_options* options,
-                                          const paceline_tuning* tunings, size_t tuning_count,
-                                          const float* factors, paceline_ticket** ticket) {
   return Guard([&] {
-    pl::PushOptions converted = Convert(*options, {tunings, tuning_count});
-    if (factors != nullptr) converted.factors.assign(factors, factors + count);
-    *ticket = new paceline_ticket(
-        step->object.push(Updates(updates, count, Borrow(options->loan)), converted));
+    *ticket = new paceline_ticket(step->object.push(Updates(updates, count, Borrow(options->loan)),
+                                                    Convert(*options, {tunings, tuning_count})));
   });
 }
 

@@ -1,11 +1,9 @@
 #include "core/base/block_pool.h"
 
-#include <linux/mman.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <bit>
-#include <cstdint>
 #include <new>
 #include <utility>
 
@@ -29,11 +27,6 @@ std::byte* TakeLast(std::vector<std::byte*>& blocks) {
   return block;
 }
 
-std::array<std::byte*, 2> HugePagesAtEnds(std::span<std::byte> block) {
-  const auto start = [](std::byte* at) { return at - reinterpret_cast<uintptr_t>(at) % kHugePage; };
-  return {start(&block.front()), start(&block.back())};
-}
-
 }  // namespace
 
 std::shared_ptr<std::byte> BlockPool::Take(size_t size) {
@@ -48,18 +41,13 @@ std::byte* BlockPool::Pop(SizeClass& blocks, size_t capacity) {
   // New memory takes the place of a surplus, so keeping one never raises the peak.
   if (blocks.idle_bytes == 0) ReleaseSurplus(capacity);
   {
-    std::unique_lock lock(blocks.mutex);
+    const std::scoped_lock lock(blocks.mutex);
     if (!blocks.idle.empty()) {
       blocks.idle_bytes -= capacity;
       idle_bytes_ -= capacity;
       return TakeLast(blocks.idle);
     }
-    if (!blocks.unbacked.empty()) {
-      std::byte* block = blocks.unbacked.top();
-      blocks.unbacked.pop();
-      lock.unlock();
-      return Back({block, capacity});
-    }
+    if (!blocks.unbacked.empty()) return TakeLast(blocks.unbacked);
   }
   if (capacity >= kMinSlabBlock) return CutFromSlab(capacity);
   return static_cast<std::byte*>(operator new(capacity, Alignment(capacity)));
@@ -98,30 +86,10 @@ size_t BlockPool::ReleaseOne() {
   if (capacity < kMinSlabBlock) {
     operator delete(block, Alignment(capacity));
   } else {
-    Unback({block, capacity});
-    blocks.unbacked.push(block);
+    madvise(block, capacity, MADV_DONTNEED);
+    blocks.unbacked.push_back(block);
   }
   return capacity;
-}
-
-void BlockPool::Unback(std::span<std::byte> block) {
-  madvise(block.data(), block.size(), MADV_DONTNEED);
-  const std::scoped_lock lock(slab_mutex_);
-  for (std::byte* huge_page : HugePagesAtEnds(block)) ++holes_[huge_page];
-}
-
-// A hole splits its huge page into small ones, which stay when it is filled. So once the last is
-// filled, they are put together again. Kernels before 6.1 refuse that, and do it slowly by
-// themselves.
-std::byte* BlockPool::Back(std::span<std::byte> block) {
-  for (std::byte* huge_page : HugePagesAtEnds(block)) {
-    std::unique_lock lock(slab_mutex_);
-    if (--holes_[huge_page] > 0) continue;
-    holes_.erase(huge_page);
-    lock.unlock();
-    madvise(huge_page, kHugePage, MADV_COLLAPSE);
-  }
-  return block.data();
 }
 
 std::byte* BlockPool::CutFromSlab(size_t capacity) {

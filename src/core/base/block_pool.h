@@ -3,11 +3,8 @@
 #include <array>
 #include <atomic>
 #include <cstddef>
-#include <functional>
-#include <map>
 #include <memory>
 #include <mutex>
-#include <queue>
 #include <span>
 #include <vector>
 
@@ -32,8 +29,7 @@ class BlockPool {
     std::mutex mutex;
     std::atomic<size_t> idle_bytes = 0;
     std::vector<std::byte*> idle;
-    // Address space alone. The lowest goes first, so that huge pages fill up one after another.
-    std::priority_queue<std::byte*, std::vector<std::byte*>, std::greater<>> unbacked;
+    std::vector<std::byte*> unbacked;  // Address space alone.
   };
 
   std::byte* Pop(SizeClass& blocks, size_t capacity);
@@ -41,16 +37,13 @@ class BlockPool {
   void ReleaseSurplus(size_t bytes);
   size_t ReleaseOne();
   std::byte* CutFromSlab(size_t capacity);
-  void Unback(std::span<std::byte> block);
-  std::byte* Back(std::span<std::byte> block);
 
   std::array<SizeClass, size_t{64} * 8> classes_;
   std::atomic<size_t> idle_bytes_ = 0;
   const Duration surplus_lifetime_;
   std::atomic<Time> surplus_since_;
   std::mutex slab_mutex_;
-  std::span<std::byte> slab_;        // What is left of the latest.
-  std::map<std::byte*, int> holes_;  // By huge page, the ends of unbacked blocks that lie in it.
+  std::span<std::byte> slab_;  // What is left of the latest.
 };
 
 }  // namespace paceline

@@ -3,7 +3,6 @@
 #include <pthread.h>
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "core/base/block_pool.h"
@@ -12,9 +11,6 @@
 
 namespace paceline {
 namespace {
-
-constexpr size_t kLineBytes = 64;
-constexpr size_t kFewestPooledBytes = 4096;
 
 thread_local BufferSource* scoped_source = nullptr;
 
@@ -26,19 +22,13 @@ BufferScope::~BufferScope() { scoped_source = outer_; }
 Buffer::Buffer(size_t size) : size_(size) {
   if (scoped_source != nullptr) memory_ = scoped_source->Take(size);
   if (memory_) return;
-  // One allocation from the thread's own heap, where the pool takes that and two locks.
-  if (size < kFewestPooledBytes) {
-    const auto block = std::make_shared_for_overwrite<std::byte[]>(size + kLineBytes);
-    memory_ = {block, block.get() + -std::bit_cast<uintptr_t>(block.get()) % kLineBytes};
-    return;
-  }
   // Never destroyed: buffers may outlive main(). A forked child starts afresh, because another of
   // its parent's threads may have held a lock.
   static BlockPool* pool = [] {
     pthread_atfork(nullptr, nullptr, [] { pool = new BlockPool; });
     return new BlockPool;
   }();
-  memory_ = pool->Take(size);
+  memory_ = pool->Take(std::max<size_t>(size, 64));
 }
 
 Buffer Buffer::Slice(size_t offset, size_t size) const {

@@ -47,10 +47,6 @@ PACELINE_VECTORIZED bool CopyChecked(std::span<const float> from, float* to, flo
   return NoneMarked(CopyAndMark(from.data(), from.size(), to, limit));
 }
 
-PACELINE_VECTORIZED void CopyScaled(std::span<const float> from, float factor, float* to) {
-  for (size_t i = 0; i < from.size(); ++i) to[i] = from[i] * factor;
-}
-
 PACELINE_VECTORIZED double SumOfSquares(std::span<const float> values) {
   std::array<double, 32> lanes{};
   const auto add = [&](size_t first, size_t count) {
@@ -64,15 +60,6 @@ PACELINE_VECTORIZED double SumOfSquares(std::span<const float> values) {
 
 PACELINE_VECTORIZED void AddRuns(const float* a, std::span<const float> b, float* sum) {
   for (size_t i = 0; i < b.size(); ++i) sum[i] = Saturate(a[i] + b[i]);
-}
-
-PACELINE_VECTORIZED void AddFourRuns(const float* a, std::array<const float*, 4> runs,
-                                     std::span<float> sum) {
-  for (size_t i = 0; i < sum.size(); ++i) {
-    float so_far = a[i];
-    for (const float* run : runs) so_far = Saturate(so_far + run[i]);
-    sum[i] = so_far;
-  }
 }
 
 PACELINE_VECTORIZED void GatherRows(std::span<const float* const> from, size_t width, float* to) {

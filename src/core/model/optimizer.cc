@@ -22,7 +22,7 @@ std::vector<OptimizerDefinition> DefineAll() {
   std::vector all = {DefineAdd(),     DefineMean(),           DefineSgd(),
                      DefineAdagrad(), DefineRowWiseAdagrad(), DefineAdam(),
                      DefineAdamW(),   DefineSparseAdam(),     DefineRmsProp(),
-                     DefineFtrl(),    DefineShampoo(),        DefineWhitenedAdagrad()};
+                     DefineFtrl(),    DefineShampoo()};
   for (OptimizerDefinition& definition : all) {
     for (const std::string_view shared : {"weight_decay", "clip"}) {
       if (Has(definition, "lr") && !Has(definition, shared)) {

@@ -14,7 +14,7 @@ namespace {
 
 // Logs are replayed with these, so they must never change.
 constexpr double kDecay = 0.95;    // Of the means, in each clock.
-constexpr double kDamping = 1e-4;  // This share of a mean's trace is added to its diagonal.
+constexpr double kDamping = 1e-6;  // This share of a mean's trace is added to its diagonal.
 constexpr float kLeastGradient = 1e-15F;
 constexpr uint64_t kDelay = 2 * kProgressPerClock;  // Until new roots take effect.
 constexpr uint64_t kPeriod = 10 * kProgressPerClock;
@@ -23,8 +23,6 @@ constexpr uint64_t kEarly = 20 * kProgressPerClock;  // Until then, the period i
 uint64_t LastRenewal(uint64_t progress) {
   return progress - progress % (progress < kEarly ? kDelay : kPeriod);
 }
-
-bool IsUsable(double graft) { return graft > 0 && std::isfinite(graft); }
 
 // Runs Adam on a run of weights, but leaves its state as it is.
 PACELINE_VECTORIZED void LookAhead(const AdamFormula adam, size_t count, const float* sums,
@@ -59,7 +57,7 @@ class ShampooBlocks::Renewal {
       roots_ = Page(means_.size());
       size_t at = 0;
       for (const size_t side : {block_.rows, block_.columns}) {
-        InverseSquareRoot(&means_.floats()[at], side, kDamping, &roots_.floats()[at]);
+        InverseFourthRoot(&means_.floats()[at], side, kDamping, &roots_.floats()[at]);
         at += side * side;
       }
       ready_ = true;
@@ -133,35 +131,26 @@ uint64_t ShampooBlocks::FindMoves(const Inputs& inputs, const AdamFormula& adam,
 
     const size_t second = size_t{block.rows} * block.rows;
     if (adopts && (learns_ || renewal->ready())) roots = renewal->Roots();
-    const MatrixView left(roots.floats().data(), block.rows, block.rows);
-    const MatrixView right(&roots.floats()[second], block.columns, block.columns);
     if (learns_) {
       const Page old = means.Detach();
       std::ranges::copy(old.floats(), means.floats().begin());
+      const MatrixView g(gradient, block.rows, block.columns);
       const float keep = ToFloat(1 - forgotten);
       const float gain = ToFloat(forgotten / share);  // As for Adam's squares.
-      // Each side sees the gradient as the other side's root leaves it.
-      const MatrixView g(gradient, block.rows, block.columns);
-      const double squares = SumOfSquares({gradient, size});
-      const auto turned = [&](const MatrixView& a, const MatrixView& b) {
-        Multiply(a, b, spare);
-        const double graft = std::sqrt(squares / SumOfSquares({spare, size}));
-        if (!IsUsable(graft)) return g;
-        Scale({spare, size}, ToFloat(graft), spare);
-        return MatrixView(spare, block.rows, block.columns);
-      };
-      BlendGram(turned(g, right), keep, gain, means.floats().data());
-      BlendGram(turned(left, g).Transposed(), keep, gain, &means.floats()[second]);
+      BlendGram(g, keep, gain, means.floats().data());
+      BlendGram(g.Transposed(), keep, gain, &means.floats()[second]);
       fingerprint += Fingerprint(means.floats(), block.first);
       if (renews) renewal = std::make_shared<Renewal>(block, means);
     }
 
-    Multiply(left, {direction, block.rows, block.columns}, spare);
-    Multiply({spare, block.rows, block.columns}, right, direction);
+    Multiply({roots.floats().data(), block.rows, block.rows},
+             {direction, block.rows, block.columns}, spare);
+    Multiply({spare, block.rows, block.columns},
+             {&roots.floats()[second], block.columns, block.columns}, direction);
     const std::span<const float> turned(direction, size);
     const double graft = std::sqrt(SumOfSquares(move) / SumOfSquares(turned));
     // A block that has no usable roots keeps Adam's step.
-    const bool usable = IsUsable(graft);
+    const bool usable = graft > 0 && std::isfinite(graft);
     Scale(usable ? turned : move, ToFloat(-adam.lr * (usable ? graft : 1)), move.data());
   });
   return fingerprint;

@@ -43,7 +43,7 @@ class ShampooBlocks {
   class Renewal;
   struct BlockState {
     Block block;
-    Page means;  // Of the rows' products, then of the columns'.
+    Page means;  // Of G G^T, then of G^T G.
     Page roots;  // Zero until there are any.
     std::shared_ptr<Renewal> renewal;
   };

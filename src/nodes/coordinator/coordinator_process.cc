@@ -1,8 +1,6 @@
 #include "nodes/coordinator/coordinator_process.h"
 
-#include <algorithm>
 #include <mutex>
-#include <ranges>
 #include <thread>
 
 #include "admin/dashboard/dashboard.h"
@@ -10,7 +8,6 @@
 #include "core/base/wall_clock.h"
 #include "core/protocol/coordinator/coordinator.h"
 #include "nodes/coordinator/etcd_record.h"
-#include "nodes/coordinator/etcd_steward.h"
 #include "runtime/metrics/monitor.h"
 #include "runtime/net/network_host.h"
 #include "runtime/net/process.h"
@@ -57,7 +54,6 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
   CoordinatorProcess(const Job& job, const NodeSpec& node)
       : NetworkHost(NetworkOptionsFor(job, node)),
         record_(job.etcd, job.credentials.job_id),
-        steward_(job),
         coordinator_(ConfigFor(job, node), *this) {
     network().Start(HandlersFor(coordinator_, mutex_));
   }
@@ -75,15 +71,6 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
 
   void SwapRecord(std::string expected, std::string desired, EtcdRecord::Done done) override {
     record_.Swap(std::move(expected), std::move(desired), Locked(std::move(done)));
-  }
-
-  void AvoidEtcdOn(const SlowMachines& slow) override {
-    if (Now() < next_avoidance_) return;
-    next_avoidance_ = Now() + timing::kRecordSilence;
-    std::vector<std::string> machines;
-    std::ranges::copy(std::views::keys(slow), std::back_inserter(machines));
-    record_.PassOver(machines);
-    steward_.Avoid(machines);
   }
 
   int64_t UnixMillis() const override { return UnixMillisNow(); }
@@ -104,8 +91,6 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
   }
 
   EtcdRecord record_;
-  EtcdSteward steward_;
-  Time next_avoidance_;
   CoordinatorProbe probe_;
   std::mutex mutex_;
   Coordinator coordinator_;

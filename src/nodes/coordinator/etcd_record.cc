@@ -48,10 +48,6 @@ void EtcdRecord::Swap(std::string expected, std::string desired, Done done) {
       std::move(done));
 }
 
-void EtcdRecord::PassOver(std::vector<std::string> machines) {
-  asio::post(thread_, [this, machines = std::move(machines)] { etcd_.PassOver(machines); });
-}
-
 std::string EtcdRecord::Store(const std::string& expected, const std::string& desired) {
   const Stored before = Split(expected);
   const Stored after = Split(desired);

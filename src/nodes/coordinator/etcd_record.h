@@ -24,7 +24,6 @@ class EtcdRecord {
   // `done` is called on the record's thread.
   void Read(Done done);
   void Swap(std::string expected, std::string desired, Done done);
-  void PassOver(std::vector<std::string> machines);
   // Returns once no `done` runs. Requests that have not begun are dropped.
   void Stop();
 

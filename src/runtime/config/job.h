@@ -71,8 +71,6 @@ struct Job {
   std::vector<NodeSpec> coordinators;
   std::vector<ServerSpec> servers;
 
-  // kMemory spares the disks the log's wear, and little time. It is off because a power cut then
-  // loses all since the last checkpoint. Use it where that is cheap. See journal/checkpoints.md.
   Durability durability = Durability::kDisk;
   Resources resources;
   // What the job starts with. From then on the ledger decides.

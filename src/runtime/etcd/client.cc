@@ -71,11 +71,6 @@ class EtcdClient::Connections {
                                   ok ? "its reply is malformed" : text));
   }
 
-  void PassOver(const std::vector<std::string>& machines) {
-    if (std::ranges::count(machines, members_[current_].address.host) > 0)
-      current_ = (current_ + 1) % members_.size();
-  }
-
  private:
   struct Member {
     Address address;
@@ -184,16 +179,6 @@ void EtcdClient::RemoveMember(uint64_t id) {
   connections_->Call<api::Empty>("Cluster/MemberRemove", request);
 }
 
-void EtcdClient::MoveLeader(uint64_t to_member) {
-  api::MoveLeader request;
-  request.set_target(to_member);
-  connections_->Call<api::Empty>("Maintenance/MoveLeader", request);
-}
-
-void EtcdClient::PassOver(const std::vector<std::string>& machines) {
-  connections_->PassOver(machines);
-}
-
 EtcdHealth EtcdClient::Health(size_t index, const std::string& own_key) {
   try {
     const auto status =
@@ -202,8 +187,7 @@ EtcdHealth EtcdClient::Health(size_t index, const std::string& own_key) {
             .has_leader = status.leader() != 0,
             .is_leader = status.leader() == status.header().member(),
             .alarmed = std::ranges::any_of(status.errors(), IsAlarm),
-            .cluster = status.header().cluster(),
-            .member = status.header().member()};
+            .cluster = status.header().cluster()};
   } catch (const Unavailable& error) {
     if (std::string_view(error.what()).find("permission denied") == std::string::npos) return {};
   }

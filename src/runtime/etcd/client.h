@@ -31,7 +31,6 @@ struct EtcdHealth {
   bool is_leader = false;
   bool alarmed = false;  // Its quota is full, or it is corrupt. It takes no writes until disarmed.
   uint64_t cluster = 0;
-  uint64_t member = 0;
 };
 
 // Talks to etcd, for one thread at a time. Each call blocks for one request to one
@@ -54,10 +53,6 @@ class EtcdClient {
   std::vector<EtcdMember> Members();
   void AddMember(const std::string& peer_url);
   void RemoveMember(uint64_t id);
-  // Only the leader takes this.
-  void MoveLeader(uint64_t to_member);
-  // The next call goes to the next member, if it would have gone to one of these machines.
-  void PassOver(const std::vector<std::string>& machines);
 
   // What the member at endpoints[index] says of itself. Never throws. Some releases tell that only
   // to their root user, and are then asked to read `own_key`, which shows no leader and no alarm.

@@ -24,9 +24,7 @@ struct Credentials {
   std::string job_id;
   std::string secret;  // The job's own, or a weaker one from SecretFor.
   std::optional<TlsFiles> tls;
-  // Allows listening beyond loopback without TLS, which halves the CPU for each byte. It is off
-  // because packets then show the model, so it is for closed networks. See journal/transport.md.
-  bool trusted_network = false;
+  bool trusted_network = false;  // Allows listening beyond loopback without TLS.
 };
 
 // 256 random bits, in hexadecimal.

@@ -25,14 +25,6 @@ std::vector<pb::Node> NodesOfShard(const Plan& plan, uint32_t shard) {
   return nodes;
 }
 
-std::vector<pb::Node> CoordinatorNodes(const Plan& plan) {
-  std::vector<pb::Node> nodes = MakeNodes("c", plan.coordinators);
-  for (size_t i = 0; i < nodes.size() && plan.slots_share_hosts; ++i) {
-    nodes[i].set_address(fmt::format("host{}:0", i));
-  }
-  return nodes;
-}
-
 SlotMap FirstSlotMap(const Plan& plan) {
   SlotMap slot_map;
   for (uint32_t shard = 0; shard < plan.shards; ++shard) {
@@ -52,7 +44,8 @@ Cluster::Cluster(World& world, Plan plan)
       server_oracle_(world, history_, FirstSlotMap(plan_)),
       client_oracle_(history_, plan_.capacity_bytes > 0),
       etcd_(world, [this](const pb::CommitRecord& record) { server_oracle_.OnRecord(record); }),
-      surroundings_{world,       network_, history_, client_oracle_, plan_, CoordinatorNodes(plan_),
+      surroundings_{world,          network_, history_,
+                    client_oracle_, plan_,    MakeNodes("c", plan_.coordinators),
                     aggregators_},
       admin_(surroundings_) {
   network_.set_tap(std::bind_front(&ServerOracle::OnSend, &server_oracle_));

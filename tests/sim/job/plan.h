@@ -44,7 +44,7 @@ struct Plan {
   int host_groups = 0;
   bool in_waves = false;  // Most workers read a preview in most steps, if the mode lets them.
   bool shards_share_hosts = false;  // By their addresses, with all first primaries on one.
-  bool slots_share_hosts = false;   // Likewise, with coordinator i and every slot i on host i.
+  bool slots_share_hosts = false;   // Likewise, with slot i of every shard on host i.
   bool own_etcd = false;            // The operator's.
   size_t turn_free_bytes = size_t{64} << 10;  // With 0, every slice and answer waits for a turn.
   int64_t expire_after = 0;                   // Of kWeights.

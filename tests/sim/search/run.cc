@@ -17,8 +17,6 @@ namespace {
 constexpr Duration kPatience = 30s;
 // The first pages of the sparse tables, which hold all of their few rows.
 constexpr uint64_t kRowsBytes = 16 << 10;
-// A step of two items is read, pushed and replicated, one after the other.
-constexpr uint64_t kLinkBytesPerItem = 1000;
 
 // The limits that only the search draws, since stories set their own.
 Plan PlanWithLimits(World& world) {
@@ -30,7 +28,6 @@ Plan PlanWithLimits(World& world) {
   plan.limits.staging_bytes = random.OneOf<size_t>({1, 300, 2000, 1 << 30});
   if (plan.in_waves && !random.OneIn(4)) plan.limits.staging_bytes = 1 << 30;  // Room for hints.
   plan.habits.clip_norm = std::array{0.0, 0.0, 2.0, kAutoClip}[world.seed() % 4];
-  plan.slots_share_hosts = world.seed() % 3 == 0;
   return plan;
 }
 
@@ -148,8 +145,6 @@ class Run {
       cluster_.network().set_bandwidth(bandwidth);
       // Tables that fill a shard take minutes on such a link, and two rebuilds may share it.
       time_to_rebuild_ = 2s * cluster_.plan().capacity_bytes / bandwidth.bytes_per_second;
-      time_for_pass_ =
-          1s * cluster_.plan().pass_items * kLinkBytesPerItem / bandwidth.bytes_per_second;
     }
     Await("the first commit", [&] { return cluster_.history().latest() > 0; });
     while (world_.now() < 6s) {
@@ -246,9 +241,7 @@ class Run {
     if (cluster_.plan().pass_items > 0 && random_.OneIn(2)) {
       for (Worker* worker : WorkersThatCanWork()) {
         const int done = worker->passes_done();
-        Await(
-            "a pass to end", [&] { return worker->passes_done() > done || !worker->running(); },
-            kPatience + time_for_pass_);
+        Await("a pass to end", [&] { return worker->passes_done() > done || !worker->running(); });
         break;
       }
     }
@@ -322,7 +315,6 @@ class Run {
   Faults faults_;
   std::vector<Process*> lost_;
   Duration time_to_rebuild_{};
-  Duration time_for_pass_{};
   bool kills_restorer_ = false;
   bool has_cut_link_ = false;
   const Worker* cut_worker_ = nullptr;

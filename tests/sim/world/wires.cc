@@ -128,7 +128,6 @@ void Wires::Land(Process& from, Process& to, size_t bytes, size_t urgent, size_t
 void Wires::TimeOut(Process& from, Process& to) {
   world_.Count("retransmission timeout");
   const int doublings = Between(from, to).timeouts++;
-  world_.Trace(from.name(), "loses packet {} running to {}", doublings + 1, to.name());
   if (doublings > kMostDoublings) {
     world_.Trace(from.name(), "gives up its connection to {}", to.name());
     return Drop(from, to);

@@ -1,7 +1,6 @@
 #include "sim/world/world.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "core/base/check.h"
 
@@ -15,13 +14,7 @@ void FailCheck(const char* condition, const char* file, int line) {
 namespace sim {
 
 void World::After(Duration delay, std::function<void()> event) {
-  if (free_actions_.empty()) {
-    free_actions_.push_back(actions_.size());
-    actions_.emplace_back();
-  }
-  actions_[free_actions_.back()] = std::move(event);
-  events_.push_back({now_ + delay, scheduled_++, free_actions_.back()});
-  free_actions_.pop_back();
+  events_.push_back({now_ + delay, scheduled_++, std::move(event)});
   std::ranges::push_heap(events_, std::greater{});
 }
 
@@ -33,11 +26,10 @@ bool World::RunUntil(const std::function<bool()>& done, Duration limit) {
       return false;
     }
     std::ranges::pop_heap(events_, std::greater{});
-    const Event event = events_.back();
+    const Event event = std::move(events_.back());
     events_.pop_back();
-    free_actions_.push_back(event.action);
     now_ = event.at;
-    std::exchange(actions_[event.action], nullptr)();
+    event.run();
   }
   return true;
 }

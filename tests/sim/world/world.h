@@ -55,7 +55,7 @@ class World {
   struct Event {
     Duration at;
     uint64_t order;
-    size_t action;
+    std::function<void()> run;
     bool operator>(const Event& other) const {
       return at != other.at ? at > other.at : order > other.order;
     }
@@ -69,9 +69,6 @@ class World {
   Duration now_{};
   uint64_t scheduled_ = 0;
   std::vector<Event> events_;  // A heap, earliest first.
-  // Kept apart, so that the heap moves only plain numbers.
-  std::vector<std::function<void()>> actions_;
-  std::vector<size_t> free_actions_;
   Counts counts_;
 };
 

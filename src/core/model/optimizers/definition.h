@@ -65,7 +65,6 @@ OptimizerDefinition DefineMean();
 OptimizerDefinition DefineSgd();
 OptimizerDefinition DefineAdagrad();
 OptimizerDefinition DefineRowWiseAdagrad();
-OptimizerDefinition DefineWhitenedAdagrad();
 OptimizerDefinition DefineAdam();
 OptimizerDefinition DefineAdamW();
 OptimizerDefinition DefineSparseAdam();

@@ -36,7 +36,7 @@ void PrimaryWatch::OnAnswer(uint32_t shard) {
 
 bool PrimaryWatch::OnHearsay(uint32_t shard) {
   Primary& primary = primaries_[shard];
-  if (primary.quiet_since && host_.Now() - *primary.quiet_since >= timing::kTurnHorizon / 2) {
+  if (primary.quiet_since && host_.Now() - *primary.quiet_since >= timing::kWatchAfter / 2) {
     primary.presumed_silent = true;
   }
   return primary.presumed_silent;
@@ -46,7 +46,7 @@ void PrimaryWatch::Tick() {
   const Time now = host_.Now();
   size_t watched = 0;
   for (Primary& primary : primaries_) {
-    if (!primary.quiet_since || now - *primary.quiet_since < timing::kTurnHorizon) continue;
+    if (!primary.quiet_since || now - *primary.quiet_since < timing::kWatchAfter) continue;
     // Pings that a machine takes do not show that its process is back.
     if (IsSilent(primary)) continue;
     if (++watched > kMostWatched) return;

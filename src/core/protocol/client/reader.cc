@@ -5,7 +5,6 @@
 
 #include "core/model/listing.h"
 #include "core/protocol/flow/rank.h"
-#include "core/protocol/timing/replication.h"
 #include "core/protocol/timing/staging.h"
 #include "core/protocol/wire/packed_keys.h"
 
@@ -110,11 +109,12 @@ Time Reader::HedgeTime(const Read& read, uint32_t shard) const {
   // The wait also doubles after each turn round the replicas.
   const size_t turns = std::min<size_t>((ask.tries - 1) / job_.replicas[shard].size(), 8);
   if (IsLarge(ask))
-    return ask.moved + std::min(timing::kReplicaSilence * (1 << turns), timing::kSlowestRetry);
+    return ask.moved +
+           std::min(timing::kLargeReadSilence * (1 << turns), timing::kSlowestReadRetry);
   const Duration first = std::max(timing::kQuickestHedge, 3 * usual_);
   const Duration wait = first * static_cast<int64_t>(read.unanswered << turns);
   return std::max(ask.moved, read.last_answer) +
-         std::min(wait, std::max(first, timing::kSlowestRetry));
+         std::min(wait, std::max(first, timing::kSlowestReadRetry));
 }
 
 // The answer may be arriving, or the query still leaving.

@@ -10,7 +10,6 @@
 #include "core/protocol/client/replica_choice.h"
 #include "core/protocol/flow/flow_window.h"
 #include "core/protocol/host.h"
-#include "core/protocol/timing/replication.h"
 
 namespace paceline {
 
@@ -96,7 +95,7 @@ class Reader {
   uint64_t generation_ = 0;  // Of the last placement.
   Version rolled_back_at_ = 0;
   uint64_t last_id_ = 0;
-  Duration usual_ = timing::kFirstRetry;  // A slowly falling maximum of small reads' times.
+  Duration usual_ = timing::kUnknownReadTime;  // A slowly falling maximum of small reads' times.
 };
 
 }  // namespace paceline

@@ -132,8 +132,7 @@ void Stager::Send(Item& item, uint32_t shard, bool with_slice) {
   part.sent = host_.Now();
   part.put_off = false;
   watch_.OnAsked(shard);
-  // No read follows a sum.
-  if (with_slice && part.bytes <= kSmallPayloadBytes && !IsGroup(item.key)) {
+  if (with_slice && part.bytes <= kSmallPayloadBytes) {
     return host_.SendSoon(primary, std::move(message));
   }
   host_.Send(primary, std::move(message));

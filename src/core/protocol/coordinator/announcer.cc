@@ -26,7 +26,7 @@ void Announcer::OnBeat(Client& client) {
                       JoinsTooLate(client);
   const bool to_park = client.asked_to_park && !client.beat.worker().parking();
   if (!OutcomesFor(client).empty() || behind || to_park || client.HasYetToHearOfRelease() ||
-      host_.Now() - client.viewed > ForFleet(kBeatOverdue, tip_.live().size())) {
+      host_.Now() - client.viewed > ForFleet(kLongestWithoutView, tip_.live().size())) {
     SendView(client);
   }
 }

@@ -54,8 +54,6 @@ struct Client {
   Duration time_on_task{};     // Less any in which it waited for the job.
   Duration longest_silence{};  // Of late: it fades.
   std::optional<Time> complains_since;
-  std::vector<uint32_t> silent_shards;  // At the last review,
-  Time complained_anew;                 // and when it began to complain or added one.
   std::optional<Time> last_live;
   Strikes strikes;
 

@@ -9,7 +9,6 @@
 #include "core/base/host_name.h"
 #include "core/protocol/timing/replication.h"
 #include "core/protocol/timing/staging.h"
-#include "core/protocol/timing/views.h"
 #include "core/protocol/timing/workers.h"
 
 namespace paceline {
@@ -28,11 +27,6 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
     const pb::ClientBeat& beat = client->beat;
     const bool complains = !beat.silent_shards().empty() || !beat.unread_shards().empty();
     if (!complains) client->complains_since.reset();
-    if (!client->complains_since ||
-        !std::ranges::includes(client->silent_shards, beat.silent_shards())) {
-      client->complained_anew = client->heard;
-    }
-    client->silent_shards.assign(beat.silent_shards().begin(), beat.silent_shards().end());
     if (complains && !client->complains_since) client->complains_since = client->heard;
     if (!beat.has_worker() || !clients.IsPresent(*client)) continue;
     workers.push_back(client.get());
@@ -85,7 +79,7 @@ bool Complaints::IsCutOff(const Client& client) const {
   constexpr Duration kTimeToAskAround = timing::kReplicaPing + timing::kRetransmission;
   const auto could_help = [this](uint32_t shard) { return primaries_.CouldDoBetter(shard); };
   return some_are_well_ && client.complains_since &&
-         host_.Now() - client.complained_anew > Stretched(kTimeToAskAround) &&
+         host_.Now() - *client.complains_since > Stretched(kTimeToAskAround) &&
          std::ranges::none_of(client.beat.silent_shards(), could_help);
 }
 
@@ -128,7 +122,7 @@ std::vector<std::string> Complaints::Warnings() const {
 }
 
 bool Complaints::MayBeStale() const {
-  return host_.Now() - outage_at_ < timing::kSlowestProbe + kBeatOverdue;
+  return host_.Now() - outage_at_ < timing::kSlowestProbe + timing::kUsualWorkerSilence;
 }
 
 const pb::Node& Complaints::PrimaryOf(uint32_t shard) const {

@@ -129,21 +129,18 @@ void Coordinator::OnDisconnect(Peer peer) {
 }
 
 void Coordinator::Tick() {
-  if (host_.Now() - std::exchange(ticked_, host_.Now()) > kBeatOverdue) {
+  if (host_.Now() - std::exchange(ticked_, host_.Now()) > kCoordinatorStall) {
     roster_.ExcuseSilence();
     if (sequencer_) sequencer_->ExcuseSilence();
   }
   roster_.Tick(generation_ != 0);
-  SlowMachines slow_machines = roster_.FindSlowMachines();
-  if (!slow_machines.empty()) host_.AvoidEtcdOn(slow_machines);
   keeper_.Tick(
       {.cut_off = roster_.CutOff(),
        .live_workers = sequencer_ ? sequencer_->live_workers() : keeper_.record().live_workers(),
        .stray_workers =
            strays_.Count(host_.Now(), keeper_.record().live_workers(), roster_.LongestRoundTrip()),
        .holder_heard = roster_.holder_heard(),
-       .hears_cut_replica = roster_.HearsOneCutFromHolder(),
-       .slow_machines = std::move(slow_machines)});
+       .hears_cut_replica = roster_.HearsOneCutFromHolder()});
   if (recovery_) recovery_->Tick();
   FollowGeneration();
   if (sequencer_) sequencer_->Tick();
@@ -213,8 +210,9 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
     status.set_waiting_for(recovery_->WaitingFor());
     status.set_lost(recovery_->roll_call().JobIsLost());
   } else {
-    status.set_waiting_for(keeper_.Silence() > kNoticeableDelay ? "etcd does not answer"
-                                                                : "an active coordinator");
+    status.set_waiting_for(keeper_.Silence() > timing::kNoticeableRecordSilence
+                               ? "etcd does not answer"
+                               : "an active coordinator");
   }
   return status;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,9 +13,6 @@ namespace paceline {
 // time, in which case a swap may have happened, or may yet happen.
 using RecordAnswer = std::optional<std::string>;
 
-// The machines on which most replicas are slow, and for each whether a shard's home is among those.
-using SlowMachines = std::map<std::string, bool, std::less<>>;
-
 class CoordinatorHost : public Host {
  public:
   // Each calls `done` exactly once, later, as it would call the state machine. Both are
@@ -24,9 +20,6 @@ class CoordinatorHost : public Host {
   virtual void ReadRecord(std::function<void(RecordAnswer)> done) = 0;
   virtual void SwapRecord(std::string expected, std::string desired,
                           std::function<void(RecordAnswer)> done) = 0;
-  // Keeps requests, and etcd's leader, away from these. It is called on each tick while there are
-  // any.
-  virtual void AvoidEtcdOn(const SlowMachines& /*machines*/) {}
   // For the operator's list of events only.
   virtual int64_t UnixMillis() const = 0;
 };

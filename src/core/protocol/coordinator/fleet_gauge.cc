@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "core/base/median.h"
-#include "core/protocol/timing/views.h"
 #include "core/protocol/timing/workers.h"
 #include "core/protocol/wire/fleet_size.h"
 
@@ -50,7 +49,7 @@ void FleetGauge::MeasurePace(const std::vector<Client*>& live) {
 void FleetGauge::MeasureSharedDelay(const std::vector<Client*>& live, Time listened_until) {
   const Duration faded =
       (host_.Now() - std::exchange(reviewed_, host_.Now())) / timing::kSilencesToFade;
-  const Duration usual = ForFleet(kBeatOverdue, live.size());
+  const Duration usual = ForFleet(timing::kUsualWorkerSilence, live.size());
   std::vector<Duration> silences;
   for (Client* client : live) {
     const Duration longest =

@@ -27,7 +27,7 @@ Primaries::Primaries(const Host& host, const ReplicaRoster& roster, EventLog& ev
       shards_(roster.shards()) {
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
     // The last primary has the staged slices, and was chosen with all that was known of the links.
-    shards_[shard].preferred = roster.LastPrimary(shard).value_or(roster.HomeOf(shard));
+    shards_[shard].preferred = roster.LastPrimary(shard).value_or(HomeOf(shard));
     shards_[shard].reach.unreached.resize(roster.voters());
   }
 }
@@ -56,7 +56,7 @@ std::optional<Primaries::Change> Primaries::Place(uint32_t index, const Occasion
   }
   // Any change makes every worker say again what is ready, so those that are nearly due go along.
   if (occasion.handing_over && HomeReadiness(index) >= 0.5) {
-    return Change{index, roster_.HomeOf(index), "stood in", Cause::kHandover};
+    return Change{index, HomeOf(index), "stood in", Cause::kHandover};
   }
   return std::nullopt;
 }
@@ -146,7 +146,7 @@ void Primaries::OnCommit(Version version) {
 
 void Primaries::ReviewHome(uint32_t index) {
   Shard& shard = shards_[index];
-  const uint32_t home = roster_.HomeOf(index);
+  const uint32_t home = HomeOf(index);
   if (shard.primary == home && host_.Now() - shard.named_at > timing::kHomeHoldDown) {
     shard.returns = 0;
   }
@@ -160,7 +160,7 @@ void Primaries::ReviewHome(uint32_t index) {
 // Some faults show only in a primary, so a home that fails again soon waits twice as long.
 double Primaries::HomeReadiness(uint32_t index) const {
   const Shard& shard = shards_[index];
-  if (!shard.home_fit_since || Lag(roster_.slot({index, roster_.HomeOf(index)})) > 0) return 0;
+  if (!shard.home_fit_since || Lag(roster_.slot({index, HomeOf(index)})) > 0) return 0;
   return ToSeconds(host_.Now() - *shard.home_fit_since) /
          ToSeconds(timing::kHomeHoldDown * (1 << shard.returns));
 }

@@ -79,6 +79,7 @@ class Primaries {
   // The workers that it would not answer, and whether it is slow. Less is better.
   std::pair<uint32_t, bool> Harm(uint32_t shard, uint32_t slot) const;
   std::optional<uint32_t> Best(uint32_t shard, std::optional<uint32_t> other_than) const;
+  uint32_t HomeOf(uint32_t shard) const { return shard % roster_.voters(); }
   // The versions that it has yet to apply, past a few.
   Version Lag(const ReplicaRoster::Slot& slot) const;
   void ReviewHome(uint32_t shard);

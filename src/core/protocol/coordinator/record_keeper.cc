@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "core/base/host_name.h"
-#include "core/protocol/timing/views.h"
 #include "core/protocol/wire/fleet_size.h"
 
 namespace paceline {
@@ -22,8 +20,8 @@ RecordKeeper::RecordKeeper(const CoordinatorConfig& config, CoordinatorHost& hos
 void RecordKeeper::Tick(const Standing& standing) {
   standing_ = standing;
   if (holding_) return WriteIfDue();
-  const bool eager = PatienceWithSlowHolder() || holder_lost_at_ ||
-                     record_.holder() == config_.name || given_up_ == record_.generation();
+  const bool eager =
+      holder_lost_at_ || record_.holder() == config_.name || given_up_ == record_.generation();
   if (!busy_ &&
       host_.Now() - asked_at_ >= (eager ? timing::kEagerRecordWatchGap : timing::kRecordWatchGap))
     Watch();
@@ -99,19 +97,6 @@ bool RecordKeeper::HolderIsHeard() const {
   return standing_.holder_heard > host_.Now() - timing::kHolderSilence;
 }
 
-std::optional<Duration> RecordKeeper::PatienceWithSlowHolder() const {
-  const SlowMachines& slow = standing_.slow_machines;
-  if (slow.empty() || standing_.cut_off) return std::nullopt;
-  const auto machine_of = [&](const std::string& coordinator) {
-    const auto node = std::ranges::find(config_.coordinators, coordinator, &pb::Node::name);
-    return node == config_.coordinators.end() ? slow.end() : slow.find(HostOf(node->address()));
-  };
-  const auto holders = machine_of(record_.holder());
-  if (holders == slow.end() || machine_of(config_.name) != slow.end()) return std::nullopt;
-  // Backups also lag on links that are merely full, so on their word it must be late itself.
-  return holders->second ? 0s : timing::kHintDelay;
-}
-
 bool RecordKeeper::BetterPlaced() const {
   const bool deserted =
       2 * standing_.stray_workers > record_.live_workers() &&
@@ -119,21 +104,19 @@ bool RecordKeeper::BetterPlaced() const {
   // The only copy of the last round may be on a replica that the holder is cut from.
   const bool stranded = GenerationOf(record_.round()) < record_.generation() &&
                         standing_.hears_cut_replica &&
-                        host_.Now() - generation_since_ > kStuckRound;
+                        host_.Now() - generation_since_ > timing::kStrandedAfter;
   return !standing_.cut_off && (record_.cut_off() || deserted || stranded);
 }
 
 bool RecordKeeper::ShouldClaim(Time asked) const {
   if (given_up_ == record_.generation()) return true;
   if (record_.holder() == config_.name) return asked >= unchanged_since_;
-  const std::optional<Duration> patience = PatienceWithSlowHolder();
-  if (patience && std::max<Duration>(asked - unchanged_since_.value(), 0s) >= *patience)
-    return true;
   const Time turn = asked - rank_ * timing::kWaitForEachRank;
-  if (better_placed_since_ && turn - *better_placed_since_ >= timing::kHintDelay) return true;
+  if (better_placed_since_ && turn - *better_placed_since_ >= timing::kWaitWithCutOffHolder)
+    return true;
   const Duration unchanged = turn - unchanged_since_.value();
   if (record_.holder().empty() || holder_lost_at_) {
-    return unchanged >= timing::kHintDelay;
+    return unchanged >= timing::kRecordSilenceWithLostHolder;
   }
   const Duration round_trip = HolderIsHeard() ? round_trip_.at(host_.Now()) : 0s;
   return unchanged >= timing::StretchedBy(round_trip, timing::kRecordSilence);
@@ -154,7 +137,7 @@ void RecordKeeper::Learn(std::string value) {
   }
   highest_generation_ = std::max(highest_generation_, record_.generation());
   unchanged_since_ = host_.Now();
-  if (holder_lost_at_ && host_.Now() - *holder_lost_at_ > timing::kHintDelay) {
+  if (holder_lost_at_ && host_.Now() - *holder_lost_at_ > timing::kRecordSilenceWithLostHolder) {
     holder_lost_at_.reset();
   }
 }

@@ -29,7 +29,6 @@ class RecordKeeper {
     size_t stray_workers = 0;
     std::optional<Time> holder_heard;  // By any replica.
     bool hears_cut_replica = false;    // A replica that the holder does not reach.
-    SlowMachines slow_machines;
   };
 
   void Tick(const Standing& standing);
@@ -69,8 +68,6 @@ class RecordKeeper {
   void DiscountSlowRead(Duration took, bool answered);
   void NoteWriteGap();
   bool HolderIsHeard() const;
-  // How long the holder may go without a write, if its machine is slow and this one is not.
-  std::optional<Duration> PatienceWithSlowHolder() const;
   bool BetterPlaced() const;
   bool ShouldClaim(Time asked) const;
 

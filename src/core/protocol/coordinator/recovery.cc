@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "core/protocol/ledger/clipping.h"
-#include "core/protocol/timing/replication.h"
 #include "core/protocol/timing/views.h"
 
 namespace paceline {
@@ -16,7 +15,7 @@ Recovery::Recovery(const CoordinatorConfig& config, const pb::CommitRecord& reco
       roster_(roster),
       roll_call_(config, record.round(), roster, replies_),
       started_(host.Now()),
-      asked_at_(started_ - timing::kRepeatRequest) {
+      asked_at_(started_ - kRecoveryRetry) {
   promise_.set_generation(record.generation());
   promise_.set_holder_boot(record.holder_boot());
   slot_map_ = record.slot_map();
@@ -27,7 +26,7 @@ Recovery::Recovery(const CoordinatorConfig& config, const pb::CommitRecord& reco
 
 // Everyone is asked again, since what a replica holds can change.
 void Recovery::Tick() {
-  if (host_.Now() - asked_at_ < timing::kRepeatRequest) return;
+  if (host_.Now() - asked_at_ < kRecoveryRetry) return;
   asked_at_ = host_.Now();
   ForgetTheUnreachable();
   Message request;
@@ -149,7 +148,7 @@ void Recovery::AskForLedger() {
   const Time now = host_.Now();
   if (const RoundId base = ChooseBase(); std::exchange(base_, base) != base) {
     base_since_ = now;
-  } else if (now - ledger_asked_at_ < std::min((now - base_since_) / 2, timing::kSlowestRetry)) {
+  } else if (now - ledger_asked_at_ < std::min((now - base_since_) / 2, kSlowestLedgerRetry)) {
     return;
   }
   if (base_ == 0) return OnLedger({});
@@ -181,7 +180,7 @@ void Recovery::OnLedger(pb::LedgerState ledger) {
 }
 
 void Recovery::ExplainDelay(Peer client) {
-  if (host_.Now() - started_ < kNoticeableDelay) return;
+  if (host_.Now() - started_ < kNoticeableRecovery) return;
   Message message;
   message.envelope.mutable_view()->set_generation(promise_.generation());
   message.envelope.mutable_view()->set_waiting_for(WaitingFor());

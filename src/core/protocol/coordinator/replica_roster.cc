@@ -3,10 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
-#include "core/base/host_name.h"
 #include "core/protocol/timing/replication.h"
 
 namespace paceline {
@@ -136,11 +134,6 @@ std::optional<ReplicaRoster::Position> ReplicaRoster::OnBeat(Peer from, pb::Repl
   if (beat.boot() == slot.beat.boot() && beat.sequence() <= slot.beat.sequence()) {
     return std::nullopt;
   }
-  if (slot.beat.boot() == 0 ||
-      slot.beat.totals().capacity().memory() != beat.totals().capacity().memory()) {
-    for (Slot& peer : slots_[at->shard]) peer.limit_is_outdated = true;
-  }
-  if (beat.promised() >= generation_) slot.limit_is_outdated = false;
   slot.beat = std::move(beat);
   slot.heard = last_heard_ = host_.Now();
   TakeTestimony(slot, at->shard);
@@ -158,6 +151,7 @@ void ReplicaRoster::TakeTestimony(const Slot& witness, uint32_t shard) {
     const auto slot = std::ranges::find(slots_[shard], sighting.peer(), &Slot::peer);
     if (slot == slots_[shard].end() || slot->sighted > ago(sighting.millis_ago())) continue;
     slot->sighted = ago(sighting.millis_ago());
+    slot->witness = witness.peer;
   }
 }
 
@@ -192,11 +186,7 @@ void ReplicaRoster::Send(const Slot& slot, Message message) const {
     relay.set_coordinator(PeerOfNode(config_.name));
     relay.set_replica(slot.peer);
     relay.set_envelope(message.envelope.SerializeAsString());
-    // It may not hear every one of them.
-    for (const Slot& witness : slots_[Find(slot.peer).value().shard]) {
-      if (std::ranges::count(witness.beat.peers(), slot.peer, &pb::ReplicaBeat::Sighting::peer) > 0)
-        host_.Send(witness.peer, detour);
-    }
+    host_.Send(slot.witness, std::move(detour));
   }
   host_.Send(slot.peer, std::move(message));
 }
@@ -215,11 +205,8 @@ bool ReplicaRoster::IsRecent(std::optional<Time> heard, Duration grace) const {
 
 // One that follows a deposed coordinator does not take itself for deaf, and may still be.
 bool ReplicaRoster::Reachable(const Slot& slot) const {
-  // A replica without peers has no round trips that would show a full link.
-  const Duration grace = voters() == 1 ? timing::kFullQueueGrace
-                                       : timing::GraceFor(slot.beat.round_trip_micros() * 1us);
-  return IsRecent(slot.heard, grace) ||
-         (IsRecent(slot.sighted, grace) && slot.heard > host_.Now() - timing::kLongestStall &&
+  return IsRecent(slot.heard, timing::GraceFor(slot.beat.round_trip_micros() * 1us)) ||
+         (IsRecent(slot.sighted) && slot.heard > host_.Now() - timing::kLongestStall &&
           slot.beat.promised() >= generation_);
 }
 
@@ -238,24 +225,6 @@ bool ReplicaRoster::CutOff() const {
     if (!Majority(shard, answers)) return true;
   }
   return false;
-}
-
-SlowMachines ReplicaRoster::FindSlowMachines() const {
-  const auto is_slow = [this](const Slot& slot) { return slot.beat.slow() && Reachable(slot); };
-  auto all = std::views::join(slots_);
-  if (std::ranges::none_of(all, is_slow)) return {};
-  std::map<std::string_view, int> votes;
-  for (const Slot& slot : all) votes[HostOf(slot.node.address())] += is_slow(slot) ? 1 : -1;
-  SlowMachines machines;
-  for (const auto& [machine, lead] : votes) {
-    if (lead > 0) machines.emplace(machine, false);
-  }
-  for (uint32_t shard = 0; shard < shards(); ++shard) {
-    const Slot& home = slot({shard, HomeOf(shard)});
-    const auto machine = machines.find(HostOf(home.node.address()));
-    if (machine != machines.end() && is_slow(home)) machine->second = true;
-  }
-  return machines;
 }
 
 Duration ReplicaRoster::LongestRoundTrip() const {
@@ -283,9 +252,7 @@ pb::Capacity ReplicaRoster::CapacityOf(uint32_t shard) const {
   pb::Capacity capacity;
   for (const Slot& slot : slots_[shard]) {
     const pb::Capacity& own = slot.beat.totals().capacity();
-    // Or else more memory would be of no use while one replica is away.
-    const bool counts = own.has_memory() && (Reachable(slot) || !slot.limit_is_outdated);
-    if (counts && (!capacity.has_memory() || own.memory() < capacity.memory())) {
+    if (own.has_memory() && (!capacity.has_memory() || own.memory() < capacity.memory())) {
       capacity.set_memory(own.memory());
     }
     const auto has_as_much = [&](const Slot& other) {

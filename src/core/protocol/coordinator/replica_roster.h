@@ -31,8 +31,9 @@ class ReplicaRoster {
     pb::ReplicaBeat beat;       // The latest.
     std::optional<Time> heard;  // None once its connection broke.
     std::optional<Time> heard_directly;
-    std::optional<Time> sighted;     // When a peer last heard from it.
-    bool limit_is_outdated = false;  // A peer's memory has been changed since its last beat.
+    // When a peer last heard from it, and which.
+    std::optional<Time> sighted;
+    Peer witness = 0;
   };
   // A server without a slot.
   struct Spare : Slot {
@@ -49,15 +50,13 @@ class ReplicaRoster {
   void OnDisconnect(Peer peer);
   // Greets the replicas. They beat only to coordinators that they hear, so a beat proves both ways.
   void Tick(bool active);
-  // Also by way of the peers that hear it, if the slot's own connection is silent.
+  // Also by way of a peer, if the slot's own connection is silent.
   void Send(const Slot& slot, Message message) const;
   // Silence before now counts against nobody, since this process was not listening.
   void ExcuseSilence() { excused_until_ = host_.Now(); }
 
   uint32_t shards() const { return slots_.size(); }
   uint32_t voters() const { return config_.shards[0].size(); }
-  // The slot whose replica is primary while all is well.
-  uint32_t HomeOf(uint32_t shard) const { return shard % voters(); }
   // The voters, and during a move the newcomer after them.
   const std::vector<Slot>& slots(uint32_t shard) const { return slots_[shard]; }
   const Slot& slot(Position at) const { return slots_[at.shard][at.index]; }
@@ -93,7 +92,6 @@ class ReplicaRoster {
   bool CutOff() const;
   // Whether a replica is heard that does not hear the holder of the record.
   bool HearsOneCutFromHolder() const;
-  SlowMachines FindSlowMachines() const;
   // Between any reachable replica and its peers, lately.
   Duration LongestRoundTrip() const;
   // The least memory of any replica, and as much disk as a majority has: one full disk is a fault

@@ -6,13 +6,15 @@
 #include <ranges>
 #include <set>
 
-#include "core/base/host_name.h"
-
 namespace paceline {
 namespace {
 
 bool IsEmpty(const pb::PromiseReply& reply) {
   return reply.applied().round() == 0 && reply.logged().empty();
+}
+
+std::string MachineOf(const pb::Node& node) {
+  return node.address().substr(0, node.address().rfind(':'));
 }
 
 }  // namespace
@@ -60,8 +62,8 @@ bool RollCall::JobIsLost() const {
 
 std::string RollCall::Objection() const {
   if (const auto awaited = Awaited(); !awaited.empty()) {
-    std::set<std::string_view> machines;
-    for (const pb::Node* node : awaited) machines.insert(HostOf(node->address()));
+    std::set<std::string> machines;
+    for (const pb::Node* node : awaited) machines.insert(MachineOf(*node));
     const bool may_be_new = AllAreEmpty() && Founding() != pb::PromiseReply::FOUNDED;
     return fmt::format(
         "every replica to answer, since {}. Start {}{} on {:.200}, or see `paceline {} --help`",

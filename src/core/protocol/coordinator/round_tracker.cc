@@ -97,7 +97,7 @@ bool RoundTracker::HasRound(const ReplicaRoster::Slot& slot) const {
 
 std::vector<RoundTracker::Straggler> RoundTracker::Stragglers() const {
   std::vector<Straggler> stragglers;
-  if (!round_ || Age() <= timing::kReplicaSilence) return stragglers;
+  if (!round_ || Age() <= timing::kDeltaSilence) return stragglers;
   // If most shards are slow, so is whatever they share, and new primaries would only add to it.
   const bool overload = round_->shards_left > std::max<size_t>(2, shards_.size() / 2);
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
@@ -111,7 +111,7 @@ std::optional<std::string_view> RoundTracker::WhyStraggling(uint32_t index, int 
   const Shard& shard = shards_[index];
   if (shard.prepared || !primaries_.of(index)) return std::nullopt;
   if (!shard.summed) {
-    if (Age() <= (timing::kLongestStall + 4 * usual_round_) * patience) return std::nullopt;
+    if (Age() <= (timing::kSlownessMargin + 4 * usual_round_) * patience) return std::nullopt;
     return "is slow";
   }
   if (roster_.Majority(index, std::bind_front(&RoundTracker::HasRound, this))) return std::nullopt;
@@ -126,7 +126,7 @@ Duration RoundTracker::StallLimit(uint32_t shard) const {
     round_trip = std::max<Duration>(round_trip, slot.beat.round_trip_micros() * 1us);
   }
   return timing::StretchedBy(
-      round_trip, std::clamp(2 * usual_round_, timing::kReplicaSilence, timing::kLongestStall));
+      round_trip, std::clamp(2 * usual_round_, timing::kDeltaSilence, timing::kLongestStall));
 }
 
 const ReplicaRoster::Slot& RoundTracker::PrimaryOf(uint32_t shard) const {

@@ -92,7 +92,7 @@ void Sequencer::ReviewShards() {
 }
 
 void Sequencer::ReviewWorkers() {
-  watch_.Review(HasFault() || RoundOutlasts(sealed_at_, kNoticeableDelay), roster_.last_heard());
+  watch_.Review(HasFault() || RoundOutlasts(sealed_at_, kSlowRound), roster_.last_heard());
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
     director_.OnReach(shard, watch_.complaints().reach(shard));
   }
@@ -274,7 +274,7 @@ void Sequencer::SendInstalmentIfDue() {
 }
 
 bool Sequencer::HasFault() const {
-  return !director_.Available() || !trial_error_.empty() || keeper_.Silence() > kNoticeableDelay;
+  return !director_.Available() || !trial_error_.empty() || keeper_.Silence() > kSlowRound;
 }
 
 bool Sequencer::RoundOutlasts(Time since, Duration limit) const {
@@ -282,12 +282,12 @@ bool Sequencer::RoundOutlasts(Time since, Duration limit) const {
 }
 
 bool Sequencer::Stranded() const {
-  return !has_committed_ && !swapping_ && host_.Now() - unavailable_at_ > kStuckRound;
+  return !has_committed_ && !swapping_ && host_.Now() - unavailable_at_ > kStrandedAfter;
 }
 
 std::string Sequencer::WaitingFor() const {
   if (std::string outage = roster_.Outage(); !outage.empty()) return outage;
-  if (keeper_.Silence() > kNoticeableDelay) return "etcd does not answer";
+  if (keeper_.Silence() > kSlowRound) return "etcd does not answer";
   if (std::string delay = director_.Delay(); !delay.empty()) return delay;
   if (!trial_error_.empty()) return trial_error_;
   if (tip_.restoring())

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "core/protocol/timing/replication.h"
-#include "core/protocol/timing/views.h"
 
 namespace paceline {
 
@@ -77,14 +76,11 @@ void ShardDirector::OnSlotsChanged() {
 void ShardDirector::Review() {
   available_ = true;
   newcomer_ready_ = false;
-  speeds_.Review();
+  speeds_.Review(committed_version_);
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
     for (uint32_t index = 0; index < shards_[shard].slots.size(); ++index)
       ReviewSlot({shard, index});
-    if (const uint32_t slow = speeds_.SlowSlots(shard); slow != primaries_.slow_slots(shard)) {
-      primaries_.OnSlowSlots(shard, slow);
-      DirectShard(shard);
-    }
+    primaries_.OnSlowSlots(shard, speeds_.SlowSlots(shard));
     placement_.Review(shard);
     ReviewMajority(shard);
     Name(primaries_.Place(shard, {}));
@@ -113,7 +109,7 @@ void ShardDirector::ReviewSlot(Position at) {
   }
   if (!heard.beat.caught_up()) slot.rebuild = false;
   const bool newly_confirmed = !slot.told_confirmed && keeper_.Confirmed(slot.boot_ticket);
-  const bool overdue = *heard.heard - slot.directed_at > timing::kRepeatRequest;
+  const bool overdue = *heard.heard - slot.directed_at > timing::kRepeatDirective;
   const bool unheard = overdue && heard.beat.directive_seen() < slot.directive;
   if (newly_confirmed || unheard) Direct(at, true);
 }
@@ -173,7 +169,6 @@ void ShardDirector::Direct(Position at, bool answer) {
   directive.set_primary(primaries_.Likely(at.shard));
   directive.set_rebuild(slot.rebuild);
   directive.set_answer(answer);
-  directive.set_slow((primaries_.slow_slots(at.shard) >> at.index & 1U) != 0);
   const pb::ReplicaBeat& beat = roster_.slot(at).beat;
   if (!beat.caught_up() || GenerationOf(beat.directive_seen()) < GenerationOf(stamp_)) {
     *directive.mutable_lineage() = lineage_;
@@ -284,7 +279,7 @@ bool ShardDirector::Confirmed(Stamp ticket) const {
 std::string ShardDirector::Delay() const {
   for (uint32_t index = 0; index < shards_.size(); ++index) {
     if (!primaries_.of(index)) return fmt::format("shard {} has no primary", index);
-    if (round_.Awaits(index) && round_.Age() > kNoticeableDelay) {
+    if (round_.Awaits(index) && round_.Age() > timing::kNoticeableRound) {
       return fmt::format("shard {} is slow to log a round", index);
     }
   }

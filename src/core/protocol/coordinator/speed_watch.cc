@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <ranges>
 #include <utility>
 
 #include "core/base/host_name.h"
@@ -21,11 +20,6 @@ std::vector<double> MediansOfOthers(std::vector<double> values) {
   const size_t middle = (values.size() - 1) / 2;
   for (double& value : values) value = sorted[value <= sorted[middle] ? middle + 1 : middle];
   return values;
-}
-
-uint64_t Growth(uint64_t& known, uint64_t now) {
-  const uint64_t before = std::exchange(known, now);
-  return now - before;
 }
 
 }  // namespace
@@ -53,66 +47,39 @@ SpeedWatch::SpeedWatch(const Host& host, const ReplicaRoster& roster, const Prim
       shards_(roster.shards(), std::vector<Slot>(roster.voters())),
       sampled_(host.Now()) {}
 
-void SpeedWatch::Review() {
+void SpeedWatch::Review(Version committed) {
   // What happened during a stall of this process is unknown.
   const Duration elapsed =
       std::min<Duration>(host_.Now() - std::exchange(sampled_, host_.Now()), timing::kReplicaTick);
-  for (uint32_t shard = 0; shard < shards_.size(); ++shard) Sample(shard, elapsed);
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) Sample(shard, committed, elapsed);
   span_ += elapsed;
   if (span_ >= 2 * timing::kReplicaBeatGap) Compare(std::exchange(span_, 0s));
 }
 
-void SpeedWatch::Sample(uint32_t shard, Duration elapsed) {
+void SpeedWatch::Sample(uint32_t shard, Version committed, Duration elapsed) {
   for (uint32_t index = 0; index < roster_.voters(); ++index) {
     const ReplicaRoster::Slot& heard = roster_.slot({shard, index});
-    const pb::ReplicaBeat& beat = heard.beat;
     Slot& slot = shards_[shard][index];
-    if (slot.boot != beat.boot()) {
-      slot = {beat.boot(), beat.intake_micros(), beat.behind_micros(), beat.intakes()};
-      if (beat.slow()) slot.applying.Presume(Limit());
+    if (!roster_.Serving(heard)) {
+      slot = {};
+      continue;
     }
-    const Duration behind = Growth(slot.behind_micros, beat.behind_micros()) * 1us;
-    const Duration intake = Growth(slot.intake_micros, beat.intake_micros()) * 1us;
-    slot.recent_intakes += static_cast<double>(Growth(slot.intakes, beat.intakes()));
-    if (!roster_.Serving(heard)) continue;
-    slot.applying.Busy(behind);
+    const bool reports = heard.heard > host_.Now() - 2 * timing::kReplicaBeatGap;
+    if (reports && heard.beat.applied_version() < committed) slot.applying.Busy(elapsed);
+    const Duration intake = heard.beat.intake_micros() * 1us;
+    const Duration before = std::exchange(slot.reported_intake, intake).value_or(intake);
     if (primaries_.of(shard) != index) continue;
-    if (memory_short_ < host_.Now() - timing::kTurnExpiry) slot.taking_in += intake;
-    if (IsDelivering(shard)) slot.leading.Busy(elapsed);
+    const bool comparable = memory_short_ < host_.Now() - timing::kTurnExpiry;
+    const Duration taking_in = comparable ? std::max<Duration>(intake - before, 0s) : 0s;
+    slot.intake.Busy(taking_in);
+    slot.leading.Busy(taking_in + (IsDelivering(shard) ? elapsed : 0s));
   }
-}
-
-// Only large pushes are timed, and one primary may get more of those. Its time then counts only for
-// as many as the others had.
-void SpeedWatch::WeighIntakes() {
-  constexpr double kKeptEachSpan = 0.9;
-  std::vector<double> counts;
-  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    counts.push_back(shards_[shard][primaries_.Likely(shard)].recent_intakes);
-  }
-  const std::vector<double> usual = MediansOfOthers(counts);
-  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    const double weight = counts[shard] > usual[shard] ? usual[shard] / counts[shard] : 1;
-    for (Slot& slot : shards_[shard]) {
-      const Duration time = FromSeconds(weight * ToSeconds(std::exchange(slot.taking_in, 0s)));
-      slot.intake.Busy(time);
-      slot.leading.Busy(time);
-      slot.recent_intakes *= kKeptEachSpan;
-    }
-  }
-}
-
-// A full queue drops packets, and each loss holds up one connection alone.
-Duration SpeedWatch::Limit() const {
-  return timing::kReplicaSilence + timing::GraceFor(roster_.LongestRoundTrip());
 }
 
 void SpeedWatch::Compare(Duration span) {
-  const Duration limit = Limit();
-  if (shards_.size() > 1) {
-    WeighIntakes();
-    for (const auto work : {&Slot::intake, &Slot::leading}) ComparePrimaries(work, span, limit);
-  }
+  // A full queue drops packets, and each loss holds up one connection alone.
+  const Duration limit = timing::kReplicaSilence + timing::GraceFor(roster_.LongestRoundTrip());
+  for (const auto work : {&Slot::intake, &Slot::leading}) ComparePrimaries(work, span, limit);
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
     std::vector<Duration> times;
     for (uint32_t index = 0; index < roster_.voters(); ++index) {
@@ -125,6 +92,7 @@ void SpeedWatch::Compare(Duration span) {
 }
 
 void SpeedWatch::ComparePrimaries(Lateness Slot::*work, Duration span, Duration limit) {
+  if (shards_.size() == 1) return;
   std::vector<double> seconds;
   std::vector<double> bytes;
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
@@ -135,15 +103,10 @@ void SpeedWatch::ComparePrimaries(Lateness Slot::*work, Duration span, Duration 
   const std::vector<double> usual_seconds = MediansOfOthers(seconds);
   const std::vector<double> usual_bytes = MediansOfOthers(bytes);
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    // A shard with larger deltas may take longer in proportion. With a backup away or behind there
-    // is no telling: the primary may be supplying it, or waiting for the other.
-    const auto keeps_up = [&](uint32_t index) {
-      return roster_.Serving(roster_.slot({shard, index})) &&
-             (index >= roster_.voters() || primaries_.of(shard) == index ||
-              shards_[shard][index].applying.busy() < span / 2);
-    };
-    const bool is_whole =
-        std::ranges::all_of(std::views::iota(size_t{0}, roster_.slots(shard).size()), keeps_up);
+    // A shard with larger deltas may take longer in proportion. With a backup away there is no
+    // telling: the primary may be supplying it, or waiting for the other.
+    const bool is_whole = std::ranges::all_of(
+        roster_.slots(shard), [this](const auto& slot) { return roster_.Serving(slot); });
     const double allowed =
         is_whole ? usual_seconds[shard] * bytes[shard] / usual_bytes[shard] : seconds[shard];
     const double usual = std::max(usual_seconds[shard], std::min(allowed, seconds[shard]));
@@ -176,7 +139,6 @@ uint32_t SpeedWatch::SlowSlots(uint32_t shard) const {
   uint32_t slots = 0;
   for (uint32_t index = 0; index < roster_.voters(); ++index) {
     const Slot& slot = shards_[shard][index];
-    if (!roster_.Reachable(roster_.slot({shard, index}))) continue;
     if (slot.intake.slow() || slot.leading.slow() || slot.applying.slow()) slots |= 1U << index;
   }
   return slots;

@@ -39,7 +39,7 @@ class SpeedWatch {
              const RoundTracker& round);
 
   // Call it on each tick.
-  void Review();
+  void Review(Version committed);
   // At a primary that is short of memory small pushes take turns too, and come twice. So for a
   // while, times of intake cannot be compared.
   void OnMemoryShort() { memory_short_ = host_.Now(); }
@@ -50,21 +50,13 @@ class SpeedWatch {
 
  private:
   struct Slot {
-    uint64_t boot = 0;
-    uint64_t intake_micros = 0;
-    uint64_t behind_micros = 0;
-    uint64_t intakes = 0;
-    double recent_intakes = 0;
-    Duration taking_in{};  // Within the present span.
-    // The replica times these two itself, so a slow link of our own cannot blur them.
+    std::optional<Duration> reported_intake;
+    Lateness intake;   // Timed by the replica, so a slow link of our own cannot blur it.
+    Lateness leading;  // That, and getting rounds to the backups.
     Lateness applying;
-    Lateness intake;
-    Lateness leading;  // The intake, and getting rounds to the backups.
   };
 
-  void Sample(uint32_t shard, Duration elapsed);
-  void WeighIntakes();
-  Duration Limit() const;
+  void Sample(uint32_t shard, Version committed, Duration elapsed);
   void Compare(Duration span);
   void ComparePrimaries(Lateness Slot::*work, Duration span, Duration limit);
   void PresumeMachineSlow(const pb::Node& node, Duration limit);

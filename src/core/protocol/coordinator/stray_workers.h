@@ -25,7 +25,7 @@ class StrayWorkers {
   // Leaves out those that called once or twice, as after a pause of their own. Where round trips
   // show full queues, TCP can keep a sound connection silent for much longer.
   size_t Count(Time now, size_t live_workers, Duration round_trip) {
-    const Duration span = ForFleet(kBeatOverdue, live_workers);
+    const Duration span = ForFleet(kStrayWorkerSpan, live_workers);
     std::erase_if(calls_, [&](const auto& entry) { return now - entry.second.last > span; });
     const Duration least = span + (timing::GraceFor(round_trip) > 0s ? timing::kLongestStall : 0s);
     size_t count = 0;

@@ -8,7 +8,6 @@
 
 #include "core/protocol/ledger/settings.h"
 #include "core/protocol/timing/replication.h"
-#include "core/protocol/timing/views.h"
 #include "core/protocol/timing/workers.h"
 #include "core/protocol/wire/fleet_size.h"
 
@@ -180,7 +179,7 @@ void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, Time since) {
   } else if (!servers_at_fault_ && !in_transit && beat.wait() == Beat::NOTHING &&
              !client.AwaitsWave()) {
     // A beat tells what the worker does only until the next one is due.
-    const Time due = client.heard + ForFleet(kBeatOverdue, ledger_.live().size());
+    const Time due = client.heard + ForFleet(timing::kUsualWorkerSilence, ledger_.live().size());
     client.time_on_task += std::clamp(due, since, host_.Now()) - since;
   }
 }

@@ -26,7 +26,7 @@ class PushTurns {
   void OnProgress();
   void Tick();
   bool Shed() { return turns_.Shed(); }
-  const TurnQueue& turns() const { return turns_; }
+  Duration BusyTime() const { return turns_.BusyTime(); }
   void set_yielding(bool yielding) { turns_.set_yielding(yielding); }
 
  private:

@@ -39,7 +39,6 @@ void TurnQueue::Grant(Turn& turn) {
   waiting_.erase(turn.rank);
   if (holders_.empty()) busy_since_ = host_.Now();
   holders_.push_back(&turn);
-  ++grants_;
   granted_.Add(turn.bytes);
   reserved_bytes_ += turn.bytes;
   turn.state = State::kGranted;
@@ -103,7 +102,7 @@ bool TurnQueue::Shed() {
 
 bool TurnQueue::Watch(Turn& turn) {
   const Time now = host_.Now();
-  if (now - turn.moved < timing::kTurnHorizon) return true;
+  if (now - turn.moved < timing::kWatchAfter) return true;
   // A sender that waits keeps asking. A reader that waits is silent.
   if (turn.state == State::kWaiting && direction_ == Direction::kOut) return true;
   bool under_way = false;

@@ -66,7 +66,6 @@ class TurnQueue {
   InFlight granted() const { return granted_; }
   // For how long any turn has been granted, in all.
   Duration BusyTime() const { return busy_ + (holders_.empty() ? 0s : host_.Now() - busy_since_); }
-  uint64_t grants() const { return grants_; }
   // Of every turn that is past waiting.
   size_t reserved_bytes() const { return reserved_bytes_; }
 
@@ -84,7 +83,6 @@ class TurnQueue {
   InFlight granted_;
   Duration busy_{};
   Time busy_since_;
-  uint64_t grants_ = 0;
   size_t reserved_bytes_ = 0;
   bool yielding_ = false;
 };

@@ -6,7 +6,7 @@
 
 namespace paceline {
 
-EtcdDecision EtcdWarden::Decide(Survey survey, Time now, uint64_t unix_seconds) {
+EtcdDecision EtcdWarden::Decide(Survey survey, Time now) {
   std::vector<EtcdStanding> heard;
   for (size_t i = 0; i < survey.size(); ++i) {
     if (const auto standing = i == member_ ? own_ : survey[i]) heard.push_back(*standing);
@@ -22,14 +22,12 @@ EtcdDecision EtcdWarden::Decide(Survey survey, Time now, uint64_t unix_seconds) 
   if (led != heard.end()) return {EtcdDecision::kJoin, led->founding};
   // A silent host may hold the only copy of the last commits.
   if (!all_heard) return {EtcdDecision::kWait};
-  return DecideWithAllHeard(heard, now, unix_seconds);
+  return DecideWithAllHeard(heard, now);
 }
 
-EtcdDecision EtcdWarden::DecideWithAllHeard(std::span<const EtcdStanding> all, Time now,
-                                            uint64_t unix_seconds) {
+EtcdDecision EtcdWarden::DecideWithAllHeard(std::span<const EtcdStanding> all, Time now) {
   const uint64_t latest = std::ranges::max(all, {}, &EtcdStanding::founding).founding;
-  const EtcdDecision found_anew{EtcdDecision::kFound, std::max(latest + 1, unix_seconds)};
-  if (latest == 0) return found_anew;
+  if (latest == 0) return {EtcdDecision::kFound, 1};
   const bool holds_latest = own_.founding == latest;
   const bool established = std::ranges::any_of(all, [&](const EtcdStanding& other) {
     return other.founding == latest && other.established;
@@ -40,7 +38,8 @@ EtcdDecision EtcdWarden::DecideWithAllHeard(std::span<const EtcdStanding> all, T
   }
   const size_t holders = std::ranges::count(all, latest, &EtcdStanding::founding);
   if (std::exchange(awaited_founding_, latest) != latest) awaited_since_ = now;
-  if (2 * holders <= all.size() || now - awaited_since_ > kLongestElection) return found_anew;
+  if (2 * holders <= all.size() || now - awaited_since_ > kLongestElection)
+    return {EtcdDecision::kFound, latest + 1};
   return {holds_latest && IsNextToStart(all) ? EtcdDecision::kRun : EtcdDecision::kWait};
 }
 

@@ -42,9 +42,8 @@ class EtcdWarden {
 
   const EtcdStanding& standing() const { return own_; }
 
-  // Ask whenever the member has no leader. A new founding's number is `unix_seconds` at least,
-  // since a disk from a forgotten founding of the same number would pass for a member.
-  EtcdDecision Decide(Survey survey, Time now, uint64_t unix_seconds = 0);
+  // Ask whenever the member has no leader.
+  EtcdDecision Decide(Survey survey, Time now);
   // The operator gives up on the hosts that do not answer, and on what etcd holds.
   void GoOn(uint64_t founding) { consented_founding_ = founding; }
 
@@ -53,8 +52,7 @@ class EtcdWarden {
   void OnEnded(bool has_data);
 
  private:
-  EtcdDecision DecideWithAllHeard(std::span<const EtcdStanding> all, Time now,
-                                  uint64_t unix_seconds);
+  EtcdDecision DecideWithAllHeard(std::span<const EtcdStanding> all, Time now);
   bool IsNextToStart(std::span<const EtcdStanding> all) const;
 
   size_t member_;

@@ -16,7 +16,7 @@ void Heartbeat::OnGreeting(Peer from) {
   const bool was_heard = Hears(from);
   greeted_[from] = host_.Now();
   if (was_heard) return;
-  ticks_since_wide_beat_ = timing::kStandbyBeatGap / timing::kReplicaTick;
+  ticks_since_wide_beat_ = timing::kTicksBetweenStandbyBeats;
   Beat();
 }
 
@@ -52,20 +52,14 @@ void Heartbeat::Beat() {
     beat.set_coordinator_millis_ago((beaten_ - greeted->second) / 1ms);
   }
   SendByDetour(message);
-  if (Hears(active_) && ticks_since_wide_beat_ < timing::kStandbyBeatGap / timing::kReplicaTick) {
+  if (Hears(active_) && ticks_since_wide_beat_ < timing::kTicksBetweenStandbyBeats) {
     return host_.Send(active_, std::move(message));
   }
   ticks_since_wide_beat_ = 0;
   // Falling silent for greetings that a full queue has dropped would use up the grace for beats.
-  // Without peers there is no telling whether the queue is full.
-  const Duration grace = beat.round_trip_micros() == 0
-                             ? timing::kFullQueueGrace
-                             : timing::GraceFor(beat.round_trip_micros() * 1us);
-  // Slices can crowd every server out of a full link, and would do the same to the next primary.
-  const bool is_flooded = grace > 0s && beat.peers().empty() &&
-                          slice_arrived_ > beaten_ - timing::kReplicaSilence - grace;
+  const Duration grace = timing::GraceFor(beat.round_trip_micros() * 1us);
   for (const auto& [coordinator, when] : greeted_) {
-    if (is_flooded || Hears(coordinator, grace)) host_.Send(coordinator, message);
+    if (Hears(coordinator, grace)) host_.Send(coordinator, message);
   }
 }
 

@@ -22,7 +22,6 @@ class Heartbeat {
   void OnGreeting(Peer from);
   // The coordinator's message has come by way of a peer.
   void OnRelayed(Peer coordinator, Peer via);
-  void OnSlice() { slice_arrived_ = host_.Now(); }
   // Passes a peer's beat on.
   void Forward(const pb::Relay& relay);
   void Tick();
@@ -48,7 +47,6 @@ class Heartbeat {
   uint64_t beats_ = 0;
   int ticks_since_wide_beat_ = 0;
   Time beaten_;
-  std::optional<Time> slice_arrived_;
 };
 
 }  // namespace paceline

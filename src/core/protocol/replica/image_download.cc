@@ -38,7 +38,7 @@ void ImageDownload::Tick() {
   if (const Progress progress = host_.ProgressWith(source_); progress.receiving) {
     waiting_since_ = std::max(waiting_since_, progress.heard.value_or(waiting_since_));
   }
-  if (host_.Now() - waiting_since_ < timing::kFirstRetry * (1 << retries_)) return;
+  if (host_.Now() - waiting_since_ < timing::kImagePieceSilence * (1 << retries_)) return;
   waiting_since_ = host_.Now();
   failed_ = ++retries_ > kMaxRetries;
   for (uint64_t piece = taken_; piece < requested_ && !failed_; ++piece) {

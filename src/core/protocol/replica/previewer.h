@@ -28,16 +28,17 @@ class Previewer {
   struct Hint {
     pb::Preview::Hint header;
     Payload slice;
-    Stamp wave = 0;  // 0 until one has named it, or has had a preview since it came.
+    Stamp wave = 0;  // Of the first preview that held it.
   };
 
   void OnHint(Message message);
   void OnWave(const pb::Preview::Wave& wave);
   bool IsSettled(MemberId member, Clock clock) const;
   void DropSettled();
+  bool HasHintsOf(pb::Preview::Wave& wave) const;
   bool Fits(const Hint& hint) const;
   std::vector<HintedWave> WeighWaves() const;
-  void MakePreview();
+  void MakePreview(Stamp wave);
   void AnswerAskers();
 
   const ReplicaConfig& config_;
@@ -52,14 +53,11 @@ class Previewer {
   Version reviewed_ = 0;
 
   Stamp last_wave_ = 0;
-  std::optional<Version> awaited_;                // Until that wave has had a preview.
-  absl::flat_hash_map<MemberId, Clock> missing_;  // Its steps whose hints may yet come,
-  size_t may_lack_ = 0;                           // and how many of them are not waited for.
+  std::optional<pb::Preview::Wave> awaited_;  // With the steps whose hints may yet come.
   Time deadline_;
   bool is_making_ = false;
   Message preview_;
-  Version built_on_ = 0;
-  std::map<Peer, pb::Preview::Request> askers_;
+  std::map<Peer, Stamp> askers_;
 };
 
 }  // namespace paceline

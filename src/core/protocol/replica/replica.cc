@@ -90,9 +90,8 @@ void Replica::OnMessage(Sender from, Message message) {
   if (message.envelope.has_stage() || message.envelope.has_read_request()) {
     const bool brings_slice = message.envelope.has_stage() && !message.payload.empty();
     dispatcher_.OnRequest(from, std::move(message));
-    if (!brings_slice) return;
-    heartbeat_.OnSlice();
-    return TrySeal();
+    if (brings_slice) TrySeal();
+    return;
   }
   if (message.envelope.has_preview()) return previewer_.OnMessage(from, std::move(message));
   if (message.envelope.has_image_request() && from.role != Role::kWorker) {
@@ -283,7 +282,6 @@ RoundEffect Replica::ApplyTo(Ledger& ledger, const Round& round) const {
 
 void Replica::OnApplied() {
   if (loading_) return;
-  TimeLag();
   heartbeat_.Beat();
   dispatcher_.RetryParked();
   TrySeal();

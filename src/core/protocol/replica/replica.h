@@ -98,7 +98,6 @@ class Replica {
   void OnRelay(Peer from, Message message);
   void OnPulse(Peer from, const pb::Pulse& pulse);
   void WatchPeers();
-  void TimeLag();
   void OnPromiseRequest(Peer from, const pb::Promise& asked);
   void OnLedgerRequest(Peer from, const pb::LedgerRequest& request);
   void OnStatusRequest(Peer from, const pb::StatusRequest& request);
@@ -131,8 +130,6 @@ class Replica {
   RoundSummary logged_;
   Time ticked_;
   Duration link_time_{};
-  Duration behind_time_{};
-  std::optional<Time> lags_since_;  // Of what `behind_time_` has yet to count.
 
   Ledger ledger_;  // At the tree's root. The served tables follow a little behind.
   RoundTree tree_;

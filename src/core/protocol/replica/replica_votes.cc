@@ -16,7 +16,6 @@ void Replica::OnDirective(Peer from, const pb::Directive& directive) {
     Obey(generation);
     heartbeat_.Follow(from);
     directive_ = directive;
-    TimeLag();
     highest_seen_ = std::max(highest_seen_, directive.sealed_round());
     MeetPeers();
     if (!IsPrimary()) staging_area_.ForgetSum();
@@ -60,16 +59,6 @@ void Replica::WatchPeers() {
   dispatcher_.YieldToDeltas(watch_.in_transit());
   const Duration tick = std::min(host_.Now() - std::exchange(ticked_, host_.Now()), 2 * kTick);
   if (watch_.in_transit() || staging_area_.WaitsForLink()) link_time_ += tick;
-  const bool was_starved = tick > kTick * 3 / 2;
-  if (was_starved && !lags_since_) behind_time_ += tick;
-  TimeLag();
-}
-
-void Replica::TimeLag() {
-  if (const auto since = std::exchange(lags_since_, std::nullopt)) {
-    behind_time_ += std::min<Duration>(host_.Now() - *since, 2 * kTick);
-  }
-  if (served_.summary().version < directive_.committed_version()) lags_since_ = host_.Now();
 }
 
 void Replica::MeetPeers() {
@@ -191,10 +180,7 @@ pb::ReplicaBeat Replica::Report() const {
   beat.set_missing_round(missing_);
   beat.set_received_round(received_.id);
   beat.set_received_bytes(received_.bytes);
-  beat.set_intake_micros(dispatcher_.intake().BusyTime() / 1us);
-  beat.set_intakes(dispatcher_.intake().grants());
-  beat.set_behind_micros(behind_time_ / 1us);
-  beat.set_slow(directive_.slow());
+  beat.set_intake_micros(dispatcher_.IntakeTime() / 1us);
   beat.set_rebuilds(rebuilder_.images());
   // A backup that is busy with earlier rounds is on its way to this one too.
   beat.set_progress(archive_.logged_bytes() + served.version);

@@ -1,6 +1,5 @@
 #include "core/protocol/replica/request_dispatcher.h"
 
-#include "core/protocol/timing/replication.h"
 #include "core/protocol/timing/staging.h"
 
 namespace paceline {
@@ -43,7 +42,7 @@ void RequestDispatcher::RetryParked() {
 }
 
 void RequestDispatcher::Tick() {
-  const Time expired = host_.Now() - timing::kSlowestRetry;
+  const Time expired = host_.Now() - timing::kLongestPark;
   std::erase_if(parked_, [&](const Request& request) { return request.since < expired; });
   pushes_.Tick();
   reads_.Tick();

@@ -23,7 +23,7 @@ class RequestDispatcher {
   void RetryParked();
   void Tick();
   bool ShedPushes() { return pushes_.Shed(); }
-  const TurnQueue& intake() const { return pushes_.turns(); }
+  Duration IntakeTime() const { return pushes_.BusyTime(); }
   // Deltas come first, since they free memory and open the gate.
   void YieldToDeltas(bool in_transit) {
     pushes_.set_yielding(in_transit);

@@ -77,7 +77,7 @@ bool RoundFetcher::OnRefusal(Peer from) {
   OnAnswer(from, /*has_more=*/false);
   if (refusers_.empty()) first_refusal_ = host_.Now();
   if (refusers_.insert(from).second) fetch_at_ = host_.Now();
-  const Duration wait = lender_ ? 2 * timing::kLongestStall
+  const Duration wait = lender_ ? timing::kRefusalWaitWithLender
                                 : timing::StretchedBy(watch_.round_trip(), timing::kRefusalWait);
   return std::ranges::all_of(peers_, [&](Peer peer) { return refusers_.contains(peer); }) ||
          host_.Now() - first_refusal_ > wait;

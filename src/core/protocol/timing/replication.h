@@ -31,7 +31,8 @@ inline constexpr Duration kRoundTripHalfLife = 4s;
 // Beats and pulses leave at every second tick, even if ticks come a little early.
 inline constexpr Duration kReplicaBeatGap = 2 * kReplicaTick;
 inline constexpr Duration kReplicaBeatDue = kReplicaBeatGap - kReplicaTick * 3 / 5;
-inline constexpr Duration kStandbyBeatGap = 4 * kReplicaTick;
+inline constexpr int kTicksBetweenStandbyBeats = 4;
+inline constexpr Duration kStandbyBeatGap = kTicksBetweenStandbyBeats * kReplicaTick;
 inline constexpr Duration kGreetingGap = 80ms;
 inline constexpr Duration kStandbyGreetingGap = 300ms;
 // A replica that has missed three greetings stops beating, and one that hears nobody says so.
@@ -41,7 +42,7 @@ static_assert(kGreetingSilence > 2 * kReplicaBeatGap);
 
 // After this silence, the coordinator also sends by way of a replica's peer.
 inline constexpr Duration kRelayAfter = kReplicaBeatGap + kReplicaTick * 3 / 2;
-// Nothing has come of a replica: no beat or peer's word for it, or no byte of a delta or a read.
+// Neither the replica nor a peer on its behalf has been heard.
 inline constexpr Duration kReplicaSilence = 450ms;
 // A peer's word is up to two beats old, and must survive one loss.
 static_assert(kReplicaSilence > 2 * kReplicaBeatGap + kRetransmission);
@@ -55,13 +56,7 @@ static_assert(kReplicaSilence + kFullQueueGrace > kReplicaBeatGap + 3 * kRetrans
 constexpr Duration GraceFor(Duration round_trip) {
   return round_trip >= kFullQueueRoundTrip ? kFullQueueGrace : 0s;
 }
-
-// ---- Asking again
-
-inline constexpr Duration kRepeatRequest = 60ms;  // A coordinator's, to a replica.
-// For data, before any answer has shown how long one takes. Retries then back off to the second.
-inline constexpr Duration kFirstRetry = 250ms;
-inline constexpr Duration kSlowestRetry = 2s;
+inline constexpr Duration kRepeatDirective = 60ms;
 
 // ---- Rounds
 
@@ -71,6 +66,13 @@ inline constexpr Duration kRepeatSeal = kReplicaBeatGap + 20ms;
 inline constexpr Duration kLongestEarlyReady = 50ms;
 inline constexpr Duration kLongestHeldSeal = 2 * kLongestEarlyReady;
 static_assert(kLongestHeldSeal + kReplicaTick < kReplicaSilence);
+// No byte of a summed round has reached the backups that lack it.
+inline constexpr Duration kDeltaSilence = kReplicaSilence;
+// A primary may be this much slower than its neighbours, or than earlier rounds, on top of a
+// factor.
+inline constexpr Duration kSlownessMargin = 2s;
+// From then on `status` names the shard that a round waits for.
+inline constexpr Duration kNoticeableRound = 500ms;
 
 // ---- Naming primaries
 
@@ -85,9 +87,11 @@ inline constexpr Duration kHomeHoldDown = 15s;
 // For a round that is known to exist, before it is fetched; and for the answer to a fetch.
 inline constexpr Duration kRoundArrival = kReplicaTick / 2;
 inline constexpr Duration kFetchSilence = 3 * kReplicaTick;
-// For a silent peer, once another has refused.
+// For a silent peer, once another has refused. A lender is known to have the rounds.
 inline constexpr Duration kRefusalWait = 500ms;
+inline constexpr Duration kRefusalWaitWithLender = 2 * kLongestStall;
 static_assert(kRefusalWait > 2 * kFetchSilence);
+inline constexpr Duration kImagePieceSilence = 250ms;  // It doubles with each retry.
 // An image that nobody asks for is let go.
 inline constexpr Duration kIdleImageLifetime = 60s;
 // Rounds are kept for a peer until it has been silent for this long.
@@ -107,14 +111,19 @@ inline constexpr Duration kEtcdRequest = 150ms;  // It stretches while etcd is s
 inline constexpr Duration kRecordSilence = 400ms;
 static_assert(kRecordSilence > kRecordWriteGap + kRecordWatchGap + kEtcdRequest * 3 / 2);
 static_assert(kRecordSilence > kRecordWriteGapWhenCutOff + kRecordWatchGap);
+// From then on a standby's `status` blames etcd.
+inline constexpr Duration kNoticeableRecordSilence = 1s;
+static_assert(kNoticeableRecordSilence > 2 * kRecordSilence);
 // A holder that a replica has heard more recently than this is alive.
 inline constexpr Duration kHolderSilence = kGreetingGap + kStandbyBeatGap + 20ms;
 static_assert(kHolderSilence < kRecordSilence);
-// A broken connection, a slow machine or a better place is only a hint, until it has held this
-// long.
-inline constexpr Duration kHintDelay = 2 * kRecordWriteGap;
+// A broken connection is only a hint: the holder keeps the record if it goes on writing.
+inline constexpr Duration kRecordSilenceWithLostHolder = 2 * kRecordWriteGap;
+inline constexpr Duration kWaitWithCutOffHolder = 2 * kRecordWatchGap;
 inline constexpr Duration kWaitForEachRank = 20ms;
 // Workers need a moment to find a new holder, and those that can hear none must not keep it moving.
 inline constexpr Duration kShortestTerm = 2s;
+// One that has committed nothing for this long yields to a standby that hears more replicas.
+inline constexpr Duration kStrandedAfter = 5s;
 
 }  // namespace paceline::timing

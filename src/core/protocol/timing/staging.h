@@ -5,14 +5,12 @@
 #include <cstddef>
 
 #include "core/base/time.h"
-#include "core/protocol/timing/replication.h"
 
 namespace paceline::timing {
 
 // ---- Turns
 
-// More than the fewest turns are open at once only while each ends within this. Past it, the
-// transport is asked whether bytes still move.
+// More than the fewest turns are open at once only while each ends within this.
 inline constexpr Duration kTurnHorizon = 100ms;
 // A peer whose bytes have stopped for this long gives up its turn. One retransmission is quicker.
 inline constexpr Duration kTurnLapse = 300ms;
@@ -29,18 +27,26 @@ inline constexpr size_t kLongestProbeStretch = 8;
 // A primary that owes an answer is reported after this, unless others are as slow.
 inline constexpr Duration kPrimarySilence = 500ms;
 inline constexpr Duration kSlownessLifetime = 5s;
+// From then on the transport is asked whether bytes still move.
+inline constexpr Duration kWatchAfter = kTurnHorizon;
 // An upload's client may have gone, and no ledger entry would ever say so.
 inline constexpr Duration kUploadLifetime = 120s;
+// Of a request from a client that has seen a newer version than the replica.
+inline constexpr Duration kLongestPark = 2s;
 
 static_assert(kFirstProbe < kPrimarySilence, "one lost message must not blame a primary");
-static_assert(kTurnHorizon < kFirstProbe, "bytes that move need no probe");
+static_assert(kWatchAfter < kFirstProbe, "bytes that move need no probe");
 static_assert(2 * kQueuedProbe < kTurnExpiry, "one lost probe must not cost a place in the queue");
 
 // ---- Reads
 
 inline constexpr Duration kQuickestHedge = 30ms;
+inline constexpr Duration kUnknownReadTime = 250ms;
+inline constexpr Duration kSlowestReadRetry = 2s;
 // How often a replica tells a reader that it is still in the queue.
-inline constexpr Duration kQueueNotice = kReplicaSilence / 3;
+inline constexpr Duration kQueueNotice = 150ms;
+// A large read goes to another replica after this long with no notice and no bytes.
+inline constexpr Duration kLargeReadSilence = 3 * kQueueNotice;
 // How often a replica that is avoided gets a chance to answer.
 inline constexpr Duration kReplicaPing = 400ms;
 inline constexpr Duration kShardSilence = 1s;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "core/base/time.h"
-#include "core/protocol/timing/views.h"
 
 namespace paceline::timing {
 
@@ -17,14 +16,15 @@ inline constexpr int kCyclesToAwaitQuorum = 2;
 inline constexpr Duration kLeastWaitForQuorum = 2 * kShortestRoundDelay;
 
 // Silence.
-inline constexpr Duration kWorkerTakeoverGrace = 1s;  // To find a new coordinator.
+inline constexpr Duration kUsualWorkerSilence = 150ms;  // Between two heartbeats.
+inline constexpr Duration kWorkerTakeoverGrace = 1s;    // To find a new coordinator.
 inline constexpr Duration kLongestSharedDelay = 1500ms;
 // In an overload the unluckiest worker is about twice as late as the median one.
 inline constexpr int kAllowancePerSharedDelay = 3;
 inline constexpr int kSilencesToFade = 4;
 inline constexpr Duration kClientAbsentAfter = 2s;
 inline constexpr Duration kClientForgottenAfter = 10s;
-static_assert(kBeatOverdue + kLongestSharedDelay < kClientAbsentAfter);
+static_assert(kUsualWorkerSilence + kLongestSharedDelay < kClientAbsentAfter);
 static_assert(kClientAbsentAfter < kClientForgottenAfter);
 
 // A worker that others wait for. Cycles are the fleet's median step with its input. Parking loses
@@ -41,7 +41,7 @@ inline constexpr Duration kLeastWaitToPassOver = 500ms;
 inline constexpr Duration kLeastWaitToSurprise = 2s;
 static_assert(kCyclesOfALaggard < kCyclesToPark && kCyclesToPark < kCyclesToPassOver &&
               kCyclesToPassOver < kStepsToBeStuck);
-static_assert(kBeatOverdue < kLeastWaitToPark && kLeastWaitToPark < kLeastWaitToPassOver &&
+static_assert(kUsualWorkerSilence < kLeastWaitToPark && kLeastWaitToPark < kLeastWaitToPassOver &&
               kLeastWaitToPassOver < kLeastWaitToSurprise);
 
 // A worker that holds the fleet again and again is kept out for longer each time.

@@ -19,7 +19,7 @@ inline Duration ForFleet(Duration time, size_t live_workers) {
   return time * std::max(static_cast<int64_t>(live_workers), kFullSpeedWorkers) / kFullSpeedWorkers;
 }
 
-// Past 64 shards, a replica waits for a coordinator's greeting for longer, in proportion.
+// The same for a coordinator's greetings to the replicas, and for how long they wait for one.
 inline Duration ForShards(Duration time, int64_t shards) {
   return time * std::max(shards, kFullSpeedShards) / kFullSpeedShards;
 }
