@@ -111,6 +111,7 @@ TEST_F(Rebuild, TakesNoImageWhileOnePeerHasTheRounds) {
   Message refusal;
   refusal.envelope.mutable_rounds()->set_fetched(true);
   refusal.envelope.mutable_rounds()->set_too_old(true);
+  refusal.envelope.mutable_rounds()->set_era(job_->Primary(0).Report().era());
   job_->network().Cut(late, job_->Primary(0));
   job_->network().Cut(late, job_->Backup(0, 2));
   late.Start();

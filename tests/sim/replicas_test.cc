@@ -176,6 +176,7 @@ TEST_F(Replicas, AReplicaVotesForTheHighestOfRoundsThatArriveTogether) {
                              round(root + 200, root + 100, 2)};
   Message message;
   message.envelope.mutable_rounds()->set_fetched(true);
+  message.envelope.mutable_rounds()->set_era(backup.Report().era());
   EncodeRounds(rounds, *message.envelope.mutable_rounds()->mutable_rounds(), message.payload);
   backup.Receive(job_->Primary(0).sender(), message);
   EXPECT_EQ(backup.Report().received_round(), root + 300);

@@ -18,24 +18,21 @@ constexpr Duration kPatience = 1s;
 
 struct GoOnOptions : ActionOptions {
   std::vector<std::string> without;
+  uint64_t history = 0;
 };
 
 std::set<std::string> SilentNodes(const Report& report, const std::vector<std::string>& places) {
   std::set<std::string> names = SelectNodes(report, places);
-  std::map<std::string, int> leads;
+  int etcd_lead = 0;
   for (const NodeReport& node : report.nodes) {
     const bool left_out = names.contains(node.name);
     if (left_out && (node.state == NodeState::kOk || node.state == NodeState::kCatchingUp))
       throw InvalidArgument(fmt::format("{} answers, so the job is not waiting for it", node.name));
-    if (node.kind == NodeKind::kEtcd) leads["etcd"] += left_out ? -1 : 1;
-    if (node.shard && !node.incoming)
-      leads[fmt::format("shard {}", *node.shard)] += left_out ? -1 : 1;
+    if (node.kind == NodeKind::kEtcd) etcd_lead += left_out ? -1 : 1;
   }
-  for (const auto& [group, lead] : leads) {
-    if (lead > 0) continue;
-    throw InvalidArgument(fmt::format(
-        "{} would have no majority. Start an empty machine under the name of one that is lost",
-        group));
+  if (etcd_lead <= 0) {
+    throw InvalidArgument(
+        "etcd would have no majority. Start an empty machine under the name of one that is lost");
   }
   return names;
 }
@@ -63,35 +60,49 @@ void RestartEtcdIfItWaits(const Job& job, const std::set<std::string>& without) 
   }
 }
 
-// Returns the version once the job commits.
-Version Consent(Reporter& reporter, pb::GoOn consent, double timeout) {
+// Puts `consent` to the coordinators until `is_done` takes the active one's answer, and returns it.
+pb::Status AskUntil(Reporter& reporter, const pb::GoOn& consent, Time deadline,
+                    const std::function<bool(const pb::Status&)>& is_done) {
+  pb::StatusRequest request;
+  request.set_brief(true);
+  *request.mutable_go_on() = consent;
   std::string waiting_for = "a coordinator: none answers";
-  Version version = 0;
-  const auto commits = [&] {
-    pb::StatusRequest request;
-    request.set_brief(true);
-    if (consent.without().empty() || consent.generation() > 0) *request.mutable_go_on() = consent;
+  pb::Status active;
+  const auto ask = [&] {
+    active.Clear();
     for (const auto& [name, status] :
          reporter.connection().Survey(reporter.job().CoordinatorNodes(), kPatience, request)) {
-      if (status.lost()) throw InvalidArgument("the job waits for " + status.waiting_for());
-      if (status.can_commit()) version = status.version();
-      if (status.active() || consent.generation() == 0) waiting_for = status.waiting_for();
-      if (status.active() && consent.generation() == 0 && !consent.without().empty())
-        consent.set_generation(status.generation() + kLeap);
+      if (status.active() && status.generation() > active.generation()) active = status;
+      waiting_for = (active.active() ? active : status).waiting_for();
     }
-    return version > 0;
+    if (!active.prospect().waiting_for().empty()) waiting_for = active.prospect().waiting_for();
+    if (active.prospect().hopeless())
+      throw InvalidArgument("the job would still wait for " + waiting_for);
+    return is_done(active);
   };
-  if (PollUntil(commits, FromSeconds(timeout))) return version;
+  if (PollUntil(ask, deadline - Time::clock::now())) return active;
   throw Unavailable("the job still waits for " + waiting_for);
 }
 
-Version GiveConsent(Reporter& reporter, const std::set<std::string>& without, bool found,
-                    double timeout) {
+// First learns what the job would go on from, and tells `announce`. Returns the version once the
+// job commits, which is never a lower one.
+Version GiveConsent(Reporter& reporter, const std::set<std::string>& without, pb::GoOn consent,
+                    double timeout, const std::function<void(const pb::Prospect&)>& announce) {
+  const Time deadline = Time::clock::now() + FromSeconds(timeout);
   if (!without.empty()) RestartEtcdIfItWaits(reporter.job(), without);
-  pb::GoOn consent;
   consent.mutable_without()->Add(without.begin(), without.end());
-  consent.set_found(found);
-  return Consent(reporter, consent, timeout);
+  consent.set_trial(true);
+  const pb::Status trial = AskUntil(reporter, consent, deadline, [](const pb::Status& status) {
+    return status.can_commit() ||
+           (status.has_prospect() && status.prospect().waiting_for().empty());
+  });
+  pb::Prospect prospect = trial.prospect();
+  if (trial.can_commit()) prospect.set_version(trial.version());
+  announce(prospect);
+  consent.set_trial(false);
+  consent.set_version(prospect.version());
+  if (!without.empty() || consent.from_less()) consent.set_generation(trial.generation() + kLeap);
+  return AskUntil(reporter, consent, deadline, &pb::Status::can_commit).version();
 }
 
 int Found(const GoOnOptions& options) {
@@ -104,8 +115,10 @@ int Found(const GoOnOptions& options) {
         "job");
   }
   if (version == 0) {
-    version = GiveConsent(reporter, SilentNodes(report, options.without), /*found=*/true,
-                          options.timeout);
+    pb::GoOn consent;
+    consent.set_found(true);
+    version = GiveConsent(reporter, SilentNodes(report, options.without), consent, options.timeout,
+                          [](const pb::Prospect&) {});
   }
   MarkAsFounded(reporter.job());
   if (options.json) {
@@ -116,51 +129,64 @@ int Found(const GoOnOptions& options) {
   return 0;
 }
 
+std::string DescribeRisk(const GoOnOptions& options, const pb::Prospect& prospect) {
+  std::string risk = fmt::format("The machines that answer hold version {}.", prospect.version());
+  if (!options.without.empty()) {
+    risk += fmt::format(
+        " If one of their disks is old or was lost, later steps that only {} holds are lost, and "
+        "workers that have seen them will refuse the job.",
+        fmt::join(options.without, " or "));
+  }
+  for (const std::string& rival : prospect.given_up()) risk += " This gives up " + rival + ".";
+  return risk;
+}
+
 int GoOn(const GoOnOptions& options) {
   Reporter reporter(options.job);
   const Report report = reporter.Take();
   if (report.status.can_commit()) throw InvalidArgument("the job is running, and waits for nobody");
-  const std::set<std::string> without = SilentNodes(report, options.without);
-  const Version held = report.status.version();
-  if (held == 0) {
-    throw InvalidArgument(
-        "no machine that answers holds the job. If no other does, restore a checkpoint into a new "
-        "job");
-  }
-  const std::string risk = fmt::format(
-      "The machines that answer hold version {}. If one of their disks is old or was lost, later "
-      "steps that only {} holds are lost, and workers that have seen them will refuse the job.",
-      held, fmt::join(options.without, " or "));
-  if (!options.json) fmt::print("{}\n", risk);
-  std::fflush(stdout);
-  const Version version = GiveConsent(reporter, without, /*found=*/false, options.timeout);
+  pb::GoOn consent;
+  consent.set_history(options.history);
+  consent.set_from_less(true);
+  pb::Prospect named;
+  const auto announce = [&](const pb::Prospect& prospect) {
+    named = prospect;
+    if (!options.json) fmt::print("{}\n", DescribeRisk(options, named));
+    std::fflush(stdout);
+  };
+  const Version version = GiveConsent(reporter, SilentNodes(report, options.without), consent,
+                                      options.timeout, announce);
   if (options.json) {
-    PrintJson({{"held_version", held}, {"may_be_lost", risk}, {"version", version}});
+    PrintJson({{"held_version", named.version()},
+               {"may_be_lost", DescribeRisk(options, named)},
+               {"version", version}});
   } else {
     fmt::print("The job goes on, at version {}.\n", version);
   }
   return 0;
 }
 
-std::shared_ptr<GoOnOptions> Define(CLI::App& app, bool without_is_required) {
+std::shared_ptr<GoOnOptions> Define(CLI::App& app) {
   auto options = std::make_shared<GoOnOptions>();
   options->timeout = 120;
-  app.add_option("--without", options->without, "Hosts, zones or nodes that will not answer")
-      ->required(without_is_required);
+  app.add_option("--without", options->without, "Hosts, zones or nodes that will not answer");
   options->AddTo(app);
   return options;
 }
 
 const CliCommand kFound("found", "Say that a job whose disks are all empty is a new one",
                         [](CLI::App& app) {
-                          return [options = Define(app, false)] { return Found(*options); };
+                          return [options = Define(app)] { return Found(*options); };
                         });
 
-const CliCommand kGoOn("go-on",
-                       "Stop waiting for a machine, and lose any steps that it alone holds",
-                       [](CLI::App& app) {
-                         return [options = Define(app, true)] { return GoOn(*options); };
-                       });
+const CliCommand kGoOn(
+    "go-on", "Stop waiting for a machine or a disk, and lose any steps that it alone holds",
+    [](CLI::App& app) {
+      auto options = Define(app);
+      app.add_option("--history", options->history,
+                     "The one to keep, of those that `status` names");
+      return [options] { return GoOn(*options); };
+    });
 
 }  // namespace
 }  // namespace paceline

@@ -13,6 +13,7 @@
 #include "core/protocol/ledger/schedule.h"
 #include "core/protocol/wire/capacity.h"
 #include "core/protocol/wire/laggard.h"
+#include "runtime/config/founding.h"
 #include "runtime/net/address.h"
 
 namespace paceline {
@@ -194,6 +195,9 @@ Report Reporter::Take() {
   AddEtcd(job_, etcd, report);
   NameAwaitedHosts(job_, report);
   for (NodeReport& node : report.nodes) AddProcess(node);
+  // Hosts' folders are written from this one, and it may outlive them all.
+  if (report.status.version() > 0 && RoleOf(job_.credentials.secret) == Role::kNode)
+    TryToMarkAsFounded(job_);
   return report;
 }
 

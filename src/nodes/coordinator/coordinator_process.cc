@@ -44,7 +44,7 @@ CoordinatorConfig ConfigFor(const Job& job, const NodeSpec& node) {
           .coordinators = job.CoordinatorNodes(),
           .shards = job.ShardNodes(),
           .spares = job.SpareNodes(),
-          .record_may_be_old = job.etcd_members.empty(),
+          .in_memory = job.durability == Durability::kMemory,
           .initial_bound = job.initial_bound,
           .initial_settings = job.initial_settings};
 }
@@ -73,6 +73,7 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
     record_.Swap(std::move(expected), std::move(desired), Locked(std::move(done)));
   }
 
+  uint64_t RecordLife() const override { return 0; }
   int64_t UnixMillis() const override { return UnixMillisNow(); }
 
   Health Probe(Metrics& metrics) {

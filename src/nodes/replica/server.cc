@@ -52,17 +52,6 @@ pb::PromiseReply::Founding FoundingOf(const Job& job) {
   return CanKeepFoundingMark(job) ? pb::PromiseReply::UNFOUNDED : pb::PromiseReply::UNKNOWN;
 }
 
-// Returns whether that is done. A full disk must not stop the replica.
-bool MarkOnceFounded(const Job& job, Server& server) {
-  if (server.Report().applied_version() == 0) return false;
-  try {
-    MarkAsFounded(job);
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
-}
-
 sigset_t ServerSignals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -170,11 +159,12 @@ std::optional<Version> Serve(const Job& job, ServerSpec& spec, const sigset_t& s
   const CapacityGauge capacity(job, spec);
   constexpr timespec kCapacityInterval = {.tv_sec = 1};
   constexpr timespec kIntervalUntilFounded = {.tv_nsec = 50'000'000};
-  bool marked = false;
+  bool founded = false;
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;
        signal =
-           sigtimedwait(&signals, nullptr, marked ? &kCapacityInterval : &kIntervalUntilFounded)) {
-    marked = marked || MarkOnceFounded(job, server);
+           sigtimedwait(&signals, nullptr, founded ? &kCapacityInterval : &kIntervalUntilFounded)) {
+    founded = server.Report().applied_version() > 0;
+    if (founded) TryToMarkAsFounded(job);  // Each time, since the folder may be replaced.
     if (signal == kSaveSignal) {
       const std::string failure = server.Save();
       spdlog::info("{}", failure.empty() ? "saved" : "not saved: " + failure);

@@ -1,6 +1,9 @@
 #include "runtime/config/founding.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
+
+#include <algorithm>
 
 #include "runtime/config/files.h"
 
@@ -15,11 +18,13 @@ std::filesystem::path MarkOf(const Job& job) {
 
 }  // namespace
 
-// A damaged mark counts, and so does a later release's. Only another job's does not.
+// A damaged mark counts, as do a later release's and that of a job which this one is a copy of.
 bool IsMarkedAsFounded(const Job& job) {
   if (!exists(MarkOf(job))) return false;
   const std::string text = ReadFile(MarkOf(job));
-  return !text.starts_with(kFirstLine) || text.substr(kFirstLine.size()) == job.credentials.job_id;
+  if (!text.starts_with(kFirstLine)) return true;
+  const std::string id = text.substr(kFirstLine.size());
+  return id == job.credentials.job_id || std::ranges::count(job.former_ids, id) > 0;
 }
 
 bool CanKeepFoundingMark(const Job& job) {
@@ -29,6 +34,14 @@ bool CanKeepFoundingMark(const Job& job) {
 void MarkAsFounded(const Job& job) {
   if (!CanKeepFoundingMark(job) || IsMarkedAsFounded(job)) return;
   WritePrivateFile(MarkOf(job), std::string(kFirstLine) + job.credentials.job_id);
+}
+
+void TryToMarkAsFounded(const Job& job) {
+  try {
+    MarkAsFounded(job);
+  } catch (const Error& error) {
+    spdlog::debug("the job's folder is not marked yet: {}", error.what());
+  }
 }
 
 }  // namespace paceline

@@ -11,5 +11,7 @@ bool IsMarkedAsFounded(const Job& job);
 bool CanKeepFoundingMark(const Job& job);
 // Does nothing in a folder that cannot keep it.
 void MarkAsFounded(const Job& job);
+// For a caller that will come again, and that a full disk must not stop.
+void TryToMarkAsFounded(const Job& job);
 
 }  // namespace paceline

@@ -43,21 +43,23 @@ Cluster::Cluster(World& world, Plan plan)
       history_(world),
       server_oracle_(world, history_, FirstSlotMap(plan_)),
       client_oracle_(history_, plan_.capacity_bytes > 0),
-      etcd_(world, [this](const pb::CommitRecord& record) { server_oracle_.OnRecord(record); }),
+      etcd_(world, plan_.own_etcd,
+            [this](const pb::CommitRecord& record) { server_oracle_.OnRecord(record); }),
       surroundings_{world,          network_, history_,
                     client_oracle_, plan_,    MakeNodes("c", plan_.coordinators),
                     aggregators_},
       admin_(surroundings_) {
   network_.set_tap(std::bind_front(&ServerOracle::OnSend, &server_oracle_));
   CoordinatorConfig config{.coordinators = surroundings_.coordinators,
-                           .record_may_be_old = plan_.own_etcd,
                            .initial_bound = plan_.bound,
                            .initial_settings = plan_.settings};
   for (uint32_t shard = 0; shard < plan_.shards; ++shard) {
     config.shards.push_back(NodesOfShard(plan_, shard));
     for (const pb::Node& node : config.shards.back()) AddReplica(node, shard);
   }
-  for (const pb::Node& node : MakeNodes("x", plan_.spares)) AddReplica(node, std::nullopt);
+  config.spares = MakeNodes("x", plan_.spares);
+  for (const pb::Node& node : config.spares) AddReplica(node, std::nullopt);
+  if (!plan_.lists_spares) config.spares.clear();
   for (const pb::Node& node : surroundings_.coordinators) {
     config.name = node.name();
     coordinators_.emplace_back(world_, network_, etcd_, config);

@@ -34,6 +34,7 @@ struct Plan {
   size_t replicas = 3;
   size_t coordinators = 3;
   size_t spares = 0;
+  bool lists_spares = true;  // In the coordinators' job file.
   int64_t bound = 3;
   pb::Settings settings;
   ReplicaConfig limits;  // Only its sizes count.

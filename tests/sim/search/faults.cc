@@ -18,7 +18,6 @@ Faults::Faults(Cluster& cluster)
       longest_(random_.OneOf<Duration>({1s, 4s, 8s})),
       spares_workers_(random_.OneIn(5)),
       amnesia_(cluster.plan().shards) {
-  // The promises cover disks that forget or an etcd that forgets, but not both.
   const bool disks_forget = cluster.plan().replicas > 1 && !random_.OneIn(3);
   const auto forgetting = disks_forget ? &Faults::DamageDisk : &Faults::RollBackEtcd;
   const auto draw_from = [&](std::initializer_list<void (Faults::*)()> kinds) {
@@ -35,6 +34,7 @@ Faults::Faults(Cluster& cluster)
                &Faults::NarrowLinks, &Faults::LoseOneKindOfMessage, &Faults::HarmWorker,
                &Faults::HarmWorker, &Faults::SwitchBehindALaggardsBack, &Faults::CutZone});
   }
+  if (disks_forget && random_.OneIn(2)) draw_from({&Faults::PutBackEtcd, &Faults::PutBackEtcd});
   if (kinds_.empty()) kinds_.push_back(&Faults::CrashServer);
 }
 
@@ -280,6 +280,19 @@ void Faults::RollBackEtcd() {
   cluster_.etcd().RollBack(random_.OneOf<size_t>({1, 2, 5, 30, 100000}));
 }
 
+// An operator's etcd does not say that it was put back, but is away while that is done.
+void Faults::PutBackEtcd() {
+  if (cluster_.plan().own_etcd) {
+    cluster_.etcd().set_down(true);
+    world_.RunFor(timing::kLongestUnprovedGap + Etcd::kTimeout);
+    cluster_.etcd().set_down(false);
+  }
+  RollBackEtcd();
+  if (random_.OneIn(2)) DamageDisk();
+  if (!std::ranges::all_of(amnesia_, std::bind_front(&Faults::Recovered, this)))
+    world_.Count("old record beside a lost disk");
+}
+
 // ---- The end of the faults
 
 void Faults::Heal() {
@@ -343,14 +356,15 @@ std::vector<Process*> Faults::BreakMinority() {
       if (how == 3) cluster_.network().Cut(*other, *server);
     }
   }
-  GoOnIfRecordIsBehind(lost);
+  GoOnIfRecordIsUnproved(lost);
   return lost;
 }
 
-// Only while the record is empty or old may the job need the operator's word.
-void Faults::GoOnIfRecordIsBehind(const std::vector<Process*>& lost) {
+// Only while the record is unproved may the job need the operator's word.
+void Faults::GoOnIfRecordIsUnproved(const std::vector<Process*>& lost) {
   const Version latest = cluster_.history().latest();
-  if (latest > 0 && cluster_.etcd().record().version() >= latest) return;
+  const Etcd& etcd = cluster_.etcd();
+  if (etcd.life() != 0 && etcd.record().provenance().life() == etcd.life()) return;
   pb::GoOn consent;
   consent.set_found(latest == 0);
   for (const Process* server : lost) consent.add_without(server->name());

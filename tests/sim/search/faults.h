@@ -54,6 +54,7 @@ class Faults {
   void TimeOutEtcd();
   void CutOffEtcd();
   void RollBackEtcd();
+  void PutBackEtcd();
   void HarmWorker();
   void SwitchBehindALaggardsBack();
 
@@ -65,7 +66,7 @@ class Faults {
   void CutForAWhile(const std::vector<Process*>& from, const std::vector<Process*>& to);
   // Heal takes the place of any `undo` that is not yet due.
   void Later(std::function<void()> undo);
-  void GoOnIfRecordIsBehind(const std::vector<Process*>& lost);
+  void GoOnIfRecordIsUnproved(const std::vector<Process*>& lost);
   void KeepSayingToGoOn(const pb::GoOn& consent);
   bool Recovered(const Amnesia& amnesia) const;
 

@@ -28,11 +28,11 @@ void Etcd::Request(Process& caller, std::optional<Swap> swap, Done done) {
   const Duration timeout = there + random.Between(1ms, kTimeout);
 
   // A request runs even if its caller has died meanwhile.
-  const auto answer = std::make_shared<RecordAnswer>();
+  const auto answer = std::make_shared<std::pair<RecordAnswer, uint64_t>>();
   if (fate == Fate::kAnswered) {
     world_.After(there, [this, swap = std::move(swap), answer] {
       Run(swap);
-      *answer = values_.back();
+      *answer = {values_.back(), life_};
     });
   } else if (fate == Fate::kAnswerLost) {
     world_.After(there, [this, swap = std::move(swap)] {
@@ -47,13 +47,13 @@ void Etcd::Request(Process& caller, std::optional<Swap> swap, Done done) {
   }
   caller.After(fate == Fate::kAnswered ? there + back : timeout,
                [this, &caller, answer, done = std::move(done)] {
-                 if (!*answer) world_.Trace(caller.name(), "gets no answer from etcd");
-                 done(std::move(*answer));
+                 if (!answer->first) world_.Trace(caller.name(), "gets no answer from etcd");
+                 done(std::move(answer->first), answer->second);
                });
 }
 
 Etcd::Fate Etcd::Judge(const Process& caller, const std::optional<Swap>& swap) {
-  if (cut_off_.contains(caller.peer())) return Fate::kLost;
+  if (down_ || cut_off_.contains(caller.peer())) return Fate::kLost;
   if (world_.random().Percent(timeout_percent_)) {
     return world_.random().OneOf({Fate::kLost, Fate::kAnswerLost, Fate::kRunsLate});
   }
@@ -71,7 +71,12 @@ bool Etcd::Run(const std::optional<Swap>& swap) {
 
 pb::CommitRecord Etcd::record() const { return ParseRecord(values_.back()); }
 
+void Etcd::BeginLife() {
+  if (life_ != 0) ++life_;
+}
+
 void Etcd::RollBack(size_t writes) {
+  BeginLife();
   const auto moved = MovedSlots(record().slot_map());
   values_.resize(values_.size() - std::min(writes, values_.size() - 1));
   if (MovedSlots(record().slot_map()) != moved) world_.Count("etcd forgot a move");
@@ -80,6 +85,7 @@ void Etcd::RollBack(size_t writes) {
 }
 
 void Etcd::Restore(const std::string& value) {
+  BeginLife();
   values_.push_back(value);
   on_change_(record());
 }

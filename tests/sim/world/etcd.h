@@ -26,19 +26,23 @@ class Etcd {
     std::string desired;
   };
   enum class Fate : uint8_t { kAnswered, kLost, kAnswerLost, kRunsLate, kHeld };
-  using Done = std::function<void(RecordAnswer)>;
+  using Done = std::function<void(RecordAnswer, uint64_t life)>;
   using Listener = std::function<void(const pb::CommitRecord&)>;
   using Filter = std::function<Fate(const Process& caller, const std::optional<Swap>&)>;
 
   static constexpr Duration kTimeout = 400ms;
 
-  Etcd(World& world, Listener on_change) : world_(world), on_change_(std::move(on_change)) {}
+  // An operator's own etcd cannot tell its lives apart.
+  Etcd(World& world, bool is_own, Listener on_change)
+      : world_(world), life_(is_own ? 0 : 1), on_change_(std::move(on_change)) {}
 
   // Without a swap, this is a read.
   void Request(Process& caller, std::optional<Swap> swap, Done done);
   pb::CommitRecord record() const;
+  uint64_t life() const { return life_; }
 
   void set_timeout_percent(uint64_t percent) { timeout_percent_ = percent; }
+  void set_down(bool down) { down_ = down; }
   void CutOff(const Process& caller) { cut_off_.insert(caller.peer()); }
   void Reconnect(const Process& caller) { cut_off_.erase(caller.peer()); }
   // As if restored from a backup. It may end up empty.
@@ -56,10 +60,14 @@ class Etcd {
   // Returns whether it changed the value.
   bool Run(const std::optional<Swap>& swap);
 
+  void BeginLife();
+
   World& world_;
+  uint64_t life_;
   Listener on_change_;
   std::vector<std::string> values_{""};  // Every value so far.
   uint64_t timeout_percent_ = 0;
+  bool down_ = false;
   std::set<Peer> cut_off_;
   Filter filter_;
   std::vector<std::optional<Swap>> held_;

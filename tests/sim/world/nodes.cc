@@ -26,12 +26,20 @@ void CoordinatorProcess::OnMessage(Sender from, Message message) {
   coordinator_->OnMessage(from, std::move(message));
 }
 
-void CoordinatorProcess::ReadRecord(Etcd::Done done) {
-  etcd_.Request(*this, std::nullopt, std::move(done));
+void CoordinatorProcess::ReadRecord(Done done) {
+  etcd_.Request(*this, std::nullopt, NotingLife(std::move(done)));
 }
 
-void CoordinatorProcess::SwapRecord(std::string expected, std::string desired, Etcd::Done done) {
-  etcd_.Request(*this, Etcd::Swap{std::move(expected), std::move(desired)}, std::move(done));
+void CoordinatorProcess::SwapRecord(std::string expected, std::string desired, Done done) {
+  etcd_.Request(*this, Etcd::Swap{std::move(expected), std::move(desired)},
+                NotingLife(std::move(done)));
+}
+
+Etcd::Done CoordinatorProcess::NotingLife(Done done) {
+  return [this, done = std::move(done)](RecordAnswer answer, uint64_t life) {
+    if (answer) life_ = life;
+    done(std::move(answer));
+  };
 }
 
 int64_t CoordinatorProcess::UnixMillis() const { return world().now() / 1ms; }

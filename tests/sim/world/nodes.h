@@ -15,6 +15,8 @@ namespace paceline::sim {
 
 class CoordinatorProcess : public Hosted<CoordinatorHost> {
  public:
+  using Done = std::function<void(RecordAnswer)>;
+
   CoordinatorProcess(World& world, Network& network, Etcd& etcd, CoordinatorConfig config);
 
   pb::Status Status() const { return coordinator_->Status({}); }
@@ -22,8 +24,17 @@ class CoordinatorProcess : public Hosted<CoordinatorHost> {
     if (running()) After({}, [this, consent] { coordinator_->OnGoOn(consent); });
   }
 
-  void ReadRecord(Etcd::Done done) override;
-  void SwapRecord(std::string expected, std::string desired, Etcd::Done done) override;
+  // From its next start on.
+  CoordinatorConfig& config() { return config_; }
+  // As `paceline go-on` first asks. None unless it is recovering.
+  std::optional<pb::Prospect> Try(pb::GoOn consent) {
+    consent.set_trial(true);
+    return coordinator_->OnGoOn(consent);
+  }
+
+  void ReadRecord(Done done) override;
+  void SwapRecord(std::string expected, std::string desired, Done done) override;
+  uint64_t RecordLife() const override { return life_; }
   int64_t UnixMillis() const override;
 
  private:
@@ -33,7 +44,10 @@ class CoordinatorProcess : public Hosted<CoordinatorHost> {
   void OnDisconnect(Peer peer) override { coordinator_->OnDisconnect(peer); }
   void OnTick() override { coordinator_->Tick(); }
 
+  Etcd::Done NotingLife(Done done);
+
   Etcd& etcd_;
+  uint64_t life_ = 0;
   CoordinatorConfig config_;
   std::optional<Coordinator> coordinator_;
 };

@@ -43,6 +43,7 @@ void Coordinator::OnMessage(Sender from, Message message) {
 void Coordinator::OnClientBeat(Sender from, Message message) {
   pb::ClientBeat& beat = *message.envelope.mutable_client_beat();
   if (sequencer_) return sequencer_->OnClientBeat(from, std::move(beat));
+  seen_by_client_ = seen_by_client_ || beat.seen_version() > 0;
   if (recovery_) return recovery_->ExplainDelay(from.peer);
   strays_.OnBeat(from.peer, beat, host_.Now());
   if (!beat.hears_no_coordinator()) return;
@@ -76,32 +77,46 @@ void Coordinator::OnStatusRequest(Sender from, const pb::StatusRequest& request)
   if (request.has_move() && from.role == Role::kWorker) {
     throw InvalidArgument("only an operator may move a replica");
   }
-  if (request.has_go_on()) {
-    if (from.role == Role::kWorker) throw InvalidArgument("only an operator may say to go on");
-    OnGoOn(request.go_on());
+  if (request.has_go_on() && from.role == Role::kWorker) {
+    throw InvalidArgument("only an operator may say to go on");
   }
+  const auto prospect = request.has_go_on() ? OnGoOn(request.go_on()) : std::nullopt;
   Message reply;
   pb::Status& status = *reply.envelope.mutable_status() = Status(request);
+  if (prospect) *status.mutable_prospect() = *prospect;
   if (request.has_move() && sequencer_) status.set_move_refusal(sequencer_->OnMove(request.move()));
   host_.Send(from.peer, std::move(reply));
 }
 
-void Coordinator::OnGoOn(const pb::GoOn& consent) {
-  if (!recovery_) return;
-  if (generation_ < consent.generation()) return Resign(consent.generation() - 1);
-  recovery_->roll_call().Allow(consent);
+std::optional<pb::Prospect> Coordinator::OnGoOn(const pb::GoOn& consent) {
+  if (recovery_ && generation_ < consent.generation()) Resign(consent.generation() - 1);
+  if (!recovery_) return std::nullopt;
+  if (!consent.trial()) recovery_->Allow(consent);
+  return recovery_->ProspectOf(consent);
+}
+
+void Coordinator::OnReplicaBeat(Peer from, pb::ReplicaBeat beat) {
+  const uint64_t promised = beat.promised();
+  const Stamp stamp = beat.highest_stamp();
+  const uint64_t objects_to = beat.objects_to();
+  const auto at = roster_.OnBeat(from, std::move(beat));
+  if (promised > generation_) return Resign(promised);
+  if (generation_ == 0) return;
+  // Its rounds are of another history, in which they may outrank those of this generation.
+  const bool is_foreign =
+      GenerationOf(stamp) >= generation_ && !(sequencer_ && sequencer_->HasIssued(stamp));
+  if (is_foreign) return Resign(GenerationOf(stamp));
+  if (objects_to == generation_) return Resign(generation_);
+  if (at && sequencer_) sequencer_->OnReplicaBeat(*at);
 }
 
 void Coordinator::OnNodeMessage(Peer from, Message& message) {
   pb::Envelope& envelope = message.envelope;
   switch (envelope.body_case()) {
-    case pb::Envelope::kReplicaBeat: {
-      const uint64_t promised = envelope.replica_beat().promised();
-      const auto at = roster_.OnBeat(from, std::move(*envelope.mutable_replica_beat()));
-      if (promised > generation_) return Resign(promised);
-      if (at && sequencer_) sequencer_->OnReplicaBeat(*at);
-      return;
-    }
+    case pb::Envelope::kReplicaBeat:
+      return OnReplicaBeat(from, std::move(*envelope.mutable_replica_beat()));
+    case pb::Envelope::kHello:
+      return roster_.OnHello(from, envelope.hello());
     case pb::Envelope::kRelay:
       return OnRelay(from, std::move(message));
     case pb::Envelope::kFarewell:
@@ -140,7 +155,8 @@ void Coordinator::Tick() {
        .stray_workers =
            strays_.Count(host_.Now(), keeper_.record().live_workers(), roster_.LongestRoundTrip()),
        .holder_heard = roster_.holder_heard(),
-       .hears_cut_replica = roster_.HearsOneCutFromHolder()});
+       .hears_cut_replica = roster_.HearsOneCutFromHolder(keeper_.record().awaited()),
+       .awaited = recovery_ ? recovery_->awaited() : 0});
   if (recovery_) recovery_->Tick();
   FollowGeneration();
   if (sequencer_) sequencer_->Tick();
@@ -173,17 +189,20 @@ void Coordinator::FollowGeneration() {
     generation_ = keeper_.generation();
     sequencer_.reset();
     recovery_.reset();
+    roster_.EndEra();
   }
   if (roster_.Follow(keeper_.record()) && sequencer_) sequencer_->OnSlotsChanged();
-  if (recovery_ && recovery_->forgotten_slot_map()) {
-    host_.Log("etcd has forgotten a move of a replica, which the ledger restores");
-    keeper_.Reinstate(*recovery_->forgotten_slot_map());
+  if (recovery_ && recovery_->amended_record()) {
+    host_.Log("etcd's commit record is out of date, and the replicas restore it");
+    keeper_.Reinstate(*recovery_->amended_record());
     recovery_.reset();
   }
-  if (generation_ != 0 && !sequencer_ && !recovery_ && keeper_.SlotMapIsRecorded()) {
-    recovery_.emplace(config_, keeper_.record(), host_, roster_);
+  if (generation_ != 0 && !sequencer_ && !recovery_ && !keeper_.Reinstating()) {
+    recovery_.emplace(config_, keeper_, host_, roster_);
   }
+  if (recovery_ && seen_by_client_) recovery_->OnSeenByClient();
   if (!recovery_ || !recovery_->result()) return;
+  roster_.BeginEra(recovery_->result()->era);
   sequencer_.emplace(config_, host_, roster_, keeper_, *recovery_->result());
   recovery_.reset();
 }
@@ -207,8 +226,11 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
   if (sequencer_) {
     sequencer_->FillStatus(request, status);
   } else if (recovery_) {
+    for (const auto& [name, node] : recovery_->servers()) {
+      if (roster_.FindServer(name) == nullptr) *status.add_spares()->mutable_node() = node;
+    }
     status.set_waiting_for(recovery_->WaitingFor());
-    status.set_lost(recovery_->roll_call().JobIsLost());
+    status.set_lost(recovery_->JobIsLost());
   } else {
     status.set_waiting_for(keeper_.Silence() > timing::kNoticeableRecordSilence
                                ? "etcd does not answer"

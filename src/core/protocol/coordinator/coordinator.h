@@ -26,13 +26,14 @@ class Coordinator {
   void Tick();
   // Call just before a planned stop. If it is active, a standby takes over at once.
   void SayFarewell();
-  // The operator repeats it until the job commits.
-  void OnGoOn(const pb::GoOn& consent);
+  // The operator repeats it until the job commits. Returns none unless this one recovers.
+  std::optional<pb::Prospect> OnGoOn(const pb::GoOn& consent);
 
   pb::Status Status(const pb::StatusRequest& request) const;
 
  private:
   void OnClientBeat(Sender from, Message message);
+  void OnReplicaBeat(Peer from, pb::ReplicaBeat beat);
   void OnRelay(Peer from, Message message);
   void OnNodeMessage(Peer from, Message& message);
   void OnStatusRequest(Sender from, const pb::StatusRequest& request);
@@ -45,6 +46,7 @@ class Coordinator {
   ReplicaRoster roster_;
   RecordKeeper keeper_;
   uint64_t generation_ = 0;
+  bool seen_by_client_ = false;
   std::optional<Recovery> recovery_;
   std::optional<Sequencer> sequencer_;
   StrayWorkers strays_;

@@ -20,6 +20,9 @@ class CoordinatorHost : public Host {
   virtual void ReadRecord(std::function<void(RecordAnswer)> done) = 0;
   virtual void SwapRecord(std::string expected, std::string desired,
                           std::function<void(RecordAnswer)> done) = 0;
+  // Of the latest answer. An etcd has forgotten nothing between two answers with the same life, so
+  // it draws a new one whenever it starts from its disks. 0 if it cannot tell.
+  virtual uint64_t RecordLife() const = 0;
   // For the operator's list of events only.
   virtual int64_t UnixMillis() const = 0;
 };
@@ -30,7 +33,7 @@ struct CoordinatorConfig {
   std::vector<pb::Node> coordinators;
   std::vector<std::vector<pb::Node>> shards;  // Each shard's replicas.
   std::vector<pb::Node> spares;
-  bool record_may_be_old = false;  // The etcd is the operator's, whose members prove nothing.
+  bool in_memory = false;  // Replicas write their disks only as they stop.
   int64_t initial_bound = 3;
   pb::Settings initial_settings;  // Fields that are not set take their defaults.
 };

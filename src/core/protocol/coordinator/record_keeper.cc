@@ -142,16 +142,48 @@ void RecordKeeper::Learn(std::string value) {
   }
 }
 
-void RecordKeeper::Commit(Version version, RoundId round) {
-  to_commit_ = {version, round};
+Stamp RecordKeeper::first_stamp() const {
+  constexpr int kDrawnBits = kCounterBits - 4;
+  return FirstStampOf(record_.generation()) +
+         (Mix(config_.boot + record_.generation()) >> (64 - kDrawnBits));
+}
+
+void RecordKeeper::Commit(const pb::Manifest& manifest, Terms terms_before, uint64_t era) {
+  // A term may have begun with this very round, which no replica has applied yet.
+  constexpr int kTermsRecorded = 2;
+  pb::Provenance provenance;
+  Terms& terms = *provenance.mutable_terms() = std::move(terms_before);
+  NoteTerm(manifest, terms);
+  terms.DeleteSubrange(0, std::max(terms.size() - kTermsRecorded, 0));
+  provenance.set_quiet_rounds(manifest.quiet_rounds());
+  provenance.set_life(life_);
+  provenance.set_era(era);
+  to_commit_ = {manifest.version(), manifest.round(), std::move(provenance)};
   WriteIfDue();
 }
 
 void RecordKeeper::Assign(Assignments assignments) {
   const std::string before = slot_map_.SerializeAsString();
   *slot_map_.mutable_assignments() = std::move(assignments);
-  if (slot_map_.SerializeAsString() == before) return;
-  slot_map_.set_stamp(std::max(slot_map_.stamp(), FirstStampOf(record_.generation())) + 1);
+  Restamp(before);
+}
+
+void RecordKeeper::Release(Releases releases) {
+  const std::string before = slot_map_.SerializeAsString();
+  *slot_map_.mutable_releases() = std::move(releases);
+  Restamp(before);
+}
+
+void RecordKeeper::Restamp(const std::string& slot_map_before) {
+  if (slot_map_.SerializeAsString() == slot_map_before) return;
+  slot_map_.set_stamp(std::max(slot_map_.stamp(), first_stamp()) + 1);
+}
+
+void RecordKeeper::Reinstate(const pb::CommitRecord& record) {
+  slot_map_ = record.slot_map();
+  to_commit_ = {record.version(), record.round(), record.provenance()};
+  to_commit_->provenance.clear_life();
+  reinstatement_ = RequestConfirmation();
 }
 
 void RecordKeeper::Resign(uint64_t generation_seen) {
@@ -174,9 +206,10 @@ void RecordKeeper::WriteIfDue() {
   if (!to_commit_ && writes_wanted_ <= writes_begun_ && host_.Now() - asked_at_ < interval) return;
   pb::CommitRecord desired = record_;
   *desired.mutable_slot_map() = slot_map_;
-  if (const auto commit = std::exchange(to_commit_, std::nullopt)) {
-    desired.set_version(commit->first);
-    desired.set_round(commit->second);
+  if (auto commit = std::exchange(to_commit_, std::nullopt)) {
+    desired.set_version(commit->version);
+    desired.set_round(commit->round);
+    *desired.mutable_provenance() = std::move(commit->provenance);
   }
   Write(std::move(desired));
 }
@@ -184,9 +217,16 @@ void RecordKeeper::WriteIfDue() {
 void RecordKeeper::Write(pb::CommitRecord desired) {
   desired.set_write(++writes_begun_);  // No two values are equal, so a late swap finds no match.
   desired.set_cut_off(standing_.cut_off);
+  desired.set_awaited(standing_.awaited);
   desired.set_live_workers(static_cast<uint32_t>(standing_.live_workers));
   busy_ = true;
   Swap(desired);
+}
+
+// A write that succeeds then no longer shows that nobody else has held the record meanwhile.
+bool RecordKeeper::MayHaveBeenPutBack() const {
+  if (host_.RecordLife() != life_) return true;
+  return life_ == 0 && host_.Now() - answered_at_ > timing::kLongestUnprovedGap;
 }
 
 void RecordKeeper::Swap(const pb::CommitRecord& desired) {
@@ -196,6 +236,8 @@ void RecordKeeper::Swap(const pb::CommitRecord& desired) {
     // A swap that timed out may still land after any read, so only repeating it settles it.
     if (!answer) return Swap(desired);
     busy_ = false;
+    if (MayHaveBeenPutBack()) holding_ = false;
+    life_ = host_.RecordLife();
     answered_at_ = host_.Now();
     const bool written = *answer == desired.SerializeAsString();
     Learn(*std::move(answer));

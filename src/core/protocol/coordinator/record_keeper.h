@@ -5,18 +5,21 @@
 
 #include "core/protocol/coordinator/coordinator_host.h"
 #include "core/protocol/fading_peak.h"
+#include "core/protocol/ledger/lineage.h"
 #include "core/protocol/timing/replication.h"
 
 namespace paceline {
 
 using Assignments = google::protobuf::RepeatedPtrField<pb::Assignment>;
+using Releases = google::protobuf::RepeatedPtrField<pb::Release>;
 
 // A coordinator's dealings with the commit record. A standby watches it, and swaps in a new
 // generation once the holder has stopped writing, or has written that it is cut off. The holder
 // commits rounds by swapping it.
 class RecordKeeper {
  public:
-  static constexpr uint32_t kFormat = 2;  // In format 1, etcd held the slot map inside the record.
+  // In format 1, etcd held the slot map inside the record. Before 3 a record had no provenance.
+  static constexpr uint32_t kFormat = 3;
 
   // `changed` is called after each answer from etcd.
   RecordKeeper(const CoordinatorConfig& config, CoordinatorHost& host,
@@ -29,6 +32,7 @@ class RecordKeeper {
     size_t stray_workers = 0;
     std::optional<Time> holder_heard;  // By any replica.
     bool hears_cut_replica = false;    // A replica that the holder does not reach.
+    Peer awaited = 0;                  // A silent server that its own recovery waits for.
   };
 
   void Tick(const Standing& standing);
@@ -38,19 +42,25 @@ class RecordKeeper {
 
   // The generation that this coordinator holds; 0 while it stands by.
   uint64_t generation() const { return holding_ ? record_.generation() : 0; }
+  // The holder's stamps lie above this. Another history may use the same generation, but not them.
+  Stamp first_stamp() const;
   // As last read or written.
   const pb::CommitRecord& record() const { return record_; }
+  // Whether etcd has run without a break since it took the commit. If not, that is only a floor.
+  bool Proved() const { return life_ != 0 && record_.provenance().life() == life_; }
   // How long etcd has left a request unanswered.
   Duration Silence() const;
 
   // Done once record() shows the round. It cannot be taken back.
-  void Commit(Version version, RoundId round);
+  void Commit(const pb::Manifest& manifest, Terms terms_before, uint64_t era);
   // What the holder's next write will say. Done once record() shows it.
   const Assignments& assignments() const { return slot_map_.assignments(); }
   void Assign(Assignments assignments);
-  // Puts back a later slot map, which etcd has forgotten.
-  void Reinstate(pb::SlotMap slot_map) { slot_map_ = std::move(slot_map); }
-  bool SlotMapIsRecorded() const { return slot_map_.stamp() == record_.slot_map().stamp(); }
+  const Releases& releases() const { return slot_map_.releases(); }
+  void Release(Releases releases);
+  // Puts back the commit and the slot map that `record` has, and etcd has forgotten.
+  void Reinstate(const pb::CommitRecord& record);
+  bool Reinstating() const { return !Confirmed(reinstatement_); }
   // Stands by, and tries for a generation above this one at once if nobody else has the record.
   void Resign(uint64_t generation_seen);
 
@@ -59,6 +69,14 @@ class RecordKeeper {
   bool Confirmed(uint64_t ticket) const { return writes_done_ >= ticket; }
 
  private:
+  struct Commitment {
+    Version version = 0;
+    RoundId round = 0;
+    pb::Provenance provenance;
+  };
+
+  void Restamp(const std::string& slot_map_before);
+  bool MayHaveBeenPutBack() const;
   void Watch();
   void OnRead(Time asked, RecordAnswer answer);
   void WriteIfDue();
@@ -78,6 +96,7 @@ class RecordKeeper {
 
   std::string value_;
   pb::CommitRecord record_;
+  uint64_t life_ = 0;
   bool holding_ = false;
   bool busy_ = false;
   Standing standing_;
@@ -94,11 +113,12 @@ class RecordKeeper {
   std::optional<uint64_t> given_up_;
   std::optional<Time> better_placed_since_;
 
-  std::optional<std::pair<Version, RoundId>> to_commit_;
+  std::optional<Commitment> to_commit_;
   pb::SlotMap slot_map_;
   uint64_t writes_begun_ = 0;
   uint64_t writes_done_ = 0;
   uint64_t writes_wanted_ = 0;
+  uint64_t reinstatement_ = 0;  // A ticket.
 };
 
 }  // namespace paceline

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "core/protocol/coordinator/record_keeper.h"
 #include "core/protocol/coordinator/replica_roster.h"
 #include "core/protocol/coordinator/roll_call.h"
 
@@ -16,54 +17,74 @@ struct Inheritance {
   Version committed_version = 0;
   RoundId committed_round = 0;
   std::optional<pb::Squares> committed_squares = {};
+  uint64_t era = 0;
+  std::vector<pb::Release> given_up = {};  // At the operator's word.
 };
 
 // A new generation's first task: to fence off the older ones, and learn what they may have
 // committed.
 class Recovery {
  public:
-  Recovery(const CoordinatorConfig& config, const pb::CommitRecord& record, Host& host,
+  Recovery(const CoordinatorConfig& config, const RecordKeeper& keeper, Host& host,
            const ReplicaRoster& roster);
+  Recovery(const Recovery&) = delete;
+  Recovery& operator=(const Recovery&) = delete;
 
   void OnReply(Peer from, const pb::PromiseReply& reply);
   void OnLedger(pb::LedgerState ledger);
   void Tick();
+  // A client has seen a version, so the job is not new, whatever its folders say.
+  void OnSeenByClient() { testimony_.seen_by_client = true; }
 
-  RollCall& roll_call() { return roll_call_; }
-  const RollCall& roll_call() const { return roll_call_; }
+  void Allow(pb::GoOn consent) { consent_ = std::move(consent); }
+  pb::Prospect ProspectOf(const pb::GoOn& consent) const;
+  bool JobIsLost() const { return CallRoll(consent_).JobIsLost(); }
+  // All that may hold a shard.
+  const std::map<std::string, pb::Node>& servers() const { return testimony_.servers; }
+  // One of them that must answer, and has not. 0 if there is none.
+  Peer awaited() const { return awaited_; }
   std::optional<Inheritance>& result() { return result_; }
   // A generation that a replica has promised to another coordinator; 0 if none is in the way.
   uint64_t refused_by() const { return refused_by_; }
-  // Set if the replicas know a later slot map than the record. Recovery must start again under it.
-  const std::optional<pb::SlotMap>& forgotten_slot_map() const { return forgotten_slot_map_; }
-  std::string WaitingFor() const;
+  // Set if the replicas know better than the record. Recovery must start again under this one.
+  const std::optional<pb::CommitRecord>& amended_record() const { return amended_record_; }
+  const std::string& WaitingFor() const { return waiting_for_; }
   // Once it has taken long, tells a client why, so that the client's timeouts name the cause.
   void ExplainDelay(Peer client);
 
  private:
   using Held = pb::PromiseReply::Held;
 
-  void CompareSlotMap(const pb::SlotMap& slot_map);
+  void Meet(const pb::Node& node);
+  void MeetServersOf(const pb::SlotMap& slot_map);
+  void Withdraw(const std::string& name);
   void ForgetTheUnreachable();
   void CountFenced();
   bool Fenced(uint32_t shard) const;
-  bool Holds(const ReplicaRoster::Slot& slot, RoundId round) const;
-  bool Remembers(uint32_t shard, const Held& committed) const;
+  RollCall CallRoll(const pb::GoOn& consent) const;
+  std::string Obstacle(const RollCall& roll_call, const pb::GoOn& consent) const;
+  // Null if it has not answered for its slot.
+  const pb::PromiseReply* ReplyOf(const ReplicaRoster::Slot& slot) const;
+  bool SlotHolds(const ReplicaRoster::Slot& slot, RoundId round) const;
   bool EveryShardHolds(RoundId round) const;
   // Sets nothing if the round does not clip. False if it does, and a shard's part is yet to come.
   bool FindSquares(RoundId round, std::optional<pb::Squares>& squares) const;
-  Held HighestCommitted() const;
-  RoundId ChooseBase() const;
-  void AskForLedger();
+  Held ChooseBase(const Tip& committed) const;
+  void Review();
+  void AskForLedger(RoundId base);
 
+  const CoordinatorConfig& config_;
   Host& host_;
   const ReplicaRoster& roster_;
   pb::Promise promise_;
-  Held recorded_;
-  pb::SlotMap slot_map_;
-  std::optional<pb::SlotMap> forgotten_slot_map_;
-  std::map<Peer, pb::PromiseReply> replies_;
-  RollCall roll_call_;
+  pb::GoOn consent_;
+  Testimony testimony_;
+  const pb::CommitRecord& record_ = testimony_.record;
+  std::map<Peer, std::string> names_;
+  std::map<std::string, Time> answered_at_;
+  std::optional<pb::CommitRecord> amended_record_;
+  std::string waiting_for_;
+  Peer awaited_ = 0;
   uint32_t shards_fenced_ = 0;
   uint64_t refused_by_ = 0;
   std::optional<RoundId> base_;

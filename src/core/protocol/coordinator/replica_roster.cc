@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 #include <utility>
 
 #include "core/protocol/timing/replication.h"
@@ -16,12 +18,46 @@ constexpr size_t kShardsNamed = 3;
 
 bool IsClosing(const pb::SlotMap& slot_map, uint32_t shard) {
   return std::ranges::any_of(slot_map.assignments(), [&](const pb::Assignment& entry) {
-    return entry.shard() == shard && entry.stage() == pb::Assignment::INCOMING && entry.closing();
+    return entry.shard() == shard && IsClosing(entry);
   });
 }
 
+bool IsClosing(const pb::Assignment& entry) {
+  return entry.stage() == pb::Assignment::INCOMING && entry.closing();
+}
+
+const pb::Node& AsConfigured(const CoordinatorConfig& config, const pb::Node& recorded) {
+  for (const std::vector<pb::Node>& shard : config.shards) {
+    const auto node = std::ranges::find(shard, recorded.name(), &pb::Node::name);
+    if (node != shard.end()) return *node;
+  }
+  const auto spare = std::ranges::find(config.spares, recorded.name(), &pb::Node::name);
+  return spare != config.spares.end() ? *spare : recorded;
+}
+
+Seating SeatingOf(const CoordinatorConfig& config, const pb::SlotMap& slot_map) {
+  Seating nodes = config.shards;
+  for (const pb::Assignment& entry : slot_map.assignments()) {
+    if (entry.shard() >= nodes.size() || entry.index() >= config.shards[0].size()) {
+      throw Error("the commit record in etcd names a slot that this job file does not have");
+    }
+    const pb::Node& node = AsConfigured(config, entry.node());
+    if (entry.stage() == pb::Assignment::ASSIGNED) nodes[entry.shard()][entry.index()] = node;
+    if (entry.stage() == pb::Assignment::INCOMING) nodes[entry.shard()].push_back(node);
+  }
+  return nodes;
+}
+
+std::optional<std::string> SeatedTwice(const Seating& seating) {
+  std::set<std::string_view> seated;
+  for (const pb::Node& node : std::views::join(seating)) {
+    if (!seated.insert(node.name()).second) return node.name();
+  }
+  return std::nullopt;
+}
+
 ReplicaRoster::ReplicaRoster(const CoordinatorConfig& config, Host& host)
-    : config_(config), host_(host), slots_(config.shards.size()) {
+    : config_(config), host_(host), slots_(config.shards.size()), started_(host.Now()) {
   Reassign();
 }
 
@@ -31,27 +67,23 @@ bool ReplicaRoster::Follow(const pb::CommitRecord& record) {
     return a.stage() == b.stage() && a.shard() == b.shard() && a.index() == b.index() &&
            a.node().name() == b.node().name();
   };
-  if (std::ranges::equal(assignments_, record.slot_map().assignments(), same)) return false;
-  assignments_.assign(record.slot_map().assignments().begin(),
-                      record.slot_map().assignments().end());
+  if (std::ranges::equal(slot_map_.assignments(), record.slot_map().assignments(), same))
+    return false;
+  slot_map_ = record.slot_map();
   Reassign();
   return true;
 }
 
 // Everybody stands up and the chosen sit down again, so that what was heard of each stays with it.
 void ReplicaRoster::Reassign() {
-  std::vector<std::vector<pb::Node>> nodes = config_.shards;
-  for (const pb::Assignment& entry : assignments_) {
-    if (entry.shard() >= shards() || entry.index() >= voters()) {
-      throw Error("the commit record in etcd names a slot that this job file does not have");
-    }
-    const pb::Node& node = AsConfigured(entry.node());
-    if (entry.stage() == pb::Assignment::ASSIGNED) nodes[entry.shard()][entry.index()] = node;
-    if (entry.stage() == pb::Assignment::INCOMING) nodes[entry.shard()].push_back(node);
-    if (entry.stage() == pb::Assignment::RESERVE) {
-      spares_.try_emplace(node.name(), Spare{{node, PeerOfNode(node.name())}, entry.shard()});
-      host_.Introduce(node);
-    }
+  Seating nodes = SeatingOf(config_, slot_map_);
+  // No recovery goes on under such a slot map, but it may find a later one that fits.
+  if (SeatedTwice(nodes)) nodes = config_.shards;
+  for (const pb::Assignment& entry : slot_map_.assignments()) {
+    if (entry.stage() != pb::Assignment::RESERVE) continue;
+    const pb::Node& node = AsConfigured(config_, entry.node());
+    spares_.try_emplace(node.name(), Spare{{node, PeerOfNode(node.name())}, entry.shard()});
+    host_.Introduce(node);
   }
   positions_.clear();
   for (uint32_t shard = 0; shard < shards(); ++shard) {
@@ -61,9 +93,6 @@ void ReplicaRoster::Reassign() {
       const Spare heard = std::exchange(spares_[node.name()], {});
       spares_.erase(node.name());
       const Peer peer = PeerOfNode(node.name());
-      if (positions_.contains(peer)) {
-        throw Error(node.name() + " has one slot in the job file and another in etcd's record");
-      }
       positions_[peer] = {shard, static_cast<uint32_t>(slots_[shard].size())};
       Slot& slot = slots_[shard].emplace_back(heard.shard == shard ? static_cast<const Slot&>(heard)
                                                                    : Slot{.beat = heard.beat});
@@ -74,14 +103,13 @@ void ReplicaRoster::Reassign() {
   }
 }
 
-// A job whose folders were copied has new addresses, which the record cannot know.
-const pb::Node& ReplicaRoster::AsConfigured(const pb::Node& recorded) const {
-  for (const std::vector<pb::Node>& shard : config_.shards) {
-    const auto node = std::ranges::find(shard, recorded.name(), &pb::Node::name);
-    if (node != shard.end()) return *node;
-  }
-  const auto spare = std::ranges::find(config_.spares, recorded.name(), &pb::Node::name);
-  return spare != config_.spares.end() ? *spare : recorded;
+void ReplicaRoster::BeginEra(uint64_t era) {
+  era_ = era;
+  const auto review = [&](Slot& server) {
+    if (server.beat.era() != era) server.beat.clear_caught_up();
+  };
+  for (std::vector<Slot>& shard : slots_) std::ranges::for_each(shard, review);
+  for (auto& [name, spare] : spares_) review(spare);
 }
 
 std::optional<uint32_t> ReplicaRoster::LastPrimary(uint32_t shard) const {
@@ -93,7 +121,7 @@ std::optional<uint32_t> ReplicaRoster::LastPrimary(uint32_t shard) const {
 
 std::optional<uint32_t> ReplicaRoster::SlotOnOffer(uint32_t shard) const {
   if (slots_[shard].size() == voters()) return std::nullopt;
-  for (const pb::Assignment& entry : assignments_) {
+  for (const pb::Assignment& entry : slot_map_.assignments()) {
     if (entry.shard() == shard && entry.stage() == pb::Assignment::INCOMING) return entry.index();
   }
   return std::nullopt;
@@ -105,7 +133,7 @@ void ReplicaRoster::OnOffer(Peer from, const pb::Node& node) {
     spares_[node.name()] = {{node, from, {}, host_.Now()}};
     host_.Introduce(node);
   }
-  for (const pb::Assignment& entry : assignments_) {
+  for (const pb::Assignment& entry : slot_map_.assignments()) {
     if (entry.node().name() != node.name()) continue;
     Message message;
     *message.envelope.mutable_assignment() = entry;
@@ -113,12 +141,35 @@ void ReplicaRoster::OnOffer(Peer from, const pb::Node& node) {
   }
 }
 
+// It counts as heard only once it answers a greeting.
+void ReplicaRoster::OnHello(Peer from, const pb::Node& node) {
+  if (PeerOfNode(node.name()) != from) throw InvalidArgument("a hello has another's name");
+  if (FindServer(node.name()) != nullptr) return;
+  spares_[node.name()] = {{node, from}};
+  host_.Introduce(node);
+  host_.Send(from, {});
+}
+
+const ReplicaRoster::Slot* ReplicaRoster::FindServer(const std::string& name) const {
+  if (const auto at = Find(PeerOfNode(name))) return &slot(*at);
+  const auto spare = spares_.find(name);
+  return spare == spares_.end() ? nullptr : &spare->second;
+}
+
+bool ReplicaRoster::Reaches(const std::string& name) const {
+  const Slot* server = FindServer(name);
+  return server != nullptr && Reachable(*server);
+}
+
+bool ReplicaRoster::HasMetAll() const { return host_.Now() - started_ >= timing::kTimeToMeet; }
+
 std::optional<ReplicaRoster::Position> ReplicaRoster::Find(Peer peer) const {
   const auto found = positions_.find(peer);
   return found == positions_.end() ? std::nullopt : std::optional(found->second);
 }
 
 std::optional<ReplicaRoster::Position> ReplicaRoster::OnBeat(Peer from, pb::ReplicaBeat beat) {
+  if (era_ != 0 && beat.era() != era_) beat.clear_caught_up();
   const std::optional<Position> at = Find(beat.relayed() ? PeerOfNode(beat.node().name()) : from);
   if (!at) {
     if (beat.relayed()) return std::nullopt;
@@ -237,15 +288,18 @@ Duration ReplicaRoster::LongestRoundTrip() const {
   return micros * 1us;
 }
 
-bool ReplicaRoster::HearsOneCutFromHolder() const {
+bool ReplicaRoster::HearsOneCutFromHolder(Peer awaited) const {
   const auto is_cut = [this](const Slot& slot) {
     const bool hears_holder = slot.beat.promised() >= generation_ &&
                               slot.beat.has_coordinator_millis_ago() &&
                               slot.beat.coordinator_millis_ago() * 1ms < timing::kLongestStall;
     return !hears_holder && IsRecent(slot.heard_directly);
   };
-  return std::ranges::any_of(
-      slots_, [&](const std::vector<Slot>& shard) { return std::ranges::any_of(shard, is_cut); });
+  const auto is_awaited = [&](const Slot& spare) {
+    return spare.peer == awaited && Reachable(spare);
+  };
+  return std::ranges::any_of(std::views::join(slots_), is_cut) ||
+         std::ranges::any_of(std::views::values(spares_), is_awaited);
 }
 
 pb::Capacity ReplicaRoster::CapacityOf(uint32_t shard) const {

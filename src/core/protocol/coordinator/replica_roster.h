@@ -17,6 +17,16 @@ constexpr Version kCloseVersions = 2;
 
 // Whether a newcomer to the shard may take its slot with the next round.
 bool IsClosing(const pb::SlotMap& slot_map, uint32_t shard);
+bool IsClosing(const pb::Assignment& entry);
+
+// A job whose folders were copied has new addresses, which the record cannot know.
+const pb::Node& AsConfigured(const CoordinatorConfig& config, const pb::Node& recorded);
+
+// Who holds each shard's slots. During a move the newcomer follows the voters.
+using Seating = std::vector<std::vector<pb::Node>>;
+Seating SeatingOf(const CoordinatorConfig& config, const pb::SlotMap& slot_map);
+// A server that holds two slots, because the job file was edited after that slot map was made.
+std::optional<std::string> SeatedTwice(const Seating& seating);
 
 // What every coordinator, standby or active, has heard from the replicas.
 class ReplicaRoster {
@@ -44,7 +54,12 @@ class ReplicaRoster {
 
   // Places the servers as the commit record says. True if anything changed.
   bool Follow(const pb::CommitRecord& record);
+  // A replica that is of another era does not count as caught up, whatever it says.
+  void BeginEra(uint64_t era);
+  void EndEra() { era_ = 0; }
+  uint64_t era() const { return era_; }
   void OnOffer(Peer from, const pb::Node& node);
+  void OnHello(Peer from, const pb::Node& node);
   // None if the beat is out of date, or from a node without a slot.
   std::optional<Position> OnBeat(Peer from, pb::ReplicaBeat beat);
   void OnDisconnect(Peer peer);
@@ -61,6 +76,11 @@ class ReplicaRoster {
   const std::vector<Slot>& slots(uint32_t shard) const { return slots_[shard]; }
   const Slot& slot(Position at) const { return slots_[at.shard][at.index]; }
   std::optional<Position> Find(Peer peer) const;
+  // With a slot or without. Null if it is unknown.
+  const Slot* FindServer(const std::string& name) const;
+  bool Reaches(const std::string& name) const;
+  // Whether this process has listened for long enough to know of every server that runs.
+  bool HasMetAll() const;
   // The slot that the latest directive to any of the shard's replicas named.
   std::optional<uint32_t> LastPrimary(uint32_t shard) const;
   // The slot that the shard's newcomer is to take.
@@ -90,8 +110,9 @@ class ReplicaRoster {
   bool HasMajority(uint32_t shard) const;
   // Whether no majority of some shard is reachable, caught up or not.
   bool CutOff() const;
-  // Whether a replica is heard that does not hear the holder of the record.
-  bool HearsOneCutFromHolder() const;
+  // Whether a replica is heard that does not hear the holder of the record, or the spare that
+  // the holder awaits.
+  bool HearsOneCutFromHolder(Peer awaited) const;
   // Between any reachable replica and its peers, lately.
   Duration LongestRoundTrip() const;
   // The least memory of any replica, and as much disk as a majority has: one full disk is a fault
@@ -103,22 +124,23 @@ class ReplicaRoster {
 
  private:
   void Reassign();
-  const pb::Node& AsConfigured(const pb::Node& recorded) const;
   void TakeTestimony(const Slot& witness, uint32_t shard);
   bool IsRecent(std::optional<Time> heard, Duration grace = 0s) const;
   bool NeedsRelay(const Slot& slot) const;
 
   const CoordinatorConfig& config_;
   Host& host_;
-  std::vector<pb::Assignment> assignments_;
+  pb::SlotMap slot_map_;
   std::map<std::string, Spare> spares_;
   std::vector<std::vector<Slot>> slots_;
   absl::flat_hash_map<Peer, Position> positions_;
+  Time started_;
   Time excused_until_;
   Time last_heard_;
   Time greeted_;
   bool active_ = false;
   uint64_t generation_ = 0;
+  uint64_t era_ = 0;
   std::optional<Time> holder_heard_;
 };
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 namespace paceline {
 namespace {
@@ -17,69 +16,312 @@ std::string MachineOf(const pb::Node& node) {
   return node.address().substr(0, node.address().rfind(':'));
 }
 
+Copy CopyOf(const std::string& name, const pb::PromiseReply& reply) {
+  const Version version = reply.applied().version();
+  return {{version, reply.applied().round(), &reply.terms(), version - reply.quiet_rounds()},
+          &reply.slot_map(),
+          name};
+}
+
+// The record lists only its last terms. A replica that has reached one of them knows the rest.
+Terms TermsOf(const pb::CommitRecord& record, const Testimony::Replies& replies) {
+  const Terms& recorded = record.provenance().terms();
+  if (recorded.empty()) return {};
+  for (const auto& [name, reply] : replies) {
+    const auto first = std::ranges::find(reply.terms(), recorded[0].id(), &pb::Term::id);
+    if (first == reply.terms().end()) continue;
+    Terms terms(reply.terms().begin(), first);
+    ExtendTerms(recorded, terms);
+    return terms;
+  }
+  return recorded;
+}
+
 }  // namespace
 
-bool RollCall::RecordVouches() const {
-  const auto is_ahead = [this](const auto& reply) { return reply.applied().round() > recorded_; };
-  return recorded_ != 0 && std::ranges::none_of(std::views::values(replies_), is_ahead);
+bool Holds(const pb::PromiseReply& reply, RoundId round) {
+  return reply.applied().round() == round ||
+         std::ranges::count(reply.logged(), round, &pb::PromiseReply::Held::round) > 0;
 }
 
-bool RollCall::HasMajorityWithData(uint32_t shard) const {
-  return roster_.Majority(shard, [this](const ReplicaRoster::Slot& slot) {
-    const auto reply = replies_.find(slot.peer);
-    return reply != replies_.end() && !IsEmpty(reply->second);
-  });
+RollCall::RollCall(const CoordinatorConfig& config, const ReplicaRoster& roster,
+                   const Testimony& testimony, const pb::GoOn& consent)
+    : config_(config),
+      record_(testimony.record),
+      roster_(roster),
+      testimony_(testimony),
+      consent_(consent),
+      recorded_terms_(TermsOf(record_, testimony.replies)) {
+  Judge(/*with_floor=*/true);
+  if (objection_.empty() || !MayGiveUpFloor()) return;
+  given_up_floor_ = committed().version;
+  Judge(/*with_floor=*/false);
+  if (objection_.empty() && committed().version > 0) return;
+  given_up_floor_ = 0;
+  Judge(/*with_floor=*/true);
 }
 
-std::vector<const pb::Node*> RollCall::Awaited() const {
-  const bool vouches = RecordVouches();
-  std::vector<const pb::Node*> awaited;
-  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-    if (vouches && (!config_.record_may_be_old || HasMajorityWithData(shard))) continue;
-    for (const auto& slot : std::span(roster_.slots(shard)).first(roster_.voters())) {
-      const bool excused = std::ranges::count(consent_.without(), slot.node.name()) > 0;
-      if (!excused && !replies_.contains(slot.peer)) awaited.push_back(&slot.node);
+void RollCall::Judge(bool with_floor) {
+  GatherCopies(with_floor);
+  histories_ = SortIntoHistories(copies_);
+  if (histories_.size() > 1) {
+    for (History& history : histories_) history.runs = UnprovedShards(history).empty();
+  }
+  chosen_ = ChooseHistory(histories_, consent_.history());
+  if (chosen_ != nullptr) unproved_shards_ = UnprovedShards(*chosen_);
+  silent_ = Silent(Awaited());
+  objection_ = Object();
+}
+
+void RollCall::GatherCopies(bool with_floor) {
+  copies_.clear();
+  if (with_floor) {
+    const Tip tip{record_.version(), record_.round(),
+                  recorded_terms_.empty() ? nullptr : &recorded_terms_,
+                  record_.version() - record_.provenance().quiet_rounds()};
+    copies_.push_back({tip, &record_.slot_map()});
+    for (const auto& [name, reply] : testimony_.withdrawn) {
+      if (!IsExcused(name)) copies_.push_back(CopyOf(name, reply));
     }
   }
-  return awaited;
+  for (const auto& [name, reply] : testimony_.replies) copies_.push_back(CopyOf(name, reply));
+}
+
+// ---- Proof
+
+const Copy* RollCall::RecordCopy() const {
+  return !copies_.empty() && copies_.front().holder.empty() ? &copies_.front() : nullptr;
+}
+
+bool RollCall::RecordProves(const History& history) const {
+  return testimony_.record_is_proved && record_.round() == history.tip().round &&
+         RecordCopy() != nullptr && history.Has(*RecordCopy());
+}
+
+// Every committed round had the vote of one of them, and none has forgotten a vote.
+bool RollCall::IsWitnessed(const History& history, const Seating& seating, uint32_t shard) const {
+  const auto is_witness = [&](const pb::Node& node) {
+    const auto reply = testimony_.replies.find(node.name());
+    return reply != testimony_.replies.end() && reply->second.witness() &&
+           reply->second.shard() == shard &&
+           !PartingOf(CopyOf({}, reply->second).tip, history.tip());
+  };
+  const auto voters = std::span(seating[shard]).first(roster_.voters());
+  const size_t witnesses = std::ranges::count_if(voters, is_witness);
+  const auto is_majority = [&](size_t count) { return count > voters.size() / 2; };
+  // A move that was closing may have been made and forgotten, with later rounds on its new holders.
+  const auto holds_once_moved = [&](const pb::Assignment& entry) {
+    if (entry.shard() != shard || !IsClosing(entry)) return true;
+    return is_majority(witnesses + (is_witness(entry.node()) ? 1 : 0) -
+                       (is_witness(voters[entry.index()]) ? 1 : 0));
+  };
+  return is_majority(witnesses) &&
+         std::ranges::all_of(history.LatestSlotMap().assignments(), holds_once_moved);
+}
+
+std::vector<uint32_t> RollCall::UnprovedShards(const History& history) const {
+  if (RecordProves(history)) return {};
+  const Seating seating = SeatingOf(config_, history.LatestSlotMap());
+  std::vector<uint32_t> shards;
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    if (!IsWitnessed(history, seating, shard)) shards.push_back(shard);
+  }
+  return shards;
+}
+
+// ---- Who must answer
+
+RollCall::Names RollCall::Everybody() const {
+  const auto names = std::views::keys(testimony_.servers);
+  return {names.begin(), names.end()};
+}
+
+RollCall::Names RollCall::Awaited() const {
+  if (chosen_ == nullptr || unproved_shards_.size() == roster_.shards()) return Everybody();
+  // One shard's proof covers the slot map, so no other server can hold a round that these lack.
+  Names names;
+  const pb::SlotMap& slot_map = chosen_->LatestSlotMap();
+  const Seating seating = unproved_shards_.empty() ? Seating() : SeatingOf(config_, slot_map);
+  for (const uint32_t shard : unproved_shards_) {
+    const size_t count = roster_.voters() + (IsClosing(slot_map, shard) ? 1 : 0);
+    for (const pb::Node& node : std::span(seating[shard]).first(count)) names.insert(node.name());
+  }
+  for (const auto& [name, node] : testimony_.servers) {
+    if (roster_.Reaches(name) && roster_.FindServer(name)->beat.objects_to() != 0)
+      names.insert(name);
+  }
+  return names;
+}
+
+RollCall::Names RollCall::Silent(Names names) const {
+  if (chosen_ != nullptr) {
+    for (const pb::Release& release : chosen_->LatestSlotMap().releases()) {
+      if (release.away() && !roster_.Reaches(release.name())) names.erase(release.name());
+    }
+  }
+  // A spare that offers itself holds nothing.
+  for (const auto& [name, spare] : roster_.spares()) {
+    if (!spare.shard && roster_.Reachable(spare)) names.erase(name);
+  }
+  std::erase_if(names, [this](const std::string& name) {
+    return testimony_.replies.contains(name) || IsExcused(name);
+  });
+  return names;
+}
+
+bool RollCall::IsExcused(const std::string& name) const {
+  return std::ranges::count(consent_.without(), name) > 0;
+}
+
+// ---- What is left of the job
+
+std::optional<uint32_t> RollCall::ShardWithoutCommit() const {
+  const Seating seating = SeatingOf(config_, chosen_->LatestSlotMap());
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    const auto holds = [&](const pb::Node& node) {
+      const auto reply = testimony_.replies.find(node.name());
+      return reply != testimony_.replies.end() && Holds(reply->second, committed().round);
+    };
+    if (std::ranges::none_of(seating[shard], holds)) return shard;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> RollCall::Lack() const {
+  const std::optional<uint32_t> shard = ShardWithoutCommit();
+  if (!shard) return std::nullopt;
+  std::string lack = fmt::format(
+      "a replica of shard {} that holds version {}, which was committed. If none is left, restore "
+      "a checkpoint into a new job",
+      *shard, committed().version);
+  if (histories_.size() > 1) lack += ", or choose another history: " + DescribeHistories();
+  return lack;
+}
+
+// What a job in memory has on its disks is from its last stop, and may be older than a checkpoint.
+bool RollCall::MayGiveUpFloor() const {
+  return consent_.from_less() && !config_.in_memory && chosen_ != nullptr &&
+         !unproved_shards_.empty() && HasHeardAll() && ShardWithoutCommit();
 }
 
 bool RollCall::AllAreEmpty() const {
-  return recorded_ == 0 && std::ranges::all_of(std::views::values(replies_), IsEmpty);
+  return std::ranges::all_of(copies_, [](const Copy& copy) { return copy.tip.version == 0; }) &&
+         std::ranges::all_of(std::views::values(testimony_.replies), IsEmpty);
 }
 
 pb::PromiseReply::Founding RollCall::Founding() const {
   // Those that are left out may hold the whole job.
-  auto founding =
-      consent_.without().empty() ? pb::PromiseReply::UNFOUNDED : pb::PromiseReply::UNKNOWN;
-  for (const auto& [peer, reply] : replies_) founding = std::max(founding, reply.founding());
+  const bool in_doubt = !consent_.without().empty() || testimony_.seen_by_client;
+  auto founding = in_doubt ? pb::PromiseReply::UNKNOWN : pb::PromiseReply::UNFOUNDED;
+  for (const auto& [name, reply] : testimony_.replies)
+    founding = std::max(founding, reply.founding());
   return founding;
 }
 
 bool RollCall::JobIsLost() const {
-  return AllAreEmpty() && Founding() == pb::PromiseReply::FOUNDED && Awaited().empty();
+  return AllAreEmpty() && Founding() == pb::PromiseReply::FOUNDED && HasHeardAll();
 }
 
-std::string RollCall::Objection() const {
-  if (const auto awaited = Awaited(); !awaited.empty()) {
-    std::set<std::string> machines;
-    for (const pb::Node* node : awaited) machines.insert(MachineOf(*node));
-    const bool may_be_new = AllAreEmpty() && Founding() != pb::PromiseReply::FOUNDED;
+// ---- Objections
+
+std::string RollCall::Object() const {
+  if (!silent_.empty()) return ObjectToSilence();
+  if (chosen_ == nullptr) return "the operator to choose a history: " + DescribeHistories();
+  if (AllAreEmpty()) return ObjectToEmptiness();
+  if (unproved_shards_.size() == roster_.shards() && !roster_.HasMetAll())
+    return "any spare that the job file lacks to report";
+  if (const auto name = SeatedTwice(SeatingOf(config_, chosen_->LatestSlotMap()))) {
     return fmt::format(
-        "every replica to answer, since {}. Start {}{} on {:.200}, or see `paceline {} --help`",
-        may_be_new ? "none that has answered holds the job" : "etcd's commit record may be behind",
-        awaited.front()->name(), awaited.size() > 1 ? " and the others" : "",
-        fmt::to_string(fmt::join(machines, ", ")), may_be_new ? "found" : "go-on");
+        "a job file that fits the data: {} has one slot in it, and another in the job's own list. "
+        "Put back the job file from before it was given a `shard`, and restart the coordinators",
+        *name);
   }
-  if (JobIsLost()) {
+  // Otherwise the holder may join in later, even by way of a peer: it can hold nothing newer.
+  const bool is_certain = unproved_shards_.empty() && histories_.size() == 1;
+  return is_certain ? "" : Lack().value_or("");
+}
+
+std::string RollCall::ObjectToSilence() const {
+  Names machines;
+  for (const std::string& name : silent_) machines.insert(MachineOf(testimony_.servers.at(name)));
+  const bool may_be_new = AllAreEmpty() && Founding() != pb::PromiseReply::FOUNDED;
+  return fmt::format(
+      "every replica to answer, since {}. Start {}{} on {:.200}, or see `paceline {} --help`",
+      may_be_new ? "none that has answered holds the job" : "etcd's commit record may be behind",
+      *silent_.begin(), silent_.size() > 1 ? " and the others" : "",
+      fmt::to_string(fmt::join(machines, ", ")), may_be_new ? "found" : "go-on");
+}
+
+std::string RollCall::ObjectToEmptiness() const {
+  if (Founding() == pb::PromiseReply::FOUNDED) {
     return "a disk that holds the job: it has run before, and every replica is empty. If none is "
            "left, restore a checkpoint into a new job";
   }
-  if (AllAreEmpty() && Founding() == pb::PromiseReply::UNKNOWN && !consent_.found()) {
+  if (Founding() == pb::PromiseReply::UNKNOWN && !consent_.found()) {
     return "`paceline found`, if the job is new: every replica is empty. If it has run before, "
            "restore a checkpoint into a new job";
   }
   return "";
+}
+
+std::string RollCall::DescribeHistories() const {
+  if (histories_.size() == 1) {
+    return fmt::format("there is no history {}, and only one to go on with", consent_.history());
+  }
+  std::vector<std::string> histories;
+  for (const History& history : histories_)
+    histories.push_back(Describe(history, histories_[&history == histories_.data() ? 1 : 0]));
+  return fmt::format("the disks hold {}. `paceline go-on --history ID` sets the others aside",
+                     fmt::join(histories, " and "));
+}
+
+// ---- The verdict
+
+std::optional<pb::CommitRecord> RollCall::AmendedRecord() const {
+  const bool commit_holds = RecordCopy() != nullptr && chosen_->Has(*RecordCopy());
+  const pb::SlotMap& slot_map = chosen_->LatestSlotMap();
+  if (commit_holds && slot_map.stamp() == record_.slot_map().stamp()) return std::nullopt;
+  pb::CommitRecord record = record_;
+  *record.mutable_slot_map() = slot_map;
+  if (commit_holds) return record;
+  const Tip& tip = committed();
+  record.set_version(tip.version);
+  record.set_round(tip.round);
+  record.clear_provenance();
+  *record.mutable_provenance()->mutable_terms() = *tip.terms;
+  record.mutable_provenance()->set_quiet_rounds(tip.version - tip.changed_version);
+  return record;
+}
+
+bool RollCall::IsSeamless() const {
+  return unproved_shards_.empty() && record_.round() == committed().round;
+}
+
+std::vector<pb::Release> RollCall::GivenUp() const {
+  std::vector<pb::Release> given_up;
+  const auto add = [&](const std::string& name) {
+    pb::Release& release = given_up.emplace_back();
+    release.set_name(name);
+    release.set_away(!testimony_.replies.contains(name));
+  };
+  for (const std::string& name : consent_.without()) {
+    if (testimony_.servers.contains(name) && !testimony_.replies.contains(name)) add(name);
+  }
+  for (const History& rival : histories_) {
+    if (consent_.history() != 0) std::ranges::for_each(rival.HoldersApartFrom(*chosen_), add);
+  }
+  return given_up;
+}
+
+std::vector<std::string> RollCall::Rivals() const {
+  std::vector<std::string> rivals;
+  for (const History& rival : histories_) {
+    if (&rival != chosen_) rivals.push_back(Describe(rival, *chosen_));
+  }
+  if (given_up_floor_ != 0) {
+    rivals.push_back(fmt::format("the versions up to {}, which were committed", given_up_floor_));
+  }
+  return rivals;
 }
 
 }  // namespace paceline

@@ -32,6 +32,7 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       director_(host, roster, keeper, capacity_, event_log_, inheritance),
       savings_(roster, director_.primaries()),
       planner_(host, roster, keeper, event_log_),
+      releases_(roster, keeper, event_log_, inheritance.given_up),
       clients_(host, tip_),
       watch_(host, tip_, clients_, roster, director_.primaries()),
       quorum_(host, tip_, clients_, keeper.generation()),
@@ -57,6 +58,12 @@ void Sequencer::OnReplicaBeat(ReplicaRoster::Position at) {
   if (at.shard == 0) announcer_.AnswerBarriers();
 }
 
+std::string Sequencer::OnMove(const pb::MoveRequest& request) {
+  std::string refusal = planner_.OnRequest(request);
+  if (refusal.empty() && has_committed_) releases_.OnVacate(request);
+  return refusal;
+}
+
 void Sequencer::OnRecordChanged() {
   Advance();
   announcer_.AnswerBarriers();
@@ -76,6 +83,7 @@ void Sequencer::Tick() {
     ReviewWorkers();
     capacity_.Review();
     if (has_committed_) planner_.Review(FromSeconds(tip_.state().settings().replace_timeout()));
+    if (has_committed_) releases_.Review();
   }
   Advance();
   SendInstalmentIfDue();
@@ -166,7 +174,8 @@ void Sequencer::FollowSealedRound() {
     for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
       if (director_.round().PreparedWithNewcomer(shard)) planner_.Promote(shard, logged);
     }
-    keeper_.Commit(sealed_->version(), sealed_->round());
+    releases_.RecordGivenUp(sealed_->version());
+    keeper_.Commit(*sealed_, tip_.state().terms(), roster_.era());
   }
   if (sealed_ && swapping_ && keeper_.record().round() == sealed_->round()) {
     Commit(std::exchange(sealed_, std::nullopt).value());
@@ -237,6 +246,8 @@ void Sequencer::Complete(pb::Manifest& manifest) {
   manifest.set_unix_millis(host_.UnixMillis());
   manifest.set_reshaped_at(tip_.state().reshaped_at());
   ThinCommands(tip_, manifest);
+  if (!ChangesJob(manifest) && !releases_.GivesUp())
+    manifest.set_quiet_rounds(tip_.state().quiet_rounds() + 1);
   for (const pb::Event& note : event_log_.pending()) *manifest.add_notes() = note;
   if (keeper_.record().slot_map().stamp() != tip_.state().slot_map().stamp()) {
     *manifest.mutable_slot_map() = keeper_.record().slot_map();

@@ -8,6 +8,7 @@
 #include "core/protocol/coordinator/freshness_gauge.h"
 #include "core/protocol/coordinator/manifest_trial.h"
 #include "core/protocol/coordinator/quorum.h"
+#include "core/protocol/coordinator/release_watch.h"
 #include "core/protocol/coordinator/round_savings.h"
 #include "core/protocol/coordinator/shard_director.h"
 #include "core/protocol/coordinator/slot_planner.h"
@@ -28,13 +29,14 @@ class Sequencer {
   void OnReplicaBeat(ReplicaRoster::Position at);
   void OnRecordChanged();
   void OnSlotsChanged() { director_.OnSlotsChanged(); }
-  std::string OnMove(const pb::MoveRequest& request) { return planner_.OnRequest(request); }
+  std::string OnMove(const pb::MoveRequest& request);
   void OnDisconnect(Peer peer);
   void Tick();
   void ExcuseSilence() { watch_.ExcuseSilence(); }
 
   // Whether the inherited round seems lost, so that a new generation should choose again.
   bool Stranded() const;
+  bool HasIssued(Stamp stamp) const { return director_.HasIssued(stamp); }
   size_t live_workers() const { return tip_.live().size(); }
   void FillStatus(const pb::StatusRequest& request, pb::Status& status) const;
 
@@ -77,6 +79,7 @@ class Sequencer {
   ShardDirector director_;
   RoundSavings savings_;
   SlotPlanner planner_;
+  ReleaseWatch releases_;
   ClientRoster clients_;
   WorkerWatch watch_;
   Quorum quorum_;

@@ -19,13 +19,13 @@ ShardDirector::ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeep
       primaries_(host, roster, event_log, inheritance),
       round_(host, roster, primaries_),
       placement_(roster, primaries_),
-      stamp_(FirstStampOf(keeper.generation())),
+      stamp_(keeper.first_stamp()),
       shards_(roster.shards()),
       committed_version_(inheritance.committed_version),
       committed_round_(inheritance.committed_round),
       committed_squares_(inheritance.committed_squares) {
-  lineage_.set_inherited_version(inheritance.ledger.version());
-  *lineage_.mutable_terms() = inheritance.ledger.terms();
+  ExtendLineage(inheritance.ledger);
+  if (!inheritance.given_up.empty()) lineage_.set_changed_version(lineage_.version() + 1);
   for (uint32_t shard = 0; shard < roster.shards(); ++shard) {
     for (const auto& slot : roster.slots(shard)) {
       shards_[shard].slots.push_back({slot.peer});
@@ -147,6 +147,14 @@ void ShardDirector::HandOverBetweenRounds() {
   }
 }
 
+void ShardDirector::ExtendLineage(const pb::LedgerState& ledger) {
+  if (GenerationOf(ledger.round()) != GenerationOf(lineage_.round()))
+    *lineage_.mutable_terms() = ledger.terms();
+  lineage_.set_version(ledger.version());
+  lineage_.set_round(ledger.round());
+  lineage_.set_changed_version(TipOf(ledger).changed_version);
+}
+
 void ShardDirector::Direct(Position at, bool answer) {
   Slot& slot = shards_[at.shard].slots[at.index];
   if (slot.boot == 0) return;
@@ -169,10 +177,8 @@ void ShardDirector::Direct(Position at, bool answer) {
   directive.set_primary(primaries_.Likely(at.shard));
   directive.set_rebuild(slot.rebuild);
   directive.set_answer(answer);
-  const pb::ReplicaBeat& beat = roster_.slot(at).beat;
-  if (!beat.caught_up() || GenerationOf(beat.directive_seen()) < GenerationOf(stamp_)) {
-    *directive.mutable_lineage() = lineage_;
-  }
+  directive.set_era(roster_.era());
+  if (roster_.slot(at).beat.era() != roster_.era()) *directive.mutable_lineage() = lineage_;
   *directive.mutable_capacity() = capacity_.capacity(at.shard);
   roster_.Send(roster_.slot(at), std::move(message));
 }
@@ -253,6 +259,7 @@ void ShardDirector::AnnounceCommit(const pb::LedgerState& ledger) {
   committed_version_ = ledger.version();
   committed_round_ = ledger.round();
   committed_squares_ = ledger.has_squares() ? std::optional(ledger.squares()) : std::nullopt;
+  ExtendLineage(ledger);
   primaries_.OnCommit(ledger.version());
   round_.Close();
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) DirectShard(shard);

@@ -23,6 +23,7 @@ class ShardDirector {
   ShardDirector& operator=(const ShardDirector&) = delete;
 
   Stamp NextStamp() { return ++stamp_; }
+  bool HasIssued(Stamp stamp) const { return stamp > keeper_.first_stamp() && stamp <= stamp_; }
 
   void OnBeat(ReplicaRoster::Position at);
   // Call when the roster has changed who sits where.
@@ -90,6 +91,7 @@ class ShardDirector {
   void ReplaceStragglers();
   void HandOverBetweenRounds();
 
+  void ExtendLineage(const pb::LedgerState& ledger);
   void Direct(Position at, bool answer = false);
   void DirectShard(uint32_t shard, bool answer = false);
 

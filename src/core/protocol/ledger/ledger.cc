@@ -90,6 +90,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   state_.set_round(manifest.round());
   state_.set_rules(manifest.rules());
   NoteTerm(manifest, *state_.mutable_terms());
+  state_.set_quiet_rounds(manifest.quiet_rounds());
   state_.clear_squares();
   unix_millis_ = manifest.unix_millis();
   if (manifest.has_genesis()) {

@@ -19,6 +19,22 @@ void Append(const pb::Term& term, Terms& terms) {
   *terms.Add() = term;
 }
 
+// Null if the list does not reach back to it.
+const pb::Term* TermAt(const Terms* terms, Version version) {
+  if (terms == nullptr) return nullptr;
+  const auto after = After(*terms, version);
+  return after == terms->begin() ? nullptr : &*std::prev(after);
+}
+
+bool LeadsOnTo(const Tip& shorter, const Tip& longer) {
+  if (shorter.version == longer.version ? shorter.round != longer.round
+                                        : shorter.round >= longer.round) {
+    return false;
+  }
+  return shorter.terms == nullptr || longer.terms == nullptr ||
+         !DifferAt(shorter.version, *longer.terms, *shorter.terms);
+}
+
 }  // namespace
 
 void NoteTerm(const pb::Manifest& manifest, Terms& terms) {
@@ -49,6 +65,30 @@ bool DifferAt(Version version, const Terms& job, const Terms& copy) {
   if (in_job == job.begin()) return false;
   const auto in_copy = After(copy, version);
   return in_copy == copy.begin() || std::prev(in_copy)->id() != std::prev(in_job)->id();
+}
+
+bool ChangesJob(const pb::Manifest& manifest) {
+  const auto only_reads = [](const pb::Command& command) {
+    return command.has_pin() || command.has_checkpoint();
+  };
+  return !manifest.steps().empty() || !std::ranges::all_of(manifest.commands(), only_reads);
+}
+
+Tip TipOf(const pb::LedgerState& ledger) {
+  return {ledger.version(), ledger.round(), &ledger.terms(),
+          ledger.version() - ledger.quiet_rounds()};
+}
+
+std::optional<Version> PartingOf(const Tip& one, const Tip& other) {
+  if (one.version <= other.version ? LeadsOnTo(one, other) : LeadsOnTo(other, one))
+    return std::nullopt;
+  for (Version version = std::min(one.version, other.version);;) {
+    const pb::Term* in_one = TermAt(one.terms, version);
+    const pb::Term* in_other = TermAt(other.terms, version);
+    if (in_one == nullptr || in_other == nullptr) return 1;
+    if (in_one->id() == in_other->id()) return version + 1;
+    version = std::max(in_one->first_version(), in_other->first_version()) - 1;
+  }
 }
 
 }  // namespace paceline

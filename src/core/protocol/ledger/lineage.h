@@ -4,6 +4,8 @@
 // Each generation's first committed round begins a term, and the ledger lists the latest terms.
 #pragma once
 
+#include <optional>
+
 #include "core/protocol/wire/ids.h"
 #include "core/protocol/wire/ledger.pb.h"
 
@@ -19,5 +21,21 @@ void ExtendTerms(const Terms& later, Terms& terms);
 // Whether the job's history and a copy's differ at a version that both have reached. False if the
 // job no longer lists that term.
 bool DifferAt(Version version, const Terms& job, const Terms& copy);
+
+// Whether the round holds steps or commands, which a user would miss if it were given up.
+bool ChangesJob(const pb::Manifest& manifest);
+
+// The last round of a copy of the job.
+struct Tip {
+  Version version = 0;
+  RoundId round = 0;
+  const Terms* terms = nullptr;  // Null if unknown.
+  Version changed_version = 0;   // Of the last round that changed the job.
+};
+
+Tip TipOf(const pb::LedgerState& ledger);
+// The first version at which two copies differ, or an earlier one if their terms do not reach back
+// so far. None if one leads on to the other, for all that they tell.
+std::optional<Version> PartingOf(const Tip& one, const Tip& other);
 
 }  // namespace paceline

@@ -41,6 +41,18 @@ void Heartbeat::Tick() {
     detour_.reset();
   }
   if (host_.Now() - beaten_ >= timing::kReplicaBeatDue) Beat();
+  if (host_.Now() - said_hello_ >= timing::kHelloGap) SayHello();
+}
+
+// A spare that a coordinator's job file lacks is otherwise known to it only from the record.
+void Heartbeat::SayHello() {
+  said_hello_ = host_.Now();
+  for (const auto& [coordinator, when] : greeted_) {
+    if (host_.Now() - when < ForShards(timing::kHelloAfter, shards_)) continue;
+    Message message;
+    *message.envelope.mutable_hello() = report_().node();
+    host_.Send(coordinator, std::move(message));
+  }
 }
 
 void Heartbeat::Beat() {

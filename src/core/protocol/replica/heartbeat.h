@@ -36,6 +36,7 @@ class Heartbeat {
   };
 
   bool Hears(Peer coordinator, Duration grace = 0s) const;
+  void SayHello();
   void SendByDetour(const Message& direct);
 
   Host& host_;
@@ -47,6 +48,7 @@ class Heartbeat {
   uint64_t beats_ = 0;
   int ticks_since_wide_beat_ = 0;
   Time beaten_;
+  Time said_hello_;
 };
 
 }  // namespace paceline

@@ -55,11 +55,12 @@ void ImageCache::OnReminder(Version version) {
 }
 
 void ImageCache::SendPiece(Peer to, Version version, const ShardImage& image, uint64_t piece) {
-  const auto send = [&host = host_, to, version, image, piece] {
+  const auto send = [&host = host_, era = era_, to, version, image, piece] {
     Message message;
     pb::ImagePiece& reply = *message.envelope.mutable_image_piece();
     reply.set_version(version);
     reply.set_piece(piece);
+    reply.set_era(era);
     if (piece < image.pieces) {
       reply.set_pieces(image.pieces);
       message.payload = image.piece(piece);

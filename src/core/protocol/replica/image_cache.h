@@ -9,8 +9,8 @@ namespace paceline {
 // Keeps images while a rebuilding peer or a checkpoint downloads them.
 class ImageCache {
  public:
-  ImageCache(ReplicaHost& host, ServedShard& served, const Ledger& ledger)
-      : host_(host), served_(served), ledger_(ledger) {}
+  ImageCache(ReplicaHost& host, ServedShard& served, const Ledger& ledger, const uint64_t& era)
+      : host_(host), served_(served), ledger_(ledger), era_(era) {}
 
   // Keeps an image of the ledger's present version.
   void Keep();
@@ -32,6 +32,7 @@ class ImageCache {
   ReplicaHost& host_;
   ServedShard& served_;
   const Ledger& ledger_;
+  const uint64_t& era_;
   std::map<Version, Entry> entries_;
 };
 

@@ -27,10 +27,10 @@ Replica::Replica(ReplicaConfig config, ReplicaHost& host, Disk& disk)
       staging_area_(config_, host, ledger_),
       dispatcher_(config_, host, ledger_, directive_, staging_area_, served_,
                   [this] { return CaughtUp(); }),
-      images_(host, served_, ledger_),
+      images_(host, served_, ledger_, era_),
       archive_(config_, host, disk, ledger_, promise_, served_),
       watch_(host, peers_),
-      supplier_(config_, host, tree_, archive_, peers_),
+      supplier_(config_, host, tree_, archive_, peers_, era_),
       fetcher_(host, ledger_, peers_, watch_),
       rebuilder_(config_, host, ledger_, archive_, std::bind_front(&Replica::OnRebuildEnded, this)),
       heartbeat_(host, config_.shard.count, [this] { return Report(); }) {
@@ -127,7 +127,8 @@ void Replica::OnNodeMessage(Peer from, Message message) {
       if (!distrusts_tables_) supplier_.OnFetch(from, envelope.fetch());
       return;
     case pb::Envelope::kImagePiece:
-      return rebuilder_.OnPiece(from, std::move(message));
+      if (envelope.image_piece().era() == era_) rebuilder_.OnPiece(from, std::move(message));
+      return;
     default:
       return OnCoordinatorMessage(from, message);
   }
@@ -140,12 +141,7 @@ void Replica::OnCoordinatorMessage(Peer from, const Message& message) {
     case pb::Envelope::BODY_NOT_SET:
       return;
     case pb::Envelope::kDirective:
-      if (HasDivergedFrom(envelope.directive())) {
-        diverged_ = true;
-        return floor_.reset();
-      }
-      // One that was meant for its last boot lacks the lineage, and would have it fetch rounds.
-      if (directive_.stamp() == 0 && !envelope.directive().has_lineage()) return;
+      if (envelope.directive().era() != era_ && !JoinsEraOf(envelope.directive())) return;
       OnDirective(from, envelope.directive());
       // Cut off from the primary, it must fetch every round, and readers are waiting.
       if (!IsPrimary() && watch_.HearsAny() && !watch_.Hears(peers_.front())) CatchUp();
@@ -217,7 +213,7 @@ void Replica::OnRounds(Peer from, const Message& message) {
   const pb::Rounds& rounds = message.envelope.rounds();
   // A spare can be listed in a second shard, if etcd has forgotten its first.
   if (rounds.shard() != config_.shard.index) return;
-  if (Overloaded()) return;
+  if (rounds.era() != era_ || Overloaded()) return;
   if (rounds.too_old()) {
     if (!Lacking() || !fetcher_.OnRefusal(from)) return;
     far_behind_ = true;
@@ -288,14 +284,30 @@ void Replica::OnApplied() {
   if (!rebuilder_.running()) archive_.SnapshotIfDue(capacity_);
 }
 
-// Rounds of an earlier generation than the directive's are either in its history or given up.
-bool Replica::HasDivergedFrom(const pb::Directive& directive) const {
-  if (!directive.has_lineage() ||
-      GenerationOf(ledger_.round()) >= GenerationOf(directive.stamp())) {
+bool Replica::JoinsEraOf(const pb::Directive& directive) {
+  const uint64_t generation = GenerationOf(directive.stamp());
+  if (!directive.has_lineage() || directive.boot() != config_.boot ||
+      generation < promise_.generation()) {
     return false;
   }
-  return ledger_.version() > directive.lineage().inherited_version() ||
-         DifferAt(ledger_.version(), directive.lineage().terms(), ledger_.state().terms());
+  const pb::Directive::Lineage& lineage = directive.lineage();
+  const Tip job{lineage.version(), lineage.round(), &lineage.terms(), lineage.changed_version()};
+  const Tip own = TipOf(ledger_.state());
+  const Version parting = PartingOf(job, own).value_or(job.version + 1);
+  if (own.version < parting) {
+    era_ = directive.era();
+    objects_to_ = 0;
+    return true;
+  }
+  // Until then, it may be the coordinator that is of a history which was given up.
+  if (!directive.confirmed()) return false;
+  floor_.reset();
+  if (own.changed_version >= parting && job.changed_version < parting) {
+    objects_to_ = generation;
+  } else {
+    diverged_ = true;
+  }
+  return false;
 }
 
 bool Replica::Lacking() const {

@@ -88,7 +88,7 @@ class Replica {
   void OnNothingMissing();
   void OnRebuildEnded(const ImageLoader* image, Peer source);
   void Adopt(const ImageLoader& image);
-  bool HasDivergedFrom(const pb::Directive& directive) const;
+  bool JoinsEraOf(const pb::Directive& directive);
   bool Lacking() const;
   bool Overloaded() const;
   static RoundSummary Summarize(const Round& round);
@@ -106,6 +106,7 @@ class Replica {
   bool IsStale(RoundId id) const;
   bool IsPrimary() const;
   bool CaughtUp() const;
+  bool IsWitness() const;
 
   const ReplicaConfig config_;
   ReplicaHost& host_;
@@ -114,9 +115,12 @@ class Replica {
 
   pb::Promise promise_;
   pb::Directive directive_;
+  uint64_t era_ = 0;  // In which it was found to be on the job's history. 0 at each start.
+  uint64_t objects_to_ = 0;
   std::vector<Peer> peers_;  // The shard's other replicas, the primary first.
   pb::Capacity capacity_;
   std::optional<Version> floor_;   // What was committed when the coordinator confirmed this boot.
+  uint64_t floor_generation_ = 0;  // That coordinator's.
   bool distrusts_tables_ = false;  // They differ from the majority's.
   bool far_behind_ =
       false;  // It needs an image, or the rounds that were committed since its image.

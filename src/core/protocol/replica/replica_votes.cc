@@ -20,7 +20,10 @@ void Replica::OnDirective(Peer from, const pb::Directive& directive) {
     MeetPeers();
     if (!IsPrimary()) staging_area_.ForgetSum();
     if (directive.boot() == config_.boot) {
-      if (directive.confirmed() && !floor_) floor_ = directive.committed_version();
+      if (directive.confirmed() && !floor_) {
+        floor_ = directive.committed_version();
+        floor_generation_ = generation;
+      }
       if (directive.rebuild()) distrusts_tables_ = true;
     }
     if (directive.answer()) heartbeat_.Beat();
@@ -99,10 +102,15 @@ void Replica::OnPromiseRequest(Peer from, const pb::Promise& asked) {
       pb::PromiseReply::Held& held = *reply.add_logged();
       held.set_round(id);
       held.set_version(round->version());
+      held.set_parent(round->parent());
       if (round->layout.has_part()) *held.mutable_squares() = round->layout.part();
     }
     *reply.mutable_slot_map() = ledger_.state().slot_map();
     reply.set_founding(config_.founding);
+    reply.set_shard(config_.shard.index);
+    reply.set_witness(IsWitness());
+    *reply.mutable_terms() = ledger_.state().terms();
+    reply.set_quiet_rounds(ledger_.state().quiet_rounds());
     host_.Send(from, std::move(message));
   };
   if (!granted) return answer();
@@ -159,6 +167,13 @@ bool Replica::CaughtUp() const {
   return floor_ && served_.summary().version >= *floor_ && !distrusts_tables_ && !far_behind_;
 }
 
+// Reaching the floor is not enough: if the record was old, the round that the coordinator inherited
+// lies above it, and may have been acknowledged.
+bool Replica::IsWitness() const {
+  return floor_ && ledger_.version() >= *floor_ &&
+         GenerationOf(ledger_.round()) >= floor_generation_;
+}
+
 pb::ReplicaBeat Replica::Report() const {
   const ServedShard::Summary& served = served_.summary();
   pb::ReplicaBeat beat;
@@ -168,6 +183,9 @@ pb::ReplicaBeat Replica::Report() const {
   beat.set_promised(promise_.generation());
   beat.set_directive_seen(directive_.stamp());
   beat.set_primary(directive_.primary());
+  beat.set_era(era_);
+  beat.set_highest_stamp(std::max(highest_seen_, directive_.stamp()));
+  beat.set_objects_to(objects_to_);
   beat.set_caught_up(CaughtUp());
   beat.set_applied_version(served.version);
   beat.set_state_digest(served.digest);

@@ -73,6 +73,7 @@ void RoundSupplier::AnswerFromLog(Peer to, Version have) {
 void RoundSupplier::Send(Peer to, pb::Rounds header, const std::vector<RoundPtr>& rounds) {
   Message message;
   header.set_shard(config_.shard.index);
+  header.set_era(era_);
   if (const pb::Squares* squares = tree_.SquaresOf(header.committed_round())) {
     *header.mutable_committed_squares() = *squares;
   }

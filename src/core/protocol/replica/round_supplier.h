@@ -14,8 +14,8 @@ namespace paceline {
 class RoundSupplier {
  public:
   RoundSupplier(const ReplicaConfig& config, Host& host, RoundTree& tree, Archive& archive,
-                const std::vector<Peer>& peers)
-      : config_(config), host_(host), tree_(tree), archive_(archive), peers_(peers) {}
+                const std::vector<Peer>& peers, const uint64_t& era)
+      : config_(config), host_(host), tree_(tree), archive_(archive), peers_(peers), era_(era) {}
 
   void Broadcast(const RoundPtr& round);
   void OnFetch(Peer from, const pb::Fetch& fetch);
@@ -47,6 +47,7 @@ class RoundSupplier {
   RoundTree& tree_;
   Archive& archive_;
   const std::vector<Peer>& peers_;
+  const uint64_t& era_;
   std::map<Peer, Borrower> borrowers_;
   size_t most_kept_bytes_ = SIZE_MAX;
 };

@@ -57,6 +57,11 @@ constexpr Duration GraceFor(Duration round_trip) {
   return round_trip >= kFullQueueRoundTrip ? kFullQueueGrace : 0s;
 }
 inline constexpr Duration kRepeatDirective = 60ms;
+// A replica calls a coordinator that has not greeted it for this long, and keeps calling.
+inline constexpr Duration kHelloAfter = kStandbyGreetingGap + kReplicaTick;
+inline constexpr Duration kHelloGap = kStandbyBeatGap;
+// By then a coordinator that has just started knows of every replica that runs.
+inline constexpr Duration kTimeToMeet = kHelloAfter + kHelloGap + kReplicaBeatGap;
 
 // ---- Rounds
 
@@ -125,5 +130,7 @@ inline constexpr Duration kWaitForEachRank = 20ms;
 inline constexpr Duration kShortestTerm = 2s;
 // One that has committed nothing for this long yields to a standby that hears more replicas.
 inline constexpr Duration kStrandedAfter = 5s;
+// In a longer gap between a holder's writes, another may have run the job and etcd been put back.
+inline constexpr Duration kLongestUnprovedGap = kLongestStall;
 
 }  // namespace paceline::timing

@@ -1,0 +1,80 @@
+#include "core/protocol/coordinator/release_watch.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace paceline {
+namespace {
+
+pb::Release& EntryOf(const std::string& name, Releases& releases) {
+  const auto found = std::ranges::find(releases, name, &pb::Release::name);
+  pb::Release& release = found != releases.end() ? *found : *releases.Add();
+  release.set_name(name);
+  return release;
+}
+
+}  // namespace
+
+ReleaseWatch::ReleaseWatch(const ReplicaRoster& roster, RecordKeeper& keeper, EventLog& event_log,
+                           std::vector<pb::Release> given_up)
+    : roster_(roster), keeper_(keeper), event_log_(event_log), given_up_(std::move(given_up)) {}
+
+// Each change comes with an event, whose round takes the slot map to the replicas.
+void ReleaseWatch::RecordGivenUp(Version version) {
+  if (given_up_.empty()) return;
+  Releases releases = keeper_.releases();
+  std::vector<std::string> names;
+  for (pb::Release& release : std::exchange(given_up_, {})) {
+    names.push_back(release.name());
+    release.set_given_up_at(version);
+    EntryOf(names.back(), releases) = std::move(release);
+  }
+  keeper_.Release(std::move(releases));
+  event_log_.Note("recovery", fmt::format("the job goes on without what {:.200} may hold",
+                                          fmt::to_string(fmt::join(names, ", "))));
+}
+
+void ReleaseWatch::OnVacate(const pb::MoveRequest& request) {
+  Releases releases = keeper_.releases();
+  for (const std::string& name : request.vacate()) {
+    if (roster_.FindServer(name) != nullptr) EntryOf(name, releases);
+  }
+  keeper_.Release(std::move(releases));
+  Review();
+}
+
+void ReleaseWatch::Review() {
+  if (keeper_.releases().empty()) return;
+  Releases releases;
+  for (pb::Release release : keeper_.releases()) {
+    const bool has_rejoined = HasRejoined(release);
+    const bool away = !has_rejoined && IsAway(release);
+    if (away != release.away()) {
+      event_log_.Note("recovery",
+                      release.name() + (away ? " has left, and no recovery will wait for it"
+                                             : " is back, and a recovery will wait for it"));
+    }
+    release.set_away(away);
+    if (!has_rejoined) *releases.Add() = std::move(release);
+  }
+  keeper_.Release(std::move(releases));
+}
+
+bool ReleaseWatch::HasRejoined(const pb::Release& release) const {
+  if (release.given_up_at() != 0) {
+    const auto at = roster_.Find(PeerOfNode(release.name()));
+    return at && roster_.Serving(roster_.slot(*at));
+  }
+  return std::ranges::any_of(keeper_.assignments(), [&](const pb::Assignment& entry) {
+    return entry.node().name() == release.name() && entry.stage() == pb::Assignment::INCOMING;
+  });
+}
+
+bool ReleaseWatch::IsAway(const pb::Release& release) const {
+  if (roster_.Reaches(release.name())) return false;
+  return release.away() || (!roster_.Find(PeerOfNode(release.name())) && roster_.HasMetAll());
+}
+
+}  // namespace paceline
