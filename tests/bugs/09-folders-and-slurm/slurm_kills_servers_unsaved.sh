@@ -1,0 +1,47 @@
+#!/usr/bin/env bash
+# When a Slurm run's last checkpoint fails, the log says that the nodes' data is kept, and how to save it. But
+# the script ends its servers with SIGKILL, so with `--durability memory` they write nothing, and the run's
+# steps are gone. The control uses `--durability disk`.
+# shellcheck disable=SC2317  # Conditions are called by name.
+
+# Open: expected to fail.
+
+script=$(realpath -e "deploy/slurm/paceline.sbatch") || exit 2
+[[ ${1:-} == --control ]] && durability=disk || durability=memory
+PATH=$PATH:/usr/sbin:/sbin
+within() { local end=$((SECONDS + $1)); shift; until "$@"; do ((SECONDS < end)) || { echo "set-up failed: $*"; exit 2; }; sleep 0.3; done; }
+mount -t tmpfs none /run && mkdir -p /run/munge /run/w/{state,spool} && cd /run/w || exit 2
+ip link set lo up && ip link add switch up type bridge && ip address add 10.9.0.1/24 dev switch && hostname n1 || exit 2
+printf '127.0.0.1 localhost\n10.9.0.1 n1\n' >names && mount --bind names /etc/hosts || exit 2
+head -c 1024 /dev/urandom >key && chmod 600 key
+munged --foreground --force --key-file "$PWD/key" --seed-file "$PWD/seed" &>munge.log &
+export SLURM_CONF=$PWD/slurm.conf PACELINE_SCRATCH=$PWD/scratch
+printf '%s\n' ClusterName=test SlurmctldHost=n1 SlurmUser=root "StateSaveLocation=$PWD/state" "SlurmdSpoolDir=$PWD/spool" ProctrackType=proctrack/linuxproc \
+  TaskPlugin=task/none MpiDefault=none SelectType=select/cons_tres SelectTypeParameters=CR_Core SlurmdParameters=config_overrides ReturnToService=2 \
+  'NodeName=n1 CPUs=2' 'PartitionName=all Nodes=ALL Default=YES' >slurm.conf
+echo CgroupPlugin=cgroup/v1 >cgroup.conf
+munge_works() { munge -n &>/dev/null; }
+within 30 munge_works
+slurmctld -D &>slurmctld.log &
+slurmd -D &>slurmd.log &
+is_idle() { [[ $(sinfo --noheader --format %T 2>/dev/null) == idle ]]; }
+within 60 is_idle
+cat >train.py <<'END'
+import numpy as np, paceline
+with paceline.connect() as worker:
+    table = worker.dense("t", size=4)
+    for _ in range(10):
+        worker.begin().push({table: np.ones(4)}).wait(30)
+    print("steps in the model:", int(paceline.observe().read({"t": None})["t"][0]))
+END
+has_ended() { scontrol show job "$1" | grep -qE 'JobState=(COMPLETED|FAILED)'; }
+# The task spoils the series as it ends, as a full or absent shared disk would.
+id=$(PACELINE_INIT="--durability $durability" sbatch --parsable --nodes 1 --output run.log "$script" model \
+  sh -c 'python train.py && touch model/checkpoints/index') || exit 2
+within 60 has_ended "$id"
+grep 'model: 10$' run.log && grep 'was not saved' run.log || exit 2
+paceline host --job "model/run-$id-0/job" --name n1 &>host.log &
+echo "expected: those instructions save the 10 steps; seen:"
+paceline checkpoint rescued --job "model/run-$id-0/job" --timeout 25 && exit 0
+echo "the replica's folder holds: $(echo scratch/*/shard0-a/*)"
+exit 10

@@ -1,0 +1,40 @@
+"""How a script ends: with 0 if its promise holds, BROKEN if not, and anything else on a mishap."""
+
+import os
+import sys
+import tempfile
+import traceback
+from pathlib import Path
+
+import paceline
+
+BROKEN = 10
+NO_VERDICT = 2
+CONTROL = "--control" in sys.argv
+
+
+def need(ok, what):
+    if not ok:
+        raise RuntimeError(f"set-up failed: {what}")
+
+
+def conclude(main, *arguments):
+    """`main` returns true if the promise is broken, or NO_VERDICT."""
+    try:
+        result = main(*arguments)
+        code = NO_VERDICT if result == NO_VERDICT else BROKEN if result else 0
+    except BaseException:
+        traceback.print_exc(file=sys.stdout)
+        code = NO_VERDICT
+    sys.stdout.flush()
+    # A bug may leave threads hanging. All processes end with the script's namespace.
+    os._exit(code)
+
+
+def in_folder(main):
+    return bool(main(tempfile.mkdtemp()))
+
+
+def on_cluster(main):
+    with paceline.local_cluster(1, replicas=1) as job:
+        return bool(main(job, Path(tempfile.mkdtemp()), CONTROL))

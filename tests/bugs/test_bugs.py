@@ -1,0 +1,63 @@
+"""Runs each script of the folders here in namespaces of its own. See README.md."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+BROKEN = 10  # As in support/verdict.py.
+
+pytestmark = [
+    pytest.mark.skipif(os.geteuid() != 0, reason="the scripts' namespaces and mounts need root"),
+    pytest.mark.timeout(600),
+]
+
+
+class PromiseBroken(Exception):
+    pass
+
+
+def cases():
+    for script in sorted([*HERE.glob("[0-9]*/*.py"), *HERE.glob("[0-9]*/*.sh")]):
+        text = script.read_text()
+        variants = " ".join(re.findall(r"^# Variants: (.*)", text, re.MULTILINE)).split()
+        for flags in [[], *([variant] for variant in variants)]:
+            yield pytest.param(script, flags, id="".join([script.stem, *flags]))
+
+
+def run(script, flags, scratch):
+    namespaces, setup = ["--pid", "--mount-proc", "--uts", "--kill-child"], ""
+    if "\n# Uses the network" not in script.read_text():
+        namespaces, setup = [*namespaces, "--net"], "ip link set lo up && "
+    environment = {
+        **os.environ,
+        "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}:/usr/sbin",
+        "PYTHONPATH": str(HERE / "support"),
+        "PYTHONUNBUFFERED": "1",
+        "OMP_NUM_THREADS": "1",
+        "OPENBLAS_NUM_THREADS": "1",
+        "TMPDIR": scratch,
+    }
+    program = "bash" if script.suffix == ".sh" else sys.executable
+    # The shell stays as the namespace's first process, and reaps orphans.
+    shell = ["bash", "-c", f'{setup}"$@"; exit', "-"]
+    command = ["unshare", *namespaces, *shell, program, script, *flags]
+    done = subprocess.run(command, env=environment, cwd=HERE.parents[1], stdin=subprocess.DEVNULL)
+    return done.returncode
+
+
+@pytest.mark.parametrize(("script", "flags"), list(cases()))
+def test_bug(script, flags, scratch, request):
+    if request.config.getoption("control"):
+        flags = [*flags, "--control"]
+    elif "\n# Open:" in script.read_text():
+        # Not strict, since many of the bugs are races.
+        request.applymarker(pytest.mark.xfail(raises=PromiseBroken, reason="open"))
+    code = run(script, flags, scratch)
+    if code == BROKEN:
+        raise PromiseBroken(script.stem)
+    assert code == 0, "the script came to no verdict"
