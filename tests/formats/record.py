@@ -3,7 +3,7 @@
     unshare --uts sh -c 'hostname recorder &&
         python tests/formats/record.py tests/formats/jobs-VERSION.tar.xz'
 
-The archive holds two whole job folders, a checkpoint, an export, and what the release read from
+The archive holds two whole job folders, a checkpoint, two exports, and what the release read from
 them and made of more training. Its keys and secrets guard nothing but these jobs. Events name the
 host, hence the `unshare`.
 """
@@ -18,8 +18,8 @@ import tempfile
 import time
 from pathlib import Path
 
+import format3 as training
 import numpy as np
-import sequel
 import story
 from story import run
 
@@ -49,6 +49,13 @@ def rebuild(job, name):
         time.sleep(0.1)
 
 
+def roll_back(job):
+    checkpoint = f"{job}-before"
+    run(job, "checkpoint", checkpoint)
+    training.tell(job, training.UNDONE)
+    run(job, "restore", checkpoint, "--replace")
+
+
 def train(job, move=lambda: None, rebuild_shard=lambda: None):
     with paceline.connect(job, name="w") as worker:
         story.declare(worker)
@@ -58,13 +65,13 @@ def train(job, move=lambda: None, rebuild_shard=lambda: None):
         run(job, "mode", "lockstep")
         run(job, "lr", 0.03, "--table", "adam.sparse")
         story.train(worker, range(6, 12))
-    restored, early, late = sequel.CHAPTERS
-    sequel.tell(job, restored)
+    restored, early, late = training.CHAPTERS
+    training.tell(job, restored)
     move()
-    sequel.roll_back(job)  # It overwrites every row, so it would hide a fault in reading them.
-    sequel.tell(job, early)
+    roll_back(job)  # It overwrites every row, so it would hide a fault in reading them.
+    training.tell(job, early)
     rebuild_shard()
-    sequel.tell(job, late)
+    training.tell(job, late)
     with paceline.connect(job, name="other") as worker:
         story.train(worker, [12])
         run(job, "mode", "async")
@@ -96,6 +103,7 @@ def record_disk(job):
     assert snapshots == {"spare0", "shard1-a", "shard1-b", "shard1-c"}, snapshots
     run(job, "checkpoint", "checkpoint")
     run(job, "export", "model.safetensors")
+    run(job, "export", "averaged.safetensors", "--averaged")
 
 
 def record_memory(job):
@@ -108,7 +116,7 @@ def go_on_unstopped(job):
     """What a job makes of the same training if it never reads its files."""
     try:
         record_memory(job)
-        return sequel.go_on(job)
+        return training.go_on(job)
     finally:
         run(job, "down")
 
@@ -116,13 +124,13 @@ def go_on_unstopped(job):
 def main(archive):
     stored = Path("stored")
     stored.mkdir()
-    sequel.write_files(Path("files"))
+    training.write_files(Path("files"))
     unstopped = go_on_unstopped("unstopped")
     expected = {}
     for job, record in {"disk": record_disk, "memory": record_memory}.items():
         try:
             record(job)
-            expected[job] = {"weights": sequel.weights(job), "status": story.status(job)}
+            expected[job] = {"weights": training.weights(job), "status": story.status(job)}
             del expected[job]["status"]["nodes"]
             run(job, "down")
             subprocess.run(["cp", "-a", "--sparse=always", job, stored], check=True)
@@ -130,11 +138,11 @@ def main(archive):
             for file in [*stored.glob(f"{job}/run/*.pid"), stored / job / "home"]:
                 file.unlink()  # It names the machine's boot or disk.
             run(job, "up")
-            expected[job]["going on"] = sequel.go_on(job)
+            expected[job]["going on"] = training.go_on(job)
             np.testing.assert_equal(expected[job]["going on"], unstopped)
         finally:
             run(job, "down")
-    for name in ("checkpoint", "model.safetensors", "workers", "files"):
+    for name in ("checkpoint", "model.safetensors", "averaged.safetensors", "workers", "files"):
         shutil.move(name, stored)
     (stored / "expected.json").write_text(json.dumps(expected))
     anonymous = "--sort=name", "--numeric-owner", "--owner=0", "--group=0"

@@ -113,7 +113,7 @@ def train_passes(worker, job, chapter, steps=None):
     return {name: sorted(examples) for name, examples in trained.items()}
 
 
-def tell(job, chapter):
+def tell(job, chapter, train_module=train_module):
     for number in range(DEPARTED):
         with paceline.connect(job, name=f"{chapter}{number}") as worker:
             worker.begin().push(cursor=f"{chapter} {number}".encode()).wait(60)
@@ -133,13 +133,6 @@ def tell(job, chapter):
         train_passes(worker, job, chapter, steps=2)
 
 
-def roll_back(job):
-    checkpoint = f"{job}-before"
-    run(job, "checkpoint", checkpoint)
-    tell(job, UNDONE)
-    run(job, "restore", checkpoint, "--replace")
-
-
 def weights(job):
     """Of every table that there is, so that a dropped one would show."""
     keys = np.concatenate([np.arange(10, dtype=np.uint64), KEYS[-2:]])
@@ -152,7 +145,7 @@ def weights(job):
     return {name: read[name].ravel().tolist() for name in queries} | story.weights(job)
 
 
-def go_on(job):
+def go_on(job, train_module=train_module):
     results = story.go_on(job)
     chapters = *CHAPTERS, UNDONE
     with paceline.connect(job, name="w", timeout=60) as worker:

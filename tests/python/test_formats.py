@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -16,11 +17,12 @@ import paceline
 FORMATS = Path(__file__).parents[1] / "formats"
 sys.path.append(str(FORMATS))
 
+import format3  # noqa: E402
 import sequel  # noqa: E402
 import story  # noqa: E402
 
 ARCHIVES = sorted(FORMATS.glob("jobs-*.tar.xz"))
-TRAININGS = {"jobs-0.1.0.tar.xz": story, "jobs-2.tar.xz": sequel}
+TRAININGS = {"jobs-0.1.0.tar.xz": story, "jobs-2.tar.xz": sequel, "jobs-3.tar.xz": format3}
 
 
 def x509(pem, *options):
@@ -74,7 +76,7 @@ def assert_goes_on(training, job, recorded):
     weights = results.pop("weights")
     for name, values in recorded.pop("weights").items():
         found = weights[name]
-        if name.startswith("paceline.schedule.") and name.endswith(" at the end"):
+        if re.fullmatch(r"paceline\.schedule\.(?!v2\.).* at the end", name):
             # It goes on in a table of the present format, which begins with the same fields.
             found = weights[name.replace("schedule.", "schedule.v2.")][: len(values)]
         np.testing.assert_allclose(found, values, rtol=1e-6, err_msg=name)
@@ -138,6 +140,20 @@ def test_a_checkpoint_is_restored(stored, training, up):
 def test_a_checkpoint_is_exported(stored):
     story.run("", "export", stored / "again.safetensors", "--from", stored / "checkpoint")
     assert_same_tensors(stored / "again.safetensors", stored / "model.safetensors")
+
+
+@pytest.mark.parametrize("archive", [FORMATS / "jobs-3.tar.xz"], ids=["jobs-3"])
+def test_averages_and_a_models_state_are_exported(stored):
+    again = stored / "again.safetensors"
+    story.run("", "export", again, "--from", stored / "checkpoint", "--averaged")
+    assert_same_tensors(again, stored / "averaged.safetensors")
+    average = paceline.load_export(stored / "averaged.safetensors").read({"late.shampoo": None})
+    assert average["late.shampoo"].tolist() == expected(stored)["weights"]["late.shampoo's average"]
+
+    model = format3.Model()
+    paceline.torch.load(model, stored / "model.safetensors", strict=False)
+    assert model.notes == [0, 0, 1, 1, 2, 2]
+    assert model.hash.item() == 2**62 + 1 + 3 * len(model.notes)
 
 
 def test_an_export_is_loaded_with_its_initial_rows_and_takes_increments(stored, up):
