@@ -196,8 +196,9 @@ pb::Prospect Recovery::ProspectOf(const pb::GoOn& consent) const {
     return prospect;
   }
   const Tip& committed = roll_call.committed();
-  prospect.set_version(roll_call.AmendedRecord() ? committed.version
-                                                 : ChooseBase(committed).version());
+  const std::optional<pb::CommitRecord> amended = roll_call.AmendedRecord();
+  const bool knows_slots = !amended || amended->slot_map().stamp() == record_.slot_map().stamp();
+  prospect.set_version(knows_slots ? ChooseBase(committed).version() : committed.version);
   for (std::string& rival : roll_call.Rivals()) prospect.add_given_up(std::move(rival));
   return prospect;
 }

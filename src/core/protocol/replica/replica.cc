@@ -124,6 +124,8 @@ void Replica::OnNodeMessage(Peer from, Message message) {
       return OnRounds(from, message);
     case pb::Envelope::kFetch:
       if (envelope.fetch().later()) images_.OnReminder(envelope.fetch().have_version());
+      // It may be cut from the coordinator. Holding a round of that era shows as much as a lineage.
+      if (era_ == 0 && tree_.Holds(envelope.fetch().want_round())) era_ = envelope.fetch().era();
       if (!distrusts_tables_) supplier_.OnFetch(from, envelope.fetch());
       return;
     case pb::Envelope::kImagePiece:
@@ -333,7 +335,7 @@ void Replica::CatchUp() {
 }
 
 void Replica::Fetch() {
-  if (Lacking() && !rebuilder_.running()) fetcher_.Fetch(highest_seen_);
+  if (Lacking() && !rebuilder_.running()) fetcher_.Fetch(highest_seen_, era_);
 }
 
 void Replica::OnNothingMissing() {

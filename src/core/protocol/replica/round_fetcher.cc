@@ -39,7 +39,7 @@ bool RoundFetcher::FetchIsDue(bool in_a_hurry) {
                                     timing::StretchedBy(watch_.round_trip(), timing::kFetchSilence);
 }
 
-void RoundFetcher::Fetch(RoundId want) {
+void RoundFetcher::Fetch(RoundId want, uint64_t era) {
   const bool gap = std::exchange(gap_, false);
   asked_ = NextSource();
   if (!asked_) return;
@@ -48,6 +48,7 @@ void RoundFetcher::Fetch(RoundId want) {
   fetch.set_have_version(ledger_.version());
   fetch.set_want_round(want);
   fetch.set_gap(gap);
+  fetch.set_era(era);
   host_.Send(*asked_, std::move(message));
   fetch_at_ = host_.Now() + Patience(timing::kFetchSilence);
 }

@@ -22,7 +22,7 @@ class RoundFetcher {
 
   // False while a missing round, or the answer to the last fetch, may be on its way.
   bool FetchIsDue(bool in_a_hurry);
-  void Fetch(RoundId want);
+  void Fetch(RoundId want, uint64_t era);
   // Call when a round is gained, or nothing is missing.
   void OnProgress();
   // `from` has sent a round that follows a missing one.
