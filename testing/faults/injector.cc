@@ -131,10 +131,6 @@ void Injector::Repair(Injected& fault) {
 }
 
 void Injector::RepairAll() {
-  // A wiped etcd member can only be added afresh once the others are back.
-  for (Injected& fault : injected_) {
-    if (fault.spec.kind != FaultKind::kWipe) Repair(fault);
-  }
   for (Injected& fault : injected_) Repair(fault);
 }
 
@@ -176,7 +172,11 @@ Injector::Repairer Injector::StrikeNode(FaultKind kind, const std::string& node)
   if (kind == FaultKind::kPause) {
     cluster_.Signal(node, SIGSTOP);
     WaitUntilStopped(PidOf(node));
-    return [this, node] { cluster_.Signal(node, SIGCONT); };
+    return [this, node] {
+      cluster_.Signal(node, SIGCONT);
+      // Etcd may have been founded again without it.
+      if (cluster_.node(node).kind == NodeKind::kEtcd) cluster_.Start(node);
+    };
   }
   cluster_.Kill(node);
   if (kind == FaultKind::kWipe) cluster_.Wipe(node);

@@ -135,9 +135,10 @@ TEST_P(EtcdLoss, MembersThatComeBackEmptyAreAddedAfresh) {
   }
   cluster().Up();
   EXPECT_TRUE(Eventually([&] { return AllNodesOk(); }));
-  // With a majority left, the newcomer has a new id. Without, no member may keep the old history.
+  // With a majority left, the newcomer has a new id. Without, all have, and none keeps the history.
   const bool majority_left = GetParam() == 1;
-  EXPECT_EQ(member_ids() != before, majority_left);
+  EXPECT_EQ(std::ranges::count_if(member_ids(), [&](uint64_t id) { return before.contains(id); }),
+            majority_left ? 2 : 0);
   for (const std::string& member : options.endpoints) {
     EXPECT_EQ(EtcdClient({{member}, options.tls, 30s}).Read("history"), majority_left ? "old" : "");
   }

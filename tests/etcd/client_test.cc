@@ -35,7 +35,7 @@ auto UntilAnswered(const Request& request) {
 class EtcdTest : public testing::Test {
  protected:
   EtcdTest() {
-    for (const auto& member : cluster_.job().etcd_members) cluster_.Start(member.name);
+    cluster_.StartEtcd();
     options_.timeout = 20s;
     EtcdClient client(options_);
     for (size_t i = 0; i < options_.endpoints.size(); ++i) {

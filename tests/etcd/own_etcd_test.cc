@@ -23,10 +23,6 @@ class OwnEtcdTest : public CliTest {
     }};
   }
 
-  static void StartEtcd(LocalCluster& cluster) {
-    for (const auto& member : cluster.job().etcd_members) cluster.Start(member.name);
-  }
-
   // Retries until the outcome, "answered" or the error, has `wanted` in it.
   static void ExpectOutcome(const EtcdOptions& options, const std::string& wanted) {
     EtcdClient etcd(options);
@@ -62,7 +58,7 @@ TEST_F(OwnEtcdTest, MembersThatFormedSeparateClustersAreNamed) {
         const auto member = std::ranges::find(spec.etcd_members, node.name, &NodeSpec::name);
         return "--initial-cluster=" + node.name + "=https://" + member->peer_address;
       }));
-  StartEtcd(apart);
+  apart.StartEtcd();
   const auto state_of = [&](const std::string& name) {
     const nlohmann::json nodes =
         nlohmann::json::parse(Paceline({"status", "--json"}).output)["nodes"];
@@ -80,7 +76,7 @@ TEST_F(OwnEtcdTest, NeedsNoGatewayAndIsNotMadeToLogEachRequest) {
                              if (node.name == "etcd1")
                                launch.arguments.emplace_back("--enable-grpc-gateway=false");
                            }});
-  StartEtcd(cluster);
+  cluster.StartEtcd();
   const EtcdOptions& all = cluster.job().etcd;
   ExpectOutcome({{all.endpoints[1]}, all.tls}, "answered");
   ExpectOutcome({{all.endpoints[0]}, all.tls}, "answered");
@@ -95,7 +91,7 @@ TEST_F(OwnEtcdTest, NeedsNoGatewayAndIsNotMadeToLogEachRequest) {
 TEST_F(OwnEtcdTest, AMemberMustBeNamedInItsCertificateAndRenewalsAreTakenUp) {
   LocalCluster cluster = LocalCluster::Create(job());
   const EtcdOptions& options = cluster.job().etcd;
-  StartEtcd(cluster);
+  cluster.StartEtcd();
   ExpectOutcome(options, "answered");
   const Authority authority(options.tls.value().ca.parent_path());
   authority.IssueServer("member", {"elsewhere"});
@@ -124,7 +120,7 @@ TEST_F(OwnEtcdTest, AClientCertificateMayComeFromAnIntermediateAuthority) {
   Reissue(issued.ca, root.parent_path(), [](X509*) {});
   WritePrivateFile(issued.certificate, ReadFile(issued.certificate) + ReadFile(issued.ca));
   options.tls = {root, issued.certificate, issued.key};
-  StartEtcd(cluster);
+  cluster.StartEtcd();
   ExpectOutcome(options, "answered");
 }
 

@@ -1,4 +1,4 @@
-// What a host records beside its etcd member's data.
+// What is recorded beside an etcd member's data.
 #include <gtest/gtest.h>
 
 #include "admin/standing/standing_exchange.h"
@@ -7,13 +7,20 @@
 namespace paceline {
 namespace {
 
+// It told only which founding the member was to run in again. The record is in the member's log.
 TEST(StoredStanding, Format1IsRead) {
-  EXPECT_EQ(ParseStanding(ReadFile(STORED_FOLDER "/standing-1.json")),
-            (EtcdStanding{.founding = 2, .established = true}));
+  EXPECT_EQ(ParseStanding(ReadFile(STORED_FOLDER "/standing-1.json")), StoredStanding());
+}
+
+TEST(StoredStanding, Format2IsReadUnlessItIsDamaged) {
+  std::string text = ReadFile(STORED_FOLDER "/standing-2.json");
+  EXPECT_EQ(ParseStanding(text), (StoredStanding{"ads", {"record", "slots", 5, {2, 90}}}));
+  text[text.find("7265")] = '6';
+  EXPECT_EQ(ParseStanding(text), StoredStanding());
 }
 
 TEST(StoredStanding, ALaterFormatIsRefused) {
-  EXPECT_THROW(ParseStanding(R"({"established":true,"format":2,"founding":2})"), Error);
+  EXPECT_THROW(ParseStanding(R"({"format":3})"), Error);
 }
 
 }  // namespace

@@ -2,8 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
 #include <vector>
+
+#include "core/protocol/wire/ledger.pb.h"
 
 namespace paceline {
 namespace {
@@ -11,98 +12,156 @@ namespace {
 using Answer = std::optional<EtcdStanding>;
 using enum EtcdDecision::Action;
 
-constexpr EtcdStanding kEmpty;
-constexpr EtcdStanding kShort{.founding = 1, .established = true, .log = {2, 90}};
-constexpr EtcdStanding kLong{.founding = 1, .established = true, .log = {3, 50}};
-constexpr EtcdStanding kLongest{.founding = 1, .established = true, .log = {3, 60}};
-constexpr EtcdStanding kVoting{.founding = 1, .established = true, .voting = true};
-constexpr EtcdStanding kLed{.founding = 1, .established = true, .voting = true, .led = true};
-
-// Of the first member, whose host has just started.
-EtcdDecision Decide(const std::vector<Answer>& survey) {
-  return EtcdWarden(0, survey[0].value()).Decide(survey, {});
+RecordFloor FloorAt(uint64_t round, uint64_t cluster = 0, LogPlace place = {}) {
+  pb::CommitRecord record;
+  record.set_format(2);
+  record.set_round(round);
+  return {.record = record.SerializeAsString(), .cluster = cluster, .place = place};
 }
 
-TEST(EtcdWarden, AClusterIsFoundedOnlyOnceEveryHostAnswers) {
-  EXPECT_EQ(Decide({kEmpty, kEmpty, {}}).action, kWait);
-  EXPECT_EQ(Decide({kEmpty, kEmpty, kEmpty}), (EtcdDecision{kFound, 1}));
-  EXPECT_EQ(Decide({kEmpty}), (EtcdDecision{kFound, 1}));
+EtcdStanding Restarted(uint64_t ticket, uint64_t round = 1) {
+  return {.ticket = ticket, .floor = FloorAt(round)};
 }
 
-TEST(EtcdWarden, ALostDiskNeverVotesUnderItsOldIdentity) {
-  EXPECT_EQ(Decide({kEmpty, kLed, kLed}), (EtcdDecision{kJoin, 1}));
-  EXPECT_EQ(Decide({kEmpty, kLong, kLong}).action, kWait);
-  EXPECT_EQ(Decide({kEmpty, kVoting, {}}).action, kWait);
-  EXPECT_EQ(Decide({kEmpty, kVoting, kEmpty}), (EtcdDecision{kFound, 2}));
+EtcdStanding Leaderless(uint64_t ticket) {
+  return {.run = 1, .founding = 7, .unbroken = true, .ticket = ticket, .floor = FloorAt(1)};
 }
 
-TEST(EtcdWarden, ARestartedHostVotesOnlyWhenAddedOrOnceAllAreHeard) {
-  EXPECT_EQ(Decide({kLongest, kLed, {}}), (EtcdDecision{kJoin, 1}));
-  EXPECT_EQ(Decide({kLongest, kShort, {}}).action, kWait);
-  EXPECT_EQ(Decide({kLongest, kVoting, {}}).action, kWait);
-  EXPECT_EQ(Decide({kLongest}).action, kRun);
-}
+const EtcdStanding kLed{.run = 1, .founding = 7, .led = true, .unbroken = true};
 
-TEST(EtcdWarden, NoMajorityStartsWithoutTheLongestLog) {
-  EXPECT_EQ(Decide({kLongest, kLong, kShort}).action, kRun);
-  EXPECT_EQ(Decide({kLong, kLongest, kShort}).action, kRun);
-  EXPECT_EQ(Decide({kShort, kLongest, kLong}).action, kWait);
-  EXPECT_EQ(Decide({kLong, kLongest, kVoting}).action, kWait);
-  EXPECT_EQ(Decide({kLongest, kLong, kVoting}).action, kRun);
-}
-
-TEST(EtcdWarden, DataThatEtcdCannotStartFromIsGivenUp) {
-  EtcdWarden warden(0, kLongest);
-  const std::vector<Answer> survey = {{}, kLong, kShort};
-  for (int start = 0; start < EtcdWarden::kMostFailedStarts; ++start) {
-    ASSERT_EQ(warden.Decide(survey, {}).action, kRun);
-    warden.OnStarted({kRun});
-    warden.OnEnded(/*has_data=*/true);
+// The first member's.
+class Warden : public testing::Test {
+ protected:
+  void RunAndBeLed(uint64_t round = 1) {
+    warden_.OnStarted({kJoin, 7}, 1, now_);
+    warden_.OnHealth(FloorAt(round), now_);
   }
-  EXPECT_EQ(warden.standing(), kEmpty);
-}
 
-TEST(EtcdWarden, MembersThatCannotElectAreReplaced) {
-  EtcdWarden warden(0, kShort);
-  const std::vector<Answer> survey = {{}, kVoting, kVoting};
-  EXPECT_EQ(warden.Decide(survey, {}).action, kWait);
-  EXPECT_EQ(warden.Decide(survey, Time() + 2 * EtcdWarden::kLongestElection),
-            (EtcdDecision{kFound, 2}));
-}
-
-// The hosts act in turn, and a majority of voters of one founding has a leader.
-std::vector<EtcdStanding> Settle(std::vector<EtcdStanding> all) {
-  std::vector<EtcdWarden> wardens = {{0, all[0]}, {1, all[1]}, {2, all[2]}};
-  for (size_t turn = 0; turn < 12; ++turn) {
-    EtcdWarden& warden = wardens[turn % 3];
-    const EtcdStanding& own = warden.standing();
-    const auto is_fellow = [&](const EtcdStanding& other) {
-      return other.voting && other.founding == own.founding;
-    };
-    warden.OnHealth(own.voting && std::ranges::count_if(all, is_fellow) >= 2);
-    const EtcdDecision decision = warden.Decide(std::vector<Answer>(all.begin(), all.end()), {});
-    if (!own.led && decision.action != kWait) warden.OnStarted(decision);
-    all[turn % 3] = own;
+  EtcdDecision Decide(const Answer& second, const Answer& third, Duration later = 0s) {
+    now_ += later;
+    if (warden_.ShouldOffer(now_)) warden_.Offer(++tickets_, on_disk_);
+    return warden_.Decide(std::vector<Answer>{{}, second, third}, now_);
   }
-  return all;
+
+  EtcdWarden warden_{0};
+  RecordFloor on_disk_ = FloorAt(1);
+  uint64_t tickets_ = 100;
+  Time now_;
+};
+
+TEST_F(Warden, ARestartedHostJoinsAMajorityOrWaitsForEveryHost) {
+  EXPECT_EQ(Decide(kLed, {}).action, kJoin);
+  EXPECT_EQ(Decide(Restarted(2), {}, 1h).action, kWait);
+  EXPECT_EQ(Decide(Leaderless(2), {}, 1h).action, kWait);
+  EXPECT_EQ(Decide(Leaderless(2), {}, 1h).action, kWait);
+  EXPECT_EQ(Decide(Restarted(2), Restarted(3)).action, kFound);
 }
 
-TEST(EtcdWarden, FromAnyDisksAllEndInOneClusterAndTheLatestMajorityIsKept) {
-  constexpr size_t kKinds = 7;
-  const auto kind = [](size_t index) {
-    return EtcdStanding{(index % kKinds + 1) / 2, index % kKinds > 0 && index % kKinds % 2 == 0};
-  };
-  for (size_t state = 0; state < kKinds * kKinds * kKinds; ++state) {
-    SCOPED_TRACE(state);
-    const std::vector disks = {kind(state), kind(state / kKinds), kind(state / kKinds / kKinds)};
-    const std::vector<EtcdStanding> all = Settle(disks);
-    EXPECT_TRUE(std::ranges::all_of(all, &EtcdStanding::led));
-    EXPECT_EQ(std::ranges::count(all, all[0].founding, &EtcdStanding::founding), 3);
-    const uint64_t latest = std::ranges::max(disks, {}, &EtcdStanding::founding).founding;
-    const bool kept = latest > 0 && std::ranges::count(disks, latest, &EtcdStanding::founding) >= 2;
-    EXPECT_GE(all[0].founding, latest);
-    EXPECT_LE(all[0].founding, kept ? latest : latest + 1);
+TEST_F(Warden, TheHighestRecordIsCarriedOver) {
+  EXPECT_EQ(Decide(Restarted(2, 57), EtcdStanding{.ticket = 3}).floor, FloorAt(57));
+}
+
+TEST_F(Warden, NoFoundingIsLikeAnother) {
+  const EtcdDecision first = Decide(Restarted(2), Restarted(3));
+  warden_.OnStarted(first, 1, now_);
+  warden_.OnEnded();
+  // The second still invites it with the ticket that it has used.
+  const EtcdStanding founder{.run = 1, .founding = first.founding, .founders = first.founders};
+  EXPECT_EQ(Decide(founder, {}).action, kWait);
+  EXPECT_NE(Decide(Restarted(2), Restarted(3)).founding, first.founding);
+}
+
+TEST_F(Warden, OneHostThatHearsBothOthersIsEnough) {
+  RunAndBeLed();
+  warden_.OnHealth({}, now_);
+  EXPECT_EQ(Decide({}, Restarted(3), 2s).action, kWait);
+
+  EtcdWarden third(2);
+  third.Offer(3, {});
+  const std::vector<Answer> survey = {warden_.standing(), Leaderless(2), {}};
+  EXPECT_EQ(third.Decide(survey, now_).action, kWait);  // The two may yet elect a leader.
+  const EtcdDecision founding = third.Decide(survey, now_ + EtcdWarden::kLongestElection);
+  ASSERT_EQ(founding.action, kFound);
+  third.OnStarted(founding, 1, now_);
+  const EtcdDecision followed = Decide({}, third.standing());
+  EXPECT_EQ(followed.action, kFound);
+  EXPECT_EQ(followed.founding, founding.founding);
+}
+
+TEST_F(Warden, FoundersAreGivenTimeToFollowAndMoreEachTime) {
+  for (const Duration patience : {5s, 10s, 20s}) {
+    const EtcdDecision founding = Decide(Restarted(2), Restarted(3));
+    ASSERT_EQ(founding.action, kFound);
+    warden_.OnStarted(founding, 1, now_);
+    EXPECT_EQ(Decide(Restarted(2), Restarted(3), 1s).action, kWait);
+    EXPECT_EQ(Decide(Restarted(2), Restarted(3), patience - 1s).action, kWait);
+    now_ += 1s;
   }
+}
+
+TEST_F(Warden, TwoHostsThatHaveLostNothingNeedNoThird) {
+  RunAndBeLed();
+  warden_.OnEnded();
+  EXPECT_EQ(Decide(Leaderless(2), {}).founders, (Founders{101, 2, 0}));
+}
+
+TEST_F(Warden, ADiskThatWentBackUnderARunningHostDoesNotVouch) {
+  RunAndBeLed(57);
+  warden_.OnEnded();
+  EXPECT_EQ(Decide(Leaderless(2), {}, 1h).action, kWait);
+  EXPECT_EQ(Decide(Leaderless(2), Restarted(3)).floor, FloorAt(57));
+}
+
+TEST_F(Warden, TheOperatorsWordStandsForASilentHostForAWhile) {
+  warden_.GoOn(now_);
+  EXPECT_EQ(Decide({}, {}).action, kWait);
+  EXPECT_EQ(Decide(Restarted(2, 57), {}).floor, FloorAt(57));
+  EXPECT_EQ(Decide(Restarted(2), {}, EtcdWarden::kConsentLasts).action, kWait);
+}
+
+TEST_F(Warden, AHostWithOtherMembersInItsJobFileStartsNothing) {
+  EtcdStanding moved = kLed;
+  moved.roster = 9;
+  EXPECT_EQ(Decide(moved, moved).action, kWait);
+  EXPECT_EQ(Decide(kLed, moved).action, kWait);
+}
+
+TEST_F(Warden, AMemberThatRunsIsReplacedOnlyIfTheOthersCanSpareIt) {
+  RunAndBeLed();
+  warden_.Redial();
+  EXPECT_EQ(Decide(kLed, {}).action, kWait);
+  warden_.Redial();
+  EXPECT_EQ(Decide(kLed, kLed).action, kJoin);
+
+  warden_.OnHealth({}, now_);
+  EXPECT_EQ(Decide(kLed, {}, 1h).action, kWait);
+  EXPECT_EQ(Decide(kLed, kLed, 1h).action, kWait);
+  EXPECT_EQ(Decide(kLed, kLed, EtcdWarden::kLongestElection).action, kJoin);
+}
+
+TEST_F(Warden, AMemberOfAnotherFoundingJoins) {
+  warden_.OnStarted({kFound, 8}, 1, now_);
+  EXPECT_EQ(Decide(kLed, {}).action, kJoin);
+}
+
+TEST(RecordFloor, WithinOneClusterTheLaterEntryWinsAndOtherwiseTheHigherRound) {
+  const RecordFloor never_committed = FloorAt(11, 5, {2, 90});
+  const RecordFloor in_its_place = FloorAt(10, 5, {3, 90});
+  EXPECT_EQ(HighestFloor(std::vector{never_committed, in_its_place, {}}), in_its_place);
+  EXPECT_EQ(HighestFloor(std::vector{FloorAt(3, 6, {9, 999}), in_its_place}), in_its_place);
+}
+
+TEST(RecordFloor, ARecordIsRaisedOnlyUntilTheJobHasCommittedInItsCluster) {
+  EXPECT_TRUE(RaiseTo({}, {}, 5));
+  EXPECT_EQ(RaiseTo(FloorAt(57), FloorAt(10), 5), FloorAt(57));
+  EXPECT_FALSE(RaiseTo(FloorAt(10), FloorAt(10), 5));
+
+  pb::CommitRecord proved;
+  proved.set_round(10);
+  proved.mutable_provenance()->set_life(5);
+  EXPECT_FALSE(RaiseTo(FloorAt(57), {proved.SerializeAsString()}, 5));
+  ASSERT_TRUE(proved.ParseFromString(RaiseTo({proved.SerializeAsString()}, {}, 5).value().record));
+  EXPECT_EQ(proved.provenance().life(), 0);
 }
 
 }  // namespace

@@ -7,9 +7,9 @@
 namespace paceline {
 namespace {
 
-constexpr EtcdStanding kRestarted{.founding = 1, .voting = true, .led = true, .run = 2};
-constexpr EtcdStanding kLeaderless{.founding = 1, .voting = true, .run = 1};
-constexpr EtcdStanding kLed{.founding = 1, .voting = true, .led = true, .run = 1};
+const EtcdStanding kRestarted{.run = 2, .led = true};
+const EtcdStanding kLeaderless{.run = 1};
+const EtcdStanding kLed{.run = 1, .led = true};
 
 // After a cut between the first two members.
 bool Redials(size_t member, Duration cut, const EtcdStanding& first, const EtcdStanding& second) {

@@ -43,11 +43,9 @@ std::set<std::string> SilentNodes(const Report& report, const std::vector<std::s
 void RestartEtcdIfItWaits(const Job& job, const std::set<std::string>& without) {
   if (!job.etcd_on_hosts) return;
   const auto survey = SurveyStandings(job);
-  uint64_t latest = 0;
   bool waits = false;
   for (const std::optional<EtcdStanding>& standing : survey) {
     if (standing && standing->led) return;
-    if (standing) latest = std::max(latest, standing->founding);
     waits = waits || !standing;
   }
   if (!waits) return;
@@ -58,7 +56,7 @@ void RestartEtcdIfItWaits(const Job& job, const std::set<std::string>& without) 
   }
   for (size_t i = 0; i < survey.size(); ++i) {
     const NodeSpec& member = job.etcd_members[i];
-    if (survey[i] && !OrderToGoOn(job.credentials, member, latest + kLeap))
+    if (survey[i] && !OrderToGoOn(job.credentials, member))
       throw Unavailable(fmt::format("{} did not take the order. Try again", member.http));
   }
 }

@@ -7,8 +7,8 @@
 #include <csignal>
 
 #include "admin/local_cluster/etcd_member.h"
-#include "runtime/config/files.h"
-#include "runtime/etcd/log_end.h"
+#include "core/base/hash.h"
+#include "runtime/etcd/member_log.h"
 
 namespace paceline {
 namespace {
@@ -18,21 +18,37 @@ constexpr Duration kPeriodWithoutLeader = 150ms;
 constexpr Duration kRequestTimeout = 2s;
 // A leader hands over in much less. Without a majority it would try for seconds.
 constexpr Duration kTimeToHandOver = 1s;
-constexpr const char* kStandingFile = "standing.json";
+// A keeper that takes longer over one turn is stuck on its disk, and what it last said is void.
+constexpr Duration kLongestTurn = 10s;
 
 size_t IndexOf(const NodeSpec& member, const Job& job) {
   return std::ranges::find(job.etcd_members, member.name, &NodeSpec::name) -
          job.etcd_members.begin();
 }
 
+uint64_t RosterOf(const Job& job) {
+  uint64_t roster = 0;
+  for (const EtcdMemberSpec& member : job.etcd_members)
+    roster = HashOf(member.name + " " + member.peer_address, roster);
+  return roster;
+}
+
 }  // namespace
 
 EtcdKeeper::EtcdKeeper(const Job& job, EtcdMemberSpec member)
-    : member_(std::move(member)), job_(job), thread_(std::bind_front(&EtcdKeeper::Keep, this)) {}
+    : member_(std::move(member)),
+      job_(job),
+      folder_(job, member_),
+      warden_(IndexOf(member_, job)),
+      thread_(std::bind_front(&EtcdKeeper::Keep, this)) {}
 
 void EtcdKeeper::Update(const Job& job) {
   const std::scoped_lock lock(mutex_);
   job_ = job;
+}
+
+bool EtcdKeeper::HasSpoken() const {
+  return has_spoken_ || Time::clock::now() - began_ > kLongestTurn;
 }
 
 void EtcdKeeper::Keep(const std::stop_token& stop) {
@@ -46,6 +62,7 @@ void EtcdKeeper::Keep(const std::stop_token& stop) {
     } catch (const std::exception& error) {
       Say(error.what());
     }
+    has_spoken_ = true;
     lock.lock();
     only_stop_wakes.wait_for(lock, stop, published_.led ? kPeriod : kPeriodWithoutLeader,
                              [] { return false; });
@@ -55,88 +72,55 @@ void EtcdKeeper::Keep(const std::stop_token& stop) {
 }
 
 void EtcdKeeper::Tend(const Job& job) {
-  if (!warden_) warden_.emplace(IndexOf(member_, job), StandingOnDisk());
-  EtcdWarden& warden = *warden_;
-  WatchProcess(job, warden);
-  Publish(warden.standing());
+  warden_.set_roster(RosterOf(job));
+  WatchProcess(job);
+  if (warden_.ShouldOffer(Time::clock::now())) {
+    Publish();
+    warden_.Offer(RandomId(), folder_.Read());
+  }
+  Publish();
   // Tried again and again, since a new pod's name takes a while to resolve.
   if (!server_) {
-    const auto standing = [this] {
-      const std::scoped_lock lock(mutex_);
-      return published_;
-    };
-    server_.emplace(job.credentials, member_, standing,
-                    [this](uint64_t founding) { ordered_founding_ = founding; });
+    server_.emplace(job.credentials, member_, std::bind_front(&EtcdKeeper::Published, this),
+                    [this] { ordered_to_go_on_ = true; });
   }
-  if (const uint64_t founding = ordered_founding_.exchange(0)) warden.GoOn(founding);
   const auto survey = SurveyStandings(job);
-  if (links_.ShouldRedial(IndexOf(member_, job), survey, Time::clock::now()) && process_ &&
-      !leads_) {
-    Say("restarts, since its connections may have stalled in a cut that has healed");
-    Kill();
-    return Start(job, {});
-  }
-  if (warden.standing().led) return Say("is part of a majority");
-  if (pace_.IsDue()) Act(job, warden, survey);
+  const Time now = Time::clock::now();
+  if (ordered_to_go_on_.exchange(false)) warden_.GoOn(now);
+  if (links_.ShouldRedial(IndexOf(member_, job), survey, now) && !leads_) warden_.Redial();
+  const EtcdDecision decision = warden_.Decide(survey, now);
+  if (decision.action == EtcdDecision::kWait)
+    return Say(warden_.standing().led ? "is part of a majority" : WhyItWaits(job, survey));
+  if (!pace_.IsDue()) return;
+  decision.action == EtcdDecision::kJoin ? Join(job, decision) : Found(job, decision);
 }
 
-void EtcdKeeper::WatchProcess(const Job& job, EtcdWarden& warden) {
+// Only a read shows that it is led. A member whose disk hangs goes on naming its last leader.
+void EtcdKeeper::WatchProcess(const Job& job) {
   if (!process_) return;
   if (!process_->Running()) {
     spdlog::warn("{} ended with code {}", member_.name, process_->Wait());
-    process_.reset();
-    return warden.OnEnded(HasEtcdData(member_));
+    return Kill();
   }
-  const EtcdHealth health =
-      EtcdClient({{"https://" + member_.address}, job.etcd.tls, kPeriod}).Health(0);
-  const bool has_leader = health.has_leader;
+  std::optional<RecordFloor> read;
+  const EtcdHealth health = client_->Health(0);
   leads_ = health.is_leader;
-  // Etcd would go on for a while with files that were deleted under it.
-  if (has_leader && !HasEtcdData(member_)) {
-    Kill();
-    return warden.OnEnded(/*has_data=*/false);
+  try {
+    if (health.has_leader && carried_over_) read = ReadRecord(job, *client_);
+    if (health.has_leader && (!read || read->record.empty()))
+      read = CarryOver(job, warden_.standing().floor, *client_);
+  } catch (const Unavailable&) {
+    read.reset();
   }
-  if (has_leader && !warden.standing().established) Record({warden.standing().founding, true});
-  warden.OnHealth(has_leader);
+  if (read) {
+    if (!std::exchange(carried_over_, true)) pace_ = {};
+    // Etcd would go on for a while with files that were deleted under it.
+    if (!HasEtcdLog(member_.data_dir)) warden_.Redial();
+  }
+  warden_.OnHealth(std::move(read), Time::clock::now());
 }
 
-void EtcdKeeper::Act(const Job& job, EtcdWarden& warden, EtcdWarden::Survey survey) {
-  const EtcdDecision decision = warden.Decide(survey, Time::clock::now());
-  if (decision.action == EtcdDecision::kWait) {
-    std::vector<std::string> silent;
-    for (size_t i = 0; i < survey.size(); ++i) {
-      if (!survey[i]) silent.push_back(job.etcd_members[i].http);
-    }
-    if (warden.standing().voting || silent.empty()) return Say("waits for a leader");
-    return Say(fmt::format("may not vote yet, and waits for `paceline host` to answer at {}",
-                           fmt::join(silent, " and ")));
-  }
-  std::vector<std::string> flags;
-  if (decision.action == EtcdDecision::kJoin) {
-    flags = Join(job);
-  } else if (decision.action == EtcdDecision::kFound) {
-    Say("starts a new etcd cluster with the others");
-    flags = FoundingFlags(job, fmt::format("{}-{}", job.credentials.job_id, decision.founding));
-  }
-  if (decision.action != EtcdDecision::kRun) {
-    Kill();
-    warden.OnEnded(/*has_data=*/false);
-    RemoveEtcdData(member_);
-    Record({decision.founding, decision.action == EtcdDecision::kJoin});
-  }
-  pace_.NoteStart();
-  Start(job, flags);
-  warden.OnStarted(decision);
-  Publish(warden.standing());
-}
-
-void EtcdKeeper::Start(const Job& job, const std::vector<std::string>& flags) {
-  process_ = Process::Spawn(EtcdLaunch(job, member_, flags));
-  run_ = RandomId();
-  spdlog::info("started {} as process {}", member_.name, process_->pid());
-}
-
-std::vector<std::string> EtcdKeeper::Join(const Job& job) {
+void EtcdKeeper::Join(const Job& job, const EtcdDecision& decision) {
   Say("joins etcd as a new member");
   EtcdOptions options{.tls = job.etcd.tls, .timeout = kRequestTimeout};
   for (const NodeSpec& other : job.etcd_members) {
@@ -146,33 +130,71 @@ std::vector<std::string> EtcdKeeper::Join(const Job& job) {
   std::ranges::swap(options.endpoints.front(),
                     options.endpoints[RandomId() % options.endpoints.size()]);
   EtcdClient etcd(options);
-  return AddAfresh(job, member_, etcd);
+  const RecordFloor held = CarryOver(job, warden_.standing().floor, etcd);
+  Kill();
+  // Before the others are asked, so that a disk that cannot be written disturbs nobody.
+  folder_.Clear(held);
+  warden_.OnCleared(held);
+  Start(job, decision, AddAfresh(job, member_, etcd));
+}
+
+void EtcdKeeper::Found(const Job& job, const EtcdDecision& decision) {
+  Say("starts a new etcd cluster with the others");
+  const bool ran = process_.has_value();
+  Kill();
+  const RecordFloor own = ran ? folder_.Read() : RecordFloor();
+  const RecordFloor floor = HighestFloor(std::array{decision.floor, own});
+  folder_.Clear(floor);
+  warden_.OnCleared(floor);
+  Start(job, decision, FoundingFlags(job, decision.founding));
+}
+
+void EtcdKeeper::Start(const Job& job, const EtcdDecision& decision,
+                       const std::vector<std::string>& flags) {
+  pace_.NoteStart();
+  client_.emplace(EtcdOptions{{"https://" + member_.address}, job.etcd.tls, kPeriod});
+  carried_over_ = false;
+  process_ = Process::Spawn(EtcdLaunch(job, member_, flags));
+  spdlog::info("started {} as process {}", member_.name, process_->pid());
+  warden_.OnStarted(decision, RandomId(), Time::clock::now());
+  Publish();
 }
 
 void EtcdKeeper::Kill() {
-  if (process_) std::exchange(process_, std::nullopt)->Kill();
+  if (!process_) return;
+  std::exchange(process_, std::nullopt)->Kill();
+  warden_.OnEnded();
+  Publish();
 }
 
-void EtcdKeeper::Record(const EtcdStanding& standing) const {
-  MakePrivateFolder(member_.data_dir);
-  WritePrivateFile(member_.data_dir / kStandingFile, ToString(standing));
+std::string EtcdKeeper::WhyItWaits(const Job& job, EtcdWarden::Survey survey) const {
+  std::vector<std::string> silent;
+  for (size_t i = 0; i < survey.size(); ++i) {
+    const std::string& host = job.etcd_members[i].http;
+    if (!survey[i]) silent.push_back(host);
+    if (survey[i] && survey[i]->roster != warden_.standing().roster) {
+      return fmt::format(
+          "may not start, since the job file at {} lists other etcd members than this host's. Give "
+          "every host the newest file",
+          host);
+    }
+  }
+  if (process_ || silent.empty()) return "waits for a leader";
+  return fmt::format("may not vote yet, and waits for `paceline host` to answer at {}",
+                     fmt::join(silent, " and "));
 }
 
-// Data that no host has described, such as an operator's own etcd's, is of the first founding.
-EtcdStanding EtcdKeeper::StandingOnDisk() const {
-  const std::filesystem::path file = member_.data_dir / kStandingFile;
-  auto standing = exists(file) ? ParseStanding(ReadFile(file)) : EtcdStanding{};
-  const std::optional<LogEnd> log = ReadLogEnd(member_.data_dir);
-  if (!standing || !log) return {};
-  if (standing->founding == 0) standing = {1, true};
-  standing->log = *log;
-  return *standing;
-}
-
-void EtcdKeeper::Publish(const EtcdStanding& standing) {
+void EtcdKeeper::Publish() {
   const std::scoped_lock lock(mutex_);
-  published_ = standing;
-  published_.run = process_ ? run_ : 0;
+  published_ = warden_.standing();
+  if (published_.led) published_.floor = {};  // Nobody needs it, and the slot map may be large.
+  published_at_ = Time::clock::now();
+}
+
+std::optional<EtcdStanding> EtcdKeeper::Published() {
+  const std::scoped_lock lock(mutex_);
+  if (Time::clock::now() - published_at_ > kLongestTurn) return std::nullopt;
+  return published_;
 }
 
 void EtcdKeeper::Say(const std::string& text) {

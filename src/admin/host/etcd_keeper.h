@@ -6,6 +6,7 @@
 #include <string>
 #include <thread>
 
+#include "admin/local_cluster/etcd_folder.h"
 #include "admin/process/process.h"
 #include "admin/process/restart_pace.h"
 #include "admin/standing/standing_exchange.h"
@@ -22,29 +23,37 @@ class EtcdKeeper {
 
   // For the other members' addresses.
   void Update(const Job& job);
+  // Whether it has had its chance to tell a running etcd of the record on its disk. Until then this
+  // host's servers may not answer, or the job could go on from them although they are behind that.
+  bool HasSpoken() const;
 
  private:
   void Keep(const std::stop_token& stop);
   void Tend(const Job& job);
-  void WatchProcess(const Job& job, EtcdWarden& warden);
-  void Act(const Job& job, EtcdWarden& warden, EtcdWarden::Survey survey);
-  std::vector<std::string> Join(const Job& job);
-  void Start(const Job& job, const std::vector<std::string>& flags);
+  void WatchProcess(const Job& job);
+  void Join(const Job& job, const EtcdDecision& decision);
+  void Found(const Job& job, const EtcdDecision& decision);
+  void Start(const Job& job, const EtcdDecision& decision, const std::vector<std::string>& flags);
   void Kill();
-  void Record(const EtcdStanding& standing) const;
-  EtcdStanding StandingOnDisk() const;
-  void Publish(const EtcdStanding& standing);
+  std::string WhyItWaits(const Job& job, EtcdWarden::Survey survey) const;
+  void Publish();
+  std::optional<EtcdStanding> Published();
   void Say(const std::string& text);
 
   const EtcdMemberSpec member_;
+  const Time began_ = Time::clock::now();
   std::mutex mutex_;
   Job job_;
   EtcdStanding published_;
-  std::atomic<uint64_t> ordered_founding_ = 0;
+  Time published_at_;
+  std::atomic<bool> ordered_to_go_on_ = false;
+  std::atomic<bool> has_spoken_ = false;
 
-  std::optional<EtcdWarden> warden_;
+  EtcdFolder folder_;
+  EtcdWarden warden_;
   std::optional<Process> process_;
-  uint64_t run_ = 0;
+  std::optional<EtcdClient> client_;  // Of that process.
+  bool carried_over_ = false;         // Into the cluster of that process.
   bool leads_ = false;
   LinkWatch links_;
   RestartPace pace_;

@@ -6,6 +6,7 @@
 #include <asio/io_context.hpp>
 #include <asio/local/datagram_protocol.hpp>
 #include <csignal>
+#include <ranges>
 
 #include "core/base/program_names.h"
 #include "runtime/config/own_name.h"
@@ -81,7 +82,9 @@ void Supervisor::Tend() {
   } catch (const Error& error) {
     spdlog::error("cannot follow the changed job file: {}", error.what());
   }
-  for (auto& [name, child] : children_) Revive(name, child);
+  if (std::ranges::all_of(std::views::values(etcd_), &EtcdKeeper::HasSpoken)) {
+    for (auto& [name, child] : children_) Revive(name, child);
+  }
   if (Time::clock::now() < next_certificate_warning_) return;
   next_certificate_warning_ = Time::clock::now() + kBetweenCertificateWarnings;
   for (const std::string& warning : certificates_.Warnings()) spdlog::warn("{}", warning);

@@ -5,11 +5,12 @@
 #include <algorithm>
 #include <thread>
 
+#include "admin/standing/standing_exchange.h"
 #include "core/base/program_names.h"
 #include "runtime/config/certify.h"
 #include "runtime/config/files.h"
 #include "runtime/config/own_name.h"
-#include "runtime/etcd/log_end.h"
+#include "runtime/etcd/record_keys.h"
 
 namespace paceline {
 namespace {
@@ -25,9 +26,10 @@ std::string RosterFlag(const std::vector<EtcdMemberSpec>& members) {
 }
 
 std::vector<std::string> CommandLine(const Job& job, const EtcdMemberSpec& member) {
-  // etcd opens these again and again, so they must stay right if the job's folder is renamed.
+  // etcd opens these again and again, so they must stay right if a local cluster's folder is
+  // renamed, or a host's is replaced.
   const auto relative = [&](const std::filesystem::path& path) {
-    return RelativeIfBelow(path, job.file.parent_path()).string();
+    return (job.IsLocal() ? RelativeIfBelow(path, job.file.parent_path()) : path).string();
   };
   const TlsFiles tls = EtcdMemberTls(job);
   std::vector<std::string> line = {
@@ -60,9 +62,10 @@ std::vector<std::string> CommandLine(const Job& job, const EtcdMemberSpec& membe
 
 }  // namespace
 
-bool HasEtcdData(const NodeSpec& member) { return HasEtcdLog(member.data_dir); }
-
-void RemoveEtcdData(const NodeSpec& member) { remove_all(member.data_dir / "member"); }
+void RemoveEtcdData(const NodeSpec& member) {
+  remove_all(member.data_dir / "member");
+  remove(member.data_dir / kStandingFile);
+}
 
 Launch EtcdLaunch(const Job& job, const EtcdMemberSpec& member,
                   const std::vector<std::string>& flags) {
@@ -77,8 +80,9 @@ Launch EtcdLaunch(const Job& job, const EtcdMemberSpec& member,
   return launch;
 }
 
-std::vector<std::string> FoundingFlags(const Job& job, const std::string& token) {
-  return {RosterFlag(job.etcd_members), "--initial-cluster-token=" + token};
+std::vector<std::string> FoundingFlags(const Job& job, uint64_t founding) {
+  return {RosterFlag(job.etcd_members),
+          fmt::format("--initial-cluster-token={}-{:x}", job.credentials.job_id, founding)};
 }
 
 std::vector<std::string> AddAfresh(const Job& job, const EtcdMemberSpec& member, EtcdClient& etcd) {
@@ -96,6 +100,26 @@ std::vector<std::string> AddAfresh(const Job& job, const EtcdMemberSpec& member,
   // The newcomer checks its roster against whichever member it asks first.
   std::this_thread::sleep_for(200ms);
   return {RosterFlag(roster), "--initial-cluster-state=existing"};
+}
+
+RecordFloor ReadRecord(const Job& job, EtcdClient& etcd) {
+  RecordFloor held{etcd.Read(RecordKeyOf(job.credentials.job_id))};
+  pb::CommitRecord record;
+  if (!record.ParseFromString(held.record)) throw Unavailable("etcd's commit record is damaged");
+  if (record.slot_map_hash() == 0) return held;
+  held.slot_map = etcd.Read(SlotMapKeyOf(job.credentials.job_id));
+  if (HashOfSlotMap(held.slot_map) != record.slot_map_hash()) held.slot_map.clear();
+  return held;
+}
+
+RecordFloor CarryOver(const Job& job, const RecordFloor& floor, EtcdClient& etcd) {
+  const std::string& id = job.credentials.job_id;
+  RecordFloor held = ReadRecord(job, etcd);
+  while (const auto raised = RaiseTo(floor, held, etcd.cluster())) {
+    etcd.Swap(RecordKeyOf(id), held.record, raised->record, {{SlotMapKeyOf(id), raised->slot_map}});
+    held = ReadRecord(job, etcd);
+  }
+  return held;
 }
 
 }  // namespace paceline

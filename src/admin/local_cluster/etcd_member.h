@@ -5,20 +5,26 @@
 #include <vector>
 
 #include "admin/process/process.h"
+#include "core/protocol/hosts/record_floor.h"
 #include "runtime/config/job.h"
 
 namespace paceline {
 
-bool HasEtcdData(const NodeSpec& member);
+// Forgets what the folder holds, unread. Only for a copy that becomes another job.
 void RemoveEtcdData(const NodeSpec& member);
 
-// A member with data needs no `flags`. One without takes them from a function below.
+// The member's folder must have been cleared. It takes its `flags` from a function below.
 Launch EtcdLaunch(const Job& job, const EtcdMemberSpec& member,
                   const std::vector<std::string>& flags);
-// Members that are given the same `token` form a new cluster.
-std::vector<std::string> FoundingFlags(const Job& job, const std::string& token);
+// Members that are given the same `founding` form a new cluster. None may be given one twice.
+std::vector<std::string> FoundingFlags(const Job& job, uint64_t founding);
 // Gives the member a new identity in a running cluster, and removes members that the job lacks.
 // Throws Unavailable without a majority.
 std::vector<std::string> AddAfresh(const Job& job, const EtcdMemberSpec& member, EtcdClient& etcd);
+
+// Both return the commit record that etcd then holds, and throw Unavailable without a majority.
+RecordFloor ReadRecord(const Job& job, EtcdClient& etcd);
+// Gives a new cluster its record, or raises that record if the job has yet to go on from it.
+RecordFloor CarryOver(const Job& job, const RecordFloor& floor, EtcdClient& etcd);
 
 }  // namespace paceline

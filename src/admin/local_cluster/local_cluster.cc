@@ -9,7 +9,6 @@
 #include <fstream>
 #include <span>
 
-#include "admin/local_cluster/etcd_member.h"
 #include "admin/local_cluster/etcd_starter.h"
 #include "admin/local_cluster/limits.h"
 #include "admin/local_cluster/local_job.h"
@@ -107,14 +106,13 @@ void LocalCluster::Up(Duration timeout) {
   std::vector<const LocalNode*> started;
   {
     const FolderLock lock(path());
-    // An etcd member that has lost its data can only be added by the others.
-    for (const bool lost_data_too : {false, true}) {
-      for (const LocalNode& node : nodes_) {
-        const bool waits =
-            node.kind == NodeKind::kEtcd && !HasEtcdData(node) && exists(PidFile(job_, node.name));
-        if ((lost_data_too || !waits) && StartUnlessRunning(node)) started.push_back(&node);
-      }
+    EtcdStarter etcd(*this);
+    for (const EtcdMemberSpec* member : etcd.Start(job_.etcd_members))
+      started.push_back(&node(member->name));
+    for (const LocalNode& node : nodes_) {
+      if (node.kind != NodeKind::kEtcd && StartUnlessRunning(node)) started.push_back(&node);
     }
+    etcd.Finish();
   }
   WaitUntilUp(started, timeout);
   MarkAsFounded(job_);
@@ -247,23 +245,37 @@ void LocalCluster::StopAll(NodeKind kind, int signal) {
 
 void LocalCluster::Start(std::string_view name) {
   const FolderLock lock(path());
-  StartUnlessRunning(node(name));
+  const auto member = std::ranges::find(job_.etcd_members, name, &NodeSpec::name);
+  if (member == job_.etcd_members.end()) {
+    StartUnlessRunning(node(name));
+    return;
+  }
+  EtcdStarter etcd(*this);
+  etcd.Start({&*member, 1});
+  etcd.Finish();
+}
+
+void LocalCluster::StartEtcd() {
+  const FolderLock lock(path());
+  EtcdStarter etcd(*this);
+  etcd.Start(job_.etcd_members);
+  etcd.Finish();
+}
+
+void LocalCluster::MakeFolders() const {
+  for (const char* folder : {"data", "logs", "run"}) MakePrivateFolder(fs::path(path()) / folder);
 }
 
 bool LocalCluster::StartUnlessRunning(const LocalNode& node) {
   if (Find(node.name)) return false;
-  for (const char* folder : {"data", "logs", "run"}) MakePrivateFolder(fs::path(path()) / folder);
+  MakeFolders();
   MakePrivateFolder(node.data_dir);
-  if (node.kind == NodeKind::kEtcd) {
-    EtcdStarter(*this).Start(*std::ranges::find(job_.etcd_members, node.name, &NodeSpec::name));
-  } else {
-    const bool holds_unsaved =
-        node.kind == NodeKind::kServer && job_.durability == Durability::kMemory;
-    if (holds_unsaved && !exists(UnsavedMark())) WritePrivateFile(UnsavedMark(), "");
-    const char* command = node.kind == NodeKind::kServer ? "server" : "coordinator";
-    Spawn(node, {.arguments = {PacelineProgram(kNodeProgram), command, "--job", job_.file, "--name",
-                               node.name}});
-  }
+  const bool holds_unsaved =
+      node.kind == NodeKind::kServer && job_.durability == Durability::kMemory;
+  if (holds_unsaved && !exists(UnsavedMark())) WritePrivateFile(UnsavedMark(), "");
+  const char* command = node.kind == NodeKind::kServer ? "server" : "coordinator";
+  Spawn(node, {.arguments = {PacelineProgram(kNodeProgram), command, "--job", job_.file, "--name",
+                             node.name}});
   return true;
 }
 

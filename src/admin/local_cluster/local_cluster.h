@@ -89,9 +89,11 @@ class LocalCluster {
   // Each returns once the process has ended: Stop after SIGTERM, Kill after SIGKILL.
   void Stop(std::string_view name);
   void Kill(std::string_view name);
-  // Starts the node from its data unless it is running, and does not wait for it. An etcd member
-  // whose data is gone is added afresh, which throws Unavailable without a majority of the others.
+  // Starts the node from its data unless it is running, and does not wait for it. An etcd member is
+  // added afresh by the others, or if they have no majority founds a new etcd with those that run.
   void Start(std::string_view name);
+  // Starts all of etcd's members in that way, and no other node.
+  void StartEtcd();
   // Deletes the data of a node that is not running.
   void Wipe(std::string_view name);
 
@@ -125,7 +127,8 @@ class LocalCluster {
   std::string SaveEveryShard(Duration timeout) const;
   std::set<uint32_t> SaveServers(const std::vector<std::string>& names, Duration timeout) const;
 
-  // False if it was running.
+  void MakeFolders() const;
+  // False if it was running. Not for an etcd member.
   bool StartUnlessRunning(const LocalNode& node);
   std::vector<std::string> Running(NodeKind kind) const;
   void StopAll(NodeKind kind, int signal);

@@ -1,12 +1,12 @@
 #include "admin/standing/standing_exchange.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "core/base/hash.h"
 #include "runtime/config/own_name.h"
 #include "runtime/metrics/monitor.h"
 #include "runtime/metrics/web_server.h"
@@ -16,7 +16,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int kFormat = 1;
+constexpr int kFormat = 2;
 constexpr Duration kPatience = 1s;
 constexpr const char* kSignatureHeader = "Paceline-Signature";
 // An order is signed together with this, so that it cannot be played again later.
@@ -30,31 +30,34 @@ std::string SignatureOf(const Credentials& credentials, const char* purpose,
   return absl::BytesToHexString(Sign(credentials.secret, signed_text.dump()));
 }
 
-json Stored(const EtcdStanding& standing) {
-  return {
-      {"format", kFormat}, {"founding", standing.founding}, {"established", standing.established}};
+json ToJson(const RecordFloor& floor) {
+  return {{"record", absl::BytesToHexString(floor.record)},
+          {"slot_map", absl::BytesToHexString(floor.slot_map)},
+          {"cluster", floor.cluster},
+          {"term", floor.place.term},
+          {"index", floor.place.index}};
+}
+
+RecordFloor FloorIn(const json& fields) {
+  return {absl::HexStringToBytes(fields.at("record").get<std::string>()),
+          absl::HexStringToBytes(fields.at("slot_map").get<std::string>()), fields.at("cluster"),
+          LogPlace{fields.at("term"), fields.at("index")}};
 }
 
 std::string ToAnswer(const EtcdStanding& standing) {
-  json fields = Stored(standing);
-  fields.update({{"voting", standing.voting},
-                 {"led", standing.led},
-                 {"run", standing.run},
-                 {"term", standing.log.term},
-                 {"index", standing.log.index}});
+  const json fields = {{"roster", standing.roster},     {"run", standing.run},
+                       {"founding", standing.founding}, {"founders", standing.founders},
+                       {"led", standing.led},           {"unbroken", standing.unbroken},
+                       {"ticket", standing.ticket},     {"floor", ToJson(standing.floor)}};
   return fields.dump();
 }
 
-// None from a release that does not say whether it has proved itself.
 std::optional<EtcdStanding> ParseAnswer(const std::string& text) {
   try {
     const json fields = json::parse(text);
-    return EtcdStanding{fields.at("founding"),
-                        fields.at("established"),
-                        fields.at("voting"),
-                        fields.at("led"),
-                        LogEnd{fields.at("term"), fields.at("index")},
-                        fields.at("run")};
+    return EtcdStanding{fields.at("roster"),   fields.at("run"),           fields.at("founding"),
+                        fields.at("founders"), fields.at("led"),           fields.at("unbroken"),
+                        fields.at("ticket"),   FloorIn(fields.at("floor"))};
   } catch (const json::exception&) {
     return std::nullopt;
   }
@@ -83,13 +86,18 @@ std::optional<EtcdStanding> AskStanding(const Credentials& credentials, const No
 }  // namespace
 
 StandingServer::StandingServer(const Credentials& credentials, NodeSpec member,
-                               std::function<EtcdStanding()> standing,
-                               std::function<void(uint64_t founding)> go_on) {
+                               std::function<std::optional<EtcdStanding>()> standing,
+                               std::function<void()> go_on) {
   ListenBeyondOwnName(credentials, member);
   const auto challenge = std::make_shared<std::string>(NewSecret());
   const auto answer = [credentials, challenge, name = member.name, standing = std::move(standing)](
                           const httplib::Request& request, httplib::Response& response) {
-    const std::string body = ToAnswer(standing());
+    const std::optional<EtcdStanding> present = standing();
+    if (!present) {
+      response.status = 503;
+      return;
+    }
+    const std::string body = ToAnswer(*present);
     response.set_header(kSignatureHeader, SignatureOf(credentials, "etcd standing", name,
                                                       request.get_param_value("nonce"), body));
     response.set_header(kChallengeHeader, *challenge);
@@ -97,16 +105,13 @@ StandingServer::StandingServer(const Credentials& credentials, NodeSpec member,
   };
   const auto obey = [credentials, challenge, name = member.name, go_on = std::move(go_on)](
                         const httplib::Request& request, httplib::Response& response) {
-    const std::string order = request.get_param_value("founding");
-    uint64_t founding = 0;
-    if (!absl::SimpleAtoi(order, &founding) ||
-        !SameSecret(request.get_param_value("signature"),
-                    SignatureOf(credentials, "go on", name, *challenge, order))) {
+    if (!SameSecret(request.get_param_value("signature"),
+                    SignatureOf(credentials, "go on", name, *challenge, ""))) {
       response.status = 403;
       return;
     }
     *challenge = NewSecret();
-    go_on(founding);
+    go_on();
   };
   server_ = std::make_unique<WebServer>(
       ParseAddress(member.http), credentials,
@@ -126,29 +131,35 @@ std::vector<std::optional<EtcdStanding>> SurveyStandings(const Job& job) {
   return answers;
 }
 
-bool OrderToGoOn(const Credentials& credentials, const NodeSpec& member, uint64_t founding) {
+bool OrderToGoOn(const Credentials& credentials, const NodeSpec& member) {
   const httplib::Result first = Get(credentials, member, "/standing");
   if (!first) return false;
-  const std::string order = std::to_string(founding);
-  const std::string signature = SignatureOf(credentials, "go on", member.name,
-                                            first->get_header_value(kChallengeHeader), order);
-  const httplib::Result result =
-      Get(credentials, member, fmt::format("/go-on?founding={}&signature={}", order, signature));
+  const std::string signature =
+      SignatureOf(credentials, "go on", member.name, first->get_header_value(kChallengeHeader), "");
+  const httplib::Result result = Get(credentials, member, "/go-on?signature=" + signature);
   return result && result->status == 200;
 }
 
-std::string ToString(const EtcdStanding& standing) { return Stored(standing).dump(); }
+std::string ToString(const StoredStanding& standing) {
+  json fields = {{"format", kFormat}, {"job", standing.job_id}, {"floor", ToJson(standing.floor)}};
+  fields.emplace("checksum", HashOf(fields.dump()));
+  return fields.dump();
+}
 
-std::optional<EtcdStanding> ParseStanding(const std::string& text) {
+StoredStanding ParseStanding(const std::string& text) {
   try {
-    const json fields = json::parse(text);
+    json fields = json::parse(text);
+    const json checksum = fields.value("checksum", json());
+    fields.erase("checksum");
+    if (!checksum.is_null() && checksum != HashOf(fields.dump())) return {};
     if (const int format = fields.at("format"); format > kFormat) {
-      throw Error(fmt::format("etcd's standing.json has format {}, and this release reads {}",
+      throw Error(fmt::format("etcd's standing.json has format {}, and this release reads 1 to {}",
                               format, kFormat));
     }
-    return EtcdStanding{fields.at("founding"), fields.at("established")};
+    if (checksum.is_null()) return {};
+    return {fields.at("job"), FloorIn(fields.at("floor"))};
   } catch (const json::exception&) {
-    return std::nullopt;
+    return {};
   }
 }
 

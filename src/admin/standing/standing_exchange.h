@@ -12,12 +12,22 @@ namespace paceline {
 
 class WebServer;
 
+constexpr const char* kStandingFile = "standing.json";
+
+// What is kept beside a member's data. Both are empty if that is damaged, or from format 1.
+struct StoredStanding {
+  std::string job_id;
+  RecordFloor floor;
+
+  bool operator==(const StoredStanding&) const = default;
+};
+
 // Answers at the member's `http` address. Answers and orders are signed with the job's secret.
 class StandingServer {
  public:
   StandingServer(const Credentials& credentials, NodeSpec member,
-                 std::function<EtcdStanding()> standing,
-                 std::function<void(uint64_t founding)> go_on);
+                 std::function<std::optional<EtcdStanding>()> standing,
+                 std::function<void()> go_on);
   ~StandingServer();
 
  private:
@@ -26,12 +36,11 @@ class StandingServer {
 
 // By member. None if its host gives no true answer within a second or two.
 std::vector<std::optional<EtcdStanding>> SurveyStandings(const Job& job);
-// Tells the member's host to start an empty etcd, whoever is silent. False if it does not agree.
-bool OrderToGoOn(const Credentials& credentials, const NodeSpec& member, uint64_t founding);
+// Tells the member's host to found a new etcd, whoever is silent. False if it does not agree.
+bool OrderToGoOn(const Credentials& credentials, const NodeSpec& member);
 
-// As it is stored.
-std::string ToString(const EtcdStanding& standing);
-// None if it is damaged. Throws Error if it is a later release's.
-std::optional<EtcdStanding> ParseStanding(const std::string& text);
+std::string ToString(const StoredStanding& standing);
+// Throws Error if it is a later release's.
+StoredStanding ParseStanding(const std::string& text);
 
 }  // namespace paceline

@@ -66,7 +66,7 @@ void NameAwaitedHosts(const Job& job, Report& report) {
   for (size_t i = 0; i < survey.size(); ++i) {
     const std::optional<EtcdStanding>& standing = survey[i];
     if (!standing) silent.push_back(ParseAddress(job.etcd_members[i].address).host);
-    unproved = unproved || (standing && !standing->voting);
+    unproved = unproved || (standing && standing->run == 0);
   }
   if (silent.empty() || !unproved) return;
   std::string text =

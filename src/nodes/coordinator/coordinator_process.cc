@@ -53,7 +53,9 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
  public:
   CoordinatorProcess(const Job& job, const NodeSpec& node)
       : NetworkHost(NetworkOptionsFor(job, node)),
-        record_(job.etcd, job.credentials.job_id),
+        record_(
+            job.etcd, job.credentials.job_id,
+            job.etcd_members.empty() ? EtcdRecord::Etcd::kOperators : EtcdRecord::Etcd::kBundled),
         coordinator_(ConfigFor(job, node), *this) {
     network().Start(HandlersFor(coordinator_, mutex_));
   }

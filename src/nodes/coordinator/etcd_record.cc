@@ -5,7 +5,7 @@
 #include <asio/post.hpp>
 #include <thread>
 
-#include "core/base/hash.h"
+#include "runtime/etcd/record_keys.h"
 
 namespace paceline {
 namespace {
@@ -16,8 +16,6 @@ struct Stored {
   std::string record;
   std::string slot_map;
 };
-
-uint64_t HashOfSlotMap(const std::string& slot_map) { return HashOf(slot_map) | 1; }
 
 Stored Split(const std::string& value) {
   pb::CommitRecord record;
@@ -33,10 +31,8 @@ Stored Split(const std::string& value) {
 
 }  // namespace
 
-EtcdRecord::EtcdRecord(const EtcdOptions& etcd, const std::string& job_id)
-    : etcd_(etcd),
-      key_("/paceline/" + job_id + "/record"),
-      slot_map_key_("/paceline/" + job_id + "/seating") {}
+EtcdRecord::EtcdRecord(const EtcdOptions& etcd, const std::string& job_id, Etcd kind)
+    : etcd_(etcd), kind_(kind), key_(RecordKeyOf(job_id)), slot_map_key_(SlotMapKeyOf(job_id)) {}
 
 void EtcdRecord::Read(Done done) {
   Ask([this] { return WithSlotMap(etcd_.Read(key_)); }, std::move(done));
@@ -79,7 +75,12 @@ void EtcdRecord::Ask(std::function<std::string()> request, Done done) {
     const Time start = Time::clock::now();
     RecordAnswer answer;
     try {
-      answer = request();
+      std::string held = request();
+      if (kind_ == Etcd::kBundled) {
+        if (held.empty()) throw Unavailable("etcd is new, and has yet to be given the record");
+        life_ = etcd_.cluster();
+      }
+      answer = std::move(held);
       if (!reachable_.exchange(true)) spdlog::info("etcd answers again");
       logged_failures_.clear();
     } catch (const Unavailable& error) {

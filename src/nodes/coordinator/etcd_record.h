@@ -19,7 +19,11 @@ class EtcdRecord {
  public:
   using Done = std::function<void(RecordAnswer)>;
 
-  EtcdRecord(const EtcdOptions& etcd, const std::string& job_id);
+  // The bundled etcd gets a new id whenever it may have forgotten anything, and counts as silent
+  // until the record has been carried over into it.
+  enum class Etcd : uint8_t { kOperators, kBundled };
+
+  EtcdRecord(const EtcdOptions& etcd, const std::string& job_id, Etcd kind = Etcd::kOperators);
 
   // `done` is called on the record's thread.
   void Read(Done done);
@@ -29,6 +33,9 @@ class EtcdRecord {
 
   // Whether the last request was answered.
   bool reachable() const { return reachable_; }
+  // Two answers with the same life come from an etcd that has forgotten nothing between them. 0 if
+  // that is not known.
+  uint64_t life() const { return life_; }
 
  private:
   void Ask(std::function<std::string()> request, Done done);
@@ -36,10 +43,12 @@ class EtcdRecord {
   std::string WithSlotMap(std::string stored);
 
   EtcdClient etcd_;
+  const Etcd kind_;
   const std::string key_;
   const std::string slot_map_key_;
   std::string slot_map_;  // As last read or written.
   std::atomic<bool> reachable_ = true;
+  std::atomic<uint64_t> life_ = 0;
   std::set<std::string> logged_failures_;  // Since the last answer.
   asio::thread_pool thread_{1};
 };

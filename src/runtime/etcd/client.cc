@@ -126,7 +126,9 @@ EtcdClient::~EtcdClient() = default;
 std::string EtcdClient::Read(const std::string& key) {
   api::Get get;
   get.set_key(key);
-  return ValueIn(connections_->Call<api::Got>("KV/Range", get));
+  const auto got = connections_->Call<api::Got>("KV/Range", get);
+  cluster_ = got.header().cluster();
+  return ValueIn(got);
 }
 
 std::string EtcdClient::Swap(const std::string& key, const std::string& expected,
@@ -151,6 +153,7 @@ std::string EtcdClient::Swap(const std::string& key, const std::string& expected
   for (const auto& [other, value] : others) put(other, value);
   swap.add_otherwise()->mutable_get()->set_key(key);
   const auto result = connections_->Call<api::TransactionResult>("KV/Txn", swap);
+  cluster_ = result.header().cluster();
   if (result.succeeded()) return desired;
   if (result.results().empty()) throw Unavailable("etcd did not say what the key holds");
   return ValueIn(result.results(0).got());

@@ -49,6 +49,8 @@ class EtcdClient {
   // The swap writes `others` too, if it happens.
   std::string Swap(const std::string& key, const std::string& expected, const std::string& desired,
                    const std::map<std::string, std::string>& others = {});
+  // The id of the cluster that answered the last of those two.
+  uint64_t cluster() const { return cluster_; }
 
   std::vector<EtcdMember> Members();
   void AddMember(const std::string& peer_url);
@@ -61,6 +63,7 @@ class EtcdClient {
  private:
   class Connections;
   std::unique_ptr<Connections> connections_;
+  uint64_t cluster_ = 0;
 };
 
 }  // namespace paceline

@@ -15,6 +15,7 @@ Machines::Machines(Cluster& cluster) : cluster_(cluster), world_(cluster.world()
     machines_[i].coordinator = &cluster.coordinators().at(i);
     for (uint32_t shard = 0; shard < cluster.plan().shards; ++shard)
       machines_[i].replicas.push_back(&cluster.replica(shard, (i + shard) % kCount));
+    machines_[i].etcd.carried = {cluster.etcd().value()};
     SwitchOn(i);
     KeepTending(i);
   }
@@ -30,7 +31,7 @@ Machines::Machines(Cluster& cluster) : cluster_(cluster), world_(cluster.world()
 void Machines::SwitchOn(size_t machine) {
   Machine& own = machines_[machine];
   if (own.warden) return;
-  own.warden.emplace(machine, own.etcd.standing);
+  own.warden.emplace(machine);
   for (Process* process : own.Processes()) process->Start();
 }
 
@@ -38,7 +39,6 @@ void Machines::CutPower(size_t machine) {
   Drain();
   Machine& own = machines_[machine];
   own.warden.reset();
-  own.etcd_runs = false;
   for (Process* process : own.Processes()) process->CutPower();
   Elect();
 }
@@ -103,7 +103,7 @@ void Machines::GoOnWithout(size_t machine) {
   for (const Process* process : machines_[machine].Processes())
     consent.add_without(process->name());
   for (Machine& other : machines_) {
-    if (other.Answers()) other.warden->GoOn(other.etcd.standing.founding + kLeap);
+    if (other.Answers()) other.warden->GoOn(Time() + world_.now());
   }
   const Version before = cluster_.history().latest();
   for (int tries = 0; tries < 100 && cluster_.history().latest() == before; ++tries) {
@@ -124,30 +124,31 @@ void Machines::KeepTending(size_t machine) {
 void Machines::Tend(size_t machine) {
   Machine& own = machines_[machine];
   EtcdWarden& warden = own.warden.value();
-  if (own.etcd_runs) warden.OnHealth(own.in_majority);
-  own.etcd.standing.established = warden.standing().established;
-  if (own.in_majority) return;
+  const Time now = Time() + world_.now();
+  Replicate();
+  const RecordFloor read{own.etcd.logged.record};
+  if (own.founding() != 0)
+    warden.OnHealth(own.in_majority ? std::optional(read) : std::nullopt, now);
+  if (warden.ShouldOffer(now)) warden.Offer(++tickets_, own.etcd.Floor());
 
   std::array<std::optional<EtcdStanding>, kCount> survey;
   for (size_t i = 0; i < kCount; ++i) {
     if (own.Answers() && machines_[i].Answers()) survey[i] = machines_[i].warden->standing();
   }
-  const EtcdDecision decision = warden.Decide(survey, Time() + world_.now());
+  const EtcdDecision decision = warden.Decide(survey, now);
   if (decision.action == EtcdDecision::kWait) return;
+  RecordFloor floor = HighestFloor(std::array{decision.floor, own.etcd.Floor()});
   if (decision.action == EtcdDecision::kJoin) {
     if (std::ranges::none_of(machines_, &Machine::in_majority)) return;  // Nobody can add it.
     world_.Count("etcd member added afresh");
+    floor = {cluster_.etcd().value()};
   }
-  if (decision.action == EtcdDecision::kRun) {
-    world_.Count("etcd member started from its data");
-  } else {
-    own.etcd = {{decision.founding, decision.action == EtcdDecision::kJoin}};
-  }
-  if (decision.action == EtcdDecision::kFound && decision.founding > 1)
-    world_.Count("etcd founded again");
-  world_.Trace(own.coordinator->name(), "starts etcd, of founding {}", own.etcd.standing.founding);
-  warden.OnStarted(decision);
-  own.etcd_runs = true;
+  world_.Trace(own.coordinator->name(), "starts etcd, of founding {}", decision.founding);
+  own.etcd = {floor};
+  warden.OnEnded();
+  warden.OnCleared(floor);
+  warden.OnStarted(decision, ++tickets_, now);
+  own.in_majority = false;
   Elect();
 }
 
@@ -161,33 +162,27 @@ void Machines::Drain() {
 }
 
 void Machines::Replicate() {
+  const RecordFloor last{
+      .record = cluster_.etcd().value(), .cluster = serving_, .place = {1, ++writes_}};
   for (Machine& machine : machines_) {
-    if (!machine.in_majority || machine.etcd.record == cluster_.etcd().value()) continue;
-    machine.etcd.record = cluster_.etcd().value();
-    ++machine.etcd.standing.log.index;
+    if (machine.in_majority) machine.etcd.logged = last;
   }
 }
 
 void Machines::Elect() {
   Replicate();
-  for (Machine& machine : machines_) machine.in_majority = false;
-  for (const Machine& candidate : machines_) {
-    std::vector<Machine*> voters;
-    for (Machine& voter : machines_) {
-      const bool in_cluster = voter.etcd.standing.founding == candidate.etcd.standing.founding;
-      if (in_cluster && voter.etcd_runs && voter.Answers()) voters.push_back(&voter);
-    }
-    if (2 * voters.size() <= kCount) continue;
-    const auto log = [](const Machine* voter) { return voter->etcd.standing.log; };
-    const MemberData leader = std::ranges::max(voters, {}, log)->etcd;
-    for (Machine* voter : voters) {
-      voter->etcd.record = leader.record;
-      voter->etcd.standing.log = {leader.standing.log.term + 1, leader.standing.log.index + 1};
-      voter->in_majority = true;
-    }
-    if (leader.record != cluster_.etcd().value()) cluster_.etcd().Restore(leader.record);
-    return;
+  for (Machine& machine : machines_) {
+    const auto votes = [&](const Machine& voter) {
+      return voter.founding() == machine.founding() && voter.Answers();
+    };
+    const size_t voters = std::ranges::count_if(machines_, votes);
+    machine.in_majority = machine.founding() != 0 && machine.Answers() && 2 * voters > kCount;
+    if (!machine.in_majority || std::exchange(serving_, machine.founding()) == machine.founding())
+      continue;
+    world_.Count("etcd founded");
+    cluster_.etcd().Restore(RaiseTo(machine.etcd.carried, {}, serving_).value().record);
   }
+  Replicate();
 }
 
 }  // namespace paceline::sim

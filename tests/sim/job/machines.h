@@ -14,14 +14,17 @@ namespace paceline::sim {
 // shard and an etcd member, all on one disk.
 //
 // The real EtcdWarden decides when a member runs. Raft is a model: a majority of running members
-// elects the longest log among them, and what that holds becomes the commit record.
+// of one founding serves the commit record, which at first is the floor that a founder carries
+// over.
 class Machines {
  public:
   static constexpr size_t kCount = 3;
 
   struct MemberData {
-    EtcdStanding standing;
-    std::string record;
+    RecordFloor carried;  // What its folder began with.
+    RecordFloor logged;
+
+    const RecordFloor& Floor() const { return logged.record.empty() ? carried : logged; }
   };
   struct DiskImage {
     MemberData etcd;
@@ -51,12 +54,12 @@ class Machines {
     std::vector<ReplicaProcess*> replicas;
     MemberData etcd;
     std::optional<EtcdWarden> warden;  // While it is on.
-    bool etcd_runs = false;
     bool isolated = false;
     bool in_majority = false;
 
     std::vector<Process*> Processes() const;
     bool Answers() const { return warden && !isolated; }
+    uint64_t founding() const { return warden ? warden->standing().founding : 0; }
   };
 
   void KeepTending(size_t machine);
@@ -69,6 +72,9 @@ class Machines {
   Cluster& cluster_;
   World& world_;
   std::array<Machine, kCount> machines_;
+  uint64_t serving_ = 0;  // The founding that last had a majority.
+  uint64_t writes_ = 0;
+  uint64_t tickets_ = 0;
   bool draining_ = false;
 };
 

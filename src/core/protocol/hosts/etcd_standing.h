@@ -1,27 +1,28 @@
 #pragma once
 
-#include <compare>
 #include <cstdint>
+#include <vector>
+
+#include "core/protocol/hosts/record_floor.h"
 
 namespace paceline {
 
-// The last entry of an etcd member's log. Of two logs, the one that ends later holds all that the
-// two have committed.
-struct LogEnd {
-  uint64_t term = 0;
-  uint64_t index = 0;
+// By member: the ticket with which it may start as a founder, or 0 if it is left out.
+using Founders = std::vector<uint64_t>;
 
-  auto operator<=>(const LogEnd&) const = default;
-};
-
-// What a host tells the others about its etcd member. The first two fields are also on its disk.
+// What a host tells the others about its etcd member.
 struct EtcdStanding {
-  uint64_t founding = 0;     // Which cluster its data is of, counted from 1. 0 without data.
-  bool established = false;  // That cluster has had a leader.
-  bool voting = false;       // It has proved itself since its host started.
-  bool led = false;          // It votes, and has a leader.
-  LogEnd log;                // While it does not vote.
-  uint64_t run = 0;          // Random, and new for each of its processes. 0 without one.
+  uint64_t roster = 0;    // A hash of the members that its job file lists.
+  uint64_t run = 0;       // Random, and new for each of its processes. 0 without one.
+  uint64_t founding = 0;  // Which cluster that process belongs to.
+  Founders founders;      // Of that cluster, if the process is one of them and has had no leader.
+  bool led = false;       // It answers as part of a majority.
+  // It has been led since its host started, and has lost nothing since. So a majority of such
+  // members knows of every commit.
+  bool unbroken = false;
+  // Offers to found a new cluster. It is random, and good for one start.
+  uint64_t ticket = 0;
+  RecordFloor floor;
 
   bool operator==(const EtcdStanding&) const = default;
 };

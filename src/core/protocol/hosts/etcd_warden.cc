@@ -4,76 +4,136 @@
 #include <utility>
 #include <vector>
 
+#include "core/base/hash.h"
+
 namespace paceline {
+namespace {
+
+using Standings = std::span<const EtcdStanding>;
+
+template <typename Condition>
+bool IsMajority(Standings all, Condition holds) {
+  return 2 * static_cast<size_t>(std::ranges::count_if(all, holds)) > all.size();
+}
+
+bool Invites(const EtcdStanding& founder, Standings all, size_t member) {
+  return all[member].ticket != 0 && founder.founders.size() == all.size() &&
+         founder.founders[member] == all[member].ticket;
+}
+
+// Whether a majority runs in one cluster, or is about to.
+bool MayElect(Standings all) {
+  return std::ranges::any_of(all, [&](const EtcdStanding& one) {
+    return one.founding != 0 && IsMajority(all, [&](const EtcdStanding& other) {
+             return other.founding == one.founding || Invites(one, all, &other - all.data());
+           });
+  });
+}
+
+EtcdDecision Found(Founders founders, Standings all) {
+  uint64_t founding = 0;
+  for (const uint64_t ticket : founders) founding = Mix(founding + ticket + 1);
+  std::vector<RecordFloor> floors(all.size());
+  std::ranges::transform(all, floors.begin(), &EtcdStanding::floor);
+  return {EtcdDecision::kFound, founding, std::move(founders), HighestFloor(floors)};
+}
+
+}  // namespace
+
+bool EtcdWarden::ShouldOffer(Time now) const {
+  return own_.ticket == 0 && !own_.led && (own_.run == 0 || now - well_at_ >= kUsualElection);
+}
+
+void EtcdWarden::Offer(uint64_t ticket, RecordFloor on_disk) {
+  own_.ticket = ticket;
+  if (IsAhead(own_.floor, on_disk)) {
+    own_.unbroken = false;
+  } else {
+    own_.floor = std::move(on_disk);
+  }
+}
 
 EtcdDecision EtcdWarden::Decide(Survey survey, Time now) {
-  std::vector<EtcdStanding> heard;
+  std::vector<EtcdStanding> all;  // A silent host offers nothing.
   for (size_t i = 0; i < survey.size(); ++i) {
-    if (const auto standing = i == member_ ? own_ : survey[i]) heard.push_back(*standing);
+    all.push_back(i == member_ ? own_ : survey[i].value_or(EtcdStanding{.roster = own_.roster}));
+    // With an outdated job file, it would evict the member that has replaced another.
+    if (all.back().roster != own_.roster) return {};
   }
-  const auto led = std::ranges::find_if(heard, &EtcdStanding::led);
-  const bool all_heard = heard.size() == survey.size();
-  if (led != heard.end() || !all_heard) awaited_founding_ = 0;
-
-  if (consented_founding_ > own_.founding) return {EtcdDecision::kFound, consented_founding_};
-  const uint64_t latest = std::ranges::max(heard, {}, &EtcdStanding::founding).founding;
-  if (own_.voting && own_.founding == (led != heard.end() ? led->founding : latest))
-    return {running_ ? EtcdDecision::kWait : EtcdDecision::kRun};
-  if (led != heard.end()) return {EtcdDecision::kJoin, led->founding};
-  // A silent host may hold the only copy of the last commits.
-  if (!all_heard) return {EtcdDecision::kWait};
-  return DecideWithAllHeard(heard, now);
+  const auto led = std::ranges::find_if(all, &EtcdStanding::led);
+  if (led == all.end()) {
+    redial_ = false;
+    left_out_since_.reset();
+    return DecideWithoutLeader(all, now);
+  }
+  leaderless_since_.reset();
+  return DecideWithLeader(all, led->founding, now);
 }
 
-EtcdDecision EtcdWarden::DecideWithAllHeard(std::span<const EtcdStanding> all, Time now) {
-  const uint64_t latest = std::ranges::max(all, {}, &EtcdStanding::founding).founding;
-  if (latest == 0) return {EtcdDecision::kFound, 1};
-  const bool holds_latest = own_.founding == latest;
-  const bool established = std::ranges::any_of(all, [&](const EtcdStanding& other) {
-    return other.founding == latest && other.established;
+EtcdDecision EtcdWarden::DecideWithLeader(Standings all, uint64_t founding, Time now) {
+  if (!own_.led && own_.founding != founding) return {EtcdDecision::kJoin, founding};
+  const bool can_be_spared = IsMajority(all, [&](const EtcdStanding& other) {
+    return &other != &all[member_] && other.led && other.founding == founding;
   });
-  if (!established) {
-    return holds_latest ? EtcdDecision{EtcdDecision::kRun}
-                        : EtcdDecision{EtcdDecision::kFound, latest};
+  const bool left_out = HasLasted(left_out_since_, can_be_spared && !own_.led, now);
+  if ((std::exchange(redial_, false) && can_be_spared) || left_out)
+    return {EtcdDecision::kJoin, founding};
+  return {};
+}
+
+// Two clusters cannot both have a majority, since each host runs one process at a time.
+EtcdDecision EtcdWarden::DecideWithoutLeader(Standings all, Time now) {
+  // One host that hears the two others is enough: they need not hear each other.
+  for (const EtcdStanding& other : all) {
+    if (Invites(other, all, member_)) return Found(other.founders, all);
   }
-  const size_t holders = std::ranges::count(all, latest, &EtcdStanding::founding);
-  if (std::exchange(awaited_founding_, latest) != latest) awaited_since_ = now;
-  if (2 * holders <= all.size() || now - awaited_since_ > kLongestElection)
-    return {EtcdDecision::kFound, latest + 1};
-  return {holds_latest && IsNextToStart(all) ? EtcdDecision::kRun : EtcdDecision::kWait};
+  const auto offers = [](const EtcdStanding& one) { return one.ticket != 0; };
+  const auto vouches = [](const EtcdStanding& one) { return one.ticket != 0 && one.unbroken; };
+  // A silent host may hold the only record of the last commits.
+  const bool enough_heard = std::ranges::all_of(all, offers) || IsMajority(all, vouches) ||
+                            (consent_ends_ > now && IsMajority(all, offers));
+  const bool may_found = enough_heard && offers(own_);
+  const bool overdue = HasLasted(leaderless_since_, may_found, now);
+  if (!may_found || (MayElect(all) && !overdue)) return {};
+  Founders founders(all.size());
+  std::ranges::transform(all, founders.begin(), &EtcdStanding::ticket);
+  return Found(std::move(founders), all);
 }
 
-// A bare majority starts, which takes in the longest log. So nobody is elected without its vote.
-bool EtcdWarden::IsNextToStart(std::span<const EtcdStanding> all) const {
-  size_t ahead = 0;
-  for (size_t i = 0; i < all.size(); ++i) {
-    if (all[i].founding != own_.founding) continue;
-    if (all[i].voting || std::pair(all[i].log, i) > std::pair(own_.log, member_)) ++ahead;
-  }
-  return ahead <= all.size() / 2;
+bool EtcdWarden::HasLasted(std::optional<Time>& since, bool holds, Time now) const {
+  constexpr int kMostDoublings = 4;
+  since = holds ? since.value_or(now) : std::optional<Time>();
+  const int doublings = std::clamp(vain_starts_ - 1, 0, kMostDoublings);
+  return since && now - *since >= kLongestElection * (1 << doublings);
 }
 
-void EtcdWarden::OnStarted(const EtcdDecision& decision) {
-  if (decision.action != EtcdDecision::kRun) {
-    own_ = {decision.founding, decision.action == EtcdDecision::kJoin};
-    failed_starts_ = 0;
-  }
-  own_.voting = running_ = true;
-  consented_founding_ = awaited_founding_ = 0;
+void EtcdWarden::OnStarted(const EtcdDecision& decision, uint64_t run, Time now) {
+  own_.run = run;
+  own_.founding = decision.founding;
+  own_.founders = decision.founders;
+  own_.ticket = 0;
+  well_at_ = now;
+  ++vain_starts_;
+  left_out_since_ = leaderless_since_ = std::nullopt;
 }
 
-void EtcdWarden::OnHealth(bool has_leader) {
-  own_.led = has_leader;
-  if (!has_leader) return;
-  own_.established = true;
-  failed_starts_ = 0;
-  consented_founding_ = 0;
+void EtcdWarden::OnHealth(std::optional<RecordFloor> read, Time now) {
+  own_.led = read.has_value();
+  if (!read) return;
+  own_.unbroken = true;
+  own_.ticket = 0;
+  own_.founders.clear();
+  own_.floor = *std::move(read);
+  well_at_ = now;
+  vain_starts_ = 0;
+  consent_ends_.reset();
 }
 
-// Its host has stayed up, so the data is the member's own, and it may go on voting.
-void EtcdWarden::OnEnded(bool has_data) {
-  own_.led = running_ = false;
-  if (!has_data || ++failed_starts_ >= kMostFailedStarts) own_ = {};
+// Its log may have grown since it made its offer.
+void EtcdWarden::OnEnded() {
+  own_.led = false;
+  own_.run = own_.founding = own_.ticket = 0;
+  own_.founders.clear();
 }
 
 }  // namespace paceline

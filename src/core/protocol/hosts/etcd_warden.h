@@ -1,9 +1,9 @@
 // How hosts agree, with no etcd to agree through, on when each may run its etcd member.
 //
-// An old disk looks like a clean reboot, and its member has forgotten votes and commits. So after
-// every start a host proves itself, in one of two ways. A majority of the others may add its member
-// afresh. Or else it hears from all of them, and the longest logs start first. See
-// journal/hosts.md.
+// An old disk looks like a clean reboot, and its member has forgotten votes and commits. So no
+// member ever runs from what it finds on disk. Each process starts empty, under an identity that is
+// used once: a working majority adds it, or else the hosts found a new cluster, and carry the
+// highest commit record that they can read over into it. See journal/hosts.md.
 #pragma once
 
 #include <optional>
@@ -15,16 +15,12 @@
 namespace paceline {
 
 struct EtcdDecision {
-  enum Action : uint8_t {
-    kWait,   // Change nothing.
-    kRun,    // From its data.
-    kJoin,   // As a new member, which only a majority of the others can add.
-    kFound,  // An empty cluster, with the others. The replicas supply what the record held.
-  };
+  enum Action : uint8_t { kWait, kJoin, kFound };
+
   Action action = kWait;
   uint64_t founding = 0;  // To join or to found.
-
-  bool operator==(const EtcdDecision&) const = default;
+  Founders founders;
+  RecordFloor floor;  // The highest that was heard of, for a new cluster.
 };
 
 // Decides for one member, from its host's start to its end.
@@ -33,35 +29,49 @@ class EtcdWarden {
   // By member. None for one whose host does not answer. The entry for itself is ignored.
   using Survey = std::span<const std::optional<EtcdStanding>>;
 
-  // After this many in a row, the member's data counts as damaged.
-  static constexpr int kMostFailedStarts = 3;
-  // Members that have all been heard elect a leader in much less, unless their data cannot agree.
-  static constexpr Duration kLongestElection = std::chrono::seconds(15);
+  // An ordinary election is over before a running member offers to found a new cluster.
+  static constexpr Duration kUsualElection = std::chrono::seconds(1);
+  // Members that run elect a leader in much less, unless they cannot reach each other. It doubles
+  // with each start that finds none, in case the machines are merely slow.
+  static constexpr Duration kLongestElection = std::chrono::seconds(5);
+  static constexpr Duration kConsentLasts = std::chrono::seconds(60);
 
-  EtcdWarden(size_t member, const EtcdStanding& on_disk) : member_(member), own_(on_disk) {}
+  explicit EtcdWarden(size_t member) : member_(member) {}
 
   const EtcdStanding& standing() const { return own_; }
+  void set_roster(uint64_t roster) { own_.roster = roster; }
 
-  // Ask whenever the member has no leader.
+  // If so, read the member's files and call Offer.
+  bool ShouldOffer(Time now) const;
+  void Offer(uint64_t ticket, RecordFloor on_disk);
   EtcdDecision Decide(Survey survey, Time now);
-  // The operator gives up on the hosts that do not answer, and on what etcd holds.
-  void GoOn(uint64_t founding) { consented_founding_ = founding; }
 
-  void OnStarted(const EtcdDecision& decision);
-  void OnHealth(bool has_leader);
-  void OnEnded(bool has_data);
+  // Its connections may have stalled. It is added afresh if the others can do without it.
+  void Redial() { redial_ = true; }
+  // The operator gives up on the hosts that do not answer.
+  void GoOn(Time now) { consent_ends_ = now + kConsentLasts; }
+
+  // The member's files hold nothing but `floor` from now on.
+  void OnCleared(RecordFloor floor) { own_.floor = std::move(floor); }
+  void OnStarted(const EtcdDecision& decision, uint64_t run, Time now);
+  // With the record that it has read through a majority. None if it could not.
+  void OnHealth(std::optional<RecordFloor> read, Time now);
+  void OnEnded();
 
  private:
-  EtcdDecision DecideWithAllHeard(std::span<const EtcdStanding> all, Time now);
-  bool IsNextToStart(std::span<const EtcdStanding> all) const;
+  EtcdDecision DecideWithLeader(std::span<const EtcdStanding> all, uint64_t founding, Time now);
+  EtcdDecision DecideWithoutLeader(std::span<const EtcdStanding> all, Time now);
+  // Whether this has been the case at each call, for as long as an election may take.
+  bool HasLasted(std::optional<Time>& since, bool holds, Time now) const;
 
   size_t member_;
   EtcdStanding own_;
-  bool running_ = false;
-  int failed_starts_ = 0;  // Since it last had a leader.
-  uint64_t consented_founding_ = 0;
-  uint64_t awaited_founding_ = 0;  // Whose election it has been waiting for, if any.
-  Time awaited_since_;
+  Time well_at_;  // When its process started, or was last led.
+  int vain_starts_ = 0;
+  bool redial_ = false;
+  std::optional<Time> consent_ends_;
+  std::optional<Time> left_out_since_;
+  std::optional<Time> leaderless_since_;
 };
 
 }  // namespace paceline

@@ -1,0 +1,66 @@
+#include "admin/local_cluster/etcd_folder.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/config/files.h"
+
+namespace paceline {
+
+namespace fs = std::filesystem;
+
+RecordFloor EtcdFolder::Read() {
+  const StoredStanding stored = Claim();
+  const MemberFiles files = ReadMemberFiles(path_, job_id_);
+  // Earlier releases did not name the job, but the keys do.
+  if (stored.job_id.empty() && files.floor.record.empty() && !files.other_key.empty())
+    Refuse(fmt::format("the data of another etcd, with the key {:?}", files.other_key));
+  holds_more_ = files.damaged || (stored.job_id.empty() && !files.other_key.empty());
+  if (!files.floor.record.empty()) return files.floor;
+  return stored.job_id == job_id_ ? stored.floor : RecordFloor();
+}
+
+void EtcdFolder::Clear(const RecordFloor& floor) {
+  Claim();
+  WritePrivateFile(path_ / kStandingFile, ToString(StoredStanding{job_id_, floor}));
+  const fs::path files = path_ / "member";
+  if (!exists(files)) return;
+  // In one step, or a crash could leave an older log file to be taken for the last.
+  const fs::path aside = path_ / (holds_more_ ? fmt::format("set-aside-{:x}", RandomId()) : "old");
+  remove_all(aside);
+  Rename(files, aside);
+  if (std::exchange(holds_more_, false)) {
+    spdlog::warn("not all of {} could be read. It is kept as {}", files.string(), aside.string());
+  } else {
+    remove_all(aside);
+  }
+}
+
+// The folder may have been replaced since the last call.
+StoredStanding EtcdFolder::Claim() {
+  MakePrivateFolder(path_);
+  if (!lock_ || locked_identity_ != FolderIdentity(path_)) {
+    auto lock = std::make_unique<File>(path_, O_RDONLY | O_DIRECTORY);
+    if (!lock->TryLock()) Refuse("the data of an etcd member that another process keeps");
+    locked_identity_ = FolderIdentity(path_);
+    lock_ = std::move(lock);
+  }
+  const fs::path file = path_ / kStandingFile;
+  const StoredStanding stored = exists(file) ? ParseStanding(ReadFile(file)) : StoredStanding();
+  if (stored.job_id.empty() || stored.job_id == job_id_ ||
+      std::ranges::count(former_ids_, stored.job_id) > 0) {
+    return stored;
+  }
+  Refuse("the etcd data of the job " + stored.job_id);
+}
+
+void EtcdFolder::Refuse(const std::string& whose) {
+  lock_.reset();  // Its owner may start later.
+  throw InvalidArgument(
+      fmt::format("{} holds {}. Give this job's member another data_dir", path_.string(), whose));
+}
+
+}  // namespace paceline
