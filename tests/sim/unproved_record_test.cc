@@ -297,7 +297,7 @@ INSTANTIATE_TEST_SUITE_P(InMemoryOrNot, Floor, testing::Bool());
 TEST_F(UnprovedRecord, AVersionThatAServerHasShownStaysAFloor) {
   Start(2);
   const Backup backup = TakeBackup();
-  AwaitProgress();
+  RunFor(1s);
   Quiesce();
   CutPower(backup.record);
   ReplicaProcess& good = job_->replica(0, 0);

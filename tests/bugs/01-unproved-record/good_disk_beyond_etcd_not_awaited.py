@@ -3,8 +3,6 @@ good, is late. The job goes on from less by itself, without waiting for it, and 
 aside when it returns. With --control only two disks are old, and nothing is lost.
 """
 
-# Open: expected to fail.
-
 import time
 
 from counting import look, push

@@ -4,8 +4,6 @@ up, or never starts and says that every replica is empty, though its running spa
 The control lets only two of the three be replaced.
 """
 
-# Open: expected to fail.
-
 import json
 import os
 import signal

@@ -7,8 +7,6 @@ called lost instead. The control lets only the second host fail.
 
 # Variants: --memory --both-disks
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 

@@ -6,8 +6,6 @@ With --control no slot moves, and nothing is lost. With --go-on only one disk is
 
 # Variants: --go-on
 
-# Open: expected to fail.
-
 import sys
 import time
 

@@ -6,8 +6,6 @@ there by two `paceline go-on` commands. With --control the new history has chang
 
 # Variants: --go-on
 
-# Open: expected to fail.
-
 import re
 import sys
 import time

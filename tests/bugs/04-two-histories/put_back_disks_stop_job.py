@@ -4,8 +4,6 @@ recovery takes its version from them and its ledger from the stale one. Both goo
 aside, and the job stops with "no copy is left". With --control the third machine has not been away.
 """
 
-# Open: expected to fail.
-
 import time
 
 from counting import look, push

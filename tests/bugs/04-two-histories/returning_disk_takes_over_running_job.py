@@ -7,8 +7,6 @@ the new one has.
 
 # Variants: --go-on
 
-# Open: expected to fail.
-
 import sys
 import time
 

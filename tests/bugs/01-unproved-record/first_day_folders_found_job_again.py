@@ -1,0 +1,26 @@
+"""O15 (C16): every machine loses its disk, and its writable job folder goes back to a copy from
+before the first start. No client outlives that. The machines are then just as on the first day, and
+the job starts empty under its old id. With --control the hosts keep their folders."""
+
+# Open: expected to fail.
+
+from counting import push
+from rewritten_folders_found_job_again import starts_empty
+from rig import Rig, sh
+from verdict import CONTROL, conclude, need
+
+
+def main():
+    r = Rig(servers=3, machines=1, init="--shards 1", disk="600m")
+    need(push(10), "first steps")
+    r.off(*r.servers)
+    for h in r.servers:
+        sh(f"rm -rf disk-{h}/*")
+        if not CONTROL:
+            sh(f"rm host-{h}/job.founded")
+        r.again(h)
+    return starts_empty(r)
+
+
+if __name__ == "__main__":
+    conclude(main)
