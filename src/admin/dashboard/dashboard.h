@@ -30,7 +30,7 @@ class Dashboard {
 
   const std::string job_file_;
   const std::string password_;
-  History history_;
+  StatusHistory history_;
   std::optional<Reporter> reporter_;  // Made when somebody first looks.
 };
 

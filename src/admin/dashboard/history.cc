@@ -41,10 +41,10 @@ json SampleOf(const Report& earlier, const Report& later) {
 
 }  // namespace
 
-History::History(const std::string& job)
-    : connection_(job), thread_(std::bind_front(&History::Follow, this)) {}
+StatusHistory::StatusHistory(const std::string& job)
+    : connection_(job), thread_(std::bind_front(&StatusHistory::Follow, this)) {}
 
-void History::Follow(const std::stop_token& stop) {
+void StatusHistory::Follow(const std::stop_token& stop) {
   std::condition_variable_any only_stop_wakes;
   std::deque<Report> window;
   std::unique_lock lock(mutex_);
@@ -64,7 +64,7 @@ void History::Follow(const std::stop_token& stop) {
   }
 }
 
-json History::Json() const {
+json StatusHistory::Json() const {
   const std::scoped_lock lock(mutex_);
   json events = json::array();
   for (int i = std::max(events_.size() - kEventsShown, 0); i < events_.size(); ++i) {

@@ -12,9 +12,9 @@ namespace paceline {
 
 // The job's last quarter of an hour, a sample a second. It asks whichever coordinator is active, so
 // a standby has the same record, and still has it after a failover.
-class History {
+class StatusHistory {
  public:
-  explicit History(const std::string& job);
+  explicit StatusHistory(const std::string& job);
 
   // {"samples": [...], "events": [...]}, both oldest first.
   nlohmann::json Json() const;
