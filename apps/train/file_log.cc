@@ -94,7 +94,7 @@ FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& option
   }
   Labels labels(options.positive);
   AppendWord(offsets_, 0);
-  columns_ = Read(paths, options, labels);
+  layout_ = Read(paths, options, labels);
   const uint64_t read = size_;
   const uint64_t digest = digest_;
   Read(held_out.files, options, labels);
@@ -114,13 +114,13 @@ FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& option
   if (classes_swapped_) digest_ = ~digest_;
 }
 
-std::vector<Column> FileLog::Read(std::span<const std::string> paths, const ColumnOptions& options,
-                                  Labels& labels) {
+TableLayout FileLog::Read(std::span<const std::string> paths, const ColumnOptions& options,
+                          Labels& labels) {
   uint64_t all_bytes = 1;
   for (const std::string& path : paths) all_bytes += KnownSize(path);
   ProgressBar bar;
   uint64_t earlier_bytes = 0;
-  std::vector<Column> columns;
+  TableLayout layout;
   const RowSink sink = [&](const ParsedRow& row, uint64_t bytes_read) {
     Append(row);
     if (size_ % kRowsPerProgressUpdate != 0) return;
@@ -131,14 +131,14 @@ std::vector<Column> FileLog::Read(std::span<const std::string> paths, const Colu
   const uint64_t size_before = size_;
   for (const std::string& path : paths) {
     try {
-      columns = ReadDataFile(path, options, labels, sink);
+      layout = ReadDataFile(path, options, labels, sink);
     } catch (const NoExamples& error) {
       if (&path == &paths.back() && size_ == size_before) throw;
       spdlog::warn("{}", error.what());
     }
     earlier_bytes += KnownSize(path);
   }
-  return columns;
+  return layout;
 }
 
 void FileLog::Append(const ParsedRow& row) {

@@ -28,11 +28,11 @@ class FileLog final : public ClickLog {
   Range held_out() const override { return {training_size(), size_}; }
   uint64_t digest() const override { return digest_; }
   void Load(Range examples, Batch& into) const override;
-  std::vector<Column> columns() const override { return columns_; }
+  TableLayout layout() const override { return layout_; }
 
  private:
-  std::vector<Column> Read(std::span<const std::string> paths, const ColumnOptions& options,
-                           Labels& labels);
+  TableLayout Read(std::span<const std::string> paths, const ColumnOptions& options,
+                   Labels& labels);
   void Append(const ParsedRow& row);
 
   Spool records_;
@@ -42,7 +42,7 @@ class FileLog final : public ClickLog {
   uint64_t training_size_ = 0;
   uint64_t digest_ = 0;
   bool classes_swapped_ = false;
-  std::vector<Column> columns_;
+  TableLayout layout_;
 };
 
 }  // namespace paceline

@@ -28,6 +28,7 @@ struct Fleet::Shared {
   std::atomic<Time> end;
   std::atomic_flag error_claimed;
   std::atomic<bool> error_written = false;
+  bool is_refusal = false;
   std::array<char, 2048> error{};
 };
 
@@ -66,6 +67,7 @@ int Fleet::RunWorker(const ClickLog& log, const TrainOptions& options, uint32_t 
   } catch (const std::exception& error) {
     if (!shared_->error_claimed.test_and_set()) {
       fmt::format_to_n(shared_->error.begin(), shared_->error.size() - 1, "{}", error.what());
+      shared_->is_refusal = dynamic_cast<const InvalidArgument*>(&error) != nullptr;
       shared_->error_written = true;
     }
     return EXIT_FAILURE;
@@ -79,7 +81,10 @@ bool Fleet::Running() {
     if (signal > 0 && signal != SIGINT)
       spdlog::warn("worker process {} ended with signal {}", processes_.at(index).pid(), signal);
   }
-  if (shared_->error_written) throw Error(shared_->error.data());
+  if (shared_->error_written) {
+    if (shared_->is_refusal) throw InvalidArgument(shared_->error.data());
+    throw Error(shared_->error.data());
+  }
   if (processes_.running() == 0 && shared_->end.load() == Time()) {
     throw Error("every worker was killed before the pass ended");
   }

@@ -26,10 +26,14 @@ bool HasTable(const std::vector<TableInfo>& tables, const std::string& name) {
 
 }  // namespace
 
-void SaveColumns(Worker& worker, const TrainOptions& options, const std::vector<Column>& columns) {
-  if (columns.empty() && !HasTable(worker.tables(options.timeout), options.ColumnTable())) return;
-  nlohmann::json record{{"format", kFormat}, {"columns", nlohmann::json::array()}};
-  for (const Column& column : columns) {
+void SaveColumns(Worker& worker, const TrainOptions& options, const TableLayout& layout) {
+  if (layout.columns.empty() && !HasTable(worker.tables(options.timeout), options.ColumnTable()))
+    return;
+  nlohmann::json record{{"format", kFormat},
+                        {"columns", nlohmann::json::array()},
+                        {"separator", layout.separator},
+                        {"decimal_mark", layout.decimal_mark}};
+  for (const Column& column : layout.columns) {
     record["columns"].push_back({column.name, column.kind, column.comma_lists});
   }
   const std::vector<uint8_t> bytes = nlohmann::json::to_msgpack(record);
@@ -41,7 +45,7 @@ void SaveColumns(Worker& worker, const TrainOptions& options, const std::vector<
   worker.assign({{table, keys, values}}, options.timeout);
 }
 
-std::vector<Column> LoadColumns(Observer& observer, const TrainOptions& options) {
+TableLayout LoadColumns(Observer& observer, const TrainOptions& options) {
   if (!HasTable(observer.tables(options.timeout), options.ColumnTable())) return {};
   const Table table = observer.table(options.ColumnTable(), options.timeout);
   const Snapshot snapshot = observer.snapshot({.may_be_older = true, .timeout = options.timeout});
@@ -55,11 +59,13 @@ std::vector<Column> LoadColumns(Observer& observer, const TrainOptions& options)
   if (record.at("format") != kFormat) {
     throw Error(fmt::format("table '{}' was written by a later release", table.name));
   }
-  std::vector<Column> columns;
+  TableLayout layout{.separator = record.value("separator", '\0'),
+                     .decimal_mark = record.value("decimal_mark", '\0')};
   for (const nlohmann::json& column : record.at("columns")) {
-    columns.push_back({.name = column.at(0), .kind = column.at(1), .comma_lists = column.at(2)});
+    layout.columns.push_back(
+        {.name = column.at(0), .kind = column.at(1), .comma_lists = column.at(2)});
   }
-  return columns;
+  return layout;
 }
 
 }  // namespace paceline

@@ -6,8 +6,8 @@
 
 namespace paceline {
 
-void SaveColumns(Worker& worker, const TrainOptions& options, const std::vector<Column>& columns);
+void SaveColumns(Worker& worker, const TrainOptions& options, const TableLayout& layout);
 // None if it was not trained on a table.
-std::vector<Column> LoadColumns(Observer& observer, const TrainOptions& options);
+TableLayout LoadColumns(Observer& observer, const TrainOptions& options);
 
 }  // namespace paceline

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "apps/train/model_columns.h"
+#include "apps/train/model_life.h"
 
 namespace paceline {
 namespace {
@@ -23,6 +24,8 @@ Table DeclareTower(Worker& worker, const ClickLog& log, const TrainOptions& opti
                       TowerTableOptions(options.learning, initial));
 }
 
+std::string DigestOf(const ClickLog& log) { return fmt::format("{:016x}", log.digest()); }
+
 }  // namespace
 
 Trainer::Trainer(const ClickLog& log, const TrainOptions& options, uint32_t index,
@@ -33,21 +36,21 @@ Trainer::Trainer(const ClickLog& log, const TrainOptions& options, uint32_t inde
       counters_(counters),
       worker_(connect(options.job, fmt::format("{}-{}", options.worker_prefix, index),
                       options.timeout)),
-      rows_(worker_.sparse(options.RowTable(), kRowWidth, RowTableOptions(options.learning))),
-      tower_(DeclareTower(worker_, log, options)) {
-  if (index == 0) SaveColumns(worker_, options, log.columns());
+      rows_(DeclareRows(worker_, options)),
+      tower_(DeclareTower(worker_, log, options)),
+      fingerprint_(FingerprintOf(DigestOf(log), options)) {
+  if (index == 0) SaveColumns(worker_, options, log.layout());
   if (options.audit) audit_.emplace(index, worker_.sparse(options.AuditTable(), 1));
 }
 
 // The name stands for the data, so a second run goes on from wherever the first one stopped.
 Pass Trainer::PassOf(uint32_t epoch) const {
   const bool prefetches = options_.reads == ReadPolicy::kPrefetched;
-  const std::string digest = fmt::format("{:016x}", log_.digest());
-  return {.name = fmt::format("{}.{}.{}", options_.model, digest, epoch),
+  return {.name = fmt::format("{}.{}.{}", options_.model, DigestOf(log_), epoch),
           .items = log_.training_size(),
           .batch = options_.batch,
           .chunk = options_.batch * (prefetches ? kBatchesPerPrefetchChunk : 1),
-          .fingerprint = digest};
+          .fingerprint = fingerprint_};
 }
 
 void Trainer::Train(Time start) {
@@ -59,12 +62,20 @@ void Trainer::Train(Time start) {
       .catch_up = options_.catch_up, .trim = options_.trim, .timeout = options_.timeout};
   for (uint32_t epoch = 1; epoch <= options_.epochs; ++epoch) {
     const Pass pass = PassOf(epoch);
-    while (std::optional<Step> step = worker_.next(pass, step_options)) {
+    for (auto step = Join(pass, step_options); step; step = worker_.next(pass, step_options)) {
       CountSettledSteps();
       TrainStep(*step);
     }
   }
   CountSettledSteps();
+}
+
+// The pass's name settles all that the job compares, but for the model's life.
+std::optional<Step> Trainer::Join(const Pass& pass, const StepOptions& options) try {
+  return worker_.next(pass, options);
+} catch (const InvalidArgument& error) {
+  if (std::string_view(error.what()).find("fingerprint") == std::string_view::npos) throw;
+  RefuseDroppedModel(options_);
 }
 
 void Trainer::Finish() {

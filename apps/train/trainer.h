@@ -44,6 +44,7 @@ class Trainer {
   };
 
   Pass PassOf(uint32_t epoch) const;
+  std::optional<Step> Join(const Pass& pass, const StepOptions& options);
   void TrainStep(Step& step);
   Read ReadWeights(Step& step);
   void PrefetchAfter(Range items);
@@ -58,6 +59,7 @@ class Trainer {
   Worker worker_;
   Table rows_;
   Table tower_;
+  std::string fingerprint_;
   std::optional<StepAudit> audit_;
   std::optional<PaddedWork> padding_;
   Batch batch_;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "apps/train/evaluator.h"
+#include "apps/train/model_life.h"
 #include "apps/train/progress_bar.h"
 
 namespace paceline {
@@ -36,10 +37,7 @@ TrainReport Train(const ClickLog& log, const TrainOptions& options, double curve
   report.totals = fleet.totals();
   if (report.totals.examples == 0 &&
       evaluator.LacksTrainedRows(RowTableOptions(options.learning).init)) {
-    throw InvalidArgument(fmt::format(
-        "model '{}' was trained on these examples, but table '{}' has since been dropped, or its "
-        "rows have expired. To train on them again, name a new model with --model",
-        options.model, options.RowTable()));
+    RefuseDroppedModel(options);
   }
   if (log.held_out().end > log.held_out().begin) report.held_out = evaluator.ScoreAll();
   return report;

@@ -24,7 +24,7 @@ class ClickFormatsTest : public DataFileTest {
   std::vector<std::vector<Feature>> Scored(std::string_view trained, std::string_view text,
                                            const ColumnOptions& options = {}) const {
     const ColumnOptions scoring{.scoring = true,
-                                .trained = FileLog(std::vector{Write(trained)}, options).columns()};
+                                .trained = FileLog(std::vector{Write(trained)}, options).layout()};
     std::vector<std::vector<Feature>> rows;
     for (const Example& example : Parse(text, scoring)) rows.push_back(example.second);
     return rows;
@@ -86,6 +86,69 @@ TEST_F(ClickFormatsTest, ATableWithNoHeaderHasItsLabelAtTheOneEndThatCanBe) {
   EXPECT_EQ(Parse("0|click|0\n1|click|7\n"), named);
   EXPECT_EQ(Parse("a\t1\nb\t0\n"), Parse("0,label\na,1\nb,0\n"));
   EXPECT_THAT(ErrorOf("0,a,1\n1,b,1\n"), HasSubstr("--label"));
+}
+
+TEST_F(ClickFormatsTest, ATableWithBarsAndSpacesIsNotVowpalWabbit) {
+  EXPECT_EQ(Parse("0|ad1|New York\n1|ad2|Paris\n"), Parse("0,ad1,New York\n1,ad2,Paris\n"));
+  EXPECT_EQ(Parse("0|ad1|Paris\n1|ad2|New York\n"), Parse("0,ad1,Paris\n1,ad2,New York\n"));
+  EXPECT_EQ(Parse("1|user joe|ad\n0|user ann|ad x\n"), Parse("1 |user joe\n0 |user ann |ad x\n"));
+  const std::string either = "0|New York\n1|San Jose\n";
+  EXPECT_THAT(ErrorOf(either), HasSubstr("a table with bars, or Vowpal Wabbit"));
+  EXPECT_EQ(Parse(either, {.label = "0"}), Parse("0,New York\n1,San Jose\n"));
+}
+
+TEST_F(ClickFormatsTest, ADecimalCommaDoesNotSeparateALabel) {
+  for (const std::string whole : {"0", "1"}) {
+    EXPECT_EQ(Parse("0,63;a;1\n" + whole + ",25;b;0\n"), Parse("0.63;a;1\n" + whole + ".25;b;0\n"));
+  }
+  EXPECT_EQ(Parse("0,63;a;0\n"), Parse("0.63;a;0\n"));
+  EXPECT_THAT(ErrorOf("0,63;a;sale\n0,25;b;none\n"), HasSubstr("--label"));
+  EXPECT_EQ(Parse("0;6,5\n1;3,5\n0;2,5\n", {.label = "0"}), Parse("0;6.5\n1;3.5\n0;2.5\n"));
+  EXPECT_THAT(ErrorOf("0,a;1\n1,b;0\n"), HasSubstr(R"(separated by "," or by ";")"));
+}
+
+TEST_F(ClickFormatsTest, ATimeInTheSecondColumnIsNotLibsvm) {
+  for (const char* time : {"12:30", "12:30:00", "2027-01-07T01:00:00"}) {
+    const std::string rows = fmt::format("1,{0},a\n0,{0},b\n", time);
+    EXPECT_EQ(Parse(rows), Parse("label,1,2\n" + rows)) << time;
+  }
+  EXPECT_THAT(ErrorOf("1 price:3\n"), HasSubstr("expected index:value"));
+}
+
+TEST_F(ClickFormatsTest, TwoStrayQuotesDoNotSwallowRows) {
+  for (const std::string between : {"", "0\tshoes\n", "0\tshoes\n\n"}) {
+    EXPECT_THAT(ErrorOf("label\tquery\n1\t\"red shoes\n" + between + "0\ttv 55\"\n"),
+                HasSubstr("data:2: a quoted cell begins here"));
+  }
+  EXPECT_EQ(Parse("label,text\n1,\"good\nthanks, Ann\"\n0,bad\n").size(), 2);
+}
+
+TEST_F(ClickFormatsTest, RowsAreScoredWithTheMarksThatTheyWereTrainedWith) {
+  const std::string trained = "0;16,89;3,79\n1;2,5;1,234\n";
+  const auto expected = ElementsAre(Parse(trained).at(1).second);
+  for (const char* text : {"1;2,5;1,234\n", "2,5;1,234\n", "2.5,1.234\n"})
+    EXPECT_THAT(Scored(trained, text), expected) << text;
+  EXPECT_THROW(Scored("0,16.89,3.79\n1,2.5,1.2\n", trained), InvalidArgument);
+  const std::string tabs = "click\tn\n0\t2,5\n1\t1,234\n";
+  EXPECT_THAT(Scored(tabs, "click\tn\n1\t1,234\n"), ElementsAre(Parse(tabs).at(1).second));
+}
+
+TEST_F(ClickFormatsTest, AnAbsentWeightIsToldFromAnAbsentLabel) {
+  const ColumnOptions options{.label = "0", .weight = {"3"}};
+  const std::string trained = "0,a,x,1.5\n1,b,y,2\n0,c,z,1\n";
+  for (const char* text : {"0,a,x\n1,b,y\n0,c,z\n", "a,x,1.5\nb,y,2\nc,z,1\n", "a,x\nb,y\nc,z\n"})
+    EXPECT_EQ(Scored(trained, text, options), Scored(trained, trained, options)) << text;
+  EXPECT_THROW(Scored(trained, "1,a,2\n", options), InvalidArgument);
+}
+
+TEST_F(ClickFormatsTest, AFirstRowThatLooksLikeATitleIsScored) {
+  for (const std::string first : {"|\n", "| b\n", "id| b\n", "|\n\n| b\n"}) {
+    const std::string trained = "1 | b x\n0 | c y\n";
+    const auto rows = Scored(trained, "| b x\n" + first + "| c y\n");
+    EXPECT_EQ(Scored(trained, first + "| c y\n"), std::vector(rows.begin() + 1, rows.end()));
+  }
+  EXPECT_EQ(Scored("1,a,7\n0,b,8\n", ",\na,7\n").size(), 2);
+  EXPECT_EQ(Scored("click,a,n\n1,a,7\n0,b,8\n", ",\na,n\na,7\n").size(), 1);
 }
 
 TEST_F(ClickFormatsTest, ADatabasesNullIsAnEmptyCell) {

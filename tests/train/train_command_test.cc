@@ -77,6 +77,25 @@ TEST_F(TrainCommandTest, ADroppedModelDoesNotPassForTrained) {
   EXPECT_THAT(again.output, HasSubstr("has since been dropped"));
 }
 
+TEST_F(TrainCommandTest, ANewModelOfTheSameNameDoesNotPassForTrained) {
+  StartCluster();
+  Train({WriteTable(200)});
+  ASSERT_EQ(Paceline({"table", "drop", "click.rows"}).exit_code, 0);
+  Train({WriteTable(300)});
+  const Finished again = Paceline({"train", WriteTable(200), "--epochs", "2"});
+  EXPECT_EQ(again.exit_code, 2);
+  EXPECT_THAT(again.output, HasSubstr("has since been dropped"));
+}
+
+TEST_F(TrainCommandTest, AModelKeepsTheOptionsThatItWasMadeWith) {
+  StartCluster();
+  Train({WriteTable(200), "--lr", "0.02", "--seed", "7", "--bf16", "--no-age-aware"});
+  EXPECT_EQ(Train({WriteTable(300)})["examples"], 240);
+  const Finished other = Paceline({"train", WriteTable(400), "--lr", "0.07"});
+  EXPECT_EQ(other.exit_code, 2);
+  EXPECT_THAT(other.output, HasSubstr("made with another --lr"));
+}
+
 TEST_F(TrainCommandTest, PredictScoresUnlabelledRowsAsTheTrainerReadThem) {
   StartCluster();
   EXPECT_THAT(Paceline({"predict", WriteTable(10)}).output, HasSubstr("no model 'click'"));
@@ -116,7 +135,7 @@ TEST_F(TrainCommandTest, AModelsColumnsInFormat1StillLoad) {
   const std::vector<uint64_t> keys{0, 1};
   connect(job()).sparse("click.columns", 256, {.initial_keys = keys, .initial_values = values});
   Observer observer = observe(job());
-  const std::vector<Column> columns = LoadColumns(observer, {});
+  const std::vector<Column> columns = LoadColumns(observer, {}).columns;
   ASSERT_EQ(columns.size(), 1);
   EXPECT_EQ(columns[0].name, "tags");
   EXPECT_EQ(columns[0].kind, Column::Kind::kMulti);

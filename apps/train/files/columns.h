@@ -18,13 +18,21 @@ struct Column {
   bool IsFeature() const { return kind >= Kind::kNumber && kind <= Kind::kAny; }
 };
 
+// How a table is written. It has no columns if the data is no table.
+struct TableLayout {
+  char separator = 0;  // 0 if unknown, as in a model of release 0.3.0.
+  std::vector<Column> columns;
+  bool has_header = false;
+  char decimal_mark = 0;  // 0 if unknown.
+};
+
 // What the user has said of a table's columns, each by its name or by its number from 0.
 struct ColumnOptions {
   std::string label;     // Empty for the one named "label" or "click".
   std::string positive;  // The label of a click.
   std::vector<std::string> weight, ignore, keep, multi, number, category;
-  bool scoring = false;         // Labels are not read.
-  std::vector<Column> trained;  // For scoring: those of the table that the model was trained on.
+  bool scoring = false;  // Labels are not read.
+  TableLayout trained;   // For scoring: that of the table that the model was trained on.
 
   bool LabelMayComeFirst() const { return label.empty() || label == "0"; }
   bool NamesColumns() const {

@@ -45,9 +45,11 @@ bool IsTitle(std::string_view text) {
   return marks <= 1 && !Has("+-0123456789", text.front());
 }
 
-std::unique_ptr<RowParser> RecogniseRows(Lines lines, const ColumnOptions& options) {
+std::unique_ptr<RowParser> RecogniseRows(Lines head, size_t first, const ColumnOptions& options) {
+  const Lines lines = head.subspan(first);
   std::unique_ptr<RowParser> parser;
   if (options.label.empty()) parser = RecogniseVowpalWabbit(lines.front());
+  if (parser && AreTableWithBars(head, options)) parser = nullptr;
   if (!parser && options.LabelMayComeFirst()) parser = RecogniseLibsvm(lines.front());
   if (parser && options.NamesColumns()) {
     throw InvalidArgument("this is index:value data, which has no columns to name");
@@ -62,15 +64,28 @@ class DataFile {
   DataFile(std::string name, LineReader& reader, Labels* labels, const RowSink& sink)
       : name_(std::move(name)), reader_(reader), labels_(labels), sink_(sink) {}
 
-  std::vector<Column> Read(const ColumnOptions& options) try {
+  TableLayout Read(const ColumnOptions& options) try {
     std::vector<std::string> head;
+    std::vector<std::pair<std::string, uint64_t>>
+        fillers;  // Above it: perhaps rows with no features.
     for (std::optional<std::string_view> text; head.size() < kLinesToPreview && (text = Next());) {
-      if (!head.empty() || !HasOnly(*text, kFiller)) head.emplace_back(*text);
+      if (!head.empty() || !HasOnly(*text, kFiller)) {
+        head.emplace_back(*text);
+      } else if (options.scoring && !HasOnly(*text, " ")) {
+        fillers.emplace_back(*text, line_);
+      }
       if (head.size() == 1) head_line_ = line_;
     }
     line_ = 0;
     if (head.empty()) throw NoExamples(name_ + ": the file is empty");
-    const size_t titles = Recognise(head, options);
+    size_t titles = Recognise(head, options);
+    const auto is_row = [&](const std::string& text) {
+      return options.scoring && parser_->WouldScore(text);
+    };
+    for (const auto& [text, line] : fillers) {
+      if (is_row(text)) Parse(text, line);
+    }
+    titles = std::min<size_t>(titles, std::ranges::find_if(head, is_row) - head.begin());
     if (titles > 0)
       spdlog::warn("{}: skipping the title above line {}", name_, head_line_ + titles);
     for (size_t i = titles; i < head.size(); ++i) Parse(head[i], head_line_ + i);
@@ -103,13 +118,14 @@ class DataFile {
   size_t Recognise(Lines head, const ColumnOptions& options) {
     const size_t first_row = std::ranges::find_if_not(head, IsTitle) - head.begin();
     const size_t first_text = std::ranges::find_if_not(head, IsComment) - head.begin();
-    const bool trained = !options.trained.empty();
+    const std::vector<Column>& columns = options.trained.columns;
+    const bool trained = !columns.empty();
     for (size_t i = 0; i < std::min(head.size(), kLinesToRecognise); ++i) {
       line_ = head_line_ + i;
       if (IsComment(head[i])) continue;
       parser_ = (trained ? RecogniseTrained : RecogniseHeader)(head.subspan(i), options);
       if (parser_ && !trained) return i;
-      if (!parser_ && !trained) parser_ = RecogniseRows(head.subspan(i), options);
+      if (!parser_ && !trained) parser_ = RecogniseRows(head, i, options);
       // With no header to mark the start, a line that may be a damaged row must be reported.
       if (parser_) return std::min(first_row, i);
     }
@@ -122,9 +138,8 @@ class DataFile {
         "is not libsvm, libffm, Vowpal Wabbit or Criteo's 40 columns either";
     if (!options.label.empty()) cause = "found no header with the column " + Excerpt(options.label);
     if (trained)
-      cause =
-          fmt::format("expected the model's {} columns, from {} to {}", options.trained.size(),
-                      Excerpt(options.trained.front().name), Excerpt(options.trained.back().name));
+      cause = fmt::format("expected the model's {} columns, from {} to {}", columns.size(),
+                          Excerpt(columns.front().name), Excerpt(columns.back().name));
     throw InvalidArgument(fmt::format("{}; the line is {}", cause, Excerpt(head.front())));
   }
 
@@ -158,8 +173,8 @@ class DataFile {
 
 }  // namespace
 
-std::vector<Column> ReadDataFile(const std::string& path, const ColumnOptions& options,
-                                 Labels& labels, const RowSink& sink) {
+TableLayout ReadDataFile(const std::string& path, const ColumnOptions& options, Labels& labels,
+                         const RowSink& sink) {
   const auto with_path = [&](const auto& call) {
     try {
       return call();
@@ -168,19 +183,19 @@ std::vector<Column> ReadDataFile(const std::string& path, const ColumnOptions& o
     }
   };
   const auto reader = with_path([&] { return std::make_unique<LineReader>(path); });
-  std::optional<std::vector<Column>> columns;
+  std::optional<TableLayout> layout;
   std::string why_none = path + ": the file is empty";
   while (const auto inner = with_path([&] { return reader->NextFile(); })) {
     const std::string name = inner->empty() ? path : fmt::format("{}({})", path, Excerpt(*inner));
     try {
-      columns = DataFile(name, *reader, options.scoring ? nullptr : &labels, sink).Read(options);
+      layout = DataFile(name, *reader, options.scoring ? nullptr : &labels, sink).Read(options);
     } catch (const NoExamples& error) {
       why_none = error.what();
     }
     labels.EndFile();
   }
-  if (!columns) throw NoExamples(why_none);
-  return *columns;
+  if (!layout) throw NoExamples(why_none);
+  return *layout;
 }
 
 }  // namespace paceline

@@ -14,9 +14,9 @@ struct NoExamples : InvalidArgument {
   using InvalidArgument::InvalidArgument;
 };
 
-// Streams a file's rows, and tells its format from its first lines. Returns its columns, if it is a
+// Streams a file's rows, and tells its format from its first lines. Returns its layout, if it is a
 // table. Throws InvalidArgument, starting with the path and the line number.
-std::vector<Column> ReadDataFile(const std::string& path, const ColumnOptions& options,
-                                 Labels& labels, const RowSink& sink);
+TableLayout ReadDataFile(const std::string& path, const ColumnOptions& options, Labels& labels,
+                         const RowSink& sink);
 
 }  // namespace paceline

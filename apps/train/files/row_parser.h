@@ -27,22 +27,21 @@ class RowParser {
   virtual ~RowParser() = default;
   // `labels` is null when rows are only scored.
   virtual Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) = 0;
-  // Gives any columns, or throws if the file as a whole shows that they may have been misread.
-  virtual std::vector<Column> Finish(const Labels* /*labels*/) const { return {}; }
+  // Whether a line that looks like a title is a row to score.
+  virtual bool WouldScore(std::string_view /*line*/) const { return false; }
+  // Gives a table's layout, or throws if the file as a whole shows that it may have been misread.
+  virtual TableLayout Finish(const Labels* /*labels*/) const { return {}; }
 };
 
-struct TableLayout {
-  char separator = ',';
-  std::vector<Column> columns;
-  bool has_header = false;
-};
-
-// The first `lines` tell how the table writes its numbers.
+// The first `lines` tell how the table writes its numbers. If they do not, the layout may.
 std::unique_ptr<RowParser> MakeTableParser(TableLayout layout, Lines lines);
 
 // Each of these answers if `lines`, or `line`, look like the start of its format.
 std::unique_ptr<RowParser> RecogniseLibsvm(std::string_view line);  // Also libfm and libffm.
 std::unique_ptr<RowParser> RecogniseVowpalWabbit(std::string_view line);
+// Whether lines of which one may pass for Vowpal Wabbit are a table. Throws if they could be
+// either.
+bool AreTableWithBars(Lines lines, const ColumnOptions& options);
 std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& options);
 std::unique_ptr<RowParser> RecogniseCriteo(Lines lines, const ColumnOptions& options);
 // No header. The label is where the options say, or else at the one end that can be it.

@@ -93,6 +93,10 @@ class VowpalWabbitParser final : public RowParser {
     return Outcome::kRow;
   }
 
+  bool WouldScore(std::string_view line) const override {
+    return Has(line, '|') && !IsComment(line);
+  }
+
  private:
   static Pair Split(std::string_view word) {
     const Pair pair(word);
@@ -112,10 +116,20 @@ class VowpalWabbitParser final : public RowParser {
   }
 };
 
+bool HasOnlyFeatures(std::string_view words) {
+  for (std::string_view word; !(word = TakeWord<IsGap>(words)).empty() && word[0] != '#';) {
+    const auto [name, value] = Pair(word);
+    if (!word.starts_with("qid:") && !(value && HasOnly(name, "0123456789:"))) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 std::unique_ptr<RowParser> RecogniseLibsvm(std::string_view line) {
   const std::string_view label = TakeWord<IsGap>(line);
+  // A table's second cell may have a colon too, as a time does.
+  if (!line.starts_with(' ') && !HasOnlyFeatures(line)) return nullptr;
   const std::string_view word = TakeWord<IsGap>(line);
   const bool is_feature = ParseNumber(Pair(word).name) && Pair(word).value;
   const bool fits =
@@ -130,6 +144,35 @@ std::unique_ptr<RowParser> RecogniseVowpalWabbit(std::string_view line) {
   line = line.substr(0, 200);
   const bool fits = Has(line, '|') && std::regex_search(line.begin(), line.end(), start);
   return fits ? std::make_unique<VowpalWabbitParser>() : nullptr;
+}
+
+// A table's label touches its bar, its lines have as many bars, and what would be a namespace
+// changes from line to line.
+bool AreTableWithBars(Lines lines, const ColumnOptions& options) {
+  std::vector<std::string_view> first_names;
+  bool names_change = false;
+  bool lacks_features = false;
+  for (std::string_view line : lines) {
+    if (!Has(line, '|') || IsComment(line)) continue;
+    const std::string_view label = line.substr(0, line.find('|'));
+    if (label.empty() || std::ranges::any_of(label, IsSpace)) return false;
+    std::vector<std::string_view> names;
+    for (line.remove_prefix(label.size()); !line.empty();) {
+      const std::string_view cell = line.substr(1, line.find('|', 1) - 1);
+      line.remove_prefix(cell.size() + 1);
+      names.push_back(cell.substr(0, cell.find_first_of(" \t")));
+      lacks_features = lacks_features || names.back() == cell;
+    }
+    if (first_names.empty()) first_names = names;
+    if (names.size() != first_names.size()) return false;
+    names_change = names_change || names != first_names;
+  }
+  // A model that was trained on a table says so itself.
+  if (!names_change || options.scoring) return false;
+  if (lacks_features) return true;
+  throw InvalidArgument(
+      "this could be a table with bars, or Vowpal Wabbit. For a table, give the label's number "
+      "with --label. For Vowpal Wabbit, put a space before the first bar");
 }
 
 }  // namespace paceline

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 #include <set>
 
 #include "apps/train/files/row_parser.h"
@@ -42,25 +43,6 @@ Column& FindFeature(Columns& columns, const std::string& wanted) {
   throw InvalidArgument(fmt::format("column {} is the label", Excerpt(wanted)));
 }
 
-// Tries each separator, until `describe` fills in the columns of the layout and returns true.
-template <typename Describe>
-std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, Describe describe) {
-  for (const char separator : kSeparators) {
-    TableLayout layout{separator};
-    if (!describe(Split(lines.front(), separator), layout)) continue;
-    for (const std::string& name : options.keep) FindFeature(layout.columns, name).kept = true;
-    for (const auto& [names, kind] : {std::pair(&options.multi, Kind::kMulti),
-                                      {&options.number, Kind::kNumber},
-                                      {&options.category, Kind::kCategory},
-                                      {&options.weight, Kind::kWeight},
-                                      {&options.ignore, Kind::kIgnored}}) {
-      for (const std::string& name : *names) FindFeature(layout.columns, name).kind = kind;
-    }
-    return MakeTableParser(std::move(layout), lines);
-  }
-  return nullptr;
-}
-
 // pandas names the columns of a bare table 0, 1, 2 and so on, perhaps after its index.
 bool IsNumberedHeader(const Row& row) {
   for (size_t first = row.size() > 2 && row[0].empty() ? 1 : 0, i = first; i < row.size(); ++i) {
@@ -92,6 +74,7 @@ bool HeadsTheLabel(Lines lines, char separator, const Row& row, size_t column,
   if (IsNumberedHeader(row)) return named;
   const std::optional<size_t> at = PositionOf(label, row.size());
   if (at ? at != column : !named) return false;
+  if (at && separator == ',' && Has(name, ';')) return false;  // A row, cut at decimal commas.
   const std::set<std::string> below = ValuesBelow(lines, separator, column);
   if (UsualLabel(name) || below.contains(name)) return false;
   if (!below.empty() && AreUsualLabels(below)) return !at || !ParseNumber(name);
@@ -103,6 +86,103 @@ bool HeadsTheLabel(Lines lines, char separator, const Row& row, size_t column,
   return !label.empty() || !(UsualLabel(row.front()) || UsualLabel(row.back()));
 }
 
+// How far the first lines bear a layout out. Tabs are never a cell's text, and spaces often are.
+auto Evidence(Lines lines, const TableLayout& layout, const ColumnOptions& options) {
+  const auto& [separator, columns, has_header, decimal_mark] = layout;
+  const auto wide = std::ranges::count_if(lines, [&](const std::string& line) {
+    return Split(line, layout.separator).size() == layout.columns.size();
+  });
+  const size_t label = std::ranges::find(columns, Kind::kLabel, &Column::kind) - columns.begin();
+  std::set<std::string> labels;
+  if (label < columns.size() && !options.scoring) {
+    labels = ValuesBelow(lines, separator, label);
+    labels.insert(Split(lines.front(), separator)[label]);
+  }
+  // A file with decimal commas may follow one that commas separated.
+  static const std::regex no_decimal_mark(R"((^|\D),|,(\D|$))");
+  const bool as_trained = separator == options.trained.separator &&
+                          (separator != ',' || std::regex_search(lines.front(), no_decimal_mark));
+  return std::tuple(wide, as_trained, labels.size() <= 2, separator == '\t', separator != ' ',
+                    labels.size() == 2);
+}
+
+// Tries each separator, with which `describe` may fill in the layout's columns and return true.
+// A header settles it. Otherwise a table may fit several, as 0,63;ad;1 does.
+template <typename Describe>
+std::optional<TableLayout> FindLayout(Lines lines, const ColumnOptions& options,
+                                      Describe describe) {
+  std::vector<TableLayout> fits;
+  for (const char separator : kSeparators) {
+    TableLayout layout{separator};
+    if (!describe(Split(lines.front(), separator), layout)) continue;
+    if (layout.has_header) return layout;
+    fits.push_back(std::move(layout));
+  }
+  if (fits.size() < 2) return fits.empty() ? std::nullopt : std::optional(fits.front());
+  const auto evidence = [&](const TableLayout& each) { return Evidence(lines, each, options); };
+  std::ranges::stable_sort(fits, std::greater(), evidence);
+  if (evidence(fits[0]) > evidence(fits[1])) return fits.front();
+  throw InvalidArgument(fmt::format(
+      "the cells could be separated by {} or by {}: add a header line that names the columns{}",
+      Excerpt({&fits[0].separator, 1}), Excerpt({&fits[1].separator, 1}),
+      options.scoring ? " 0, 1, 2 and so on" : ""));
+}
+
+template <typename Describe>
+std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, Describe describe) {
+  std::optional<TableLayout> layout = FindLayout(lines, options, describe);
+  if (!layout) return nullptr;
+  for (const std::string& name : options.keep) FindFeature(layout->columns, name).kept = true;
+  for (const auto& [names, kind] : {std::pair(&options.multi, Kind::kMulti),
+                                    {&options.number, Kind::kNumber},
+                                    {&options.category, Kind::kCategory},
+                                    {&options.weight, Kind::kWeight},
+                                    {&options.ignore, Kind::kIgnored}}) {
+    for (const std::string& name : *names) FindFeature(layout->columns, name).kind = kind;
+  }
+  if (layout->separator == options.trained.separator)
+    layout->decimal_mark = options.trained.decimal_mark;
+  return MakeTableParser(*std::move(layout), lines);
+}
+
+// Whether each line starts as 0,63;... does, so that its first comma may be a decimal mark.
+bool MayStartWithDecimalCommas(Lines lines) {
+  static const std::regex start(R"(^-?\d+,\d+[;|\t])");
+  return std::ranges::all_of(lines, [](std::string_view line) {
+    line = line.substr(0, 40);
+    return line.empty() || std::regex_search(line.begin(), line.end(), start);
+  });
+}
+
+Columns Without(Columns columns, Kind kind) {
+  std::erase_if(columns, [&](const Column& each) { return each.kind == kind; });
+  return columns;
+}
+
+// Of a model's columns in a table with no header, which may lack the label, the weight or both.
+Columns PresentColumns(Lines lines, char separator, const Columns& trained) {
+  const Row first = Split(lines.front(), separator);
+  if (first.size() >= trained.size()) return trained;
+  const Columns weighted = Without(trained, Kind::kLabel);
+  const Columns labelled = Without(trained, Kind::kWeight);
+  if (first.size() != labelled.size()) return Without(weighted, Kind::kWeight);
+  const auto values_of = [&](const Columns& columns, Kind kind) {
+    const size_t at = std::ranges::find(columns, kind, &Column::kind) - columns.begin();
+    std::set<std::string> values = ValuesBelow(lines, separator, at);
+    values.insert(first[at]);
+    return std::pair(at, values);
+  };
+  const auto [label_at, labels] = values_of(labelled, Kind::kLabel);
+  const auto [weight_at, weights] = values_of(weighted, Kind::kWeight);
+  const bool may_be_weighted = std::ranges::all_of(weights, [](const std::string& cell) {
+    return IsMissing(cell) || ParseSavedNumber(cell, ',') || ParseSavedNumber(cell, '.');
+  });
+  if (label_at == weight_at || may_be_weighted != (labels.size() <= 2))
+    return may_be_weighted ? weighted : labelled;
+  throw InvalidArgument(
+      "a column is missing, which could be the label or the weight: give both, or neither");
+}
+
 }  // namespace
 
 std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& options) {
@@ -111,7 +191,7 @@ std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& opt
     throw InvalidArgument("--label takes a column's name or number, not a value in it");
   }
   return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
-    auto& [separator, columns, has_header] = layout;
+    auto& [separator, columns, has_header, decimal_mark] = layout;
     for (size_t i = 0; i < row.size(); ++i) {
       // Columns with no name, such as a data frame's index, are ignored.
       columns.push_back({row[i], row[i].empty() ? Kind::kIgnored : Kind::kAny});
@@ -151,6 +231,8 @@ std::unique_ptr<RowParser> RecogniseBareTable(Lines lines, const ColumnOptions& 
              AreUsualLabels(ValuesBelow(lines, layout.separator, column));
     };
     if (row.size() < 2) return false;
+    if (options.label.empty() && layout.separator == ',' && MayStartWithDecimalCommas(lines))
+      return false;
     std::optional<size_t> at = PositionOf(options.label, row.size());
     if (options.label.empty() && may_be_label(0) != may_be_label(row.size() - 1))
       at = may_be_label(0) ? 0 : row.size() - 1;
@@ -164,9 +246,9 @@ std::unique_ptr<RowParser> RecogniseBareTable(Lines lines, const ColumnOptions& 
 }
 
 std::unique_ptr<RowParser> RecogniseTrained(Lines lines, const ColumnOptions& options) {
-  const Columns& trained = options.trained;
+  const Columns& trained = options.trained.columns;
   return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
-    auto& [separator, columns, has_header] = layout;
+    auto& [separator, columns, has_header, decimal_mark] = layout;
     const auto is_named = [&](const Column& each) {
       return std::ranges::count(row, each.name) > 0;
     };
@@ -176,11 +258,7 @@ std::unique_ptr<RowParser> RecogniseTrained(Lines lines, const ColumnOptions& op
     if (!has_header) {
       // Width alone tells too little, unless the model's columns had no names either.
       if (!ParseNumber(trained.back().name) && trained.back().name != "c26") return false;
-      columns = trained;
-      for (const Kind absent : {Kind::kLabel, Kind::kWeight}) {
-        if (columns.size() > row.size())
-          std::erase_if(columns, [&](const Column& each) { return each.kind == absent; });
-      }
+      columns = PresentColumns(lines, separator, trained);
       return columns.size() == row.size() && (row.size() > 1 || !Has(row[0], ','));
     }
     for (const std::string& name : row) {

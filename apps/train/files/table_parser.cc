@@ -1,9 +1,11 @@
 // Reads the rows of a format with one cell a column.
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 #include "apps/train/files/column_evidence.h"
 #include "apps/train/files/row_parser.h"
@@ -77,11 +79,19 @@ class TableParser final : public RowParser {
       commas = commas || (MayBeNumber(column, ",") && ShowsDecimalMark(cell, ','));
     });
     // If in doubt: spreadsheets that separate with semicolons write decimal commas.
-    decimal_mark_ = (points == commas ? separator_ == ';' : commas) ? ',' : '.';
+    const bool usual = layout.decimal_mark == 0 ? separator_ == ';' : layout.decimal_mark == ',';
+    decimal_mark_ = (points == commas ? usual : commas) ? ',' : '.';
   }
 
   Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) override {
     if (!SplitCells(line, separator_, cells_, storage_)) return Outcome::kQuoteStillOpen;
+    if (Has(line, '\n') && AreAllRows(line)) {
+      throw InvalidArgument(
+          "a quoted cell begins here and spans lines that each look like a row of their own. If "
+          "they are, remove the stray quote, or quote the whole cell and double the quote in it. "
+          "If "
+          "not, remove the cell's line ends");
+    }
     // With no label to miss, a row of empty cells is an example, and is owed its score.
     if (std::ranges::all_of(cells_, &std::string_view::empty) &&
         (labels != nullptr || cells_.size() != columns_.size())) {
@@ -103,6 +113,7 @@ class TableParser final : public RowParser {
       const auto number =
           MayBeNumber(column, cell) ? ParseSavedNumber(cell, decimal_mark_) : std::nullopt;
       if (column.IsFeature()) AddFeatures(column, cell, number, row);
+      if (column.kind == Kind::kLabel && labels_seen_.size() < 2) labels_seen_.emplace(cell);
       if (labels == nullptr) continue;
       if (column.kind == Kind::kLabel) row.clicked = labels->Sort(cell, number);
       if (column.kind == Kind::kWeight) row.weight = RequireWeight(cell, number);
@@ -111,7 +122,11 @@ class TableParser final : public RowParser {
     return Outcome::kRow;
   }
 
-  std::vector<Column> Finish(const Labels* labels) const override {
+  bool WouldScore(std::string_view line) const override {
+    return !has_header_ && !IsComment(line) && IsWideAsARow(line);
+  }
+
+  TableLayout Finish(const Labels* labels) const override {
     for (const WatchedColumn& column : columns_) {
       if (labels == nullptr) break;
       if (column.read_comma_as_mark && !column.commas.doubt().empty()) {
@@ -127,10 +142,29 @@ class TableParser final : public RowParser {
             Excerpt(column.name)));
       }
     }
-    return {columns_.begin(), columns_.end()};
+    return {separator_, {columns_.begin(), columns_.end()}, has_header_, decimal_mark_};
   }
 
  private:
+  bool IsWideAsARow(std::string_view line) const {
+    return static_cast<size_t>(std::ranges::count(line, separator_)) + 1 == columns_.size();
+  }
+
+  // Whether each line is a row if its quotes are mere text, as in a file that quotes nothing.
+  bool AreAllRows(std::string_view lines) const {
+    const size_t label =
+        std::ranges::find(columns_, Kind::kLabel, &Column::kind) - columns_.begin();
+    const std::vector<std::string> rows =
+        absl::StrSplit(std::string(lines), '\n', absl::SkipEmpty());
+    return std::ranges::all_of(rows, [&](const std::string& row) {
+      if (!IsWideAsARow(row)) return false;
+      if (label == columns_.size()) return true;
+      const std::vector<std::string> cells = absl::StrSplit(row, separator_);
+      const std::string cell(absl::StripAsciiWhitespace(cells[label]));
+      return UsualLabel(cell) || labels_seen_.contains(cell);
+    });
+  }
+
   static void NoteCommas(WatchedColumn& column, std::string_view cell) {
     if (column.kind != Kind::kAny || column.comma_lists || !Has(cell, ',')) return;
     column.commas.Add(cell);
@@ -173,6 +207,7 @@ class TableParser final : public RowParser {
   bool has_header_;
   char decimal_mark_ = '.';
   std::vector<WatchedColumn> columns_;
+  std::set<std::string> labels_seen_;
   Cells cells_, values_;
   std::string storage_;
 };

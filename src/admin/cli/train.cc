@@ -134,13 +134,42 @@ std::unique_ptr<ClickLog> OpenLog(const Arguments& arguments) {
   return std::make_unique<FileLog>(arguments.files, arguments.columns, arguments.held_out);
 }
 
-int Run(const Arguments& arguments) {
+// A model keeps the options that it was made with. One that is given again must be the same.
+void AdoptModel(const CLI::App& app, const TableOptions& rows, TrainOptions& options) {
+  const auto adopt = [&](const std::string& option, auto& value, auto models, const char* advice) {
+    if (app.count(option) > 0 && value != models) {
+      throw InvalidArgument(fmt::format(
+          "model '{}' was made with another {}. Leave that option out{}, or name a new model with "
+          "--model",
+          options.model, option, advice));
+    }
+    value = models;
+  };
+  const auto* optimizer = std::get_if<NamedOptimizer>(&rows.optimizer);
+  const auto* init = std::get_if<Normal>(&rows.init);
+  if (optimizer == nullptr || init == nullptr || !optimizer->options.contains("lr")) {
+    throw InvalidArgument(fmt::format("table '{}' is no click model's: name another with --model",
+                                      options.RowTable()));
+  }
+  LearningOptions& learning = options.learning;
+  adopt("--lr", learning.lr, optimizer->options.at("lr"),
+        " and change the rate with `paceline lr`");
+  adopt("--seed", learning.seed, init->seed, "");
+  adopt("--no-age-aware", learning.age_aware, rows.age_aware, "");
+  adopt("--bf16", learning.bf16, rows.bf16, "");
+}
+
+int Run(const CLI::App& app, const Arguments& arguments) {
   TrainOptions options = arguments.options;
   options.reads = kReadPolicies.at(arguments.reads);
   options.spells.seed = options.learning.seed;
   options.timeout = std::chrono::duration<double>(arguments.timeout);
   // A job that is down should cost neither a read of the data nor the whole timeout.
-  observe(options.job).read({}, std::min(*options.timeout, kFirstAnswerTimeout));
+  Observer observer = observe(options.job);
+  observer.read({}, std::min(*options.timeout, kFirstAnswerTimeout));
+  for (const TableInfo& info : observer.tables(options.timeout)) {
+    if (info.table.name == options.RowTable()) AdoptModel(app, info.options, options);
+  }
   const std::unique_ptr<ClickLog> log = OpenLog(arguments);
   if (arguments.curve_seconds > 0 && log->held_out().begin == log->held_out().end) {
     throw InvalidArgument("--curve needs held-out examples");
@@ -164,7 +193,7 @@ const CliCommand kTrain("train", "Train a click model on data files, with local 
                           DefineData(app, *arguments);
                           DefineTraining(app, *arguments);
                           DefineExperiments(app, *arguments);
-                          return [arguments] { return Run(*arguments); };
+                          return [&app, arguments] { return Run(app, *arguments); };
                         });
 
 }  // namespace

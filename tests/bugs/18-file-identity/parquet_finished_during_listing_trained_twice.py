@@ -1,7 +1,7 @@
-""" "Parquet is taken once it is whole", but a file whose writer finishes just after a worker has
-looked at its size is taken twice: under the hash of its unfinished length, and then under its own.
-The window is widest while a starting worker imports pyarrow, and that is when this script's writer
-closes the file. With --control it closes the file two seconds later.
+"""The manual says "Parquet is taken once it is whole", but a file whose writer finishes just after
+a worker has looked at its size is taken twice: under the hash of its unfinished length, and then
+under its own. The window is widest while a starting worker imports pyarrow, and that is when this
+script's writer closes the file. With --control it closes the file two seconds later.
 """
 
 # Open: expected to fail.

@@ -4,8 +4,6 @@ and is thrown away, so `train` exits with 0 and no warning, and has learned noth
 the same rows are separated by commas.
 """
 
-# Open: expected to fail.
-
 import json
 import random
 import subprocess

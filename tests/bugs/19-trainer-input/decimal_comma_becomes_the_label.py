@@ -3,8 +3,6 @@
 every example as no click. With --control the fraction is the second column.
 """
 
-# Open: expected to fail.
-
 import json
 import random
 import subprocess

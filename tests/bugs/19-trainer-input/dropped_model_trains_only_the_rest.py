@@ -1,9 +1,8 @@
-""" "Refused if the model's rows were dropped". If a run is interrupted and the model's tables are
-dropped in order to start over, `train` is not refused. It trains the new model on only the examples
-that the first run had not saved, and exits with 0. With --control the first run is whole.
+"""The manual says "Refused if the model's rows were dropped". If a run is interrupted and the
+model's tables are dropped in order to start over, `train` is not refused. It trains the new model
+on only the examples that the first run had not saved, and exits with 0. With --control the first
+run is whole.
 """
-
-# Open: expected to fail.
 
 import json
 import signal

@@ -3,8 +3,6 @@ features, `predict` skips it with no word, so every score is one line off. With 
 is the second.
 """
 
-# Open: expected to fail.
-
 import subprocess
 
 from verdict import conclude, on_cluster

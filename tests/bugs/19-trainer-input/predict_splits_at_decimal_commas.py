@@ -3,8 +3,6 @@ the very same file at its commas, since that gives as many cells. It exits with 
 that mean nothing. With --control the numbers have decimal points.
 """
 
-# Open: expected to fail.
-
 import json
 import random
 import subprocess

@@ -3,8 +3,6 @@ that was made with `--lr 0.02` cannot be trained on a second day without repeati
 with exit code 1. With --control the second run repeats the option.
 """
 
-# Open: expected to fail.
-
 import subprocess
 
 from verdict import conclude, on_cluster

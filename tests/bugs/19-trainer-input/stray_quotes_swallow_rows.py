@@ -4,8 +4,6 @@ with an inch mark make one cell of all the rows between them. `train` leaves tho
 query has no inch mark, and the file is refused.
 """
 
-# Open: expected to fail.
-
 import json
 import random
 import subprocess

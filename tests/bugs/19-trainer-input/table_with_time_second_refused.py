@@ -2,8 +2,6 @@
 "expected field:index:value", also with `--label 0`. With --control the time is the third column.
 """
 
-# Open: expected to fail.
-
 import subprocess
 
 from verdict import conclude, on_cluster

@@ -1,6 +1,7 @@
-""" "a good copy trains just what was missing". If the damage was in a Parquet file's first or last
-16 KiB, the good copy passes for a new file: all its rows are trained, the sound ones a second time,
-and `status` goes on asking for a good copy. With --control the damage is in the middle.
+"""The manual says "a good copy trains just what was missing". If the damage was in a Parquet file's
+first or last 16 KiB, the good copy passes for a new file: all its rows are trained, the sound ones
+a second time, and `status` goes on asking for a good copy. With --control the damage is in the
+middle.
 """
 
 # Open: expected to fail.

@@ -1,6 +1,7 @@
-""" "A worker holds about three pieces in memory". When several workers share compressed text, each
-keeps an unpacked piece of every file that it left in the middle, so its memory grows with the
-number of files until they are deleted. With --control one worker trains the same files alone.
+"""The manual says "A worker holds about three pieces in memory". When several workers share
+compressed text, each keeps an unpacked piece of every file that it left in the middle, so its
+memory grows with the number of files until they are deleted. With --control one worker trains the
+same files alone.
 """
 
 # Open: expected to fail.

@@ -1,0 +1,17 @@
+// A model's rows hold a random number from their declaration on, under a key of its own. It tells
+// them from the rows of an earlier model of that name, which the job's passes outlive.
+#pragma once
+
+#include <string>
+
+#include "apps/train/train_options.h"
+
+namespace paceline {
+
+Table DeclareRows(Worker& worker, const TrainOptions& options);
+// For the passes of these rows over the data with this digest.
+std::string FingerprintOf(const std::string& digest, const TrainOptions& options);
+// Throws the refusal of a model that lacks what the job has trained it on.
+[[noreturn]] void RefuseDroppedModel(const TrainOptions& options);
+
+}  // namespace paceline
