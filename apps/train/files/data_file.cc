@@ -65,6 +65,34 @@ class DataFile {
       : name_(std::move(name)), reader_(reader), labels_(labels), sink_(sink) {}
 
   TableLayout Read(const ColumnOptions& options) try {
+    ReadHead(options);
+    while (const auto text = Next()) Parse(*text, line_);
+    line_ = open_row_.empty() ? 0 : open_line_;
+    if (!open_row_.empty()) throw InvalidArgument("a quote is never closed");
+    if (rows_ == 0) throw NoExamples(name_ + ": there are no examples in it");
+    return parser_->Finish(labels_);
+  } catch (const NoExamples&) {
+    throw;
+  } catch (const InvalidArgument& error) {
+    for (const auto& [magic, format] : kOtherFormats) {
+      if (rows_ > 0 || !reader_.start().starts_with(magic)) continue;
+      throw InvalidArgument(fmt::format(
+          "{}: this is {} data, which cannot be read here: unpack it, or save it as CSV{}", name_,
+          format, magic == "PAR1" ? ". In Python, paceline.FilePass reads it as it is" : ""));
+    }
+    throw InvalidArgument(fmt::format("{}: {}", Place(), error.what()));
+  }
+
+ private:
+  std::string Place() const { return line_ == 0 ? name_ : fmt::format("{}:{}", name_, line_); }
+
+  std::optional<std::string_view> Next() {
+    line_ = ++lines_read_;
+    return reader_.Next();
+  }
+
+  // Recognises the format from the first lines, and parses them.
+  void ReadHead(const ColumnOptions& options) {
     std::vector<std::string> head;
     std::vector<std::pair<std::string, uint64_t>>
         fillers;  // Above it: perhaps rows with no features.
@@ -89,29 +117,6 @@ class DataFile {
     if (titles > 0)
       spdlog::warn("{}: skipping the title above line {}", name_, head_line_ + titles);
     for (size_t i = titles; i < head.size(); ++i) Parse(head[i], head_line_ + i);
-    while (const auto text = Next()) Parse(*text, line_);
-    line_ = open_row_.empty() ? 0 : open_line_;
-    if (!open_row_.empty()) throw InvalidArgument("a quote is never closed");
-    if (rows_ == 0) throw NoExamples(name_ + ": there are no examples in it");
-    return parser_->Finish(labels_);
-  } catch (const NoExamples&) {
-    throw;
-  } catch (const InvalidArgument& error) {
-    for (const auto& [magic, format] : kOtherFormats) {
-      if (rows_ > 0 || !reader_.start().starts_with(magic)) continue;
-      throw InvalidArgument(fmt::format(
-          "{}: this is {} data, which cannot be read here: unpack it, or save it as CSV{}", name_,
-          format, magic == "PAR1" ? ". In Python, paceline.FilePass reads it as it is" : ""));
-    }
-    throw InvalidArgument(fmt::format("{}: {}", Place(), error.what()));
-  }
-
- private:
-  std::string Place() const { return line_ == 0 ? name_ : fmt::format("{}:{}", name_, line_); }
-
-  std::optional<std::string_view> Next() {
-    line_ = ++lines_read_;
-    return reader_.Next();
   }
 
   // Chooses the parser, and returns how many lines of titles come first.
