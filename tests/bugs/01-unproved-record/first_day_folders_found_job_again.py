@@ -5,7 +5,6 @@ the job starts empty under its old id. With --control the hosts keep their folde
 # Open: expected to fail.
 
 from counting import push
-from rewritten_folders_found_job_again import starts_empty
 from rig import Rig, sh
 from verdict import CONTROL, conclude, need
 
@@ -19,7 +18,15 @@ def main():
         if not CONTROL:
             sh(f"rm host-{h}/job.founded")
         r.again(h)
-    return starts_empty(r)
+
+    def verdict():
+        status = r.status()
+        return status.get("can_commit") or "a disk that holds" in status.get("waiting_for", "")
+
+    need(r.until(verdict, 60), "the job neither starts nor says that it is lost")
+    status = r.status()
+    print("Expected a job that stays stopped; seen", status["version"], status["waiting_for"])
+    return status["can_commit"]
 
 
 if __name__ == "__main__":

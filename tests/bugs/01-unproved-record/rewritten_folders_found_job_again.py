@@ -18,10 +18,7 @@ def main():
             sh(f"cp host-{h}/job.toml . && rm -r host-{h} && cp -a host host-{h}")
             sh(f"mv job.toml host-{h}")
         r.again(h)
-    return starts_empty(r)
 
-
-def starts_empty(r):
     def verdict():
         status = r.status()
         return status.get("can_commit") or "a disk that holds" in status.get("waiting_for", "")
