@@ -26,11 +26,18 @@ class OldDisks : public CliTest {
     Stop();
   }
 
+  void AwaitEveryReplica() {
+    EXPECT_TRUE(Eventually([&] {
+      const pb::Status status = cluster().Status();
+      return status.can_commit() &&
+             std::ranges::all_of(status.replicas(), [&](const auto& replica) {
+               return replica.applied_version() == status.version();
+             });
+    }));
+  }
+
   void Stop() {
-    const auto has_caught_up = [&] {
-      return NodeStatus(kReplica)["version"] == cluster().Status().version();
-    };
-    EXPECT_TRUE(Eventually(has_caught_up));
+    AwaitEveryReplica();
     cluster().Down();
   }
 
@@ -39,6 +46,7 @@ class OldDisks : public CliTest {
     fs::rename(scratch() / "old", data());
     cluster().Up();
     ExpectCount(1);
+    AwaitEveryReplica();
   }
 
   void PutBack(const std::string& from, const std::string& node) {
