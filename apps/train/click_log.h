@@ -19,8 +19,8 @@ class ClickLog {
   // Equal for logs with the same training examples, so that a job can tell what it has trained.
   virtual uint64_t digest() const = 0;
   virtual void Load(Range examples, Batch& into) const = 0;
-  // That of the table that the training examples came from, if any.
-  virtual TableLayout layout() const { return {}; }
+  // Of the files that the training examples came from, if any.
+  virtual Reading reading() const { return {}; }
 };
 
 }  // namespace paceline

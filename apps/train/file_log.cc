@@ -92,9 +92,9 @@ FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& option
     throw InvalidArgument(
         fmt::format("--holdout takes a share below 1 or a whole number, not {}", held_out.last));
   }
-  Labels labels(options.positive);
+  Labels labels(options.positive, options.known_labels);
   AppendWord(offsets_, 0);
-  layout_ = Read(paths, options, labels);
+  reading_.layout = Read(paths, options, labels);
   const uint64_t read = size_;
   const uint64_t digest = digest_;
   Read(held_out.files, options, labels);
@@ -103,6 +103,8 @@ FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& option
   if (options.scoring) return;
   labels.Finish();
   classes_swapped_ = labels.Swapped();
+  reading_.positive = options.positive;
+  reading_.labels = labels.Known();
   training_size_ = held_out.files.empty() ? TrainingSize(read, held_out.last) : read;
   if (training_size_ == 0) {
     throw InvalidArgument(

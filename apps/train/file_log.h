@@ -28,7 +28,7 @@ class FileLog final : public ClickLog {
   Range held_out() const override { return {training_size(), size_}; }
   uint64_t digest() const override { return digest_; }
   void Load(Range examples, Batch& into) const override;
-  TableLayout layout() const override { return layout_; }
+  Reading reading() const override { return reading_; }
 
  private:
   TableLayout Read(std::span<const std::string> paths, const ColumnOptions& options,
@@ -42,7 +42,7 @@ class FileLog final : public ClickLog {
   uint64_t training_size_ = 0;
   uint64_t digest_ = 0;
   bool classes_swapped_ = false;
-  TableLayout layout_;
+  Reading reading_;
 };
 
 }  // namespace paceline

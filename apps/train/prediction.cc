@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "apps/train/file_log.h"
-#include "apps/train/model_columns.h"
+#include "apps/train/model_reading.h"
 
 namespace paceline {
 namespace {
@@ -31,7 +31,7 @@ void Predict(std::span<const std::string> paths, ColumnOptions columns, const Tr
   const Table rows = RowsOf(observer, options);
   const Table tower = observer.table(options.TowerTable(), options.timeout);
   columns.scoring = true;
-  columns.trained = LoadColumns(observer, options);
+  columns.trained = LoadReading(observer, options).layout;
   const FileLog log(paths, columns);
   const Snapshot snapshot = observer.snapshot({.timeout = options.timeout});
   const auto [begin, end] = log.held_out();

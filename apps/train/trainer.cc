@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "apps/train/model_columns.h"
 #include "apps/train/model_life.h"
+#include "apps/train/model_reading.h"
 
 namespace paceline {
 namespace {
@@ -39,7 +39,7 @@ Trainer::Trainer(const ClickLog& log, const TrainOptions& options, uint32_t inde
       rows_(DeclareRows(worker_, options)),
       tower_(DeclareTower(worker_, log, options)),
       fingerprint_(FingerprintOf(DigestOf(log), options)) {
-  if (index == 0) SaveColumns(worker_, options, log.layout());
+  if (index == 0) SaveReading(worker_, options, log.reading());
   if (options.audit) audit_.emplace(index, worker_.sparse(options.AuditTable(), 1));
 }
 

@@ -23,8 +23,8 @@ class ClickFormatsTest : public DataFileTest {
   // The features of each row of `text`, for a model that was trained on `trained`.
   std::vector<std::vector<Feature>> Scored(std::string_view trained, std::string_view text,
                                            const ColumnOptions& options = {}) const {
-    const ColumnOptions scoring{.scoring = true,
-                                .trained = FileLog(std::vector{Write(trained)}, options).layout()};
+    const ColumnOptions scoring{
+        .scoring = true, .trained = FileLog(std::vector{Write(trained)}, options).reading().layout};
     std::vector<std::vector<Feature>> rows;
     for (const Example& example : Parse(text, scoring)) rows.push_back(example.second);
     return rows;
@@ -72,6 +72,28 @@ TEST_F(ClickFormatsTest, AnyTwoLabelsWillDoInEitherOrder) {
   EXPECT_THAT(ErrorOf("label,a\nx,1\ny,1\nz,1\n"), HasSubstr("data:4: the label is \"z\""));
   EXPECT_THAT(ErrorOf("label,a\nx,1\ny,1\n", {.positive = "z"}), HasSubstr("--positive"));
   EXPECT_THAT(Weights("label,a\nx,1\n", {.positive = "z"}), ElementsAre(-1));
+}
+
+TEST_F(ClickFormatsTest, ALaterRunReadsLabelsAsTheModelDid) {
+  const auto after = [this](std::string_view text, const ColumnOptions& options = {}) {
+    return ColumnOptions{
+        .known_labels = FileLog(std::vector{Write(text)}, options, {.last = 0}).reading().labels};
+  };
+  const ColumnOptions first = after("1 1:1\n2 1:1\n");
+  EXPECT_THAT(Weights("1 1:1\n", first), ElementsAre(-1));
+  EXPECT_THAT(Weights("2 1:1\n", after("1 1:1\n", first)), ElementsAre(1));
+  EXPECT_THAT(Weights("Y 1:1\nN 1:1\n", first), ElementsAre(1, -1));
+  EXPECT_THROW(Weights("1 1:1\n0 1:1\n", first), InvalidArgument);
+  EXPECT_THAT(Weights("1 1:1\n0 1:1\n", {.positive = "1", .known_labels = first.known_labels}),
+              ElementsAre(1, -1));
+  EXPECT_THAT(Weights("1 1:1\n-1 1:1\n", after("0 1:1\n1 1:1\n")), ElementsAre(1, -1));
+}
+
+TEST_F(ClickFormatsTest, AHeaderOfNumbersIsNotScored) {
+  for (const std::string trained : {"label,0,1\n1,5,6\n0,7,8\n", "0,1,label\n5,6,1\n7,8,0\n"}) {
+    EXPECT_EQ(Scored(trained, trained).size(), 2);
+    EXPECT_EQ(Scored(trained, "0,1\n5,6\n7,8\n"), Scored(trained, trained));
+  }
 }
 
 TEST_F(ClickFormatsTest, FilesMayDifferInHowTheyWriteNoClickOnly) {

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "apps/train/model_columns.h"
+#include "apps/train/model_reading.h"
 #include "apps/train/synthetic_log.h"
 #include "support/cluster_test.h"
 
@@ -135,7 +135,7 @@ TEST_F(TrainCommandTest, AModelsColumnsInFormat1StillLoad) {
   const std::vector<uint64_t> keys{0, 1};
   connect(job()).sparse("click.columns", 256, {.initial_keys = keys, .initial_values = values});
   Observer observer = observe(job());
-  const std::vector<Column> columns = LoadColumns(observer, {}).columns;
+  const std::vector<Column> columns = LoadReading(observer, {}).layout.columns;
   ASSERT_EQ(columns.size(), 1);
   EXPECT_EQ(columns[0].name, "tags");
   EXPECT_EQ(columns[0].kind, Column::Kind::kMulti);

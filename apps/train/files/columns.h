@@ -26,6 +26,19 @@ struct TableLayout {
   char decimal_mark = 0;  // 0 if unknown.
 };
 
+// What a model has taken a label for.
+struct KnownLabel {
+  std::string text;
+  bool clicked = false;
+};
+
+// How a model's data was read.
+struct Reading {
+  TableLayout layout;
+  std::string positive;  // As the user gave it, if at all.
+  std::vector<KnownLabel> labels;
+};
+
 // What the user has said of a table's columns, each by its name or by its number from 0.
 struct ColumnOptions {
   std::string label;     // Empty for the one named "label" or "click".
@@ -33,6 +46,7 @@ struct ColumnOptions {
   std::vector<std::string> weight, ignore, keep, multi, number, category;
   bool scoring = false;  // Labels are not read.
   TableLayout trained;   // For scoring: that of the table that the model was trained on.
+  std::vector<KnownLabel> known_labels;  // For training: those of the model's earlier runs.
 
   bool LabelMayComeFirst() const { return label.empty() || label == "0"; }
   bool NamesColumns() const {

@@ -18,7 +18,8 @@ std::optional<double> UsualLabel(std::string_view text) {
   return word == "false" || word == "no" ? std::optional(0.0) : std::nullopt;
 }
 
-Labels::Labels(std::string_view positive) {
+Labels::Labels(std::string_view positive, std::vector<KnownLabel> known)
+    : known_(std::move(known)) {
   if (!positive.empty()) positive_ = ValueOf(positive, ParseNumber(positive));
 }
 
@@ -50,7 +51,9 @@ bool Labels::Sort(std::string_view text, std::optional<double> number) {
 }
 
 bool Labels::Swapped() const {
-  if (positive_ || classes_.size() < 2) return false;
+  if (positive_) return false;
+  if (AllKnown()) return ClickedBefore(classes_[0]) != classes_[0].clicked;
+  if (classes_.size() < 2) return false;
   const Value& click = classes_[classes_[0].clicked ? 0 : 1].value;
   const Value& other = classes_[classes_[0].clicked ? 1 : 0].value;
   // Of "spam" and "not spam", the longer is the denial.
@@ -66,6 +69,34 @@ bool Labels::AllUsual() const {
   });
 }
 
+std::optional<bool> Labels::ClickedBefore(const Class& each) const {
+  for (const auto& [text, clicked] : known_) {
+    if (ValueOf(text, ParseNumber(text)) == each.value) return clicked;
+  }
+  return std::nullopt;
+}
+
+bool Labels::AllKnown() const {
+  const auto is_known = [&](const Class& each) { return ClickedBefore(each).has_value(); };
+  return !classes_.empty() && !only_usual_ && std::ranges::all_of(classes_, is_known) &&
+         (classes_.size() == 1 || ClickedBefore(classes_[0]) != ClickedBefore(classes_[1]));
+}
+
+std::vector<KnownLabel> Labels::Known() const {
+  std::vector<KnownLabel> labels;
+  for (const Class& each : classes_) {
+    const auto* number = std::get_if<double>(&each.value);
+    labels.push_back(
+        {number != nullptr ? fmt::to_string(*number) : std::get<std::string>(each.value),
+         each.clicked != Swapped()});
+  }
+  for (const KnownLabel& other : known_) {
+    if (labels.size() == 1 && other.clicked != labels[0].clicked && other.text != labels[0].text)
+      labels.push_back(other);
+  }
+  return labels;
+}
+
 void Labels::EndFile() {
   if (positive_ || classes_.size() < 2 || !AllUsual() || Swapped()) return;
   std::erase_if(classes_, [](const Class& each) { return !each.clicked; });
@@ -73,7 +104,15 @@ void Labels::EndFile() {
 }
 
 void Labels::Finish() const {
-  if (positive_ || (AllUsual() && !Swapped())) return;
+  if (positive_ || AllKnown()) return;
+  for (const Class& each : classes_) {
+    if (ClickedBefore(each) != (each.clicked == Swapped())) continue;
+    throw InvalidArgument(fmt::format(
+        "the model has been trained with the label {} as {} click, and these labels say the "
+        "opposite: --positive must name that of a click",
+        each.text, each.clicked == Swapped() ? "a" : "no"));
+  }
+  if (AllUsual() && !Swapped()) return;
   if (classes_.size() == 1) {
     throw InvalidArgument(fmt::format("every label is {}, so --positive must name that of a click",
                                       classes_[0].text));

@@ -252,8 +252,13 @@ std::unique_ptr<RowParser> RecogniseTrained(Lines lines, const ColumnOptions& op
     const auto is_named = [&](const Column& each) {
       return std::ranges::count(row, each.name) > 0;
     };
-    has_header = IsNumberedHeader(row) || std::ranges::any_of(trained, [&](const Column& each) {
-                   return each.IsFeature() && !ParseNumber(each.name) && is_named(each);
+    // Names may be numbers, as pandas gives them.
+    const bool names_all = std::ranges::all_of(
+        trained, [&](const Column& each) { return !each.IsFeature() || is_named(each); });
+    has_header = IsNumberedHeader(row) || (names_all && options.trained.has_header) ||
+                 std::ranges::any_of(trained, [&](const Column& each) {
+                   return (each.IsFeature() || names_all) && !ParseNumber(each.name) &&
+                          !each.name.empty() && is_named(each);
                  });
     if (!has_header) {
       // Width alone tells too little, unless the model's columns had no names either.

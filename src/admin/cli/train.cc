@@ -8,6 +8,7 @@
 #include "admin/cli/column_options.h"
 #include "admin/cli/command.h"
 #include "apps/train/file_log.h"
+#include "apps/train/model_reading.h"
 #include "apps/train/synthetic_log.h"
 #include "apps/train/training.h"
 #include "runtime/net/credentials.h"
@@ -128,10 +129,13 @@ void PrintText(const ClickLog& log, const TrainOptions& options, const TrainRepo
                                    : "none, since the held-out examples are all of one class");
 }
 
-std::unique_ptr<ClickLog> OpenLog(const Arguments& arguments) {
+std::unique_ptr<ClickLog> OpenLog(const Arguments& arguments, const Reading& before) {
   if (arguments.synthetic > 0) return std::make_unique<SyntheticLog>(arguments.synthetic);
   if (arguments.files.empty()) throw InvalidArgument("name a data file, or give --synthetic");
-  return std::make_unique<FileLog>(arguments.files, arguments.columns, arguments.held_out);
+  ColumnOptions columns = arguments.columns;
+  if (columns.positive.empty()) columns.positive = before.positive;
+  columns.known_labels = before.labels;
+  return std::make_unique<FileLog>(arguments.files, columns, arguments.held_out);
 }
 
 // A model keeps the options that it was made with. One that is given again must be the same.
@@ -167,10 +171,13 @@ int Run(const CLI::App& app, const Arguments& arguments) {
   // A job that is down should cost neither a read of the data nor the whole timeout.
   Observer observer = observe(options.job);
   observer.read({}, std::min(*options.timeout, kFirstAnswerTimeout));
+  Reading before;
   for (const TableInfo& info : observer.tables(options.timeout)) {
-    if (info.table.name == options.RowTable()) AdoptModel(app, info.options, options);
+    if (info.table.name != options.RowTable()) continue;
+    AdoptModel(app, info.options, options);
+    before = LoadReading(observer, options);
   }
-  const std::unique_ptr<ClickLog> log = OpenLog(arguments);
+  const std::unique_ptr<ClickLog> log = OpenLog(arguments, before);
   if (arguments.curve_seconds > 0 && log->held_out().begin == log->held_out().end) {
     throw InvalidArgument("--curve needs held-out examples");
   }

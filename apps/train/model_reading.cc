@@ -1,5 +1,5 @@
 // The record is MessagePack, with one byte in each float of a sparse table. Row 0 has its length.
-#include "apps/train/model_columns.h"
+#include "apps/train/model_reading.h"
 
 #include <fmt/format.h>
 
@@ -24,15 +24,26 @@ bool HasTable(const std::vector<TableInfo>& tables, const std::string& name) {
                              [&](const TableInfo& info) { return info.table.name == name; });
 }
 
+bool IsUsual(const KnownLabel& label) {
+  return label.clicked ? label.text == "1" : label.text == "0" || label.text == "-1";
+}
+
 }  // namespace
 
-void SaveColumns(Worker& worker, const TrainOptions& options, const TableLayout& layout) {
-  if (layout.columns.empty() && !HasTable(worker.tables(options.timeout), options.ColumnTable()))
+void SaveReading(Worker& worker, const TrainOptions& options, const Reading& reading) {
+  const TableLayout& layout = reading.layout;
+  const bool usual = reading.positive.empty() && std::ranges::all_of(reading.labels, IsUsual);
+  if (usual && layout.columns.empty() &&
+      !HasTable(worker.tables(options.timeout), options.ColumnTable()))
     return;
   nlohmann::json record{{"format", kFormat},
                         {"columns", nlohmann::json::array()},
                         {"separator", layout.separator},
-                        {"decimal_mark", layout.decimal_mark}};
+                        {"decimal_mark", layout.decimal_mark},
+                        {"has_header", layout.has_header},
+                        {"positive", reading.positive},
+                        {"labels", nlohmann::json::array()}};
+  for (const auto& [text, clicked] : reading.labels) record["labels"].push_back({text, clicked});
   for (const Column& column : layout.columns) {
     record["columns"].push_back({column.name, column.kind, column.comma_lists});
   }
@@ -45,7 +56,7 @@ void SaveColumns(Worker& worker, const TrainOptions& options, const TableLayout&
   worker.assign({{table, keys, values}}, options.timeout);
 }
 
-TableLayout LoadColumns(Observer& observer, const TrainOptions& options) {
+Reading LoadReading(Observer& observer, const TrainOptions& options) {
   if (!HasTable(observer.tables(options.timeout), options.ColumnTable())) return {};
   const Table table = observer.table(options.ColumnTable(), options.timeout);
   const Snapshot snapshot = observer.snapshot({.may_be_older = true, .timeout = options.timeout});
@@ -60,12 +71,16 @@ TableLayout LoadColumns(Observer& observer, const TrainOptions& options) {
     throw Error(fmt::format("table '{}' was written by a later release", table.name));
   }
   TableLayout layout{.separator = record.value("separator", '\0'),
+                     .has_header = record.value("has_header", false),
                      .decimal_mark = record.value("decimal_mark", '\0')};
   for (const nlohmann::json& column : record.at("columns")) {
     layout.columns.push_back(
         {.name = column.at(0), .kind = column.at(1), .comma_lists = column.at(2)});
   }
-  return layout;
+  Reading reading{.layout = std::move(layout), .positive = record.value("positive", "")};
+  for (const nlohmann::json& label : record.value("labels", nlohmann::json::array()))
+    reading.labels.push_back({label.at(0), label.at(1)});
+  return reading;
 }
 
 }  // namespace paceline

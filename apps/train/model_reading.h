@@ -1,0 +1,13 @@
+// A model keeps how its data was last read, so that new files are trained and scored alike.
+#pragma once
+
+#include "apps/train/files/columns.h"
+#include "apps/train/train_options.h"
+
+namespace paceline {
+
+void SaveReading(Worker& worker, const TrainOptions& options, const Reading& reading);
+// Empty if the model has been trained only on index:value data with the usual labels.
+Reading LoadReading(Observer& observer, const TrainOptions& options);
+
+}  // namespace paceline
