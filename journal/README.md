@@ -83,3 +83,12 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Prior work: what we take and what we leave](prior-work.md)
 - [The baseline](baseline.md)
 - [The figures of 0.1.0 on one machine, and what became of them](figures-0.1.0.md)
+
+## Work that was not released
+
+Its code is in commit 9320f38. Sections of other entries that belong to it say so.
+
+- [The last warnings of the PyTorch adapter](failing-closed.md)
+- [The race with hundreds of workers, and with faults](race-at-size.md)
+- [A worker's CPU for a step](step-cpu.md)
+- [Whitened rows, and a stronger Shampoo](whitened-rows.md)

@@ -103,3 +103,31 @@ against Adam on three models, about even against Shampoo, and a loss on the DLRM
 - **Paces differ more between machines than between systems.** The rival's ranged from 62 to 109 thousand examples a second on the DLRM. Only ratios within one set of machines mean anything.
 
 The bottleneck is the wait: [a worker idles for 40% of a clock](fast-lane.md#what-freshness-is-worth), and freshness buys less than that back. We built two ways round it, previews and Shampoo.
+
+## The first result, and what we got wrong
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+Five seeds at e84b765. The goal was twice the rival's speed, and we missed it: 1.1 to 1.6 times
+against Adam on three models, about even against Shampoo, and a loss on the DLRM.
+
+- **We expected Shampoo to need fresh gradients.** It does not. On DCN it let the rival double its batch, and the rival drew level.
+- **We chose the DLRM's settings from one run each.** Its curve drops at a time that varies much between seeds, so the search picked luck. With those
+  settings lockstep missed the target in all four seeds, and the default mode in three of five. With Adam at 800 it missed four of five, at 127 thousand examples a second. The next search needs three seeds a try.
+- **Paces differ more between machines than between systems.** The rival's ranged from 62 to 109 thousand examples a second on the DLRM. Only ratios within one set of machines mean anything.
+
+The bottleneck is the wait: [a worker idles for 40% of a clock](fast-lane.md#what-freshness-is-worth), and freshness buys less than that back. We built two ways round it, previews and Shampoo.
+
+## The second result
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+The race has the figures at 0e0869d, after [whitened rows and a new Shampoo](whitened-rows.md). Against Adam we went from 1.59, a miss, 1.16 and 1.09 on DCN, DLRM, MaskNet and DIN
+to 2.05, 1.96, 1.42 and 1.23. The goal of 2 on every model is still missed.
+
+- **The gain came as pace, not as fewer examples.** We need 0.7 to 0.9 of the pass, as before, but with batches of 1,024 to 1,600. No optimizer that we tried got near half.
+- **The rival gains from Shampoo what we do**, except on the DLRM, where the rows' whitening matters most. It has no whitening, since that is not in `torch.optim`.
+- **The tries are not equal.** Ours include the runs that chose the optimizers. A late try gave the rival 0.72 of the pass on DCN in place of 0.76, which would make 1.12 about 1.06. It was not raced.
+- **DIN still spikes**, for one probe at a time, in two seeds of five. Those runs also had gaps of over a second between commits, as did two without a spike. We do not know the cause.

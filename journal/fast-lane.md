@@ -95,3 +95,47 @@ The DLRM with Adam and batches of 512, for 200 clocks, on three sets of six mach
 | After the changes for packed fleets, 5e5c32b | 109 | 90 | 78 |
 
 So the default mode is 1.4 to 1.9 times as quick as it was. The last two rows differ by less than runs of one build do.
+
+## Later notes
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+Three things were wrong, and we found the last only by printing every arrival at the coordinator, on a set of machines with a bad network. The figures are for DCN with
+96 workers on 12 hosts and 4 servers. Runs of one build took from 221 to 347 thousand examples a second, so only the switched run says anything about pace.
+
+| change | by itself |
+|---|---|
+| **A preview is made again** when its reader has seen a newer version. The request goes out beside the read of the cold rows, so it adds no round trip | Reads that fell back: 9 to 13%, then 3 to 5%. Final loss 0.5043, then 0.5023 |
+| **A wave's hints stand for a whole clock.** Four fifths of the steps gave four fifths of the move, for each uncommitted wave. Its readers were then counted as 0.2 to 0.4 clocks old, which cuts a young table's rate by up to two thirds | Final loss 0.5048 and 0.5034 without, 0.5035 and 0.5015 with |
+| **A slow wave stays together.** When one preview was late, every lap was 1.5 times the last median, so each worker was let go as a laggard. The fleet took a second step on the same tower, and a round of 47 steps followed. Each worker also took itself for a laggard, and stopped sharing its host's sum | Switched every 1.3 s in one run: steps that waited at the gate 20%, then 12%; steps in their wave 87%, then 95%; pace up 3% |
+
+Lockstep without laggards ended at 0.4998 and 0.4999, and the build with all three at 0.5014 to 0.5026. So the gap fell from 0.9% to about 0.4%, in a run of 120 clocks where the curve is still steep.
+A hot set four times as wide gained nothing (0.5049). Nor does a bound of 8 any more (297 thousand a second, 0.5018): the gate still binds, but because rounds run back to back on links that `status` shows 85% busy. At this size the limit is bytes.
+
+Spikes of 3 to 10% remained with the first Shampoo at this size, where lockstep had 1.5%. We suspected the clipping, which a preview can only estimate, and did not test that.
+
+**Not waiting for the wave.** A worker takes the last wave's preview, moved on one clock by the optimizer's momentum with no gradient. We had estimated 1.4 times the pace.
+
+| 24 workers, batches of 512, one pass | thousand examples/s | seconds to the target | final loss |
+|---|---|---|---|
+| DCN, waiting | 100 | 72 | 0.4894 |
+| DCN, not waiting; with a quorum of 0.6 | 115; 118 | 66; 62 | 0.4903; 0.4911 |
+| DIN, waiting | 91 | 96 | 0.4892 |
+| DIN, not waiting; with a quorum of 0.6 | 95; 105 | Never | 0.4923; 0.4904 |
+
+The estimate forgot that the cold rows then lie on the critical path (20 ms), that a host's transfers take its cores from the compute, and that the bound is a clock shorter, so 15 to 20% of steps met the gate.
+An imitation put the cost at 1.2 to 1.4 times the examples with the newer optimizers. On a set with a bad network it gained nothing.
+
+**A common deadline.** Each worker of a pass sized its next batch, between a quarter and the whole, to end with the median worker. It learned its own speed from its last steps, and one that had missed a wave took off the time that it was late.
+It was switched every 1.3 s inside each run.
+
+| | clock, ms | examples a second |
+|---|---|---|
+| DLRM, batches of 512, two sets | 108 to 101; 118 to 110 | -2%; -1% |
+| DLRM; DIN, 1,024 | 162 to 152; 172 to 160 | 0%; +1% |
+| DLRM; DIN, 2,048 | 267 to 264; 286 to 277 | -2%; 0% |
+
+We had expected 15%. But the wait is for the step that happened to be slow, and not for the slow host: a host's sum and its tunnel take a core from one worker or another, at random. Aiming at the quickest quarter
+shortened the clock by another 4 to 9%, again with no more examples. A few percent more updates did not pay for batches whose shapes change under a user's loop.
+
+`bf16=True` gave 9 to 15% at 24 workers. The race leaves it off, since the rival sends 32 bits. Not built: 8-bit hints, worth about 4%, and cold rows in 16 bits, about a tenth of a server's bytes.

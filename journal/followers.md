@@ -65,3 +65,21 @@ one run each on a machine with a load of 80:
 | 30 million | 16.3 s | 5.3 s |
 
 What is left above ten times is probably the cache, which holds the smaller table.
+
+## What is left above ten times
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+We looked for a step that is still worse than linear, and found none. `perf` samples of `follow` on rows of one float, as nanoseconds a row, from one run
+each on a machine with a load of 90 to 200:
+
+| Where | 3 million rows | 10 million | 30 million | 100 million |
+|---|---|---|---|---|
+| The server lists a range's keys | 27 | 38 | 60 | 79 |
+| All of the server, by its CPU time | 93 | 104 | 142 | 177 |
+| All of the follower, by its CPU time | 223 | 236 | 264 | 275 |
+
+Each of the functions that grow makes one random access for each row, already prefetched, and their number a row is fixed. So we take the growth for the caches and the
+address translation, though we did not count misses. Regrowing the index is about a fifth of all samples at every size, so sizing it beforehand would lower the time and not the ratio.
+A rollback in the same sitting took its server 0.44 s for 3 million rows, and 4.3 s for 30 million.

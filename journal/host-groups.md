@@ -60,3 +60,30 @@ Three later runs in turn with ps-lite, at 97ebe23, gave 87 to 100, 12.0 to 12.6 
 | Sorted, as differences | Not built. Of 64 random bits it saves about 15 in a group's slice, which is 0.7% of a sparse step, and it moves every row |
 | A dictionary for each connection | Not built. It is state that a lost message breaks |
 | Only the bytes that differ | Built. No order, no state and no copy of a value: 3 bytes for row numbers, but 8 for 64-bit hashes |
+
+## Why `small` stays at half of ps-lite
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+In namespaces it saves 2,350 steps a second, with the busiest link 70 to 75% full. A server takes in 231 KB for each step of 144: 104 of host sums and keys, and the rest in two deltas.
+Full links would give 3,100, or 0.67 of ps-lite. The aim of 0.8 needs 195 KB, and full links too.
+
+| tried | steps a second |
+|---|---|
+| No disk, or cubic in place of BBR | 2,470 and 2,440, against 2,400 |
+| A window two or six times as long | The same rate and bytes. Batches are whole already |
+| One round a clock | 2,180, against 2,250. The gate seals first |
+| Prefetching | 2,210. Workers receive half as much again |
+| A bound of 12 | 3,300, at 196 KB and 86% full |
+
+So the bound keeps rounds to one clock, and leaves too few steps in flight to fill the links. Not built: packed keys in deltas, worth about 4%; coding the floats' exponents, about 15%;
+and sums between hosts, whose links are three quarters idle, about 20%. All three are estimates.
+
+## False marks of slowness cost `dense` a tenth
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+On a busy machine, in turn, `dense` over capped links gave 82, 84 and 80 steps a second at e325f9c, and 78, 68 and 68 at f37126a. Its busiest link was fuller, at 82 to 88% against 80, so the load was uneven.
+With reads no longer avoiding replicas that are marked slow, f37126a gave 84, 83 and 80. **Open:** the mark must tell a full link from a slow machine.

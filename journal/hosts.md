@@ -105,3 +105,17 @@ namespace. They now differ only in that call. Making `train` execute too would h
 
 A manylinux wheel may not rely on the system's OpenSSL, which ours did so as to get its updates. auditwheel now copies it in with
 the other libraries. It also renames them: under their own names, our protobuf or Abseil could be taken for another package's.
+
+## Later notes
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+The numbers first counted from 1. An audit on real machines emptied all three disks, which founded number 1 again, with the same token and so the same identities. After a later power cut one host
+came back with a disk of the *first* 1, and made a majority with a good member of the second. Coordinators took over from each other every 20 ms, and one job in four went on from an old version. Nothing on an empty
+disk can say which numbers are used, so a new founding now takes the Unix time if that is higher. Hosts whose clocks differ need no agreement: the highest number already wins until a cluster has had a leader.
+
+**The price is paid more than once.** While one machine stays dead, every restart of another needs `go-on` again. The first time, that cannot be helped without
+removing the third from etcd. After a `go-on` it could be: the new etcd has only ever had two members, so one that has stayed up holds every commit, and the other
+could start from any disk of that founding. But the third must then be unable to join until both have taken back that claim, through surveys that are not taken at one
+instant, which is just what the simulator's model leaves out. It would not cover a power cut or an empty disk either. We did not build it. Starting an empty machine under the
+dead one's name ends the waiting.

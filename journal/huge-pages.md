@@ -38,3 +38,19 @@ never stop.
 The pool keeps 512 MB. It used to release whichever block came back once it was full. After one stall had filled it
 with slices of one size, every block of another size was released at each use, and faulted in again in small pages.
 It now releases from the size that has most (4d763bd).
+
+## Holes
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+Giving back one block splits its huge page, and the block comes back in small pages. A rollback frees a whole table and fills it again, so a shard of 2.3 GB had 0.7 GB in
+huge pages after one rollback, and 0.2 GB after two. It would have trained that way until the kernel's background scan had mended them.
+
+| option | verdict |
+|---|---|
+| Never reuse what was given back | Not built. Address space and page tables would grow without end |
+| Give back only whole huge pages | Not built. One block in use would hold 2 MB |
+| **Count each huge page's holes, and ask for `MADV_COLLAPSE` when the last is filled** | Chosen. It backs nothing that is not in use. After each of three rollbacks, 2.3, 2.0 and 1.9 GB were in huge pages |
+
+[The rollback itself](rollback.md#ten-times-the-rows) was not measurably quicker, on a busy machine. We did not time training after it.

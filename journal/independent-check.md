@@ -278,3 +278,50 @@ no connected part holds all the majorities. Both versions also excuse 16 cuts in
 - Rounding in bf16, since the marks are exact in it. The limits on snapshots, and admission past its exact range.
 - In the second audit, on several machines: `memory`, spares and a destroyed machine.
 - The job is small: eight workers, four readers, three shards.
+
+## The fourth audit: release 0.3.0
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+Someone who wrote none of the product added three checks, for renewed previews, the adapter's saved weights and whitened rows. No rule was loosened.
+It ran on eight virtual machines: four under `paceline host`, of which the first three had etcd, three for clients and one for the operator.
+Four jobs with TLS shared links of 400 Mbit/s under BBR: `large+previews`, `clipped`, `hosts+previews+bf16` and `rollbacks.py`.
+Before the first fault, the busiest server sent about 340 Mbit/s. The links are tunnels, and the machines' speeds vary.
+
+| list | faults |
+|---|---|
+| A | Power cuts of one server, of all servers, and of servers and clients together. One old disk, and one empty. Two old with the third late. Two empty. Three empty with the fourth late. Two old and one empty, and then all four empty, each until the true disks were put back |
+| B | Each of etcd's machines at 40 Mbit/s for 35 s. A server cut off, both ways and one way. A split into halves. A server cut from all clients, and a client machine from everyone. A paused server, 5% loss, a power cut of servers and clients with a slow disk, and all servers at 150 Mbit/s |
+| C | A's last three episodes again after the fix below, and a power cut from which one machine came back old |
+
+Where two or three disks were lost for good, etcd was frozen 3 s before the cut, so that the remaining replica had every commit. Where the manual says
+that the job must wait, the servers' witnesses stayed off until the missing disk was back. The judge then allows no acknowledgement, and starts its 10 s at that return.
+
+| run | saved steps | reads | verdict |
+|---|---|---|---|
+| A, at `1c67b2b` | 22,595 | 40,146 | **One job lost its state**, so its record has no final read and was not judged. In the others, one alarm of progress |
+| B, at `1c67b2b` | 26,069 | 48,864 | No wrong value. **22 alarms of progress**, and 115 waits that did not name the expected shard |
+| C, at `6142848` | 10,490 | 19,829 | No alarm. Each job saved a step within 4 s of each return |
+
+In the judged records 5,246 towers were ahead of the commit, and in 643 the shards' parts differed. PyTorch computed on a rounded preview 4,519 times, and none of
+1,024 looks through `state_dict()` or `paused()` showed one. Whitened rows differed between shards by 0.0004 at most.
+
+| what happened | cause and outcome |
+|---|---|
+| After three empty disks, a later power cut brought back a disk from before them. Coordinators took over from each other ten times a second or more in three jobs. One went on from version 298, set aside version 2,040 on every replica, and stayed stopped when the true disks returned. Its clients accepted nothing from the old history | etcd had been [founded twice under one number](hosts.md), so members of two clusters made a majority. Fixed in `6142848`, and list C passed |
+| etcd's three machines came back old, or two old and one empty, and a fourth with a good disk came 10 s late. The job went on, and a new observer read 1 where 11 had been acknowledged. Found in a rehearsal on one machine | **Open.** To the servers it is a power cut that the fourth did not survive. The manual had promised that any one good disk is enough, and now states this limit |
+| That fourth machine's replicas stayed `catching_up`, and set nothing aside until the coordinator changed | **Open.** The old record gives out a generation that the lost history had used, and a replica looks for divergence only under a later one |
+| Clients of the large job got nowhere for 10 to 21 s: nine times as a link came back from 40 Mbit/s, three times while a server was cut from clients, and eight times at 150 Mbit/s. Each small job had one gap of 11 s while a link was at 40 Mbit/s | **Open.** The large job as a whole never paused for more than 7.6 s then, and at 150 Mbit/s no primary or coordinator changed. Probably single clients starve on full links, but that was not shown |
+| In list A a follower was not fresh until 11.2 s after the good disk returned | **Open.** The large job took 7.5 s of that to rebuild two machines |
+| In the split into halves, clients on the side without etcd's majority named the coordinator, or the shard that their own side lacked | What they said was true from where they stood. The judge expects the shards that the other side lacks, and P5's wording does not cover this. The rule is unchanged |
+| The large job of list A first showed 462 violations of values | The auditor's mistake: the final read began before the last workers had left. The servers were started again on the same disks. With that read in its place, the same record has none |
+
+Seven times a job's active coordinator was on the machine whose link was slowed. It moved within 8 s in five cases and after 31 s in one, and in the PyTorch job it stayed for all 35 s.
+Once a primary on a machine that was never slowed was replaced as "much slower than others".
+
+## Later notes
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+Rules are functions in `rules.py` and `preview_rules.py`, and episodes are methods in `faults.py`.

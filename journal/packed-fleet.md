@@ -50,3 +50,43 @@ Of the commit, about 35 ms is 192 logs on one disk, and `durability=memory` gave
 
 With previews the primaries start 35 to 55 ms after the release, and workers have their answers at 70 to 90. A relay sends its hints only at the release if any of its
 workers is late. And the scenario repeats four sets of keys, so every row looks hot, and a hint is a whole step. 90% needs all of this in 35 ms.
+
+## A second look
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+We traced every message of a wave, and profiled by thread. With plain reads a clock cost 5.6 core-seconds, nearly all within the 170 ms between two computes. So the wave is as long as
+its CPU over 32 cores, apart from 58 ms of commit, most of it 192 logs on one disk. About 45% of that CPU is sending and waking, 12% is `malloc`, and no function has a tenth.
+The host's speed drifted more than any change gained: one build gave 64 and 71% five minutes apart.
+
+| change | by itself |
+|---|---|
+| Threads that only write. The coordinator's own were blocked on its lock while it made 800 views | A wave reached the primaries after 1 ms, not 9. No change in goodput |
+| The same for an aggregator, which made 64 writes in turn under its lock | With 16 workers, 64 shards and 42 tables, a preview came after 19 ms, not 25. Nothing on the packed fleet, whose cores are full |
+| A wave's small batch stays open until nobody has come for 1/32 of a step | 2,900 slices a clock, not 5,150. Goodput was 72 and 69%, against 70 and 71 |
+| Loans go back with the next packet, and a shared copy names each version once | Not timed apart. With the rows above, 10% less CPU, and 72 and 69% against 71 and 64 |
+| Small buffers skip the pool, sightings are fetched ahead across sections, and dense sums take four runs a pass | A host's sum of 42 tables on 64 shards takes about a fifth less CPU, and a hint 0.65 ms, not 1.1 |
+| Groups on loopback for fleets that read previews | 79 to 90% with 160 workers, 82 to 89 with 216, 71 to 75 with 100, and 69 to 67 with 64 |
+
+The writers first served every fleet, and waking one added 0.4 ms to a small step's 5.5. So they begin at 32 peers.
+
+Groups on loopback begin at 96 workers. In the race with 24 on one machine they changed the pace by 1%, and the loss's largest rise went from 0.7 and 1.2% to 1.6 and 2.1. We did not find out why.
+With plain reads they gained 12 points on one fleet and lost 6 on two, so those stay alone.
+
+| tried | result |
+|---|---|
+| mimalloc, preloaded | No less CPU. The heap is cold after each sleep, whoever manages it |
+| Groups of 64 again | 64 and 67%, against 72 and 69 |
+| Hints and previews that overtake slices, on links half full | The wait fell by 3 ms of 55, in four pairs of four. The transport now allows it |
+| Reads that wait at the replicas from the seal on, when the cores are idle | Not built. We estimate 15 to 25 ms, for a second gathering and an exception in each rule that blames a silent replica |
+
+We also looked for rules that waves had made needless in sealing, pacing and host groups, and found none. Jobs without a tower still use the paced rounds, and plain reads the gathering by wave.
+
+## Later notes
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+Goodput is 66 to 71% with plain reads, where 75% needs a wave of 435 ms, and 69 to 71% with previews, where 90% needs all of the lane in 35 ms. A preview's wave costs 1.5 times the CPU, and the
+durable lane runs on the same cores at the same time. The scenario also repeats four sets of keys, so every row looks hot. Messages still grow with hosts times shards, and the coordinator's with workers.
+One connection for all shards between two machines is not built.

@@ -114,3 +114,94 @@ For the first kind we considered the longer price for all complaints. A busy mac
 A mutant showed that the story of a cut worker with a pass's last items no longer reached its safeguard: one cut link now only moves the primary. Cutting the worker from all three replicas
 reached it again, and stalled the real code for good in 6 of 24 timings. A worker counted as cut off only while a live one was well, and the others had run out of items and parked.
 Now one that is out of items counts as well too. We could instead have waited on any holder that complains, but that ends only at `stuck_timeout`.
+
+## A coordinator on the slow machine
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+With the coordinator behind a link at a hundredth, the fleet kept 31% of its pace. We took that for the price of its own late messages. It was also
+blind: it timed each replica's lag by when the beats arrived, so from behind the slow link every replica looked late, and its own machine's
+backups no worse. A replica now times its own lag. A late tick counts as lag too, since a process that gets no core does not know what it has missed.
+Sampling the lag at ticks was too noisy: a slow replica was cleared by luck, and got reads again. It is now timed from the directive to the apply.
+
+The finding goes to the replica in its directive and comes back in every beat. So standbys know it, and a successor starts with it.
+
+| When a standby takes over | Verdict |
+|---|---|
+| The holder writes that it is cut off | Not built. Two slow machines would pass the role back and forth, or a slow standby would not replace a holder that is really cut off |
+| Most replicas on the holder's machine are slow | 6 needless takeovers in 9,000 seeds on full links, where the backup that no majority waits for lags by nature |
+| That, and the holder has not written for 80 ms | None of those. But a simulated link at a tenth left lockstep 80% of its pace, with every write on time |
+| **At once if a shard's home is among the slow, and otherwise once the holder is late** | Chosen |
+
+Every commit also waits for etcd's leader, so the coordinators move that off a slow machine, and send their requests elsewhere.
+
+Three hosts in namespaces at 1 Gbit/s, eight workers, steps of 0.1 s and 400 KB. The pace is from the fifth second to the twentieth, one run each, at a load average of 25.
+
+| The slow host has | Fault | Before | Now | Its primary moved after |
+|---|---|---|---|---|
+| The coordinator | Link at a hundredth | 31% | 92% | About 2 s |
+| That and etcd's leader | Link at a hundredth | 33% | 98% | 2 s |
+| The coordinator | Link at a tenth, steps of 1.6 MB | Not run | 84% | 2.5 s |
+| The coordinator | Link at a tenth | 80% | 78% | Never |
+| The coordinator | Every node runs 10 ms in 100 | Not run | 94% | 3 s |
+| Neither | Its replicas run 10 ms in 100 | 78%, moved after 9 s | 89% | 2 s |
+| Neither | Syncs take 20 ms, not 2 | Not run | 95% | Never |
+| etcd's leader | Syncs take 20 ms, not 2 | Not run | 78% | Never |
+
+The figures before are from a much busier machine. The disks were slowed from the start, by `strace`, beside a third job whose disks were not.
+
+Two rows miss the 85% that we want by more than noise. At a tenth, the link's burst of 256 KB swallows a slice whole: the primary takes pushes in for 6% of the time and
+its neighbour for 2%, which no threshold tells from chance. A slow disk shows only in the replicas' sync times, and a rule of its own for those was not built.
+
+## What the search found next
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+| Seed, before the mend | Cause | Mend |
+|---|---|---|
+| A story of one-way cuts | A detour went through the peer that had last heard the replica, which the replica might not hear. Seals arrived by luck | It goes through every peer that hears it |
+| 20044148 | The slices that seven workers sent again filled each new primary's link. It heard no server, stopped beating and was replaced, 20 times in a row | On a full link, a replica that hears only slices beats on |
+| 30003200 | A replica's own beats got a grace on full links, and its peers' word for it did not | Both do |
+| 30000209, 30001414 | One shard's slices were just large enough to be timed, and the other's were not | Time counts only for as many pushes as the others had. We hoped that this would replace the rule for full memory, but that story then had five failovers |
+| 27003762 | A primary was timed while it supplied backups that kept falling behind | Those count as away |
+| 28006986 | A worker met a second silent primary as the first was replaced, and was dead before it had asked around | Each new complaint gets that time |
+| 27006730 | Memory was raised while a replica was away, and its old limit refused rows for good | It stops counting once a peer's has changed |
+| 28010509 | A replica without peers has no round trips, and so got no grace | It always gets it |
+
+## Not solved: full links under BBR
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+`paceline bench sparse --workers 64 --set shards=6 --set key_sets=0 --set table.hashed_keys=false --set hosts.mbit=1000 --set hosts.congestion=bbr --set warmup=8 --seconds 20`,
+on four cores, replaces primaries with no fault, and has gaps of 30 s.
+
+| Build | Runs with false failovers |
+|---|---|
+| Release 0.2.0 | 0 of 3 |
+| `842966b` | 1 of 3 |
+| `e752f42` | 3 of 3, with 5 to 9 each, most for being slower than others |
+| That, with no replica ever called slow | 2 of 2, with 4 and 5, for silence towards backups or workers |
+
+So the comparison of speeds is not the whole cause. The builds were not run in turn, and the cause was not found.
+
+## How many rules there are
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+| | Release 0.2.0 | Now |
+|---|---|---|
+| Constants in `timing/` | 136 | 114, of which 6 are the fast lane's |
+| Constants in all of `protocol/` | 257 | 257 |
+| Reasons to change a primary | 8, in six functions | 8, in one |
+| Reasons to take over | 7 | 8, with a slow machine |
+| Rules for a worker that holds the others | Two, with their own timers | One |
+| Guesses at whose fault a cut is | Three | None |
+| Ways to take staging memory back | Three | None |
+
+So the rules for workers, cuts and memory are fewer, and those for servers are not. Merging constants changed few values: a standby blames etcd after 0.5 s and not 1, and a
+primary may take 2.5 s over a sum and not 2. We looked for detectors that the newer ones had made needless, and each had a case of its own. Only the limit on a sum finds a hung
+primary in a job of one shard. Only the takeover from a deserted holder lets an operator who is cut off with the workers see `status`. And only strikes stop a worker that pauses again and again.

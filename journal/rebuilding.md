@@ -48,3 +48,11 @@ Old (562b755) and new (d6cb501), one run each, with the whole cluster held to a 
 | new | 1 | 12 s | 98% | 0.31 s | 6.3 GB |
 | Memory, twice the load, 2 cores: old | 1 | 39 s | 69% | 0.48 s | 12.5 GB |
 | new | 1 | 15 s | 92% | 0.22 s | 10.9 GB |
+
+## The runs of release 0.1.0
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+`benchmarks/wide rebuild` with `memory` durability, three runs side by side on one machine of 32 cores. The replica caught up 8.8, 8.9 and 12.7 s after its
+restart, each time with one image. The job's longest gap, with steps of 0.25 s, was 0.31, 0.28 and 0.29 s. The largest replica peaked at 6.3, 6.4 and 7.3 GB.

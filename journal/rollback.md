@@ -69,3 +69,12 @@ varied from 50 to 80, so that the pairs are only roughly comparable:
 | 60 million | 41, 46 s | 12, 14 s |
 
 It still grows faster than the rows. Sizing the index beforehand would spare its regrowth, a quarter of the server's time in that profile, and was not built.
+
+## Later notes
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+From 10 to 100 million rows, one run gave 37 times the server's CPU, so we looked again. The table had [lost its huge pages](huge-pages.md#holes). With that mended, three rollbacks
+took 1.1, 1.9 and 1.9 s of CPU at 10 million rows, and 35, 31 and 26 s at 100 million. Before, they had taken 1.2, 1.7 and 1.6 s, and 29, 31 and 38 s. The machine's load went from 85 to
+between 130 and 200 meanwhile, so we cannot show a gain in time, which is what we had expected. Loading the same rows for the first time takes 2.5 and about 30 s. So the small rollback
+is the odd one: it reuses memory that the pool has kept.

@@ -84,3 +84,9 @@ longer than Adam's.
 
 For a share of a clock, the means forget and gain as Adam's squares do. They leave out Adam's correction for the mean gradient,
 which would cost two more products. Ten rounds a clock end within 15% of the distance that lockstep moves.
+
+## Later notes
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+The formula has [since changed](whitened-rows.md#the-tower).

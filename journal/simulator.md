@@ -138,3 +138,63 @@ The last four are seeds of builds in between. We first took 10001221 for an impa
 A second reader found all three changes to the oracle wider than their causes. The wait for slices could hide one that a live client had leaked, so it
 is longer only where an uploader may have died. The wait to catch up is longer only if a replica has rebuilt. And a round that commits again
 must name the holders that the ledger had at its version, as it must the first time.
+
+## A cheaper seed
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+The profile is flat: a quarter is allocation, and no function of ours has 4%. Core-seconds for 400 seeds, twice each, at a load average of 37:
+
+| Build | Seconds |
+|---|---|
+| Ordinary | 17.3, 16.3 |
+| With tcmalloc preloaded | 15.3, 15.2 |
+| `build_optimized`: that, link-time optimization, profile feedback, static protobuf, and an event heap of plain numbers | 8.6, 9.6 |
+
+The last four were not timed apart. Both builds count the same events in 300 seeds. Slower ticks or shorter runs would save more, and find less.
+
+## What still fails
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+One seed in twenty has full links and no fault, so we ran that kind alone to see twenty times as far. At first 8 of 20,000 failed. [The mends](reach.md#what-the-search-found-next)
+left 4 of 12,000 at `c42f210`, and 8 of 66,000 in the builds between. Of 58,000 seeds of all kinds at that commit, one failed (43004141).
+We traced those five, and all are of one kind. Seed 191613 was too, and passes now only because it has another run.
+
+A queue of 10 ms holds five connections. While six are busy the simulator drops every packet of any other, where real TCP would slow the busy ones down.
+A machine then loses three packets running to every server, or two each way, and is silent for over a second. A paused primary on full links must be found within 1 s, and the coordinator sees no difference.
+
+| Option | Verdict |
+|---|---|
+| A grace for three losses | Every real pause on full links or busy cores would cost 0.8 s more, and longer lock-outs would still fail |
+| Clients as witnesses | They do hear the machine. Not built: one more detector, and in some seeds the workers are locked out as well, so that a new primary is right |
+| Hold data back while a control connection stalls | Not built. It needs a rule in every sender, and does nothing for a link that is full inbound |
+| Make the queue fairer, or excuse such runs | Either is a looser test. Not done |
+
+Seed 56948 belonged to a build that was not recorded, and could not be run again. Seed 27006730 had the same symptom, and is mended.
+
+### A million seeds at 0e0869d
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+Of seeds 50,000,000 to 50,999,999, 21 fail and one is undecided. The last such run had 90 failures. None of the 21 reports a lost step or a wrong value.
+
+| kind | seeds | what we know |
+|---|---|---|
+| A false death or failover | 17, such as 50156129 and 50212724 | Not traced. Most fall where the kind above does |
+| Nothing commits, with staging memory full | 50350221 | A real stall. The primary refuses a granted slice for ever, and its worker's claim keeps the coordinator from granting another. We suspect a slice that has arrived and waits for room for its rows |
+| A shard never logs a round | 50894212 | Not traced |
+| A pass does not end in time | 50178885 | One worker with steps of a second was still making progress |
+| A refused table exists | 50939332 | The declaration was refused because the table had just been dropped. The oracle takes any refusal in a job with a limit for a lack of room |
+
+The preview oracle searches subsets of the unsaved steps, and did not end on two seeds with dozens of them. A search that meets in the middle passed 50890219, but not 50950843 within 40 s. It made a story take 21 s, so it was not kept.
+
+## Later notes
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+Seed 20058182 was the oracle's fault too. One worker on links of 2,000 bytes a second saved two items every 1.15 s, and a pass of 60 got 30 s. On such
+links it now also gets the time that its bytes take. A second reader has checked that.

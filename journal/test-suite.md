@@ -13,3 +13,20 @@ machine that was busy with other work, found these.
 
 On two cores ctest took 12 minutes, and on 32 it took 2. clang-tidy takes 55 minutes of processor time, and the
 sanitizers need two more builds. So on a small machine, name the stages that a change touches.
+
+## Using the idle cores
+
+*The code that this describes is in commit 9320f38 only. It was never released.*
+
+
+A whole run on 32 shared cores took 2,157 s in its stages. About half went to work that nothing times: three sanitized builds and clang-tidy. The other stages mostly
+wait for clusters, and left many cores idle.
+
+| option | verdict |
+|---|---|
+| Run whole stages side by side | Not built. The table above shows what oversubscription does to tests of failure detection |
+| Cache clang-tidy's verdicts | Not built. It gains nothing on a new machine, and a cache that is wrong checks less |
+| One build by clang for the fuzzers and the chaos run | Not built. The chaos run would no longer check what gcc compiles |
+| **A queue at idle priority, from the Python stage on** | Chosen. ctest and the fleet still have the machine alone |
+| **Sanitized builds at -O1** | Four random files took 42 s of CPU, against 67 at -O2 and 43 at -Og |
+| **Downloads beside the first build, and the two installs side by side** | They use a core or two each |
