@@ -16,6 +16,8 @@ servers in a 32 GB pod would each have planned for 32 GB. The supervisor tells t
 
 ## An empty folder
 
+This section and the next describe f37126a. [The rule that replaced theirs](#no-member-runs-from-its-disk) follows them.
+
 To etcd, the first day and a lost disk look alike. Starting a member empty under its old identity is unsafe, since it has forgotten
 its votes. A local cluster tells the two apart by a mark in the job's folder, but a host's mark is lost with its disk.
 
@@ -75,6 +77,30 @@ machine's rounds could outrank the new ones.
 The simulator runs the real rule over a model of Raft, which has no identities and takes a survey at one instant. `tests/deploy/old_disks` covers etcd itself.
 Its random episodes at first let two mutants through, so each now has a story. Another story found that a replica obeyed a directive meant for its
 previous boot, which carries no list of terms, and began to fetch rounds.
+
+## No member runs from its disk
+
+An independent test then found thirteen faults in those rules. Most were one more way for a member to run from data that had not earned it.
+
+| option | verdict |
+|---|---|
+| Patch each: compare the log after a crash, count crashes better, turn on etcd's corruption checks, publish the logs of running members | Each closes one way. etcd's database has no checksums, and 3.4 lacks the periodic check |
+| Restart the longest log with `--force-new-cluster` | Serves a damaged database, and keeps the cluster's id |
+| **Read the record out of the logs, and start every member empty** | Chosen. A process either joins or founds, so there is nothing to prove about its disk |
+
+We had turned down "always found a new etcd" because every power cut would wait for every replica. It turned out that it must.
+
+**Agreeing on a founding.** A host whose member has no leader publishes a random ticket, good for one start. A host that has heard enough
+tickets starts, and publishes the list. Any host that finds its present ticket in a list follows. The list's hash is etcd's token, so no
+identity repeats, and two hosts that cannot hear each other follow the third. Two lists may race, but a host runs one process, so only one
+gets a majority, and the loser joins it. Numbering foundings by the clock was tried before this, and depends on clocks.
+
+**Reading the record.** The log holds failed swaps as well, so neither its last nor its highest value will do: a rival's failed claim has the
+highest generation. A swap counts if it is the first to expect a value that an earlier swap wrote. The slot map is written too rarely to be in the log, so it is
+searched for in the database's pages, and the record's hash of it says whether a find is right.
+
+**What it cost.** A crash of one member now takes a change of membership. Two crashes take a new etcd and a recovery. A link that has stalled while
+the third machine is dead takes 6 s, where a restart took one.
 
 ## A healed cut
 

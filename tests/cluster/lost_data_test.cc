@@ -1,4 +1,5 @@
 // A local cluster whose data is gone, old or damaged.
+#include <csignal>
 #include <filesystem>
 
 #include "cluster/cli_test.h"
@@ -68,6 +69,32 @@ TEST_F(LostData, AnEtcdMemberWhoseFilesAreEmptiedIsAddedAfresh) {
   cluster().Up();
   EXPECT_TRUE(Eventually([&] { return AllNodesOk(); }));
   ExpectCount(1);
+}
+
+TEST_F(LostData, AnOldEtcdFolderJoinsMembersThatRun) {
+  const fs::path folder = cluster().node("etcd1").data_dir;
+  cluster().Kill("etcd1");
+  fs::copy(folder, scratch() / "old", fs::copy_options::recursive);
+  cluster().Up();
+  PushOne();
+  cluster().Kill("etcd1");
+  fs::remove_all(folder);
+  fs::rename(scratch() / "old", folder);
+  cluster().Up();
+  EXPECT_TRUE(Eventually([&] { return AllNodesOk(); }));
+  ExpectCount(2);
+}
+
+TEST_F(LostData, AMemberThatWasPausedWhileEtcdWasFoundedAgainIsReplaced) {
+  cluster().Signal("etcd2", SIGSTOP);
+  ASSERT_TRUE(Eventually([&] { return cluster().Find("etcd2").value().Paused(); }));
+  for (const char* name : {"etcd0", "etcd1"}) cluster().Kill(name);
+  cluster().Up();
+  PushOne();
+  cluster().Signal("etcd2", SIGCONT);
+  cluster().Up();
+  EXPECT_TRUE(Eventually([&] { return AllNodesOk(); }));
+  ExpectCount(2);
 }
 
 TEST_F(LostData, TheHomeFileOfAnEarlierReleaseIsReadAndALaterOnesRefused) {

@@ -112,6 +112,16 @@ TEST_F(Warden, ADiskThatWentBackUnderARunningHostDoesNotVouch) {
   EXPECT_EQ(Decide(Leaderless(2), Restarted(3)).floor, FloorAt(57));
 }
 
+TEST_F(Warden, NorDoesOneThatLacksOnlyAnIdleJobsWrites) {
+  pb::CommitRecord rewritten;
+  rewritten.set_round(1);
+  rewritten.set_write(9);
+  RunAndBeLed();
+  warden_.OnHealth(RecordFloor{rewritten.SerializeAsString()}, now_);
+  warden_.OnEnded();
+  EXPECT_EQ(Decide(Leaderless(2), {}, 1h).action, kWait);
+}
+
 TEST_F(Warden, TheOperatorsWordStandsForASilentHostForAWhile) {
   warden_.GoOn(now_);
   EXPECT_EQ(Decide({}, {}).action, kWait);

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kPeriod = 500ms;
 constexpr Duration kPeriodWithoutLeader = 150ms;
+constexpr Duration kPeriodWhenRefused = 3s;
 constexpr Duration kRequestTimeout = 2s;
 // A leader hands over in much less. Without a majority it would try for seconds.
 constexpr Duration kTimeToHandOver = 1s;
@@ -57,15 +58,19 @@ void EtcdKeeper::Keep(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const Job job = job_;
     lock.unlock();
+    Duration pause = kPeriodWithoutLeader;
     try {
       Tend(job);
+      if (warden_.standing().led) pause = kPeriod;
+    } catch (const InvalidArgument& refusal) {
+      Say(refusal.what());
+      pause = kPeriodWhenRefused;
     } catch (const std::exception& error) {
       Say(error.what());
     }
     has_spoken_ = true;
     lock.lock();
-    only_stop_wakes.wait_for(lock, stop, published_.led ? kPeriod : kPeriodWithoutLeader,
-                             [] { return false; });
+    only_stop_wakes.wait_for(lock, stop, pause, [] { return false; });
   }
   lock.unlock();
   if (process_) StopProcesses({&*process_, 1}, SIGTERM, kTimeToHandOver);
@@ -121,7 +126,6 @@ void EtcdKeeper::WatchProcess(const Job& job) {
 }
 
 void EtcdKeeper::Join(const Job& job, const EtcdDecision& decision) {
-  Say("joins etcd as a new member");
   EtcdOptions options{.tls = job.etcd.tls, .timeout = kRequestTimeout};
   for (const NodeSpec& other : job.etcd_members) {
     if (other.name != member_.name) options.endpoints.push_back("https://" + other.address);
@@ -131,6 +135,8 @@ void EtcdKeeper::Join(const Job& job, const EtcdDecision& decision) {
                     options.endpoints[RandomId() % options.endpoints.size()]);
   EtcdClient etcd(options);
   const RecordFloor held = CarryOver(job, warden_.standing().floor, etcd);
+  Say("joins etcd as a new member");
+  pace_.NoteStart();
   Kill();
   // Before the others are asked, so that a disk that cannot be written disturbs nobody.
   folder_.Clear(held);
@@ -140,6 +146,7 @@ void EtcdKeeper::Join(const Job& job, const EtcdDecision& decision) {
 
 void EtcdKeeper::Found(const Job& job, const EtcdDecision& decision) {
   Say("starts a new etcd cluster with the others");
+  pace_.NoteStart();
   const bool ran = process_.has_value();
   Kill();
   const RecordFloor own = ran ? folder_.Read() : RecordFloor();
@@ -151,7 +158,6 @@ void EtcdKeeper::Found(const Job& job, const EtcdDecision& decision) {
 
 void EtcdKeeper::Start(const Job& job, const EtcdDecision& decision,
                        const std::vector<std::string>& flags) {
-  pace_.NoteStart();
   client_.emplace(EtcdOptions{{"https://" + member_.address}, job.etcd.tls, kPeriod});
   carried_over_ = false;
   process_ = Process::Spawn(EtcdLaunch(job, member_, flags));

@@ -3,8 +3,6 @@ been down, and the third of each is paused. The old member votes at once, so the
 less and the good replica is set aside. With --control no etcd folder is old, and the job waits.
 """
 
-# Open: expected to fail.
-
 import glob
 import json
 import os

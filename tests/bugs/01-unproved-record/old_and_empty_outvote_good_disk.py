@@ -4,8 +4,6 @@ members elect a leader whose record vouches for two stale replicas, so the job g
 the good disk is set aside. With --control no disk is empty, and nothing is lost.
 """
 
-# Open: expected to fail.
-
 import time
 
 from counting import look, push

@@ -5,8 +5,6 @@ later set aside. Only one disk is old. With --control `paceline host` restarts t
 waits as promised.
 """
 
-# Open: expected to fail.
-
 import time
 
 from counting import look, push

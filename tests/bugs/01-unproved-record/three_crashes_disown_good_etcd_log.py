@@ -4,8 +4,6 @@ been down and one with an old disk elect a leader without it, and the job goes o
 one disk is old, and none is damaged. With --control the member crashes twice, and nothing is lost.
 """
 
-# Open: expected to fail.
-
 import time
 
 from counting import look, push

@@ -4,8 +4,6 @@ and the job goes on from that state though no disk was touched. With --control a
 the job stays stopped.
 """
 
-# Open: expected to fail.
-
 import time
 
 from counting import look, push

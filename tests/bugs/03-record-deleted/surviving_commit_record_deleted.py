@@ -4,8 +4,6 @@ by itself from the stale replicas instead of waiting. When the two disks are bac
 set aside. With --control the third's replicas do not stall, and nothing is lost.
 """
 
-# Open: expected to fail.
-
 import time
 
 from counting import look, push

@@ -5,8 +5,6 @@ good while `status` shows all as ok, and coordinators take the job from each oth
 all three disks return together.
 """
 
-# Open: expected to fail.
-
 import time
 
 from counting import client, look, push

@@ -4,8 +4,6 @@ reads it exits, and asks that member first again, so the job stays stopped while
 three members as ok. With --control no bit is changed.
 """
 
-# Open: expected to fail.
-
 import re
 import time
 from pathlib import Path

@@ -7,8 +7,6 @@ beside the real one. The two never merge, and the later loss of that one machine
 
 # Variants: --lost-folder --lose-steps
 
-# Open: expected to fail.
-
 import sys
 import time
 

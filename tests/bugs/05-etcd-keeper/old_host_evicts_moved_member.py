@@ -4,8 +4,6 @@ in. The two go on evicting each other, so the job's etcd has two members for mos
 control gives the old host the new job file before it starts.
 """
 
-# Open: expected to fail.
-
 import re
 import time
 from pathlib import Path

@@ -4,8 +4,6 @@ connection, and `paceline host` never restarts it. One coordinator's crash then 
 the hosts are restarted. The control copies the files over the old ones.
 """
 
-# Open: expected to fail.
-
 import time
 from pathlib import Path
 

@@ -5,8 +5,6 @@ machine is away. The manual says that the job goes on when one machine restarts 
 three have been heard), and that one cut link is routed around.
 """
 
-# Open: expected to fail.
-
 import time
 from pathlib import Path
 

@@ -4,8 +4,6 @@ running job's etcd data. The first job loses its commit record, and with one rep
 stopped. The control gives the second job its own data folder.
 """
 
-# Open: expected to fail.
-
 import glob
 import os
 import time

@@ -3,8 +3,6 @@ changelog say so. It fails with the end of a Go stack trace, every time. With tw
 job stays stopped. With --control their folders are empty instead, and `up` heals them.
 """
 
-# Open: expected to fail.
-
 import glob
 import json
 import shutil

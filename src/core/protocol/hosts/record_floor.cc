@@ -19,7 +19,8 @@ pb::CommitRecord RecordOf(const RecordFloor& floor) {
 bool IsAhead(const RecordFloor& floor, const RecordFloor& other) {
   const pb::CommitRecord a = RecordOf(floor);
   const pb::CommitRecord b = RecordOf(other);
-  return std::tuple(a.round(), a.generation()) > std::tuple(b.round(), b.generation());
+  return std::tuple(a.round(), a.generation(), a.write()) >
+         std::tuple(b.round(), b.generation(), b.write());
 }
 
 RecordFloor HighestFloor(std::span<const RecordFloor> floors) {

@@ -28,7 +28,7 @@ struct RecordFloor {
   bool operator==(const RecordFloor&) const = default;
 };
 
-// By their rounds, and then their generations.
+// By their rounds, and then by when they were written.
 bool IsAhead(const RecordFloor& floor, const RecordFloor& other);
 RecordFloor HighestFloor(std::span<const RecordFloor> floors);
 // What to write in place of `held`, the record in the etcd `cluster`. None if that is as high, or
