@@ -269,6 +269,7 @@ std::string RollCall::DescribeHistories() const {
     return fmt::format("there is no history {}, and only one to go on with", consent_.history());
   }
   std::vector<std::string> histories;
+  histories.reserve(histories_.size());
   for (const History& history : histories_)
     histories.push_back(Describe(history, histories_[&history == histories_.data() ? 1 : 0]));
   return fmt::format("the disks hold {}. `paceline go-on --history ID` sets the others aside",

@@ -41,15 +41,23 @@ void Rebuilder::RemindSource(Attempt& attempt) {
   host_.Send(attempt.download.source(), std::move(message));
 }
 
+bool Rebuilder::TryToGiveUp() {
+  if (!attempt_ || attempt_->loading) return !attempt_;
+  const Peer source = attempt_->download.source();
+  ImageDownload::Release(host_, source, attempt_->download.version());
+  attempt_.reset();
+  ended_(nullptr, source);
+  return true;
+}
+
 void Rebuilder::Continue() {
   if (!attempt_ || attempt_->loading) return;
   ImageDownload& download = attempt_->download;
   const std::shared_ptr<ImageLoader> loader = attempt_->loader;
   const std::pair image(download.source(), download.version());
   if (download.failed() || (image.second != 0 && image.second < ledger_.version())) {
-    ImageDownload::Release(host_, image.first, image.second);
-    attempt_.reset();
-    return ended_(nullptr, image.first);
+    TryToGiveUp();
+    return;
   }
   if (download.done()) {
     ImageDownload::Release(host_, image.first, image.second);

@@ -22,6 +22,8 @@ class Rebuilder {
   void Start(Peer source);
   void OnPiece(Peer from, Message message);
   void Tick();
+  // Ends any attempt, unless a piece is being loaded or the image written. Returns whether it has.
+  bool TryToGiveUp();
   bool running() const { return attempt_.has_value(); }
   // How many images have begun to arrive.
   uint32_t images() const { return images_; }

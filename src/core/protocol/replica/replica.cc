@@ -292,6 +292,7 @@ bool Replica::JoinsEraOf(const pb::Directive& directive) {
       generation < promise_.generation()) {
     return false;
   }
+  if (!rebuilder_.TryToGiveUp()) return false;  // The image may be of another history.
   const pb::Directive::Lineage& lineage = directive.lineage();
   const Tip job{lineage.version(), lineage.round(), &lineage.terms(), lineage.changed_version()};
   const Tip own = TipOf(ledger_.state());
@@ -299,6 +300,7 @@ bool Replica::JoinsEraOf(const pb::Directive& directive) {
   if (own.version < parting) {
     era_ = directive.era();
     objects_to_ = 0;
+    if (floor_ > own.version) floor_.reset();  // The job may have given that version up.
     return true;
   }
   // Until then, it may be the coordinator that is of a history which was given up.
