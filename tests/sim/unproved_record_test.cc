@@ -206,6 +206,18 @@ TEST_F(UnprovedRecord, AStandbyThatHearsAnAwaitedSpareTakesOver) {
   ExpectAllIsThere();
 }
 
+TEST_F(UnprovedRecord, TwoStandbysThatEachMissAReplicaLeaveTheThirdItsTurn) {
+  Start(2);
+  CutPower();
+  for (const size_t i : {0, 1})
+    job_->network().CutLink(job_->coordinators().at(i), job_->replicas().at(i));
+  Process& third = job_->coordinators().at(2);
+  StartAllBut(&third);
+  RunFor(1s);
+  third.Start();
+  AwaitProgress(15s);
+}
+
 TEST_F(UnprovedRecord, ADrainedServerIsAwaitedOnlyIfItWasThere) {
   plan_.spares = 1;
   Start(2);

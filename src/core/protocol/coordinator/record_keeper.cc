@@ -101,10 +101,11 @@ bool RecordKeeper::BetterPlaced() const {
   const bool deserted =
       2 * standing_.stray_workers > record_.live_workers() &&
       host_.Now() - generation_since_ > ForFleet(timing::kShortestTerm, record_.live_workers());
-  // The only copy of the last round may be on a replica that the holder is cut from.
+  // The only copy of the last round may be on a replica that the holder is cut from. Those that
+  // have tried least go first, or two could take turns for ever while only a third hears enough.
+  const Duration turn = timing::kStrandedAfter + vain_terms_ * timing::kWaitForEachVainTerm;
   const bool stranded = GenerationOf(record_.round()) < record_.generation() &&
-                        standing_.hears_cut_replica &&
-                        host_.Now() - generation_since_ > timing::kStrandedAfter;
+                        standing_.hears_cut_replica && host_.Now() - generation_since_ > turn;
   return !standing_.cut_off && (record_.cut_off() || deserted || stranded);
 }
 
@@ -134,7 +135,9 @@ void RecordKeeper::Learn(std::string value) {
   if (record_.generation() != generation_before) {
     generation_since_ = host_.Now();
     given_up_.reset();
+    if (record_.holder() == config_.name) ++vain_terms_;
   }
+  if (GenerationOf(record_.round()) == record_.generation()) vain_terms_ = 0;
   highest_generation_ = std::max(highest_generation_, record_.generation());
   unchanged_since_ = host_.Now();
   if (holder_lost_at_ && host_.Now() - *holder_lost_at_ > timing::kRecordSilenceWithLostHolder) {

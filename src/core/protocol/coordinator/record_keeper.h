@@ -112,6 +112,7 @@ class RecordKeeper {
   std::optional<Time> holder_lost_at_;
   std::optional<uint64_t> given_up_;
   std::optional<Time> better_placed_since_;
+  int vain_terms_ = 0;  // Its own, since the job last committed.
 
   std::optional<Commitment> to_commit_;
   pb::SlotMap slot_map_;

@@ -130,6 +130,7 @@ inline constexpr Duration kWaitForEachRank = 20ms;
 inline constexpr Duration kShortestTerm = 2s;
 // One that has committed nothing for this long yields to a standby that hears more replicas.
 inline constexpr Duration kStrandedAfter = 5s;
+inline constexpr Duration kWaitForEachVainTerm = 500ms;
 // In a longer gap between a holder's writes, another may have run the job and etcd been put back.
 inline constexpr Duration kLongestUnprovedGap = kLongestStall;
 
