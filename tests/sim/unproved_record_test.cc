@@ -112,6 +112,7 @@ TEST_P(AnyEtcd, AHolderThatSleptThroughItsSuccessorsTermRecoversAgain) {
   Start(2);
   Quiesce();
   CoordinatorProcess& sleeper = job_->ActiveCoordinator();
+  for (const Process* server : job_->Servers()) job_->network().CutLink(*server, sleeper);
   sleeper.Pause();
   RunFor(10ms);
   const Backup backup = TakeBackup();
@@ -129,6 +130,7 @@ TEST_P(AnyEtcd, AHolderThatSleptThroughItsSuccessorsTermRecoversAgain) {
     replica.disk().contents() = backup.disks.at(&replica);
     replica.Start();
   }
+  job_->network().MendAll();
   sleeper.Resume();
   ExpectToAwait(good);
   good.Start();
