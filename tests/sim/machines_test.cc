@@ -129,6 +129,7 @@ TEST_F(WholeMachines, ThreeEmptyDisksDoNotFoundTheJobAgain) {
   StartMachines();
   LoseEveryDisk(pb::PromiseReply::FOUNDED);
   ExpectStandstill();
+  EXPECT_THAT(WaitingFor(), HasSubstr("a disk that holds the job"));
   EXPECT_THAT(WaitingFor(), HasSubstr("restore a checkpoint into a new job"));
   LoseEveryDisk(pb::PromiseReply::UNKNOWN);
   ExpectStandstill();

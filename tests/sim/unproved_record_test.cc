@@ -199,6 +199,30 @@ TEST_P(OnlyCopyOnASpare, IsPreferredToTheFormerHolders) {
 
 INSTANTIATE_TEST_SUITE_P(ListedOrNot, OnlyCopyOnASpare, testing::Bool());
 
+TEST_F(UnprovedRecord, OldHoldersThatNeverStoppedDoNotProveItAcrossAMove) {
+  plan_.spares = 1;
+  Start(2);
+  auto& replicas = job_->replicas();
+  job_->admin().Vacate(replicas[0].name());
+  Await("the move", [&] { return world_.counted("slot moved") == 1; });
+  for (const Process* server : job_->Servers()) {
+    for (const size_t old : {0, 1}) job_->network().CutLink(*server, replicas[old]);
+  }
+  RunFor(1s);
+  AwaitProgress();
+  for (CoordinatorProcess& coordinator : job_->coordinators()) coordinator.CutPower();
+  for (const size_t holder : {2, 3}) replicas[holder].CutPower();
+  RunFor(10ms);
+  job_->etcd().Restore("");
+  job_->network().MendAll();
+  for (CoordinatorProcess& coordinator : job_->coordinators()) coordinator.Start();
+  const Version before = version();
+  RunFor(5s);
+  EXPECT_EQ(version(), before);
+  StartAllBut(nullptr);
+  ExpectAllIsThere();
+}
+
 TEST_F(UnprovedRecord, AStandbyThatHearsAnAwaitedSpareTakesOver) {
   plan_.spares = 1;
   Start(2);
