@@ -49,7 +49,7 @@ StoredStanding EtcdFolder::Claim() {
     lock_ = std::move(lock);
   }
   const fs::path file = path_ / kStandingFile;
-  const StoredStanding stored = exists(file) ? ParseStanding(ReadFile(file)) : StoredStanding();
+  StoredStanding stored = exists(file) ? ParseStanding(ReadFile(file)) : StoredStanding();
   if (stored.job_id.empty() || stored.job_id == job_id_ ||
       std::ranges::count(former_ids_, stored.job_id) > 0) {
     return stored;

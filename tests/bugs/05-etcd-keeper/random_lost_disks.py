@@ -66,7 +66,7 @@ class Story:
     def copy_disk(self, host):
         copy = f"copy-{host}-{time.monotonic_ns()}"
         self.rig.signal("STOP", host, *self.rig.nodes[host])
-        sh(f"cp -a --sparse=always disk-{host} {copy}")
+        sh(f"cp -a --sparse=always disk-{host} {copy} || [ -d {copy} ]")  # Files may vanish.
         self.rig.signal("CONT", host, *self.rig.nodes[host])
         self.copies[host].append(copy)
 
