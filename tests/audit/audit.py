@@ -87,6 +87,7 @@ class Run:
         self.start()
         with self.steering.chores(), ThreadPoolExecutor() as pool:
             self.play(pool)
+        self.steering.train_in_lockstep_at_another_rate()
         self.fleet.stop(*range(len(CLIENTS)))
         self.steering.read_final()
         if not self.durable:

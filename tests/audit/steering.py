@@ -5,18 +5,21 @@ import random
 import shutil
 import threading
 import time
+from collections import namedtuple
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 import marks
 import numpy as np
-from rig import PATIENCE, Broken, Job, command
+from rig import PATIENCE, Broken, Job, command, wait_until
 from safetensors.numpy import load_file
 
 import paceline
 
 MODES = {"lockstep": 0, "1": 1, "3": 3, "10": 10, "async": None}
 RATES = {"1": 1, "2": 2, "4": 4}
+Change = namedtuple("Change", "words choices")
+CHANGES = {"mode": Change(["mode"], MODES), "rate": Change(["lr", "--table", "rated"], RATES)}
 
 
 def exported_fates(tensors, table):
@@ -53,8 +56,8 @@ class Steering:
         """Runs them beside the caller's block, and ends with a checkpoint under load."""
         with ThreadPoolExecutor(4) as pool:
             chores = [
-                pool.submit(self.keep_changing, "mode", MODES, ["mode"]),
-                pool.submit(self.keep_changing, "rate", RATES, ["lr", "--table", "rated"]),
+                pool.submit(self.keep_changing, "mode"),
+                pool.submit(self.keep_changing, "rate"),
                 pool.submit(self.take_checkpoints),
                 pool.submit(self.watch_status),
             ]
@@ -66,17 +69,28 @@ class Steering:
                 chore.result()
         self.checkpoint()
 
-    def keep_changing(self, kind, choices, words):
+    def keep_changing(self, kind):
         draw = random.Random(f"{self.seed} {kind}")
         while not self.ending.wait(draw.uniform(0.1, 2)):
-            choice = draw.choice(list(choices))
+            choice = draw.choice(list(CHANGES[kind].choices))
             while not self.ending.is_set():
-                change = {"began": time.time(), "to": choices[choice]}
-                self.record(kind, **change)
                 with suppress(Broken):
-                    answer = self.job.run(*words, choice, "--timeout", 3, "--json")
-                    self.record(kind, **change, **answer)
+                    self.change(kind, choice, timeout=3)
                     break
+
+    def change(self, kind, choice, timeout):
+        """Returns the first clock that the change holds for."""
+        words, choices = CHANGES[kind]
+        change = {"began": time.time(), "to": choices[choice]}
+        self.record(kind, **change)
+        answer = self.job.run(*words, choice, "--timeout", timeout, "--json")
+        self.record(kind, **change, **answer)
+        return answer["boundary"]
+
+    def train_in_lockstep_at_another_rate(self):
+        """The drawn changes may all fall into stalls, and the doctor forges steps of this kind."""
+        last = max(self.change("mode", "lockstep", PATIENCE), self.change("rate", "2", PATIENCE))
+        wait_until(lambda: self.job.status()["min_clock"] > last + 5, "five clocks of lockstep")
 
     def watch_status(self):
         while not self.ending.wait(1):
