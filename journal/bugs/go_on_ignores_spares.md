@@ -5,3 +5,6 @@ Found by an independent test of the operator's commands: it said "hold version 7
 
 It now asks the coordinator what a consent would lead to, prints that, and consents to no lower version. The script of this name shows it, and
 `TheOperatorsWordHoldsOnlyForTheVersionThatItNamed` in `tests/sim/unproved_record_test.cc`.
+
+The script's control then failed about one run in eight. A `go-on` that came within two seconds of etcd's last loss found a host that still claimed a leader, gave no order, and
+waited in vain. It now looks again each time that it asks.

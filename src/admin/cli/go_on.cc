@@ -76,7 +76,12 @@ pb::Status AskUntil(Reporter& reporter, const pb::GoOn& consent, Time deadline,
     if (!active.prospect().waiting_for().empty()) waiting_for = active.prospect().waiting_for();
     if (active.prospect().hopeless())
       throw InvalidArgument("the job would still wait for " + waiting_for);
-    return is_done(active);
+    try {
+      return is_done(active);
+    } catch (const Unavailable& error) {
+      waiting_for = fmt::format("a host: {}", error.what());
+      return false;
+    }
   };
   if (PollUntil(ask, deadline - Time::clock::now())) return active;
   throw Unavailable("the job still waits for " + waiting_for);
@@ -90,9 +95,12 @@ Version GiveConsent(Reporter& reporter, const std::set<std::string>& without, pb
   if (!without.empty()) RestartEtcdIfItWaits(reporter.job(), without);
   consent.mutable_without()->Add(without.begin(), without.end());
   consent.set_trial(true);
-  const pb::Status trial = AskUntil(reporter, consent, deadline, [](const pb::Status& status) {
-    return status.can_commit() ||
-           (status.has_prospect() && status.prospect().waiting_for().empty());
+  const pb::Status trial = AskUntil(reporter, consent, deadline, [&](const pb::Status& status) {
+    if (status.can_commit()) return true;
+    if (status.has_prospect() && status.prospect().waiting_for().empty()) return true;
+    // Again, since a host may not yet have noticed that etcd has lost its majority.
+    if (!without.empty()) RestartEtcdIfItWaits(reporter.job(), without);
+    return false;
   });
   pb::Prospect prospect = trial.prospect();
   if (trial.can_commit()) prospect.set_version(trial.version());
