@@ -80,6 +80,17 @@ typedef struct {
 } paceline_rows;
 
 typedef struct {
+  const char* const* names;
+  size_t count;
+} paceline_names;
+
+typedef struct {
+  uint64_t since, base;
+  bool live, untrained, unchanged;
+  paceline_names watched, absent, written, added;
+} paceline_condition;
+
+typedef struct {
   paceline_optimizer optimizer;
   paceline_initializer init;
   bool reduce_mean;
@@ -203,6 +214,11 @@ paceline_result paceline_worker_lr(const paceline_worker* worker, const paceline
                                    double* lr);
 paceline_result paceline_worker_assign(paceline_worker* worker, const paceline_rows* updates,
                                        size_t count, double timeout);
+// `*conflict` is a Conflict's number, and 0 if the values were assigned.
+paceline_result paceline_worker_assign_if(paceline_worker* worker, const paceline_rows* updates,
+                                          size_t count, const paceline_condition* condition,
+                                          double timeout, int* conflict, uint64_t* version);
+paceline_result paceline_worker_found_trained(const paceline_worker* worker, bool* trained);
 paceline_result paceline_worker_table(paceline_worker* worker, const char* name, double timeout,
                                       paceline_table** table);
 // `pass` may be null. `*step` is null once the pass is done, or stopped.

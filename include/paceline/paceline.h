@@ -258,6 +258,37 @@ struct Position {
   int64_t trained_below = 0;    // One past the clock of the name's last step that still counts.
 };
 
+// What must still hold when values that were derived from a read are assigned.
+struct Condition {
+  uint64_t since = 0;      // No rollback has come after this version.
+  bool live = false;       // The worker has been neither parked nor declared dead.
+  bool untrained = false;  // The job holds no step.
+  uint64_t base = 0;       // The version that was read, for the next two.
+  // No assignment after the base has listed one of these names as `written`. Names may collide.
+  std::vector<std::string> watched;
+  bool unchanged = false;           // No table has changed after the base.
+  std::vector<std::string> absent;  // No live worker has one of these names.
+  // What the assignment does then.
+  std::vector<std::string> written;
+  std::vector<std::string> added;  // These tables' values are added to their weights.
+};
+
+// The first part of a Condition that did not hold.
+enum class Conflict : uint8_t {
+  kNone,
+  kRolledBack,
+  kDead,
+  kTrained,
+  kWritten,
+  kOccupied,
+  kChanged
+};
+
+struct Assigned {
+  Conflict conflict = Conflict::kNone;  // With any other, nothing was assigned.
+  uint64_t version = 0;                 // At which that was decided.
+};
+
 class PACELINE_API Worker {
  public:
   Worker(Worker&&) noexcept;
@@ -286,6 +317,11 @@ class PACELINE_API Worker {
   // Overwrites weights once this worker's pushes are settled, and keeps the optimizer's state. It
   // works after close() too. Beyond 32 MiB, others may see some of the rows before the rest.
   void assign(const std::vector<Update>& updates, Timeout timeout = {});
+  // The same, unless the servers find that the condition no longer holds.
+  Assigned assign_if(const std::vector<Update>& updates, const Condition& condition,
+                     Timeout timeout = {});
+  // Whether the job held any step when this worker connected.
+  bool found_trained() const;
 
   // Each waits at the gate. begin() is textbook SSP: each clock is the last plus one.
   // If the last step was not pushed, it ends, and its clock is handed out again.

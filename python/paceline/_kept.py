@@ -15,6 +15,14 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from paceline._conditions import (
+    Assigned,
+    Atom,
+    Condition,
+    assign_if,
+    bytes_of,
+    in_assignments,
+)
 from paceline._errors import Error, InvalidArgument
 from paceline._packed import Keys
 from paceline._worker import Worker
@@ -50,20 +58,40 @@ class Kept:
         worker.sparse(self.table, _WIDTH, values=pieces if values else None)
 
     def write(
-        self, worker: Worker, values: Mapping[str, bytes], timeout: float | None = None
-    ) -> None:
-        """The last writer wins. Up to 15 MiB are committed together."""
-        worker.assign({self.table: _rows_of(values)}, timeout=timeout)
+        self,
+        worker: Worker,
+        values: Mapping[str, bytes],
+        condition: Condition,
+        timeout: float | None = None,
+        room: Mapping[str, int] | None = None,
+    ) -> Assigned:
+        """Each record is written whole, in order, and as many together as one assignment takes.
 
-    def change(self, name: str, old: bytes, new: bytes) -> tuple[Keys, Floats] | None:
-        """What the name's only writer can push in a step. None if the size has changed too much."""
-        before, after = _words_of(name, old), _words_of(name, new)
-        if before.shape != after.shape:
-            return None
+        `room` gives records zeros after their end, for change() to make a value of that length.
+        """
+        atoms = (self.atom(name, it, (room or {}).get(name, 0)) for name, it in values.items())
+        for piece in in_assignments((it, bytes_of(it)) for it in atoms):
+            assigned = assign_if(worker, piece, condition, timeout)
+            if assigned.conflict:
+                break
+            condition = condition._replace(base=assigned.version)
+        return assigned
+
+    def atom(self, name: str, value: bytes, room: int = 0) -> Atom:
+        words = _words_of(name, value, room)
+        return self.table, (_keys_of({name: len(words)}), words.astype(np.float32))
+
+    def change(self, name: str, old: bytes, new: bytes) -> tuple[Keys, Floats]:
+        """What the name's only writer can push in a step, if the record has room for it."""
+        before, after = _words_of(name, old, len(new)), _words_of(name, new, len(old))
         places = np.flatnonzero((before != after).any(axis=1))
         return _first_key(name) + places, np.subtract(
             after[places], before[places], dtype=np.float32
         )
+
+    @staticmethod
+    def rows_for(name: str, size: int) -> int:
+        return -(-(_HEADER.size + len(name.encode()) + size) // _ROW_BYTES)
 
     def keys(self, names: Iterable[str]) -> Keys:
         """Of the rows that these records took when they were last read."""
@@ -113,11 +141,10 @@ def _keys_of(counts: Mapping[str, int]) -> Keys:
     return np.concatenate([np.empty(0, np.int64), *ranges])
 
 
-def _words_of(name: str, value: bytes) -> NDArray[np.uint16]:
-    text = name.encode()
-    count = -(-(_HEADER.size + len(text) + len(value)) // _ROW_BYTES)
-    if count > 2**_ROW_BITS:
-        raise InvalidArgument(f"{name} has {len(value)} bytes, and a job keeps up to 256 MiB")
+def _words_of(name: str, value: bytes, room: int = 0) -> NDArray[np.uint16]:
+    text, size = name.encode(), max(len(value), room)
+    if (count := Kept.rows_for(name, size)) > 2**_ROW_BITS:
+        raise InvalidArgument(f"{name} has {size} bytes, and a job keeps up to 256 MiB")
     record = _HEADER.pack(_FORMAT, len(text), len(value), zlib.crc32(value)) + text + value
     return np.frombuffer(record.ljust(count * _ROW_BYTES, b"\0"), "<u2").reshape(count, _WIDTH)
 

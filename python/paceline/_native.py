@@ -152,6 +152,24 @@ class Tuning(ctypes.Structure):
     )
 
 
+class Names(ctypes.Structure):
+    _fields_ = (("names", ctypes.POINTER(c_char_p)), ("count", c_size_t))
+
+
+class Condition(ctypes.Structure):
+    _fields_ = (
+        ("since", c_uint64),
+        ("base", c_uint64),
+        ("live", c_bool),
+        ("untrained", c_bool),
+        ("unchanged", c_bool),
+        ("watched", Names),
+        ("absent", Names),
+        ("written", Names),
+        ("added", Names),
+    )
+
+
 class ReadInfo(ctypes.Structure):
     _fields_ = (
         ("clock", c_int64),
@@ -170,6 +188,8 @@ _PARAMETERS = {
     "worker_tables": (_P, c_double, _P),
     "worker_lr": (_P, _P, _P),
     "worker_assign": (_P, _P, c_size_t, c_double),
+    "worker_assign_if": (_P, _P, c_size_t, _P, c_double, _P, _P),
+    "worker_found_trained": (_P, _P),
     "worker_table": (_P, c_char_p, c_double, _P),
     "worker_next": (_P, _P, c_bool, c_bool, c_double, _P),
     "worker_next_in_pass": (_P, _P, _P, c_bool, c_bool, c_double, _P),

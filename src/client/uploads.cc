@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "client/catalog.h"
+#include "core/model/size_limits.h"
 
 namespace paceline {
 namespace {
@@ -48,31 +49,28 @@ void CheckUpload(const TableRows& rows) {
                                     bad - rows.values.begin(), spec.name(), *bad));
 }
 
-void AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline deadline) {
+pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline deadline,
+                       const std::optional<pb::Condition>& condition) {
   for (const TableRows& table : tables) {
     CheckUpload(table);
     if (std::ranges::count(tables, table.spec, &TableRows::spec) == 1) continue;
     throw InvalidArgument(fmt::format("the assignment names table '{}' twice", table.spec->name()));
   }
-  std::vector<TableRows> batch;
   size_t bytes = 0;
-  const auto send = [&] {
-    if (batch.empty()) return;
-    pb::Command command;
-    command.mutable_assign();
-    driver.Run("to assign values", std::move(command), deadline,
-               SplitUpload(batch, driver.config().shards));
-    batch.clear();
-    bytes = 0;
-  };
-  for (const TableRows& table : tables) {
-    for (const TableRows& piece : CutIntoPieces(table)) {
-      if (bytes + BytesOf(piece) > kUploadPieceBytes) send();
-      batch.push_back(piece);
-      bytes += BytesOf(piece);
-    }
+  for (const TableRows& table : tables) bytes += BytesOf(table);
+  if (bytes == 0 && !condition) return {};
+  if (bytes > kMaxStepBytes) {
+    throw InvalidArgument(
+        fmt::format("an assignment is applied whole, so it holds {} GiB at most, and this one has "
+                    "{} bytes: assign its tables or rows in several calls",
+                    kMaxStepBytes >> 30, bytes));
   }
-  send();
+  pb::Command command;
+  command.mutable_assign();
+  if (condition) *command.mutable_condition() = *condition;
+  if (bytes == 0) return driver.Run("to assign values", std::move(command), deadline);
+  return driver.Run("to assign values", std::move(command), deadline,
+                    SplitUpload(tables, driver.config().shards));
 }
 
 TableLoad::TableLoad(Driver& driver, pb::TableSpec spec, Deadline deadline)

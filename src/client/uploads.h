@@ -15,7 +15,8 @@ size_t BytesOf(const TableRows& rows);
 // Throws InvalidArgument for a wrong length, or a value that is not finite.
 void CheckUpload(const TableRows& rows);
 
-void AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline deadline);
+pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline deadline,
+                       const std::optional<pb::Condition>& condition = {});
 
 // One worker's turn at filling a new sparse table. The ledger takes pieces from one session at a
 // time, and only until the table is whole, so no piece can land on trained rows.

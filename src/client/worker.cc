@@ -157,6 +157,7 @@ Worker connect(const std::string& job, std::string_view name, Timeout timeout,
   const Deadline deadline = DeadlineAfter(timeout);
   auto state = std::make_shared<Worker::State>(job, name, options);
   state->driver.Await("to join the job", deadline, [&](Session& session) {
+    state->found_trained = session.view().trained();
     return state->Usable(session).state() != Membership::State::kJoining;
   });
   LetPredecessorHear(state->driver, deadline);
@@ -175,6 +176,8 @@ Worker::~Worker() {
 }
 
 const std::string& Worker::name() const { return state_->driver.config().worker_name; }
+
+bool Worker::found_trained() const { return state_->found_trained; }
 
 std::vector<uint32_t> Worker::order(const Table& table, std::span<const uint64_t> keys) const {
   const pb::TableSpec& spec = SpecOf(state_->driver, table);

@@ -54,6 +54,7 @@ struct Worker::State {
   TowerReads towers{driver, reader};
   const std::string job;
   bool told_rate = false;
+  bool found_trained = false;
 
   // The driver's lock guards the rest.
   std::optional<OpenStep> latest;  // The last step begun.

@@ -31,6 +31,45 @@ Table Declare(Worker::State& worker, const Table& shape, const TableOptions& opt
   return TableOf(spec);
 }
 
+uint64_t TopicsOf(const std::vector<std::string>& names) {
+  uint64_t topics = 0;
+  for (const std::string& name : names) topics |= uint64_t{1} << (HashOf(name) % 64);
+  return topics;
+}
+
+pb::Condition Encode(const Condition& given, MemberId member) {
+  pb::Condition condition;
+  condition.set_since(given.since);
+  if (given.live) condition.set_member(member);
+  condition.set_untrained(given.untrained);
+  condition.set_base(given.base);
+  condition.set_watched(TopicsOf(given.watched));
+  condition.set_unchanged(given.unchanged);
+  for (const std::string& name : given.absent) condition.add_absent(HashOf(name));
+  condition.set_written(TopicsOf(given.written));
+  for (const std::string& table : given.added) condition.add_added(TableIdOf(table));
+  return condition;
+}
+
+pb::Outcome Assign(Worker::State& worker, const std::vector<Update>& updates,
+                   const std::optional<pb::Condition>& condition, Timeout timeout) {
+  const Deadline deadline = DeadlineAfter(timeout);
+  std::vector<TableRows> rows;
+  rows.reserve(updates.size());
+  for (const Update& update : updates) {
+    rows.push_back({&SpecOf(worker.driver, update.table), update.keys, update.values});
+  }
+  if (worker.driver.stopped()) {
+    Driver visitor(worker.job, Role::kWorker);
+    visitor.Barrier(deadline);
+    return AssignRows(visitor, rows, deadline, condition);
+  }
+  worker.With([](Membership&) {});
+  worker.AwaitPushes(deadline);
+  worker.reader.Forget();
+  return AssignRows(worker.driver, rows, deadline, condition);
+}
+
 }  // namespace
 
 struct TableLoader::State {
@@ -97,21 +136,15 @@ double Worker::lr(const Table& table) const {
 double Step::lr(const Table& table) const { return RateOf(state_->worker->driver, table, clock()); }
 
 void Worker::assign(const std::vector<Update>& updates, Timeout timeout) {
-  const Deadline deadline = DeadlineAfter(timeout);
-  std::vector<TableRows> rows;
-  rows.reserve(updates.size());
-  for (const Update& update : updates) {
-    rows.push_back({&SpecOf(state_->driver, update.table), update.keys, update.values});
-  }
-  if (state_->driver.stopped()) {
-    Driver visitor(state_->job, Role::kWorker);
-    visitor.Barrier(deadline);
-    return AssignRows(visitor, rows, deadline);
-  }
-  state_->With([](Membership&) {});
-  state_->AwaitPushes(deadline);
-  state_->reader.Forget();
-  AssignRows(state_->driver, rows, deadline);
+  Assign(*state_, updates, std::nullopt, timeout);
+}
+
+Assigned Worker::assign_if(const std::vector<Update>& updates, const Condition& condition,
+                           Timeout timeout) {
+  const MemberId member =
+      state_->driver.With([](Session& session) { return session.membership().member(); });
+  const pb::Outcome outcome = Assign(*state_, updates, Encode(condition, member), timeout);
+  return {static_cast<Conflict>(outcome.conflict()), outcome.version()};
 }
 
 }  // namespace paceline

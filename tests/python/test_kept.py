@@ -1,10 +1,12 @@
 """Bytes that a job keeps come back exactly."""
 
+import itertools
 import random
 
 import pytest
 
 import paceline
+from paceline._conditions import Condition
 from paceline._kept import Kept
 
 KEPT = Kept("paceline.test")
@@ -25,7 +27,7 @@ def test_the_first_declaration_and_the_last_write_win(worker, tmp_path):
     KEPT.declare(worker, values | {"long, then short": draw.randbytes(999)})
     KEPT.declare(worker, {"absent": b"late"})
     values["long, then short"] = b"\xff\0"
-    KEPT.write(worker, {"long, then short": b"\xff\0"})
+    KEPT.write(worker, {"long, then short": b"\xff\0"}, Condition(since=0))
     paceline.export(tmp_path / "model", worker.job)
     for reader in paceline.observe(worker.job), paceline.load_export(tmp_path / "model"):
         assert KEPT.read(reader, [*values, "absent"]) == values
@@ -53,4 +55,12 @@ def test_changes_go_with_steps_and_are_never_read_torn(worker):
         ticket = step.push({KEPT.table: KEPT.change("value", values[at - 1], values[at])})
     ticket.wait()
     assert KEPT.read(paceline.observe(worker.job), ["value"]) == {"value": values[-1]}
-    assert KEPT.change("value", b"short", values[0]) is None
+
+
+def test_a_step_may_change_a_records_length_within_its_room(worker):
+    values = [random.Random(size).randbytes(size) for size in (5, 900, 0, 1000, 300)]
+    KEPT.declare(worker, {"value": b"\xff" * 2000})
+    KEPT.write(worker, {"value": values[0]}, Condition(since=0), room={"value": 1000})
+    for old, new in itertools.pairwise(values):
+        worker.begin().push({KEPT.table: KEPT.change("value", old, new)}).wait()
+        assert KEPT.read(paceline.observe(worker.job), ["value"]) == {"value": new}

@@ -221,3 +221,42 @@ def test_the_model_saved_after_a_pause_is_the_one_that_was_validated(job, then):
             assert_close(model.state_dict(), validated, atol=0, rtol=0)
         expected = validated if then == "break" else other[0].state_dict()
         assert_close(model.state_dict(), expected, atol=0, rtol=0)
+
+
+@pytest.mark.parametrize("saved_in", [0, 1])
+@pytest.mark.parametrize("judges", [False, True])
+def test_a_rollback_during_validation_counts_no_undone_epoch(job, tmp_path, saved_in, judges):
+    def script(rolls_back):
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker)
+            for epoch in optimizer.epochs("run", 3, state := {"judged": 0}):
+                if rolls_back and epoch == saved_in:
+                    paceline.checkpoint(tmp_path / "saved", job)
+                descend(model, optimizer, optimizer.steps(paceline.Pass(f"epoch{epoch}", 3, 1)))
+                if rolls_back and epoch == 1:
+                    paceline.restore(tmp_path / "saved", job, replace=True)
+                state["judged"] += judges
+            return model.weight.item(), state["judged"]
+
+    with pytest.raises(paceline.RolledBack, match=f"from epoch 1 of 'run' to epoch {saved_in}"):
+        script(rolls_back=True)
+    assert script(rolls_back=False) == (-9, 3 * judges)
+
+
+@pytest.mark.parametrize("validates", [False, True])
+def test_a_worker_that_was_left_behind_takes_the_jobs_state_and_decides_nothing(job, validates):
+    paceline.set_mode("async", job)
+    with paceline.connect(job) as late, paceline.connect(job) as other:
+        (_, optimizer), state = start(late), {"best": 9}
+        epochs = optimizer.epochs("run", 4, state)
+        assert next(epochs) == 0
+        late.leave_barrier()  # As when it is declared dead.
+        for epoch in start(other)[1].epochs("run", 2, others := {"best": 9}):
+            others["best"] = 5 - epoch
+        if validates:
+            with optimizer.paused():
+                assert state == {"best": 4}
+        state["best"] = 8
+        optimizer.stop_job()
+        assert (next(epochs), state, other.stopped) == (2, {"best": 4}, False)
+        epochs.close()

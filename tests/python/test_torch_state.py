@@ -280,3 +280,65 @@ def test_autocast_does_not_keep_an_old_tower(worker, connect):
         actual = served(IDS)
     with torch.autocast("cpu"):
         assert_close(actual, model(IDS))
+
+
+@pytest.mark.parametrize("at", [0, 3])
+@pytest.mark.parametrize("fault", ["evict", "rollback"])
+def test_a_lost_step_writes_no_entry_though_they_grow_or_have_no_author(up, tmp_path, fault, at):
+    cluster = up(replicas=1, spares=0, durability="memory")
+    plain, data = Stateful(), list(torch.arange(6 * 40).remainder(50).split(40))
+    with cluster.connect("lone") as worker:
+        model, optimizer = wrap(worker, copy.deepcopy(plain))
+        paceline.checkpoint(tmp_path / "start", cluster.job)
+        for index, ids in enumerate(optimizer.steps(data)):
+            optimizer.zero_grad()
+            model(ids).square().mean().backward()
+            if index == at and fault == "evict":
+                cluster.run("evict", "lone")
+            elif index == at:
+                cluster.run("restore", tmp_path / "start", "--replace")
+            optimizer.step()
+    run(plain, sgd(plain), data)
+    pt.attach(attached := Stateful(), cluster.job)
+    assert_exact(attached, plain)
+
+
+def test_a_rollback_after_the_last_step_takes_the_authors_entries_back(worker, tmp_path):
+    model, optimizer = wrap(worker)
+    run(model, optimizer, batches(0))
+    expected = copy.deepcopy(model)
+    paceline.checkpoint(tmp_path / "checkpoint", worker.job)
+    run(model, optimizer, batches(1, 1))
+    paceline.restore(tmp_path / "checkpoint", worker.job, replace=True)
+    model.average += 1
+    with pytest.raises(paceline.RolledBack):
+        paceline.export(tmp_path / "export", worker.job)
+    assert_exact(model, expected)
+
+
+def test_launches_share_one_record_unless_its_last_author_may_still_push(job):
+    def rows():
+        with paceline.observe(job).snapshot() as snapshot:
+            return len(snapshot.keys("paceline.model"))
+
+    def launch(worker):
+        model = nn.BatchNorm1d(1)
+        optimizer = pt.Optimizer(sgd(model), model, worker, rank=0)
+        run(model, optimizer, [torch.rand(2, 1)])
+        return model, optimizer
+
+    paceline.set_mode("async", job)
+    sizes = []
+    for _ in range(3):
+        with paceline.connect(job) as worker:
+            launch(worker)
+        sizes.append(rows())
+    assert len(set(sizes)) == 1
+    with paceline.connect(job) as first, paceline.connect(job) as second:
+        model, optimizer = launch(first)
+        for _ in optimizer.steps(range(1)):
+            model(torch.rand(2, 1)).sum().backward()
+            launch(second)
+            optimizer.step()
+    pt.attach(attached := nn.BatchNorm1d(1), job)
+    assert attached.num_batches_tracked == 5

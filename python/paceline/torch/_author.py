@@ -1,14 +1,17 @@
 """Decides whose changes to buffers and extra state the job keeps, and sends this worker's."""
 
+import itertools
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import torch
 
 import paceline
+from paceline._conditions import Condition, Conflict
 from paceline._packed import Packed
 from paceline.torch._encoding import require_readable
-from paceline.torch._entries import Entries, as_records, record_of
+from paceline.torch._entries import TOPIC, record_of
+from paceline.torch._mirror import Mirror
 from paceline.torch._row_gradients import Part
 
 _SECONDS_OF_SILENCE = 10.0  # After which an author that was at work is taken to be gone.
@@ -19,12 +22,13 @@ class Author:
     """As under DDP, one worker's changes count, and the others get them.
 
     That is rank 0, or without ranks whoever began. If it falls silent, another takes over.
+    A step's changes are pushed with it, as differences. Before the first, the author claims a
+    record and copies the job's value there, which changes nothing that anybody reads.
     """
 
-    def __init__(self, entries: Entries, worker: paceline.Worker, rank: int | None) -> None:
-        self._entries, self._worker, self._rank = entries, worker, rank
+    def __init__(self, mirror: Mirror, worker: paceline.Worker, rank: int | None) -> None:
+        self._mirror, self._entries, self._worker, self._rank = mirror, mirror.entries, worker, rank
         self._name = f"{rank} {worker.name}"
-        self._ticket: paceline.Ticket | None = None
         self._sent: dict[str, bytes] = {}
         self._heard_at = time.monotonic()  # Of another author, or else when the loop began.
         self._steps = 0  # With changes, since then.
@@ -33,77 +37,114 @@ class Author:
         self._entries.moved_at, self._steps, self._heard_at = None, 0, time.monotonic()
 
     def begin_step(self) -> None:
-        if self._was_dropped():
-            self._entries.forget()
+        self._entries.forget_if_dropped()
+        self._entries.was_read_in_step = False
 
     def parts(self, step: paceline.Step, thorough: bool) -> list[Part]:
         """For the step's push, which note_push() must follow."""
         entries, self._sent = self._entries, {}
         if not entries.all or not (changed := entries.changed(thorough)):
             return []
-        if self._was_dropped():
-            entries.own.clear()
-        if entries.moved_at is not None and entries.moved_at > self._heard_at:
-            self._steps, self._heard_at = 0, entries.moved_at
+        if not entries.was_read_in_step:  # Its records may be another's, if the worker was away.
+            entries.fill(step, overwrite=False)
+        self._note_author()
         # Until so many steps have passed, a read may lack all that the author has done.
-        may_be_unseen = self._steps <= (_ASYNC_BOUND if step.bound is None else step.bound) + 1
+        patience = (_ASYNC_BOUND if step.bound is None else step.bound) + 1
         self._steps += 1
-        is_silent = not may_be_unseen and time.monotonic() - self._heard_at > _SECONDS_OF_SILENCE
-        claims, parts = {}, []
-        for name, value in changed.items():
-            if not (is_silent or self._is_ours(name, may_be_unseen)):
-                if self._rank or entries.moved_at is not None:
-                    entries.concede({name: value})
-                continue
+        busy: set[str] = set()
+        while True:
+            if entries.holds_dropped_step():  # So this one will be dropped too.
+                return []
+            ours = self._ours(changed, may_be_unseen=self._steps <= patience + 1)
+            unclaimed = {name: it for name, it in ours.items() if not entries.has_room(name, it)}
+            if not unclaimed:
+                break
+            self._claim(unclaimed, changed, busy, may_be_unseen=self._steps <= patience + 1)
+        if self._rank or entries.moved_at is not None:
+            entries.concede({name: it for name, it in changed.items() if name not in ours})
+        self._sent, parts = ours, []
+        for name, value in ours.items():
             require_readable(name, value)
-            self._sent[name] = value
-            old = entries.in_job[name]
-            change = entries.kept.change(record_of(name, self._name), old, value)
-            if name not in entries.own or change is None:
-                claims[name] = value if change is None else old
-            if change is not None:
-                keys, rows = change
-                parts.append(Part(Packed.of([entries.kept.table], [keys]), torch.from_numpy(rows)))
-        self._write(claims, self._name)
+            record = record_of(name, entries.places[name])
+            keys, rows = entries.kept.change(record, entries.in_job[name], value)
+            parts.append(Part(Packed.of([entries.kept.table], [keys]), torch.from_numpy(rows)))
         return parts
 
     def note_push(self, ticket: paceline.Ticket) -> None:
         if self._sent:
             self._entries.mark_synced(self._sent)
-            self._ticket, self._sent = ticket, {}
+            self._entries.ticket, self._sent = ticket, {}
 
-    def settle(self, thorough: bool, timeout: float | None) -> bool:
-        """For changes that no step has pushed. True if it wrote any."""
-        changed = self._entries.changed(thorough)
+    def unpushed(self, thorough: bool, timeout: float | None) -> dict[str, bytes]:
+        """This worker's changes outside any step, if they count. The others give way."""
+        if changed := self._entries.changed(thorough):
+            self._mirror.await_push(timeout)
+        if self._entries.holds_dropped_step():
+            self._mirror.update(timeout)
+            return {}
         ours = {name: it for name, it in changed.items() if self._is_ours(name, False)}
-        self._entries.concede(changed)
-        self.overwrite(ours, timeout)
-        return bool(ours)
+        self._entries.concede({name: it for name, it in changed.items() if name not in ours})
+        return ours
 
-    def overwrite(self, values: Mapping[str, bytes], timeout: float | None = None) -> None:
-        for name, value in values.items():
-            require_readable(name, value)
-        self._write(values, None, timeout)
-        self._entries.mark_synced(values)
+    def _note_author(self) -> None:
+        if (moved_at := self._entries.moved_at) is not None and moved_at > self._heard_at:
+            self._steps, self._heard_at = 0, moved_at
+
+    def _ours(self, changed: Mapping[str, bytes], may_be_unseen: bool) -> dict[str, bytes]:
+        heard_at = max(self._heard_at, self._entries.moved_at or 0)
+        if not may_be_unseen and time.monotonic() - heard_at > _SECONDS_OF_SILENCE:
+            return dict(changed)
+        return {name: it for name, it in changed.items() if self._is_ours(name, may_be_unseen)}
 
     def _is_ours(self, name: str, may_be_unseen: bool) -> bool:
-        author, is_at_work = self._entries.authors.get(name), self._entries.moved_at is not None
+        author, is_at_work = self._entries.author_of(name), self._entries.moved_at is not None
         if author == self._name:
             return True
         if self._rank == 0:
             return not (is_at_work and author and author.startswith("0 "))
         return self._rank is None and (author is None or not (is_at_work or may_be_unseen))
 
-    def _was_dropped(self) -> bool:
-        """The record then lacks differences that later ones would build on."""
-        if self._ticket is None or self._ticket._state(peek=True) != "dropped":
-            return False
-        self._ticket = None
-        return True
-
-    def _write(
-        self, values: Mapping[str, bytes], author: str | None, timeout: float | None = None
+    def _claim(
+        self,
+        wanted: Mapping[str, bytes],
+        changed: dict[str, bytes],
+        busy: set[str],
+        may_be_unseen: bool,
     ) -> None:
-        if values:
-            self._entries.kept.write(self._worker, as_records(values, author), timeout)
-            self._entries.note_written(values, author)
+        """One attempt. What an edit has overwritten during the step is taken out of `changed`."""
+        entries, observer = self._entries, self._mirror.observer
+        self._mirror.await_push(None)
+        if entries.holds_dropped_step():
+            return
+        base, before = observer.read({}).version, dict(entries.in_job)
+        entries.fill(observer, overwrite=False)
+        for name in wanted.keys() - entries.places.keys():
+            if entries.in_job[name] != before[name]:
+                entries.concede({name: changed.pop(name)})
+        names = wanted.keys() & self._ours(changed, may_be_unseen).keys()
+        places = {name: self._place_for(name, busy) for name in names}
+        if not places:
+            return
+        former = {entries.owners_of(name).get(it, self._name) for name, it in places.items()}
+        absent = {_worker_of(it) for it in former} - {self._worker.name}
+        condition = Condition(
+            self._mirror.since, base, live=True, watched=[TOPIC], absent=absent, written=[TOPIC]
+        )
+        room = {name: len(wanted[name]) for name in places}
+        conflict = entries.claim(self._worker, self._name, places, room, condition)
+        if conflict == Conflict.OCCUPIED:
+            busy |= absent
+        elif conflict in (Conflict.DEAD, Conflict.ROLLED_BACK):
+            entries.is_doomed = True
+
+    def _place_for(self, name: str, busy: Collection[str]) -> str:
+        """A record is used again once no step of its last author can be saved."""
+        owners = self._entries.owners_of(name)
+        own = (place for place, it in owners.items() if _worker_of(it) == self._worker.name)
+        free = (place for place, it in owners.items() if _worker_of(it) not in busy)
+        new = (place for place in map(str, itertools.count()) if place not in owners)
+        return next(itertools.chain(own, free, new))
+
+
+def _worker_of(author: str) -> str:
+    return author.partition(" ")[2]

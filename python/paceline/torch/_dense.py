@@ -43,6 +43,9 @@ class Copies:
         places = differing(tensors, [self._synced[name] for name in known])
         return {known[at]: tensors[at] for at in places}
 
+    def as_read(self, names: Collection[str]) -> list[Tensor]:
+        return [self._synced[name] for name in names]
+
     def mark_synced(self, tensors: Mapping[str, Tensor]) -> None:
         self._synced.update({name: each.detach().clone() for name, each in tensors.items()})
 

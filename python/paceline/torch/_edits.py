@@ -1,6 +1,8 @@
 """Changes that a script makes to the weights itself."""
 
-from collections.abc import Iterator
+import os
+import sys
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
@@ -10,12 +12,17 @@ import paceline
 from paceline import _unsaved
 from paceline._errors import InvalidArgument
 from paceline.torch._author import Author
+from paceline.torch._changes import Changes, checksum
+from paceline.torch._edit_log import EditLog
+from paceline.torch._encoding import encode
 from paceline.torch._intercept import unintercepted
-from paceline.torch._inventory import outline
+from paceline.torch._inventory import outline, tensors_of
 from paceline.torch._mirror import Mirror
+from paceline.torch._overwriter import Origin, Overwriter
 from paceline.torch._row_gradients import Part
-from paceline.torch._transfer import to_host
+from paceline.torch._stand_in import StandIn
 
+_LIBRARIES = ("contextlib", "paceline", "torch")
 # A step compares what it trains. The whole model is compared after 1, 2, 4... steps, up to this.
 _STEPS_BETWEEN_AUDITS = 256
 
@@ -28,13 +35,23 @@ class Edits:
     has trained, or in editing().
     """
 
-    def __init__(self, mirror: Mirror, worker: paceline.Worker, rank: int | None) -> None:
+    def __init__(
+        self, mirror: Mirror, worker: paceline.Worker, rank: int | None, job_had_trained: bool
+    ) -> None:
         self._mirror, self.worker = mirror, worker
-        self._author = Author(mirror.entries, worker, rank)
+        self._author = Author(mirror, worker, rank)
+        self._overwriter = Overwriter(mirror, worker, rank, job_had_trained)
         self._outline, self._steps = outline(mirror.model), 0
-        self._editing, self._has_refused = 0, False
+        self._tensors = tensors_of(mirror.model)
+        self._has_refused = False
+        self._loop: object = None
+        self._editing: Origin | None = None
         self._loading: nn.Module | None = None  # The module whose load_state_dict() was called.
-        self._loaded_while_frozen = False
+        self._loaded: Origin | None = None  # Of a load that is yet to be written.
+        # Without a step, buffers are saved only if the script has asked for the job's model or
+        # looped. Its changes before a loop are not, since it may have been restarted.
+        self._has_jobs_state = False
+        self._of_start = Changes(mirror)
         if mirror.buffers.all or mirror.entries.all:
             mirror.add_hook(mirror.model.register_forward_hook, lambda *_: self._save_buffers())
         for module in mirror.model.modules():
@@ -44,26 +61,57 @@ class Edits:
 
     @contextmanager
     def editing(self) -> Iterator[None]:
-        self._mirror.show_saved()
-        self._editing += 1
+        if self._editing:
+            yield
+            return
+        mirror = self._mirror
+        edits = EditLog.read(mirror.observer).ids
+        mirror.show_newest()
+        of_step = Changes(mirror) if mirror.step is None else Changes.of_state(mirror).copy()
+        origin = self._editing = Origin(_line_of_script(), mirror.since, edits)
         try:
             yield
         finally:
-            self._editing -= 1
-        self._write()
+            loaded, self._editing, self._loaded = self._loaded, None, None
+        self._overwrite(origin._replace(loaded=loaded and loaded.loaded), of_step)
 
     @contextmanager
     def frozen(self, timeout: float | None, averaged: bool) -> Iterator[None]:
         """Weights that are loaded for validation, and then put back, never reach the job."""
         with self._mirror.frozen(timeout), self._mirror.averaged(averaged, timeout):
             yield
-            if self._loaded_while_frozen:
-                self._loaded_while_frozen = False
+            if not self._editing:
                 self._write_loaded()
+
+    @contextmanager
+    def looping(self) -> Iterator[None]:
+        self._overwriter.in_loop = True
+        loop = self._loop = object()
+        try:
+            yield
+        finally:
+            self._overwriter.in_loop &= self._loop is not loop
+
+    def note_refusal(self) -> None:
+        """The script has been told that its model no longer fits the job."""
+        self._has_refused = True
+
+    def set_epoch(self, epoch: str | None) -> None:
+        self._overwriter.epoch = epoch
+
+    def refresh(self, timeout: float | None) -> None:
+        self._mirror.refresh(timeout)
+        self._has_jobs_state, self._of_start = True, Changes(self._mirror)
+
+    def before_epochs(self) -> None:
+        if self._mirror.ticket is None:
+            self._of_start = Changes.of_state(self._mirror).copy()
 
     def before_loop(self) -> None:
         self._write_if_new()
+        self.before_epochs()
         self._audit()
+        self._overwriter.begin_loop()
         self._author.begin_loop()
         self._steps = 0
 
@@ -73,7 +121,7 @@ class Edits:
 
     def before_push(self, step: paceline.Step) -> list[Part]:
         """What the step must push besides gradients and means. note_push() follows if it does."""
-        self._steps += 1
+        self._steps, self._of_start = self._steps + 1, Changes(self._mirror)
         is_due = self._steps.bit_count() == 1 or self._steps % _STEPS_BETWEEN_AUDITS == 0
         if is_due:
             self._audit()
@@ -85,43 +133,79 @@ class Edits:
         self._author.note_push(ticket)
 
     def after_loop(self, timeout: float | None) -> None:
+        self._overwriter.end_loop(self._steps > 0, timeout)
+        self._has_jobs_state = True
         self._save_buffers(timeout, thorough=True)
         self._audit()
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         """The worker is leaving, or the job is about to be saved."""
-        if is_leaving and self._has_refused:  # The script knows.
+        mirror = self._mirror
+        is_in_block = mirror.is_frozen or self._editing
+        if mirror.released or (is_leaving and (self._has_refused or is_in_block)):
             return
-        if not (self._mirror.released or self._mirror.is_frozen or self._editing):
+        if is_in_block:
+            is_deferred = self._editing or self._loaded
+            if self._edited() or (is_deferred and Changes.of_state(mirror)):
+                raise InvalidArgument(
+                    "the model was changed in this block, and the job gets that only when the "
+                    "block ends. Export or checkpoint the job after it"
+                )
+        else:
             self._write_if_new()
-            self._save_buffers(timeout, thorough=True)
-            self._refuse(moving_only=False)
+            self._require_same(self._tensors, tensors_of(mirror.model))
+        if mirror.step is None and (mirror.ticket is not None or self._has_jobs_state):
+            self._save(timeout, thorough=True, may_raise=not self._overwriter.in_loop)
+        elif mirror.step is None and not is_in_block:
+            self._start_with_buffers()
+        self._refuse(moving_only=False)
 
     def _write_if_new(self) -> None:
-        if self._edited() and self._job_is_new():
-            self._write()
+        if self._mirror.ticket is None and self._edited():
+            self._warm_start(Changes.of_all(self._mirror), Origin("", self._mirror.since))
+
+    def _start_with_buffers(self) -> None:
+        changes = Changes.of_state(self._mirror)
+        changes.leave_out(self._of_start)
+        if changes and not self._warm_start(changes, Origin("", self._mirror.since)):
+            self._has_refused = True
+            raise InvalidArgument(
+                f"{[*changes.buffers, *changes.entries]} were changed by a script that has trained "
+                "nothing, which the servers do not see. To overwrite the job's, make the change "
+                "in `with optimizer.editing():`. optimizer.refresh() discards it"
+            )
 
     def _save_buffers(self, timeout: float | None = None, thorough: bool = False) -> None:
         """What no step has pushed, as after an overflow or update_bn()."""
         mirror = self._mirror
-        if mirror.step is not None or mirror.ticket is None or mirror.is_frozen or self._editing:
-            return
-        if changed := mirror.buffers.changed(mirror.buffers.all):
-            self.worker.assign(_on_host(changed), timeout=timeout)
-            mirror.buffers.mark_synced(changed)
-        if self._author.settle(thorough, timeout) or changed:
-            mirror.note_write()
+        if mirror.step is None and mirror.ticket and not (mirror.is_frozen or self._editing):
+            self._save(timeout, thorough, may_raise=False)
+
+    def _save(self, timeout: float | None, thorough: bool, may_raise: bool) -> None:
+        mirror = self._mirror
+        entries = self._author.unpushed(thorough, timeout)
+        buffers = mirror.buffers.changed(mirror.buffers.all)
+        changes = Changes(mirror, buffers=buffers, entries=entries)
+        changes.leave_out(self._of_start)
+        if changes:
+            self._overwriter.save(changes, may_raise, timeout)
+            if not mirror.is_frozen:
+                mirror.note_write()
 
     def _audit(self) -> None:
         """Refuses any change to the state_dict() that the job would lose."""
         with unintercepted():
             now = outline(self._mirror.model)
-        if differing := sorted({name for name, _ in now.items() ^ self._outline.items()}):
+        self._require_same(self._outline, now)
+        self._refuse(moving_only=False)
+
+    def _require_same(self, then: Mapping[str, object], now: Mapping[str, object]) -> None:
+        if differing := sorted({name for name, _ in now.items() ^ then.items()}):
+            self._has_refused = True
             raise InvalidArgument(
                 f"{differing} were added, removed or replaced since the optimizer was made, which "
                 "the job does not see. Do that first, or make a new optimizer with strict=False"
             )
-        self._refuse(moving_only=False)
 
     def _refuse(self, moving_only: bool) -> None:
         edited = self._edited(moving_only)
@@ -143,54 +227,65 @@ class Edits:
         )
 
     def _before_load(self, module: nn.Module, state: Any, prefix: str, *_: object) -> None:
-        if not prefix or module is self._mirror.model:
-            self._loading = module
-            self._mirror.update_if_outdated()
+        mirror = self._mirror
+        if prefix and module is not mirror.model:
+            return
+        self._loading = module
+        # A load writes what differs from the model, which must therefore be the job's newest.
+        if mirror.ticket is not None and not (mirror.is_frozen or self._editing):
+            mirror.show_newest()
+        mirror.update_if_outdated()
+        self._loaded = Origin(_line_of_script(), mirror.since, loaded=_checksum_of(state))
 
     def _after_load(self, module: nn.Module, *_: object) -> None:
-        if module is not self._loading or self._editing:
+        if module is not self._loading:
             return
         self._loading = None
-        if self._mirror.is_frozen:
-            self._loaded_while_frozen = True
-        else:
+        if not (self._mirror.is_frozen or self._editing):
             self._write_loaded()
 
     def _write_loaded(self) -> None:
-        self._write(may_overwrite=self._mirror.ticket is not None or self._job_is_new())
-
-    def _write(self, may_overwrite: bool = True) -> None:
-        mirror = self._mirror
-        parameters = mirror.changed_parameters()
-        buffers = mirror.buffers.changed(mirror.buffers.all)
-        entries = mirror.entries.changed(thorough=True)
-        values = _on_host(parameters | buffers)
-        for weight in mirror.stand_ins:
-            edits = weight.take_edits().items()
-            values |= {table: (ids.numpy(), rows.numpy()) for table, (ids, rows) in edits}
-        if not values and not entries:
+        origin, self._loaded = self._loaded, None
+        if origin is None:
             return
-        if not may_overwrite:
-            mirror.refresh()
+        if self._mirror.ticket is not None:
+            self._overwrite(origin, Changes(self._mirror))
+        elif not self._warm_start(Changes.of_all(self._mirror), origin):
+            self._mirror.refresh()
             raise InvalidArgument(
                 "the job has trained, and has other weights than these. To resume it, load "
                 "nothing, or load before making the optimizer. To take the job back to these "
                 "weights, load them in `with optimizer.editing():`"
             )
-        self._author.overwrite(entries)
-        if values:
-            self.worker.assign(values)
-        mirror.parameters.mark_synced(parameters)
-        mirror.buffers.mark_synced(buffers)
-        mirror.note_write()
+
+    def _overwrite(self, origin: Origin, of_step: Changes) -> None:
+        changes = Changes.of_all(self._mirror)
+        changes.leave_out(of_step)
+        self._overwriter.overwrite(changes, origin)
+        self._mirror.forget_rows()
+
+    def _warm_start(self, changes: Changes, origin: Origin) -> bool:
+        if changes and not self._overwriter.warm_start(changes, origin):
+            return False
+        self._mirror.forget_rows()
+        return True
 
     def _edited(self, moving_only: bool = False) -> list[str]:
         tables = [repr(weight) for weight in self._mirror.stand_ins if weight.is_edited()]
         return [*self._mirror.changed_parameters(moving_only), *tables]
 
-    def _job_is_new(self) -> bool:
-        return self._mirror.observer.read({}).clock == 0
+
+def _line_of_script() -> str:
+    frame = sys._getframe()
+    while frame.f_back and frame.f_globals.get("__name__", "").partition(".")[0] in _LIBRARIES:
+        frame = frame.f_back
+    return f"{os.path.basename(frame.f_code.co_filename)}:{frame.f_lineno}"
 
 
-def _on_host(tensors: dict[str, Tensor]) -> dict[str, Any]:
-    return dict(zip(tensors, to_host(list(tensors.values())), strict=True))
+def _checksum_of(state: Mapping[str, Any]) -> int:
+    tensors = {
+        name: it
+        for name, it in sorted(state.items())
+        if isinstance(it, Tensor) and not isinstance(it, StandIn) and not it.is_meta
+    }
+    return checksum(part for name, it in tensors.items() for part in (name.encode(), encode(it)))

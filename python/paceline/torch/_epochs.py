@@ -1,12 +1,13 @@
 """The epoch loop that resumes, and the state that it keeps in the job."""
 
 import logging
-from collections.abc import Iterator, MutableMapping
+from collections.abc import Iterator, Mapping, MutableMapping
 from typing import Any
 
 import torch
 
 import paceline
+from paceline._conditions import Condition, Conflict
 from paceline._errors import InvalidArgument, RolledBack
 from paceline._kept import Kept
 from paceline.torch._encoding import decode, encode
@@ -66,6 +67,7 @@ class Epochs:
 
     So one rank's decision reaches all. The count of epochs is written last, and each entry keeps
     its value before too, so a crash in between takes the whole state back to the epoch's start.
+    The servers refuse either write after a rollback, or once the others have counted the epoch.
     """
 
     def __init__(
@@ -81,6 +83,10 @@ class Epochs:
         self._name, self._state, self._timeout = name, state, timeout
         self._kept, self._keys = Kept(_TABLE), list(state)
         self._epoch = 0
+        self._is_behind = False  # The others have finished this worker's epoch without it.
+        self._since = 0  # Rollbacks up to this version have left the epoch as it was.
+        self._declared_at: int | None = None
+        self._count_topic, self._state_topic = f"count of {name}", f"state of {name}"
         self._at_start: dict[str, bytes] = {}
         schedules.find()
         self._entries: dict[str, _Entry | _SchedulerEntry] = {
@@ -97,10 +103,19 @@ class Epochs:
         finally:
             self._worker.leave_barrier()
 
+    def keep_up(self) -> bool:
+        """A worker that was left behind gets the job's state, before its script judges by it."""
+        finished, _ = self._finished()
+        if finished > self._epoch and self._worker.rolled_back_at <= self._since:
+            self._is_behind = True
+            of_script = {key: it for key, it in self._entries.items() if isinstance(it, _Entry)}
+            self._load(finished, self._read_entries(), of_script)
+        return self._is_behind
+
     def _remaining(self, count: int) -> Iterator[int]:
         if self._worker.stopped:
             _log.warning("'%s' trains nothing after a stop. See worker.clear_stop()", self._name)
-        self._kept.declare(self._worker)
+        self._since = self._observer.read({}, timeout=self._timeout).version
         if epoch := self._begin(0):
             _log.warning(
                 "the job has finished %d of the %d epochs of '%s'", epoch, count, self._name
@@ -114,29 +129,58 @@ class Epochs:
 
     def _begin(self, earliest: int) -> int:
         """Loads the state of that epoch, or of a later one that the job has come to."""
-        kept = self._kept.read(self._observer, [self._name, *self._entries], timeout=self._timeout)
-        finished = int(kept.get(self._name, 0))
-        epoch = self._epoch = max(earliest, finished)
-        if finished < earliest and not self._worker.stopped:
-            self._kept.write(self._worker, {self._name: b"%d" % epoch}, self._timeout)
-        for key, entry in self._entries.items():
+        topics = [self._count_topic, self._state_topic]
+        while True:
+            finished, version = self._finished()
+            kept = self._read_entries()
+            if finished >= earliest or self._worker.stopped:
+                break
+            condition = Condition(self._since, version, watched=topics, written=topics[:1])
+            if self._write({self._name: b"%d" % earliest}, condition):
+                break
+        if self._worker.rolled_back_at > self._since:
+            raise self._rolled_back()
+        self._epoch = max(earliest, finished)
+        self._load(self._epoch, kept, self._entries)
+        self._is_behind = False
+        self._at_start = {key: encode(entry.get()) for key, entry in self._entries.items()}
+        return self._epoch
+
+    def _load(
+        self, epoch: int, kept: Mapping[str, bytes], entries: Mapping[str, _Entry | _SchedulerEntry]
+    ) -> None:
+        for key, entry in entries.items():
+            value = self._at_start.get(key) if self._is_behind else None
             if key in kept:
                 since, value, before = decode(kept[key])
                 value = value if since <= epoch else before
-                if value != encode(entry.get()):  # Else the script's own object stays.
-                    entry.set(decode(value))
-        self._at_start = {key: encode(entry.get()) for key, entry in self._entries.items()}
-        return epoch
+            if value is not None and value != encode(entry.get()):
+                entry.set(decode(value))  # Else the script's own object stays.
+
+    def _finished(self) -> tuple[int, int]:
+        """The job's count of epochs, and a version at or after which it was read."""
+        if self._declared_at != (rolled_back_at := self._worker.rolled_back_at):
+            self._kept.declare(self._worker)  # A rollback may have removed it.
+            self._declared_at = rolled_back_at
+        first = self._observer.read({_TABLE: self._kept.keys([self._name])}, timeout=self._timeout)
+        kept = self._kept.read(self._observer, [self._name], first[_TABLE], timeout=self._timeout)
+        return int(kept.get(self._name, 0)), first.version
+
+    def _read_entries(self) -> dict[str, bytes]:
+        return self._kept.read(self._observer, self._entries, timeout=self._timeout)
 
     def _require_same_epoch(self) -> None:
-        """To go on after a rollback to an earlier one would count those between as finished."""
-        self._kept.declare(self._worker)
-        kept = self._kept.read(self._observer, [self._name], timeout=self._timeout)
-        if (finished := int(kept.get(self._name, 0))) < self._epoch:
-            raise RolledBack(
-                f"the job was rolled back from epoch {self._epoch} of '{self._name}' to epoch "
-                f"{finished}. Start the script again, and it goes on from there"
-            )
+        """A step can go on after a rollback within its epoch, whose pass is then open again."""
+        rolled_back_at = self._worker.rolled_back_at
+        if self._finished()[0] != self._epoch:
+            raise self._rolled_back()
+        self._since = max(self._since, rolled_back_at)
+
+    def _rolled_back(self) -> RolledBack:
+        return RolledBack(
+            f"the job was rolled back from epoch {self._epoch} of '{self._name}' to epoch "
+            f"{self._finished()[0]}. Start the script again, and it goes on from there"
+        )
 
     def _save(self, epoch: int) -> None:
         if self._state.keys() != set(self._keys):
@@ -144,12 +188,26 @@ class Epochs:
                 f"the state of epochs() began with the keys {self._keys}, and now has "
                 f"{list(self._state)}: give every key a starting value"
             )
-        self._kept.declare(self._worker)  # A rollback may have removed it.
         now = {key: encode(entry.get()) for key, entry in self._entries.items()}
         changed = {}
         for key, value in now.items():
             if value != self._at_start[key]:
                 decode(value)  # What cannot be read back must not get into the job.
                 changed[key] = encode((epoch + 1, value, self._at_start[key]))
-        if changed:
-            self._kept.write(self._worker, changed, self._timeout)
+        while changed:
+            finished, version = self._finished()
+            if finished > epoch:
+                self._is_behind = True
+                return
+            condition = Condition(
+                self._since, version, watched=[self._count_topic], written=[self._state_topic]
+            )
+            if self._write(changed, condition):
+                return
+
+    def _write(self, values: Mapping[str, bytes], condition: Condition) -> bool:
+        """False if what it was decided by must be read again."""
+        conflict = self._kept.write(self._worker, values, condition, self._timeout).conflict
+        if conflict == Conflict.ROLLED_BACK:
+            raise self._rolled_back()
+        return not conflict

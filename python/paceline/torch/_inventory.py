@@ -125,6 +125,15 @@ def outline(model: nn.Module) -> dict[str, int | None]:
     }
 
 
+def tensors_of(model: nn.Module) -> dict[str, int | None]:
+    """The same for parameters and saved buffers alone, which takes no hook of state_dict()."""
+    found: dict[str, int | None] = {name: id(it) for name, it in model.named_parameters()}
+    for prefix, module in model.named_modules():
+        for key in module._buffers.keys() - module._non_persistent_buffers_set:
+            found[f"{prefix}.{key}".removeprefix(".")] = None
+    return {plain_name(name): it for name, it in found.items()}
+
+
 def _saved(model: nn.Module) -> Mapping[str, Any]:
     options: Any = {"destination": WithoutRows(), "keep_vars": True}
     try:

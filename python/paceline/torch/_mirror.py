@@ -9,6 +9,7 @@ import numpy as np
 from torch import Tensor, nn
 
 import paceline
+from paceline._kept import Kept
 from paceline._packed import Keys, Packed
 from paceline.torch._dense import Buffers, Copies, Parameters
 from paceline.torch._entries import Entries
@@ -20,8 +21,11 @@ from paceline.torch._link import relink
 from paceline.torch._lookups import Lookup, read_rows
 from paceline.torch._pin import Pin
 from paceline.torch._preview import Preview
+from paceline.torch._stored import EDITS, TABLE
+from paceline.torch._transfer import Floats
 
 _NO_ROWS = Packed()
+_EDITS_KEY = Kept.first_keys([EDITS])
 
 
 class Mirror:
@@ -40,6 +44,8 @@ class Mirror:
         self.buffers = Buffers(inventory.buffers)
         self.entries = Entries(inventory.entries)
         self.check_version: Callable[[Pin], None] = lambda _: None  # It may refuse one.
+        self.rolled_back_at: Callable[[], int] = lambda: 0
+        self.since = 0  # The version at which everything was last read afresh.
         self.stand_ins = inventory.stand_ins()
         self.step: paceline.Step | None = None
         self.ticket: paceline.Ticket | None = None  # Of the latest push.
@@ -55,6 +61,7 @@ class Mirror:
         self._averaged = False
         self._validated: Pin | None = None  # Kept for state_dict(), until training goes on.
         self._version = -1  # Of the parameters.
+        self._edits_row: Floats | None = None  # It changes with each of the job's edits.
         self._hooks: list[Any] = []
         if follows_calls or self.stand_ins:
             before = partial(self.model.register_forward_pre_hook, with_kwargs=True)
@@ -77,6 +84,10 @@ class Mirror:
         return self._frozen > 0
 
     @property
+    def is_averaged(self) -> bool:
+        return self._averaged
+
+    @property
     def has_validated(self) -> bool:
         return self._validated is not None
 
@@ -97,7 +108,7 @@ class Mirror:
         # The tower then comes with the rows, and the script gets its batch ready meanwhile.
         can_wait = self._outdated and self._was_called and self._forecast
         self._was_called = False
-        if not can_wait:
+        if not can_wait or self.entries.is_forgotten:
             self._load(step, timeout, moving_only=True, preview=self.previews)
 
     def leave_step(self) -> None:
@@ -137,20 +148,36 @@ class Mirror:
         elif self._outdated:
             self.update()
 
-    def show_saved(self) -> None:
-        """For an edit, which would otherwise write a preview to the job."""
-        if self._is_in_step and (self._outdated or self._preview):
+    def show_newest(self) -> None:
+        """For an edit, which must begin from neither a preview nor a validated version."""
+        self.await_push(self._timeout)
+        wholes = [(it, it.shared.whole) for it in self.stand_ins if not it.is_edited()]
+        if self._frozen:
+            self.note_write()
+        elif not self._is_in_step:
+            self.update()
+        elif self._outdated or self._preview:
             assert self.step is not None
             self._load(self.step, self._timeout, moving_only=True)
-        self.update_if_outdated()
+        for weight, whole in wholes:
+            if whole is not None and weight.shared.whole is None:
+                weight.read_whole_into(whole)
 
     def refresh(self, timeout: float | None = None) -> None:
         """As update, but it discards changes."""
+        self._load(self._newest(timeout), timeout, keep_changes=False)
+
+    def forget_rows(self) -> None:
+        """They follow the job again."""
         for weight in self.stand_ins:
             weight.forget_whole()
             weight.tables.held = {}
-        self.entries.forget()
-        self._load(self._newest(timeout), timeout, keep_changes=False)
+
+    def await_push(self, timeout: float | None) -> None:
+        # Waiting counts as having seen a drop, which the worker must report if nobody redoes it.
+        if self.ticket is not None and self.ticket._state(peek=True) == "pending":
+            with suppress(paceline.StepDropped):
+                self.ticket.wait(timeout)
 
     @contextmanager
     def frozen(self, timeout: float | None = None) -> Iterator[None]:
@@ -277,7 +304,7 @@ class Mirror:
 
     def _repin(self, kept: bool, timeout: float | None = None) -> Pin:
         self.unpin()
-        self._await_push(timeout)
+        self.await_push(timeout)
         pin = Pin(self.observer, kept, timeout)
         pin.averaged = self._averaged
         try:
@@ -293,14 +320,8 @@ class Mirror:
         self._move_on()
         if reader := self._pin or self.step:
             return reader
-        self._await_push(timeout)
+        self.await_push(timeout)
         return self.observer
-
-    def _await_push(self, timeout: float | None) -> None:
-        # Waiting counts as having seen a drop, which the worker must report if nobody redoes it.
-        if self.ticket is not None and self.ticket._state(peek=True) == "pending":
-            with suppress(paceline.StepDropped):
-                self.ticket.wait(timeout)
 
     def _changed(self, copies: Copies, moving_only: bool) -> dict[str, Tensor]:
         names = copies.moving if moving_only else copies.all
@@ -319,13 +340,23 @@ class Mirror:
         rows: Packed = _NO_ROWS,
         preview: bool = False,
     ) -> paceline.Read:
+        if self.step is None and not self._frozen:
+            keep_changes &= self.rolled_back_at() <= self.since
+            self.entries.forget_if_dropped()
+        if not keep_changes:
+            self.forget_rows()
+            self.entries.forget()
         wanted: dict[Copies, list[str]] = {}
         copies: Copies
         for copies in (self.parameters, self.buffers):
             names = copies.moving if moving_only else copies.all
             changed = self._changed(copies, moving_only) if keep_changes else {}
             wanted[copies] = [name for name in names if name not in changed]
-        queries = Packed.join([*map(Packed.dense, wanted.values()), self.entries.query(), rows])
+        # A step leaves out what is not trained, unless the job has been edited.
+        watches = moving_only and len(self.parameters.moving) < len(self.parameters.all)
+        keys = np.concatenate([_EDITS_KEY[:watches], self.entries.keys()])
+        kept = Packed([TABLE], [len(keys)], keys) if len(keys) else _NO_ROWS
+        queries = Packed.join([*map(Packed.dense, wanted.values()), kept, rows])
         if isinstance(reader, paceline.Step):
             read = reader.read(queries, preview=preview, timeout=timeout)
         else:
@@ -335,13 +366,24 @@ class Mirror:
             copies.load(read, names)
         if self.entries.all:
             overwrite = isinstance(reader, paceline.Step) and moving_only
-            self.entries.load(reader, read[self.entries.kept.table], overwrite, timeout=timeout)
+            self.entries.load(reader, read[TABLE][watches:], overwrite, timeout=timeout)
+        if watches and (self._edits_row is None or (read[TABLE][0] != self._edits_row).any()):
+            self._load_untrained(reader, timeout)
+            self._edits_row = read[TABLE][0].copy()
         for weight in self.stand_ins:
             if weight.shared.whole is not None and not weight.is_edited():
                 weight.forget_whole()
         self._version = read.version
+        self.since = self.since if keep_changes else read.version
         if read.previewed and isinstance(reader, paceline.Step):
             self._preview.begin(partial(self._read_saved, reader))
         else:
             self._preview.end()
         return read
+
+    def _load_untrained(
+        self, reader: "Pin | paceline.Step | paceline.Observer", timeout: float | None
+    ) -> None:
+        parameters, changed = self.parameters, self._changed(self.parameters, moving_only=False)
+        names = [it for it in parameters.all if it not in parameters.moving and it not in changed]
+        parameters.load(reader.read(Packed.dense(names), timeout=timeout), names)

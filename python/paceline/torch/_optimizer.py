@@ -12,6 +12,7 @@ from torch.utils.hooks import RemovableHandle
 
 import paceline
 from paceline import _convert
+from paceline._conditions import found_trained
 from paceline._errors import Error, InvalidArgument
 from paceline._loader_feed import sampler_role
 from paceline._packed import Packed
@@ -32,7 +33,7 @@ from paceline.torch._mirror import Mirror
 from paceline.torch._row_gradients import Part
 from paceline.torch._schedules import Schedules
 from paceline.torch._skipped import Skipped
-from paceline.torch._start import Start, rank_of
+from paceline.torch._start import Start, rank_of, require_same_model
 from paceline.torch._tally import Tally
 from paceline.torch._transfer import arrays_on_host
 from paceline.torch._translate import has_state
@@ -103,7 +104,10 @@ class Optimizer(torch.optim.Optimizer):
         self._inner = inner
         self._groups = Groups(inner, age_aware, clip_value or 0.0, summed_accumulator)
         self._observer = paceline.observe(worker.job)
-        job_had_trained = self._observer.read({}).clock > 0
+        # A worker that has yet to step holds the clock at 0, while the others may train.
+        job_had_trained = self._job_had_trained = (
+            found_trained(worker) or self._observer.read({}).clock > 0
+        )
         start = Start(model, self._observer, names or {}, strict, rank_of(rank))
         self._inventory, self.skipped = start.inventory, start.skipped
         self._groups.check(self._inventory, model)
@@ -115,10 +119,12 @@ class Optimizer(torch.optim.Optimizer):
         self._reduction, self._has_looped = reduction, False
         self._rolled_back_at = worker.rolled_back_at
         self._declarer = Declarer(worker, reduction, bf16, average, self._groups.rule_of)
-        start.finish(worker, self._declarer.declare)
+        start.finish(worker, self._declarer.declare, job_had_trained)
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         self._mirror.previews = preview
-        self._edits = Edits(self._mirror, worker, start.rank)
+        self._mirror.rolled_back_at = lambda: worker.rolled_back_at
+        self._edits = Edits(self._mirror, worker, start.rank, job_had_trained)
+        self._epochs: Epochs | None = None
         self._expiry = Expiry(model, worker, self._groups)
         self._schedules = Schedules([self, *inner], worker, scheduler, schedule, workers)
         self._skipped = Skipped(self._mirror, self._schedules, job_had_trained)
@@ -178,12 +184,17 @@ class Optimizer(torch.optim.Optimizer):
         count, state = _convert.count("count", count), {} if state is None else state
         epochs = Epochs(self.worker, self._observer, self._schedules, name, state, timeout)
         self._skipped.lift()
+        self._edits.before_epochs()
+        outer, self._epochs = self._epochs, epochs
         try:
             for index, epoch in enumerate(epochs.run(count)):
                 if index < epoch:  # The run is the script's own, though no step of it may be left.
                     self._skipped.accept()
+                self._edits.set_epoch(f"{name} {epoch}")
                 yield epoch
         finally:
+            self._epochs = outer
+            self._edits.set_epoch(None)
             self._skipped.note(f"the epochs of '{name}'")
 
     @uncompiled
@@ -231,7 +242,7 @@ class Optimizer(torch.optim.Optimizer):
     def refresh(self, timeout: float | None = None) -> None:
         """Loads the job's latest parameters into the model, also after the worker has left."""
         self._skipped.accept()
-        self._mirror.refresh(timeout)
+        self._edits.refresh(timeout)
 
     @contextmanager
     def paused(self, timeout: float | None = None, *, averaged: bool = False) -> Iterator[None]:
@@ -240,16 +251,24 @@ class Optimizer(torch.optim.Optimizer):
         If `averaged`, the model has the moving average until the block ends.
         """
         with self._edits.frozen(timeout, bool(averaged)), self.worker.paused(timeout):
+            self._keep_up_with_epochs()
             yield
+        self._keep_up_with_epochs()
 
     def editing(self) -> AbstractContextManager[None]:
-        """Weights and buffers that are changed in the block overwrite the job's when it ends."""
+        """What the block changes in the weights and buffers is written to the job when it ends."""
+        self._skipped.refuse()
         return self._edits.editing()
 
     def stop_job(self, timeout: float | None = None) -> None:
         """Ends every worker's loops, as for early stopping. See Worker.stop_job."""
         self._skipped.refuse()
-        self.worker.stop_job(timeout)
+        if not self._keep_up_with_epochs():
+            self.worker.stop_job(timeout)
+
+    def _keep_up_with_epochs(self) -> bool:
+        """True if the others have finished this worker's epoch, so that it decides nothing."""
+        return self._epochs is not None and self._epochs.keep_up()
 
     def _run(
         self, loop: paceline.Loop[Any], batches: Any, in_parts: bool, timeout: float | None
@@ -257,7 +276,9 @@ class Optimizer(torch.optim.Optimizer):
         role = sampler_role(batches)
         name = (getattr(batches, role) if role else batches).name if loop.shared else None
         self._prepare_loop(name)
-        yield from self._looper.run(loop, in_parts, timeout)
+        with self._edits.looping():
+            yield from self._looper.run(loop, in_parts, timeout)
+        self._keep_up_with_epochs()
         if loop.shared and self.worker.came_late and not self._schedules.in_epochs:
             self._skipped.note(f"pass '{name}'")
 
@@ -272,8 +293,10 @@ class Optimizer(torch.optim.Optimizer):
         self._has_looped = True
 
     def _begin(self, step: paceline.Step, timeout: float | None) -> None:
-        earlier, self._rolled_back_at = self._rolled_back_at, self.worker.rolled_back_at
-        if rolled_back := earlier != self._rolled_back_at:
+        rolled_back_at = self.worker.rolled_back_at
+        if rolled_back := rolled_back_at != self._rolled_back_at:
+            require_same_model(self._inventory, self.worker, self._observer, timeout)
+            self._rolled_back_at = rolled_back_at
             self._mirror.refresh(timeout)  # Steps read only what is being trained.
         self._edits.before_step()
         self._skipped.accept()
@@ -290,7 +313,7 @@ class Optimizer(torch.optim.Optimizer):
         ends_early = not finished or self.worker.stopped
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
-        self._schedules.end_loop(self._observer, finished, timeout)
+        self._schedules.end_loop(self._observer, finished, self._rolled_back_at, timeout)
 
     def _step(self, cursor: bytes | None, closure: Callable[[], Any] | None) -> Any:
         with torch.enable_grad():
@@ -366,6 +389,7 @@ class Optimizer(torch.optim.Optimizer):
             self._declarer.declare(self._inventory)
         except BaseException:
             self._groups.forget_scan()
+            self._edits.note_refusal()
             raise
         self._bind()
 
@@ -414,7 +438,8 @@ class Optimizer(torch.optim.Optimizer):
 
     def _require_state_of(self, clock: int, since: int) -> None:
         """A state_dict() of `clock` is being loaded, and this worker has trained until `since`."""
-        is_elsewhere = clock < since or (clock and not self._observer.read({}).clock)
+        is_new = not (self._job_had_trained or self._observer.read({}).clock)
+        is_elsewhere = clock < since or (clock and is_new)
         if is_elsewhere and any(map(has_state, self._groups.rules())):
             raise InvalidArgument(
                 "an optimizer's state is on its job's servers, and state_dict() has only its "

@@ -14,6 +14,7 @@ from torch import Tensor
 
 import paceline
 from paceline import _convert
+from paceline._conditions import Condition, assign_if
 from paceline._errors import InvalidArgument
 from paceline._step import PassProgress
 from paceline.torch import _schedule_records as records
@@ -206,7 +207,9 @@ class Schedules:
                 pushed[each.table] = each.record(position, self._mark, self._workers)
         return pushed
 
-    def end_loop(self, observer: paceline.Observer, finished: bool, timeout: float | None) -> None:
+    def end_loop(
+        self, observer: paceline.Observer, finished: bool, since: int, timeout: float | None
+    ) -> None:
         """Puts every worker's scheduler at the pass's end, and saves what no step has pushed."""
         finished = finished and not self._worker.stopped
         news = {}
@@ -226,8 +229,8 @@ class Schedules:
                 ).numpy()
             elif kept and kept.mark == self._mark and finished > kept.finished:
                 news[each.table] = kept._replace(finished=True).floats()
-        if news:
-            self._worker.assign(news, timeout=timeout)
+        if news:  # A rollback after `since` has undone these positions.
+            assign_if(self._worker, news.items(), Condition(since), timeout)
 
     def _place(self, step: paceline.Step, rolled_back: bool) -> None:
         for each in self.followed:

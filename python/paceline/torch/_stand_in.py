@@ -25,7 +25,7 @@ from paceline.torch._intercept import (
 from paceline.torch._lookups import Lookup, Weight, pack_ids, read_rows, tracked
 from paceline.torch._pooling import pooled, shaped, with_gradient_by_frequency
 from paceline.torch._row_gradients import RowGradients
-from paceline.torch._tables import Rows, Tables
+from paceline.torch._tables import EditedRows, Tables
 from paceline.torch._transfer import Floats, to_host
 
 # The most weights of a table that is read whole: in each step, and if no worker ever held it.
@@ -122,15 +122,18 @@ class StandIn(Weight):
     def is_remote(self) -> bool:
         return self.shared.whole is None and not self.shared.tables.held
 
-    def take_edits(self) -> dict[str, Rows]:
-        """The tables that were changed here. They follow the job again afterwards."""
+    def edits(self) -> dict[str, EditedRows]:
+        """The rows that were changed here."""
         whole, as_read = self.shared.whole, self.shared.whole_as_read
         if whole is None or as_read is None:
-            return self.tables.take_edits()
-        self.forget_whole()
-        if torch.equal(whole, as_read):
-            return {}
-        return dict.fromkeys(self.tables.dims, (torch.arange(len(whole)), whole.cpu().float()))
+            return self.tables.edits()
+        ids = (whole != as_read).any(1).nonzero().flatten()
+        rows = ids.cpu(), as_read[ids].cpu().float(), whole[ids].cpu().float()
+        return dict.fromkeys(self.tables.dims, rows) if len(ids) else {}
+
+    def read_whole_into(self, whole: Tensor) -> None:
+        """The script may still have that tensor, as from `weight.data`, and go on to edit it."""
+        self.shared.whole = whole.copy_(self._whole())
 
     def is_edited(self) -> bool:
         whole, as_read = self.shared.whole, self.shared.whole_as_read

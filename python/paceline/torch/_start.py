@@ -5,7 +5,7 @@ import logging
 import os
 import time
 import zlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -13,11 +13,13 @@ from torch import Tensor, nn
 
 import paceline
 from paceline import _convert
+from paceline._conditions import Condition, assign_if
 from paceline._errors import InvalidArgument, Unavailable
 from paceline._kept import Kept
 from paceline._packed import Packed
 from paceline.torch._encoding import encode, require_readable
-from paceline.torch._entries import as_records
+from paceline.torch._entries import TOPIC as ENTRIES
+from paceline.torch._entries import record_of
 from paceline.torch._fit import Misfit, compare
 from paceline.torch._inventory import Converted, Inventory, take_inventory
 from paceline.torch._stand_in import MAX_WHOLE, StandIn
@@ -52,8 +54,7 @@ class Start:
         self._observer, self._strict, self.rank = observer, strict, rank
         began = noted = time.monotonic()
         while True:
-            self._stored = Stored.in_job(observer)
-            self._dropped = _take_dropped(self._stored)
+            self._read()
             self.inventory = take_inventory(model, self._stored, names)
             self._misfit = self._judge()
             if not rank or self._is_ready():
@@ -68,31 +69,60 @@ class Start:
         self._mark = _mark_of(self.inventory)
         self.skipped = self._misfit.report("the job")
 
-    def finish(self, worker: paceline.Worker, declare: Callable[[Inventory], None]) -> None:
-        """The description comes last, since other ranks go on once they see it."""
+    def finish(
+        self, worker: paceline.Worker, declare: Callable[[Inventory], None], job_had_trained: bool
+    ) -> None:
+        while not self._try_to_finish(worker, declare):
+            self._read()
+            self._misfit = self._judge()
+        for table in (TABLE, *self.inventory.tables()):
+            worker.table(table)  # A closed worker can still write to those that it knows.
+        if not self.rank and not job_had_trained:
+            self._require_same_start()
+
+    def _read(self) -> None:
+        self._version = self._observer.read({}).version
+        self._stored = Stored.in_job(self._observer)
+        self._dropped = _take_dropped(self._stored)
+
+    def _try_to_finish(self, worker: paceline.Worker, declare: Callable[[Inventory], None]) -> bool:
+        """The description comes last, since other workers train once they see it.
+
+        So every write is refused if another worker has described the model meanwhile.
+        """
         inventory, stored, kept = self.inventory, self._stored, Kept(TABLE)
         redone = {name for name in inventory.entries if name in self._misfit.mismatched}
         new = redone | (inventory.entries.keys() - stored.entries.keys())
-        records = as_records({name: self._first_value(name) for name in new})
+        records = {record_of(name): self._first_value(name) for name in new}
         description = inventory.describe()
         description.entries |= {it: stored.entries[it] for it in description.entries.keys() - new}
         description.start = stored.model.start if stored.model else self._mark
         records[DESCRIPTION] = description.encode()
+        as_read = Condition(self._version, self._version, watched=[DESCRIPTION])
+        topics = [DESCRIPTION, ENTRIES]
         if self._dropped:  # Others must not take the new tables for those that were described.
             interim = copy.deepcopy(stored.model or description)
             interim.tables |= {
                 it: description.tables[it] for it in self._dropped & {*description.tables}
             }
-            kept.write(worker, records | {DESCRIPTION: interim.encode()})
+            first = records | {DESCRIPTION: interim.encode()}
+            conflict, version = kept.write(worker, first, as_read._replace(written=topics))
+            if conflict:
+                return False
+            as_read = as_read._replace(base=version)
         declare(inventory)
         for name, rows in self._misfit.grown.items():
-            _add_rows(worker, name, inventory.converted[name], rows, stored.tables[name].init)
+            for added in _new_rows(name, inventory.converted[name], rows, stored.tables[name].init):
+                if assign_if(worker, [(name, added)], as_read).conflict:
+                    return False
         if TABLE not in stored.tables:
             kept.declare(worker, records)
-        elif description != stored.model or self._misfit:
-            kept.write(worker, records)
-        if not self.rank:
-            self._require_same_start()
+            if not self._misfit.grown:
+                return True
+            records = {}  # Only the topics are left to write.
+        elif description == stored.model and not new:
+            return True
+        return not kept.write(worker, records, as_read._replace(written=topics)).conflict
 
     def _judge(self) -> Misfit:
         misfit, model = compare(self.inventory, self._stored), self._stored.model
@@ -153,6 +183,24 @@ class Start:
             )
 
 
+def require_same_model(
+    inventory: Inventory,
+    worker: paceline.Worker,
+    observer: paceline.Observer,
+    timeout: float | None,
+) -> None:
+    """After a rollback, which may have taken the job back to an earlier model."""
+    stored = Stored.in_job(observer, timeout)
+    misfit = compare(inventory, stored)
+    missing = [it for it in misfit.missing if it not in inventory.unkept]
+    # An entry may have changed its size in the steps that were undone.
+    tables = {name: it for name, it in misfit.mismatched.items() if name not in inventory.entries}
+    Misfit(missing, [], tables).refuse(
+        "the job", "It was rolled back to another model: make a new optimizer with strict=False"
+    )
+    Kept(TABLE).declare(worker)  # A checkpoint of release 0.2.0 lacks it.
+
+
 def _take_dropped(stored: Stored) -> set[str]:
     """Takes the tables that were dropped out of the description."""
     if (model := stored.model) is None:
@@ -173,10 +221,8 @@ def _mark_of(inventory: Inventory) -> list[int]:
     return [sum(each._version for each in weights), checksum]
 
 
-def _add_rows(
-    worker: paceline.Worker, name: str, converted: Converted, first: int, init: Any
-) -> None:
-    """Gives a grown vocabulary's new ids the module's rows."""
+def _new_rows(name: str, converted: Converted, first: int, init: Any) -> Iterator[tuple[Any, Any]]:
+    """The module's rows for a grown vocabulary's new ids."""
     weight = converted.weight
     if isinstance(weight, StandIn):
         tables = converted.stand_in(name).tables
@@ -186,4 +232,4 @@ def _add_rows(
             raise InvalidArgument(f"{name} is too large for new rows other than the job's {init}")
     for piece in pieces(weight.shape[0] - first, weight.shape[1]):
         ids = torch.arange(first + piece.start, first + piece.stop)
-        worker.assign({name: (ids.numpy(), converted.own_rows(name, ids).numpy())})
+        yield ids.numpy(), converted.own_rows(name, ids).numpy()

@@ -14,7 +14,9 @@ from paceline._errors import InvalidArgument
 from paceline._kept import Kept, Reader
 
 TABLE = "paceline.model"
-DESCRIPTION = "description"  # The record's name.
+# The names of its records, besides the entries'. Their writers use them as topics too.
+DESCRIPTION = "description"
+EDITS = "edits"
 _FORMAT = 1
 
 Shape = tuple[int | None, ...] | None  # A collection has None rows, and extra state no shape.

@@ -2,7 +2,7 @@
 
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, Protocol
 
 import numpy as np
@@ -17,6 +17,7 @@ from paceline.torch._lookups import Lookup, pack_ids
 from paceline.torch._transfer import Floats
 
 Rows = tuple[Tensor, Tensor]  # Ids and their rows, on the host.
+EditedRows = tuple[Tensor, Tensor, Tensor]  # Ids, with their rows as read and as they are now.
 _PIECE_FLOATS = 2**24
 
 
@@ -128,20 +129,20 @@ class Tables:
         for piece in pieces(*rows.shape):
             yield ids[piece].numpy(), rows[piece].numpy()
 
-    def take_edits(self) -> dict[str, Rows]:
-        """What makes the job's tables equal the held ones, which are then let go."""
+    def edits(self) -> dict[str, EditedRows]:
+        """What makes the job's tables equal the held ones."""
         if not self.held or self.source is None:
             return {}
-        wanted = {}
+        found, in_job = {}, replace(self, held={})
         for table, written in self._written(list(self.held)).items():
             ids = torch.unique(torch.cat([written, self.held[table][0]]))
-            wanted[table] = ids, torch.from_numpy(self.local(table, ids.numpy()))
-        self.held = {}
-        return {
-            table: (ids, rows)
-            for table, (ids, rows) in wanted.items()
-            if not torch.equal(self.fetch_many(table, ids), rows)
-        }
+            old, new = (
+                in_job.fetch_many(table, ids),
+                torch.from_numpy(self.local(table, ids.numpy())),
+            )
+            if (differs := (old != new).any(1)).any():
+                found[table] = ids[differs], old[differs], new[differs]
+        return found
 
     def initializer(self, table: str) -> Initializer:
         init = self.inits.get(table, self.init)

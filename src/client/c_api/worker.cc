@@ -37,6 +37,33 @@ paceline_result paceline_worker_assign(paceline_worker* worker, const paceline_r
   return Guard([&] { worker->object.assign(Updates(updates, count), Seconds(timeout)); });
 }
 
+paceline_result paceline_worker_assign_if(paceline_worker* worker, const paceline_rows* updates,
+                                          size_t count, const paceline_condition* condition,
+                                          double timeout, int* conflict, uint64_t* version) {
+  const auto list = [](const paceline_names& in) {
+    return std::vector<std::string>(in.names, in.names + in.count);
+  };
+  return Guard([&] {
+    const pl::Assigned assigned = worker->object.assign_if(Updates(updates, count),
+                                                           {.since = condition->since,
+                                                            .live = condition->live,
+                                                            .untrained = condition->untrained,
+                                                            .base = condition->base,
+                                                            .watched = list(condition->watched),
+                                                            .unchanged = condition->unchanged,
+                                                            .absent = list(condition->absent),
+                                                            .written = list(condition->written),
+                                                            .added = list(condition->added)},
+                                                           Seconds(timeout));
+    *conflict = static_cast<int>(assigned.conflict);
+    *version = assigned.version;
+  });
+}
+
+paceline_result paceline_worker_found_trained(const paceline_worker* worker, bool* trained) {
+  return Guard([&] { *trained = worker->object.found_trained(); });
+}
+
 paceline_result paceline_worker_next(paceline_worker* worker, const paceline_pass* pass,
                                      bool catch_up, bool trim, double timeout,
                                      paceline_step** step) {

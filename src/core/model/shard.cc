@@ -4,8 +4,10 @@
 
 #include "core/model/age_damping.h"
 #include "core/model/averaged_dense_table.h"
+#include "core/model/block_layout.h"
 #include "core/model/section_shape.h"
 #include "core/model/sparse_table.h"
+#include "core/model/vectorize.h"
 #include "core/model/work_sharing.h"
 
 namespace paceline {
@@ -230,6 +232,41 @@ void Shard::Assign(const Payload& slice) {
 }
 
 void Shard::Assign(const Section& section) { digest_ = Mix(digest_ + Overwrite({&section, 1})); }
+
+void Shard::Amend(const Payload& slice, const std::set<TableId>& added) {
+  for (Section section : DecodeSlice(slice)) {
+    std::vector<float> sums;
+    if (added.contains(section.table)) sums = WeightsUnder(section);
+    for (size_t i = 0; i < sums.size(); ++i) {
+      sums[i] = std::clamp(sums[i] + section.values[i], -kMaxFloat, kMaxFloat);
+    }
+    if (!sums.empty()) section.values = sums;
+    Assign(section);
+  }
+}
+
+// Empty unless the section holds weights alone.
+std::vector<float> Shard::WeightsUnder(const Section& upload) const {
+  const StoredTable& table = *EntryFor(upload, SectionUse::kUpload).table;
+  std::vector<float> weights;
+  if (upload.kind == SectionKind::kSparse && upload.width == table.spec().dim()) {
+    weights.resize(upload.value_count());
+    table.FillAnswer(upload.keys, clock_, weights.data());
+  } else if (upload.kind == SectionKind::kDense && upload.plane == 0) {
+    const uint32_t skipped = (upload.first - StripeOf(table.spec(), index_).begin) % kPartFloats;
+    Section query = upload;
+    query.first -= skipped;
+    query.rows += skipped;
+    Drafts pages;
+    table.PlanAnswer(query, pages);
+    for (const Draft& page : pages) {
+      std::ranges::copy(page.ready_values.As<float>(), std::back_inserter(weights));
+    }
+    weights.resize(query.rows);
+    weights.erase(weights.begin(), weights.begin() + skipped);
+  }
+  return weights;
+}
 
 void Shard::Pin(uint64_t version) {
   const auto [pin, is_new] = pins_.try_emplace(version, clock_, tables_added_);

@@ -50,6 +50,8 @@ class Shard {
   // is.
   void Assign(const Payload& slice);
   void Assign(const Section& section);
+  // The same, but for the weights of these tables it adds to what they are. No optimizer runs.
+  void Amend(const Payload& slice, const std::set<TableId>& added);
 
   // Answers a ReadPlan's query. Throws InvalidArgument if it is malformed or names no known table.
   // A `version` must be pinned.
@@ -104,6 +106,7 @@ class Shard {
   void AdvanceAverages(double share);
   static double ShareOf(const Entry& entry, const RoundScale& scale);
   static void CountPush(Entry& entry, const RoundScale& scale);
+  std::vector<float> WeightsUnder(const Section& upload) const;
   uint64_t Overwrite(std::span<const Section> sections);
   void BeforeChange(const Entry& entry, std::span<const uint64_t> keys);
   void AfterChange(Entry& entry);

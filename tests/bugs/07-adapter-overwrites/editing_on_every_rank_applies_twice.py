@@ -3,8 +3,6 @@ editing() block that the adapter's error asks for. A rank that comes later reads
 result and shrinks it again, so the job silently gets a quarter.
 """
 
-# Open: expected to fail.
-
 import torch
 
 import paceline

@@ -3,8 +3,6 @@ worker last read it. After a validation that copy is of the validated version, s
 other workers have had acknowledged since are erased from every row.
 """
 
-# Open: expected to fail.
-
 import torch
 
 import paceline

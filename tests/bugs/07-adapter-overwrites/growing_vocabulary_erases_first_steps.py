@@ -3,8 +3,6 @@ uploads the new ids' rows by itself, so the later ones overwrite steps that the 
 had acknowledged.
 """
 
-# Open: expected to fail.
-
 import os
 import time
 

@@ -3,8 +3,6 @@ job counts as untrained while that rank holds clock 0, so its load silently eras
 the others have had acknowledged, whose items the pass never hands out again.
 """
 
-# Open: expected to fail.
-
 import time
 
 import torch

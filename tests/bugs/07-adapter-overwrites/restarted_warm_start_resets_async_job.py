@@ -3,8 +3,6 @@ first step. A trainer that restarts meanwhile and runs its warm start again is n
 silently erases everything that the job has learnt.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import time

@@ -4,8 +4,6 @@ is replaced by a worse model, the patience starts again, and ReduceLROnPlateau's
 for every worker.
 """
 
-# Open: expected to fail.
-
 import itertools
 import json
 import os

@@ -3,8 +3,6 @@ checkpoint. The worker goes on with no error, but the job now describes the old 
 that worker is restarted, it overwrites all that the new ids have learnt since with random rows.
 """
 
-# Open: expected to fail.
-
 import os
 
 import torch

@@ -3,8 +3,6 @@ keeps half of the old value and half of the new, and from then on no worker can 
 the optimizer waits 30 s and fails.
 """
 
-# Open: expected to fail.
-
 import time
 
 import torch

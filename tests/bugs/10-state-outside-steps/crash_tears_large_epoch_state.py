@@ -3,8 +3,6 @@ while it saves them leaves the record half written, and from then on every worke
 30 s and fails with "has only part of". The run cannot be resumed.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import time

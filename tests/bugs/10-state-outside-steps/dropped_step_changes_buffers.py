@@ -3,8 +3,6 @@ and rejoins. The dropped step's change to a buffer is written to the job all the
 step, and is applied again when its batch is repeated.
 """
 
-# Open: expected to fail.
-
 import os
 import subprocess
 import sys

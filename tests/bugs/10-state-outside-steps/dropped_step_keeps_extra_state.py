@@ -2,8 +2,6 @@
 is dropped and its batch repeated, the job keeps the change twice.
 """
 
-# Open: expected to fail.
-
 import time
 
 import torch

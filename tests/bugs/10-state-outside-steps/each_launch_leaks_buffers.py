@@ -3,8 +3,6 @@ worker's random name, and none is ever removed. The job, its checkpoints, export
 with every restart or day.
 """
 
-# Open: expected to fail.
-
 import os
 
 import torch

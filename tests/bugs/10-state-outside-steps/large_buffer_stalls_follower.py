@@ -3,8 +3,6 @@ job commits it in pieces, the follower picks up a version with half of it, and e
 stalls for 30 s and fails. There is no fault.
 """
 
-# Open: expected to fail.
-
 import time
 
 import torch

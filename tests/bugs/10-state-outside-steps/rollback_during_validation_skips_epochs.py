@@ -4,8 +4,6 @@ rolled-back job and goes on, so the undone epochs are never trained again, not e
 script.
 """
 
-# Open: expected to fail.
-
 import os
 import subprocess
 import sys

@@ -4,8 +4,6 @@ rollback back into the job, outside the step. The weights go back, but the buffe
 undone.
 """
 
-# Open: expected to fail.
-
 import os
 import subprocess
 import sys

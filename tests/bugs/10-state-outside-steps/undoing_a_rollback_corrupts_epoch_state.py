@@ -4,8 +4,6 @@ its scheduler and `state` over those of the restored epoch 3. It goes on at epoc
 learning rate and state, with no error.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import tempfile
 

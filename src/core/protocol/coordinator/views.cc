@@ -23,6 +23,7 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   view.set_stops(state.stops());
   view.set_rolled_back_at(state.rolled_back_at());
   view.set_tables_changed(state.pins().tables_changed());
+  view.set_trained(ledger.trained());
   view.set_replacing(state.replacing());
   view.set_reshaped_at(state.reshaped_at());
   if (beat.catalog_version() < state.catalog_version()) {

@@ -111,6 +111,8 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
     default:
       if (ChangeTables(command, outcome, effect) && command.has_upload()) {
         effect.uploads.push_back(position);
+        for (const TableId table : command.condition().added())
+          effect.added[position].insert(table);
       }
   }
 }
@@ -132,7 +134,7 @@ bool Ledger::ChangeTables(const pb::Command& command, pb::Outcome& outcome, Roun
       return Load(command.load(), command.session(),
                   declare(command.load().spec(), command.load().finish()));
     case pb::Command::kAssign:
-      return true;
+      return !command.has_condition() || AssignIf(command.condition(), outcome, effect);
     case pb::Command::kDrop:
       Drop(NumberOf(command.drop()));
       effect.dropped = TableIdOf(command.drop());

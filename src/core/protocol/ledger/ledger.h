@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -49,6 +50,7 @@ struct RoundEffect {
   std::vector<pb::TableSpec> declared;
   std::optional<std::vector<ArchiveEntry>> archived;  // For WriteArchive.
   std::vector<size_t> uploads;                        // The commands whose uploads count.
+  std::map<size_t, std::set<TableId>> added;          // By command: tables that it adds to.
   bool checkpoint = false;
 };
 
@@ -76,6 +78,8 @@ class Ledger {
   bool restoring() const { return state_.restoring() != 0; }
   // Whether that is for a rollback. Then workers and readers wait, and are not refused.
   bool replacing() const { return state_.replacing(); }
+  // Whether the tables hold any step. A rollback may take them all back.
+  bool trained() const { return state_.progress() > 0; }
   // Whether the minimum is a lockstep clock. Then it is the only clock that anyone may begin.
   bool InLockstep() const { return BoundAt(state_.schedule(), state_.minimum()) == kLockstep; }
 
@@ -138,6 +142,10 @@ class Ledger {
   void IndexOutcomes();
   // Nobody can have begun this clock, nor begin it without seeing the present version.
   Clock Boundary() const { return state_.horizon() + 1; }
+
+  // In conditions.cc.
+  bool AssignIf(const pb::Condition& condition, pb::Outcome& outcome, const RoundEffect& effect);
+  pb::Condition::Conflict ConflictWith(const pb::Condition& condition) const;
 
   // In tables.cc.
   bool Declare(const pb::TableSpec& spec);

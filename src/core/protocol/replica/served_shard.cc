@@ -70,7 +70,9 @@ void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger
     for (const pb::TableSpec& spec : effect.declared) shard_->Declare(spec);
     WriteArchive(effect.archived, index_, *shard_);
     for (const size_t command : effect.uploads) {
-      if (const Payload upload = round->Upload(command); !upload.empty()) shard_->Assign(upload);
+      const Payload upload = round->Upload(command);
+      const auto added = effect.added.find(command);
+      added == effect.added.end() ? shard_->Assign(upload) : shard_->Amend(upload, added->second);
     }
   });
 }

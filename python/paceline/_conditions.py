@@ -1,0 +1,109 @@
+"""Assignments that the servers refuse if their values are out of date."""
+
+import ctypes
+from collections.abc import Collection, Iterable
+from enum import IntEnum
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+
+from paceline import _convert, _native
+from paceline._errors import InvalidArgument
+from paceline._table import Request
+from paceline._worker import Worker
+
+# A table, with its values or some of its (keys, rows). They are always assigned together.
+Atom = tuple[str, Any]
+_Item = TypeVar("_Item")
+_MOST_BYTES = 2**30 - 2**20  # Of one assignment, less room for a small record.
+
+
+class Condition(NamedTuple):
+    """As in include/paceline/paceline.h."""
+
+    since: int
+    base: int = 0
+    live: bool = False
+    untrained: bool = False
+    unchanged: bool = False
+    watched: Collection[str] = ()
+    absent: Collection[str] = ()
+    written: Collection[str] = ()
+    added: Collection[str] = ()
+
+
+class Conflict(IntEnum):
+    NONE = 0
+    ROLLED_BACK = 1
+    DEAD = 2
+    TRAINED = 3
+    WRITTEN = 4
+    OCCUPIED = 5
+    CHANGED = 6
+
+
+class Assigned(NamedTuple):
+    conflict: Conflict
+    version: int
+
+
+def assign_if(
+    worker: Worker, atoms: Iterable[Atom], condition: Condition, timeout: float | None = None
+) -> Assigned:
+    """As Worker.assign, unless there is a conflict."""
+    fields = (it if isinstance(it, int) else _names(it) for it in condition)
+    described, conflict, version = _native.Condition(*fields), ctypes.c_int(), ctypes.c_uint64()
+    try:
+        request = Request.of_updates(worker._catalog, joined(atoms))
+        _native.call(
+            "worker_assign_if",
+            worker._handle.pointer,
+            *request.arguments,
+            ctypes.byref(described),
+            _convert.seconds(timeout),
+            ctypes.byref(conflict),
+            ctypes.byref(version),
+        )
+    except InvalidArgument:
+        if worker.rolled_back_at <= condition.since:
+            raise
+        return Assigned(Conflict.ROLLED_BACK, worker.rolled_back_at)  # It took the table away.
+    return Assigned(Conflict(conflict.value), version.value)
+
+
+def found_trained(worker: Worker) -> bool:
+    """Whether the job held any step when the worker connected."""
+    answer = ctypes.c_bool()
+    _native.call("worker_found_trained", worker._handle.pointer, ctypes.byref(answer))
+    return answer.value
+
+
+def joined(atoms: Iterable[Atom]) -> dict[str, Any]:
+    by_table: dict[str, list[Any]] = {}
+    for table, update in atoms:
+        by_table.setdefault(table, []).append(update)
+    return {
+        table: parts[0] if len(parts) == 1 else tuple(map(np.concatenate, zip(*parts, strict=True)))
+        for table, parts in by_table.items()
+    }
+
+
+def bytes_of(atom: Atom) -> int:
+    return sum(it.nbytes for it in (atom[1] if isinstance(atom[1], tuple) else [atom[1]]))
+
+
+def in_assignments(sized: Iterable[tuple[_Item, int]]) -> list[list[_Item]]:
+    """Groups items, given with their bytes, into as few assignments as keep their order."""
+    groups: list[list[_Item]] = [[]]
+    used = 0
+    for item, size in sized:
+        if used and used + size > _MOST_BYTES:
+            groups.append([])
+            used = 0
+        groups[-1].append(item)
+        used += size
+    return groups
+
+
+def _names(names: Collection[str]) -> _native.Names:
+    return _native.Names((ctypes.c_char_p * len(names))(*(it.encode() for it in names)), len(names))

@@ -1,0 +1,144 @@
+"""What a script has changed in its model, beside what it had read."""
+
+import zlib
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from paceline._conditions import Atom
+from paceline._errors import InvalidArgument
+from paceline._packed import Keys
+from paceline.torch._encoding import require_readable
+from paceline.torch._mirror import Mirror
+from paceline.torch._tables import pieces
+from paceline.torch._transfer import Floats, to_host
+
+
+class Change(NamedTuple):
+    """Of a dense table, which has no ids, or of some rows."""
+
+    table: str
+    ids: Keys | None
+    old: Floats
+    new: Floats
+    dtype: torch.dtype  # The model's, to which `old` was rounded.
+
+    def atom(self, values: Floats) -> Atom:
+        return self.table, values if self.ids is None else (self.ids, values)
+
+    def merged(self, present: Floats, keeps_steps: bool, bf16: bool) -> Floats:
+        """What the job is to have, if it has `present` now. Steps since `old` may come on top."""
+        values = self.new
+        if keeps_steps:
+            has_moved = present != self.old
+            for dtype in {self.dtype, torch.bfloat16 if bf16 else self.dtype}:
+                has_moved &= torch.from_numpy(present).to(dtype).float().numpy() != self.old
+            values = np.where(has_moved, values + (present - self.old), values)
+        # A row is written whole, so that `weight[3] = 0` also holds where the row was zero.
+        return np.where(self.new != self.old, values, present) if self.ids is None else values
+
+
+@dataclass
+class Changes:
+    mirror: Mirror
+    parameters: dict[str, Tensor] = field(default_factory=dict)
+    buffers: dict[str, Tensor] = field(default_factory=dict)
+    entries: dict[str, bytes] = field(default_factory=dict)
+    rows: list[Change] = field(default_factory=list)
+
+    @staticmethod
+    def of_state(mirror: Mirror) -> "Changes":
+        """Those that a step would push."""
+        buffers = mirror.buffers.changed(mirror.buffers.all)
+        return Changes(mirror, buffers=buffers, entries=mirror.entries.changed(thorough=True))
+
+    @staticmethod
+    def of_all(mirror: Mirror) -> "Changes":
+        changes = Changes.of_state(mirror)
+        changes.parameters = mirror.changed_parameters()
+        for weight in mirror.stand_ins:
+            for table, (ids, old, new) in weight.edits().items():
+                for at in pieces(*new.shape):
+                    arrays = ids[at].numpy(), old[at].numpy(), new[at].numpy()
+                    changes.rows.append(Change(table, *arrays, weight.dtype))
+        return changes
+
+    def __bool__(self) -> bool:
+        return bool(self.parameters or self.buffers or self.entries or self.rows)
+
+    def copy(self) -> "Changes":
+        """Of the buffers and entries, as they are now."""
+        buffers = {name: it.detach().clone() for name, it in self.buffers.items()}
+        return Changes(self.mirror, buffers=buffers, entries=dict(self.entries))
+
+    def leave_out(self, earlier: "Changes") -> None:
+        self.entries = dict(self.entries.items() - earlier.entries.items())
+        for name, tensor in earlier.buffers.items():
+            if name in self.buffers and torch.equal(self.buffers[name], tensor):
+                del self.buffers[name]
+
+    def weights(self) -> list[Change]:
+        found = []
+        for copies, tensors in (
+            (self.mirror.parameters, self.parameters),
+            (self.mirror.buffers, self.buffers),
+        ):
+            olds, news = to_host(copies.as_read(tensors)), to_host(list(tensors.values()))
+            for (name, tensor), old, new in zip(tensors.items(), olds, news, strict=True):
+                if new.size != old.size:
+                    raise InvalidArgument(
+                        f"{name} has {old.size} values in the job, not {new.size}"
+                    )
+                found.append(Change(name, None, old.reshape(-1), new.reshape(-1), tensor.dtype))
+        return found + self.rows
+
+    def require_readable(self) -> None:
+        for name, value in self.entries.items():
+            require_readable(name, value)
+
+    def footprints(self) -> dict[str, int]:
+        """For each table, a checksum of where it was changed, or 0 if it was in most places."""
+        found = dict.fromkeys(self.entries, 0)
+        counts = {name: it.row_count for it in self.mirror.stand_ins for name in it.tables.dims}
+        places: dict[str, list[Any]] = {}
+        for it in self.weights():
+            own = np.flatnonzero(it.new != it.old) if it.ids is None else it.ids
+            places.setdefault(it.table, []).append(own)
+            counts.setdefault(it.table, it.new.size)
+        for table, parts in places.items():
+            is_most = 2 * sum(map(len, parts)) > (counts[table] or np.inf)
+            found[table] = 0 if is_most else checksum(parts)
+        return found
+
+    def checksum(self) -> int:
+        weights = (it for each in self.weights() for it in (each.ids, each.new) if it is not None)
+        return checksum(weights) ^ checksum(it for _, it in sorted(self.entries.items()))
+
+    def note_written(self) -> None:
+        self.mirror.entries.note_overwritten(self.entries)
+        self._let_go()
+
+    def discard(self, timeout: float | None = None) -> None:
+        """The model gets the job's values in their place."""
+        self.mirror.entries.concede(self.entries)
+        self._let_go()
+        self.mirror.forget_rows()
+        self.mirror.note_write()
+        self.mirror.update(timeout)
+
+    def _let_go(self) -> None:
+        self.mirror.parameters.mark_synced(self.parameters)
+        self.mirror.buffers.mark_synced(self.buffers)
+
+
+def checksum(parts: Iterable[Any]) -> int:
+    """Of bytes and arrays."""
+    total = 0
+    for part in parts:
+        data = part if isinstance(part, bytes) else np.ascontiguousarray(part).data
+        total = zlib.crc32(data, total)
+    return total

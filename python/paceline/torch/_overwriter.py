@@ -1,0 +1,280 @@
+"""Writes a script's changes to the job: whole, once, and over no step that it has not seen."""
+
+import logging
+import secrets
+from collections.abc import Collection
+from typing import NamedTuple
+
+import numpy as np
+
+import paceline
+from paceline._conditions import (
+    Atom,
+    Condition,
+    Conflict,
+    assign_if,
+    bytes_of,
+    in_assignments,
+)
+from paceline._errors import Error, InvalidArgument, RolledBack
+from paceline.torch._changes import Change, Changes
+from paceline.torch._edit_log import Edit, EditLog
+from paceline.torch._entries import TOPIC as ENTRIES
+from paceline.torch._entries import record_of
+from paceline.torch._mirror import Mirror
+from paceline.torch._stored import EDITS
+from paceline.torch._transfer import Floats
+
+_log = logging.getLogger("paceline")
+
+
+class Origin(NamedTuple):
+    """Where and when a script began to make a change."""
+
+    line: str
+    since: int  # A later rollback has undone what it began from.
+    edits: Collection[int] = ()  # Those that it began from.
+    loaded: int | None = None  # A checksum of what load_state_dict() was given.
+
+
+class Overwriter:
+    """Under DDP each rank changes a model of its own. Here a late one would change the result.
+
+    So a worker's edit is a repeat if another has made it, from the same line of the script, and
+    this worker has neither matched that edit yet nor trained a whole loop on it.
+    """
+
+    def __init__(
+        self, mirror: Mirror, worker: paceline.Worker, rank: int | None, job_had_trained: bool
+    ) -> None:
+        self._mirror, self._worker, self._rank = mirror, worker, rank
+        self._job_had_trained = job_had_trained
+        self.epoch: str | None = None
+        self.in_loop = self._has_looped = False
+        # A rank that starts late has yet to come to the edits at the start of the script.
+        edits = EditLog.read(mirror.observer).edits
+        self._known = {
+            it.id for it in edits if not it.at_start or None in (rank, it.rank) or it.rank == rank
+        }
+        self._older = {it.id for it in edits}  # They may be of an earlier launch.
+        self._before_loop: set[int] = set()
+        self._trained_on: set[int] = set()
+        self._matched: set[int] = set()
+
+    def begin_loop(self) -> None:
+        log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
+        if log.pieces_left:
+            raise Error(
+                f"worker '{log.edits[-1].worker}' has overwritten only part of the job's weights. "
+                "Load them all in `with optimizer.editing():`, or roll the job back"
+            )
+        self._before_loop, self._has_looped = log.ids, True
+        self._matched &= log.ids
+
+    def end_loop(self, has_stepped: bool, timeout: float | None) -> None:
+        self._known |= self._before_loop
+        if has_stepped:
+            self._trained_on = EditLog.read(self._mirror.observer, timeout).ids
+
+    def overwrite(self, changes: Changes, origin: Origin) -> None:
+        """For an edit, or a load by a worker that has trained."""
+        edit = self._describe(changes, origin, is_warm_start=False)
+        while True:
+            log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
+            if self._is_repeat(edit, log, changes):
+                return changes.discard()
+            if not changes:
+                return None
+            # Two differences from one base would add up, so there the later edit wins.
+            contested = {
+                table for it in log.edits if it.id not in origin.edits for table in it.footprints
+            }
+            merges = None if edit.is_load else contested
+            conflict = self._write(changes, edit, log, Condition(origin.since), merges)
+            if conflict == Conflict.ROLLED_BACK:
+                return self.undo(may_raise=not self.in_loop)
+            if not conflict:
+                return None
+
+    def warm_start(self, changes: Changes, origin: Origin) -> bool:
+        """False, with the changes still in the model, if they would erase a step."""
+        edit, untrained = self._describe(changes, origin, is_warm_start=True), True
+        while True:
+            log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
+            is_made = not log.pieces_left and any(self._is_same_start(edit, it) for it in log.edits)
+            if is_made and (not untrained or self._is_same_start(edit, log.edits[-1])):
+                if self._job_had_trained:
+                    _log.warning("the job began with these weights, and goes on from its own")
+                changes.discard()
+                return True
+            if not untrained and not self._erases_no_step(changes):
+                return False
+            condition = Condition(origin.since, untrained=untrained)
+            conflict = self._write(changes, edit, log, condition, merges=None)
+            if conflict == Conflict.ROLLED_BACK:
+                self.undo(may_raise=True)
+            if not conflict:
+                return True
+            untrained &= conflict != Conflict.TRAINED
+
+    def save(self, changes: Changes, may_raise: bool, timeout: float | None) -> None:
+        """For buffers and entries that were changed outside any step."""
+        changes.require_readable()
+        atoms = [it.atom(it.new) for it in changes.weights()] + self._records(changes)
+        condition = Condition(self._mirror.since, written=[ENTRIES] * bool(changes.entries))
+        for piece in in_assignments((it, bytes_of(it)) for it in atoms):
+            if assign_if(self._worker, piece, condition, timeout).conflict:
+                return self.undo(may_raise, timeout)
+        return changes.note_written()
+
+    def undo(self, may_raise: bool, timeout: float | None = None) -> None:
+        self._mirror.note_write()
+        self._mirror.refresh(timeout)
+        text = "the job was rolled back before it had this script's changes to the model"
+        if may_raise:
+            raise RolledBack(f"{text}. The model now has the job's values: make them again")
+        _log.warning("%s, which are undone with the rest", text)
+
+    def _describe(self, changes: Changes, origin: Origin, is_warm_start: bool) -> Edit:
+        changes.require_readable()
+        return Edit(
+            id=secrets.randbits(48),
+            worker=self._worker.name,
+            rank=self._rank,
+            line=origin.line,
+            epoch=None if self.in_loop else self.epoch,
+            at_start=not self._has_looped,
+            is_warm_start=is_warm_start,
+            is_load=origin.loaded is not None,
+            checksum=changes.checksum() if origin.loaded is None else origin.loaded,
+            footprints=changes.footprints(),
+        )
+
+    def _is_repeat(self, edit: Edit, log: EditLog, changes: Changes) -> bool:
+        """It raises where a repeat may also be meant as a second edit."""
+        known = self._before_loop if self.in_loop else self._known
+        others = [
+            it
+            for it in (log.edits[:-1] if log.pieces_left else log.edits)
+            if it.id not in self._matched
+            and (it.id not in known or (edit.epoch is not None and it.epoch == edit.epoch))
+            and (edit.is_like(it) or (not changes and it.line == edit.line))
+        ]
+        self._matched.update(it.id for it in (others if self.in_loop else others[:1]))
+        if not others or not changes:
+            return False
+        if self.in_loop:
+            return True
+        first = others[0]
+        if first.checksum == edit.checksum and (first.id not in self._older or edit.epoch):
+            # A load also means to undo this worker's steps since the other's.
+            return not (edit.is_load and first.id in self._trained_on)
+        is_same_epoch = edit.epoch is not None and first.epoch == edit.epoch
+        is_of_start = edit.at_start and first.at_start and not self._job_had_trained
+        if not edit.is_load and (is_same_epoch or is_of_start):
+            return True
+        changes.discard()
+        raise InvalidArgument(
+            f"worker '{first.worker}' has already changed the job's weights at {edit.line}. Ranks "
+            "share one model, so this would change them twice. Make the change on one rank, or in "
+            "an epoch of optimizer.epochs()"
+        )
+
+    def _is_same_start(self, edit: Edit, other: Edit) -> bool:
+        """A restart with nobody else at work is told, since it may be a second experiment."""
+        is_alone = self._job_had_trained and not self._rank and self._worker.live_workers <= 1
+        if not other.is_warm_start or other.worker == edit.worker or is_alone:
+            return False
+        if other.checksum == edit.checksum:
+            return True
+        # Ranks that draw their weights by hand start from rank 0's.
+        by_hand = not edit.is_load and not other.is_load and bool(self._rank) and other.rank == 0
+        return by_hand and edit.footprints.keys() <= other.footprints.keys()
+
+    def _erases_no_step(self, changes: Changes) -> bool:
+        """As with a frozen layer, which one rank loads while the others take their first steps."""
+        mirror = self._mirror
+        if self._job_had_trained:
+            return False
+        trained = {name for name, it in mirror.parameters.trained.items() if it.requires_grad}
+        trained |= {name for it in mirror.stand_ins if it.requires_grad for name in it.tables.dims}
+        weights = changes.weights()
+        if any(it.table in trained for it in weights):
+            return False
+        mirror.entries.fill(mirror.observer, overwrite=False)
+        buffers = [it for it in weights if it.table in changes.buffers]
+        present = mirror.observer.read({it.table: None for it in buffers})
+        is_still = all(np.array_equal(present[it.table], it.old) for it in buffers)
+        return is_still and not changes.entries.keys() & mirror.entries.places.keys()
+
+    def _records(self, changes: Changes) -> list[Atom]:
+        kept = self._mirror.entries.kept
+        return [kept.atom(record_of(name), value) for name, value in changes.entries.items()]
+
+    def _write(
+        self,
+        changes: Changes,
+        edit: Edit,
+        log: EditLog,
+        condition: Condition,
+        merges: Collection[str] | None,
+    ) -> Conflict:
+        """Unless `merges` is None, steps since the read are kept, but in those tables' changes."""
+        sized: list[tuple[Change | Atom, int]]
+        sized = [(it, bytes_of(it.atom(it.new))) for it in changes.weights()]
+        sized += [(it, bytes_of(it)) for it in self._records(changes)]
+        pieces = in_assignments(sized)
+        written = [EDITS, *[ENTRIES] * bool(changes.entries)]
+        condition = condition._replace(watched=[EDITS], written=written)
+        left = len(pieces)
+        while left:
+            piece = [*pieces[-left], log.atom_with(edit, left - 1)]
+            conflict = self._send(piece, condition._replace(base=log.version), merges)
+            if conflict and (left == len(pieces) or conflict == Conflict.ROLLED_BACK):
+                return conflict
+            left -= not conflict
+            log = EditLog.read(self._mirror.observer) if left else log
+            is_ousted = left and [it.id for it in log.edits[-1:]] != [edit.id]
+            if conflict == Conflict.TRAINED or is_ousted:
+                raise Error(
+                    "other workers went on while these weights of over 1 GiB were being written, "
+                    "so the job has only part of them. Load them before making the optimizer, or "
+                    "in `with optimizer.editing():`"
+                )
+        self._matched.add(edit.id)
+        changes.note_written()
+        self._mirror.forget_rows()
+        self._mirror.note_write()
+        return Conflict.NONE
+
+    def _send(
+        self, piece: list[Change | Atom], condition: Condition, merges: Collection[str] | None
+    ) -> Conflict:
+        weights = [it for it in piece if isinstance(it, Change)]
+        records = [it for it in piece if not isinstance(it, Change)]
+        if merges is None or not weights:
+            atoms = [it.atom(it.new) for it in weights]
+            return assign_if(self._worker, atoms + records, condition).conflict
+        present, tables = _read(self._mirror.observer, weights), self._mirror.observer.tables()
+        is_averaged = self._mirror.is_averaged
+        merged = [
+            it.merged(now, not is_averaged and it.table not in merges, tables[it.table].bf16)
+            for it, now in zip(weights, present, strict=True)
+        ]
+        atoms = [it.atom(values) for it, values in zip(weights, merged, strict=True)]
+        exact = condition._replace(unchanged=True)
+        conflict = assign_if(self._worker, atoms + records, exact).conflict
+        if conflict != Conflict.CHANGED:
+            return conflict
+        # A busy job never stands still, so it gets the differences, which round.
+        atoms = [it.atom(new - now) for it, new, now in zip(weights, merged, present, strict=True)]
+        added = condition._replace(added={it.table for it in weights})
+        return assign_if(self._worker, atoms + records, added).conflict
+
+
+def _read(observer: paceline.Observer, weights: list[Change]) -> list[Floats]:
+    dense = observer.read({it.table: None for it in weights if it.ids is None})
+    return [
+        dense[it.table] if it.ids is None else observer.read({it.table: it.ids})[it.table]
+        for it in weights
+    ]

@@ -1,0 +1,36 @@
+"""The servers add an edit's differences to whatever the weights have become."""
+
+import numpy as np
+import pytest
+
+import paceline
+from paceline._conditions import Condition, Conflict, assign_if
+
+SIZE = 2**19 + 777  # Several pages on each shard.
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"optimizer": paceline.Adam(lr=0.1), "average": 0.9},
+        {"optimizer": paceline.Shampoo(lr=0.1), "shape": (5, SIZE // 5)},
+    ],
+)
+def test_differences_are_added_beside_values_that_are_assigned(options):
+    draw = np.random.default_rng(0)
+    with paceline.local_cluster(2, spares=0) as job, paceline.connect(job) as worker:
+        worker.dense("tower", SIZE, init=paceline.Normal(1), **options)
+        worker.sparse("rows", 2, init=paceline.Normal(1), optimizer=paceline.SGD(lr=1))
+        worker.dense("other", 1, values=[5])
+        worker.begin().push({"rows": ([1], [[1, 2]])}).wait()
+        queries = {"tower": None, "rows": [1, 2], "other": None}
+        before = paceline.observe(job).read(queries)
+        tower, rows = draw.random(SIZE, np.float32), draw.random((2, 2), np.float32)
+        atoms = [("tower", tower), ("rows", ([1, 2], rows)), ("other", [7])]
+        stale = Condition(since=0, base=before.version - 1, unchanged=True)
+        assert assign_if(worker, atoms, stale).conflict == Conflict.CHANGED
+        assert not assign_if(worker, atoms, Condition(since=0, added=["tower", "rows"])).conflict
+        after = paceline.observe(job).read(queries)
+    expected = {"tower": before["tower"] + tower, "rows": before["rows"] + rows, "other": [7]}
+    np.testing.assert_equal(dict(after), expected)

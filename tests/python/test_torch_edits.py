@@ -1,0 +1,368 @@
+"""Warm starts, loads and edits are whole, once only, and erase no step that they have not seen.
+
+One thread drives the workers in turn, in async mode, so that the order of events is the test's.
+"""
+
+import copy
+
+import pytest
+import torch
+from torch import nn
+from torch.testing import assert_close
+from torch_support import in_threads, sgd
+
+import paceline
+import paceline.torch as pt
+from paceline import _conditions
+from paceline.torch import _edit_log, _overwriter
+
+
+class Model(nn.Module):
+    """Each step adds 1 to every weight but the frozen one."""
+
+    def __init__(self, value=8.0):
+        super().__init__()
+        self.rows, self.top = nn.Embedding(4, 1), nn.Parameter(torch.full((4,), value))
+        self.frozen = nn.Parameter(torch.full((1,), value), requires_grad=False)
+        self.register_buffer("count", torch.tensor(0))
+        nn.init.constant_(self.rows.weight, value)
+
+    def forward(self):
+        return -self.rows(torch.arange(4)).sum() - self.top.sum()
+
+
+class Rank:
+    def __init__(self, job, rank):
+        self.model, self.worker = pt.convert(Model()), paceline.connect(job)
+        inner = torch.optim.SGD([self.model.rows.weight, self.model.top], 1)
+        options = {"reduction": "sum", "age_aware": False, "rank": rank}
+        self.optimizer = pt.Optimizer(inner, self.model, self.worker, **options)
+
+    def train(self, steps=1):
+        for _ in self.optimizer.steps(range(steps)):
+            self.step()
+
+    @torch.enable_grad()
+    def step(self):
+        self.optimizer.zero_grad()
+        self.model().backward()
+        self.optimizer.step()
+
+    def edit(self, change):
+        with self.optimizer.editing(), torch.no_grad():
+            change(self.model)
+
+    def load(self, value):
+        self.model.load_state_dict(Model(value).state_dict())
+
+
+def halve(model):
+    model.top.mul_(0.5)
+    model.rows.weight.mul_(0.5)
+
+
+def weights(job):
+    read = paceline.observe(job).read({"top": None, "rows.weight": range(4)})
+    assert read["top"].tolist() == read["rows.weight"].ravel().tolist()
+    return read["top"].tolist()
+
+
+@pytest.fixture
+def job():
+    with paceline.local_cluster(2, replicas=1, spares=0, mode="async", durability="memory") as job:
+        yield job
+
+
+@pytest.fixture
+def ranks(job):
+    both = Rank(job, 0), Rank(job, 1)
+    yield both
+    for each in both:
+        each.worker.close()
+
+
+def test_a_late_copy_of_a_warm_start_does_nothing_and_another_is_refused(job, ranks):
+    first, second = ranks
+    first.load(2.0)
+    first.train()
+    second.load(2.0)
+    assert second.model.top.tolist() == weights(job) == [3] * 4
+    with pytest.raises(ValueError, match="the job has trained"):
+        second.load(5.0)
+    assert second.model.top.tolist() == weights(job) == [3] * 4
+
+
+def test_a_warm_start_works_after_a_change_of_mode_has_moved_the_clock(job):
+    paceline.set_mode("lockstep", job)
+    with paceline.connect(job) as idle:
+        idle.begin().push().wait()
+    with (rank := Rank(job, 0)).worker:
+        rank.load(2.0)
+    assert weights(job) == [2] * 4
+
+
+def test_ranks_that_draw_their_weights_by_hand_start_from_rank_0s(job, ranks):
+    for value, rank in zip((2, 5), ranks, strict=True):
+        nn.init.constant_(rank.model.top, value)
+        nn.init.constant_(rank.model.rows.weight, value)
+        rank.train()
+    assert weights(job) == [4] * 4
+
+
+def test_a_frozen_layer_may_be_loaded_while_others_take_their_first_steps(job, ranks):
+    first, second = ranks
+    seen = []
+    for index in second.optimizer.steps(range(50)):
+        second.step()
+        second.optimizer.ticket.wait()
+        seen.append(second.model.frozen.item())
+        if index == 0:
+            first.model.load_state_dict({"frozen": torch.ones(1)}, strict=False)
+    assert (seen[0], seen[-1], weights(job)) == (8, 1, [58] * 4)
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_an_edit_keeps_the_steps_that_others_save_meanwhile(job, ranks, monkeypatch, is_busy):
+    first, second = ranks
+    first.train()
+    with first.optimizer.paused():
+        second.train()
+    if is_busy:  # A step comes between the last read and the write, too.
+        read = _overwriter._read
+        monkeypatch.setattr(_overwriter, "_read", lambda *it: (read(*it), second.train())[0])
+    with first.optimizer.editing(), torch.no_grad():
+        first.model.top[3] = first.model.rows.weight[3] = 0
+        second.train()
+    assert weights(job) == [11 + is_busy] * 3 + [1 + is_busy]
+
+
+def test_two_workers_that_reset_one_weight_at_once_leave_it_reset(job, ranks):
+    first, second = ranks
+    with first.optimizer.editing(), torch.no_grad():
+        first.model.top[0] = first.model.rows.weight[0] = 0
+        with second.optimizer.editing():
+            second.model.top[:2] = second.model.rows.weight[:2] = 0
+    assert weights(job) == [0, 0, 8, 8]
+
+
+def test_a_table_that_was_taken_before_the_block_can_be_edited_in_it(job, ranks):
+    first, second = ranks
+    rows = first.model.rows.weight.data
+    second.train()
+    with first.optimizer.editing():
+        first.model.top.data[1] = rows[1] = 0
+    assert weights(job) == [9, 0, 9, 9]
+
+
+def test_a_late_rank_does_not_halve_the_weights_again(job, ranks):
+    for rank in ranks:
+        rank.train()
+    ranks[1].edit(halve)
+    with pytest.raises(ValueError, match="on one rank"):
+        ranks[0].edit(halve)
+    assert ranks[0].model.top.tolist() == weights(job) == [5] * 4
+    ranks[0].train()
+    ranks[0].edit(halve)
+    assert weights(job) == [3] * 4
+
+
+def test_ranks_may_each_edit_their_own_rows(job, ranks):
+    def reset(model, row):
+        model.top[row] = model.rows.weight[row] = 0
+
+    for row, rank in enumerate(ranks):
+        rank.train()
+        rank.edit(lambda model, row=row: reset(model, row))
+    assert weights(job) == [1, 0, 10, 10]
+
+
+def test_an_edit_that_every_rank_makes_after_a_step_counts_once(job, ranks):
+    for _ in zip(*(rank.optimizer.steps(range(2)) for rank in ranks), strict=True):
+        for rank in ranks:
+            rank.step()
+            rank.optimizer.ticket.wait()
+        for rank in ranks:
+            rank.edit(halve)
+    assert weights(job) == [3.5] * 4
+
+
+def test_an_edit_in_an_epoch_counts_once_for_all_ranks_and_restarts(job):
+    class CrashError(Exception):
+        pass
+
+    def script(rank, crashes=False):
+        with rank.worker:
+            for epoch in rank.optimizer.epochs("run", 2):
+                for _ in rank.optimizer.steps(paceline.Pass(f"epoch {epoch}", 2, 1)):
+                    rank.step()
+                rank.edit(halve)
+                if crashes:
+                    raise CrashError
+
+    with pytest.raises(CrashError):
+        script(Rank(job, 0), crashes=True)
+    both = Rank(job, 0), Rank(job, 1)
+    for rank in both:
+        rank.worker.barrier("run", 0)
+    in_threads(*(lambda rank=rank: script(rank) for rank in both))
+    assert weights(job) == [3.5] * 4
+
+
+def test_a_restart_that_skips_a_pass_does_not_edit_again(job):
+    def script():
+        with (rank := Rank(job, 0)).worker:
+            for _ in rank.optimizer.steps(paceline.Pass("day", 2, 1)):
+                rank.step()
+            rank.edit(halve)
+
+    script()
+    with pytest.raises(ValueError, match="has trained nothing"):
+        script()
+    assert weights(job) == [5] * 4
+
+
+@pytest.mark.parametrize("still_trains", [False, True])
+def test_a_late_ranks_load_undoes_its_own_steps_and_not_the_next_loops(job, ranks, still_trains):
+    first, second = ranks
+    for rank in ranks:
+        rank.train()
+    if still_trains:
+        for _ in second.optimizer.steps(range(1)):
+            first.load(2.0)
+            second.step()
+    else:
+        first.load(2.0)
+        first.train()
+    second.load(2.0)
+    assert weights(job) == [2 if still_trains else 3] * 4
+
+
+def test_a_load_overwrites_what_others_have_trained_since_the_last_read(job, ranks):
+    first, second = ranks
+    first.train()
+    best = copy.deepcopy(first.model.state_dict())
+    second.train()
+    first.model.load_state_dict(best)
+    assert weights(job) == [9] * 4
+
+
+def test_an_edit_brings_back_nothing_that_a_rollback_has_undone(job, ranks, tmp_path):
+    first, _ = ranks
+    paceline.checkpoint(tmp_path / "saved", job)
+    first.train(2)
+
+    def halve_during_rollback(model):
+        halve(model)
+        in_threads(lambda: paceline.restore(tmp_path / "saved", job, replace=True))
+
+    with pytest.raises(paceline.RolledBack):
+        first.edit(halve_during_rollback)
+    assert weights(job) == [8] * 4
+    first.edit(halve)
+    assert weights(job) == [4] * 4
+
+
+def test_an_edit_in_a_step_leaves_the_steps_buffers_to_it(up):
+    cluster = up(replicas=1, spares=0, durability="memory", mode="async")
+    with (rank := Rank(cluster.job, 0)).worker:
+        for index, _ in enumerate(rank.optimizer.steps(range(2))):
+            rank.model.count += 1
+            rank.edit(lambda model: model.frozen.zero_())
+            if index == 1:
+                cluster.run("evict", rank.worker.name)
+            rank.step()
+        rank.optimizer.refresh()
+        assert rank.model.count == 2
+
+
+def test_weights_beyond_one_assignment_hold_others_back_until_they_are_whole(
+    job, ranks, monkeypatch
+):
+    first, second = ranks
+    monkeypatch.setattr(_conditions, "_MOST_BYTES", 16)
+    monkeypatch.setattr(_edit_log, "_SECONDS_FOR_A_PIECE", 0)
+    send, pieces = _overwriter.Overwriter._send, []
+
+    def send_one(*arguments):
+        pieces.append(arguments)
+        if len(pieces) == 2:
+            raise KeyboardInterrupt
+        return send(*arguments)
+
+    monkeypatch.setattr(_overwriter.Overwriter, "_send", send_one)
+    with pytest.raises(KeyboardInterrupt):
+        first.load(2.0)
+    with pytest.raises(paceline.Error, match="only part of the job's weights"):
+        second.train()
+    first.load(2.0)
+    second.train()
+    assert weights(job) == [3] * 4
+
+
+def test_a_worker_that_is_late_with_a_grown_vocabulary_adds_no_rows(job, monkeypatch):
+    def day(rows):
+        model = pt.convert(nn.Embedding.from_pretrained(torch.zeros(rows, 1), freeze=False))
+        with paceline.connect(job) as worker:
+            options = {"reduction": "sum", "age_aware": False, "strict": False}
+            optimizer = pt.Optimizer(sgd(model, 1), model, worker, **options)
+            for _ in optimizer.steps(range(1)):
+                (-model(torch.tensor([rows - 1]))).backward()
+                optimizer.step()
+            return model(torch.tensor([rows - 1])).item()
+
+    def overtaken(*arguments):
+        monkeypatch.undo()
+        assert day(4) == 1
+        return pt._start._new_rows(*arguments)
+
+    day(2)
+    monkeypatch.setattr(pt._start, "_new_rows", overtaken)
+    assert day(4) == 2
+
+
+@pytest.mark.parametrize("block", ["paused", "editing"])
+def test_an_export_in_a_block_that_has_yet_to_write_is_refused(job, ranks, tmp_path, block):
+    first, _ = ranks
+    first.train()
+    with getattr(first.optimizer, block)():
+        paceline.export(tmp_path / "before", job)
+        first.load(2.0)
+        with pytest.raises(ValueError, match="after it"):
+            paceline.export(tmp_path / "during", job)
+    assert weights(job) == [2] * 4
+
+
+@pytest.mark.parametrize("refreshes", [False, True])
+def test_a_script_that_takes_no_step_saves_its_buffers_or_is_told(job, refreshes):
+    with (rank := Rank(job, 0)).worker:
+        rank.train()
+    rank = Rank(job, 0)
+    if refreshes:
+        rank.optimizer.refresh()
+    rank.model.count.fill_(7)
+    if refreshes:
+        rank.worker.close()
+    else:
+        with pytest.raises(ValueError, match=r"count.*editing"):
+            rank.worker.close()
+    pt.attach(attached := Model(), job)
+    assert_close(attached.count, torch.tensor(7 * refreshes))
+
+
+def test_a_restart_with_nothing_left_to_train_keeps_the_jobs_buffers(job):
+    for _ in range(2):
+        with (rank := Rank(job, 0)).worker:
+            rank.model.count.fill_(1)
+            for _ in rank.optimizer.steps(paceline.Pass("day", 2, 1)):
+                rank.model.count += 1
+                rank.step()
+    pt.attach(attached := Model(), job)
+    assert attached.count == 3
+
+
+def test_a_closed_worker_may_still_edit(job):
+    Rank(job, 0).worker.close()
+    with (rank := Rank(job, 1)).worker:
+        rank.train()
+    rank.edit(lambda model: (halve(model), model.frozen.zero_(), model.count.add_(1)))
+    assert weights(job) == [4.5] * 4
