@@ -108,9 +108,8 @@ Message Operator::FetchPiece(const pb::Node& replica, const pb::ImageRequest& re
     const auto reply = replies.find(peer);
     if (reply == replies.end()) return false;
     const pb::ImagePiece& piece = reply->second.envelope.image_piece();
-    return piece.pieces() == 0 ||
-           (piece.piece() == request.piece() &&
-            (request.version() == 0 || piece.version() == request.version()));
+    return piece.piece() == request.piece() &&
+           (request.version() == 0 || piece.version() == request.version());
   };
   return driver_
       ->Ask("for an image from " + replica.name(), {replica}, message, DeadlineAfter(timeout),

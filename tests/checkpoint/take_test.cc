@@ -118,6 +118,19 @@ TEST_F(TakeTest, AScheduleKeepsTheLastFewAndSparesWhatIsNotItsOwn) {
   EXPECT_TRUE(exists(series / "notes.txt"));
 }
 
+TEST_F(TakeTest, ASeriesSparesACheckpointWhileItIsRead) {
+  StartCluster({.shards = 1, .replicas = 1});
+  const fs::path series = scratch() / "series";
+  const fs::path first = AddToSeries(AccessTo(job()), series, 1).folder();
+  {
+    const Checkpoint read = OpenCheckpoint(first);
+    AddToSeries(AccessTo(job()), series, 1);
+    EXPECT_NO_THROW(read.Verify());
+  }
+  AddToSeries(AccessTo(job()), series, 1);
+  EXPECT_FALSE(exists(first));
+}
+
 TEST_F(TakeTest, ASeriesRotatesTheCheckpointsOfJobsThatThisOneGoesOnFrom) {
   const fs::path series = scratch() / "series";
   for (const char* run : {"first", "second", "third"}) {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "core/protocol/client/restore_script.h"
 #include "ledger/rounds.h"
 
 namespace paceline {
@@ -52,6 +53,29 @@ TEST_F(Restores, EveryoneBeginsAtOneClockAndAPendingModeChangeStillComes) {
   EXPECT_EQ(Worker("new").next_clock(), 1);
   EXPECT_EQ(BoundAt(state().schedule(), 4), 3);
   EXPECT_EQ(BoundAt(state().schedule(), 5), kLockstep);
+}
+
+// Two restores of one checkpoint may mix their uploads in any order.
+TEST_F(Restores, NoRowOfTheArchiveIsSentWithTwoValues) {
+  pb::WorkerRecord outdated = saved_.workers(0);
+  outdated.set_cursor("part-1");
+  SliceBuilder slices(1);
+  AddRows(EntryOf(outdated).value(), slices);
+  const Payload archive = slices.Finish().front();
+  const auto for_each_section = [&](const auto& /*tables*/, const auto& visit) {
+    for (const Section& section : DecodeSlice(archive)) visit(section);
+  };
+  std::vector<std::string> cursors;
+  const auto send = [&](const pb::Command& /*command*/, const std::vector<Payload>& upload) {
+    if (upload.empty()) return;
+    for (const Section& section : DecodeSlice(upload.front())) {
+      pb::WorkerRecord worker;
+      ASSERT_TRUE(worker.ParseFromString(RecordIn(section.values).value()));
+      cursors.push_back(worker.cursor());
+    }
+  };
+  RestoreScript({1, saved_, 0, for_each_section}, {.replace = true}).SendTheRest({}, {send, [] {}});
+  EXPECT_THAT(cursors, testing::ElementsAre("part-7"));
 }
 
 TEST_F(Restores, AWorkerThatJoinsInTheSameRoundComesFirst) {

@@ -1,11 +1,35 @@
 #include "admin/checkpoint/checkpoint.h"
 
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include "core/model/block_layout.h"
+#include "core/model/section_shape.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/wire/message.h"
 
 namespace paceline {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+// A shared layer may hold the same bits from when the table was kept in other blocks.
+Section Fitted(Section section, const pb::TableSpec& spec, ShardIndex shard,
+               const fs::path& folder) {
+  if (section.kind == SectionKind::kDense || section.kind == SectionKind::kBlockState) {
+    section.layout = LayoutMarkOf(spec);
+  }
+  try {
+    CheckSectionShape(section, spec, shard, SectionUse::kUpload);
+  } catch (const InvalidArgument& error) {
+    RefuseCheckpoint(ShardFile(folder, shard.index),
+                     fmt::format("{}: {}", kForeignFile, error.what()));
+  }
+  return section;
+}
+
+}  // namespace
 
 Checkpoint::Checkpoint(fs::path folder) : folder_(std::move(folder)) {
   const fs::path file = folder_ / kIndexName;
@@ -29,6 +53,16 @@ std::optional<Checkpoint> Checkpoint::TryOpen(const fs::path& folder) {
   }
 }
 
+void Checkpoint::Hold() {
+  hold_ = std::make_shared<const File>(folder_ / kIndexName, O_RDONLY);
+  hold_->Hold();
+}
+
+void Checkpoint::RemoveUnlessHeld(const fs::path& folder) {
+  const File index(folder / kIndexName, O_RDWR);
+  if (index.ExcludeHolders()) fs::remove_all(folder);
+}
+
 ShardFiles Checkpoint::FilesOf(uint32_t shard) const {
   const auto at = static_cast<int>(shard);
   ShardFiles files{folder_, {shard, shards()}, {index_.shard_checksums(at)}};
@@ -48,8 +82,8 @@ void Checkpoint::ForEachSection(const VisitSection& visit,
                                 const VisitSection& visit_archive) const {
   for (uint32_t shard = 0; shard < shards(); ++shard) {
     FilesOf(shard).ForEachSection([&](const Section& section) {
-      if (catalog_.contains(section.table)) {
-        visit(section);
+      if (const auto table = catalog_.find(section.table); table != catalog_.end()) {
+        visit(Fitted(section, table->second, {shard, shards()}, folder_));
       } else if (section.table != ArchiveTable()) {
         RefuseCheckpoint(ShardFile(folder_, shard), kForeignFile);
       } else if (visit_archive) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -23,6 +24,10 @@ class Checkpoint {
   static bool IsAt(const std::filesystem::path& folder);
   // None if the index cannot be read.
   static std::optional<Checkpoint> TryOpen(const std::filesystem::path& folder);
+
+  // From here on RemoveUnlessHeld spares it, for as long as this object or a copy lives.
+  void Hold();
+  static void RemoveUnlessHeld(const std::filesystem::path& folder);
 
   const std::filesystem::path& folder() const { return folder_; }
   const pb::CheckpointIndex& index() const { return index_; }
@@ -48,6 +53,7 @@ class Checkpoint {
   pb::CheckpointIndex index_;
   uint64_t id_ = 0;
   Catalog catalog_;
+  std::shared_ptr<const File> hold_;
 };
 
 constexpr const char* kIndexName = "index";

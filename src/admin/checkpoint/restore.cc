@@ -49,7 +49,10 @@ UndoneFiles RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& acc
     settle_all_but(kUploadsInFlight - 1);
     in_flight.push_back(std::async(std::launch::async, run, std::move(command), std::move(upload)));
   };
-  const pb::Outcome begun = run(script.first_command(), {});
+  // With a slice for every shard, it cannot run before each primary has taken one from this
+  // machine.
+  const pb::Outcome begun =
+      run(script.first_command(), std::vector(job.shards(), SliceWithoutSections()));
   script.SendTheRest(begun, {send, [&] { settle_all_but(0); }});
   UndoneFiles undone;
   for (const pb::TakenFile& file : begun.undone_files()) {

@@ -98,7 +98,7 @@ Checkpoint AddToSeries(const JobAccess& access, const fs::path& series, size_t k
   const auto oldest_kept = numbers.end() - static_cast<ptrdiff_t>(keep);
   for (auto number = numbers.begin(); number != oldest_kept; ++number) {
     const fs::path path = PathOf(series, *number);
-    if (Supersedes(newest, path)) fs::remove_all(path);
+    if (Supersedes(newest, path)) Checkpoint::RemoveUnlessHeld(path);
   }
   RemoveDraftsBelow(series, *oldest_kept);
   return newest;
@@ -106,7 +106,9 @@ Checkpoint AddToSeries(const JobAccess& access, const fs::path& series, size_t k
 
 Checkpoint OpenCheckpoint(const fs::path& folder) {
   const std::vector<uint64_t> numbers = NumbersIn(folder);
-  return Checkpoint(numbers.empty() ? folder : PathOf(folder, numbers.back()));
+  Checkpoint checkpoint(numbers.empty() ? folder : PathOf(folder, numbers.back()));
+  checkpoint.Hold();
+  return checkpoint;
 }
 
 }  // namespace paceline

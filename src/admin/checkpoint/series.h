@@ -10,10 +10,10 @@
 namespace paceline {
 
 // Takes the series' next checkpoint, and only then removes the oldest beyond `keep`. Those
-// that hold steps which the job has lost are set aside.
+// that hold steps which the job has lost are set aside, and those that are being read stay.
 Checkpoint AddToSeries(const JobAccess& access, const std::filesystem::path& series, size_t keep);
 
-// `folder` is a checkpoint, or a series, which stands for its newest.
+// `folder` is a checkpoint, or a series, which stands for its newest. The result holds it.
 Checkpoint OpenCheckpoint(const std::filesystem::path& folder);
 
 }  // namespace paceline

@@ -7,11 +7,14 @@
 #include <future>
 #include <list>
 #include <stop_token>
+#include <thread>
 
 #include "client/operator.h"
+#include "core/base/hash.h"
 #include "core/base/task_pool.h"
 #include "core/base/wall_clock.h"
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/timing/replication.h"
 #include "runtime/config/job.h"
 
 namespace paceline {
@@ -19,11 +22,28 @@ namespace {
 
 constexpr size_t kThreads = 4;
 constexpr int kAttempts = 3;
+// Replicas keep few images, so checkpoints that run together may push each other's out.
+constexpr int kAttemptsIfCrowdedOut = 8;
+constexpr Duration kFirstBackOff = 500ms;
 // A replica that is silent for this long is given up for another.
 constexpr Duration kPieceTimeout = 10s;
+constexpr Duration kSurveyPatience = 2s;
 
-// Those that are up to date come first, and of those the backups: the primary has enough to do.
-std::vector<pb::Node> SourcesOf(const pb::Placement::Shard& shard) {
+// This machine may be cut off from replicas that the job reaches.
+using Answers = std::map<std::string, pb::Status>;
+Answers SurveyReplicas(Operator& job, const pb::Placement& placement) {
+  std::vector<pb::Node> serving;
+  for (const pb::Placement::Shard& shard : placement.shards()) {
+    for (int slot = 0; slot < shard.replicas_size(); ++slot) {
+      if ((shard.serving() >> slot & 1) != 0) serving.push_back(shard.replicas(slot));
+    }
+  }
+  return job.Survey(serving, kSurveyPatience);
+}
+
+// Those that answer come first, of those the ones that are up to date, and of those the backups:
+// the primary has enough to do.
+std::vector<pb::Node> SourcesOf(const pb::Placement::Shard& shard, const Answers& answers) {
   std::vector<pb::Node> sources;
   for (const bool serving : {true, false}) {
     for (int step = 1; step <= shard.replicas_size(); ++step) {
@@ -31,6 +51,8 @@ std::vector<pb::Node> SourcesOf(const pb::Placement::Shard& shard) {
       if (((shard.serving() >> slot & 1) != 0) == serving) sources.push_back(shard.replicas(slot));
     }
   }
+  std::ranges::stable_partition(
+      sources, [&](const pb::Node& node) { return answers.contains(node.name()); });
   return sources;
 }
 
@@ -44,16 +66,18 @@ void Release(Operator& job, const pb::Node& replica, Version version) {
 struct ImageLost : Unavailable {
   using Unavailable::Unavailable;
 };
+struct ImageDropped : ImageLost {
+  using ImageLost::ImageLost;
+};
 
 // Copies one shard's pinned image to its file.
 class ShardCopy {
  public:
   // Finds a replica that has the image, and frees the others: a pinned shard copies each page that
   // it writes, and with two of three unburdened no commit waits for that.
-  ShardCopy(Operator& job, const pb::Placement::Shard& replicas, Version version,
+  ShardCopy(Operator& job, const std::vector<pb::Node>& sources, Version version,
             std::unique_ptr<PieceWriter> file)
       : version_(version), file_(std::move(file)) {
-    const std::vector<pb::Node> sources = SourcesOf(replicas);
     for (const pb::Node& source : sources) {
       source_ = source;
       try {
@@ -75,6 +99,14 @@ class ShardCopy {
     checksum_ = std::exchange(file_, nullptr)->Finish();
   }
 
+  // Asks for a piece that there is not, so that the source keeps the image. On any thread.
+  void Remind(Operator& job) const {
+    Message message;
+    message.envelope.mutable_image_request()->set_version(version_);
+    message.envelope.mutable_image_request()->set_piece(UINT64_MAX);
+    job.Send(source_, std::move(message));
+  }
+
   // Set once the file is whole.
   std::optional<uint64_t> checksum() const { return checksum_; }
   pb::LedgerState Ledger() const { return Parse<pb::ImageHeader>(header_).ledger(); }
@@ -92,7 +124,7 @@ class ShardCopy {
     }
     pieces_ = reply.envelope.image_piece().pieces();
     if (pieces_ == 0) {
-      throw ImageLost(fmt::format("{} no longer holds version {}", source_.name(), version_));
+      throw ImageDropped(fmt::format("{} no longer holds version {}", source_.name(), version_));
     }
     ++next_piece_;
     return std::move(reply.payload);
@@ -107,7 +139,6 @@ class ShardCopy {
   std::optional<uint64_t> checksum_;
 };
 
-// A replica drops an image that nobody asks for, so the shards take turns and none waits long.
 void CopyInTurns(const std::string& job_path, std::list<ShardCopy*> copies,
                  std::stop_source failure) {
   absl::Cleanup stop_the_others = [&] { failure.request_stop(); };
@@ -119,7 +150,8 @@ void CopyInTurns(const std::string& job_path, std::list<ShardCopy*> copies,
   std::move(stop_the_others).Cancel();
 }
 
-void CopyAll(const std::string& job_path, std::vector<ShardCopy>& copies) {
+// A replica drops an image that nobody asks for, and the destination may be slow.
+void CopyAll(Operator& job, const std::string& job_path, std::vector<ShardCopy>& copies) {
   std::vector<std::list<ShardCopy*>> shares(std::min(kThreads, copies.size()));
   for (size_t i = 0; i < copies.size(); ++i) shares[i % shares.size()].push_back(&copies[i]);
   const std::stop_source failure;
@@ -128,7 +160,12 @@ void CopyAll(const std::string& job_path, std::vector<ShardCopy>& copies) {
   for (const auto& share : shares) {
     threads.push_back(std::async(std::launch::async, CopyInTurns, job_path, share, failure));
   }
-  for (std::future<void>& thread : threads) thread.get();
+  for (std::future<void>& thread : threads) {
+    do {
+      for (const ShardCopy& copy : copies) copy.Remind(job);
+    } while (thread.wait_for(timing::kIdleImageLifetime / 4) == std::future_status::timeout);
+    thread.get();
+  }
 }
 
 pb::CheckpointIndex PinAndCopy(Operator& job, const JobAccess& access,
@@ -145,10 +182,12 @@ pb::CheckpointIndex PinAndCopy(Operator& job, const JobAccess& access,
     }
   };
 
+  const Answers answers = SurveyReplicas(job, placement);
   std::vector<ShardCopy> copies;
   for (const pb::Placement::Shard& replicas : placement.shards()) {
     const ShardIndex shard{static_cast<uint32_t>(copies.size()), job.shards()};
-    copies.emplace_back(job, replicas, version, OpenShardFile(out.draft(), shard));
+    copies.emplace_back(job, SourcesOf(replicas, answers), version,
+                        OpenShardFile(out.draft(), shard));
   }
   pb::CheckpointIndex index;
   index.set_job_id(LoadJob(access.path).credentials.job_id);
@@ -157,7 +196,7 @@ pb::CheckpointIndex PinAndCopy(Operator& job, const JobAccess& access,
   index.mutable_ledger()->clear_outcomes();
   if (index.ledger().restoring() != 0) throw InvalidArgument(kHalfRestored);
 
-  CopyAll(access.path, copies);
+  CopyAll(job, access.path, copies);
   for (const ShardCopy& copy : copies) index.add_shard_checksums(copy.checksum().value());
   return index;
 }
@@ -189,8 +228,12 @@ Checkpoint TakeCheckpoint(const JobAccess& access, const std::filesystem::path& 
       if (earlier != nullptr) ShareWith(*earlier, out, index);
       return out.Finish(index);
     } catch (const ImageLost& lost) {
-      if (attempt == kAttempts) throw;
+      const bool dropped = dynamic_cast<const ImageDropped*>(&lost) != nullptr;
+      if (attempt >= (dropped ? kAttemptsIfCrowdedOut : kAttempts)) throw;
       spdlog::warn("starting the checkpoint again: {}", lost.what());
+      if (dropped)
+        std::this_thread::sleep_for(kFirstBackOff * (1 << (attempt - 1)) *
+                                    UnitInterval(RandomId()));
     }
   }
 }

@@ -221,6 +221,14 @@ Payload LayOutSlice(std::span<Draft> drafts) {
   return slice;
 }
 
+Payload SliceWithoutSections() {
+  Payload slice;
+  BlockWriter writer(slice);
+  writer.StartPart(sizeof(Preamble));
+  writer.Take<Preamble>(1).front() = {};
+  return slice;
+}
+
 Payload CopyOf(const Section& section) {
   Draft draft{section.header()};
   Payload slice = LayOutSlice({&draft, 1});

@@ -85,6 +85,9 @@ using Sections = absl::InlinedVector<Section, 4>;
 // Checks the layout but reads no key or value. Throws InvalidArgument.
 Sections DecodeSlice(const Payload& slice);
 
+// It changes nothing, but unlike an empty payload it is sent to its shard.
+Payload SliceWithoutSections();
+
 // A section to be written.
 struct Draft : SectionHeader {
   Bytes ready_values;  // If set, the slice takes these, without a copy unless they are few.

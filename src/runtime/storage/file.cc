@@ -106,6 +106,12 @@ bool File::IsMarkedByAnother() const {
   return whole.l_type != F_UNLCK;
 }
 
+void File::Hold() const { TEMP_FAILURE_RETRY(flock(descriptor_, LOCK_SH)); }
+
+bool File::ExcludeHolders() const {
+  return flock(descriptor_, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
+}
+
 void File::ClaimAsDraftOf(const fs::path& destination) const {
   bool claimed = flock(descriptor_, LOCK_EX | LOCK_NB) == 0;
   if (!claimed && errno != EWOULDBLOCK) {

@@ -35,6 +35,10 @@ class File {
   // Any number of Files may hold a mark. Others can ask about it without getting in their way.
   void Mark() const;
   bool IsMarkedByAnother() const;
+  // Any number of Files may hold one, or a single File keep them all waiting. That fails while
+  // there is a holder. On a file system without locks neither has any effect.
+  void Hold() const;
+  bool ExcludeHolders() const;
   // Locks a draft of `destination`. Throws InvalidArgument if another writer has it. On a file
   // system without locks it makes the draft's ClaimFile instead, which a killed writer leaves.
   void ClaimAsDraftOf(const std::filesystem::path& destination) const;

@@ -1,5 +1,7 @@
 #include "core/protocol/client/restore_script.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "core/protocol/ledger/pass_queue.h"
@@ -140,14 +142,24 @@ void RestoreScript::SendTheRest(const pb::Outcome& begun, const Sink& sink) cons
   Uploads tables(command, target_, sink, std::move(blocked));
   Uploads archive(for_archive, target_, sink);
   PositionFinder positions(begun.names());
+  // The saved ledger is newer than its archive. Each row is sent with one value only, so that
+  // neither an earlier try nor another restore of this checkpoint can put an older one over it.
+  absl::flat_hash_set<ArchiveKey> outdated;
+  for (const ArchiveEntry& entry : overflow_) {
+    for (size_t row = 0; row < RowsOfEntry(entry); ++row) outdated.insert(entry.key + row);
+  }
+  const auto add_archived = [&](const Section& section) {
+    positions.Add(section);
+    if (section.kind != SectionKind::kSparse) return archive.WithCapacity().Add(section);
+    for (size_t row = 0; row < section.rows; ++row) {
+      if (outdated.contains(section.keys[row])) continue;
+      archive.WithCapacity().AddRow(section.table, section.shape, section.keys[row],
+                                    section.Row(row));
+    }
+  };
   source_.for_each_section([&](const Section& section) { tables.WithCapacity().Add(section); },
-                           [&](const Section& section) {
-                             archive.WithCapacity().Add(section);
-                             positions.Add(section);
-                           });
+                           add_archived);
   tables.Flush();
-  archive.Flush();
-  sink.settle();  // The saved ledger is newer than its archive.
   for (const ArchiveEntry& entry : overflow_) AddRows(entry, archive.WithCapacity());
   archive.Flush();
   sink.settle();

@@ -23,12 +23,17 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
   some_are_well_ = false;
   relayed_ = 0;
   std::vector<const Client*> workers;
+  std::vector<const Client*> uploaders;  // A restore, or a closed worker's assignment.
   for (const auto& client : clients.all()) {
     const pb::ClientBeat& beat = client->beat;
     const bool complains = !beat.silent_shards().empty() || !beat.unread_shards().empty();
     if (!complains) client->complains_since.reset();
     if (complains && !client->complains_since) client->complains_since = client->heard;
-    if (!beat.has_worker() || !clients.IsPresent(*client)) continue;
+    if (!clients.IsPresent(*client)) continue;
+    if (!beat.has_worker()) {
+      if (!beat.unreached().empty()) uploaders.push_back(client.get());
+      continue;
+    }
     workers.push_back(client.get());
     if (client->via != 0) ++relayed_;
     // One that is out of items may be parked, and would still take over those of a cut worker.
@@ -43,6 +48,7 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
   for (Reach& shard : shards_) shard.unreached.assign(replicas_.voters(), 0);
   std::vector<Loss> losses(shards_.size());
   for (const Client* worker : workers) Tally(*worker, losses);
+  for (const Client* uploader : uploaders) Tally(*uploader, losses);
   // A change of primary stops every worker for a moment, and a lost packet only one.
   const Duration price = Stretched(timing::kRetransmission);
   // A full queue can drop one connection's packets several times running, but seldom those of many.
@@ -70,7 +76,8 @@ void Complaints::Tally(const Client& client, std::vector<Loss>& losses) {
     const Duration lasted = client.heard - *client.complains_since;
     Loss& loss = losses[shard];
     loss.in_all += lasted;
-    if (client.waited_on_since) loss.in_waiting = std::max(loss.in_waiting, lasted);
+    const bool holds_up = client.waited_on_since || !client.beat.has_worker();
+    if (holds_up) loss.in_waiting = std::max(loss.in_waiting, lasted);
   }
 }
 

@@ -87,6 +87,8 @@ void WriteArchive(const std::optional<std::vector<ArchiveEntry>>& entries, Shard
   if (slices.bytes() > 0) shard.Assign(slices.Finish()[index.index]);
 }
 
+size_t RowsOfEntry(const ArchiveEntry& entry) { return RowsFor(entry.record.size()); }
+
 size_t RowsOfEntry(std::span<const float> first_row) { return RowsFor(WordIn(first_row[0])); }
 
 std::optional<std::string> RecordIn(std::span<const float> rows) {

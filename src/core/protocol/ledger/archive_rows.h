@@ -47,7 +47,9 @@ void AddRows(const ArchiveEntry& entry, SliceBuilder& slices, std::optional<Shar
 void WriteArchive(const std::optional<std::vector<ArchiveEntry>>& entries, ShardIndex index,
                   Shard& shard);
 
-// How many rows an entry takes, going by its first.
+// How many rows an entry takes.
+size_t RowsOfEntry(const ArchiveEntry& entry);
+// The same, going by its first.
 size_t RowsOfEntry(std::span<const float> first_row);
 // None if the rows hold no whole record.
 std::optional<std::string> RecordIn(std::span<const float> rows);
