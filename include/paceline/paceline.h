@@ -284,7 +284,7 @@ class PACELINE_API Worker {
   // The rate in force at this worker's present or next step, before any lr_scale.
   double lr(const Table& table) const;
   // Overwrites weights once this worker's pushes are settled, and keeps the optimizer's state. It
-  // works after close() too. Beyond 32 MiB, others may see some of the rows before the rest.
+  // works after close() too. It is applied whole or not at all, and holds 1 GiB at most.
   void assign(const std::vector<Update>& updates, Timeout timeout = {});
 
   // Each waits at the gate. begin() is textbook SSP: each clock is the last plus one.

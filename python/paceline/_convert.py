@@ -87,9 +87,9 @@ def keys(table: str, given: ArrayLike | None) -> NDArray[np.uint64]:
 
 
 def values(table: str, given: ArrayLike) -> NDArray[np.float32]:
-    """Copies nothing if given contiguous float32."""
+    """Copies nothing if given contiguous, aligned float32."""
     array = np.asarray(given, order="C")
-    if array.dtype == _FLOAT32:
+    if array.dtype == _FLOAT32 and array.flags.aligned:
         return array
     if array.dtype.kind not in "fiub":
         raise InvalidArgument(

@@ -1,7 +1,6 @@
 """Declaring tables, and learning how they were declared."""
 
 import ctypes
-from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Literal
 
@@ -15,9 +14,6 @@ from paceline._table import Arrays, Table
 
 Reduce = Literal["sum", "mean"]
 Rows = tuple[ArrayLike, ArrayLike]
-
-# Iterators that failed to fill a table. What is left of one would make a table with rows missing.
-_spent: list[Iterator[Rows]] = []
 
 
 @dataclass(frozen=True)
@@ -69,26 +65,6 @@ def declare(
     return _native.Handle(
         "worker_declare", worker.pointer, ctypes.byref(spec), _convert.seconds(timeout)
     )
-
-
-def load(
-    worker: _native.Handle, spec: _native.TableSpec, pieces: Iterator[Rows], timeout: float | None
-) -> _native.Handle:
-    name, seconds = spec.name.decode(), _convert.seconds(timeout)
-    if any(pieces is spent for spent in _spent):
-        raise InvalidArgument(f"that iterator is partly used: load table '{name}' from a new one")
-    loader = _native.Handle("worker_load", worker.pointer, ctypes.byref(spec), seconds)
-    wanted = ctypes.c_bool()
-    try:
-        _native.call("loader_wanted", loader.pointer, ctypes.byref(wanted))
-        while wanted and (piece := next(pieces, None)) is not None:
-            arrays = Arrays.of_update(name, spec.dim, piece)
-            _native.call("loader_add", loader.pointer, ctypes.byref(arrays.to_c()), seconds)
-            _native.call("loader_wanted", loader.pointer, ctypes.byref(wanted))
-        return _native.Handle("loader_finish", loader.pointer, seconds)
-    except BaseException:
-        _spent.append(pieces)
-        raise
 
 
 def list_tables(tables: _native.Handle) -> dict[str, TableInfo]:

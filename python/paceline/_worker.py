@@ -15,11 +15,12 @@ from numpy.typing import ArrayLike, NDArray
 
 from paceline import _convert, _loans, _native, _unsaved
 from paceline._declare import Reduce as Reduce
-from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables, load
+from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables
 from paceline._errors import InvalidArgument
 from paceline._files.feed import FileFeed
 from paceline._files.options import FilePass
 from paceline._loader_feed import LoaderFeed, sampler_role
+from paceline._loading import Loads
 from paceline._loops import BatchLoop, Loop, Steps
 from paceline._memory import floats_at
 from paceline._options import Initializer, Optimizer
@@ -45,6 +46,7 @@ class Worker:
             "connect", os.fsencode(job), encoded, group, _convert.seconds(timeout)
         )
         self._catalog = Catalog("worker_table", self._handle)
+        self._loads = Loads(self._handle)
         _connections.add(self._handle)
         chosen = ctypes.c_char_p()
         _native.call("worker_name", self._handle.pointer, ctypes.byref(chosen))
@@ -82,7 +84,7 @@ class Worker:
         spec.options.expire_after = _convert.count("expire_after", expire_after, bits=63)
         spec.min_count = _convert.count("min_count", min_count, bits=8)
         if isinstance(values, Iterator):
-            return self._catalog.add(name, load(self._handle, spec, values, timeout))
+            return self._catalog.add(name, self._loads.load(spec, values, timeout))
         start = Arrays() if values is None else Arrays.of_update(name, spec.dim, values)
         return self._catalog.add(name, declare(self._handle, spec, start, timeout))
 
@@ -130,6 +132,7 @@ class Worker:
         """Overwrites weights, given as for Step.push, and keeps the optimizer's state.
 
         It waits for this worker's pushes, then for its own commit, and works after close too.
+        It is applied whole or not at all, and holds 1 GiB at most.
         """
         request = Request.of_updates(self._catalog, updates)
         seconds = _convert.seconds(timeout)

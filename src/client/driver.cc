@@ -261,9 +261,17 @@ std::string Driver::ObstacleUnderLock() const {
 
 pb::Outcome Driver::Run(std::string_view what, pb::Command command, Deadline deadline,
                         std::vector<Payload> upload) {
-  const uint64_t id =
-      With([&](Session& session) { return session.Submit(std::move(command), std::move(upload)); });
-  return AwaitOutcome(what, id, deadline);
+  const uint64_t fingerprint = FingerprintOf(command, upload);
+  const uint64_t id = With([&](Session& session) {
+    return session.Submit(std::move(command), std::move(upload), fingerprint);
+  });
+  absl::Cleanup abandon = [&] {
+    With([&](Session& session) { session.Abandon(id, fingerprint); });
+  };
+  pb::Outcome outcome = AwaitOutcome(what, id, deadline);
+  std::move(abandon).Cancel();
+  if (!outcome.error().empty()) throw InvalidArgument(outcome.error());
+  return outcome;
 }
 
 pb::Outcome Driver::AwaitOutcome(std::string_view what, uint64_t command, Deadline deadline) {
@@ -273,7 +281,6 @@ pb::Outcome Driver::AwaitOutcome(std::string_view what, uint64_t command, Deadli
     if (taken) outcome = std::move(*taken);
     return taken.has_value();
   });
-  if (!outcome.error().empty()) throw InvalidArgument(outcome.error());
   return outcome;
 }
 

@@ -67,10 +67,11 @@ class Driver final : private NetworkHost<> {
   uint64_t StartRead(ReadPlan& plan, std::optional<Clock> clock, Version pinned);
   void EndRead(uint64_t id);
 
-  // Throws InvalidArgument if the ledger refuses the command.
+  // Throws InvalidArgument if the ledger refuses the command. After a timeout the same call takes
+  // up a write where it is, and any other write or a push follows it.
   pb::Outcome Run(std::string_view what, pb::Command command, Deadline deadline,
                   std::vector<Payload> upload = {});
-  // The same for a command that has been submitted.
+  // For a command that has been submitted. If this throws, the caller must abandon the command.
   pb::Outcome AwaitOutcome(std::string_view what, uint64_t command, Deadline deadline);
   // Learns a view and a catalog that hold all that has been acknowledged.
   // It also waits until `witness`, if that session is still there, knows what this one does.

@@ -161,10 +161,13 @@ void Worker::resume() {
 }
 
 void Worker::stop_job(Timeout timeout) {
-  pb::Command command =
-      state_->With([](Membership& membership) { return membership.StopCommand(); });
+  pb::Command command = state_->With([&](Membership& membership) {
+    if (!state_->unfinished_stop) state_->unfinished_stop = membership.StopCommand();
+    return *state_->unfinished_stop;
+  });
   command.set_author(name());
   state_->driver.Run("to stop the job", std::move(command), DeadlineAfter(timeout));
+  state_->driver.With([&](Session&) { state_->unfinished_stop.reset(); });
 }
 
 void Worker::barrier(std::string_view name, uint64_t number, Timeout timeout) {
@@ -212,6 +215,7 @@ void Worker::clear_stop() {
   state_->With([&](Membership& membership) {
     membership.ClearStop();
     state_->told_stopped = false;
+    state_->unfinished_stop.reset();
   });
 }
 

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "client/catalog.h"
@@ -51,7 +53,11 @@ void Observer::State::RenewHolds(Session& session) {
 }
 
 Snapshot::State::~State() {
-  observer->driver.With([&](Session&) { observer->holds.erase(hold); });
+  if (hold == 0) return;
+  observer->driver.With([&](Session& session) {
+    const auto held = observer->holds.extract(hold);
+    if (!held.empty() && held.mapped().command != 0) session.Abandon(held.mapped().command);
+  });
   Tell(/*release=*/true, base_after);
 }
 
@@ -79,11 +85,17 @@ std::shared_ptr<Snapshot::State> TakeSnapshot(std::shared_ptr<Observer::State> o
   snapshot->observer = std::move(observer);
   snapshot->base_after = request.base();
   Driver& driver = snapshot->observer->driver;
-  driver.With([&](Session& session) {
-    snapshot->hold = session.Submit(std::move(command));
-    snapshot->observer->holds[snapshot->hold];
-  });
+  snapshot->hold =
+      driver.With([&](Session& session) { return session.Submit(std::move(command)); });
+  absl::Cleanup abandon = [&] {
+    if (!driver.With([&](Session& session) { return session.Abandon(snapshot->hold); })) {
+      snapshot->hold = 0;
+    }
+  };
   const pb::Outcome outcome = driver.AwaitOutcome("to take a snapshot", snapshot->hold, deadline);
+  std::move(abandon).Cancel();
+  if (!outcome.error().empty()) throw InvalidArgument(outcome.error());
+  driver.With([&](Session&) { snapshot->observer->holds[snapshot->hold]; });
   snapshot->version = outcome.pinned();
   snapshot->base_version = outcome.pinned_before();
   return snapshot;

@@ -23,7 +23,8 @@ class Operator {
   explicit Operator(const std::string& job, Role role = Role::kOperator);
 
   // Runs a command exactly once, and throws InvalidArgument if the ledger refuses it. Set only its
-  // action. `upload` is empty, or has one slice a shard. After a timeout it may still be run.
+  // action. `upload` is empty, or has one slice a shard. After a timeout it may still be run,
+  // and the same call then waits for that attempt.
   pb::Outcome Run(pb::Command command, Timeout timeout, std::vector<Payload> upload = {});
 
   // From the active coordinator. If none says that it is active, from the best of those that

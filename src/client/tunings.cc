@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 #include "client/catalog.h"
@@ -49,21 +50,24 @@ void ApplyTunings(Driver& driver, const PushOptions& options, std::span<TableRow
     CheckTuning(*table.spec, table.lr_scale, setting.momentum);
   }
   // Hundreds of tables share a few settings, and every step's are kept in the round.
-  std::map<Setting, std::string> groups;
+  std::map<Setting, std::vector<uint32_t>> groups;
   std::string& pushed = step.tables.emplace();
   driver.With([&](const Session& session) {
     for (const TableRows& table : rows) {
       const uint32_t number = session.TableNumber(TableIdOf(table.spec->name()));
       AddTable(pushed, number);
       const Setting& setting = settings[table.spec->name()];
-      if (setting != Setting{}) AddTable(groups[setting], number);
+      if (setting != Setting{}) groups[setting].push_back(number);
     }
   });
   step.lr_scale = options.lr_scale;
   step.clip_norm = options.clip_norm;
-  for (auto& [setting, tables] : groups) {
+  for (auto& [setting, numbers] : groups) {
     pb::Tuning& tuning = step.tunings.emplace_back();
-    tuning.set_tables(std::move(tables));
+    tuning.set_first_table(std::ranges::min(numbers));
+    for (const uint32_t number : numbers) {
+      AddTable(*tuning.mutable_tables(), number - tuning.first_table());
+    }
     if (setting.lr_scale != 1) tuning.set_lr_scale(setting.lr_scale);
     if (setting.momentum) tuning.set_momentum(*setting.momentum);
   }

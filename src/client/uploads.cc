@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "client/catalog.h"
+#include "core/model/size_limits.h"
 
 namespace paceline {
 namespace {
@@ -16,7 +17,6 @@ constexpr uint32_t kMostDoublings = 10;
 
 std::vector<TableRows> CutIntoPieces(const TableRows& rows) {
   const size_t dim = rows.spec->dim();
-  if (dim == 0) return {rows};
   const size_t most = kUploadPieceBytes / (sizeof(uint64_t) + dim * sizeof(float));
   std::vector<TableRows> pieces;
   for (size_t first = 0; first < rows.keys.size(); first += most) {
@@ -54,39 +54,35 @@ void AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline dead
     if (std::ranges::count(tables, table.spec, &TableRows::spec) == 1) continue;
     throw InvalidArgument(fmt::format("the assignment names table '{}' twice", table.spec->name()));
   }
-  std::vector<TableRows> batch;
   size_t bytes = 0;
-  const auto send = [&] {
-    if (batch.empty()) return;
-    pb::Command command;
-    command.mutable_assign();
-    driver.Run("to assign values", std::move(command), deadline,
-               SplitUpload(batch, driver.config().shards));
-    batch.clear();
-    bytes = 0;
-  };
-  for (const TableRows& table : tables) {
-    for (const TableRows& piece : CutIntoPieces(table)) {
-      if (bytes + BytesOf(piece) > kUploadPieceBytes) send();
-      batch.push_back(piece);
-      bytes += BytesOf(piece);
-    }
+  for (const TableRows& table : tables) bytes += BytesOf(table);
+  if (bytes == 0) return;
+  if (bytes > kMaxStepBytes) {
+    throw InvalidArgument(
+        fmt::format("an assignment is applied whole, so it holds {} GiB at most, and this one has "
+                    "{} bytes: assign its tables or rows in several calls",
+                    kMaxStepBytes >> 30, bytes));
   }
-  send();
+  pb::Command command;
+  command.mutable_assign();
+  command.set_author(driver.config().worker_name);
+  driver.Run("to assign values", std::move(command), deadline,
+             SplitUpload(tables, driver.config().shards));
 }
 
 TableLoad::TableLoad(Driver& driver, pb::TableSpec spec, Deadline deadline)
     : driver_(driver), spec_(std::move(spec)) {
-  Send({}, deadline);
+  pb::Command::Load first;
+  first.set_afresh(true);
+  Send(first, deadline);
   for (pb::TableRecord seen = Record(); seen.loader() != 0 && !wanted(); seen = Record()) {
     if (AwaitProgress(seen, deadline)) continue;
     driver_.Log(
         fmt::format("the worker that was loading table '{}' has stalled, so this one offers to "
                     "load it afresh",
                     spec_.name()));
-    pb::Command::Load take_over;
-    take_over.set_take_over_at(seen.changed_version());
-    Send(std::move(take_over), deadline);
+    first.set_take_over_at(seen.changed_version());
+    Send(first, deadline);
   }
 }
 

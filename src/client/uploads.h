@@ -8,13 +8,14 @@
 
 namespace paceline {
 
-// What one command carries, unless a single dense table is larger.
+// What one command of a load carries.
 constexpr size_t kUploadPieceBytes = size_t{32} << 20;
 
 size_t BytesOf(const TableRows& rows);
 // Throws InvalidArgument for a wrong length, or a value that is not finite.
 void CheckUpload(const TableRows& rows);
 
+// In one command, so that it is applied whole or not at all.
 void AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline deadline);
 
 // One worker's turn at filling a new sparse table. The ledger takes pieces from one session at a

@@ -229,7 +229,7 @@ void Worker::close(Timeout timeout) {
     if (worker.told_replaced) return true;
     worker.ThrowIfReplaced(membership);
     if (!std::exchange(worker.closing, true)) membership.Leave();
-    return membership.state() == Membership::State::kLeft;
+    return membership.state() == Membership::State::kLeft && !session.Withdrawing();
   });
   worker.driver.Stop();
   ThrowForUnseenDrops(worker);

@@ -54,6 +54,7 @@ struct Worker::State {
   TowerReads towers{driver, reader};
   const std::string job;
   bool told_rate = false;
+  std::unique_ptr<Driver> visitor;  // After close(), until its assignment has ended.
 
   // The driver's lock guards the rest.
   std::optional<OpenStep> latest;  // The last step begun.
@@ -66,6 +67,7 @@ struct Worker::State {
   bool closing = false;
   bool told_replaced = false;
   bool told_stopped = false;
+  std::optional<pb::Command> unfinished_stop;  // Its repeat must not count as another stop.
   MemberId told_refused = 0;
   Version told_rollback = 0;
 };

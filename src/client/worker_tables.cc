@@ -104,14 +104,25 @@ void Worker::assign(const std::vector<Update>& updates, Timeout timeout) {
     rows.push_back({&SpecOf(state_->driver, update.table), update.keys, update.values});
   }
   if (state_->driver.stopped()) {
-    Driver visitor(state_->job, Role::kWorker);
-    visitor.Barrier(deadline);
-    return AssignRows(visitor, rows, deadline);
+    // After a timeout the connection stays, so that what comes next cannot overtake this attempt.
+    std::unique_ptr<Driver>& visitor = state_->visitor;
+    if (!visitor) visitor = std::make_unique<Driver>(state_->job, Role::kWorker);
+    if (visitor->With([](const Session& session) { return session.view().version() == 0; })) {
+      visitor->Barrier(deadline);
+    }
+    AssignRows(*visitor, rows, deadline);
+    visitor.reset();
+    return;
   }
   state_->With([](Membership&) {});
   state_->AwaitPushes(deadline);
   state_->reader.Forget();
-  AssignRows(state_->driver, rows, deadline);
+  try {
+    AssignRows(state_->driver, rows, deadline);
+  } catch (const InvalidArgument&) {
+    state_->With([](Membership&) {});  // It may have been replaced meanwhile.
+    throw;
+  }
 }
 
 }  // namespace paceline

@@ -1,23 +1,46 @@
-// A client may call a command refused only if no round can hold it.
+// A client may call a command refused only if no round can hold it. Its writes run once, in order,
+// and what its caller has given up does not pile up.
 #include "core/protocol/client/command_queue.h"
 
 #include <gmock/gmock.h>
+
+#include "core/protocol/coordinator/command_filter.h"
+#include "core/protocol/timing/staging.h"
+#include "ledger/rounds.h"
 
 namespace paceline {
 namespace {
 
 constexpr Peer kPrimary = 1;
 
-class Uploads : public testing::Test, private Host {
+class Commands : public testing::Test, private Host {
  protected:
-  Uploads() {
+  Commands() {
     job_.ledger.set_version(5);
     job_.placement.add_shards();
     job_.replicas.push_back({kPrimary});
     ChangePrimary();
+  }
+
+  struct Call {
+    uint64_t id;
+    uint64_t fingerprint;
+  };
+  Call Submit(const pb::Command& command, const std::vector<Payload>& upload = {}) {
+    const uint64_t fingerprint = FingerprintOf(command, upload);
+    return {commands_.Submit(command, upload, fingerprint), fingerprint};
+  }
+  Call Assign(std::string_view rows) {
     pb::Command command;
-    command.mutable_declare()->set_name("ads");
-    id_ = commands_.Submit(command, {{Bytes::CopyOf("rows")}});
+    command.mutable_assign();
+    return Submit(command, {{Bytes::CopyOf(rows)}});
+  }
+  bool TimeOut(Call call) { return commands_.Abandon(call.id, call.fingerprint, {}); }
+  void Commit(uint64_t sequence) {
+    pb::Outcome outcome;
+    outcome.set_sequence(sequence);
+    outcome.set_version(job_.ledger.version());
+    commands_.OnOutcome(outcome);
   }
 
   void ChangePrimary() {
@@ -46,7 +69,6 @@ class Uploads : public testing::Test, private Host {
   Stager stager_{*this, job_};
   Reader reader_{*this, job_};
   CommandQueue commands_{job_, stager_, reader_};
-  uint64_t id_ = 0;
 
  private:
   Time Now() const override { return {}; }
@@ -57,6 +79,101 @@ class Uploads : public testing::Test, private Host {
 
   pb::Stage last_stage_;
 };
+
+class Uploads : public Commands {
+ protected:
+  Uploads() {
+    pb::Command command;
+    command.mutable_declare()->set_name("ads");
+    id_ = commands_.Submit(command, {{Bytes::CopyOf("rows")}});
+  }
+
+  uint64_t id_ = 0;
+};
+
+TEST_F(Commands, ARepeatTakesUpTheWriteThatTimedOut) {
+  const Call first = Assign("rows");
+  TimeOut(first);
+  for (int repeat = 0; repeat < 3; ++repeat) {
+    const Call again = Assign("rows");
+    EXPECT_EQ(again.id, first.id);
+    TimeOut(again);
+  }
+  Answer(pb::Receipt::STAGED);
+  EXPECT_EQ(Beat().commands_size(), 1);
+  Commit(first.id);
+  EXPECT_TRUE(commands_.TakeOutcome(Assign("rows").id));
+  EXPECT_NE(Assign("rows").id, first.id);  // That call succeeded, so this one is new.
+}
+
+TEST_F(Commands, AWriteThatARollbackHasUndoneIsRunAgain) {
+  const Call first = Assign("rows");
+  TimeOut(first);
+  Commit(first.id);
+  job_.ledger.set_reshaped_at(6);
+  EXPECT_NE(Assign("rows").id, first.id);
+}
+
+TEST_F(Commands, OtherWritesWaitUntilTheAbandonedOneIsWithdrawn) {
+  const Call old = Assign("old");
+  Answer(pb::Receipt::STAGED);
+  Beat();
+  TimeOut(old);
+  for (int i = 0; i < 100; ++i) EXPECT_FALSE(TimeOut(Assign(std::to_string(i))));
+  const Call last = Assign("new");
+  EXPECT_TRUE(commands_.Withdrawing());
+  ASSERT_EQ(Beat().commands_size(), 1);
+  EXPECT_THAT(Beat().commands(0).refusal(), testing::HasSubstr("withdrew"));
+
+  Commit(old.id);
+  EXPECT_FALSE(commands_.Withdrawing());
+  EXPECT_FALSE(commands_.TakeOutcome(old.id));
+  Answer(pb::Receipt::STAGED);
+  ASSERT_EQ(Beat().commands_size(), 1);
+  EXPECT_EQ(Beat().commands(0).sequence(), last.id);
+}
+
+TEST_F(Commands, AWriteThatNobodyRepeatsIsWithdrawn) {
+  TimeOut(Assign("rows"));
+  commands_.Tick(Time() + timing::kRepeatWindow);
+  EXPECT_FALSE(commands_.Withdrawing());
+  commands_.Tick(Time() + timing::kRepeatWindow + 1s);
+  EXPECT_TRUE(commands_.Withdrawing());
+}
+
+TEST_F(Commands, AbandonedReadsAndSnapshotsDoNotPileUp) {
+  pb::Command barrier;
+  barrier.mutable_barrier();
+  pb::Command pin;
+  pin.mutable_pin();
+  for (int i = 0; i < 100; ++i) {
+    const Call read = Submit(barrier);
+    const Call take = Submit(pin);
+    Beat();
+    TimeOut(read);
+    if (!TimeOut(take)) continue;
+    pb::Command release;
+    release.mutable_pin()->set_hold(take.id);
+    release.mutable_pin()->set_release(true);
+    TimeOut(Submit(release));
+  }
+  ASSERT_EQ(Beat().commands_size(), 1);
+  Commit(Beat().commands(0).sequence());
+  Submit(pin);
+  EXPECT_EQ(Beat().commands_size(), 1);
+}
+
+TEST_F(LedgerTest, TheAssignmentOfAReplacedWorkerGetsNoRound) {
+  Begin(kAsync, {"w"});
+  pb::Command late = Command(Worker("w").session());
+  next_.clear_commands();
+  late.mutable_assign();
+  late.set_author("w");
+  EXPECT_TRUE(CommandFilter(ledger_).NeedsRound(Role::kWorker, late));
+  Join("w");
+  Commit();
+  EXPECT_FALSE(CommandFilter(ledger_).NeedsRound(Role::kWorker, late));
+}
 
 TEST_F(Uploads, OneThatNoCoordinatorHasSeenIsRefusedAtOnce) {
   EXPECT_EQ(Beat().commands_size(), 0);

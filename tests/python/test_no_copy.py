@@ -21,6 +21,14 @@ def test_by_default_the_caller_may_change_a_pushed_array(up):
     assert_array_equal(cluster.observe("t"), ramp())
 
 
+def test_an_unaligned_array_is_copied(up):
+    cluster = up()
+    gradient = np.frombuffer(b"x" + ramp().tobytes(), np.float32, offset=1)
+    with cluster.connect("w") as worker:
+        worker.begin().push({worker.dense("t", SIZE): gradient}, copy=False)
+    assert_array_equal(cluster.observe("t"), ramp())
+
+
 def test_only_arrays_of_an_accepted_push_are_given_away(up):
     cluster = up()
     with cluster.connect("w") as worker:

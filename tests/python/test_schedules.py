@@ -93,3 +93,17 @@ def test_tables_are_listed_as_they_were_declared(up):
         keys = [[1, -5], [2**40, 0]]
         fresh = paceline.initial_rows(table.name, table.dim, table.init, keys)
         assert_array_equal(fresh, cluster.observe(table, keys))
+
+
+def test_every_table_may_have_a_rate_of_its_own(up):
+    cluster = up(shards=1, replicas=1)
+    with cluster.connect("w") as worker:
+        tables = [worker.dense(f"t{i}", 1, optimizer=paceline.SGD(1)) for i in range(300)]
+        plain = worker.dense("plain", 1)
+        step = worker.begin()
+        with pytest.raises(ValueError, match="momentum"):
+            step.push({plain: [1]}, momentum={plain: 1.0})
+        scales = {table: number / 4 for number, table in enumerate(tables)}
+        step.push({table: [-1] for table in tables}, lr_scale=scales).wait(60)
+        read = worker.begin().read(dict.fromkeys(tables))
+        assert {table: read[table][0] for table in tables} == scales

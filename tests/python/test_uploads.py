@@ -99,3 +99,13 @@ def test_assigning_follows_earlier_pushes_and_keeps_the_optimizers_state(up):
     rows = np.random.default_rng(0).random((3_000_000, 1), np.float32)
     worker.assign({sparse: (np.arange(len(rows)), rows)})
     assert_array_equal(cluster.observe("s", np.arange(len(rows))), rows)
+
+
+def test_a_load_that_starts_again_keeps_no_row_of_the_first_attempt(up):
+    cluster = up()
+    with cluster.connect("w") as worker:
+        with pytest.raises(ValueError, match="not finite"):
+            worker.sparse("t", 1, values=iter([([9], [[1]]), ([1], [[np.nan]])]))
+        worker.sparse("t", 1, values=pieces(3))
+    with paceline.observe(cluster.job).snapshot() as snapshot:
+        assert_array_equal(snapshot.keys("t"), range(4))

@@ -113,6 +113,17 @@ TEST_F(Snapshots, LastWhileOneReplicaHasThemAndThenSaySo) {
   EXPECT_EQ(Read(Ask().pinned()), "");
 }
 
+TEST_F(Snapshots, AreFoundPastAReplicaThatLacksThemAndOneThatIsCutOff) {
+  plan_.limits.min_recent_bytes = 1;
+  plan_.limits.min_log_bytes = 1;
+  Begin();
+  const Version pinned = Ask().pinned();
+  RunFor(3s);
+  Rebuild(job_->replica(0, 1));
+  job_->network().CutLink(*scorer_, job_->replica(0, 0));
+  EXPECT_EQ(Read(pinned), "");
+}
+
 TEST_F(Snapshots, OfAnIdleJobShareAVersionThatNewReplicasServeToo) {
   plan_.limits.min_recent_bytes = 1;
   plan_.limits.min_log_bytes = 1;

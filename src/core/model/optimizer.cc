@@ -174,16 +174,15 @@ void CheckTuning(const pb::TableSpec& spec, double lr_scale, std::optional<doubl
   if (!std::isfinite(lr_scale) || lr_scale < 0) {
     refuse(fmt::format("lr_scale must be finite and 0 or more, not {}", lr_scale));
   }
+  if (momentum && !(*momentum >= 0 && *momentum < 1)) {
+    refuse(fmt::format("a momentum must be 0 or more and below 1, not {}", *momentum));
+  }
   if (!Learns(spec.optimizer())) return;
   if (const double lr = spec.optimizer().lr() * lr_scale; lr > kMaxRate) {
     refuse(fmt::format("a learning rate of {} could overflow the weights: the limit is {}", lr,
                        kMaxRate));
   }
-  if (!momentum) return;
-  if (std::isnan(*momentum) || *momentum < 0 || *momentum >= 1) {
-    refuse(fmt::format("a momentum must be 0 or more and below 1, not {}", *momentum));
-  }
-  if (*momentum > 0 && !MomentumOf(spec.optimizer())) {
+  if (momentum > 0 && !MomentumOf(spec.optimizer())) {
     refuse(fmt::format("a step can set only a momentum that was declared, and {} has none",
                        Describe(spec.optimizer())));
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 
 #include "core/model/kernels.h"
@@ -156,7 +157,8 @@ std::vector<Payload> Split(std::span<const TableRows> tables, uint32_t shards, R
   routes.reserve(tables.size());
   for (const TableRows& rows : tables) {
     const Route& route = routes.emplace_back(*rows.spec, rows.keys, purpose, drafts);
-    if (rows.owner && route.in_order()) Borrow(route, rows, drafts);
+    const bool aligned = std::bit_cast<uintptr_t>(rows.values.data()) % alignof(float) == 0;
+    if (rows.owner && aligned && route.in_order()) Borrow(route, rows, drafts);
   }
   std::vector<Payload> slices(shards);
   for (size_t shard = 0; shard < shards; ++shard) slices[shard] = LayOutSlice(drafts[shard]);

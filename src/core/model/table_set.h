@@ -13,10 +13,6 @@ inline void AddTable(std::string& set, uint32_t number) {
   set[number / 8] = static_cast<char>(set[number / 8] | 1 << number % 8);
 }
 
-inline bool HasTable(std::string_view set, uint32_t number) {
-  return number / 8 < set.size() && (set[number / 8] >> number % 8 & 1) != 0;
-}
-
 template <typename Visit>
 void ForEachTable(std::string_view set, const Visit& visit) {
   for (uint32_t byte = 0; byte < set.size(); ++byte) {

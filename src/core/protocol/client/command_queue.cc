@@ -1,6 +1,10 @@
 #include "core/protocol/client/command_queue.h"
 
+#include <algorithm>
+
+#include "core/base/hash.h"
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/timing/staging.h"
 #include "core/protocol/wire/shard_set.h"
 
 namespace paceline {
@@ -12,18 +16,116 @@ std::optional<pb::TableSpec> TableOfUpload(const pb::Command& command) {
   return command.has_declare() ? std::optional(command.declare()) : std::nullopt;
 }
 
+bool TakesSnapshot(const pb::Command& command) {
+  return command.has_pin() && command.pin().hold() == 0;
+}
+
+bool FreesSnapshot(const pb::Command& command) {
+  return command.pin().hold() != 0 && (command.pin().release() || command.pin().base() != 0);
+}
+
 }  // namespace
 
-uint64_t CommandQueue::Submit(pb::Command command, std::vector<Payload> upload) {
+bool IsWrite(const pb::Command& command) {
+  return !command.has_barrier() && !command.has_pin() && !command.has_join_pass() &&
+         !command.has_restore();
+}
+
+uint64_t FingerprintOf(const pb::Command& command, const std::vector<Payload>& upload) {
+  if (!IsWrite(command)) return 0;
+  uint64_t hash = HashOf(command.SerializeAsString());
+  for (const Payload& slice : upload) {
+    hash = Mix(hash + slice.size());
+    for (const Bytes& part : slice) hash = HashOf(part.text(), hash);
+  }
+  return hash | 1;
+}
+
+uint64_t CommandQueue::Submit(pb::Command command, std::vector<Payload> upload,
+                              uint64_t fingerprint) {
+  if (RepeatsAbandoned(fingerprint)) return std::exchange(abandoned_, std::nullopt).value().id;
+  const bool is_write = IsWrite(command);
+  if (is_write) Supersede();
   command.set_session(job_.session);
   command.set_sequence(++last_sequence_);
-  if (!upload.empty()) {
-    command.set_has_upload(true);
-    command.set_untouched(UntouchedBy(upload, job_.shards));
-    stager_.Add({job_.session, last_sequence_}, std::move(upload), TableOfUpload(command));
+  Pending pending{last_sequence_, std::move(command), std::move(upload), job_.ledger.version()};
+  if (is_write && HasSupersededWrite()) {
+    later_writes_.push_back(std::move(pending));
+  } else {
+    Start(std::move(pending));
   }
-  pending_[last_sequence_] = {last_sequence_, std::move(command)};
   return last_sequence_;
+}
+
+// If a rollback or a drop may have undone the first attempt, the repeat is a new write.
+bool CommandQueue::RepeatsAbandoned(uint64_t fingerprint) const {
+  if (!abandoned_ || abandoned_->fingerprint != fingerprint) return false;
+  const auto outcome = outcomes_.find(abandoned_->id);
+  return outcome == outcomes_.end() || outcome->second.version() >= job_.ledger.reshaped_at();
+}
+
+void CommandQueue::Start(Pending pending) {
+  const uint64_t id = pending.id;
+  pb::Command& command = pending.command;
+  if (!pending.upload.empty()) {
+    command.set_has_upload(true);
+    command.set_untouched(UntouchedBy(pending.upload, job_.shards));
+    stager_.Add({job_.session, id}, std::exchange(pending.upload, {}), TableOfUpload(command),
+                pending.submitted_at);
+  }
+  pending_[id] = std::move(pending);
+}
+
+bool CommandQueue::Abandon(uint64_t id, uint64_t fingerprint, Time now) {
+  if (std::erase_if(later_writes_, [&](const Pending& write) { return write.id == id; }) > 0) {
+    return false;
+  }
+  if (fingerprint != 0) {
+    Supersede();
+    abandoned_ = {id, fingerprint, now};
+    return true;
+  }
+  outcomes_.erase(id);
+  const auto found = pending_.find(id);
+  if (found == pending_.end()) return true;
+  const pb::Command& command = found->second.command;
+  if (IsWrite(command) || FreesSnapshot(command)) {
+    found->second.unwanted = true;
+    return true;
+  }
+  const bool was_offered = command.seen_version() > 0;
+  stager_.Remove({job_.session, id});
+  pending_.erase(found);
+  return was_offered;
+}
+
+// A round may hold the upload, and primaries keep it until the ledger has an outcome. So even one
+// that was never offered is withdrawn through the ledger.
+void CommandQueue::Supersede() {
+  if (!abandoned_) return;
+  const uint64_t id = std::exchange(abandoned_, std::nullopt).value().id;
+  if (outcomes_.erase(id) > 0) return;
+  Pending& write = pending_.at(id);
+  write.unwanted = true;
+  if (!write.command.has_upload() && write.command.refusal().empty()) return;
+  write.withdrawn = true;
+  write.command.set_refusal("its sender withdrew it");
+  write.command.clear_has_upload();
+  stager_.Remove({job_.session, id});
+}
+
+bool CommandQueue::Withdrawing() const {
+  return std::ranges::any_of(pending_, [](const auto& entry) { return entry.second.withdrawn; });
+}
+
+bool CommandQueue::HasSupersededWrite() const {
+  return std::ranges::any_of(pending_, [](const auto& entry) {
+    return entry.second.unwanted && IsWrite(entry.second.command);
+  });
+}
+
+void CommandQueue::Tick(Time now) {
+  if (abandoned_ && now - abandoned_->since > timing::kRepeatWindow) Supersede();
 }
 
 std::optional<pb::Outcome> CommandQueue::TakeOutcome(uint64_t id) {
@@ -31,18 +133,24 @@ std::optional<pb::Outcome> CommandQueue::TakeOutcome(uint64_t id) {
   return outcome.empty() ? std::nullopt : std::optional(std::move(outcome.mapped()));
 }
 
-void CommandQueue::OnOutcome(const pb::Outcome& outcome) {
+bool CommandQueue::OnOutcome(const pb::Outcome& outcome) {
   auto answered = pending_.extract(outcome.sequence());
-  if (answered.empty()) return;
+  if (answered.empty()) return false;
   Pending& pending = answered.mapped();
   stager_.Remove({job_.session, outcome.sequence()});
-  if (!outcome.has_absent_at()) {
-    outcomes_[pending.id] = outcome;
-    return;
+  if (outcome.has_absent_at()) {
+    pending.lookup = std::make_unique<ArchiveLookup>(
+        reader_, job_.shards, KeyOfPass(pending.command.join_pass().name()), outcome.absent_at());
+    looking_up_.push_back(std::move(pending));
+    return false;
   }
-  pending.lookup = std::make_unique<ArchiveLookup>(
-      reader_, job_.shards, KeyOfPass(pending.command.join_pass().name()), outcome.absent_at());
-  looking_up_.push_back(std::move(pending));
+  if (!pending.unwanted) {
+    outcomes_[pending.id] = outcome;
+    return false;
+  }
+  if (HasSupersededWrite()) return false;
+  for (Pending& write : std::exchange(later_writes_, {})) Start(std::move(write));
+  return true;
 }
 
 bool CommandQueue::AdvanceLookups() {
@@ -77,14 +185,19 @@ void CommandQueue::OnReceipts() {
     if (was_offered) continue;
     pb::Outcome outcome;
     outcome.set_sequence(sequence);
+    outcome.set_version(job_.ledger.version());
     outcome.set_error(command.refusal());
     OnOutcome(outcome);
   }
 }
 
 void CommandQueue::FillBeat(pb::ClientBeat& beat) {
+  bool follows_unwanted = false;
   for (auto& [sequence, pending] : pending_) {
     pb::Command& command = pending.command;
+    // Each snapshot that is offered and then abandoned leaves a release behind.
+    if (follows_unwanted && TakesSnapshot(command) && command.seen_version() == 0) continue;
+    follows_unwanted = follows_unwanted || pending.unwanted;
     if (command.has_upload() && !stager_.Staged({job_.session, sequence})) continue;
     if (command.seen_version() == 0 || IsRepeatable(command)) {
       command.set_seen_version(job_.ledger.version());

@@ -10,35 +10,65 @@
 
 namespace paceline {
 
+// A write waits for every earlier one whose caller has given up, so each caller's run in order.
+// Other commands commute, or their senders order them.
+bool IsWrite(const pb::Command& command);
+// What tells the repeat of a write from another. 0 for any other command.
+uint64_t FingerprintOf(const pb::Command& command, const std::vector<Payload>& upload);
+
 // A client's commands, from when they are submitted until their outcomes are taken.
 class CommandQueue {
  public:
   CommandQueue(const JobView& job, Stager& stager, Reader& reader)
       : job_(job), stager_(stager), reader_(reader) {}
 
-  // Returns the command's id, which is its first sequence number.
-  uint64_t Submit(pb::Command command, std::vector<Payload> upload);
+  // Returns the command's id, which is its first sequence number. The repeat of an abandoned write
+  // gets that one's id, and adds no command.
+  uint64_t Submit(pb::Command command, std::vector<Payload> upload, uint64_t fingerprint = 0);
   std::optional<pb::Outcome> TakeOutcome(uint64_t id);
+  // Its caller waits no longer. False if the command has not run, and never will.
+  bool Abandon(uint64_t id, uint64_t fingerprint, Time now);
+  // The caller has gone on to something else, so an abandoned write will not be repeated.
+  void Supersede();
+  // Whether a superseded upload may still be applied. What follows it must wait.
+  bool Withdrawing() const;
 
-  void OnOutcome(const pb::Outcome& outcome);
+  // True if a command that waited for this one should now be sent.
+  bool OnOutcome(const pb::Outcome& outcome);
   // Ends the commands whose uploads a primary refused.
   void OnReceipts();
   // True if a command has come back from the archive, and should be sent again.
   bool AdvanceLookups();
+  void Tick(Time now);
   void FillBeat(pb::ClientBeat& beat);
 
  private:
   struct Pending {
     uint64_t id = 0;
     pb::Command command;
+    std::vector<Payload> upload;  // Until it is started.
+    Version submitted_at = 0;
+    bool unwanted = false;  // Nobody will take its outcome.
+    bool withdrawn = false;
     std::unique_ptr<ArchiveLookup> lookup;
   };
+  struct AbandonedWrite {
+    uint64_t id = 0;
+    uint64_t fingerprint = 0;
+    Time since;
+  };
+
+  bool RepeatsAbandoned(uint64_t fingerprint) const;
+  bool HasSupersededWrite() const;
+  void Start(Pending pending);
 
   const JobView& job_;
   Stager& stager_;
   Reader& reader_;
   uint64_t last_sequence_ = 0;
   std::map<uint64_t, Pending> pending_;  // By sequence number.
+  std::vector<Pending> later_writes_;    // Behind one that was superseded.
+  std::optional<AbandonedWrite> abandoned_;
   std::vector<Pending> looking_up_;
   std::map<uint64_t, pb::Outcome> outcomes_;  // By id.
 };

@@ -25,6 +25,7 @@ Membership::Membership(std::string name, Host& host, AggregatorHost* aggregator_
       host_(host),
       job_(job),
       neighbour_(neighbour),
+      commands_(commands),
       beat_(std::move(beat)),
       pass_(job, commands, member_),
       previews_(host, aggregator_host, job, neighbour) {}
@@ -234,6 +235,7 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   PACELINE_CHECK(open_.has_value());
   const auto fate = std::make_shared<StepFate>(StepFate{.step = *open_});
   open_.reset();
+  commands_.Supersede();
   const bool counts = state_ == State::kLive && !parking_;
   const Duration busy = timer_.End(host_.Now(), pass_.PartOfBatch(contents.items_used), counts);
   const Duration computing = std::max(busy - std::exchange(reading_, {}), Duration{});
@@ -331,6 +333,7 @@ void Membership::EndWait() {
 }
 
 bool Membership::IsReady(const Unsaved& unsaved) const {
+  if (commands_.Withdrawing()) return false;
   const Stager::Key key = unsaved.key();
   if (neighbour_.Staged(key)) return true;
   return wait_ == pb::WorkerBeat::COMMIT && unsaved_.size() == 1 && early_.Allowed(host_.Now()) &&
@@ -343,6 +346,7 @@ bool Membership::Staging() const { return !unsaved_.empty() && !IsReady(unsaved_
 void Membership::Leave() {
   previews_.StopHoldingBack();
   open_.reset();
+  commands_.Supersede();
   if (std::exchange(leaving_, true)) return;
   const bool never_asked = state_ == State::kJoining && job_.ledger.version() == 0;
   if (state_ == State::kDead || never_asked) state_ = State::kLeft;

@@ -170,6 +170,7 @@ class Membership {
   Host& host_;
   const JobView& job_;
   Neighbour& neighbour_;
+  CommandQueue& commands_;
   std::function<void()> beat_;
 
   State state_ = State::kJoining;

@@ -167,20 +167,19 @@ void Reader::EndTurns(Read& read, uint32_t shard, std::optional<size_t> answered
 void Reader::OnUnavailable(Peer peer, Read& read, uint32_t shard) {
   const Ask& ask = read.asks[shard];
   if (!ask.open() || job_.replicas[shard][ask.slot] != peer) return;
-  if (ask.tries < job_.replicas[shard].size()) Send(read, shard, choice_.After(shard, ask.slot));
+  if (ask.tries < job_.replicas[shard].size())
+    Send(read, shard, choice_.After(shard, ask.slot, ask.lost));
 }
 
 // False if no replica is left to ask.
 bool Reader::SeekSnapshot(Read& read, uint32_t shard, size_t lacking_slot) {
   Ask& ask = read.asks[shard];
   ask.lost |= 1U << lacking_slot;
-  for (size_t slot = 0; slot < job_.replicas[shard].size(); ++slot) {
-    if ((ask.lost >> slot & 1U) != 0 || !choice_.Serving(shard, slot)) continue;
-    EndTurns(read, shard, {});
-    Send(read, shard, slot);
-    return true;
-  }
-  return false;
+  const size_t slot = choice_.After(shard, lacking_slot, ask.lost);
+  if ((ask.lost >> slot & 1U) != 0 || !choice_.Serving(shard, slot)) return false;
+  EndTurns(read, shard, {});
+  Send(read, shard, slot);
+  return true;
 }
 
 bool Reader::OnReply(Peer from, Message message) {
@@ -294,7 +293,7 @@ void Reader::Tick() {
       Watch(ask, job_.replicas[shard][ask.slot]);
       if (now < HedgeTime(read, shard)) continue;
       choice_.OnSilence(shard, ask.slot);
-      Send(read, shard, choice_.After(shard, ask.slot));
+      Send(read, shard, choice_.After(shard, ask.slot, ask.lost));
     }
   }
   FillWindow();

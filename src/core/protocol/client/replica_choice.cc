@@ -36,12 +36,12 @@ size_t ReplicaChoice::First(uint32_t shard, bool is_bulky, uint64_t salt) const 
   return backups[((member != 0 ? member : job_.session) + salt) % backups.size()];
 }
 
-size_t ReplicaChoice::After(uint32_t shard, size_t slot) const {
+size_t ReplicaChoice::After(uint32_t shard, size_t slot, uint32_t lacking) const {
   const size_t slots = job_.replicas[shard].size();
   // With none serving, as far as we know, this still moves on by one.
   for (size_t step = 0; step <= slots; ++step) {
     slot = (slot + 1) % slots;
-    if (Serving(shard, slot)) break;
+    if (Serving(shard, slot) && (lacking >> slot & 1U) == 0) break;
   }
   return slot;
 }

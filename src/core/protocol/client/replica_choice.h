@@ -15,7 +15,8 @@ class ReplicaChoice {
 
   bool Serving(uint32_t shard, size_t slot) const;
   size_t First(uint32_t shard, bool is_bulky, uint64_t salt) const;
-  size_t After(uint32_t shard, size_t slot) const;
+  // `lacking` has a bit for each slot that is known not to have what is read.
+  size_t After(uint32_t shard, size_t slot, uint32_t lacking) const;
 
   void OnReply(uint32_t shard, size_t slot, bool available);
   void OnSilence(uint32_t shard, size_t slot);

@@ -123,10 +123,11 @@ bool Session::TakeIn(pb::View view) {
     }
     job_.ledger = std::move(ledger);
   }
-  for (const pb::Outcome& outcome : view.outcomes()) commands_.OnOutcome(outcome);
+  bool has_news = is_first;
+  for (const pb::Outcome& outcome : view.outcomes()) has_news |= commands_.OnOutcome(outcome);
   if (membership_) membership_->OnView(view.fleet());
   if (view.has_hold()) neighbour_.OnHold(view.hold());
-  return is_first;
+  return has_news;
 }
 
 void Session::AdvanceLookups() {
@@ -174,6 +175,7 @@ void Session::OnDisconnect(Peer peer) {
 }
 
 void Session::Tick() {
+  commands_.Tick(host_.Now());
   stager_.Tick();
   reader_.Tick();
   neighbour_.Tick();
@@ -227,18 +229,22 @@ void Session::Beat() {
   for (const Peer coordinator : coordinators_) host_.Send(coordinator, message);
 }
 
-uint64_t Session::Submit(pb::Command command, std::vector<Payload> upload) {
+uint64_t Session::Submit(pb::Command command, std::vector<Payload> upload, uint64_t fingerprint) {
   if (command.has_declare() && catalog().contains(TableIdOf(command.declare().name()))) {
     command.set_known_table(!upload.empty());
     upload.clear();
   }
-  const uint64_t sequence = commands_.Submit(std::move(command), std::move(upload));
+  const uint64_t sequence = commands_.Submit(std::move(command), std::move(upload), fingerprint);
   Beat();
   return sequence;
 }
 
 std::optional<pb::Outcome> Session::TakeOutcome(uint64_t command) {
   return commands_.TakeOutcome(command);
+}
+
+bool Session::Abandon(uint64_t command, uint64_t fingerprint) {
+  return commands_.Abandon(command, fingerprint, host_.Now());
 }
 
 uint64_t Session::StartRead(std::vector<Payload> queries, std::optional<Clock> clock) {

@@ -45,9 +45,14 @@ class Session {
   void Tick();
 
   // Runs a command exactly once. `upload` is empty, or has one slice a shard.
-  uint64_t Submit(pb::Command command, std::vector<Payload> upload = {});
+  // The `fingerprint` is as in CommandQueue, for a caller that may abandon and repeat it.
+  uint64_t Submit(pb::Command command, std::vector<Payload> upload = {}, uint64_t fingerprint = 0);
   // Once this has a value, view() and catalog() are at least as new as the outcome.
   std::optional<pb::Outcome> TakeOutcome(uint64_t command);
+  // In place of TakeOutcome. False if the command has not run, and never will.
+  bool Abandon(uint64_t command, uint64_t fingerprint = 0);
+  // Whether an upload that its caller gave up may still be applied.
+  bool Withdrawing() const { return commands_.Withdrawing(); }
 
   // Reads at the newest version seen, or later. An observer runs a barrier first and gives no
   // clock.

@@ -47,13 +47,15 @@ std::vector<pb::Outcome> Announcer::OutcomesFor(Client& client) {
     outcomes.push_back(std::move(outcome));
   };
   std::map<uint64_t, Client::Barrier> barriers;
+  std::optional<Client::Barrier> fresh;  // Serves all that are new in this beat.
   for (const pb::Command& command : client.beat.commands()) {
     if (command.has_barrier()) {
       // A deposed coordinator's view would miss what its successor has acknowledged.
       Client::Barrier& barrier = barriers[command.sequence()] = client.barriers[command.sequence()];
       if (barrier.record_ticket == 0) {
-        barrier = {keeper_.RequestConfirmation(), director_.RequestConfirmation()};
-        at_barriers_.push_back(client.peer);
+        if (!fresh) fresh = {keeper_.RequestConfirmation(), director_.RequestConfirmation()};
+        barrier = *fresh;
+        at_barriers_.insert(client.peer);
       }
       if (keeper_.Confirmed(barrier.record_ticket) &&
           director_.Confirmed(barrier.replicas_ticket) &&
@@ -133,7 +135,7 @@ void Announcer::AnswerBarriers() {
     Client* client = clients_.Find(peer);
     if (client == nullptr || client->barriers.empty()) continue;
     if (OutcomesFor(*client).empty()) {
-      at_barriers_.push_back(peer);
+      at_barriers_.insert(peer);
     } else {
       SendView(*client);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,7 +41,7 @@ class Announcer {
   const uint64_t generation_;
 
   bool has_acknowledged_ = false;  // Until then the tip may be an uncommitted round.
-  std::vector<Peer> at_barriers_;
+  std::set<Peer> at_barriers_;
   std::string announced_news_;
   std::string waiting_for_;
 };

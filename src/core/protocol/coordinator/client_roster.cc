@@ -67,6 +67,7 @@ void ClientRoster::OnDisconnect(Peer peer) {
   Client* client = Find(peer);
   if (client == nullptr) return;
   client->hung_up = true;
+  Recount(*client);
   if (IsMember(*client)) return;
   if (client->beat.sequence() == 0 || client->beat.worker().has_join_replacing()) return;
   Erase(*client);
@@ -178,6 +179,8 @@ bool ClientRoster::HasYetToSee(Peer peer, Version version) const {
 }
 
 std::optional<pb::Join> ClientRoster::JoinOf(const Client& client) const {
+  // Its connect() may have timed out. If not, its next beat asks again.
+  if (client.hung_up) return std::nullopt;
   // One that is closing must join before it can leave.
   if (client.kept_out && !client.beat.worker().leaving()) return std::nullopt;
   return screen_.JoinOf(client.peer, client.beat);

@@ -78,6 +78,11 @@ std::optional<pb::Outcome> CommandFilter::AnswerWithoutRound(Role role,
   if (command.seen_version() < ledger_.state().forgotten_version()) {
     return OutcomeOf("the command is too old for the job to say whether it ran");
   }
+  // What a process sent before it was replaced may arrive after its successor's steps.
+  const pb::WorkerRecord* author = ledger_.FindWorker(command.author());
+  if (command.has_assign() && author != nullptr && author->session() != command.session()) {
+    return OutcomeOf(fmt::format("worker '{}' was replaced first", command.author()));
+  }
   if (command.has_declare() && ledger_.catalog().contains(TableIdOf(command.declare().name()))) {
     std::string error = ledger_.DeclarationError(command.declare());
     // Primaries drop an upload once its table exists, so a command with one can take no round.

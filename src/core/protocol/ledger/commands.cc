@@ -128,9 +128,15 @@ bool Ledger::ChangeTables(const pb::Command& command, pb::Outcome& outcome, Roun
   switch (command.action_case()) {
     case pb::Command::kDeclare:
       return declare(command.declare(), command.known_table());
-    case pb::Command::kLoad:
-      return Load(command.load(), command.session(),
-                  declare(command.load().spec(), command.load().finish()));
+    case pb::Command::kLoad: {
+      const pb::Command::Load& load = command.load();
+      const bool is_new = declare(load.spec(), load.finish());
+      if (!Load(load, command.session(), is_new)) return false;
+      if (load.afresh() && !is_new) {
+        effect.emptied.push_back(catalog_.at(TableIdOf(load.spec().name())));
+      }
+      return true;
+    }
     case pb::Command::kAssign:
       return true;
     case pb::Command::kDrop:

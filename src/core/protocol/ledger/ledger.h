@@ -47,6 +47,7 @@ struct RoundEffect {
   std::optional<TableId> dropped;
   std::optional<pb::TableSpec> altered;
   std::vector<pb::TableSpec> declared;
+  std::vector<pb::TableSpec> emptied;
   std::optional<std::vector<ArchiveEntry>> archived;  // For WriteArchive.
   std::vector<size_t> uploads;                        // The commands whose uploads count.
   bool checkpoint = false;

@@ -11,7 +11,7 @@ constexpr uint32_t kMaxWindow = 64;
 constexpr size_t kMaxCursorBytes = 4096;
 constexpr size_t kMaxTables = 4096;
 constexpr uint32_t kDepartedKept = 1000;  // Also for a job whose settings lack it.
-constexpr int kMaxTunings = 256;          // In one step.
+constexpr int kMaxTunings = kMaxTables;   // In one step.
 
 pb::Settings DefaultSettings();
 

@@ -45,13 +45,19 @@ void ForEachPushedTable(const pb::LedgerState& state, const pb::Step& step, cons
   for (uint32_t number = 0; number < count; ++number) visit_known(number);
 }
 
-const pb::Tuning& TuningOf(const pb::Step& step, uint32_t number) {
+// By table number. The first tuning that names a table counts.
+std::vector<const pb::Tuning*> TuningsOf(const pb::Step& step, size_t tables) {
   const pb::Tuning* of_the_rest = &pb::Tuning::default_instance();
+  std::vector<const pb::Tuning*> tunings(tables);
   for (const pb::Tuning& tuning : step.tunings()) {
-    if (HasTable(tuning.tables(), number)) return tuning;
     if (tuning.tables().empty()) of_the_rest = &tuning;
+    ForEachTable(tuning.tables(), [&](uint32_t bit) {
+      const uint64_t number = uint64_t{tuning.first_table()} + bit;
+      if (number < tables && tunings[number] == nullptr) tunings[number] = &tuning;
+    });
   }
-  return *of_the_rest;
+  std::ranges::replace(tunings, nullptr, of_the_rest);
+  return tunings;
 }
 
 // A round that straddles a change of rate or momentum gets the mean of its steps'.
@@ -65,9 +71,10 @@ std::map<TableId, TableScale> ScaleTables(const pb::LedgerState& state,
   }
   for (const auto& entry : steps) {
     const AlikeSteps& alike = entry.second;
+    const std::vector<const pb::Tuning*> tunings = TuningsOf(*alike.first, state.tables_size());
     ForEachPushedTable(state, *alike.first, [&](uint32_t number, const pb::TableRecord& table) {
       TableScale& scale = by_number[number];
-      const pb::Tuning& tuning = TuningOf(*alike.first, number);
+      const pb::Tuning& tuning = *tunings[number];
       scale.lr += RateAt(table, alike.first->clock()) * (alike.scaled_weight / scale.examples) *
                   (tuning.has_lr_scale() ? tuning.lr_scale() : 1);
       if (!tuning.has_momentum()) return;

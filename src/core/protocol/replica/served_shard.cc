@@ -68,6 +68,10 @@ void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger
     if (effect.dropped) shard_->Drop(*effect.dropped);
     if (effect.altered) shard_->Alter(*effect.altered);
     for (const pb::TableSpec& spec : effect.declared) shard_->Declare(spec);
+    for (const pb::TableSpec& spec : effect.emptied) {
+      shard_->Drop(TableIdOf(spec.name()));
+      shard_->Declare(spec);
+    }
     WriteArchive(effect.archived, index_, *shard_);
     for (const size_t command : effect.uploads) {
       if (const Payload upload = round->Upload(command); !upload.empty()) shard_->Assign(upload);
