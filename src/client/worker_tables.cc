@@ -60,14 +60,25 @@ pb::Outcome Assign(Worker::State& worker, const std::vector<Update>& updates,
     rows.push_back({&SpecOf(worker.driver, update.table), update.keys, update.values});
   }
   if (worker.driver.stopped()) {
-    Driver visitor(worker.job, Role::kWorker);
-    visitor.Barrier(deadline);
-    return AssignRows(visitor, rows, deadline, condition);
+    // After a timeout the connection stays, so that what comes next cannot overtake this attempt.
+    std::unique_ptr<Driver>& visitor = worker.visitor;
+    if (!visitor) visitor = std::make_unique<Driver>(worker.job, Role::kWorker);
+    if (visitor->With([](const Session& session) { return session.view().version() == 0; })) {
+      visitor->Barrier(deadline);
+    }
+    pb::Outcome outcome = AssignRows(*visitor, rows, deadline, condition);
+    visitor.reset();
+    return outcome;
   }
   worker.With([](Membership&) {});
   worker.AwaitPushes(deadline);
   worker.reader.Forget();
-  return AssignRows(worker.driver, rows, deadline, condition);
+  try {
+    return AssignRows(worker.driver, rows, deadline, condition);
+  } catch (const InvalidArgument&) {
+    worker.With([](Membership&) {});  // It may have been replaced meanwhile.
+    throw;
+  }
 }
 
 }  // namespace
