@@ -1,4 +1,5 @@
 import copy
+import pickle
 from dataclasses import dataclass
 
 import pytest
@@ -116,3 +117,32 @@ def test_a_saved_state_takes_back_even_rows_that_it_never_had(worker):
 def test_a_state_without_rows_does_not_load():
     with pytest.raises(RuntimeError, match=r"Missing key.*rows\.keys"):
         Table().load_state_dict({"weight": torch.empty(0)})
+
+
+@pytest.mark.parametrize("make", [Table, lambda: nn.Embedding(9, 4)])
+def test_a_kept_state_follows_the_training_and_may_be_changed_and_loaded(worker, make):
+    model = pt.convert(nn.Sequential(make(), nn.Linear(4, 1)))
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    kept = model.state_dict()
+    train(model, optimizer)
+    assert_close(pickle.loads(pickle.dumps(kept)), model.state_dict())
+    train(model, optimizer)
+    expected = copy.deepcopy(model.state_dict())
+    for state in kept, expected:
+        for tensor in state.values():
+            if tensor.is_floating_point():
+                tensor.mul_(0.5)
+    model.load_state_dict(kept)
+    optimizer.refresh()
+    assert_close(model.state_dict(), expected)
+
+
+def test_a_state_says_how_new_ids_are_drawn(worker):
+    saved, loaded, connected = Table(init=paceline.Uniform(2, 3, seed=4)), Table(), Table()
+    loaded.load_state_dict(state := saved.state_dict())
+    assert 2 <= loaded(IDS).min() <= loaded(IDS).max() <= 3
+    pt.Optimizer(sgd(connected), connected, worker)
+    with pytest.raises(ValueError, match="new ids of 'rows' start from Uniform"):
+        connected.load_state_dict(state)
+    del state["rows.init"]  # Release 0.3.0 saved none.
+    connected.load_state_dict(state)

@@ -161,3 +161,37 @@ def test_a_follower_serves_on_when_its_job_is_gone():
     with follower, torch.inference_mode():
         assert_close(fresh.eval()(torch.arange(9)), expected)
         assert follower.staleness > 0
+
+
+class Towers(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.rows, self.top = nn.Embedding(4, 2), nn.Linear(2, 1)
+
+    def forward(self, ids):
+        return self.top(self.rows(ids))
+
+
+@pytest.mark.parametrize("connect", [pt.attach, pt.follow])
+def test_an_interrupted_call_holds_back_neither_versions_nor_other_threads(worker, connect):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    model = pt.convert(Towers())
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    reader = connect(served := Towers(), worker.job)
+    for call in (lambda it: it(), lambda it: in_threads(it)[0]):
+        with served.top.register_forward_hook(interrupt), pytest.raises(KeyboardInterrupt):
+            served(IDS)
+        train(model, optimizer)
+        call(reader.refresh)
+        assert_close(served(IDS), model(IDS))
+
+
+def test_a_part_of_an_attached_model_gets_the_newest_version(worker):
+    model = pt.convert(Towers())
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    pt.attach(served := Towers(), worker.job)
+    for name, argument in [("rows", IDS), ("top", torch.ones(2))] * 2:
+        train(model, optimizer)
+        assert_close(getattr(served, name)(argument), getattr(model, name)(argument))

@@ -147,6 +147,7 @@ class Edits:
         if is_in_block:
             is_deferred = self._editing or self._loaded
             if self._edited() or (is_deferred and Changes.of_state(mirror)):
+                self._has_refused = True
                 raise InvalidArgument(
                     "the model was changed in this block, and the job gets that only when the "
                     "block ends. Export or checkpoint the job after it"
@@ -159,6 +160,8 @@ class Edits:
         elif mirror.step is None and not is_in_block:
             self._start_with_buffers()
         self._refuse(moving_only=False)
+        for weight in mirror.stand_ins if is_leaving else ():
+            weight.shared.handed_out.update()  # The job may be gone when they are used.
 
     def _write_if_new(self) -> None:
         if self._mirror.ticket is None and self._edited():

@@ -1,13 +1,15 @@
 """Embedding tables that live on the servers, over raw 64-bit ids."""
 
+import json
 from collections.abc import Mapping
+from functools import partial
 from typing import Any, Literal, Protocol
 
 import torch
 from torch import Tensor, nn
 
 from paceline._errors import InvalidArgument
-from paceline._options import Initializer, Normal, Optimizer
+from paceline._options import Constant, Initializer, Normal, Optimizer, Uniform
 from paceline.torch._intercept import uncompiled
 from paceline.torch._lookups import pack_ids
 from paceline.torch._pooling import pooled, shaped
@@ -95,10 +97,13 @@ class Collection(nn.Module):
         del destination[prefix + "weight"]
         if isinstance(destination, WithoutRows):
             return
-        for table, (ids, rows) in self.weight.tables.contents().items():
-            rows = rows.detach()
-            self.weight.shared.handed_out[id(rows)] = rows
+        tables = self.weight.tables
+        for table, (ids, rows) in tables.contents().items():
+            ids, rows = ids.detach(), rows.detach()
+            read = partial(tables.contents_of, table)
+            self.weight.shared.handed_out.add([ids, rows], read, is_copy=True)
             destination[f"{prefix}{table}.keys"], destination[f"{prefix}{table}.values"] = ids, rows
+            destination[f"{prefix}{table}.init"] = _encode_init(tables.initializer(table))
 
     def _load_from_state_dict(
         self, state: Any, prefix: str, metadata: Any, strict: bool, missing: list[str], *rest: Any
@@ -107,10 +112,12 @@ class Collection(nn.Module):
         for table in self.dims:
             names = f"{prefix}{table}.keys", f"{prefix}{table}.values"
             ids, rows = (others.pop(name, None) for name in names)
+            if (init := others.pop(f"{prefix}{table}.init", None)) is not None:
+                tables.take_init(table, _decode_init(init))
             if ids is None or rows is None:
                 missing += names
             # In PyTorch a state_dict() that was not copied follows the weights.
-            elif self.weight.shared.handed_out.get(id(rows)) is not rows:
+            elif not self.weight.shared.handed_out.follows(rows):
                 tables.hold(table, ids, rows)
                 tables.loaded = True
         super()._load_from_state_dict(others, prefix, metadata, strict, missing, *rest)
@@ -183,3 +190,19 @@ def _own_features(ids: KeyedJagged, features: Mapping[str, str]) -> dict[str, Ja
             "tables with features="
         )
     return {name: part for name, part in parts.items() if name in features}
+
+
+def _encode_init(init: Initializer) -> Tensor:
+    """As the bytes of a text, so that a state_dict() holds only tensors."""
+    text = json.dumps([type(init).__name__, vars(init)])
+    return torch.tensor(list(text.encode()), dtype=torch.uint8, device="cpu")
+
+
+def _decode_init(encoded: Tensor) -> Initializer:
+    kinds = {kind.__name__: kind for kind in (Constant, Normal, Uniform)}
+    try:
+        kind, options = json.loads(bytes(encoded.to(torch.uint8).tolist()))
+        init: Initializer = kinds[kind](**options)
+    except (KeyError, TypeError, ValueError) as error:
+        raise InvalidArgument("a table's .init in this state_dict() has been changed") from error
+    return init

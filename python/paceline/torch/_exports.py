@@ -71,9 +71,16 @@ def _load_embedding(export: paceline.Model, table: str, converted: Converted, ro
     count, dim = weight.shape
     if isinstance(weight, StandIn):
         tables = converted.stand_in(table).tables
-        if weight.numel() > MAX_WHOLE:
-            if 0 < rows < count and tables.init not in (None, init := export.tables()[table].init):
-                raise InvalidArgument(f"{table} is too large for new rows other than {init}")
+        options = converted.conversion.options
+        init = export.tables()[table].init if rows else None
+        has_other_init = 0 < rows < count and tables.init not in (None, init)
+        # Admission and expiry need a table that has only the trained rows, and draws the others.
+        is_sparse = weight.numel() > MAX_WHOLE or options.get("min_count", 0) > 1
+        if is_sparse and has_other_init:
+            raise InvalidArgument(
+                f"{table} is too large for new rows other than {init}, or has a min_count"
+            )
+        if is_sparse or (options.get("expire_after") and not has_other_init):
             return _hold(export, tables, skipped=[] if rows else [table])
         rest = converted.own_rows(table, torch.arange(rows, count)) if rows < count else None
         weight = weight.give_back()

@@ -8,19 +8,19 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 
 import numpy as np
-import torch
 from torch import nn
 
 import paceline
 from paceline import _convert
 from paceline._errors import Error, InvalidArgument
 from paceline._packed import Keys, Packed
+from paceline.torch._calls import Calls, parts_of
 from paceline.torch._dense import Buffers, Parameters
 from paceline.torch._entries import Entries
-from paceline.torch._intercept import Hook
 from paceline.torch._inventory import unwrap
 from paceline.torch._link import relink
 from paceline.torch._lookups import Lookup
+from paceline.torch._stand_in import StandIn
 from paceline.torch._stored import Stored
 from paceline.torch._watch import Watch
 
@@ -79,10 +79,6 @@ def _keep_moving(reference: "weakref.ref[_LastGood]") -> None:
             time.sleep(_SECONDS_BETWEEN_LOOKS)
 
 
-class _Depth(threading.local):
-    calls = 0  # Of the model and of snapshot(), one inside another.
-
-
 class Follower:
     """What follow gives. Any number of threads may call the model at once."""
 
@@ -97,11 +93,10 @@ class Follower:
         self._entries = Entries(inventory.entries)
         self._stand_ins = inventory.stand_ins()
         self._weights: paceline.Model | None = None  # While any thread uses them.
-        self._users, self._depth, self._idle = 0, _Depth(), threading.Condition()
-        self._hooks = [
-            model.register_forward_pre_hook(Hook(self._enter), prepend=True),
-            model.register_forward_hook(Hook(self._leave), always_call=True),
-        ]
+        self._calls = Calls(self._begin_call, self._end_calls)
+        # A part with rows is refused outside a call.
+        parts = [it for it in parts_of(model) if StandIn not in map(type, it.parameters())]
+        self._hooks = self._calls.watch(model, parts)
         with self.snapshot():
             stored = self._in_use().tables()
         for weight in self._stand_ins:
@@ -127,11 +122,8 @@ class Follower:
     @contextmanager
     def snapshot(self) -> Iterator[None]:
         """Keeps the model at one version, as a call does. Calls that want a newer one wait."""
-        self._enter()
-        try:
+        with self._calls.block():
             yield
-        finally:
-            self._leave()
 
     def close(self) -> None:
         """Stops following. The model cannot be called afterwards."""
@@ -161,36 +153,23 @@ class Follower:
         self._in_use()
 
     def _in_use(self) -> paceline.Model:
-        if self._weights is None or not self._depth.calls:
+        if self._weights is None or not self._calls.is_inside():
             raise Error(
                 "only a call of the whole model reads one version by itself. Use its parts in "
                 "`with follower.snapshot():`"
             )
         return self._weights
 
-    def _enter(self, *_: object) -> None:
-        if not self._depth.calls:
-            with self._idle:
-                # The parameters are overwritten in place, so the calls under way must end first.
-                while (latest := self._good.get()).serial != self._loaded and self._users:
-                    self._idle.wait()
-                if latest.serial != self._loaded:
-                    self._load(latest)
-                self._weights = self._weights or latest
-                self._users += 1
-            torch.clear_autocast_cache()  # Another thread may have loaded since this one's casts.
-        self._depth.calls += 1
+    def _begin_call(self, _: object) -> None:
+        # The parameters are overwritten in place, so the calls under way must end first.
+        while (latest := self._good.get()).serial != self._loaded and self._calls.wait():
+            pass
+        if latest.serial != self._loaded:
+            self._load(latest)
+        self._weights = self._weights or latest
 
-    def _leave(self, *_: object) -> None:
-        if not self._depth.calls:  # _enter has raised.
-            return
-        self._depth.calls -= 1
-        if not self._depth.calls:
-            with self._idle:
-                self._users -= 1
-                if not self._users:
-                    self._weights = None
-                    self._idle.notify_all()
+    def _end_calls(self) -> None:
+        self._weights = None
 
     def _load(self, weights: paceline.Model) -> None:
         for copies in self._dense:

@@ -102,6 +102,9 @@ class Mirror:
     def add_hook(self, register: Callable[[Any], Any], action: Callable[..., object]) -> None:
         self._hooks.append(register(Hook(action)))
 
+    def keep_hooks(self, handles: Iterable[Any]) -> None:
+        self._hooks += handles
+
     def begin(self, step: paceline.Step, timeout: float | None) -> None:
         self._move_on()
         self.step, self._timeout = step, timeout
@@ -243,6 +246,16 @@ class Mirror:
         with self.observer.snapshot(may_be_older=True) as snapshot:
             return {table: snapshot.keys(table).view(np.int64) for table in tables}
 
+    def follow(self) -> None:
+        """Each call of the model gets the newest version."""
+        if self._is_at_validated:
+            self.unpin()
+        if self.step is not None or self._frozen:
+            return
+        if self._pin is not None and self.observer.read({}).version != self._version:
+            self.unpin()
+        self._pinned()
+
     def follow_once(self) -> None:
         if self.step is None:
             self._pinned()
@@ -251,7 +264,8 @@ class Mirror:
         if self.stand_ins:
             refuse_tracing()
         self._was_called = True
-        self._follow()
+        if self._keeps_validated:  # A scorer has done so.
+            self.follow()
         expected = [each for each in self._forecast.begin(arguments) if each.weight.is_remote]
         if expected:
             self._forecast.hold(expected, read_rows(expected, self.rows))
@@ -267,16 +281,6 @@ class Mirror:
 
     def _read_saved(self, step: paceline.Step, tables: Collection[str]) -> paceline.Read:
         return step.read(Packed.dense(tables), timeout=self._timeout)
-
-    def _follow(self) -> None:
-        """Each call of the model gets the newest version."""
-        if self._is_at_validated:
-            self.unpin()
-        if self.step is not None or self._frozen:
-            return
-        if self._pin is not None and self.observer.read({}).version != self._version:
-            self.unpin()
-        self._pinned()
 
     def _return_to_validated(self, *_: object) -> None:
         if self._validated is not None and self.step is None and not self._is_at_validated:
@@ -371,7 +375,7 @@ class Mirror:
             self._load_untrained(reader, timeout)
             self._edits_row = read[TABLE][0].copy()
         for weight in self.stand_ins:
-            if weight.shared.whole is not None and not weight.is_edited():
+            if not weight.is_edited():
                 weight.forget_whole()
         self._version = read.version
         self.since = self.since if keep_changes else read.version

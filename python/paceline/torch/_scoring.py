@@ -1,15 +1,13 @@
 """Scores against a running job."""
 
-import threading
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
-from functools import partial
 
-import torch
 from torch import nn
 
 import paceline
 from paceline import _convert
+from paceline.torch._calls import Calls, parts_of
 from paceline.torch._mirror import Mirror
 from paceline.torch._stored import Stored
 from paceline.torch._watch import Watch
@@ -21,27 +19,25 @@ class Scorer:
     def __init__(self, mirror: Mirror, watch: Watch) -> None:
         self.skipped = watch.skipped
         mirror.check_version = watch.require_same_model
-        self._mirror, self._lock = mirror, threading.RLock()
-        # Threads take turns, since a call may overwrite the parameters.
-        before = partial(mirror.model.register_forward_pre_hook, prepend=True)
-        mirror.add_hook(before, lambda *_: self._lock.acquire())
-        # Another thread may have loaded a version since this one's casts.
-        mirror.add_hook(
-            mirror.model.register_forward_pre_hook, lambda *_: torch.clear_autocast_cache()
-        )
-        after = partial(mirror.model.register_forward_hook, always_call=True)
-        mirror.add_hook(after, lambda *_: self._lock.release())
+        self._mirror, self._calls = mirror, Calls(self._begin_call)
+        mirror.keep_hooks(self._calls.watch(mirror.model, parts_of(mirror.model)))
 
     def refresh(self, timeout: float | None = None) -> None:
         """Loads the newest version. Calling the model itself does so too."""
-        with self._lock:
+        with self._calls.block():
             self._mirror.refresh(timeout)
 
     @contextmanager
     def snapshot(self, timeout: float | None = None) -> Iterator[None]:
         """Keeps the model at one version until the block ends, which also spares reads."""
-        with self._lock, self._mirror.frozen(timeout):
+        with self._calls.block(), self._mirror.frozen(timeout):
             yield
+
+    def _begin_call(self, of: object) -> None:
+        while self._calls.wait():  # Threads take turns, since a call may overwrite the parameters.
+            pass
+        if isinstance(of, nn.Module):
+            self._mirror.follow()
 
 
 def attach(

@@ -1,7 +1,6 @@
 """The parameter that stands for rows on the servers."""
 
 import copy
-import weakref
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -12,6 +11,7 @@ from torch.nn import functional
 
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
+from paceline.torch._handed_out import HandedOut
 from paceline.torch._init_recorder import InitRecorder
 from paceline.torch._intercept import (
     SHAPE_QUERIES,
@@ -47,7 +47,7 @@ class Shared:
         self.gradients = RowGradients(tables.dims)
         self.whole: Tensor | None = None  # A converted table, read whole. The user may change it.
         self.whole_as_read: Tensor | None = None
-        self.handed_out: weakref.WeakValueDictionary[int, Tensor] = weakref.WeakValueDictionary()
+        self.handed_out = HandedOut()
 
 
 class StandIn(Weight):
@@ -58,6 +58,7 @@ class StandIn(Weight):
     """
 
     shared: Shared
+    _is_detached = False  # As in a state_dict().
 
     @staticmethod
     def take_over(weight: Tensor, tables: Tables, was_whole: bool = False) -> "StandIn":
@@ -143,6 +144,7 @@ class StandIn(Weight):
 
     def forget_whole(self) -> None:
         self.shared.whole = self.shared.whole_as_read = None
+        self.shared.handed_out.outdate()
 
     def __repr__(self) -> str:  # type: ignore[override]
         return f"<the rows of {', '.join(self.tables.dims)}>"
@@ -193,19 +195,26 @@ class StandIn(Weight):
         if name in _CASTS:
             with unintercepted():
                 cast = function(self, *args, **kwargs)
-                return self if cast is self else self._sibling(cast, self.requires_grad)
+            if cast is self:
+                return self
+            # In PyTorch a cast is a copy, which no longer follows the training.
+            rows = copy.deepcopy(self) if self._is_detached and name != "empty_like" else self
+            with unintercepted():
+                return rows._sibling(cast, self.requires_grad)
         if name == "data" and args:
             return self._set_data(args[0])
         if name.startswith("register_") or name == "retain_grad":
             raise InvalidArgument(f"{self} take no {name}: apply it to the rows that you look up")
         if name in ("data", "detach"):
-            return self._detached()
+            if isinstance(detached := self._detached(), StandIn):
+                detached._is_detached = name == "detach"
+            return detached
         if name == "copy_" and isinstance(args[0], StandIn) and not self._can_be_whole():
             self.tables.copy_rows_of(args[0].tables)
             return self
         if self.tables.source is None and not self.tables.loaded:
             return self._initialize(name, function, args, kwargs)
-        if name == "copy_" and self.shared.handed_out.get(id(args[0])) is args[0]:
+        if name == "copy_" and self.shared.handed_out.follows(args[0]):
             return self  # In PyTorch a state_dict() that was not copied follows the weights.
         if name == "__getitem__" and self.tables.count and _is_ids(args[0]):
             return _embed(functional.embedding, args[0] + self._shape()[0] * (args[0] < 0), self)
@@ -249,7 +258,7 @@ class StandIn(Weight):
             with unintercepted():
                 return self._sibling(self, requires_grad=False)
         values = self._whole().to(self.device, self.dtype).detach()
-        self.shared.handed_out[id(values)] = values
+        self.shared.handed_out.add([values], lambda: [self._whole()], is_copy=False)
         return values
 
     def _sibling(self, empty: Tensor, requires_grad: bool) -> "StandIn":

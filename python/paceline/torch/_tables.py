@@ -114,6 +114,19 @@ class Tables:
             for table, dim in self.dims.items()
         }
 
+    def contents_of(self, table: str) -> Rows:
+        return replace(self, dims={table: self.dims[table]}).contents()[table]
+
+    def take_init(self, table: str, init: Initializer) -> None:
+        if self.source is None:
+            self.inits[table] = init
+        elif init != self.inits[table]:
+            raise InvalidArgument(
+                f"new ids of '{table}' start from {init} in this state_dict(), and from "
+                f"{self.inits[table]} in the job. Load it before making a new job's optimizer, or "
+                "delete its .init to keep the job's"
+            )
+
     def copy_rows_of(self, other: "Tables") -> None:
         """For the state_dict() of a table that is too large to be one tensor."""
         if other is self:

@@ -3,8 +3,6 @@ It stays at its first version for as long as calls come less than 10 s apart, si
 attach promises the newest version in each call.
 """
 
-# Open: expected to fail.
-
 import time
 
 import torch

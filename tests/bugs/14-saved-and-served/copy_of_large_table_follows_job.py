@@ -3,8 +3,6 @@ copy: the result follows the job. Loading such a best state back restores the to
 leaves the last rows.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 from torch.nn.functional import binary_cross_entropy_with_logits as log_loss

@@ -2,8 +2,6 @@
 loads it back. The tower takes the change, and a collection's rows silently do not.
 """
 
-# Open: expected to fail.
-
 import copy
 
 import torch

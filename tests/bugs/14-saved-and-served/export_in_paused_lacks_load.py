@@ -3,8 +3,6 @@ yet, and paceline.export() there neither writes nor refuses them. A script that 
 weights, tests them and exports in one block ships the last weights instead.
 """
 
-# Open: expected to fail.
-
 import copy
 
 import torch

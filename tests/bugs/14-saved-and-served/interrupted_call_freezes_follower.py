@@ -2,8 +2,6 @@
 silently stays at that version, while refresh() returns and staleness says that it is fresh.
 """
 
-# Open: expected to fail.
-
 import signal
 
 import torch

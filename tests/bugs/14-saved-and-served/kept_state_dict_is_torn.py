@@ -3,8 +3,6 @@ and its embeddings stand still, so saving it later silently writes a model that 
 newest tower over old rows.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch.nn.functional import binary_cross_entropy_with_logits as log_loss
 

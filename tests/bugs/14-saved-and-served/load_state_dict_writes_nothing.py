@@ -3,8 +3,6 @@ tensor that equals that copy. Rank 0 saves its best model, another rank trains o
 the best and exports: the export silently holds the other weights.
 """
 
-# Open: expected to fail.
-
 import torch
 
 import paceline

@@ -3,8 +3,6 @@ job, its exports and its followers have the new layer, but the other workers sil
 steps of their next loop with the old one.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

@@ -3,8 +3,6 @@ gets them, and neither paceline.export() nor worker.close() notices, so the expo
 the last weights while the script's model shows the best.
 """
 
-# Open: expected to fail.
-
 import torch
 
 import paceline

@@ -3,8 +3,6 @@ its buffers and extra state. Here it recomputes BatchNorm's statistics and sets 
 buffer, and neither export() nor close() saves or refuses them.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 

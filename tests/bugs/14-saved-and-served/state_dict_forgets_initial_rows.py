@@ -3,8 +3,6 @@ nn.init, as is usual, and a fresh model that loads best.pt silently scores every
 N(0, 1) in place of the job's.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 from torch.nn.functional import binary_cross_entropy_with_logits as log_loss

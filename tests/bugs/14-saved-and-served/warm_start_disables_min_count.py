@@ -3,8 +3,6 @@ job gets a row for every id and an init of zero, so min_count silently does noth
 would have refused such a table.
 """
 
-# Open: expected to fail.
-
 import os
 
 import torch

@@ -1,0 +1,128 @@
+"""Knows which threads are calling a model, or parts of it."""
+
+import sys
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from types import FrameType
+from typing import Any
+
+import torch
+from torch import nn
+
+from paceline.torch._intercept import Hook
+
+_SECONDS_BETWEEN_LOOKS = 0.1
+_CALL = nn.Module._call_impl.__code__
+
+
+@dataclass
+class _Call:
+    """A thread's outermost one."""
+
+    of: object
+    frame: FrameType | None
+    depth: int = 1
+
+    def was_interrupted(self) -> bool:
+        """After Ctrl-C, PyTorch runs no hook. Only a frame that has ended can be cleared."""
+        if self.frame is None:
+            return False
+        try:
+            self.frame.clear()
+        except RuntimeError:
+            return False
+        return True
+
+
+class _PartHook(Hook):
+    """It leaves a compiled model in one graph."""
+
+    def __call__(self, *arguments: object) -> None:
+        if not torch.compiler.is_compiling():
+            super().__call__(*arguments)
+
+
+class Calls:
+    """`begin` runs under a lock before a thread's outermost call of a module or block.
+
+    It may call wait(). `end` runs there when no call is left.
+    """
+
+    def __init__(
+        self, begin: Callable[[object], None], end: Callable[[], None] = lambda: None
+    ) -> None:
+        self._begin, self._end = begin, end
+        self._by_thread: dict[int, _Call] = {}
+        self._changed = threading.Condition()
+
+    def watch(self, model: nn.Module, parts: Iterable[nn.Module]) -> list[Any]:
+        """Gives the hooks' handles."""
+        handles = []
+        for module, kind in [(model, Hook), *((it, _PartHook) for it in parts)]:
+            handles.append(module.register_forward_pre_hook(kind(self._enter_module), prepend=True))
+            handles.append(module.register_forward_hook(kind(self._leave), always_call=True))
+        return handles
+
+    @contextmanager
+    def block(self) -> Iterator[None]:
+        self._enter(self, None)
+        try:
+            yield
+        finally:
+            self._leave(self)
+
+    def is_inside(self) -> bool:
+        call = self._by_thread.get(threading.get_ident())
+        return call is not None and not call.was_interrupted()
+
+    def wait(self) -> bool:
+        """False, at once, if no other thread is in a call."""
+        if self._by_thread:
+            self._changed.wait(_SECONDS_BETWEEN_LOOKS)
+            self._drop_interrupted()
+            return True
+        return False
+
+    def _enter_module(self, module: nn.Module, *_: object) -> None:
+        frame: FrameType | None = sys._getframe()
+        while frame is not None and frame.f_code is not _CALL:
+            frame = frame.f_back
+        self._enter(module, frame)
+
+    def _enter(self, of: object, frame: FrameType | None) -> None:
+        if self.is_inside():
+            call = self._by_thread[threading.get_ident()]
+            call.depth += call.of is of
+            return
+        with self._changed:
+            self._drop_interrupted()
+            self._begin(of)
+            self._by_thread[threading.get_ident()] = _Call(of, frame)
+        torch.clear_autocast_cache()  # Another thread may have loaded since this one's casts.
+
+    def _leave(self, of: object, *_: object) -> None:
+        call = self._by_thread.get(threading.get_ident())
+        if call is None or call.of is not of:
+            return
+        call.depth -= 1
+        if not call.depth:
+            with self._changed:
+                self._drop([threading.get_ident()])
+
+    def _drop_interrupted(self) -> None:
+        self._drop([thread for thread, it in self._by_thread.items() if it.was_interrupted()])
+
+    def _drop(self, threads: list[int]) -> None:
+        for thread in threads:
+            del self._by_thread[thread]
+        if threads and not self._by_thread:
+            self._end()
+            self._changed.notify_all()
+
+
+def parts_of(model: nn.Module) -> list[nn.Module]:
+    """Those that have weights or buffers."""
+    parts = [it for it in model.modules() if not isinstance(it, torch.jit.ScriptModule)]
+    return [it for it in parts if it is not model and [*it.parameters(), *it.buffers()]]

@@ -1,0 +1,107 @@
+"""Rows that a script has been given as plain tensors, as by state_dict().
+
+In PyTorch those share the weights' memory, and so follow the training. These are read again when
+they are next used.
+"""
+
+import copy
+import weakref
+import zlib
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from torch import Tensor
+
+from paceline.torch._intercept import is_metadata, name_of, substitute, uncompiled, unintercepted
+
+Read = Callable[[], Sequence[Tensor]]
+_ATTRIBUTE = "_paceline_handout"
+
+
+class Handout:
+    """Tensors that are read together."""
+
+    def __init__(self, tensors: Sequence[Tensor], read: Read, is_copy: bool) -> None:
+        """The script's changes to a copy are its own, and a changed copy follows no further."""
+        self._tensors, self._read = [weakref.ref(it) for it in tensors], read
+        self._checksum = self._present_checksum() if is_copy else None
+        self.is_stale = False
+
+    def tensors(self) -> list[Tensor]:
+        return [it for reference in self._tensors if (it := reference()) is not None]
+
+    def follows(self) -> bool:
+        if not self.tensors():
+            return False
+        return self.is_stale or self._checksum is None or self._checksum == self._present_checksum()
+
+    def outdate(self) -> None:
+        self.is_stale = True
+        for tensor in self.tensors():
+            vars(tensor)[_ATTRIBUTE] = self
+            tensor.__class__ = _Stale
+
+    def update(self) -> None:
+        if not self.is_stale:
+            return
+        for reference, values in zip(self._tensors, self._read(), strict=True):
+            if (tensor := reference()) is not None:
+                tensor.__class__ = Tensor
+                del vars(tensor)[_ATTRIBUTE]
+                tensor.data = values.to(tensor.device, tensor.dtype)
+        self.is_stale = False
+        if self._checksum is not None:
+            self._checksum = self._present_checksum()
+
+    def _present_checksum(self) -> int:
+        """Of the last tensor. The script may have let go of the others."""
+        rows = self._tensors[-1]()
+        return 0 if rows is None else zlib.crc32(rows.contiguous().numpy(force=True).data)
+
+
+class HandedOut:
+    def __init__(self) -> None:
+        self._all: list[Handout] = []
+
+    def add(self, tensors: Sequence[Tensor], read: Read, is_copy: bool) -> None:
+        self._all = [*(it for it in self._all if it.tensors()), Handout(tensors, read, is_copy)]
+
+    def follows(self, tensor: Tensor) -> bool:
+        """Whether it stands for the weights as they are now."""
+        return any(each is tensor and it.follows() for it in self._all for each in it.tensors())
+
+    def outdate(self) -> None:
+        self._all = [it for it in self._all if it.follows()]
+        for handout in self._all:
+            if not handout.is_stale:
+                handout.outdate()
+
+    def update(self) -> None:
+        for handout in [it for it in self._all if it.tensors()]:
+            handout.update()
+
+
+class _Stale(Tensor):
+    @classmethod
+    @uncompiled
+    def __torch_function__(
+        cls, function: Any, _: Any, args: tuple[Any, ...] = (), kwargs: Any = None
+    ) -> Any:
+        if is_metadata(name_of(function)):
+            with unintercepted():
+                return function(*args, **kwargs or {})
+        substitute((args, kwargs), _updated)
+        return function(*args, **kwargs or {})
+
+    def __deepcopy__(self, memo: Any) -> Any:
+        return copy.deepcopy(_updated(self), memo)
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        plain: Any = _updated(self)
+        return plain.__reduce_ex__(protocol)
+
+
+def _updated(tensor: Tensor) -> Tensor:
+    if isinstance(tensor, _Stale):
+        vars(tensor)[_ATTRIBUTE].update()
+    return tensor
