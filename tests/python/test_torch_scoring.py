@@ -13,6 +13,7 @@ from torch_support import IDS, Table, in_threads, lockstep_job, lone_worker, sgd
 
 import paceline
 import paceline.torch as pt
+from paceline.torch._link import keeper_of
 
 
 class Pair(nn.Module):
@@ -195,3 +196,16 @@ def test_a_part_of_an_attached_model_gets_the_newest_version(worker):
     for name, argument in [("rows", IDS), ("top", torch.ones(2))] * 2:
         train(model, optimizer)
         assert_close(getattr(served, name)(argument), getattr(model, name)(argument))
+
+
+def test_a_slow_call_of_an_attached_model_keeps_its_version(worker):
+    def idle():
+        train(model, optimizer)
+        keeper_of(served)._pin.release(if_idle_for=1e-9)  # As its thread does now and then.
+
+    model = pt.convert(Towers())
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    expected = model(IDS)
+    pt.attach(served := Towers(), worker.job)
+    served.rows.register_forward_pre_hook(lambda *_: idle())
+    assert_close(served(IDS), expected)

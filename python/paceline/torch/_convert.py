@@ -1,6 +1,6 @@
 """Moves a model's own embeddings to the servers."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -26,6 +26,17 @@ class Conversion:
     optimizer: Optimizer | None = None
     options: dict[str, Any] = field(default_factory=dict)
     pieces: Pieces | None = None
+    has_begun_pieces: bool = False
+
+    def take_pieces(self, table: str) -> Pieces:
+        """What is left of an iterator would make a table with rows missing."""
+        if self.has_begun_pieces and isinstance(self.pieces, Iterator):
+            raise InvalidArgument(
+                f"an earlier optimizer has used the values of {table}, or part of them. Make the "
+                "model again, and convert it with a new iterator"
+            )
+        self.has_begun_pieces = True
+        return () if self.pieces is None else self.pieces
 
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "pieces": None}

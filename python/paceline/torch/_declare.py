@@ -10,6 +10,7 @@ import paceline
 from paceline._errors import InvalidArgument
 from paceline._options import Optimizer
 from paceline._worker import Reduce
+from paceline.torch._convert import Conversion
 from paceline.torch._inventory import Converted, Inventory
 from paceline.torch._tables import Tables, pieces
 from paceline.torch._transfer import to_host
@@ -59,7 +60,7 @@ class Declarer:
         weight, conversion = converted.weight, converted.conversion
         if not converted.is_uploaded:
             tables = converted.stand_in(name).tables
-            return self._sparse(name, weight, tables, _given_rows(name, tables, conversion.pieces))
+            return self._sparse(name, weight, tables, _given_rows(name, tables, conversion))
         count, dim = weight.shape
         tables = Tables({name: dim}, paceline.Constant(), count, conversion.optimizer)
         tables.options = conversion.options
@@ -97,10 +98,10 @@ def _own_rows(weight: Tensor) -> Iterator[tuple[Any, Any]]:
         yield torch.arange(piece.start, piece.start + len(rows)).numpy(), rows.numpy()
 
 
-def _given_rows(name: str, tables: Tables, given: Any) -> Iterator[tuple[Any, Any]]:
+def _given_rows(name: str, tables: Tables, conversion: Conversion) -> Iterator[tuple[Any, Any]]:
     if name in tables.held:
         yield from tables.starting_rows(name)
-    for ids, rows in given or ():
+    for ids, rows in conversion.take_pieces(name):
         ids = torch.as_tensor(ids).cpu()
         if len(ids) and not 0 <= ids.min() <= ids.max() < (tables.count or 0):
             raise InvalidArgument(f"the values of {name} have ids beyond its {tables.count} rows")

@@ -62,12 +62,15 @@ class Collection(nn.Module):
             raise InvalidArgument(f"unknown tables {unknown}: this collection has {list(dims)}")
         tables = Tables(self.dims, Normal() if init is None else init, None, optimizer, options)
         for table, dim in dims.items():
-            if table in values:
-                given = values[table]
-                ids, rows = (torch.arange(len(given)), given) if torch.is_tensor(given) else given
-                tables.hold(table, ids, rows)
-            elif padding_idx is not None:
-                tables.hold(table, torch.tensor([padding_idx]), torch.zeros(1, dim))
+            given = values.get(table, torch.empty(0, dim, device="cpu"))
+            if isinstance(given, Tensor):
+                given = torch.arange(len(given), device="cpu"), given
+            if table in values or padding_idx is not None:
+                tables.hold(table, *given)
+            if padding_idx is not None and padding_idx not in tables.held[table][0]:
+                ids, rows = tables.held[table]
+                padded = torch.cat([ids, ids.new_tensor([padding_idx])])
+                tables.hold(table, padded, torch.cat([rows, rows.new_zeros(1, dim)]))
         device = torch.get_default_device()
         empty = torch.empty(0, device="cpu" if device.type == "meta" else device)
         self.weight = StandIn.take_over(nn.Parameter(empty), tables)

@@ -5,11 +5,13 @@ they are next used.
 """
 
 import copy
+import gc
 import weakref
 import zlib
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import torch
 from torch import Tensor
 
 from paceline.torch._intercept import is_metadata, name_of, substitute, uncompiled, unintercepted
@@ -79,6 +81,27 @@ class HandedOut:
     def update(self) -> None:
         for handout in [it for it in self._all if it.tensors()]:
             handout.update()
+
+
+def views_of(weight: Tensor) -> list[tuple[Tensor, int]]:
+    """The script's other tensors within a weight's memory, with the places where they begin."""
+    memory = weight.untyped_storage()
+    # The weight and `memory` are two users. PyTorch has no list of the others.
+    if torch._C._storage_Use_Count(memory._cdata) <= 2 or not weight.is_contiguous():
+        return []
+    views = []
+    for it in gc.get_objects():
+        if type(it) is not Tensor or it.dtype != weight.dtype or not torch._C._has_storage(it):
+            continue
+        if it.untyped_storage()._cdata != memory._cdata or it.requires_grad or not it.numel():
+            continue
+        first = int(it.storage_offset() - weight.storage_offset())
+        last = first + sum(
+            (side - 1) * step for side, step in zip(it.shape, it.stride(), strict=True)
+        )
+        if first >= 0 and last < weight.numel():
+            views.append((it, first))
+    return views
 
 
 class _Stale(Tensor):

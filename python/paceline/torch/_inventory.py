@@ -11,6 +11,7 @@ from torch import Tensor, nn
 from paceline._errors import InvalidArgument
 from paceline._options import Constant
 from paceline.torch._convert import Conversion, conversion_of
+from paceline.torch._handed_out import views_of
 from paceline.torch._names import match_names, plain_name
 from paceline.torch._slots import Entry, ExtraState, Slot
 from paceline.torch._stand_in import StandIn
@@ -60,6 +61,12 @@ class Inventory:
 
     def stand_ins(self) -> list[StandIn]:
         return [*self.collections, *(each.stand_in(name) for name, each in self.converted.items())]
+
+    def views(self) -> dict[str, list[tuple[Tensor, int]]]:
+        """Of the embeddings that are trained, and whose values are still in this process."""
+        weights = {name: it.weight for name, it in self.converted.items()}
+        own = {name: it for name, it in weights.items() if not isinstance(it, StandIn)}
+        return {name: views_of(it) for name, it in own.items() if it.requires_grad}
 
     def tables(self) -> list[str]:
         return [*self.parameters, *self.buffers, *self.converted, *self._dims()]

@@ -67,7 +67,7 @@ class Mirror:
             before = partial(self.model.register_forward_pre_hook, with_kwargs=True)
             self.add_hook(before, self._before_call)
             after = partial(self.model.register_forward_hook, always_call=True)
-            self.add_hook(after, lambda *_: self._forecast.end())
+            self.add_hook(after, self._after_call)
         if not follows_calls:
             self.add_hook(self.model.register_state_dict_pre_hook, self._return_to_validated)
             for module in self.model.modules():
@@ -232,12 +232,16 @@ class Mirror:
     def rows(self, queries: Packed, to_compute: bool = True) -> paceline.Read:
         if self._is_in_step:
             return self._read_in_step(queries, self.previews and to_compute)
+        pin, version = self._pinned(), self._version
         try:
-            return self._pinned().read(queries)
+            return pin.read(queries)
         except paceline.SnapshotLost:
             if self._frozen or self._is_at_validated:
                 raise
-            return self._repin(kept=False).read(queries)
+            read = self._repin(kept=False).read(queries)
+            if pin.is_in_call and self._version != version:  # The call has used the old one.
+                raise
+            return read
 
     def written_ids(self, tables: Iterable[str]) -> dict[str, Keys]:
         self.follow_once()
@@ -247,14 +251,20 @@ class Mirror:
             return {table: snapshot.keys(table).view(np.int64) for table in tables}
 
     def follow(self) -> None:
-        """Each call of the model gets the newest version."""
+        """Each call of the model gets the newest version, and keeps it until end_call()."""
         if self._is_at_validated:
             self.unpin()
         if self.step is not None or self._frozen:
             return
         if self._pin is not None and self.observer.read({}).version != self._version:
             self.unpin()
-        self._pinned()
+        if self._pin is not None:
+            self._pin.is_in_call = True
+        self._pinned().is_in_call = True
+
+    def end_call(self) -> None:
+        if self._pin is not None:
+            self._pin.is_in_call = False
 
     def follow_once(self) -> None:
         if self.step is None:
@@ -270,6 +280,11 @@ class Mirror:
         if expected:
             self._forecast.hold(expected, read_rows(expected, self.rows))
         self.update_if_outdated()
+
+    def _after_call(self, *_: object) -> None:
+        self._forecast.end()
+        if self._keeps_validated:
+            self.end_call()
 
     def _read_in_step(self, rows: Packed, preview: bool) -> paceline.Read:
         assert self.step is not None

@@ -20,6 +20,7 @@ class Pin:
     def __init__(self, observer: paceline.Observer, kept: bool, timeout: float | None) -> None:
         self._snapshot = observer.snapshot(may_be_older=True, timeout=timeout)
         self.averaged = False  # Whether reads give moving averages.
+        self.is_in_call = False  # However long that takes, it is not idle.
         self._lock = threading.Lock()
         self._released = threading.Event()
         self._last_use = time.monotonic()
@@ -42,7 +43,8 @@ class Pin:
 
     def release(self, if_idle_for: float = 0) -> None:
         with self._lock:
-            if time.monotonic() - self._last_use >= if_idle_for:
+            is_idle = not self.is_in_call and time.monotonic() - self._last_use >= if_idle_for
+            if is_idle or not if_idle_for:
                 self._released.set()
                 self._snapshot.close()
 

@@ -19,7 +19,7 @@ class Scorer:
     def __init__(self, mirror: Mirror, watch: Watch) -> None:
         self.skipped = watch.skipped
         mirror.check_version = watch.require_same_model
-        self._mirror, self._calls = mirror, Calls(self._begin_call)
+        self._mirror, self._calls = mirror, Calls(self._begin_call, mirror.end_call)
         mirror.keep_hooks(self._calls.watch(mirror.model, parts_of(mirror.model)))
 
     def refresh(self, timeout: float | None = None) -> None:

@@ -136,6 +136,16 @@ class StandIn(Weight):
         """The script may still have that tensor, as from `weight.data`, and go on to edit it."""
         self.shared.whole = whole.copy_(self._whole())
 
+    def keep_up_to_date(self, views: list[tuple[Tensor, int]]) -> None:
+        """Of tensors that shared the weight's memory, each from that place on."""
+        layouts = [(view.shape, view.stride(), first) for view, first in views]
+
+        def read() -> list[Tensor]:
+            return [self._whole().as_strided(*layout) for layout in layouts]
+
+        self.shared.handed_out.add([view for view, _ in views], read, is_copy=False)
+        self.shared.handed_out.outdate()
+
     def is_edited(self) -> bool:
         whole, as_read = self.shared.whole, self.shared.whole_as_read
         if whole is None or as_read is None:
@@ -177,10 +187,12 @@ class StandIn(Weight):
                 "gradient of the rows that you look up"
             )
         name = name_of(function)
+        first = args[0] if args else kwargs.get("tensor")
+        if name in _STATE_MAKERS and isinstance(first, StandIn) and first._fits_a_loss():
+            return function(first._empty_whole(), *args[1:], **kwargs)
         if is_metadata(name) or name in _STATE_MAKERS or name == "backward" or is_tracing():
             with unintercepted():
                 return function(*args, **kwargs)
-        first = args[0] if args else kwargs.get("tensor")
         if isinstance(first, StandIn):
             result = first._apply_as_first(name, function, args[1:], kwargs)
             if result is not NotImplemented:
@@ -273,6 +285,12 @@ class StandIn(Weight):
         fits = self.shared.was_whole or self._shape().numel() <= MAX_WHOLE
         readable = self.tables.source is not None or self.tables.loaded
         return self.tables.count is not None and fits and readable
+
+    def _fits_a_loss(self) -> bool:
+        return self._can_be_whole() and self._shape().numel() <= MAX_WHOLE_IN_LOSS
+
+    def _empty_whole(self) -> Tensor:
+        return torch.empty(self._shape(), dtype=self.dtype, device=self.device)
 
     def _whole(self) -> Tensor:
         shared, tables = self.shared, self.tables

@@ -2,8 +2,6 @@
 process is paused for 16 s during the call, or the call itself takes that long.
 Under attach every call sees one whole version."""
 
-# Open: expected to fail.
-
 import signal
 import subprocess
 import sys

@@ -2,8 +2,6 @@
 gradient. In PyTorch that view follows the weights. Under the adapter it keeps the initial ones.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

@@ -2,8 +2,6 @@
 step ever corrects. Its docstring says that this row starts at zero, as in PyTorch.
 """
 
-# Open: expected to fail.
-
 import torch
 
 import paceline

@@ -2,8 +2,6 @@
 A penalty towards zero on a table of width 1, as in a factorization machine, then has no effect.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

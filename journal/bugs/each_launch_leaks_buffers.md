@@ -1,0 +1,10 @@
+# Each launch stored one more copy of every changing buffer
+
+**Found by** an independent test of the PyTorch adapter.
+
+**Cause.** An author's record was named after its worker.
+
+**Fix.** Records are numbered, and the job lists their owners. An author takes one over on condition that its owner is not live, since a live owner's push would spoil it.
+The record that release 0.3.0 used last is used again. Its earlier copies stay.
+
+**Test.** The script of this name, and `tests/python/test_torch_state.py`.

@@ -1,0 +1,7 @@
+# Replacing a large buffer stalled a follower
+
+**Found by** an independent test of the PyTorch adapter.
+
+The cause and the fix are those of [a torn buffer](crash_tears_large_buffer.md).
+
+**Test.** The script of this name.

@@ -1,0 +1,7 @@
+# A restarted warm start erased an async job's training
+
+**Found by** an independent test of the PyTorch adapter.
+
+An idle worker held the minimum clock at 0 for good. The cause and the fix are those of [the late warm start](late_warm_start_erases_steps.md).
+
+**Test.** The script of this name.

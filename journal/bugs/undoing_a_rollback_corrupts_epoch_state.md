@@ -1,0 +1,9 @@
+# A restore of a later epoch was overwritten by the running script
+
+**Found by** an independent test of rollbacks.
+
+**Cause.** A step raised only if the count of epochs had fallen.
+
+**Fix.** It raises if the count has changed. See also [a rollback during validation](rollback_during_validation_skips_epochs.md).
+
+**Test.** The script of this name.
