@@ -51,23 +51,25 @@ def assign_if(
     worker: Worker, atoms: Iterable[Atom], condition: Condition, timeout: float | None = None
 ) -> Assigned:
     """As Worker.assign, unless there is a conflict."""
+    try:
+        return _assign_if(worker, joined(atoms), condition, timeout)
+    except InvalidArgument:
+        # A rollback takes the tables away, and their servers may say so before the worker hears.
+        assigned = _assign_if(worker, {}, Condition(condition.since), timeout)
+        if not assigned.conflict:
+            raise
+        return assigned
+
+
+def _assign_if(
+    worker: Worker, updates: dict[str, Any], condition: Condition, timeout: float | None
+) -> Assigned:
     fields = (it if isinstance(it, int) else _names(it) for it in condition)
     described, conflict, version = _native.Condition(*fields), ctypes.c_int(), ctypes.c_uint64()
-    try:
-        request = Request.of_updates(worker._catalog, joined(atoms))
-        _native.call(
-            "worker_assign_if",
-            worker._handle.pointer,
-            *request.arguments,
-            ctypes.byref(described),
-            _convert.seconds(timeout),
-            ctypes.byref(conflict),
-            ctypes.byref(version),
-        )
-    except InvalidArgument:
-        if worker.rolled_back_at <= condition.since:
-            raise
-        return Assigned(Conflict.ROLLED_BACK, worker.rolled_back_at)  # It took the table away.
+    request = Request.of_updates(worker._catalog, updates)
+    arguments = *request.arguments, ctypes.byref(described), _convert.seconds(timeout)
+    results = ctypes.byref(conflict), ctypes.byref(version)
+    _native.call("worker_assign_if", worker._handle.pointer, *arguments, *results)
     return Assigned(Conflict(conflict.value), version.value)
 
 

@@ -1,4 +1,4 @@
-"""The servers add an edit's differences to whatever the weights have become."""
+"""Conditional assignments, on real servers. tests/ledger has the conditions one by one."""
 
 import numpy as np
 import pytest
@@ -34,3 +34,14 @@ def test_differences_are_added_beside_values_that_are_assigned(options):
         after = paceline.observe(job).read(queries)
     expected = {"tower": before["tower"] + tower, "rows": before["rows"] + rows, "other": [7]}
     np.testing.assert_equal(dict(after), expected)
+
+
+def test_a_table_that_a_rollback_has_removed_is_a_conflict_and_no_bad_input(tmp_path):
+    with paceline.local_cluster(replicas=1, spares=0) as job, paceline.connect(job) as worker:
+        paceline.checkpoint(tmp_path / "empty", job)
+        worker.dense("tower", 1)
+        with pytest.raises(ValueError, match="not finite"):
+            assign_if(worker, [("tower", [np.nan])], Condition(since=0))
+        paceline.restore(tmp_path / "empty", job, replace=True)
+        assigned = assign_if(worker, [("tower", [1])], Condition(since=0))
+        assert assigned.conflict == Conflict.ROLLED_BACK

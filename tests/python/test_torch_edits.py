@@ -366,3 +366,29 @@ def test_a_closed_worker_may_still_edit(job):
         rank.train()
     rank.edit(lambda model: (halve(model), model.frozen.zero_(), model.count.add_(1)))
     assert weights(job) == [4.5] * 4
+
+
+@pytest.mark.xfail(strict=True, reason="a load in paused() is compared with that block's version")
+def test_a_load_in_a_pause_overwrites_what_others_train_during_it(job, ranks):
+    first, second = ranks
+    first.train()
+    with first.optimizer.paused():
+        second.train()
+        first.model.load_state_dict(Model(9.0).state_dict())
+    assert weights(job) == [9] * 4
+
+
+@pytest.mark.xfail(strict=True, reason="more than one assignment holds is written in pieces")
+def test_no_version_has_part_of_a_large_load(job, ranks, monkeypatch):
+    monkeypatch.setattr(_conditions, "_MOST_BYTES", 16)
+    send, seen = _overwriter.Overwriter._send, []
+
+    def send_and_look(*arguments):
+        conflict = send(*arguments)
+        read = paceline.observe(job).read({"top": None, "rows.weight": [0]})
+        seen.append(read["top"][0] - read["rows.weight"].item())
+        return conflict
+
+    monkeypatch.setattr(_overwriter.Overwriter, "_send", send_and_look)
+    ranks[0].load(2.0)
+    assert not any(seen)

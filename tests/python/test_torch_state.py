@@ -316,13 +316,23 @@ def test_a_rollback_after_the_last_step_takes_the_authors_entries_back(worker, t
     assert_exact(model, expected)
 
 
+class Counting(nn.Linear):
+    def __init__(self):
+        super().__init__(1, 1)
+        self.register_buffer("calls", torch.tensor(0))
+
+    def forward(self, values):
+        self.calls += 1
+        return super().forward(values)
+
+
 def test_launches_share_one_record_unless_its_last_author_may_still_push(job):
     def rows():
         with paceline.observe(job).snapshot() as snapshot:
             return len(snapshot.keys("paceline.model"))
 
     def launch(worker):
-        model = nn.BatchNorm1d(1)
+        model = Counting()
         optimizer = pt.Optimizer(sgd(model), model, worker, rank=0)
         run(model, optimizer, [torch.rand(2, 1)])
         return model, optimizer
@@ -340,5 +350,5 @@ def test_launches_share_one_record_unless_its_last_author_may_still_push(job):
             model(torch.rand(2, 1)).sum().backward()
             launch(second)
             optimizer.step()
-    pt.attach(attached := nn.BatchNorm1d(1), job)
-    assert attached.num_batches_tracked == 5
+    pt.attach(attached := Counting(), job)
+    assert attached.calls == 5
