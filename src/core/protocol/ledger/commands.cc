@@ -111,6 +111,8 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
     default:
       if (ChangeTables(command, outcome, effect) && command.has_upload()) {
         effect.uploads.push_back(position);
+        for (const TableId table : command.condition().added())
+          effect.added[position].insert(table);
       }
   }
 }
@@ -128,11 +130,17 @@ bool Ledger::ChangeTables(const pb::Command& command, pb::Outcome& outcome, Roun
   switch (command.action_case()) {
     case pb::Command::kDeclare:
       return declare(command.declare(), command.known_table());
-    case pb::Command::kLoad:
-      return Load(command.load(), command.session(),
-                  declare(command.load().spec(), command.load().finish()));
-    case pb::Command::kAssign:
+    case pb::Command::kLoad: {
+      const pb::Command::Load& load = command.load();
+      const bool is_new = declare(load.spec(), load.finish());
+      if (!Load(load, command.session(), is_new)) return false;
+      if (load.afresh() && !is_new) {
+        effect.emptied.push_back(catalog_.at(TableIdOf(load.spec().name())));
+      }
       return true;
+    }
+    case pb::Command::kAssign:
+      return !command.has_condition() || AssignIf(command.condition(), outcome, effect);
     case pb::Command::kDrop:
       Drop(NumberOf(command.drop()));
       effect.dropped = TableIdOf(command.drop());
