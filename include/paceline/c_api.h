@@ -377,6 +377,7 @@ paceline_result paceline_read_all_values(const paceline_read* read, const paceli
 
 // Gives a paceline_ticket_status.
 paceline_result paceline_ticket_state(const paceline_ticket* ticket, bool peek, int* status);
+paceline_result paceline_ticket_settle(const paceline_ticket* ticket, double timeout);
 paceline_result paceline_ticket_wait(const paceline_ticket* ticket, double timeout);
 
 #pragma GCC visibility pop

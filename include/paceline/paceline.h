@@ -88,6 +88,8 @@ class PACELINE_API Ticket {
   Status peek() const;
   // Returns once the step is acknowledged, or throws StepDropped.
   void wait(Timeout timeout = {}) const;
+  // The same, but it returns after a drop too, which does not count as seen.
+  void settle(Timeout timeout = {}) const;
 
   struct State;
   explicit Ticket(std::shared_ptr<State> state) : state_(std::move(state)) {}

@@ -50,7 +50,8 @@ class LoaderFeed(ItemFeed):
         if (items := super().take(step)) is None:
             return None
         self._examples = len(items)
-        return self._load([items, *super().upcoming(step, self._depth)], 1)[0]
+        self._load([items, *super().upcoming(step, self._depth)], 1)
+        return self._loaded.pop(items.tobytes())  # The loop's body may change it.
 
     def examples_in(self, batch: Any) -> int:
         return self._examples

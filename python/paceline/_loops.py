@@ -1,6 +1,7 @@
 """The training loops. They are classes, since a generator could not go on after a timeout."""
 
 import sys
+import weakref
 from abc import abstractmethod
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -11,6 +12,7 @@ from typing import Any, Generic, TypeVar
 
 from paceline._errors import InvalidArgument, RolledBack, StepDropped, Stopped
 from paceline._rewind import Rewinder
+from paceline._spare import spare_of
 from paceline._step import Step, Ticket
 
 Batch = TypeVar("Batch")
@@ -23,12 +25,20 @@ class Steps(Iterator[Step]):
         self._begin = begin
         self._step: Step | None = None
 
+    def interrupt(self) -> None:
+        if self._step is not None:
+            self._step._was_interrupted = True
+
     def finish_step(self) -> None:
-        if self._step is not None and self._step.ticket is None:
-            # It is tried once, so that a loop can go on after an error.
-            step, self._step = self._step, None
-            step.push()
-            self._step = step
+        if self._step is None or self._step.ticket is not None:
+            return
+        if self._step._was_interrupted:  # The body did not mean to skip it, so its batch goes back.
+            self.close()
+            return
+        # It is tried once, so that a loop can go on after an error.
+        step, self._step = self._step, None
+        step.push()
+        self._step = step
 
     def open_step(self) -> Step:
         if self._step is None or self._step.ticket is not None:
@@ -62,9 +72,15 @@ class Loop(Iterator[tuple[Step, Batch]], Generic[Batch]):
 
     shared = False
     examples = 0  # In the batches that the step in hand has taken. Only a pass knows them.
+    _batch_size = 0  # Of a pass.
+    _has_repeated = False  # It has handed out one of the script's own batches twice.
 
     def __init__(self, steps: Steps, micro_batches: int | None, timeout: float | None) -> None:
         self._steps, self._micro_batches, self._timeout = steps, micro_batches, timeout
+
+    def __iter__(self) -> "Loop[Batch]":
+        self._steps.interrupt()  # A `for` before this one was left by `break` or an exception.
+        return self
 
     def extend(self) -> Batch:
         """Another batch for the step in hand, to be saved or dropped with it.
@@ -85,7 +101,7 @@ class Loop(Iterator[tuple[Step, Batch]], Generic[Batch]):
 
 @dataclass
 class _Used:
-    """The batches that went into one step."""
+    """The batches that went into one step, as they were before the loop's body had them."""
 
     step: Step
     batches: list[Any] = field(default_factory=list)
@@ -122,13 +138,18 @@ class BatchLoop(Loop[Any]):
 
     def __next__(self) -> tuple[Step, Any]:
         self._steps.finish_step()
+        if self._unsettled and self._unsettled[-1].step.ticket is None:
+            # It was left unpushed, and must come before any later batch though others are pending.
+            left = self._unsettled.pop().batches
+            self._queue.extendleft(_Queued(batch, retry=True) for batch in reversed(left))
         step = self._begin()
         while not self._has_batch():  # A rollback has taken it to the end.
+            self._steps.close()
             step = self._begin()
         used = _Used(step)
         self._unsettled.append(used)
         if self._prefetch is not None:
-            used.step._after_read = partial(self._look_ahead, self._prefetch, used.batches)
+            used.step._after_read = partial(_look_ahead, weakref.ref(self), used.batches)
         if self._micro_batches is None:
             return used.step, self._hand_out(used)
         return used.step, self._trim(used, self._micro_batches)
@@ -160,7 +181,7 @@ class BatchLoop(Loop[Any]):
             self.close()
             raise
         if source is not None:
-            self._source = source
+            self._source, self._has_repeated = source, True
             while self._queue:
                 self._queue.pop().acknowledge_drop()
 
@@ -187,20 +208,13 @@ class BatchLoop(Loop[Any]):
         return len(self._queue) >= count
 
     def _hand_out(self, used: _Used) -> Any:
-        queued = self._queue.popleft()
+        queued = self._queue[0]
         queued.acknowledge_drop()
         if queued.retry:
             used.step._mark_retry()
-        used.batches.append(queued.batch)
-        return queued.batch
-
-    def _look_ahead(self, prefetch: Callable[[Any], None], taken: list[Any]) -> None:
-        """Prefetches the batches that the next step gets if this one takes all that it may."""
-        per_step = self._micro_batches or 1
-        first = per_step - len(taken)
-        self._has_batch(first + per_step)
-        for queued in islice(self._queue, first, first + per_step):
-            prefetch(queued.batch)
+            self._has_repeated = True
+        used.batches.append(spare_of(queued.batch))
+        return self._queue.popleft().batch
 
     def _wait_for_oldest(self) -> None:
         ticket = self._unsettled[0].step.ticket
@@ -215,8 +229,7 @@ class BatchLoop(Loop[Any]):
     def _settle(self) -> None:
         again: list[_Queued] = []
         while self._unsettled:
-            ticket = self._unsettled[0].step.ticket
-            state = "dropped" if ticket is None else ticket._state(peek=True)
+            state = self._unsettled[0].step._ticket._fate()
             if state == "pending":
                 break
             used = self._unsettled.popleft()
@@ -224,5 +237,19 @@ class BatchLoop(Loop[Any]):
                 self._rewinder.note_saved(used.step, len(used.batches))
             elif used.batches:
                 again += (_Queued(batch, retry=True) for batch in used.batches)
-                again[-1].completes = ticket
+                again[-1].completes = used.step.ticket
         self._queue.extendleft(reversed(again))
+
+
+def _look_ahead(loop: "weakref.ref[BatchLoop]", taken: list[Any]) -> None:
+    """Prefetches the batches that the next step gets if this one takes all that it may.
+
+    The reference is weak, since a loop that is left by `break` must end with its last use.
+    """
+    if (self := loop()) is None or self._prefetch is None:
+        return
+    per_step = self._micro_batches or 1
+    first = max(per_step - len(taken), 0)
+    self._has_batch(first + per_step)
+    for queued in islice(self._queue, first, first + per_step):
+        self._prefetch(queued.batch)

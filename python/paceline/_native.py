@@ -16,6 +16,7 @@ from ctypes import (
     c_void_p,
 )
 from importlib import resources
+from itertools import starmap
 
 from paceline import _errors
 
@@ -262,6 +263,7 @@ _PARAMETERS = {
     "read_previewed": (_P, _P),
     "read_all_values": (_P, _P, c_size_t, _P),
     "ticket_state": (_P, c_bool, _P),
+    "ticket_settle": (_P, c_double),
     "ticket_wait": (_P, c_double),
     "free": (_P,),
     "set_interrupt_check": (_InterruptCheck,),
@@ -314,16 +316,20 @@ class _Signals(threading.local):
 _signals = _Signals()
 
 
-def call(name: str, *arguments: object) -> None:
-    """Calls a function, and raises its error, or what a signal handler raised while it waited."""
-    raised = _signals.raised
+def call(name: str, *arguments: object, results: list[int] | None = None) -> None:
+    """Calls a function, and raises its error, or what a signal handler raised while it waited.
+
+    A handler may raise though the function succeeded. `results` gets its code, 0 for success,
+    before any can run.
+    """
+    raised, results = _signals.raised, [] if results is None else results
     try:
-        result = _functions[name](*arguments)
+        results.extend(starmap(_functions[name], [arguments]))
         if raised:
             raise raised[0]
     finally:
         raised.clear()
-    if result != 0:
+    if (result := results[-1]) != 0:
         message = _library.paceline_last_error().decode(errors="replace")
         raise _ERRORS.get(result, _errors.Error)(message)
 
@@ -331,11 +337,16 @@ def call(name: str, *arguments: object) -> None:
 class Handle:
     """Owns one of the library's objects. A forked child can neither use nor free it."""
 
-    def __init__(self, creator: str, *arguments: object) -> None:
+    def __init__(self, creator: str | None = None, *arguments: object) -> None:
         self._pointer = c_void_p()
         # Kept here, since a module's names may be gone by the time that __del__ runs.
         self._free, self._getpid = _functions["free"], os.getpid
         self._owner = os.getpid()
+        if creator is not None:
+            self.create(creator, *arguments)
+
+    def create(self, creator: str, *arguments: object) -> None:
+        """It has the object once that is made, even if a signal handler raises just then."""
         call(creator, *arguments, ctypes.byref(self._pointer))
 
     def __bool__(self) -> bool:

@@ -22,6 +22,8 @@ Begin = Callable[[_native.Pass, _native.PassOptions], Step | None]
 class Feed(ABC):
     """Joins a pass, and turns its items into batches."""
 
+    batch_size: int
+
     @abstractmethod
     def next_step(self, begin: Begin) -> Step | None: ...
 
@@ -51,6 +53,7 @@ class ItemFeed(Feed):
 
     def __init__(self, shared: Pass, per_step: int, ahead: int) -> None:
         self._batch, self._described = shared.batch, describe_pass(shared, per_step, ahead)
+        self.batch_size = shared.batch
         self._smallest = shared.batch if shared.drop_last else 1
 
     def next_step(self, begin: Begin) -> Step | None:
@@ -82,6 +85,7 @@ class PassLoop(Loop[Any]):
     ) -> None:
         super().__init__(Steps(partial(feed.next_step, begin)), micro_batches, timeout)
         self._feed, self._prefetch, self._taken = feed, prefetch, 0
+        self._batch_size = feed.batch_size
 
     def __next__(self) -> tuple[Step, Any]:
         for step in self._steps:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from paceline import _convert, _loans, _native
+from paceline._bookmark import Bookmark
 from paceline._errors import InvalidArgument
 from paceline._read import Read, mode_and_bound
 from paceline._table import Catalog, Queries, Request, Table, Updates
@@ -44,6 +45,14 @@ class Ticket:
         """
         _native.call("ticket_wait", self._handle.pointer, _convert.seconds(timeout))
 
+    def _settle(self, timeout: float | None) -> None:
+        """As wait, but a drop is left for somebody else to see."""
+        _native.call("ticket_settle", self._handle.pointer, _convert.seconds(timeout))
+
+    def _fate(self) -> TicketState:
+        """For a step that is over, even if it was never pushed. A drop does not count as seen."""
+        return self._state(peek=True) if self._handle else "dropped"
+
     def _state(self, *, peek: bool) -> TicketState:
         status = ctypes.c_int()
         _native.call("ticket_state", self._handle.pointer, peek, ctypes.byref(status))
@@ -56,15 +65,20 @@ class Ticket:
 class Step:
     """A step that has passed the gate. `mode` and `bound` are those of its `clock`."""
 
-    def __init__(self, catalog: Catalog, handle: _native.Handle) -> None:
-        self._catalog, self._handle = catalog, handle
+    def __init__(self, catalog: Catalog, bookmark: Bookmark, handle: _native.Handle) -> None:
+        self._catalog, self._bookmark, self._handle = catalog, bookmark, handle
         clock, bound = ctypes.c_int64(), ctypes.c_int64()
         _native.call("step_info", handle.pointer, ctypes.byref(clock), ctypes.byref(bound))
         self.clock = clock.value
         self.mode, self.bound = mode_and_bound(bound.value)
-        self.ticket: Ticket | None = None
-        self._has_cursor = False
+        self._ticket = Ticket(catalog.connection, _native.Handle())
+        self._was_interrupted = False  # Its latest wait has failed, or its `for` was left.
         self._after_read: Callable[[], None] | None = None
+
+    @property
+    def ticket(self) -> Ticket | None:
+        """None until the step is pushed. If Ctrl-C interrupts a push, this says whether it was."""
+        return self._ticket if self._ticket._handle else None
 
     def read(
         self,
@@ -83,6 +97,7 @@ class Step:
         request = Request.of_queries(self._catalog, queries, timeout)
         seconds = _convert.seconds(timeout)
         arguments = self._handle.pointer, *request.arguments
+        self._was_interrupted = True
         if preview and not cached:
             handle = _native.Handle("step_preview", *arguments, seconds)
         else:
@@ -90,6 +105,7 @@ class Step:
         after, self._after_read = self._after_read, None
         if after is not None:
             after()
+        self._was_interrupted = False
         return Read(handle, request)
 
     def lr(self, table: Table | str) -> float:
@@ -160,16 +176,18 @@ class Step:
         )
         _loans.collect()
         if copy:
-            handle = _native.Handle("step_push_tuned", *arguments)
+            self._ticket._handle.create("step_push_tuned", *arguments)
         else:
             with _loans.lend(request.values()) as options.loan:
-                handle = _native.Handle("step_push_tuned", *arguments)
-        self._has_cursor = cursor is not None
-        self.ticket = Ticket(self._catalog.connection, handle)
-        return self.ticket
+                self._ticket._handle.create("step_push_tuned", *arguments)
+        if cursor is not None:
+            self._bookmark.note_push(bytes(cursor))
+        return self._ticket
 
     def _extend(self, items: int, timeout: float | None) -> None:
+        was_interrupted, self._was_interrupted = self._was_interrupted, True
         _native.call("step_extend", self._handle.pointer, items, _convert.seconds(timeout))
+        self._was_interrupted = was_interrupted
 
     def _mark_retry(self) -> None:
         _native.call("step_mark_retry", self._handle.pointer)

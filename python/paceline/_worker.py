@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from paceline import _convert, _loans, _native, _unsaved
+from paceline._bookmark import Bookmark
 from paceline._declare import Reduce as Reduce
 from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables, load
 from paceline._errors import InvalidArgument
@@ -25,7 +26,7 @@ from paceline._memory import floats_at
 from paceline._options import Initializer, Optimizer
 from paceline._pass import Pass
 from paceline._pass_loop import Feed, ItemFeed, PassLoop
-from paceline._rewind import Rewinder, position_of
+from paceline._rewind import Rewinder
 from paceline._step import Step
 from paceline._table import Arrays, Catalog, Queries, Request, Table, Updates
 
@@ -45,6 +46,7 @@ class Worker:
             "connect", os.fsencode(job), encoded, group, _convert.seconds(timeout)
         )
         self._catalog = Catalog("worker_table", self._handle)
+        self._bookmark = Bookmark(self._handle)
         _connections.add(self._handle)
         chosen = ctypes.c_char_p()
         _native.call("worker_name", self._handle.pointer, ctypes.byref(chosen))
@@ -144,7 +146,7 @@ class Worker:
         handle = _native.Handle(
             "worker_next", self._handle.pointer, None, False, False, _convert.seconds(timeout)
         )
-        return Step(self._catalog, handle)
+        return Step(self._catalog, self._bookmark, handle)
 
     @overload
     def steps(
@@ -217,7 +219,7 @@ class Worker:
 
         def begin(function: str, *source: object) -> Step | None:
             handle = _native.Handle(function, self._handle.pointer, *source, *options)
-            return Step(self._catalog, handle) if handle else None
+            return Step(self._catalog, self._bookmark, handle) if handle else None
 
         def begin_in_pass(shape: _native.Pass, more: _native.PassOptions) -> Step | None:
             return begin("worker_next_in_pass", ctypes.byref(shape), ctypes.byref(more))
@@ -236,7 +238,7 @@ class Worker:
             feed = LoaderFeed(batches, role, per_step, ahead)
         else:
             steps = Steps(partial(begin, "worker_next_redoable"))
-            rewinder = Rewinder(self._handle, batches)
+            rewinder = Rewinder(self._bookmark, batches)
             return BatchLoop(steps, batches, rewinder, micro_batches, fetch, timeout)
         return PassLoop(feed, begin_in_pass, micro_batches, fetch, timeout)
 
@@ -247,11 +249,13 @@ class Worker:
         A step that is not pushed yet can be pushed after the block. It is dropped if the others
         have gone on meanwhile, and a loop over batches then hands its batch out again.
         """
-        _native.call("worker_pause", self._handle.pointer, _convert.seconds(timeout))
+        results: list[int] = []
         try:
+            seconds = _convert.seconds(timeout)
+            _native.call("worker_pause", self._handle.pointer, seconds, results=results)
             yield
         finally:
-            if not self._handle.inherited:
+            if results == [0] and not self._handle.inherited:
                 _native.call("worker_resume", self._handle.pointer)
 
     def barrier(self, name: str, number: int, timeout: float | None = None) -> None:
@@ -319,11 +323,7 @@ class Worker:
     @property
     def cursor(self) -> bytes | None:
         """The cursor of this name's last saved step, also after a restart."""
-        address, size = ctypes.c_void_p(), ctypes.c_size_t()
-        _native.call(
-            "worker_cursor", self._handle.pointer, ctypes.byref(address), ctypes.byref(size)
-        )
-        return ctypes.string_at(address, size.value) if address else None
+        return self._bookmark.read()
 
     @property
     def live_workers(self) -> int:
@@ -335,7 +335,7 @@ class Worker:
     @property
     def rolled_back_at(self) -> int:
         """The version of the job's latest rollback, or 0. Each one also takes `cursor` back."""
-        return position_of(self._handle)[0]
+        return self._bookmark.position().rollback
 
     def close(self, timeout: float | None = None) -> None:
         """Waits for every step, then releases the clock.

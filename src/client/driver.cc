@@ -147,8 +147,10 @@ void Driver::OnMessage(Sender from, Message message) {
     replies_[from.peer] = std::move(message);
   } else {
     const bool is_view = message.envelope.has_view();
+    const Version before = session_.view().version();
     if (!session_.OnMessage(from, std::move(message))) return;
-    if (is_view && on_view_) on_view_();
+    // A view that waited for a look-up in the archive is taken in with that read's reply.
+    if ((is_view || session_.view().version() != before) && on_view_) on_view_();
   }
   PollWaiters();
 }

@@ -198,17 +198,31 @@ Ticket::Status Ticket::state() const {
   return status;
 }
 
-void Ticket::wait(Timeout timeout) const {
+void Ticket::settle(Timeout timeout) const {
   Worker::State& worker = *state_->worker;
   const StepFate& fate = *state_->pushed->fate;
   worker.AwaitCommit(fmt::format("for the step at clock {} to be saved", fate.step.clock),
-                     DeadlineAfter(timeout), [&] {
-                       return fate.state == StepFate::State::kSaved ||
-                              fate.state == StepFate::State::kDropped;
-                     });
+                     DeadlineAfter(timeout),
+                     [&] { return fate.state != StepFate::State::kPending; });
+  worker.driver.With([&](Session& session) {
+    if (fate.state == StepFate::State::kSaved) return;
+    if (fate.state == StepFate::State::kUnknown) {
+      state_->pushed->drop_seen = true;
+      worker.ThrowIfReplaced(session.membership());
+      ThrowIfForgotten(fate);
+    }
+    if (fate.refusal.empty()) return;
+    state_->pushed->drop_seen = true;
+    worker.ThrowRefused(fate.step.member, fate.refusal);
+  });
+}
+
+void Ticket::wait(Timeout timeout) const {
+  settle(timeout);
   if (state() == Status::kSaved) return;
-  const bool replaced = worker.driver.With([&](Session& session) {
-    if (!fate.refusal.empty()) worker.ThrowRefused(fate.step.member, fate.refusal);
+  Worker::State& worker = *state_->worker;
+  const StepFate& fate = *state_->pushed->fate;
+  const bool replaced = worker.driver.With([](Session& session) {
     return session.membership().state() == Membership::State::kReplaced;
   });
   if (fate.rolled_back) {

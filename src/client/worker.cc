@@ -55,6 +55,7 @@ void ThrowForUnseenDrops(Worker::State& worker) {
       if (pushed->drop_seen.exchange(true)) continue;
       const StepFate& fate = *pushed->fate;
       if (!fate.refusal.empty()) worker.ThrowRefused(fate.step.member, fate.refusal);
+      ThrowIfForgotten(fate);
       clocks.push_back(fate.step.clock);
     }
   });
@@ -75,6 +76,14 @@ void CheckName(std::string_view whose, std::string_view name) {
   }
 }
 
+void ThrowIfForgotten(const StepFate& fate) {
+  if (fate.state != StepFate::State::kUnknown) return;
+  throw Error(fmt::format(
+      "the job no longer knows whether the step at clock {} was saved: this worker was declared "
+      "dead, and its record has since been overwritten",
+      fate.step.clock));
+}
+
 Worker::State::State(const std::string& job, std::string_view name, const WorkerOptions& options)
     : driver(job, Role::kWorker, std::string(name), options),
       reader(driver),
@@ -88,9 +97,10 @@ void Worker::State::SettlePushes() {
   for (; !pending.empty(); pending.pop_front()) {
     const StepFate& fate = *pending.front()->fate;
     if (fate.state == StepFate::State::kPending) return;
-    if (fate.state != StepFate::State::kDropped || fate.rolled_back) continue;
+    if (fate.state == StepFate::State::kSaved || fate.rolled_back) continue;
     driver.Log(fmt::format(
-        "the step at clock {} was dropped: {}", fate.step.clock,
+        "the step at clock {} {} dropped: {}", fate.step.clock,
+        fate.state == StepFate::State::kDropped ? "was" : "may have been",
         fate.refusal.empty() ? "the worker was declared dead or replaced first" : fate.refusal));
     std::erase_if(dropped, [](const auto& pushed) { return pushed->drop_seen.load(); });
     dropped.push_back(pending.front());

@@ -19,6 +19,7 @@
 namespace paceline {
 
 void CheckName(std::string_view whose, std::string_view name);
+void ThrowIfForgotten(const StepFate& fate);
 
 // A push, and whether the user has learnt that it was dropped.
 struct Pushed {

@@ -173,7 +173,8 @@ def test_prefetch_looks_one_step_ahead_once(up):
         table = worker.sparse("t", dim=1)
         for step, batches in worker.steps(range(6), micro_batches=2, prefetch=keys_of, trim=False):
             versions = [step.read({table: [batch]}).version for batch in batches]
-            fresh = step.read({table: [99]}).version
+            # From every shard, so that each has had the prefetch before this step can commit.
+            fresh = step.read({table: list(range(99, 163))}).version
             assert step.clock == 0 or max(versions) < fresh
             step.push().wait()
     assert asked == [2, 3, 4, 5]

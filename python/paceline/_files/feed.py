@@ -38,7 +38,7 @@ class FileFeed(Feed):
         self, options: FilePass, worker: Member, per_step: int, timeout: float | None
     ) -> None:
         self._options, self._worker, self._timeout = options, worker, timeout
-        self._per_step = per_step
+        self._per_step, self.batch_size = per_step, options.batch
         self._listing = Listing(options)
         self._cutter = Cutter(self._listing, options)
         self._joined: set[tuple[bytes, int]] = set()

@@ -1,6 +1,6 @@
 """The gradients of the parameters and rows that an optimizer trains."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import torch
 from torch import Tensor
@@ -17,6 +17,10 @@ def pack(parts: Sequence[Part], factors: Sequence[float]) -> Packed:
     """A push of each part times its factor."""
     values = joined_on_host([part.values for part in parts], factors)
     return Packed.join([part.ids for part in parts])._replace(values=values)
+
+
+def _cloned(parts: Sequence[Part]) -> list[Part]:
+    return [Part(ids, values.clone()) for ids, values in parts]
 
 
 class Gradients:
@@ -38,6 +42,21 @@ class Gradients:
             for it in [unwatched(gradient)]
         ]
         return dense + [part for it in self._trained for part in it.shared.gradients.parts]
+
+    def saved(self) -> Callable[[], None]:
+        """What puts back the gradients as they are now."""
+        dense = {name: unwatched(it).clone() for name, it in self._of_parameters().items()}
+        rows = [(it.shared.gradients, _cloned(it.shared.gradients.parts)) for it in self._trained]
+
+        def restore() -> None:
+            with unintercepted():
+                for name, parameter in self._dense.items():
+                    parameter.grad = dense[name].clone() if name in dense else None
+            for gradients, parts in rows:
+                gradients.clear()
+                gradients.parts = _cloned(parts)
+
+        return restore
 
     def unscale(self, scale: float) -> None:
         for gradient in self.tensors():

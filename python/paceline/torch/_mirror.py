@@ -1,7 +1,7 @@
 """Keeps a model at one version of its job, tower and rows alike."""
 
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import partial
 from typing import Any
 
@@ -174,10 +174,8 @@ class Mirror:
             weight.tables.held = {}
 
     def await_push(self, timeout: float | None) -> None:
-        # Waiting counts as having seen a drop, which the worker must report if nobody redoes it.
         if self.ticket is not None and self.ticket._state(peek=True) == "pending":
-            with suppress(paceline.StepDropped):
-                self.ticket.wait(timeout)
+            self.ticket._settle(timeout)  # The worker must report a drop that nobody redoes.
 
     @contextmanager
     def frozen(self, timeout: float | None = None) -> Iterator[None]:

@@ -28,6 +28,7 @@ from paceline.torch._expiry import Expiry
 from paceline.torch._gradients import Gradients, pack
 from paceline.torch._groups import Groups
 from paceline.torch._intercept import uncompiled
+from paceline.torch._leftover import Leftover
 from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
 from paceline.torch._row_gradients import Part
@@ -129,7 +130,10 @@ class Optimizer(torch.optim.Optimizer):
         self._schedules = Schedules([self, *inner], worker, scheduler, schedule, workers)
         self._skipped = Skipped(self._mirror, self._schedules, job_had_trained)
         self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
-        self._looper = Looper(self._mirror, self._tally, self._begin, self._end_loop)
+        self._leftover = Leftover(self, lambda: self._gradients, self._tally)
+        self._looper = Looper(
+            worker, self._mirror, self._tally, self._leftover, self._begin, self._end_loop
+        )
         self._bind()
         self._groups.show_job_rates(worker.tables())
         self._remote_state = RemoteState(self._has_remote_state)
@@ -166,7 +170,8 @@ class Optimizer(torch.optim.Optimizer):
         start: Any = partial(self.worker.steps, batches, micro_batches=micro_batches, **options)
         in_parts = micro_batches is not None
         require_sharded(batches)
-        return Batches(batches, lambda: self._run(start(), batches, in_parts, timeout), in_parts)
+        run = partial(self._run, batches=batches, in_parts=in_parts, timeout=timeout)
+        return Batches(batches, start, run, in_parts)
 
     def epochs(
         self,
@@ -231,6 +236,7 @@ class Optimizer(torch.optim.Optimizer):
         self._follow_groups()
         self._gradients.zero(set_to_none)
         self._tally.clear()
+        self._looper.note_zero_grad()
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
         if not hasattr(self, "worker"):  # The constructor's own calls.
@@ -331,20 +337,19 @@ class Optimizer(torch.optim.Optimizer):
         return result
 
     def _begin_outside_loop(self) -> bool:
-        """For the rest of an accumulated gradient, or a second step on one batch."""
         if not self._tally.has_gradients():
             if self._has_looped:
                 return False
             raise Error("call step() in `for batch in optimizer.steps(...)`, after backward()")
         self._edits.before_step()
-        self._mirror.step = next(self.worker.steps(), None)
+        self._mirror.step = self._looper.step_outside()
         return self._mirror.step is not None
 
     def _push(self, cursor: bytes | None) -> None:
         step, tally, buffers = self._mirror.step, self._tally, self._mirror.buffers
         assert step is not None
         exact = self._edits.before_push(step)
-        is_scaled = hasattr(self, "found_inf")
+        is_scaled = self._leftover.was_scaled = hasattr(self, "found_inf")
         overflowed = bool(getattr(self, "found_inf", False))
         examples = tally.examples or self._looper.examples or 1
         factor = examples if self._reduction == "mean" else 1

@@ -141,6 +141,10 @@ paceline_result paceline_ticket_state(const paceline_ticket* ticket, bool peek, 
       [&] { *status = static_cast<int>(peek ? ticket->object.peek() : ticket->object.state()); });
 }
 
+paceline_result paceline_ticket_settle(const paceline_ticket* ticket, double timeout) {
+  return Guard([&] { ticket->object.settle(Seconds(timeout)); });
+}
+
 paceline_result paceline_ticket_wait(const paceline_ticket* ticket, double timeout) {
   return Guard([&] { ticket->object.wait(Seconds(timeout)); });
 }

@@ -3,8 +3,6 @@ trained, though their gradient is only in the worker's .grad. If the worker is r
 waits for the next file, they are never trained. With --control it is not restarted.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 import time

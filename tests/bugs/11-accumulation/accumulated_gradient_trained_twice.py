@@ -3,8 +3,6 @@ step is dropped and its batches are handed out again, but their gradient stays i
 pushed with its next step, so those items are trained twice. With --control nobody is paused.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import subprocess

@@ -3,8 +3,6 @@ middle of an accumulation. Those batches are recorded as trained though no gradi
 pushed, and close() says nothing. One process, or DDP, trains all of this data.
 """
 
-# Open: expected to fail.
-
 import time
 
 import torch

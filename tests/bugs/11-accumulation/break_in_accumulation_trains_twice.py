@@ -3,8 +3,6 @@ pass. The batches of the unfinished step are handed out again, but their gradien
 they are silently trained twice.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

@@ -3,8 +3,6 @@ do, is accepted with no error, but each step then saves the next batch's items w
 gradient. Every kill of the worker loses a batch that the pass counts as trained.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 

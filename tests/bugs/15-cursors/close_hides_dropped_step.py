@@ -5,8 +5,6 @@ logged, though the step was dropped. departed_kept is lowered to 2, so that few 
 and go. With --control none do, so the record is not archived.
 """
 
-# Open: expected to fail.
-
 import signal
 import subprocess
 import sys

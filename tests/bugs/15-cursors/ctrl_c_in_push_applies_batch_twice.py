@@ -4,8 +4,6 @@ ticket. A script that catches the interrupt and goes on with the loop is handed 
 it is applied twice. With --control the same signals arrive while the step computes.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import subprocess

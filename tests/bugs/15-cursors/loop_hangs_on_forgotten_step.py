@@ -5,8 +5,6 @@ loop over batches never ends. departed_kept is lowered to 2, so that few workers
 go. With --control none do, so the record is not archived.
 """
 
-# Open: expected to fail.
-
 import signal
 import subprocess
 import sys

@@ -5,8 +5,6 @@ cursor never trains it. With --control the worker waits for its last ticket befo
 the loop.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import subprocess

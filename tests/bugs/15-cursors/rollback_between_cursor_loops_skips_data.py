@@ -4,8 +4,6 @@ worker, in its first step. The loop neither returns to the checkpoint's cursor n
 batches are skipped for good.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import tempfile
 

@@ -3,8 +3,6 @@ After a rollback the loop takes it for a sequence, iterates it again, and throws
 batches as the checkpoint had trained, and the batch of the dropped step. They are never trained.
 """
 
-# Open: expected to fail.
-
 import contextlib
 import subprocess
 import tempfile

@@ -3,8 +3,6 @@ model are trained in turn. After `restore --replace` it does not go back to the 
 and raises nothing, so the undone batches are never trained.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 import tempfile

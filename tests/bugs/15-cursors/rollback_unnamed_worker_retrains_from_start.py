@@ -4,8 +4,6 @@ to its first batch, so the batches that the checkpoint holds are applied twice. 
 departed names than `departed_kept`, here set to 1.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import tempfile
 

@@ -4,8 +4,6 @@ keeps it open. The worker still counts as inside a step, so the fleet waits for 
 catch_up=False) and it is then declared dead. With --control the loop has no prefetch=.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 import time

@@ -4,8 +4,6 @@ interrupt is raised but the pause stays. Every later step of that worker is refu
 paused", and Python has no call to resume it. With --control the interrupt comes inside the block.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import threading

@@ -4,8 +4,6 @@ dies in read() with a bare ValueError from itertools.islice, which is no pacelin
 --control the loop has no prefetch=.
 """
 
-# Open: expected to fail.
-
 import numpy as np
 
 import paceline

@@ -1,6 +1,8 @@
 #include "core/protocol/client/restore_script.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "core/protocol/ledger/pass_queue.h"
 #include "core/protocol/ledger/settings.h"
@@ -14,14 +16,17 @@ pb::WorkerRecord PositionOf(const pb::WorkerRecord& worker) {
   pb::WorkerRecord position;
   position.set_name(worker.name());
   position.set_member(worker.member());
-  position.set_state(pb::WorkerRecord::LEFT);
+  position.set_default_name(worker.default_name());
+  // The archive keeps no default name that has left.
+  position.set_state(worker.default_name() ? pb::WorkerRecord::DEAD : pb::WorkerRecord::LEFT);
   if (worker.has_cursor()) position.set_cursor(worker.cursor());
   position.set_trained_below(worker.trained_below());
   return position;
 }
 
-// Shares go back to their passes, and only names that can be resumed stay.
-void EndMemberships(pb::LedgerState& saved) {
+// Shares go back to their passes, and only names that can be resumed stay. After a rollback those
+// include any whose process may still be in its loop.
+void EndMemberships(pb::LedgerState& saved, bool is_rollback) {
   std::map<std::string_view, pb::PassRecord*> passes;
   for (pb::PassRecord& pass : *saved.mutable_passes()) passes[pass.name()] = &pass;
   google::protobuf::RepeatedPtrField<pb::WorkerRecord> resumable;
@@ -29,7 +34,10 @@ void EndMemberships(pb::LedgerState& saved) {
     if (const auto pass = passes.find(worker.pass()); pass != passes.end()) {
       ReturnShare(*pass->second, *worker.mutable_share());
     }
-    if (worker.has_cursor() && !worker.default_name()) *resumable.Add() = PositionOf(worker);
+    const bool may_loop = worker.trained_below() > 0 && worker.state() != pb::WorkerRecord::LEFT;
+    if ((worker.has_cursor() && !worker.default_name()) || (is_rollback && may_loop)) {
+      *resumable.Add() = PositionOf(worker);
+    }
   }
   *saved.mutable_workers() = std::move(resumable);
 }
@@ -49,8 +57,12 @@ uint64_t MoveOldest(google::protobuf::RepeatedPtrField<Record>& records, int kep
 // Finds what a checkpoint holds of some names, in its ledger or among its archive's rows.
 class PositionFinder {
  public:
-  explicit PositionFinder(const google::protobuf::RepeatedPtrField<std::string>& names) {
+  explicit PositionFinder(const google::protobuf::RepeatedPtrField<std::string>& names)
+      : names_(names.begin(), names.end()) {
+    if (names.empty()) return;
     for (const std::string& name : names) rows_[KeyOfWorker(name)];
+    // A default name lies under the member that it had then, which nobody knows any more.
+    for (MemberId member = 0; member < kDefaultNameKeys; ++member) rows_[KeyOfDefaultName(member)];
   }
 
   void Add(const Section& archive) {
@@ -67,17 +79,23 @@ class PositionFinder {
   }
 
   void Fill(const pb::LedgerState& saved, pb::Command::Restore& finish) && {
-    for (const pb::WorkerRecord& worker : saved.workers()) {
-      if (rows_.erase(KeyOfWorker(worker.name())) > 0) *finish.add_positions() = PositionOf(worker);
-    }
+    std::map<std::string, pb::WorkerRecord> latest;
     for (const auto& [key, floats] : rows_) {
       const std::optional<std::string> record = floats.empty() ? std::nullopt : RecordIn(floats);
       pb::WorkerRecord worker;
-      if (record && worker.ParseFromString(*record)) *finish.add_positions() = PositionOf(worker);
+      if (!record || !worker.ParseFromString(*record)) continue;
+      pb::WorkerRecord& position = latest[worker.name()];
+      if (worker.member() >= position.member()) position = PositionOf(worker);
+    }
+    for (const pb::WorkerRecord& worker : saved.workers())
+      latest[worker.name()] = PositionOf(worker);
+    for (auto& [name, position] : latest) {
+      if (names_.contains(name)) *finish.add_positions() = std::move(position);
     }
   }
 
  private:
+  std::set<std::string> names_;
   std::map<ArchiveKey, std::vector<float>> rows_;
 };
 
@@ -117,7 +135,7 @@ RestoreScript::RestoreScript(Source source, Target target)
   pb::LedgerState& saved = *restore.mutable_begin() = source_.ledger;
   saved.clear_events();
   saved.clear_outcomes();
-  EndMemberships(saved);
+  EndMemberships(saved, target_.replace);
   // A rollback keeps the job's own records of workers, which tell each what became of its steps.
   const int workers_kept = target_.replace ? 0 : kRecordsInCommand;
   saved.set_archived_workers(saved.archived_workers() +

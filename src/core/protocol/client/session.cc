@@ -108,21 +108,20 @@ void Session::OnView(Peer from, Message message) {
     view.clear_ledger();
     view.clear_outcomes();
   }
-  tables_.Learn(view.ledger());
-  view.mutable_ledger()->clear_changed_tables();
   if (TakeIn(std::move(view)) || answer) Beat();
 }
 
 bool Session::TakeIn(pb::View view) {
   pb::LedgerView& ledger = *view.mutable_ledger();
   const bool is_first = job_.ledger.version() == 0 && ledger.version() > 0;
-  if (ledger.version() > job_.ledger.version()) {
-    if (own_record_ && !own_record_->Complete(ledger)) {
-      incomplete_view_ = std::move(view);
-      return false;
-    }
-    job_.ledger = std::move(ledger);
+  const bool is_newer = ledger.version() > job_.ledger.version();
+  if (is_newer && own_record_ && !own_record_->Complete(ledger)) {
+    incomplete_view_ = std::move(view);
+    return false;
   }
+  tables_.Learn(ledger);
+  ledger.clear_changed_tables();
+  if (is_newer) job_.ledger = std::move(ledger);
   for (const pb::Outcome& outcome : view.outcomes()) commands_.OnOutcome(outcome);
   if (membership_) membership_->OnView(view.fleet());
   if (view.has_hold()) neighbour_.OnHold(view.hold());

@@ -13,7 +13,6 @@ constexpr uint32_t kDim = 32;
 constexpr size_t kBytesPerFloat = 3;
 constexpr uint32_t kWordLimit = 1 << 24;
 constexpr size_t kHeaderFloats = 2;
-constexpr MemberId kDefaultNameKeys = 1 << 16;
 
 enum Seed : uint8_t { kWorkerSeed = 1, kPassSeed, kDefaultNameSeed };
 

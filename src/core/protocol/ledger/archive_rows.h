@@ -25,6 +25,7 @@ using ArchiveKey = uint64_t;
 ArchiveKey KeyOfWorker(std::string_view name);
 ArchiveKey KeyOfPass(std::string_view name);
 // Default names share a fixed number of keys, so that later ones overwrite earlier ones.
+constexpr MemberId kDefaultNameKeys = 1 << 16;
 ArchiveKey KeyOfDefaultName(MemberId member);
 
 struct ArchiveEntry {

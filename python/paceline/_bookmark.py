@@ -1,0 +1,57 @@
+"""Where a worker stands in its data: by the job's record, and as far as its script knows."""
+
+import ctypes
+from contextlib import suppress
+from typing import NamedTuple
+
+from paceline import _native
+from paceline._errors import InvalidArgument
+
+
+class Position(NamedTuple):
+    rollback: int  # The version of the latest, or 0.
+    trained_below: int  # One past the clock of the last step that counts.
+
+
+class Bookmark:
+    """It outlives the worker's loops, so that a rollback between two is not missed."""
+
+    def __init__(self, worker: _native.Handle) -> None:
+        self._worker = worker
+        self.is_used = False  # The script has read or pushed a cursor.
+        self._cursor: bytes | None = None  # The latest of those.
+        self._rollback = self.position().rollback  # The latest that the script has been told of.
+
+    def position(self) -> Position:
+        version, clock = ctypes.c_uint64(), ctypes.c_int64()
+        places = ctypes.byref(version), ctypes.byref(clock)
+        _native.call("worker_position", self._worker.pointer, *places)
+        return Position(version.value, clock.value)
+
+    def read(self) -> bytes | None:
+        """The job's cursor, which the script knows from now on."""
+        rollback = self.position().rollback
+        self._cursor = self._saved_cursor()
+        self.is_used, self._rollback = True, rollback
+        return self._cursor
+
+    def note_push(self, cursor: bytes) -> None:
+        self.is_used, self._cursor = True, cursor
+
+    def note_followed(self, rollback: int) -> None:
+        """A loop has gone back with the job, or has said that it cannot."""
+        self._rollback = rollback
+
+    def was_moved(self) -> bool:
+        """Whether a rollback that the script does not know of has changed its cursor."""
+        if not self.is_used or self.position().rollback == self._rollback:
+            return False
+        with suppress(InvalidArgument):  # Under torchrun, for a default name that has none.
+            return self._saved_cursor() != self._cursor
+        return True
+
+    def _saved_cursor(self) -> bytes | None:
+        address, size = ctypes.c_void_p(), ctypes.c_size_t()
+        places = ctypes.byref(address), ctypes.byref(size)
+        _native.call("worker_cursor", self._worker.pointer, *places)
+        return ctypes.string_at(address, size.value) if address else None
