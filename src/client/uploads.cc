@@ -17,7 +17,6 @@ constexpr uint32_t kMostDoublings = 10;
 
 std::vector<TableRows> CutIntoPieces(const TableRows& rows) {
   const size_t dim = rows.spec->dim();
-  if (dim == 0) return {rows};
   const size_t most = kUploadPieceBytes / (sizeof(uint64_t) + dim * sizeof(float));
   std::vector<TableRows> pieces;
   for (size_t first = 0; first < rows.keys.size(); first += most) {
@@ -67,6 +66,7 @@ pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadli
   }
   pb::Command command;
   command.mutable_assign();
+  command.set_author(driver.config().worker_name);
   if (condition) *command.mutable_condition() = *condition;
   if (bytes == 0) return driver.Run("to assign values", std::move(command), deadline);
   return driver.Run("to assign values", std::move(command), deadline,
@@ -75,16 +75,17 @@ pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadli
 
 TableLoad::TableLoad(Driver& driver, pb::TableSpec spec, Deadline deadline)
     : driver_(driver), spec_(std::move(spec)) {
-  Send({}, deadline);
+  pb::Command::Load first;
+  first.set_afresh(true);
+  Send(first, deadline);
   for (pb::TableRecord seen = Record(); seen.loader() != 0 && !wanted(); seen = Record()) {
     if (AwaitProgress(seen, deadline)) continue;
     driver_.Log(
         fmt::format("the worker that was loading table '{}' has stalled, so this one offers to "
                     "load it afresh",
                     spec_.name()));
-    pb::Command::Load take_over;
-    take_over.set_take_over_at(seen.changed_version());
-    Send(std::move(take_over), deadline);
+    first.set_take_over_at(seen.changed_version());
+    Send(first, deadline);
   }
 }
 

@@ -48,6 +48,7 @@ struct RoundEffect {
   std::optional<TableId> dropped;
   std::optional<pb::TableSpec> altered;
   std::vector<pb::TableSpec> declared;
+  std::vector<pb::TableSpec> emptied;
   std::optional<std::vector<ArchiveEntry>> archived;  // For WriteArchive.
   std::vector<size_t> uploads;                        // The commands whose uploads count.
   std::map<size_t, std::set<TableId>> added;          // By command: tables that it adds to.
