@@ -95,6 +95,10 @@ class Loop(Iterator[tuple[Step, Batch]], Generic[Batch]):
         """As Steps.close."""
         self._steps.close()
 
+    def _must_end_on_a_push(self) -> bool:
+        """Asked when the batches run out in mid-step. A pass is about to record them as trained."""
+        return self.shared
+
     @abstractmethod
     def _another_batch(self, step: Step) -> Batch: ...
 
@@ -135,9 +139,14 @@ class BatchLoop(Loop[Any]):
         self._rewinder = rewinder
         self._queue: deque[_Queued] = deque()
         self._unsettled: deque[_Used] = deque()
+        self._handed_out = 0
+        self._ends: deque[int] = deque()  # That count, at the ends of the latest steps.
 
     def __next__(self) -> tuple[Step, Any]:
         self._steps.finish_step()
+        self._ends.append(self._handed_out)
+        while self._ends and self._ends[0] < self._rewinder.used:
+            self._ends.popleft()
         if self._unsettled and self._unsettled[-1].step.ticket is None:
             # It was left unpushed, and must come before any later batch though others are pending.
             left = self._unsettled.pop().batches
@@ -190,6 +199,11 @@ class BatchLoop(Loop[Any]):
             raise StopIteration
         return self._hand_out(self._unsettled[-1])
 
+    def _must_end_on_a_push(self) -> bool:
+        """True if a step would have ended with the last batch, had none been handed out twice."""
+        count = self._rewinder.used + sum(len(each.batches) for each in self._unsettled)
+        return count < self._handed_out and count in self._ends
+
     def _give_up_the_rest(self) -> None:
         """After a stop, a dropped batch is just one more that is not trained."""
         while self._unsettled:
@@ -214,6 +228,7 @@ class BatchLoop(Loop[Any]):
             used.step._mark_retry()
             self._has_repeated = True
         used.batches.append(spare_of(queued.batch))
+        self._handed_out += 1
         return self._queue.popleft().batch
 
     def _wait_for_oldest(self) -> None:

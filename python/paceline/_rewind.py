@@ -20,15 +20,15 @@ class Rewinder:
         self._sequence = batches if may_index else None
         self._rollback, self._trained_below = bookmark.position()
         self._is_lost = bookmark.was_moved()  # The batches were chosen by a cursor that is undone.
-        self._used = 0
+        self.used = 0
         self._clocks, self._counts = array("q", [self._trained_below]), array("q", [0])
 
     def note_saved(self, step: Step, batches: int) -> None:
-        self._used += batches
+        self.used += batches
         self._trained_below = step.clock + 1
         if self._sequence is not None:
             self._clocks.append(self._trained_below)
-            self._counts.append(self._used)
+            self._counts.append(self.used)
 
     def is_due(self) -> bool:
         return self._is_lost or self._bookmark.position().rollback != self._rollback
@@ -52,8 +52,8 @@ class Rewinder:
             )
         if sequence is None:
             return None
-        self._used = self._counts[place]
-        return islice(sequence, self._used, None)
+        self.used = self._counts[place]
+        return islice(sequence, self.used, None)
 
 
 def _can_index(batches: Any) -> bool:

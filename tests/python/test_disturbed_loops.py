@@ -3,8 +3,12 @@
 Each item has a weight and a row of its own, which its training lowers by its seeded value.
 """
 
+import collections
 import contextlib
+import dataclasses
 import itertools
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -12,10 +16,11 @@ import torch
 from numpy.testing import assert_array_equal
 from torch import nn
 from torch.utils.data import DataLoader
-from torch_support import sgd
+from torch_support import lockstep_job, lone_worker, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt
+from paceline._spare import spare_of
 
 ITEMS, BATCH, EVERY = 10, 2, 3  # So the second accumulation is short.
 VALUES = torch.from_numpy(np.random.default_rng(0).integers(1, 100, ITEMS)).float()
@@ -190,3 +195,153 @@ def test_a_fault_at_any_point_changes_nothing(up, tmp_path, script, fault):
         run = Run(cluster, tmp_path, fault, place, lag)
         assert_array_equal(run.train(script), expected, f"at point {place}, with a lag of {lag}")
         assert run.points > place
+
+
+def connected(worker):
+    model = pt.convert(Model())
+    return model, pt.Optimizer(sgd(model, lr=1), model, worker, reduction="sum")
+
+
+def times_trained(model):
+    state = model.state_dict()
+    assert_array_equal(state["weights"], state["rows.weight"][:, 0])
+    return (-state["weights"] / VALUES).tolist()
+
+
+@pytest.mark.parametrize("adds_gradient", [False, True])
+def test_a_step_after_a_break_saves_items_only_with_their_gradient(worker, adds_gradient):
+    model, optimizer = connected(worker)
+    for index, ids in enumerate(optimizer.steps(a_pass())):
+        if index == 0 or adds_gradient:
+            model(ids).backward()
+        if index == 1:
+            break
+    optimizer.step()
+    assert sum(times_trained(model)) == 2 * BATCH * adds_gradient
+    accumulating_over_a_pass(model, optimizer, lambda: None)
+    assert times_trained(model) == [1] * ITEMS
+
+
+def test_a_last_step_of_the_scripts_own_adds_nothing(worker):
+    model, optimizer = connected(worker)
+    scaler = torch.amp.GradScaler("cpu", init_scale=4)
+    for ids in optimizer.steps(a_pass()):
+        scaler.scale(model(ids)).backward()
+    ticket = optimizer.ticket
+    scaler.step(optimizer)
+    scaler.update()
+    assert optimizer.ticket is ticket
+    assert times_trained(model) == [1] * ITEMS
+
+
+@pytest.mark.parametrize("where", ["in the loop", "in a hook", "after each batch"])
+def test_the_rest_is_not_pushed_without_the_scripts_changes(worker, where):
+    model, optimizer = connected(worker)
+
+    def halve(*_):
+        for parameter in model.parameters():
+            parameter.grad.mul_(0.5)
+
+    def train(before_step=lambda: None, after_batch=lambda: None):
+        for index, ids in enumerate(optimizer.steps(a_pass())):
+            model(ids).backward()
+            after_batch()
+            if index % EVERY == EVERY - 1:
+                before_step()
+                optimizer.step()
+                optimizer.zero_grad()
+
+    if where == "after each batch":
+        train(after_batch=halve)
+        assert sorted(times_trained(model)) == [0.125] * 2 + [0.25] * 4 + [0.5] * 4
+        return
+    if where == "in the loop":
+        with pytest.raises(paceline.InvalidArgument, match="register_step_pre_hook"):
+            train(before_step=halve)
+        model, optimizer = connected(worker)
+    optimizer.register_step_pre_hook(halve)
+    train()
+    assert times_trained(model) == [0.5] * ITEMS
+
+
+def test_a_first_batch_may_be_skipped_but_not_held_back(worker):
+    model, optimizer = connected(worker)
+    with pytest.raises(paceline.InvalidArgument, match="fetch ahead"):
+        list(optimizer.steps(a_pass()))
+    for index, ids in enumerate(optimizer.steps(a_pass())):
+        optimizer.zero_grad()
+        if index > 0:
+            model(ids).backward()
+            optimizer.step()
+    assert sorted(times_trained(model)) == [0] * BATCH + [1] * (ITEMS - BATCH)
+
+
+@pytest.mark.parametrize("source", [paceline.Pass("day", ITEMS, 1), np.arange(ITEMS)[:, None]])
+@pytest.mark.parametrize("fault", ["exception", "read"])
+def test_a_batch_that_an_error_kept_from_its_push_comes_again(worker, source, fault):
+    seen, failed = worker.sparse("seen", dim=1), set()
+    loop = worker.steps(source)
+    while True:
+        with contextlib.suppress(OSError):
+            for step, items in loop:
+                if items[0] % 3 == 0 and items[0] not in failed:
+                    failed.add(items[0])
+                    if fault == "exception":
+                        raise OSError
+                    with pytest.raises(paceline.InvalidArgument), worker.paused():
+                        step.read({seen: items})
+                    continue
+                step.push({seen: (items, [1])})
+            break
+    assert (paceline.observe(worker.job).read({"seen": np.arange(ITEMS)})["seen"] == 1).all()
+
+
+def test_a_rollback_between_two_loops_with_cursors_is_not_missed(worker, tmp_path):
+    def train(first, end):
+        for step, item in worker.steps(range(first, end)):
+            step.push(cursor=b"%d" % (item + 1))
+
+    train(0, 2)
+    paceline.checkpoint(tmp_path / "saved", worker.job)
+    train(2, 4)
+    paceline.restore(tmp_path / "saved", worker.job, replace=True)
+    worker.tables()
+    with pytest.raises(paceline.RolledBack):
+        train(4, 6)
+    assert worker.cursor == b"2"
+    train(2, 6)
+    assert worker.cursor == b"6"
+
+
+@pytest.mark.parametrize("name", ["w", None])
+def test_a_worker_that_is_archived_at_a_rollback_goes_back_to_its_place(tmp_path, name):
+    settings, trained = {"replicas": 1, "spares": 0, "departed_kept": 0}, []
+    with paceline.local_cluster(**settings) as job, paceline.connect(job, name) as worker:
+        for step, item in worker.steps(range(6)):
+            step.push().wait()
+            trained.append(item)
+            if trained == [0, 1]:
+                paceline.checkpoint(tmp_path / "saved", job)
+            if trained == [0, 1, 2, 3]:
+                evict = [sys.executable, "-m", "paceline", "evict", worker.name, "--job", job]
+                subprocess.run(evict, check=True)
+                paceline.connect(job, "visitor").close()
+                paceline.restore(tmp_path / "saved", job, replace=True)
+                worker.tables()
+    assert trained == [0, 1, 2, 3, 2, 3, 4, 5]
+
+
+def test_a_spare_batch_shares_nothing_that_a_loop_may_change():
+    @dataclasses.dataclass(frozen=True)
+    class Record:
+        ids: np.ndarray
+
+    pair, file = collections.namedtuple("pair", "left right"), object()
+    ids = np.zeros(1)
+    batch = {"pair": pair(torch.zeros(1), [ids, 1]), "record": Record(ids), "file": file}
+    spare = spare_of(batch)
+    ids += 1
+    batch["pair"].left.add_(1)
+    batch.pop("pair").right.clear()
+    assert (spare["pair"].left, spare["pair"].right, spare["file"]) == (0, [0, 1], file)
+    assert spare["record"].ids is spare["pair"].right[0]

@@ -201,14 +201,16 @@ class Looper:
             yield batch
             if not self._is_accumulating():
                 return
+            if self.batches == 1:
+                self._leftover.watch()
             try:
                 batch = loop.extend()
             except StopIteration:
                 break
             self.batches += 1
-        # As in PyTorch, the rest stays for the script's next step(). But a pass is about to record
-        # its items, and repeats have upset a script's count of batches, though not its cursors.
-        if loop.shared or (loop._has_repeated and not self._worker._bookmark.is_used):
+        # Otherwise the rest stays for the script's next step(), as in PyTorch. That also keeps it
+        # with its cursor, which only the script can give.
+        if loop._must_end_on_a_push() and (loop.shared or not self._worker._bookmark.is_used):
             self._leftover.step_on()
 
     def _in_parts(self, parts: Iterable[Any]) -> Iterator[Any]:

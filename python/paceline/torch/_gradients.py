@@ -1,13 +1,14 @@
 """The gradients of the parameters and rows that an optimizer trains."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import cast
 
 import torch
 from torch import Tensor
 
 from paceline._packed import Packed
 from paceline.torch._clipping import ClipWatch, unwatched
-from paceline.torch._intercept import unintercepted
+from paceline.torch._intercept import uncompiled, unintercepted
 from paceline.torch._row_gradients import Part
 from paceline.torch._stand_in import StandIn
 from paceline.torch._transfer import joined_on_host
@@ -21,6 +22,41 @@ def pack(parts: Sequence[Part], factors: Sequence[float]) -> Packed:
 
 def _cloned(parts: Sequence[Part]) -> list[Part]:
     return [Part(ids, values.clone()) for ids, values in parts]
+
+
+class GradientEdits:
+    """Tells whether a parameter's gradient is still as the last backward pass left it."""
+
+    def __init__(self) -> None:
+        self.is_on = False
+        self._left: dict[int, tuple[int, int] | None] = {}
+
+    def watch(self, parameters: Iterable[Tensor]) -> None:
+        self.is_on = True
+        with unintercepted():
+            for each in parameters:
+                if id(each) not in self._left and each.requires_grad:
+                    self._note(each)
+                    each.register_post_accumulate_grad_hook(uncompiled(self._note))  # type: ignore[no-untyped-call]
+
+    def is_edited(self, parameter: Tensor) -> bool:
+        """One that was zeroed, and that no backward pass has reached since, is not."""
+        stamp = _stamp_of(parameter)
+        with unintercepted():
+            is_changed = stamp is not None and stamp != self._left.get(id(parameter), stamp)
+            return is_changed and is_nonzero(cast(Tensor, parameter.grad))
+
+    def _note(self, parameter: Tensor) -> None:
+        self._left[id(parameter)] = _stamp_of(parameter)
+
+
+def is_nonzero(gradient: Tensor) -> bool:
+    return gradient.layout != torch.strided or bool(unwatched(gradient).any())
+
+
+def _stamp_of(parameter: Tensor) -> tuple[int, int] | None:
+    with unintercepted():
+        return None if parameter.grad is None else (id(parameter.grad), parameter.grad._version)
 
 
 class Gradients:
@@ -64,6 +100,13 @@ class Gradients:
 
     def watch(self, watch: ClipWatch) -> None:
         watch.begin_step(self._dense.values())
+
+    def watch_edits(self, edits: GradientEdits) -> None:
+        edits.watch(self._dense.values())
+
+    def is_edited(self, edits: GradientEdits) -> bool:
+        rows = (part.values for it in self._trained for part in it.shared.gradients.parts)
+        return any(map(edits.is_edited, self._dense.values())) or any(it._version for it in rows)
 
     def refuse_clipping(self, watch: ClipWatch) -> None:
         watch.refuse_clipping(weight.shared.gradients.uses for weight in self._trained)

@@ -6,13 +6,11 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import torch
-from torch import Tensor
 from torch.amp.grad_scaler import GradScaler
 
 import paceline
 from paceline._errors import InvalidArgument
-from paceline.torch._clipping import unwatched
-from paceline.torch._gradients import Gradients
+from paceline.torch._gradients import GradientEdits, Gradients, is_nonzero
 from paceline.torch._tally import Tally
 
 
@@ -30,7 +28,9 @@ class Leftover:
     def __init__(
         self, optimizer: torch.optim.Optimizer, gradients: Callable[[], Gradients], tally: Tally
     ) -> None:
-        self.was_scaled: bool | None = None  # The latest step(), by a GradScaler.
+        self._was_scaled: bool | None = None  # The latest step(), by a GradScaler.
+        self._was_edited = False  # The gradient, between a backward pass and step().
+        self._edits = GradientEdits()
         self._optimizer, self._gradients, self._tally = optimizer, gradients, tally
         self._carried: _Carried | None = None
         self._was_taken = False  # By step_on(), since the latest step began.
@@ -38,6 +38,17 @@ class Leftover:
     def stamps(self) -> list[tuple[int, int]]:
         """They change with the gradient."""
         return [(id(each), each._version) for each in self._gradients().tensors()]
+
+    def watch(self) -> None:
+        """For a loop that may come to call step_on()."""
+        self._gradients().watch_edits(self._edits)
+
+    def note_step(self) -> None:
+        self._was_scaled = hasattr(self._optimizer, "found_inf")
+        if self._was_scaled:  # Its own check counts as an edit, so only unscale_() gives one away.
+            self._was_edited = getattr(self._optimizer, "grad_scale", None) is None
+        else:
+            self._was_edited = self._edits.is_on and self._gradients().is_edited(self._edits)
 
     def discard(self) -> None:
         self._gradients().zero(set_to_none=True)
@@ -67,6 +78,13 @@ class Leftover:
         if not self._has_values():
             self.discard()
             return
+        if self._was_edited and not self._gradients().is_edited(self._edits):
+            raise InvalidArgument(
+                "the batches ran out between two calls of step(), so the loop must step on the "
+                "rest itself, but the script changes the gradient before each step(). Write "
+                "Optimizer(..., clip_norm=X) to clip, scale the loss and not the gradient, and put "
+                "anything else in optimizer.register_step_pre_hook. Those batches are not used up"
+            )
         if scaler := self._scaler():
             scaler.step(self._optimizer)
             scaler.update()
@@ -82,11 +100,11 @@ class Leftover:
         return self._was_taken and not self._has_values()
 
     def _has_values(self) -> bool:
-        return any(_is_nonzero(unwatched(each)) for each in self._gradients().tensors())
+        return any(map(is_nonzero, self._gradients().tensors()))
 
     def _scaler(self) -> GradScaler | None:
         """An optimizer is never told which GradScaler steps it."""
-        if self.was_scaled is False:
+        if self._was_scaled is False:
             return None
         if found := _scalers_in_use():
             del found
@@ -103,10 +121,6 @@ class Leftover:
 def _scalers_in_use() -> list[GradScaler]:
     scalers = (each for each in gc.get_objects() if issubclass(type(each), GradScaler))
     return [each for each in scalers if getattr(each, "_scale", None) is not None]
-
-
-def _is_nonzero(gradient: Tensor) -> bool:
-    return gradient.layout != torch.strided or bool(gradient.any())
 
 
 def _copy_of(fields: dict[str, Any]) -> dict[str, Any]:

@@ -217,6 +217,7 @@ class Optimizer(torch.optim.Optimizer):
     def step(self, closure: Callable[[], Any] | None = None, *, cursor: bytes | None = None) -> Any:
         """Pushes the gradients and ends the step."""
         self._require_usable()
+        self._leftover.note_step()
         if getattr(self, "found_inf", False):  # PyTorch would not have called step() or its hooks.
             return self._step(cursor, closure)
         if (scale := getattr(self, "grad_scale", None)) is not None:
@@ -349,7 +350,7 @@ class Optimizer(torch.optim.Optimizer):
         step, tally, buffers = self._mirror.step, self._tally, self._mirror.buffers
         assert step is not None
         exact = self._edits.before_push(step)
-        is_scaled = self._leftover.was_scaled = hasattr(self, "found_inf")
+        is_scaled = hasattr(self, "found_inf")
         overflowed = bool(getattr(self, "found_inf", False))
         examples = tally.examples or self._looper.examples or 1
         factor = examples if self._reduction == "mean" else 1

@@ -203,6 +203,7 @@ void Membership::UseStep() {
 }
 
 void Membership::Pause() {
+  paused_in_step_ = !loop_ended_;
   EndLoop();
   paused_at_ = next_clock_;
   previews_.StopHoldingBack();
@@ -211,7 +212,7 @@ void Membership::Pause() {
 
 void Membership::Resume() {
   paused_ = false;
-  if (open_) UseStep();
+  if (open_ && paused_in_step_) UseStep();
 }
 
 void Membership::Reach(std::string barrier, uint64_t number) {

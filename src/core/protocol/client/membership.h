@@ -191,6 +191,7 @@ class Membership {
   bool loop_ended_ = false;
   bool out_of_items_ = false;
   bool paused_ = false;
+  bool paused_in_step_ = false;  // And not after a loop that left its step open.
   std::optional<Clock> paused_at_;
   bool parking_ = false;
   std::optional<uint64_t> cleared_stops_;
