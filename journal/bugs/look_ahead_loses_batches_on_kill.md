@@ -1,0 +1,10 @@
+# A loop that fetched ahead lost a batch at each kill
+
+Found by an independent test of the PyTorch adapter. Each step saved the next batch's items with this batch's gradient.
+
+**Cause:** the first step ended empty, as for a batch that is skipped.
+
+**Fix:** the two cannot be told apart, so a pass refuses to go past a whole first batch that met neither `zero_grad()` nor autograd. Other loops refuse once a batch
+must be repeated. A length for a pass was rejected: it would be untrue, and Lightning would end the loop by it.
+
+**Tests:** `tests/bugs/11-accumulation/look_ahead_loses_batches_on_kill.py`, and `tests/python/test_disturbed_loops.py`.
