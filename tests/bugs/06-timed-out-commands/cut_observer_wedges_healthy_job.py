@@ -5,8 +5,6 @@ all but stops. The manual says that an observer holds nobody and that a call tha
 repeated, and that the job goes on by itself.
 """
 
-# Open: expected to fail.
-
 import sys
 import time
 

@@ -4,8 +4,6 @@ still queued, and are applied after the one that succeeded, so they overwrite st
 acknowledged since.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 import time

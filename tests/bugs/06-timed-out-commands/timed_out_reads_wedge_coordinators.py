@@ -5,8 +5,6 @@ in turn stalls and is deposed, so the job does not resume as promised, though th
 call that timed out can be repeated.
 """
 
-# Open: expected to fail.
-
 import itertools
 import os
 import signal

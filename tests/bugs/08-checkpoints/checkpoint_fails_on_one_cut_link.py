@@ -4,8 +4,6 @@ has two replicas that answer: it waits 10 s for the silent source shard by shard
 images that it has pinned expire. It takes up to four minutes.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 import time

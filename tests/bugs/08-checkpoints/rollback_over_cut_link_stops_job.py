@@ -4,8 +4,6 @@ does the same, so one cut link that no worker has leaves the whole job empty and
 as it lasts.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 

@@ -4,8 +4,6 @@ removes it. `restore --replace` has cleared the job by then, fails with "is miss
 run again with that checkpoint. It is a race, so this tries for up to 80 s.
 """
 
-# Open: expected to fail.
-
 import glob
 import random
 import subprocess

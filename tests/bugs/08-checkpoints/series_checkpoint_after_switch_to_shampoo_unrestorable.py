@@ -4,8 +4,6 @@ page with the one before, whose header has the old layout, so it can never be re
 --replace` wipes the job, fails half way, and fails each time that it is run again.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import tempfile
 

@@ -4,8 +4,6 @@ cursor that is older than the checkpoint's, and trains that data twice. It is a 
 up to 150 times, or for 100 s.
 """
 
-# Open: expected to fail.
-
 import random
 import subprocess
 import tempfile

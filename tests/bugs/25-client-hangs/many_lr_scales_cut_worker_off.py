@@ -5,8 +5,6 @@ heartbeat of that worker, so its ticket stays pending, and its waits blame an un
 coordinator. With --control there are 250 factors.
 """
 
-# Open: expected to fail.
-
 import time
 
 import paceline

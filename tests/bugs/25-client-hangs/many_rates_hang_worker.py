@@ -5,8 +5,6 @@ names the cause, so a loop over batches hangs for ever. With --control the 300 t
 factors.
 """
 
-# Open: expected to fail.
-
 import os
 import threading
 from pathlib import Path

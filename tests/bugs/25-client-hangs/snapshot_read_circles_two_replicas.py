@@ -5,8 +5,6 @@ a snapshot survives a replica's failure and is lost only once a whole shard lack
 cut link is routed around.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 import time

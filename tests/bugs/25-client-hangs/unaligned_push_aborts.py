@@ -5,8 +5,6 @@ again, as the manual allows, aborts the process. With --control the same array i
 copy=True.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 import time
