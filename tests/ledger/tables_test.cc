@@ -156,6 +156,16 @@ TEST_F(Tables, DeclarationsOfOneRoundShareTheRoomThatIsLeft) {
   EXPECT_EQ(ledger_.DenseBytesDeclaredAfter(ledger_.version()), 0);
 }
 
+TEST_F(Tables, ADenseTableNeedsRoomForItsRoundsToo) {
+  Begin(1, {});
+  next_.set_free_bytes(100 << 20);
+  next_.set_reserves_rounds(true);
+  DeclareDense("a", 40);
+  DeclareDense("b", 30);
+  EXPECT_EQ(Commit().declared.size(), 1);
+  EXPECT_THAT(state().outcomes(0).error(), HasSubstr("needs 120 MB on each shard"));
+}
+
 TEST_F(Tables, OnlyOneSessionAtATimeLoadsATable) {
   Begin(1, {});
   const auto load = [&](Peer session, bool finish, Version take_over_at = 0) {

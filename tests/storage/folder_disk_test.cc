@@ -140,6 +140,24 @@ TEST_F(FolderDiskTest, RecycledSegmentsShowNoOldRecordsAndKeepTheFolderSmall) {
   }
 }
 
+TEST_F(FolderDiskTest, RecordsThatShareASyncMaySpanSegments) {
+  for (Version version = 1; version < 8; ++version) {
+    disk_->AppendAhead(version, PayloadOf(RecordOf(version)));
+  }
+  Append(8, 8);
+  EXPECT_EQ(Restart(), Records(1, 8));
+}
+
+TEST_F(FolderDiskTest, FreesItsSparesAlsoAfterARestart) {
+  Append(1, 7);
+  disk_->DropThrough(6);
+  Restart();
+  disk_->FreeSpares();
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder_), {}), 2);
+  Append(8, 11);
+  EXPECT_EQ(Restart(), Records(7, 11));
+}
+
 TEST_F(FolderDiskTest, AFailedAppendThrowsAndEndsTheLog) {
   Append(1, 1);
   {

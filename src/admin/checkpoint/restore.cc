@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <deque>
 #include <future>
+#include <numeric>
 
 #include "client/operator.h"
 #include "core/model/footprint.h"
 #include "core/protocol/client/restore_script.h"
 #include "core/protocol/ledger/pass_files.h"
+#include "core/protocol/ledger/tables.h"
 
 namespace paceline {
 namespace {
@@ -22,6 +24,15 @@ void AddForebear(const std::string& job, google::protobuf::RepeatedPtrField<std:
   *jobs.Add() = job;
 }
 
+// What the fullest shard holds of the dense tables beyond the mean.
+uint64_t Unevenness(const Catalog& catalog, uint32_t shards) {
+  std::vector<uint64_t> bytes(shards);
+  for (uint32_t shard = 0; shard < shards; ++shard) {
+    for (const auto& [id, spec] : catalog) bytes[shard] += DenseBytesOn(spec, {shard, shards});
+  }
+  return std::ranges::max(bytes) - std::reduce(bytes.begin(), bytes.end()) / shards;
+}
+
 }  // namespace
 
 UndoneFiles RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access,
@@ -33,9 +44,11 @@ UndoneFiles RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& acc
   checkpoint.ForEachSection(measure, measure);
   pb::LedgerState ledger = checkpoint.ledger();
   AddForebear(checkpoint.index().job_id(), *ledger.mutable_forebears());
-  const RestoreScript script({checkpoint.id(), ledger, footprint.OnFullestShard(),
-                              std::bind_front(&Checkpoint::ForEachSection, &checkpoint)},
-                             {.shards = job.shards(), .replace = into == RestoreInto::kAnyJob});
+  const RestoreScript script(
+      {checkpoint.id(), ledger,
+       footprint.OnFullestShard() + Unevenness(checkpoint.catalog(), job.shards()),
+       std::bind_front(&Checkpoint::ForEachSection, &checkpoint)},
+      {.shards = job.shards(), .replace = into == RestoreInto::kAnyJob});
 
   const auto run = [&](pb::Command command, std::vector<Payload> upload) {
     command.set_author(access.author);

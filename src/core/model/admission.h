@@ -17,6 +17,9 @@ class Admission {
   // Counts these steps, and says whether the key has now had `min_count`.
   bool Admit(uint64_t key, uint32_t steps, uint32_t min_count, int64_t clock);
 
+  // Frees the counts that are too old.
+  void AdvanceTo(int64_t clock);
+
   // A section's plane is the age of its generation.
   void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const;
   void Merge(const Section& section, int64_t clock);
@@ -29,7 +32,6 @@ class Admission {
   int64_t GenerationAt(int64_t clock) const {
     return expire_after_ > 0 ? clock / (expire_after_ + 1) : 0;
   }
-  void AdvanceTo(int64_t clock);
 
   SectionHeader header_;
   ShardIndex shard_;

@@ -26,7 +26,9 @@ size_t RowPages::BytesFor(size_t rows, uint32_t width) {
 
 size_t RowPages::PageBytes(size_t rows) const {
   const size_t needed = ((rows * width_ + 1) / 2 + rows) * sizeof(uint64_t);
-  return rows == page_rows_ ? std::max(needed, kRowPageBytes) : needed;
+  // Pages of one size are reused best, but a few wide rows may leave up to half of one empty.
+  const bool nearly_fills = rows == page_rows_ && needed > kRowPageBytes - kRowPageBytes / 16;
+  return nearly_fills ? std::max(needed, kRowPageBytes) : needed;
 }
 
 Slot RowPages::Append() {

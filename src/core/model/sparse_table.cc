@@ -212,13 +212,19 @@ int64_t SparseTable::SweepPeriod() const {
 }
 
 std::optional<int64_t> SparseTable::SweepInterval() const {
-  if (SweepPeriod() == 0 || rows() == 0) return std::nullopt;
+  if (SweepPeriod() == 0 || (rows() == 0 && admission_.bytes() == 0)) return std::nullopt;
   const auto batches = static_cast<int64_t>((rows() + kBatchRows - 1) / kBatchRows);
-  return std::max<int64_t>(SweepPeriod() / batches, 1);
+  return std::max<int64_t>(SweepPeriod() / std::max<int64_t>(batches, 1), 1);
+}
+
+size_t SparseTable::expiring_bytes() const {
+  if (!SweepInterval()) return 0;
+  return rows_.page_bytes() + (spec().expire_after() > 0 ? admission_.bytes() : 0);
 }
 
 void SparseTable::Sweep(int64_t clock, int64_t passed,
                         const std::function<void(uint64_t key)>& before_erasing) {
+  admission_.AdvanceTo(clock);
   const Expiry expired = lifetime_.At(clock);
   const int64_t period = SweepPeriod();
   // Downwards, so that the row which Erase moves into a gap has been looked at already.

@@ -36,7 +36,7 @@ class SparseTable final : public StoredTable {
                                        int64_t clock) const override;
   size_t rows() const override { return rows_.size(); }
   size_t bytes() const override { return rows_.bytes() + admission_.bytes(); }
-  size_t expiring_bytes() const override { return SweepInterval() ? rows_.page_bytes() : 0; }
+  size_t expiring_bytes() const override;
   uint64_t expiry_changes() const override { return lifetime_.changes(); }
 
   // Gives each key's row, or null if it has none. Takes kBatchRows keys at most.

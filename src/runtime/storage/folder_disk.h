@@ -27,6 +27,10 @@ class FolderDisk final : public Disk {
   std::filesystem::path path() const { return folder_.CurrentPath(); }
 
   void Append(Version version, const Payload& record) override { log_.Append(version, record); }
+  void AppendAhead(Version version, const Payload& record) override {
+    log_.AppendAhead(version, record);
+  }
+  void FreeSpares() override { log_.FreeSpares(); }
   void DropThrough(Version version) override { log_.DropThrough(version); }
   void ReadLog(const std::function<void(Payload)>& visit) override { log_.Recover(visit); }
   void ScanLog(Version after, const std::function<bool(Payload)>& visit) override {

@@ -77,17 +77,23 @@ bool Log::ReadSegment(uint64_t number, const std::function<void(Payload)>& visit
   return true;
 }
 
-void Log::Append(Version version, const Payload& record) {
+void Log::Append(Version version, const Payload& record) { Write(version, record, true); }
+
+void Log::AppendAhead(Version version, const Payload& record) { Write(version, record, false); }
+
+void Log::Write(Version version, const Payload& record, bool sync) {
   // After a failed sync the kernel may drop the pages and report the next sync as a success.
   if (!std::exchange(writable_, false)) {
     throw Error(fmt::format("the log in {} is unread, or has failed", folder_.path().string()));
   }
   if (std::exchange(tail_is_outdated_, false) || segments_.empty() ||
       end_.offset >= segment_bytes_) {
+    if (tail_ && !tail_->synced) tail_->file.SyncData();
     StartSegment(version, record);
   } else {
     WriteToTail(version, record);
-    tail_->file.SyncData();
+    if (sync) tail_->file.SyncData();
+    tail_->synced = sync;
   }
   segments_.back().highest = std::max(segments_.back().highest, version);
   writable_ = true;
@@ -118,11 +124,14 @@ void Log::WriteToTail(Version version, const Payload& record) {
   end_ = tail_->records.position();
 }
 
+void Log::FreeSpares() {
+  for (const uint64_t number : std::exchange(spares_, {})) fs::remove(PathOf(kSpare, number));
+}
+
 void Log::DropThrough(Version version) {
   const auto droppable = [&] { return segments_.size() > 1 && segments_[0].highest <= version; };
   if (!droppable()) return;
-  // Spares that went unused since the last drop are not needed.
-  for (const uint64_t number : std::exchange(spares_, {})) fs::remove(PathOf(kSpare, number));
+  FreeSpares();  // Those that went unused since the last drop are not needed.
   // Each rename is synced before the next, because a gap would cut off all that follows it.
   for (; droppable(); segments_.pop_front()) {
     const uint64_t number = segments_[0].number;

@@ -19,10 +19,12 @@ class Log {
   // A segment is closed once it holds `segment_bytes`. A record never spans two.
   Log(const File& folder, std::string owner, uint64_t segment_bytes);
 
-  // These keep the promises of Disk's ReadLog, Append and DropThrough. After a failure, Recover
-  // makes the log writable again.
+  // These keep the promises of Disk's ReadLog, and of its other functions of these names. After a
+  // failure, Recover makes the log writable again.
   void Recover(const std::function<void(Payload)>& visit);
   void Append(Version version, const Payload& record);
+  void AppendAhead(Version version, const Payload& record);
+  void FreeSpares();
   void DropThrough(Version version);
   // Visits the records above a version, in order, until `visit` returns false.
   void Scan(Version after, const std::function<bool(Payload)>& visit) const;
@@ -40,9 +42,11 @@ class Log {
     File file;
     RecordWriter records;
     uint64_t file_bytes;
+    bool synced = true;
   };
 
   bool ReadSegment(uint64_t number, const std::function<void(Payload)>& visit);
+  void Write(Version version, const Payload& record, bool sync);
   void StartSegment(Version version, const Payload& record);
   void WriteToTail(Version version, const Payload& record);
   std::vector<uint64_t> NumbersOf(std::string_view kind) const;

@@ -2,10 +2,12 @@
 A dense SGD table at 75% of that limit is accepted with no warning, and a few slow steps later the
 replicas have filled their own disks and exited. After a restart they fill them again, with a spare
 segment still lying unused, so the job cannot go on. Needs root, for three small tmpfs disks in a
-private mount namespace. With --control the disks are 1,000 MB and not 300.
+private mount namespace. With --control the disks are 1,000 MB and not 300. With --rows the table
+is sparse and nearer the limit, and steps push all its rows without a pause, which no declaration
+can foresee.
 """
 
-# Open: expected to fail.
+# Variants: --rows
 
 import os
 import subprocess
@@ -31,6 +33,9 @@ if not os.environ.get("IN_NAMESPACE"):
         dict(os.environ, IN_NAMESPACE="1"),
     )
 
+ROWS = "--rows" in sys.argv
+PATIENCE = 120 if ROWS else 8
+
 
 def sh(command, check=True):
     return subprocess.run(command, shell=True, text=True, capture_output=True, check=check)
@@ -41,7 +46,7 @@ def main(root):
 
     import paceline
 
-    disk_mb, floats, job = 1000 if CONTROL else 300, 50 << 18, f"{root}/job"
+    disk_mb, floats, job = 1000 if CONTROL else 300, (62 if ROWS else 50) << 18, f"{root}/job"
     sh(
         f"ip link set lo up && mount -t tmpfs none {root} && paceline up --job {job} "
         "--shards 1 --mode lockstep"
@@ -59,25 +64,30 @@ def main(root):
         )
     sh(f"paceline up --job {job}")
     worker = paceline.connect(job)
+    update, rule = np.ones(floats, np.float32), paceline.SGD(lr=1.0)
     try:
-        table = worker.dense("t", size=floats, optimizer=paceline.SGD(lr=1.0))
+        if ROWS:
+            table = worker.sparse("t", dim=1024, optimizer=rule)
+            update = np.arange(floats // 1024), update.reshape(-1, 1024)
+        else:
+            table = worker.dense("t", size=floats, optimizer=rule)
     except ValueError as refusal:
         print("the table was refused, as is allowed:", refusal)
         return 0
     time.sleep(2)
     print(
-        f"a table of 50 MB on disks of {disk_mb} MB was accepted. Warnings:",
+        f"a table of {floats >> 18} MB on disks of {disk_mb} MB was accepted. Warnings:",
         paceline.status(job)["warnings"],
     )
 
     def train(steps):
         for n in range(steps):
             try:
-                worker.begin(timeout=8).push({table: np.ones(floats, np.float32)}).wait(timeout=8)
+                worker.begin(timeout=PATIENCE).push({table: update}).wait(timeout=PATIENCE)
             except paceline.Unavailable as error:
                 print(f"  after {n} steps: {error}")
                 return False
-            time.sleep(0.5)  # Far longer than a snapshot takes.
+            time.sleep(0 if ROWS else 0.5)  # Far longer than a snapshot takes.
         return True
 
     print("expected: 20 steps are saved, and all three replicas run")

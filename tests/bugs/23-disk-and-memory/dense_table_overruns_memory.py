@@ -5,8 +5,6 @@ that memory is a container's limit, the kernel would kill the server. With --con
 three times the memory.
 """
 
-# Open: expected to fail.
-
 import re
 import subprocess
 import tempfile

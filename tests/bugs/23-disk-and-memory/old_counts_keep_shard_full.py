@@ -5,8 +5,6 @@ refuses every new key for good, though the job trains on for many times 2N clock
 the table has no `min_count`, so the same keys fill the shard with rows.
 """
 
-# Open: expected to fail.
-
 import re
 import subprocess
 import tempfile

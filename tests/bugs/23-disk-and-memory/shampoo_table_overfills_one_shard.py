@@ -5,8 +5,6 @@ holds over four times its limit for tables, which is twice its server's whole me
 the matrix has 128 rows.
 """
 
-# Open: expected to fail.
-
 import re
 import subprocess
 import tempfile

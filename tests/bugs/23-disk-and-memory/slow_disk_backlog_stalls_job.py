@@ -6,8 +6,6 @@ had run. The disk is slowed by a preloaded library that delays fdatasync, which 
 --control it turns slow only at the kill.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import subprocess

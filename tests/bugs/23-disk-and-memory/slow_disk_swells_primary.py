@@ -2,8 +2,6 @@
 fdatasync, which needs `cc`. With --control the same fault hits a backup.
 """
 
-# Open: expected to fail.
-
 import os
 import re
 import subprocess

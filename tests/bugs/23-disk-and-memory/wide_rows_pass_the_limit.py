@@ -5,8 +5,6 @@ one push takes the shard far past its limit, and the job cannot roll back to its
 With --control the rows have dim 4,000.
 """
 
-# Open: expected to fail.
-
 import re
 import subprocess
 import tempfile

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "core/protocol/ledger/tables.h"
 #include "core/protocol/wire/capacity.h"
 
 namespace paceline {
@@ -35,6 +36,10 @@ uint64_t CapacityWatch::CapacityBytes() const {
 }
 
 uint64_t CapacityWatch::FreeBytes(const Ledger& ledger, bool for_expiry) const {
+  uint64_t rounds = 0;
+  for (const auto& [id, spec] : ledger.catalog()) {
+    if (!for_expiry) rounds += DenseRoundBytes(spec, roster_.shards());
+  }
   uint64_t free = UINT64_MAX;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
     const auto version = [](const ReplicaRoster::Slot& slot) {
@@ -42,8 +47,8 @@ uint64_t CapacityWatch::FreeBytes(const Ledger& ledger, bool for_expiry) const {
     };
     const pb::ReplicaBeat& newest =
         std::ranges::max_element(roster_.slots(shard), {}, version)->beat;
-    const uint64_t bytes =
-        newest.totals().table_bytes() + ledger.DenseBytesDeclaredAfter(newest.applied_version());
+    const uint64_t bytes = rounds + newest.totals().table_bytes() +
+                           ledger.DenseBytesDeclaredAfter(newest.applied_version());
     uint64_t limit = LimitOf(roster_.CapacityOf(shard));
     if (for_expiry) limit = std::midpoint(limit, WithHeadroom(limit));
     free = std::min(free, std::max(limit, bytes) - bytes);

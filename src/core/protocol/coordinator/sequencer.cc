@@ -255,6 +255,7 @@ void Sequencer::Complete(pb::Manifest& manifest) {
   if (std::ranges::any_of(manifest.commands(), adds_tables)) {
     manifest.set_free_bytes(capacity_.FreeBytes(tip_, manifest.commands(0).has_alter()));
     manifest.set_capacity_bytes(capacity_.CapacityBytes());
+    manifest.set_reserves_rounds(true);
   }
 }
 

@@ -42,6 +42,7 @@ void Ledger::ApplyCommands(const pb::Manifest& manifest, RoundEffect& effect) {
   }
   free_bytes_ = manifest.has_free_bytes() ? manifest.free_bytes() : UINT64_MAX;
   capacity_bytes_ = manifest.has_capacity_bytes() ? manifest.capacity_bytes() : UINT64_MAX;
+  reserves_rounds_ = manifest.reserves_rounds();
   size_t position = 0;
   for (const pb::Command& command : manifest.commands()) {
     Insist(!Reshapes(command) || manifest.commands_size() == 1, "a reshaping command is alone");

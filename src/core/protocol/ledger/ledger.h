@@ -192,6 +192,7 @@ class Ledger {
   int64_t unix_millis_ = 0;
   uint64_t free_bytes_ = 0;
   uint64_t capacity_bytes_ = 0;
+  bool reserves_rounds_ = false;
 
   Catalog catalog_;
   absl::flat_hash_map<TableId, uint32_t> table_numbers_;

@@ -63,6 +63,19 @@ uint64_t DenseBytesPerShard(const pb::TableSpec& spec, uint32_t shards) {
   return floats / shards * sizeof(float);
 }
 
+uint64_t DenseBytesOn(const pb::TableSpec& spec, ShardIndex shard) {
+  uint64_t floats = uint64_t{StripeOf(spec, shard).size()} * DensePlanes(spec);
+  if (const std::optional<BlockLayout> layout = BlockLayout::Of(spec)) {
+    for (const Block& block : layout->BlocksOf(shard))
+      floats += uint64_t{kBlockPlanes} * block.squares();
+  }
+  return floats * sizeof(float);
+}
+
+uint64_t DenseRoundBytes(const pb::TableSpec& spec, uint32_t shards) {
+  return 2 * sizeof(float) * spec.size() / std::max(shards, 1U);
+}
+
 std::string Ledger::DeclarationError(const pb::TableSpec& spec) const {
   const std::optional<uint32_t> number = TableNumber(TableIdOf(spec.name()));
   if (!number) {
@@ -93,7 +106,16 @@ bool Ledger::Declare(const pb::TableSpec& spec) {
     AdoptShape(spec);
     return false;
   }
-  Reserve(DenseBytesPerShard(spec, state_.shards()), fmt::format("table '{}'", spec.name()));
+  uint64_t bytes = DenseBytesPerShard(spec, state_.shards());
+  for (uint32_t shard = 0; reserves_rounds_ && shard < state_.shards(); ++shard) {
+    bytes = std::max(bytes, DenseBytesOn(spec, {shard, state_.shards()}));
+  }
+  if (reserves_rounds_ && bytes <= free_bytes_) {
+    Reserve(bytes + DenseRoundBytes(spec, state_.shards()),
+            fmt::format("table '{}', with its pushes,", spec.name()));
+  } else {
+    Reserve(bytes, fmt::format("table '{}'", spec.name()));
+  }
   pb::TableRecord table;
   *table.mutable_spec() = spec;
   AddRate(table, 0, spec.optimizer().lr());

@@ -47,9 +47,21 @@ Archive::Archive(const ReplicaConfig& config, ReplicaHost& host, Disk& disk, con
 void Archive::Replay(const std::function<void(const pb::LogEntry&, std::vector<RoundPtr>)>& visit) {
   disk_.ReadLog([&](const Payload& record) {
     const pb::LogEntry entry = EntryOf(record);
-    visit(entry, DecodeRounds(entry.rounds(), std::span(record).subspan(1)));
+    std::vector<RoundPtr> rounds = DecodeRounds(entry.rounds(), std::span(record).subspan(1));
+    CountRecord(rounds, CostOf(record));
+    visit(entry, std::move(rounds));
     logged_bytes_ += CostOf(record);
   });
+}
+
+Version Archive::CountRecord(const std::vector<RoundPtr>& rounds, size_t bytes) {
+  Version needed_until = ledger_.version() + 1;
+  for (const RoundPtr& round : rounds) needed_until = std::max(needed_until, round->version());
+  // The log is dropped from its front.
+  kept_[std::max(needed_until, kept_.empty() ? 0 : kept_.rbegin()->first)] += bytes;
+  kept_bytes_ += bytes;
+  largest_ = std::max(largest_, bytes);
+  return needed_until;
 }
 
 void Archive::Append(const std::vector<RoundPtr>& rounds, Done done) {
@@ -60,26 +72,46 @@ void Archive::Append(const std::vector<RoundPtr>& rounds, Done done) {
   Payload record(1);
   EncodeRounds(rounds, *entry.mutable_rounds(), record);
   record[0] = Serialize(entry);
-  Version needed_until = ledger_.version() + 1;
-  for (const RoundPtr& round : rounds) needed_until = std::max(needed_until, round->version());
 
   const size_t bytes = CostOf(record);
   if (queued_bytes_ == 0) busy_since_ = host_.Now();
   queued_bytes_ += bytes;
-  host_.Run(
-      Lane::kLog,
-      [this, needed_until, record = std::move(record)] { disk_.Append(needed_until, record); },
-      [this, bytes, done = std::move(done)] {
-        busy_time_ += host_.Now() - std::exchange(busy_since_, host_.Now());
-        queued_bytes_ -= bytes;
-        logged_bytes_ += bytes;
-        if (done) done();
-      });
+  unwritten_.push_back({CountRecord(rounds, bytes), std::move(record), std::move(done)});
+  if (writes_ == 0) WriteUnwritten();
+}
+
+void Archive::WriteUnwritten() {
+  if (unwritten_.empty()) return;
+  const auto batch = std::make_shared<std::vector<Unwritten>>(std::exchange(unwritten_, {}));
+  size_t bytes = 0;
+  for (const Unwritten& each : *batch) bytes += CostOf(each.record);
+  const auto write = [this, batch] {
+    for (Unwritten& each : *batch) {
+      const Payload record = std::move(each.record);
+      &each == &batch->back() ? disk_.Append(each.needed_until, record)
+                              : disk_.AppendAhead(each.needed_until, record);
+    }
+  };
+  ++writes_;
+  host_.Run(Lane::kLog, write, [this, batch, bytes] {
+    busy_time_ += host_.Now() - std::exchange(busy_since_, host_.Now());
+    queued_bytes_ -= bytes;
+    logged_bytes_ += bytes;
+    if (--writes_ == 0) WriteUnwritten();
+    for (const Unwritten& each : *batch) {
+      if (each.done) each.done();
+    }
+  });
+}
+
+void Archive::RunOnLog(std::function<void()> work, Done done) {
+  WriteUnwritten();
+  host_.Run(Lane::kLog, std::move(work), std::move(done));
 }
 
 void Archive::AfterAppends(Done done) {
   const auto nothing = [] {};
-  host_.Run(Lane::kLog, nothing, std::move(done));
+  RunOnLog(nothing, std::move(done));
 }
 
 void Archive::OnCommitted() {
@@ -97,8 +129,7 @@ void Archive::ReadAfter(Version version, size_t max_bytes,
   const auto first = committed_.begin() + static_cast<ptrdiff_t>(version - dropped_through_);
   const auto count = std::min<ptrdiff_t>(committed_.end() - first, max_bytes / kLeastCost);
   const auto rounds = std::make_shared<std::vector<RoundPtr>>();
-  host_.Run(
-      Lane::kLog,
+  RunOnLog(
       [this, version, max_bytes, rounds, ids = std::vector(first, first + count)] {
         *rounds = ReadRounds(disk_, version, ids, max_bytes);
       },
@@ -116,7 +147,7 @@ void Archive::TrimLog(Version needed_after, const pb::Capacity& capacity) {
   if (!covered_) return;
   const bool full = capacity.has_disk() && logged_bytes_ - logged_at_drop_ >
                                                LogCapacity(served_.summary().bytes, capacity);
-  if (needed_after >= covered_->version || full) DropCovered();
+  if (needed_after >= covered_->version || full || LacksRoom(capacity)) DropCovered();
 }
 
 void Archive::DropCovered() {
@@ -131,24 +162,44 @@ void Archive::SnapshotIfDue(const pb::Capacity& capacity) {
   constexpr size_t kQuicklyReplayed = size_t{1} << 30;
   const size_t tables = served_.summary().bytes;
   size_t limit = std::max(config_.min_log_bytes, 3 * tables);
+  const size_t logged = logged_bytes_ - logged_at_snapshot_;
   if (capacity.has_disk()) {
     const size_t put_off = std::max(limit, std::min(12 * tables, kQuicklyReplayed));
-    limit =
-        std::min(put_off, LogCapacity(tables, capacity) / 3 * 2);  // The rest is for staggering.
+    const size_t room = LogCapacity(tables, capacity);
+    limit = std::min(put_off, room / 3 * 2);  // The rest is for staggering.
+    is_tight_ = room / 4 <= kept_bytes_ + LargestRecord();
   }
   // Replicas log the same bytes, so each has its own limit, or all would write at once.
   const size_t staggered = limit + limit / 16 * (HashOf(config_.node.name()) % 8);
-  if (!snapshotting_ && logged_bytes_ - logged_at_snapshot_ >= staggered) Snapshot([] {});
+  if (covered_ && LacksRoom(capacity)) DropCovered();
+  if (!snapshotting_ && (logged >= staggered || LacksRoom(capacity))) Snapshot([] {});
+}
+
+// Beside two snapshots.
+size_t Archive::RoomForLog(const pb::Capacity& capacity) const {
+  if (!capacity.has_disk()) return SIZE_MAX;
+  return LogCapacity(served_.summary().bytes, capacity) + served_.summary().bytes;
+}
+
+bool Archive::LacksRoom(const pb::Capacity& capacity) const {
+  const bool can_make_room = snapshotting_ || covered_ || ledger_.version() > snapshot_version_;
+  return can_make_room && kept_bytes_ + LargestRecord() > RoomForLog(capacity);
+}
+
+bool Archive::IsLarge(const Round& round, const pb::Capacity& capacity) const {
+  return SizeOf(round.parts) > RoomForLog(capacity) / 16;
 }
 
 void Archive::Snapshot(Done done) {
   DropCovered();
   snapshotting_ = true;
+  snapshot_version_ = ledger_.version();
   logged_at_snapshot_ = logged_bytes_;
+  largest_before_ = std::exchange(largest_, 0);
   served_.Freeze(ledger_, [this, done = std::move(done)](Image image) {
     const Version version = image.version;
-    host_.Run(
-        Lane::kSnapshot, [this, image = std::move(image)] { disk_.WriteSnapshot(image.pieces); },
+    WriteSnapshot(
+        is_tight_, [image = std::move(image)] { return image.pieces; },
         [this, version, done] {
           snapshotting_ = false;
           covered_ = {version, logged_at_snapshot_};
@@ -159,9 +210,8 @@ void Archive::Snapshot(Done done) {
 
 void Archive::Install(std::shared_ptr<const ImageLoader> image, Done done) {
   const Version version = image->ledger().version();
-  host_.Run(
-      Lane::kSnapshot,
-      [this, image = std::move(image)] { disk_.WriteSnapshot(image->Freeze().pieces); },
+  WriteSnapshot(
+      /*frees_spares=*/true, [image = std::move(image)] { return image->Freeze().pieces; },
       [this, version, done = std::move(done)] {
         done();
         logged_at_drop_ = logged_at_snapshot_ = logged_bytes_;
@@ -169,12 +219,30 @@ void Archive::Install(std::shared_ptr<const ImageLoader> image, Done done) {
       });
 }
 
+void Archive::WriteSnapshot(bool frees_spares, std::function<ShardImage()> image, Done done) {
+  auto write = [this, image = std::move(image), done = std::move(done)]() mutable {
+    host_.Run(
+        Lane::kSnapshot, [this, image = std::move(image)] { disk_.WriteSnapshot(image()); },
+        std::move(done));
+  };
+  const auto make_room = [this, frees_spares] {
+    if (frees_spares) disk_.FreeSpares();
+  };
+  RunOnLog(make_room, std::move(write));  // In any case, so that snapshots keep their order.
+}
+
 void Archive::DropLogThrough(Version version) {
   for (; dropped_through_ < version; ++dropped_through_) committed_.pop_front();
   squares_.erase(squares_.begin(), squares_.upper_bound(version));
   Append({}, nullptr);  // The promise is in the log alone, so a copy must outlive the cut.
-  const auto drop = [this, version] { disk_.DropThrough(version); };
-  host_.Run(Lane::kLog, drop, nullptr);
+  for (; !kept_.empty() && kept_.begin()->first <= version; kept_.erase(kept_.begin())) {
+    kept_bytes_ -= kept_.begin()->second;
+  }
+  const auto drop = [this, version, is_tight = is_tight_] {
+    disk_.DropThrough(version);
+    if (is_tight) disk_.FreeSpares();
+  };
+  RunOnLog(drop, nullptr);
 }
 
 }  // namespace paceline

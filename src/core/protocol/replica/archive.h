@@ -24,6 +24,7 @@ class Archive {
   // Visits the log's records in order, on the calling thread.
   void Replay(const std::function<void(const pb::LogEntry&, std::vector<RoundPtr>)>& visit);
 
+  // Records that come while one is being written share the next sync.
   void Append(const std::vector<RoundPtr>& rounds, Done done);
   void AfterAppends(Done done);
 
@@ -44,6 +45,10 @@ class Archive {
 
   void SnapshotIfDue(const pb::Capacity& capacity);
   void Snapshot(Done done);
+  // Whether the disk has no room for another round until a snapshot has been written.
+  bool LacksRoom(const pb::Capacity& capacity) const;
+  // Whether a few such rounds at once could fill the disk.
+  bool IsLarge(const Round& round, const pb::Capacity& capacity) const;
   // Makes a peer's image the snapshot. `done` must adopt it.
   void Install(std::shared_ptr<const ImageLoader> image, Done done);
 
@@ -58,6 +63,20 @@ class Archive {
     size_t logged_bytes = 0;
   };
 
+  struct Unwritten {
+    Version needed_until = 0;
+    Payload record;
+    Done done;
+  };
+
+  void WriteUnwritten();
+  // After all that has been appended.
+  void RunOnLog(std::function<void()> work, Done done);
+  void WriteSnapshot(bool frees_spares, std::function<ShardImage()> image, Done done);
+  // Returns the version until which it is needed.
+  Version CountRecord(const std::vector<RoundPtr>& rounds, size_t bytes);
+  size_t RoomForLog(const pb::Capacity& capacity) const;
+  size_t LargestRecord() const { return std::max(largest_, largest_before_); }
   void DropCovered();
   void DropLogThrough(Version version);
 
@@ -68,6 +87,15 @@ class Archive {
   const pb::Promise& promise_;
   ServedShard& served_;
 
+  std::vector<Unwritten> unwritten_;
+  size_t writes_ = 0;               // Under way.
+  std::map<Version, size_t> kept_;  // Bytes of the log, by the version whose drop frees them.
+  size_t kept_bytes_ = 0;
+  Version snapshot_version_ = 0;  // Of the last one that this process began.
+  bool is_tight_ = false;         // The disk has no room for spares.
+  // The largest record since the last snapshot began, and before that.
+  size_t largest_ = 0;
+  size_t largest_before_ = 0;
   Version dropped_through_ = 0;
   std::deque<RoundId> committed_;           // From the version after that one.
   std::map<Version, pb::Squares> squares_;  // Of those that clip.

@@ -170,6 +170,7 @@ void Replica::Tick() {
   images_.Tick();
   supplier_.Trim(served_.summary().bytes, capacity_);
   archive_.TrimLog(supplier_.NeededFromLog(), capacity_);
+  if (archive_.LacksRoom(capacity_) && !rebuilder_.running()) archive_.SnapshotIfDue(capacity_);
   staging_area_.DropSettled();
   dispatcher_.Tick();
   previewer_.Review();
@@ -204,6 +205,7 @@ void Replica::TrySeal() {
     highest_seen_ = round->id();
     Hold(tree_.Add(round));
   };
+  if (!IsStale(id) && LogIsFull()) return;  // The coordinator names another primary if this lasts.
   if (IsStale(id) || staging_area_.Seal(held_seal_->manifest, held_seal_->bytes, on_summed)) {
     return held_seal_.reset();
   }
@@ -229,6 +231,9 @@ void Replica::OnRounds(Peer from, const Message& message) {
     // On a slow link every round is old when it arrives. Holding it is harmless. Voting for it is
     // not, and Report never does.
     highest_seen_ = std::max(highest_seen_, round->id());
+    // Such rounds go to the log one by one, each when there is room. The others are fetched later.
+    const bool is_next = held.empty() && tree_.Holds(round->parent());
+    if (!is_next && archive_.IsLarge(*round, capacity_)) continue;
     std::ranges::move(tree_.Add(std::move(round)), std::back_inserter(held));
   }
   const Version before = ledger_.version();
@@ -302,9 +307,13 @@ bool Replica::Lacking() const {
   return highest_seen_ > tree_.root() && !tree_.Holds(highest_seen_);
 }
 
+bool Replica::LogIsFull() const {
+  return archive_.queued_bytes() > MostQueuedBytes(config_, capacity_) ||
+         archive_.LacksRoom(capacity_);
+}
+
 bool Replica::Overloaded() const {
-  return std::max(archive_.queued_bytes(), served_.queued_bytes()) >
-         MostQueuedBytes(config_, capacity_);
+  return LogIsFull() || served_.queued_bytes() > MostQueuedBytes(config_, capacity_);
 }
 
 void Replica::CatchUp() {

@@ -90,6 +90,7 @@ class Replica {
   void Adopt(const ImageLoader& image);
   bool HasDivergedFrom(const pb::Directive& directive) const;
   bool Lacking() const;
+  bool LogIsFull() const;
   bool Overloaded() const;
   static RoundSummary Summarize(const Round& round);
 

@@ -17,6 +17,10 @@ class Disk {
 
   // Returns once the record would survive a power cut. It is kept until `version` is dropped.
   virtual void Append(Version version, const Payload& record) = 0;
+  // The same, but it need survive only once the next Append has returned.
+  virtual void AppendAhead(Version version, const Payload& record) { Append(version, record); }
+  // Gives back the space that it keeps from dropped records.
+  virtual void FreeSpares() {}
   // May forget records up to this version.
   virtual void DropThrough(Version version) = 0;
   // Called once, before any Append. Visits the records in order and cuts the log at a bad one.
