@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "client/neighbours/host_group.h"
+#include "core/protocol/wire/outcomes.h"
 #include "runtime/config/job.h"
 
 namespace paceline {
@@ -270,6 +271,9 @@ pb::Outcome Driver::Run(std::string_view what, pb::Command command, Deadline dea
   };
   pb::Outcome outcome = AwaitOutcome(what, id, deadline);
   std::move(abandon).Cancel();
+  if (outcome.error() == kOutcomeForgotten) {
+    throw Unavailable(fmt::format("gave up waiting {}: {}", what, outcome.error()));
+  }
   if (!outcome.error().empty()) throw InvalidArgument(outcome.error());
   return outcome;
 }

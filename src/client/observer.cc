@@ -1,4 +1,5 @@
 #include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 
@@ -28,7 +29,23 @@ int64_t PresentBound(Driver& driver) {
   });
 }
 
+// The replicas know only what rows that version had under the name.
+void RequireWholeAt(Version version, Driver& driver, const pb::TableSpec& table) {
+  const bool is_newer = driver.With([&](const Session& session) {
+    const pb::TableRecord& record = RecordOf(session, table.name());
+    // A rollback declares every table anew, and leaves open snapshots as they are.
+    const bool rolled_back = session.view().rolled_back_at() > version;
+    return record.loaded_version() > version ||
+           (!rolled_back && record.declared_version() > version);
+  });
+  if (!is_newer) return;
+  throw InvalidArgument(fmt::format(
+      "table '{}' was declared or loaded after the snapshot of version {}. Take another",
+      table.name(), version));
+}
+
 Read ReadAt(Version version, Driver& driver, std::span<const TableKeys> tables, Timeout timeout) {
+  for (const TableKeys& table : tables) RequireWholeAt(version, driver, *table.spec);
   Read::State read = ReadAfresh(driver, tables, std::nullopt, PresentBound(driver),
                                 DeadlineAfter(timeout), version);
   read.freshness.version = version;  // Also if no shard was asked.
@@ -145,6 +162,7 @@ Read Snapshot::read_averaged(const std::vector<Query>& queries, Timeout timeout)
 std::vector<uint64_t> Snapshot::keys(const Table& table, Timeout timeout) const {
   Driver& driver = state_->observer->driver;
   const Deadline deadline = DeadlineAfter(timeout);
+  RequireWholeAt(state_->version, driver, SpecOf(driver, table));
   std::vector<uint64_t> keys;
   for (RowListing listing(driver, QueryForKeys(SpecOf(driver, table)), state_->version);
        !listing.done();) {

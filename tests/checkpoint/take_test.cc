@@ -160,5 +160,26 @@ TEST_F(TakeTest, ASeriesSetsAsideTheStepsThatItsJobHasLost) {
   EXPECT_EQ(std::distance(fs::directory_iterator(series), {}), 3);
 }
 
+TEST_F(TakeTest, CheckpointsThatAreSetAsideTakeNoPlaceInTheSeries) {
+  StartCluster({.shards = 1, .replicas = 1});
+  const fs::path series = scratch() / "series";
+  const fs::path data = fs::path(job()) / "data";
+  Train(job(), 1);
+  AddToSeries(AccessTo(job()), series, 2);
+  cluster().Down();
+  fs::copy(data, scratch() / "old", fs::copy_options::recursive);
+  cluster().Up(60s);
+  Train(job(), 5);
+  AddToSeries(AccessTo(job()), series, 2);
+  cluster().Down();
+  fs::remove_all(data);
+  fs::rename(scratch() / "old", data);
+  cluster().Up(60s);
+
+  AddToSeries(AccessTo(job()), series, 2);
+  EXPECT_TRUE(exists(series / "checkpoint-000001"));
+  EXPECT_TRUE(exists(series / "checkpoint-000002.set-aside"));
+}
+
 }  // namespace
 }  // namespace paceline

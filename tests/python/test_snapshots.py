@@ -104,3 +104,17 @@ def test_dropping_the_snapshots_of_a_job_that_is_gone_does_not_wait_for_it(up):
     began = time.monotonic()
     held.clear()
     assert time.monotonic() - began < 15  # A wait takes a second for each.
+
+
+def test_a_snapshot_refuses_a_later_table_of_the_same_name(up):
+    cluster = up(shards=1)
+    with cluster.connect("w") as worker:
+        worker.dense("t", 1, values=[1])
+        observer = paceline.observe(cluster.job)
+        with observer.snapshot() as snapshot:
+            paceline.drop_table("t", cluster.job)
+            worker.tables()
+            worker.dense("t", 1, values=[2])
+            observer.tables()
+            with pytest.raises(ValueError, match="after the snapshot"):
+                snapshot.read({"t": None})

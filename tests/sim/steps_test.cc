@@ -30,6 +30,22 @@ TEST_F(Steps, OthersStopAtTheBoundAndTheStatusSaysForWhom) {
   EXPECT_EQ(job_->ActiveCoordinator().Status().waiting_for(), "w1 at clock 5");
 }
 
+TEST_F(Steps, AWorkerThatHungUpBeforeItsRoundDoesNotJoin) {
+  Start(1);
+  job_->Backup(0, 1).Kill();
+  ReplicaProcess& primary = job_->Primary(0);
+  primary.Kill();
+  RunFor(1s);
+  Worker& late = job_->StartWorker("late", plan_.habits);
+  RunFor(2s);
+  ASSERT_GT(late.session().view().version(), 0);
+  late.Kill();
+  RunFor(100ms);
+  primary.Start();
+  AwaitProgress();
+  EXPECT_EQ(job_->history().ledger().FindWorker("late"), nullptr);
+}
+
 TEST_F(Steps, OneThatReachedOnlySomeShardsCountsNowhere) {
   Start(2);
   Quiesce();

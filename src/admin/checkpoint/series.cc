@@ -58,16 +58,14 @@ bool HoldsLostSteps(const Checkpoint& newest, const fs::path& older) {
          DifferAt(saved.version(), newest.ledger().terms(), saved.terms());
 }
 
-// They leave the series, so that no later job rotates them away either.
-void SetAsideLostSteps(const Checkpoint& newest, const fs::path& series,
-                       std::span<const uint64_t> older) {
-  for (const uint64_t number : older) {
-    if (!HoldsLostSteps(newest, PathOf(series, number))) continue;
-    const fs::path aside = PathOf(series, number, kSetAside);
-    Rename(PathOf(series, number), aside);
-    spdlog::warn("the job has lost steps that a checkpoint holds. That is kept as {}",
-                 aside.string());
-  }
+// It leaves the series, so that no later job rotates it away either.
+bool SetAsideIfLost(const Checkpoint& newest, const fs::path& series, uint64_t number) {
+  if (!HoldsLostSteps(newest, PathOf(series, number))) return false;
+  const fs::path aside = PathOf(series, number, kSetAside);
+  Rename(PathOf(series, number), aside);
+  spdlog::warn("the job has lost steps that a checkpoint holds. That is kept as {}",
+               aside.string());
+  return true;
 }
 
 // What killed writers have left. One that still runs would only make a checkpoint too old to keep.
@@ -92,7 +90,7 @@ Checkpoint AddToSeries(const JobAccess& access, const fs::path& series, size_t k
   uint64_t next = last + 1;
   while (exists(ClaimFile(PathOf(series, next, kDraft)))) ++next;
   Checkpoint newest = TakeCheckpoint(access, PathOf(series, next), earlier ? &*earlier : nullptr);
-  SetAsideLostSteps(newest, series, numbers);
+  std::erase_if(numbers, [&](uint64_t number) { return SetAsideIfLost(newest, series, number); });
   numbers.push_back(next);
   if (numbers.size() < keep) return newest;
   const auto oldest_kept = numbers.end() - static_cast<ptrdiff_t>(keep);

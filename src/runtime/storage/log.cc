@@ -105,6 +105,12 @@ void Log::StartSegment(Version version, const Payload& record) {
   if (spares_.empty()) spares_.push_back(number);
   tail_ = std::make_unique<Tail>(PathOf(kSpare, spares_.back()), RecordPosition{});
   spares_.pop_back();
+  // One that held large rounds would go on taking room that nobody counts.
+  const uint64_t needed = std::max<uint64_t>(segment_bytes_, SizeOf(record));
+  if (tail_->file_bytes > needed + needed / 16) {
+    tail_->file_bytes = segment_bytes_;
+    tail_->file.Truncate(segment_bytes_);
+  }
   tail_->records.AppendHeader({.kind = std::string(kLive), .owner = owner_, .link = LinkTo(end_)});
   tail_->records.EndBlock();
   WriteToTail(version, record);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/protocol/ledger/pass_parts.h"
+#include "core/protocol/wire/outcomes.h"
 
 namespace paceline {
 namespace {
@@ -76,7 +77,7 @@ std::optional<pb::Outcome> CommandFilter::AnswerWithoutRound(Role role,
     return OutcomeOf(fmt::format("a command's names take {} bytes at most", kMaxTextBytes));
   }
   if (command.seen_version() < ledger_.state().forgotten_version()) {
-    return OutcomeOf("the command is too old for the job to say whether it ran");
+    return OutcomeOf(std::string(kOutcomeForgotten));
   }
   // What a process sent before it was replaced may arrive after its successor's steps.
   const pb::WorkerRecord* author = ledger_.FindWorker(command.author());

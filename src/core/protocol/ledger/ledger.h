@@ -28,7 +28,8 @@ inline bool HasGone(const pb::WorkerRecord& worker) {
 
 // Whether it does no harm to run the command again, while its client still waits for an outcome.
 inline bool IsRepeatable(const pb::Command& command) {
-  return command.has_declare() || command.has_join_pass() || command.has_stop();
+  return command.has_declare() || command.has_join_pass() || command.has_stop() ||
+         command.has_load() || command.has_pin();
 }
 
 // Whether the command may void what is staged for the present tables. It gets a round to itself.

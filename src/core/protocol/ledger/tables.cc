@@ -145,6 +145,8 @@ bool Ledger::Load(const pb::Command::Load& load, Peer session, bool is_new) {
     table.set_takeovers(table.takeovers() + 1);
   }
   table.set_loader(load.finish() ? 0 : session);
+  // The loads in logs of release 0.3.0 never begin afresh, and must replay to the same record.
+  if (load.afresh() || table.loaded_version() != 0) table.set_loaded_version(version());
   NoteChange(number);
   return true;
 }
@@ -158,6 +160,7 @@ void Ledger::Reserve(uint64_t bytes, std::string_view what) {
 }
 
 void Ledger::AddTable(pb::TableRecord table) {
+  table.clear_loaded_version();  // A checkpoint's is of another history.
   if (!UnderFirstRules()) {
     table.set_declared_version(version());
     table.set_changed_version(version());
