@@ -20,7 +20,7 @@ struct Format {
   std::string_view name;
   uint64_t version = 0;
 };
-constexpr Format kStorageFormat = {"storage", 3};  // Of a replica's folder.
+constexpr Format kStorageFormat = {"storage", 4};  // Of a replica's folder.
 constexpr Format kCheckpointFormat = {"checkpoint", 2};
 
 constexpr size_t kBlockBytes = 4096;
