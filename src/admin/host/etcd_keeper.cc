@@ -65,10 +65,10 @@ void EtcdKeeper::Keep(const std::stop_token& stop) {
     } catch (const InvalidArgument& refusal) {
       Say(refusal.what());
       pause = kPeriodWhenRefused;
+      has_spoken_ = true;
     } catch (const std::exception& error) {
       Say(error.what());
     }
-    has_spoken_ = true;
     lock.lock();
     only_stop_wakes.wait_for(lock, stop, pause, [] { return false; });
   }
@@ -90,6 +90,9 @@ void EtcdKeeper::Tend(const Job& job) {
                     [this] { ordered_to_go_on_ = true; });
   }
   const auto survey = SurveyStandings(job);
+  const auto is_idle = [](const auto& standing) { return standing && standing->run == 0; };
+  // No etcd can be running then, and the next is founded with this host's offer.
+  if (2 * std::ranges::count_if(survey, is_idle) > std::ssize(survey)) has_spoken_ = true;
   const Time now = Time::clock::now();
   if (ordered_to_go_on_.exchange(false)) warden_.GoOn(now);
   if (links_.ShouldRedial(IndexOf(member_, job), survey, now) && !leads_) warden_.Redial();
@@ -135,6 +138,7 @@ void EtcdKeeper::Join(const Job& job, const EtcdDecision& decision) {
                     options.endpoints[RandomId() % options.endpoints.size()]);
   EtcdClient etcd(options);
   const RecordFloor held = CarryOver(job, warden_.standing().floor, etcd);
+  has_spoken_ = true;
   Say("joins etcd as a new member");
   pace_.NoteStart();
   Kill();
@@ -146,6 +150,7 @@ void EtcdKeeper::Join(const Job& job, const EtcdDecision& decision) {
 
 void EtcdKeeper::Found(const Job& job, const EtcdDecision& decision) {
   Say("starts a new etcd cluster with the others");
+  has_spoken_ = true;
   pace_.NoteStart();
   const bool ran = process_.has_value();
   Kill();

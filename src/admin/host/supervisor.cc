@@ -82,8 +82,10 @@ void Supervisor::Tend() {
   } catch (const Error& error) {
     spdlog::error("cannot follow the changed job file: {}", error.what());
   }
-  if (std::ranges::all_of(std::views::values(etcd_), &EtcdKeeper::HasSpoken)) {
-    for (auto& [name, child] : children_) Revive(name, child);
+  const bool servers_may_start =
+      std::ranges::all_of(std::views::values(etcd_), &EtcdKeeper::HasSpoken);
+  for (auto& [name, child] : children_) {
+    if (servers_may_start || child.kind != NodeKind::kServer) Revive(name, child);
   }
   if (Time::clock::now() < next_certificate_warning_) return;
   next_certificate_warning_ = Time::clock::now() + kBetweenCertificateWarnings;
