@@ -1,3 +1,6 @@
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "client/catalog.h"
@@ -26,7 +29,23 @@ int64_t PresentBound(Driver& driver) {
   });
 }
 
+// The replicas know only what rows that version had under the name.
+void RequireWholeAt(Version version, Driver& driver, const pb::TableSpec& table) {
+  const bool is_newer = driver.With([&](const Session& session) {
+    const pb::TableRecord& record = RecordOf(session, table.name());
+    // A rollback declares every table anew, and leaves open snapshots as they are.
+    const bool rolled_back = session.view().rolled_back_at() > version;
+    return record.loaded_version() > version ||
+           (!rolled_back && record.declared_version() > version);
+  });
+  if (!is_newer) return;
+  throw InvalidArgument(fmt::format(
+      "table '{}' was declared or loaded after the snapshot of version {}. Take another",
+      table.name(), version));
+}
+
 Read ReadAt(Version version, Driver& driver, std::span<const TableKeys> tables, Timeout timeout) {
+  for (const TableKeys& table : tables) RequireWholeAt(version, driver, *table.spec);
   Read::State read = ReadAfresh(driver, tables, std::nullopt, PresentBound(driver),
                                 DeadlineAfter(timeout), version);
   read.freshness.version = version;  // Also if no shard was asked.
@@ -51,7 +70,11 @@ void Observer::State::RenewHolds(Session& session) {
 }
 
 Snapshot::State::~State() {
-  observer->driver.With([&](Session&) { observer->holds.erase(hold); });
+  if (hold == 0) return;
+  observer->driver.With([&](Session& session) {
+    const auto held = observer->holds.extract(hold);
+    if (!held.empty() && held.mapped().command != 0) session.Abandon(held.mapped().command);
+  });
   Tell(/*release=*/true, base_after);
 }
 
@@ -79,11 +102,17 @@ std::shared_ptr<Snapshot::State> TakeSnapshot(std::shared_ptr<Observer::State> o
   snapshot->observer = std::move(observer);
   snapshot->base_after = request.base();
   Driver& driver = snapshot->observer->driver;
-  driver.With([&](Session& session) {
-    snapshot->hold = session.Submit(std::move(command));
-    snapshot->observer->holds[snapshot->hold];
-  });
+  snapshot->hold =
+      driver.With([&](Session& session) { return session.Submit(std::move(command)); });
+  absl::Cleanup abandon = [&] {
+    if (!driver.With([&](Session& session) { return session.Abandon(snapshot->hold); })) {
+      snapshot->hold = 0;
+    }
+  };
   const pb::Outcome outcome = driver.AwaitOutcome("to take a snapshot", snapshot->hold, deadline);
+  std::move(abandon).Cancel();
+  if (!outcome.error().empty()) throw InvalidArgument(outcome.error());
+  driver.With([&](Session&) { snapshot->observer->holds[snapshot->hold]; });
   snapshot->version = outcome.pinned();
   snapshot->base_version = outcome.pinned_before();
   return snapshot;
@@ -133,6 +162,7 @@ Read Snapshot::read_averaged(const std::vector<Query>& queries, Timeout timeout)
 std::vector<uint64_t> Snapshot::keys(const Table& table, Timeout timeout) const {
   Driver& driver = state_->observer->driver;
   const Deadline deadline = DeadlineAfter(timeout);
+  RequireWholeAt(state_->version, driver, SpecOf(driver, table));
   std::vector<uint64_t> keys;
   for (RowListing listing(driver, QueryForKeys(SpecOf(driver, table)), state_->version);
        !listing.done();) {

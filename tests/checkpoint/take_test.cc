@@ -118,6 +118,19 @@ TEST_F(TakeTest, AScheduleKeepsTheLastFewAndSparesWhatIsNotItsOwn) {
   EXPECT_TRUE(exists(series / "notes.txt"));
 }
 
+TEST_F(TakeTest, ASeriesSparesACheckpointWhileItIsRead) {
+  StartCluster({.shards = 1, .replicas = 1});
+  const fs::path series = scratch() / "series";
+  const fs::path first = AddToSeries(AccessTo(job()), series, 1).folder();
+  {
+    const Checkpoint read = OpenCheckpoint(first);
+    AddToSeries(AccessTo(job()), series, 1);
+    EXPECT_NO_THROW(read.Verify());
+  }
+  AddToSeries(AccessTo(job()), series, 1);
+  EXPECT_FALSE(exists(first));
+}
+
 TEST_F(TakeTest, ASeriesRotatesTheCheckpointsOfJobsThatThisOneGoesOnFrom) {
   const fs::path series = scratch() / "series";
   for (const char* run : {"first", "second", "third"}) {
@@ -145,6 +158,27 @@ TEST_F(TakeTest, ASeriesSetsAsideTheStepsThatItsJobHasLost) {
   EXPECT_EQ(Checkpoint(series / "checkpoint-000004.set-aside").next_clock(), 1);
   EXPECT_EQ(OpenCheckpoint(series).next_clock(), 30);
   EXPECT_EQ(std::distance(fs::directory_iterator(series), {}), 3);
+}
+
+TEST_F(TakeTest, CheckpointsThatAreSetAsideTakeNoPlaceInTheSeries) {
+  StartCluster({.shards = 1, .replicas = 1});
+  const fs::path series = scratch() / "series";
+  const fs::path data = fs::path(job()) / "data";
+  Train(job(), 1);
+  AddToSeries(AccessTo(job()), series, 2);
+  cluster().Down();
+  fs::copy(data, scratch() / "old", fs::copy_options::recursive);
+  cluster().Up(60s);
+  Train(job(), 5);
+  AddToSeries(AccessTo(job()), series, 2);
+  cluster().Down();
+  fs::remove_all(data);
+  fs::rename(scratch() / "old", data);
+  cluster().Up(60s);
+
+  AddToSeries(AccessTo(job()), series, 2);
+  EXPECT_TRUE(exists(series / "checkpoint-000001"));
+  EXPECT_TRUE(exists(series / "checkpoint-000002.set-aside"));
 }
 
 }  // namespace

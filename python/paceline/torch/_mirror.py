@@ -1,7 +1,7 @@
 """Keeps a model at one version of its job, tower and rows alike."""
 
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import partial
 from typing import Any
 
@@ -9,6 +9,7 @@ import numpy as np
 from torch import Tensor, nn
 
 import paceline
+from paceline._kept import Kept
 from paceline._packed import Keys, Packed
 from paceline.torch._dense import Buffers, Copies, Parameters
 from paceline.torch._entries import Entries
@@ -20,8 +21,11 @@ from paceline.torch._link import relink
 from paceline.torch._lookups import Lookup, read_rows
 from paceline.torch._pin import Pin
 from paceline.torch._preview import Preview
+from paceline.torch._stored import EDITS, TABLE
+from paceline.torch._transfer import Floats
 
 _NO_ROWS = Packed()
+_EDITS_KEY = Kept.first_keys([EDITS])
 
 
 class Mirror:
@@ -40,6 +44,8 @@ class Mirror:
         self.buffers = Buffers(inventory.buffers)
         self.entries = Entries(inventory.entries)
         self.check_version: Callable[[Pin], None] = lambda _: None  # It may refuse one.
+        self.rolled_back_at: Callable[[], int] = lambda: 0
+        self.since = 0  # The version at which everything was last read afresh.
         self.stand_ins = inventory.stand_ins()
         self.step: paceline.Step | None = None
         self.ticket: paceline.Ticket | None = None  # Of the latest push.
@@ -55,12 +61,13 @@ class Mirror:
         self._averaged = False
         self._validated: Pin | None = None  # Kept for state_dict(), until training goes on.
         self._version = -1  # Of the parameters.
+        self._edits_row: Floats | None = None  # It changes with each of the job's edits.
         self._hooks: list[Any] = []
         if follows_calls or self.stand_ins:
             before = partial(self.model.register_forward_pre_hook, with_kwargs=True)
             self.add_hook(before, self._before_call)
             after = partial(self.model.register_forward_hook, always_call=True)
-            self.add_hook(after, lambda *_: self._forecast.end())
+            self.add_hook(after, self._after_call)
         if not follows_calls:
             self.add_hook(self.model.register_state_dict_pre_hook, self._return_to_validated)
             for module in self.model.modules():
@@ -77,6 +84,10 @@ class Mirror:
         return self._frozen > 0
 
     @property
+    def is_averaged(self) -> bool:
+        return self._averaged
+
+    @property
     def has_validated(self) -> bool:
         return self._validated is not None
 
@@ -91,13 +102,16 @@ class Mirror:
     def add_hook(self, register: Callable[[Any], Any], action: Callable[..., object]) -> None:
         self._hooks.append(register(Hook(action)))
 
+    def keep_hooks(self, handles: Iterable[Any]) -> None:
+        self._hooks += handles
+
     def begin(self, step: paceline.Step, timeout: float | None) -> None:
         self._move_on()
         self.step, self._timeout = step, timeout
         # The tower then comes with the rows, and the script gets its batch ready meanwhile.
         can_wait = self._outdated and self._was_called and self._forecast
         self._was_called = False
-        if not can_wait:
+        if not can_wait or self.entries.is_forgotten:
             self._load(step, timeout, moving_only=True, preview=self.previews)
 
     def leave_step(self) -> None:
@@ -137,20 +151,34 @@ class Mirror:
         elif self._outdated:
             self.update()
 
-    def show_saved(self) -> None:
-        """For an edit, which would otherwise write a preview to the job."""
-        if self._is_in_step and (self._outdated or self._preview):
+    def show_newest(self) -> None:
+        """For an edit, which must begin from neither a preview nor a validated version."""
+        self.await_push(self._timeout)
+        wholes = [(it, it.shared.whole) for it in self.stand_ins if not it.is_edited()]
+        if self._frozen:
+            self.note_write()
+        elif not self._is_in_step:
+            self.update()
+        elif self._outdated or self._preview:
             assert self.step is not None
             self._load(self.step, self._timeout, moving_only=True)
-        self.update_if_outdated()
+        for weight, whole in wholes:
+            if whole is not None and weight.shared.whole is None:
+                weight.read_whole_into(whole)
 
     def refresh(self, timeout: float | None = None) -> None:
         """As update, but it discards changes."""
+        self._load(self._newest(timeout), timeout, keep_changes=False)
+
+    def forget_rows(self) -> None:
+        """They follow the job again."""
         for weight in self.stand_ins:
             weight.forget_whole()
             weight.tables.held = {}
-        self.entries.forget()
-        self._load(self._newest(timeout), timeout, keep_changes=False)
+
+    def await_push(self, timeout: float | None) -> None:
+        if self.ticket is not None and self.ticket._state(peek=True) == "pending":
+            self.ticket._settle(timeout)  # The worker must report a drop that nobody redoes.
 
     @contextmanager
     def frozen(self, timeout: float | None = None) -> Iterator[None]:
@@ -202,12 +230,16 @@ class Mirror:
     def rows(self, queries: Packed, to_compute: bool = True) -> paceline.Read:
         if self._is_in_step:
             return self._read_in_step(queries, self.previews and to_compute)
+        pin, version = self._pinned(), self._version
         try:
-            return self._pinned().read(queries)
+            return pin.read(queries)
         except paceline.SnapshotLost:
             if self._frozen or self._is_at_validated:
                 raise
-            return self._repin(kept=False).read(queries)
+            read = self._repin(kept=False).read(queries)
+            if pin.is_in_call and self._version != version:  # The call has used the old one.
+                raise
+            return read
 
     def written_ids(self, tables: Iterable[str]) -> dict[str, Keys]:
         self.follow_once()
@@ -215,6 +247,22 @@ class Mirror:
             return {table: self._pin.keys(table) for table in tables}
         with self.observer.snapshot(may_be_older=True) as snapshot:
             return {table: snapshot.keys(table).view(np.int64) for table in tables}
+
+    def follow(self) -> None:
+        """Each call of the model gets the newest version, and keeps it until end_call()."""
+        if self._is_at_validated:
+            self.unpin()
+        if self.step is not None or self._frozen:
+            return
+        if self._pin is not None and self.observer.read({}).version != self._version:
+            self.unpin()
+        if self._pin is not None:
+            self._pin.is_in_call = True
+        self._pinned().is_in_call = True
+
+    def end_call(self) -> None:
+        if self._pin is not None:
+            self._pin.is_in_call = False
 
     def follow_once(self) -> None:
         if self.step is None:
@@ -224,11 +272,17 @@ class Mirror:
         if self.stand_ins:
             refuse_tracing()
         self._was_called = True
-        self._follow()
+        if self._keeps_validated:  # A scorer has done so.
+            self.follow()
         expected = [each for each in self._forecast.begin(arguments) if each.weight.is_remote]
         if expected:
             self._forecast.hold(expected, read_rows(expected, self.rows))
         self.update_if_outdated()
+
+    def _after_call(self, *_: object) -> None:
+        self._forecast.end()
+        if self._keeps_validated:
+            self.end_call()
 
     def _read_in_step(self, rows: Packed, preview: bool) -> paceline.Read:
         assert self.step is not None
@@ -240,16 +294,6 @@ class Mirror:
 
     def _read_saved(self, step: paceline.Step, tables: Collection[str]) -> paceline.Read:
         return step.read(Packed.dense(tables), timeout=self._timeout)
-
-    def _follow(self) -> None:
-        """Each call of the model gets the newest version."""
-        if self._is_at_validated:
-            self.unpin()
-        if self.step is not None or self._frozen:
-            return
-        if self._pin is not None and self.observer.read({}).version != self._version:
-            self.unpin()
-        self._pinned()
 
     def _return_to_validated(self, *_: object) -> None:
         if self._validated is not None and self.step is None and not self._is_at_validated:
@@ -277,7 +321,7 @@ class Mirror:
 
     def _repin(self, kept: bool, timeout: float | None = None) -> Pin:
         self.unpin()
-        self._await_push(timeout)
+        self.await_push(timeout)
         pin = Pin(self.observer, kept, timeout)
         pin.averaged = self._averaged
         try:
@@ -293,14 +337,8 @@ class Mirror:
         self._move_on()
         if reader := self._pin or self.step:
             return reader
-        self._await_push(timeout)
+        self.await_push(timeout)
         return self.observer
-
-    def _await_push(self, timeout: float | None) -> None:
-        # Waiting counts as having seen a drop, which the worker must report if nobody redoes it.
-        if self.ticket is not None and self.ticket._state(peek=True) == "pending":
-            with suppress(paceline.StepDropped):
-                self.ticket.wait(timeout)
 
     def _changed(self, copies: Copies, moving_only: bool) -> dict[str, Tensor]:
         names = copies.moving if moving_only else copies.all
@@ -319,13 +357,23 @@ class Mirror:
         rows: Packed = _NO_ROWS,
         preview: bool = False,
     ) -> paceline.Read:
+        if self.step is None and not self._frozen:
+            keep_changes &= self.rolled_back_at() <= self.since
+            self.entries.forget_if_dropped()
+        if not keep_changes:
+            self.forget_rows()
+            self.entries.forget()
         wanted: dict[Copies, list[str]] = {}
         copies: Copies
         for copies in (self.parameters, self.buffers):
             names = copies.moving if moving_only else copies.all
             changed = self._changed(copies, moving_only) if keep_changes else {}
             wanted[copies] = [name for name in names if name not in changed]
-        queries = Packed.join([*map(Packed.dense, wanted.values()), self.entries.query(), rows])
+        # A step leaves out what is not trained, unless the job has been edited.
+        watches = moving_only and len(self.parameters.moving) < len(self.parameters.all)
+        keys = np.concatenate([_EDITS_KEY[:watches], self.entries.keys()])
+        kept = Packed([TABLE], [len(keys)], keys) if len(keys) else _NO_ROWS
+        queries = Packed.join([*map(Packed.dense, wanted.values()), kept, rows])
         if isinstance(reader, paceline.Step):
             read = reader.read(queries, preview=preview, timeout=timeout)
         else:
@@ -335,13 +383,24 @@ class Mirror:
             copies.load(read, names)
         if self.entries.all:
             overwrite = isinstance(reader, paceline.Step) and moving_only
-            self.entries.load(reader, read[self.entries.kept.table], overwrite, timeout=timeout)
+            self.entries.load(reader, read[TABLE][watches:], overwrite, timeout=timeout)
+        if watches and (self._edits_row is None or (read[TABLE][0] != self._edits_row).any()):
+            self._load_untrained(reader, timeout)
+            self._edits_row = read[TABLE][0].copy()
         for weight in self.stand_ins:
-            if weight.shared.whole is not None and not weight.is_edited():
+            if not weight.is_edited():
                 weight.forget_whole()
         self._version = read.version
+        self.since = self.since if keep_changes else read.version
         if read.previewed and isinstance(reader, paceline.Step):
             self._preview.begin(partial(self._read_saved, reader))
         else:
             self._preview.end()
         return read
+
+    def _load_untrained(
+        self, reader: "Pin | paceline.Step | paceline.Observer", timeout: float | None
+    ) -> None:
+        parameters, changed = self.parameters, self._changed(self.parameters, moving_only=False)
+        names = [it for it in parameters.all if it not in parameters.moving and it not in changed]
+        parameters.load(reader.read(Packed.dense(names), timeout=timeout), names)

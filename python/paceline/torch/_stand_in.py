@@ -1,7 +1,6 @@
 """The parameter that stands for rows on the servers."""
 
 import copy
-import weakref
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -12,6 +11,7 @@ from torch.nn import functional
 
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
+from paceline.torch._handed_out import HandedOut
 from paceline.torch._init_recorder import InitRecorder
 from paceline.torch._intercept import (
     SHAPE_QUERIES,
@@ -25,7 +25,7 @@ from paceline.torch._intercept import (
 from paceline.torch._lookups import Lookup, Weight, pack_ids, read_rows, tracked
 from paceline.torch._pooling import pooled, shaped, with_gradient_by_frequency
 from paceline.torch._row_gradients import RowGradients
-from paceline.torch._tables import Rows, Tables
+from paceline.torch._tables import EditedRows, Tables
 from paceline.torch._transfer import Floats, to_host
 
 # The most weights of a table that is read whole: in each step, and if no worker ever held it.
@@ -47,7 +47,7 @@ class Shared:
         self.gradients = RowGradients(tables.dims)
         self.whole: Tensor | None = None  # A converted table, read whole. The user may change it.
         self.whole_as_read: Tensor | None = None
-        self.handed_out: weakref.WeakValueDictionary[int, Tensor] = weakref.WeakValueDictionary()
+        self.handed_out = HandedOut()
 
 
 class StandIn(Weight):
@@ -58,6 +58,7 @@ class StandIn(Weight):
     """
 
     shared: Shared
+    _is_detached = False  # As in a state_dict().
 
     @staticmethod
     def take_over(weight: Tensor, tables: Tables, was_whole: bool = False) -> "StandIn":
@@ -122,15 +123,28 @@ class StandIn(Weight):
     def is_remote(self) -> bool:
         return self.shared.whole is None and not self.shared.tables.held
 
-    def take_edits(self) -> dict[str, Rows]:
-        """The tables that were changed here. They follow the job again afterwards."""
+    def edits(self) -> dict[str, EditedRows]:
+        """The rows that were changed here."""
         whole, as_read = self.shared.whole, self.shared.whole_as_read
         if whole is None or as_read is None:
-            return self.tables.take_edits()
-        self.forget_whole()
-        if torch.equal(whole, as_read):
-            return {}
-        return dict.fromkeys(self.tables.dims, (torch.arange(len(whole)), whole.cpu().float()))
+            return self.tables.edits()
+        ids = (whole != as_read).any(1).nonzero().flatten()
+        rows = ids.cpu(), as_read[ids].cpu().float(), whole[ids].cpu().float()
+        return dict.fromkeys(self.tables.dims, rows) if len(ids) else {}
+
+    def read_whole_into(self, whole: Tensor) -> None:
+        """The script may still have that tensor, as from `weight.data`, and go on to edit it."""
+        self.shared.whole = whole.copy_(self._whole())
+
+    def keep_up_to_date(self, views: list[tuple[Tensor, int]]) -> None:
+        """Of tensors that shared the weight's memory, each from that place on."""
+        layouts = [(view.shape, view.stride(), first) for view, first in views]
+
+        def read() -> list[Tensor]:
+            return [self._whole().as_strided(*layout) for layout in layouts]
+
+        self.shared.handed_out.add([view for view, _ in views], read, is_copy=False)
+        self.shared.handed_out.outdate()
 
     def is_edited(self) -> bool:
         whole, as_read = self.shared.whole, self.shared.whole_as_read
@@ -140,6 +154,7 @@ class StandIn(Weight):
 
     def forget_whole(self) -> None:
         self.shared.whole = self.shared.whole_as_read = None
+        self.shared.handed_out.outdate()
 
     def __repr__(self) -> str:  # type: ignore[override]
         return f"<the rows of {', '.join(self.tables.dims)}>"
@@ -172,10 +187,12 @@ class StandIn(Weight):
                 "gradient of the rows that you look up"
             )
         name = name_of(function)
+        first = args[0] if args else kwargs.get("tensor")
+        if name in _STATE_MAKERS and isinstance(first, StandIn) and first._fits_a_loss():
+            return function(first._empty_whole(), *args[1:], **kwargs)
         if is_metadata(name) or name in _STATE_MAKERS or name == "backward" or is_tracing():
             with unintercepted():
                 return function(*args, **kwargs)
-        first = args[0] if args else kwargs.get("tensor")
         if isinstance(first, StandIn):
             result = first._apply_as_first(name, function, args[1:], kwargs)
             if result is not NotImplemented:
@@ -190,19 +207,26 @@ class StandIn(Weight):
         if name in _CASTS:
             with unintercepted():
                 cast = function(self, *args, **kwargs)
-                return self if cast is self else self._sibling(cast, self.requires_grad)
+            if cast is self:
+                return self
+            # In PyTorch a cast is a copy, which no longer follows the training.
+            rows = copy.deepcopy(self) if self._is_detached and name != "empty_like" else self
+            with unintercepted():
+                return rows._sibling(cast, self.requires_grad)
         if name == "data" and args:
             return self._set_data(args[0])
         if name.startswith("register_") or name == "retain_grad":
             raise InvalidArgument(f"{self} take no {name}: apply it to the rows that you look up")
         if name in ("data", "detach"):
-            return self._detached()
+            if isinstance(detached := self._detached(), StandIn):
+                detached._is_detached = name == "detach"
+            return detached
         if name == "copy_" and isinstance(args[0], StandIn) and not self._can_be_whole():
             self.tables.copy_rows_of(args[0].tables)
             return self
         if self.tables.source is None and not self.tables.loaded:
             return self._initialize(name, function, args, kwargs)
-        if name == "copy_" and self.shared.handed_out.get(id(args[0])) is args[0]:
+        if name == "copy_" and self.shared.handed_out.follows(args[0]):
             return self  # In PyTorch a state_dict() that was not copied follows the weights.
         if name == "__getitem__" and self.tables.count and _is_ids(args[0]):
             return _embed(functional.embedding, args[0] + self._shape()[0] * (args[0] < 0), self)
@@ -246,7 +270,7 @@ class StandIn(Weight):
             with unintercepted():
                 return self._sibling(self, requires_grad=False)
         values = self._whole().to(self.device, self.dtype).detach()
-        self.shared.handed_out[id(values)] = values
+        self.shared.handed_out.add([values], lambda: [self._whole()], is_copy=False)
         return values
 
     def _sibling(self, empty: Tensor, requires_grad: bool) -> "StandIn":
@@ -261,6 +285,12 @@ class StandIn(Weight):
         fits = self.shared.was_whole or self._shape().numel() <= MAX_WHOLE
         readable = self.tables.source is not None or self.tables.loaded
         return self.tables.count is not None and fits and readable
+
+    def _fits_a_loss(self) -> bool:
+        return self._can_be_whole() and self._shape().numel() <= MAX_WHOLE_IN_LOSS
+
+    def _empty_whole(self) -> Tensor:
+        return torch.empty(self._shape(), dtype=self.dtype, device=self.device)
 
     def _whole(self) -> Tensor:
         shared, tables = self.shared, self.tables

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/protocol/ledger/pass_parts.h"
+#include "core/protocol/wire/outcomes.h"
 
 namespace paceline {
 namespace {
@@ -76,7 +77,12 @@ std::optional<pb::Outcome> CommandFilter::AnswerWithoutRound(Role role,
     return OutcomeOf(fmt::format("a command's names take {} bytes at most", kMaxTextBytes));
   }
   if (command.seen_version() < ledger_.state().forgotten_version()) {
-    return OutcomeOf("the command is too old for the job to say whether it ran");
+    return OutcomeOf(std::string(kOutcomeForgotten));
+  }
+  // What a process sent before it was replaced may arrive after its successor's steps.
+  const pb::WorkerRecord* author = ledger_.FindWorker(command.author());
+  if (command.has_assign() && author != nullptr && author->session() != command.session()) {
+    return OutcomeOf(fmt::format("worker '{}' was replaced first", command.author()));
   }
   if (command.has_declare() && ledger_.catalog().contains(TableIdOf(command.declare().name()))) {
     std::string error = ledger_.DeclarationError(command.declare());

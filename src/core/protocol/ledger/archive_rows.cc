@@ -13,7 +13,6 @@ constexpr uint32_t kDim = 32;
 constexpr size_t kBytesPerFloat = 3;
 constexpr uint32_t kWordLimit = 1 << 24;
 constexpr size_t kHeaderFloats = 2;
-constexpr MemberId kDefaultNameKeys = 1 << 16;
 
 enum Seed : uint8_t { kWorkerSeed = 1, kPassSeed, kDefaultNameSeed };
 
@@ -86,6 +85,8 @@ void WriteArchive(const std::optional<std::vector<ArchiveEntry>>& entries, Shard
   for (const ArchiveEntry& entry : *entries) AddRows(entry, slices, index);
   if (slices.bytes() > 0) shard.Assign(slices.Finish()[index.index]);
 }
+
+size_t RowsOfEntry(const ArchiveEntry& entry) { return RowsFor(entry.record.size()); }
 
 size_t RowsOfEntry(std::span<const float> first_row) { return RowsFor(WordIn(first_row[0])); }
 
