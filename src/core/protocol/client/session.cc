@@ -121,7 +121,9 @@ bool Session::TakeIn(pb::View view) {
   }
   tables_.Learn(ledger);
   ledger.clear_changed_tables();
-  if (is_newer) job_.ledger = std::move(ledger);
+  if (is_newer) {
+    job_.ledger = std::move(ledger);
+  }
   bool has_news = is_first;
   for (const pb::Outcome& outcome : view.outcomes()) has_news |= commands_.OnOutcome(outcome);
   if (membership_) membership_->OnView(view.fleet());
