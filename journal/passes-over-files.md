@@ -99,7 +99,7 @@ reach, and the ledger remembers which copy was damaged. The minute's wait for a 
 worker that listed the file gets the items back.
 
 Zeros after a compressed stream are either padding or a member that was never written, and nothing in the file says which. We
-take them for padding if they are too few to hide a stream, or fill a block of 512 bytes. zlib's `gzread` and libarchive's bzip2
+take them for padding if they are too few to hide a stream, or fill a block of 512 bytes. (That was a guess, and [is gone](bugs/zeros_hide_a_stream.md).) zlib's `gzread` and libarchive's bzip2
 filter both take any damaged header for the end of the file, so `train` drives both libraries' streams itself.
 
 ### Delta tables

@@ -145,6 +145,11 @@ typedef struct {
   const char* place;  // Null for none.
   uint64_t inode, mark;
   paceline_extent at_place, at_inode;
+  const paceline_extent* kin;  // It lasts as long as the part's name.
+  size_t kin_count;
+  uint64_t layout, copy;
+  const char* family;  // Null for none.
+  int packed;
 } paceline_file;
 
 typedef struct {

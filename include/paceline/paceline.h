@@ -126,13 +126,18 @@ struct Extent {
 struct Origin {
   uint64_t contents = 0;  // A hash that survives a rename. 0 if the part is no file.
   std::vector<std::string> aliases = {};  // Names under which the pass may know it.
-  // For a file that may grow: its path and inode, and a hash of its bytes.
+  // Its path and inode, and for a file that may grow, a hash of its bytes.
   std::string place = {};
   uint64_t inode = 0;
   uint64_t mark = 0;
   // Only from the job: what it had taken in there before, which must not be trained again.
   Extent at_place = {};
   Extent at_inode = {};
+  std::vector<Extent> kin = {};  // Likewise: all that it may begin with, oldest first.
+  uint64_t layout = 0;           // A hash that a damaged file shares with its good copy.
+  uint64_t copy = 0;             // A hash that changes with any write. 0 stands for `contents`.
+  std::string family = {};       // The place that a rotated log had. Empty stands for `place`.
+  bool packed = false;           // It may be a compressed copy of another file of its family.
 };
 
 // Part of a growing pass, such as a file. The pass takes in each name once, and refuses it later
@@ -192,7 +197,7 @@ class PACELINE_API Step {
   Part part_at(uint64_t item) const;
   PassProgress pass_progress() const;
   // Says that these taken items of one part cannot be trained. The job names the part, and hands
-  // them out again once a listing has it, unless that is the copy whose contents are `damaged`.
+  // them out again once a listing has it, unless its `Origin::copy` is `damaged`.
   void set_aside(Range items, const std::string& cause, uint64_t damaged = 0);
   // Puts up to `count` more of the pass's items on offer, for a step that accumulates batches.
   void extend(uint64_t count, Timeout timeout = {});

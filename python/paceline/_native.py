@@ -128,6 +128,12 @@ class File(ctypes.Structure):
         ("mark", c_uint64),
         ("at_place", Extent),
         ("at_inode", Extent),
+        ("kin", ctypes.POINTER(Extent)),
+        ("kin_count", c_size_t),
+        ("layout", c_uint64),
+        ("copy", c_uint64),
+        ("family", c_char_p),
+        ("packed", ctypes.c_int),
     )
 
 

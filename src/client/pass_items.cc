@@ -36,13 +36,18 @@ Listing::Listing(const std::vector<Part>& parts) {
     added.set_fingerprint(part.fingerprint);
     if (part.origin.contents == 0) continue;
     for (const std::string& alias : part.origin.aliases) CheckName("a part of a pass", alias);
-    if (!part.origin.place.empty()) CheckName("the place of a part", part.origin.place);
     pb::Origin& origin = *added.mutable_origin();
     origin.set_contents(part.origin.contents);
     origin.mutable_aliases()->Assign(part.origin.aliases.begin(), part.origin.aliases.end());
-    origin.set_place(part.origin.place);
     origin.set_inode(part.origin.inode);
+    origin.set_layout(part.origin.layout);
+    origin.set_copy(part.origin.copy != 0 ? part.origin.copy : part.origin.contents);
+    if (part.origin.place.empty()) continue;
+    origin.set_path(HashOf(part.origin.place));
+    if (part.origin.mark == 0) continue;
     origin.set_mark(part.origin.mark);
+    origin.set_family(part.origin.family.empty() ? origin.path() : HashOf(part.origin.family));
+    origin.set_packed(part.origin.packed);
   }
   state_ = std::make_shared<const State>(State{listing, HashOf(listing->SerializeAsString()) | 1});
 }
@@ -90,6 +95,8 @@ Part Step::part_at(uint64_t item) const {
       throw InvalidArgument(fmt::format("item {} is in no part that this worker draws on", item));
     }
     const pb::Origin& origin = part->origin();
+    std::vector<Extent> kin;
+    for (const pb::Extent& extent : origin.kin()) kin.push_back(Convert(extent));
     return Part{.name = part->name(),
                 .items = part->items(),
                 .fingerprint = part->fingerprint(),
@@ -98,7 +105,9 @@ Part Step::part_at(uint64_t item) const {
                            .inode = origin.inode(),
                            .mark = origin.mark(),
                            .at_place = Convert(origin.at_place()),
-                           .at_inode = Convert(origin.at_inode())}};
+                           .at_inode = Convert(origin.at_inode()),
+                           .kin = std::move(kin),
+                           .packed = origin.packed()}};
   });
 }
 

@@ -86,13 +86,43 @@ def test_strays_and_unfinished_files_are_named_and_taken_once_whole(up, tmp_path
 def test_a_damaged_second_stream_is_named(up, tmp_path, pack):
     cluster, path = up(), tmp_path / "data" / "a"
     first, second = pack(b"1\n2\n"), pack(b"3\n4\n")
-    for damaged in b"??" + second[2:], bytes(len(second)), second[:1], bytes(len(second)) + second:
+    zeros, block = bytes(len(second)), bytes(512 - len(first))
+    for damaged in b"??" + second[2:], zeros, second[:1], zeros + second, block, block + second:
         write_old(path, first + damaged)
         with pytest.raises(ValueError, match=r"/a (cannot be unpacked|is cut short)"):
             trained(cluster, "p", path, 8)
-    write_old(path, (first + second).ljust(512, b"\0"))
+    write_old(path, first + second + bytes(16))
     assert trained(cluster, "p", path, 8) == [1, 2, 3, 4]
     assert not warnings(cluster)
+
+
+def test_sound_streams_are_trained_and_no_line_of_a_damaged_one(up, tmp_path, monkeypatch):
+    monkeypatch.setattr(text_files, "_PACKED_PIECE_BYTES", 97)
+    cluster, path = up(), tmp_path / "data" / "a.gz"
+    first, second = (
+        gzip.compress("".join(f"{id}\n" for id in range(begin, begin + 500)).encode())
+        for begin in (0, 500)
+    )
+    write_old(path, first + second[:-8] + bytes([second[-8] ^ 1]) + second[-7:])
+    found = trained(cluster, "p", path, 8)
+    assert 400 < len(found) <= 500
+    write_old(path, first + second)
+    assert found + trained(cluster, "p", path, 8) == list(range(1000))
+    assert not warnings(cluster)
+
+
+def test_retire_refuses_a_name_that_fits_two_files(up, tmp_path):
+    cluster, folder = up(), tmp_path / "data"
+    for day in "1", "2":
+        write_old(folder / day / "a.csv", b"\xff" + day.encode() + b"\n")
+    write_old(folder / "good.csv", b"1\n")
+    assert trained(cluster, "p", folder, 8) == [1]
+    with pytest.raises(ValueError, match="set aside 2 files named"):
+        paceline.retire("p", "a.csv", cluster.job)
+    assert paceline.retire("p", folder / "1" / "a.csv", cluster.job)["retired"] == "a.csv"
+    with pytest.raises(ValueError, match="set aside no file"):
+        paceline.retire("p", folder / "1" / "a.csv", cluster.job)
+    assert "a.csv" in warnings(cluster)
 
 
 @pytest.mark.parametrize(("unit", "cause"), [(b"aa", "line of over"), (b"1\n", "would unpack")])

@@ -116,6 +116,56 @@ def test_text_that_was_edited_is_named_and_not_trained_again(up, tmp_path, capfd
     assert trained(cluster, "p", folder, 8) == [7, 8]
 
 
+def test_a_log_may_be_rotated_out_of_the_pass(up, tmp_path):
+    cluster, log = up(), tmp_path / "clicks.log"
+    for day in range(3):
+        write(log, 10 * day, 10 * day + 10)
+        assert trained(cluster, "p", log, 8) == list(range(10 * day, 10 * day + 10))
+        write_old(tmp_path / f"clicks.log-2027010{day}.gz", gzip.compress(log.read_bytes()))
+        log.unlink()
+
+
+def test_a_listing_that_comes_late_brings_no_line_twice(up, tmp_path, monkeypatch):
+    cluster, log, late = up(), tmp_path / "data" / "log", []
+    write(log, 0, 40)
+    (listing := Listing(paceline.FilePass("p", log, 8))).refresh()
+    write(log, 0, 80)
+    assert trained(cluster, "p", log, 8) == list(range(80))
+    with monkeypatch.context() as patch:
+        patch.setattr(Listing, "to_c", lambda _, to_c=Listing.to_c: to_c(listing))
+        late += trained(cluster, "p", log, 8)
+    write(log, 0, 90)
+    assert late + trained(cluster, "p", log, 8) == list(range(80, 90))
+
+
+@pytest.mark.parametrize("suffix", ["", ".gz"])
+def test_numbered_files_are_no_copies_of_each_other(up, tmp_path, suffix):
+    cluster, folder = up(), tmp_path / "data"
+    data = gzip.compress(lines(0, 100)) if suffix else lines(0, 100)
+    for number in range(3):
+        write_old(folder / f"part-{number}{suffix}", data)
+        assert trained(cluster, "p", folder, 100) == list(range(100))
+
+
+def test_an_edit_after_an_earlier_length_is_no_growth(up, tmp_path):
+    cluster, log = up(), tmp_path / "data" / "log"
+    for end in 50, 100:
+        write(log, 0, end)
+        assert trained(cluster, "p", log, 8) == list(range(end - 50, end))
+    write_old(log, lines(0, 70) + lines(71, 110))
+    with pytest.raises(ValueError, match="has changed since it was trained"):
+        trained(cluster, "p", log, 8)
+
+
+def test_a_spark_stream_is_read_by_its_log(up, tmp_path):
+    folder = tmp_path / "stream"
+    write(folder / "day=1" / "a.parquet", 0, 3)
+    write(folder / "day=1" / "orphan.parquet", 3, 6)
+    entry = json.dumps({"path": "file:///elsewhere/stream/day=1/a.parquet", "action": "add"})
+    write_old(folder / "_spark_metadata" / "0", f"v1\n{entry}".encode())
+    assert trained(up(), "p", folder, 8) == [0, 1, 2]
+
+
 def as_release_0_2_0(listing):
     parts = []
     for name, (_, file) in listing.files.items():

@@ -63,12 +63,37 @@ TEST_P(PackedFileTest, IsReadAsThePlainFile) {
   }
 }
 
-TEST_P(PackedFileTest, TellsPaddingFromAStreamThatWasZeroed) {
-  if (GetParam().name != std::string("gz") && GetParam().name != std::string("bz2")) return;
+TEST_P(PackedFileTest, TakesNoZerosForPaddingThatMayBeAStream) {
   std::ifstream file(Pack({{"a", "1 1:1\n0 2:1\n"}}), std::ios::binary);
   const std::string stream(std::istreambuf_iterator<char>(file), {});
-  EXPECT_EQ(Parse(stream + std::string(512 - stream.size(), '\0')), Parse(stream));
-  EXPECT_THAT(ErrorOf(stream + std::string(stream.size(), '\0')), HasSubstr("damaged"));
+  const std::string padded = stream + std::string(512 - stream.size(), '\0');
+  if (GetParam().format != archive_write_set_format_raw) {
+    EXPECT_EQ(Parse(padded), Parse(stream));  // An archive shows where it ends.
+  } else if (GetParam().filter != archive_write_add_filter_zstd) {
+    EXPECT_EQ(Parse(stream + std::string(16, '\0')), Parse(stream));
+    for (const std::string& damaged :
+         {padded, padded + stream, stream + std::string(stream.size(), '\0')}) {
+      EXPECT_THAT(ErrorOf(damaged), HasSubstr("damaged"));
+    }
+  } else {
+    EXPECT_THAT(ErrorOf(padded), HasSubstr("damaged"));
+  }
+}
+
+TEST_P(PackedFileTest, HasAllItsRowsOrIsRefusedWhereverABitFlips) {
+  if (GetParam().filter == archive_write_add_filter_zstd) return;  // It was given no checksum.
+  const std::string rows = "1 1:1\n0 2:1\n";
+  Files files{{"a", rows}};
+  if (GetParam().format != archive_write_set_format_raw) files.emplace_back("b", rows);
+  std::ifstream file(Pack(files), std::ios::binary);
+  const std::string good(std::istreambuf_iterator<char>(file), {});
+  for (size_t at = 8; at < good.size(); ++at) {
+    std::string damaged = good;
+    damaged[at] ^= 4;
+    if (ErrorOf(damaged) == "no error") {
+      EXPECT_EQ(Parse(damaged), Parse(good)) << at;
+    }
+  }
 }
 
 TEST_P(PackedFileTest, IsRefusedIfCutShort) {

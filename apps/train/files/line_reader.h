@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "apps/train/files/archive_end.h"
 #include "apps/train/files/unpacker.h"
 
 namespace paceline {
@@ -29,12 +30,22 @@ class LineReader {
   uint64_t bytes_read() const { return file_.bytes_read(); }
 
  private:
+  using Archive = std::unique_ptr<archive, int (*)(archive*)>;
+
+  template <std::string_view (LineReader::*kNext)()>
   static la_ssize_t ReadBlock(archive* reader, void* self, const void** block);
-  void Check(la_ssize_t result) const;
+  std::string_view NextStored() { return file_.Next(); }
+  std::string_view NextUnpacked();
+  void Check(la_ssize_t result, const Archive& reader) const;
+  void CheckEnd();
   bool Refill();
 
   Unpacker file_;
-  std::unique_ptr<archive, int (*)(archive*)> archive_;
+  Archive filters_;  // Apart from the formats, so that what follows the last member can be read.
+  Archive archive_;
+  ArchiveEnd end_;
+  uint64_t members_ = 0;
+  bool is_unpacked_ = false;
   std::string buffer_, start_;
   std::string failure_;  // Of reading `file_`.
   size_t consumed_ = 0;

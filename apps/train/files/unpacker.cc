@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <new>
 #include <system_error>
@@ -14,8 +15,7 @@ namespace {
 
 constexpr unsigned kBlockBytes = 256 << 10;
 constexpr int kGzipWindow = MAX_WBITS + 16;
-// Zeros after a stream are padding if they could not hide another, or fill up a tape's block.
-constexpr uint64_t kShortestStream = 20, kTapeBlock = 512, kLongestPadding = 10240;
+constexpr size_t kShortestStream = 20;
 
 [[noreturn]] void ThrowErrno() { throw InvalidArgument(std::generic_category().message(errno)); }
 
@@ -29,6 +29,9 @@ Unpacker::Unpacker(const std::string& path)
   HasInput();
   const std::string_view start(unread_.data(), unread_.size());
   if (start.starts_with("\x1f\x8b")) format_ = Format::kGzip;
+  if (start.starts_with("\xfd"
+                        "7zXZ"))
+    format_ = Format::kXz;
   if (start.size() > 3 && start.starts_with("BZh") && start[3] >= '1' && start[3] <= '9') {
     format_ = Format::kBzip2;
   }
@@ -37,9 +40,10 @@ Unpacker::Unpacker(const std::string& path)
 Unpacker::~Unpacker() { EndStream(); }
 
 std::string_view Unpacker::Next() {
-  if (format_ == Format::kPlain) {
+  if (format_ == Format::kPlain || format_ == Format::kXz) {
     HasInput();
     const std::span<char> block = std::exchange(unread_, {});
+    if (format_ == Format::kXz) FindXzPadding({block.data(), block.size()});
     return {block.data(), block.size()};
   }
   while (true) {
@@ -64,11 +68,18 @@ bool Unpacker::HasInput() {
 
 void Unpacker::SkipPadding() {
   uint64_t zeros = 0;
-  for (; HasInput() && unread_.front() == '\0'; unread_ = unread_.subspan(1)) {
-    if (++zeros > kLongestPadding) Fail();
-  }
-  const uint64_t offset = bytes_read_ - unread_.size();
-  if (zeros >= kShortestStream && zeros % kTapeBlock != 0 && offset % kTapeBlock != 0) Fail();
+  for (; HasInput() && unread_.front() == '\0'; unread_ = unread_.subspan(1)) ++zeros;
+  if (zeros < kShortestStream) return;
+  if (HasInput()) Fail();
+  has_padding_ = true;
+}
+
+// libarchive unpacks xz, and skips any zeros after a stream's last letters.
+void Unpacker::FindXzPadding(std::string_view block) {
+  const std::string padded = "YZ" + std::string(kShortestStream, '\0');
+  xz_tail_.append(block);
+  has_padding_ = has_padding_ || xz_tail_.find(padded) != std::string::npos;
+  xz_tail_.erase(0, xz_tail_.size() - std::min(xz_tail_.size(), padded.size()));
 }
 
 void Unpacker::BeginStream() {

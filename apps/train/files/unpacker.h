@@ -24,12 +24,15 @@ class Unpacker {
   // Empty at the end. Valid until the next call.
   std::string_view Next();
   uint64_t bytes_read() const { return bytes_read_; }
+  // Whether a stream was followed by zeros that may be another, which was never written.
+  bool has_padding() const { return has_padding_; }
 
  private:
-  enum class Format : uint8_t { kPlain, kGzip, kBzip2 };
+  enum class Format : uint8_t { kPlain, kXz, kGzip, kBzip2 };
 
   bool HasInput();
   void SkipPadding();
+  void FindXzPadding(std::string_view block);
   void BeginStream();
   void EndStream();
   size_t Unpack();
@@ -41,6 +44,8 @@ class Unpacker {
   uint64_t bytes_read_ = 0;
   Format format_ = Format::kPlain;
   bool in_stream_ = false;
+  bool has_padding_ = false;
+  std::string xz_tail_;
   z_stream gzip_{};
   bz_stream bzip2_{};
 };

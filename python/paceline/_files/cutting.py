@@ -23,7 +23,7 @@ class Fault:
     end: int
     file: str
     cause: str
-    damaged: int = 0  # The contents that are at fault, unless the file cannot be reached.
+    damaged: int = 0  # The copy that is at fault, unless the file cannot be reached.
 
 
 @dataclass
@@ -69,7 +69,7 @@ class Cutter:
             if file.is_table:
                 break
             try:
-                lines = self._pieces.examples(Stretch(Source(name, file, entry.contents), 0, 0, 0))
+                lines = self._pieces.examples(Stretch(Source(name, file, entry.copy), 0, 0, 0))
             except (Unusable, Changed):
                 continue
             if lines:
@@ -121,7 +121,7 @@ class Cutter:
         try:
             return self._pieces.examples(stretch)
         except Unusable as error:
-            damaged = source.contents
+            damaged = source.copy
             if isinstance(error, Unreachable):
                 self._listing.note_unreachable(source.file.path, str(error))
                 damaged = 0

@@ -5,8 +5,9 @@ are spread evenly over its items. Jobs remember items and marks, so none of this
 """
 
 import hashlib
+import os
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -37,6 +38,7 @@ class DataFile(ABC):
     def __init__(self, path: Path, size: int, options: FilePass) -> None:
         self.path, self.size, self._options = path, size, options
         self.mark = mark_of(path, size)
+        self.layout = digest(b"%d" % size)  # What a damaged file shares with its good copy.
 
     def is_unchanged(self) -> bool:
         try:
@@ -45,7 +47,13 @@ class DataFile(ABC):
             return False
 
     def seems_whole(self) -> bool:
-        return True
+        """A download in ranges leaves holes."""
+        with self.path.open("rb", buffering=0) as file:
+            return os.lseek(file.fileno(), 0, os.SEEK_HOLE) >= self.size
+
+    def release(self) -> None:
+        """Frees what it keeps for reading the next piece."""
+        return
 
     @abstractmethod
     def read(self, piece: int) -> Any:
@@ -67,4 +75,30 @@ def mark_of(path: Path, size: int) -> str:
     with path.open("rb") as file:
         start = file.read(count)
         file.seek(size - count)
-        return hashlib.sha256(b"%d %s%s" % (size, start, file.read(count))).hexdigest()[:24]
+        return _mark(size, start, file.read(count))
+
+
+def marks_of_stream(blocks: Iterable[bytes], sizes: set[int]) -> Iterator[tuple[int, str]]:
+    """As mark_of, for each of the sizes that the stream reaches."""
+    waiting, start, end, offset = sorted(sizes, reverse=True), b"", b"", 0
+    for block in blocks if waiting else ():
+        start += block[: _SAMPLE_BYTES - len(start)]
+        end, offset = end[-_SAMPLE_BYTES:] + block, offset + len(block)
+        while waiting and (size := waiting[-1]) <= offset:
+            last = end[: len(end) - (offset - size)][-_SAMPLE_BYTES:]
+            yield waiting.pop(), _mark(size, start[:size], last)
+        if not waiting:
+            return
+
+
+def _mark(size: int, start: bytes, end: bytes) -> str:
+    return digest(b"%d %s%s" % (size, start, end))
+
+
+def digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()[:24]
+
+
+def number(hexadecimal: str) -> int:
+    """64 bits of a digest. 0 and 1 mean none and unknown."""
+    return int(hexadecimal[:16], 16) | 2

@@ -47,6 +47,7 @@ class FileFeed(Feed):
         self._batch_items = 0
         self._listed_after = worker.rolled_back_at
         self._has_trained = self._has_stepped = self._has_lost_a_file = False
+        self._knows_kind = False  # The job has said whether the pass is over tables.
         self._taken = 0  # Items, by the open step.
         self._bad: dict[str, str] = {}  # The files that this loop has named, with the causes.
 
@@ -134,6 +135,10 @@ class FileFeed(Feed):
         try:
             return begin(*described)
         except InvalidArgument as error:
+            if "is over another kind of file" in str(error) and not self._knows_kind:
+                self._listing.of_tables, self._knows_kind = str(error).endswith("Parquet"), True
+                self._joined, self._described, self._batch_items = set(), None, 0
+                return None
             if "fingerprint differs" not in str(error):
                 raise
             raise InvalidArgument(
@@ -171,7 +176,7 @@ class FileFeed(Feed):
         return not self._listed() <= self._joined
 
     def _listed(self) -> set[tuple[bytes, int]]:
-        return {(name, entry.contents) for name, (entry, _) in self._listing.files.items()}
+        return {(name, entry.copy) for name, (entry, _) in self._listing.files.items()}
 
     def _describe(self) -> None:
         options, files = self._options, self._listing.files

@@ -3,6 +3,7 @@
 import ctypes
 import hashlib
 import os
+import re
 import stat
 import time
 from collections import Counter, defaultdict
@@ -10,11 +11,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from paceline import _native
-from paceline._files.data_file import DataFile, NotWhole, Unusable
+from paceline._files.data_file import DataFile, NotWhole, Unusable, digest, number
 from paceline._files.finding import Found, find_files
 from paceline._files.formats import open_file
 from paceline._files.options import FilePass
 from paceline._files.parquet import Parquet, type_of_partition
+from paceline._files.rotation import family_of
+from paceline._files.text import PackedText
 
 # Text does not show whether it is whole, so it must have been left alone for so long.
 QUIET_SECONDS = 1.0
@@ -22,6 +25,8 @@ QUIET_SECONDS = 1.0
 _STALL_SECONDS = 10.0
 _SECONDS_TO_READ_AGAIN = 60.0  # After an error of the file system.
 _NAME_BYTES = 200
+# How `aws s3` names a download, whose ranges come in any order. A date is a rotated log's.
+_DOWNLOAD = re.compile(r"\.(?!(19|20)\d{6}$)[0-9a-fA-F]{8}$")
 
 
 @dataclass
@@ -31,15 +36,18 @@ class Entry:
     found: Found
     status: os.stat_result
     quiet_since: float
+    order: int  # In which it was found.
     file: DataFile | None = None
     trouble: str = ""  # Why it cannot be trained as it is.
     unreachable_until: float = 0
+    is_doubtful: bool = False  # It has been found to look unfinished.
     links: list[str] = field(default_factory=list)  # Its base names.
     aliases: list[bytes] = field(default_factory=list)
 
     @property
-    def stamp(self) -> tuple[int, int, int]:
-        return self.status.st_ino, self.status.st_size, self.status.st_mtime_ns
+    def copy(self) -> int:
+        """Changes whenever it is written, replaced or renamed, even by tools that keep the time."""
+        return number(digest(b"%d %d %d " % _stamp(self.status)[1:] + short(self.found.path.name)))
 
     @property
     def contents(self) -> int:
@@ -51,7 +59,9 @@ class Entry:
 class Listing:
     def __init__(self, options: FilePass) -> None:
         self._options = options
-        self._of_tables: bool | None = None
+        self.of_tables: bool | None = None
+        self._is_first = True
+        self._unsettled: list[Path] = []  # They changed during the listing.
         self.entries: dict[Path, Entry] = {}
         self.files: dict[bytes, tuple[Entry, DataFile]] = {}  # By the name of their part.
         self.unfinished: list[Path] = []  # They are still being written.
@@ -59,8 +69,8 @@ class Listing:
 
     def refresh(self) -> None:
         troubles: dict[Path, str] = {}
-        by_inode: dict[object, Entry] = {}
-        for found in find_files(self._options, troubles):
+        files: dict[tuple[int, int], list[Entry]] = defaultdict(list)
+        for order, found in enumerate(find_files(self._options, troubles, self._is_first)):
             try:
                 status = found.path.stat()
             except FileNotFoundError:
@@ -68,16 +78,16 @@ class Listing:
             except OSError as error:
                 troubles[found.path] = describe(error)
                 continue
-            if not stat.S_ISREG(status.st_mode):
-                continue
-            # Some mounts of object stores have no inodes to speak of, and no hard links.
-            key = status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
-            inode = key if status.st_nlink > 1 else os.path.realpath(found.path)
-            if inode not in by_inode:
-                by_inode[inode] = self._look_at(found, status)
-            by_inode[inode].links.append(found.path.name)
-        self.entries = {entry.found.path: entry for entry in by_inode.values()}
+            if stat.S_ISREG(status.st_mode):
+                # The writer's clock may be ahead of ours.
+                entry = Entry(found, status, min(time.time(), status.st_mtime), order)
+                files[status.st_size, status.st_mtime_ns].append(entry)
+        self._is_first, self._unsettled = False, []
+        entries = [entry for alike in files.values() for entry in self._tell_apart(alike)]
+        entries.sort(key=lambda entry: entry.order)
+        self.entries = {entry.found.path: entry for entry in entries}
         self.unfinished = [path for path, entry in self.entries.items() if _is_unfinished(entry)]
+        self.unfinished += self._unsettled
         troubles |= {path: entry.trouble for path, entry in self.entries.items() if entry.trouble}
         self.troubles = troubles
         self._name(self._trainable())
@@ -102,43 +112,88 @@ class Listing:
             part = _native.File(
                 _native.Part(name, sum(file.sizes)), entry.contents, aliases, len(aliases)
             )
+            part.place, part.inode = short(str(file.path)), entry.status.st_ino
+            part.layout, part.copy = number(file.layout), entry.copy
             if not file.is_table:
-                part.place, part.mark = short(str(file.path)), number(file.mark)
-                part.inode = entry.status.st_ino
+                part.mark, part.family = number(file.mark), short(str(family_of(file.path)))
+                part.packed = isinstance(file, PackedText)
             parts.append(part)
         return _native.Handle("listing_of_files", (_native.File * len(parts))(*parts), len(parts))
 
-    def _look_at(self, found: Found, status: os.stat_result) -> Entry:
-        # The writer's clock may be ahead of ours.
-        entry = Entry(found, status, min(time.time(), status.st_mtime))
-        if (earlier := self.entries.get(found.path)) and earlier.stamp == entry.stamp:
-            entry, earlier.links = earlier, []
-        if entry.file or not status.st_size or time.monotonic() < entry.unreachable_until:
+    def _tell_apart(self, alike: list[Entry]) -> list[Entry]:
+        """Of one size and time. They may be links, or a file that moved during the walk."""
+        by_inode: dict[object, list[Entry]] = defaultdict(list)
+        for each in alike:
+            if len(alike) > 1 and not _is_as_listed(each):
+                self._unsettled.append(each.found.path)
+                continue
+            # Some mounts of object stores have no inodes to speak of, and no hard links.
+            inode = each.status.st_dev, each.status.st_ino
+            is_linked = each.status.st_nlink > 1
+            by_inode[inode if is_linked else os.path.realpath(each.found.path)].append(each)
+        entries = []
+        for links in by_inode.values():
+            entry = self._recall(max(links, key=lambda each: each.found.count_keys()))
+            entry.links = [each.found.path.name for each in links]
+            entries.append(entry)
+        for entry in entries:
+            self._open(entry)
+        # A move to another disk first makes a copy, and then deletes the file.
+        twins = defaultdict(list)
+        for entry in entries:
+            if entry.file:
+                twins[
+                    (entry.found.path.name, entry.file.mark, *entry.found.partition_folders)
+                ].append(entry)
+        for entry in (each for same in twins.values() if len(same) > 1 for each in same):
+            if 0 <= time.time() - entry.status.st_ctime < QUIET_SECONDS:
+                entry.file = None
+        return entries
+
+    def _recall(self, entry: Entry) -> Entry:
+        earlier = self.entries.get(entry.found.path)
+        if earlier is None or _stamp(earlier.status) != _stamp(entry.status):
             return entry
+        earlier.order = entry.order
+        return earlier
+
+    def _open(self, entry: Entry) -> None:
+        path, status = entry.found.path, entry.status
+        if entry.file or not status.st_size or time.monotonic() < entry.unreachable_until:
+            return
         quiet = time.time() - entry.quiet_since
+        has_stalled = quiet >= _STALL_SECONDS
         try:
-            file = open_file(found.path, status.st_size, self._options)
-            patience = QUIET_SECONDS if file.seems_whole() else _STALL_SECONDS
-            if (file.is_table and file.is_unchanged()) or quiet >= patience:
+            if download := _DOWNLOAD.search(path.name):
+                if not has_stalled:
+                    return
+                if not download[0][1:].isdigit():
+                    raise Unusable("is named as an unfinished download. Rename it if it is whole")
+            file = open_file(path, status.st_size, self._options)
+            if not has_stalled:
+                if quiet < QUIET_SECONDS and not file.is_table:
+                    return
+                entry.is_doubtful = entry.is_doubtful or not file.seems_whole()
+            # Or its hash, its rows and its time may be those of different files.
+            if (has_stalled or not entry.is_doubtful) and _is_as_listed(entry):
                 entry.file, entry.trouble = file, ""
         except FileNotFoundError:
             pass
         except NotWhole as error:
-            entry.trouble = str(error) if quiet >= _STALL_SECONDS else ""
+            entry.trouble = str(error) if has_stalled else ""
         except (Unusable, OSError) as error:
             entry.trouble = describe(error)
-        return entry
 
     def _trainable(self) -> list[tuple[Entry, DataFile]]:
         """A loop's batches are all tables or all lines, whichever has more bytes at first."""
         files = [(entry, entry.file) for entry in self.entries.values() if entry.file]
-        if self._of_tables is None and files:
-            self._of_tables = sum(each.size * (2 * each.is_table - 1) for _, each in files) > 0
+        if self.of_tables is None and files:
+            self.of_tables = sum(each.size * (2 * each.is_table - 1) for _, each in files) > 0
         for _, file in files:
-            if file.is_table != self._of_tables:
-                kind = "Parquet" if self._of_tables else "text"
+            if file.is_table != self.of_tables:
+                kind = "Parquet" if self.of_tables else "text"
                 self.troubles[file.path] = f"is not {kind}, as the others are"
-        if self._of_tables:
+        if self.of_tables:
             self._complete_tables(files)
         return [(entry, file) for entry, file in files if file.path not in self.troubles]
 
@@ -173,6 +228,17 @@ class Listing:
             self.files[names[0]], entry.aliases = (entry, file), names[1:]
 
 
+def _stamp(status: os.stat_result) -> tuple[int, int, int, int]:
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _is_as_listed(entry: Entry) -> bool:
+    try:
+        return _stamp(entry.found.path.stat()) == _stamp(entry.status)
+    except OSError:
+        return False
+
+
 def _is_unfinished(entry: Entry) -> bool:
     is_empty_for_good = not entry.status.st_size and (
         time.time() - entry.quiet_since >= _STALL_SECONDS
@@ -182,11 +248,6 @@ def _is_unfinished(entry: Entry) -> bool:
 
 def describe(error: Exception) -> str:
     return f"cannot be read: {error.strerror}" if isinstance(error, OSError) else str(error)
-
-
-def number(digest: str) -> int:
-    """64 bits of it. 0 and 1 mean none and unknown."""
-    return int(digest[:16], 16) | 2
 
 
 def short(text: str) -> bytes:

@@ -1,5 +1,5 @@
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import KW_ONLY, dataclass
 
 from paceline import _convert
@@ -26,7 +26,7 @@ class FilePass:
     __module__ = "paceline"
 
     name: str
-    files: Place | Sequence[Place]
+    files: Place | Iterable[Place]
     batch: int
     _: KW_ONLY
     columns: Sequence[str] | None = None
@@ -37,6 +37,8 @@ class FilePass:
 
     def __post_init__(self) -> None:
         _convert.text("a pass's name", self.name)
+        if not isinstance(self.files, str | os.PathLike | Sequence):
+            object.__setattr__(self, "files", tuple(self.files))  # Each listing goes over them.
         check_seed(self.shuffle)
         if _convert.count("batch", self.batch, bits=32) == 0:
             raise InvalidArgument("a pass needs a batch of 1 example or more")

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from paceline._errors import Error
-from paceline._files.data_file import DataFile, NotWhole, Unusable
+from paceline._files.data_file import DataFile, NotWhole, Unusable, digest
 from paceline._files.options import FilePass
 
 
@@ -38,6 +38,9 @@ class Parquet(DataFile):
         with _damage_as(NotWhole, "is not a whole Parquet file"):
             footer = _pyarrow().parquet.read_metadata(path)
             schema = footer.schema.to_arrow_schema()
+        with path.open("rb") as file:
+            file.seek(max(size - 8 - footer.serialized_size, 0))
+            self.layout = digest(b"%d %s" % (size, file.read(footer.serialized_size)))
         self.sizes = [footer.row_group(group).num_rows for group in range(footer.num_row_groups)]
         self.types = {each.name: each.type for each in schema if each.name in self._chosen()}
         self._names = "" if len(self.types) == len(self._chosen()) else ", ".join(schema.names)
@@ -130,7 +133,10 @@ def _roomy(field: Any) -> Any:
 
 
 def _alike(tables: Sequence[Any]) -> Iterator[Any]:
-    """Each column as the first file that has it types it, which is how pyarrow reads a folder."""
+    """Each column as the first file that has it types it, which is how pyarrow reads a folder.
+
+    Raises ArrowInvalid if that would change a value.
+    """
     pa = _pyarrow()
     types: dict[str, Any] = {}
     for table in tables:
@@ -138,5 +144,9 @@ def _alike(tables: Sequence[Any]) -> Iterator[Any]:
         for name, column in zip(table.column_names, table.columns, strict=True):
             plain = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
             kind = plain if pa.types.is_null(plain) else types.setdefault(name, plain)
-            columns[name] = _cast(_cast(column, plain), kind)
+            values = _cast(column, plain)
+            columns[name] = _cast(values, kind)
+            is_same = kind == plain or _cast(columns[name], plain).equals(values)
+            if not is_same:
+                raise pa.ArrowInvalid(f"column {name!r} does not fit {kind}")
         yield pa.table(columns)

@@ -12,7 +12,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 from numpy.typing import NDArray
 
-from paceline._files.data_file import Unreachable, Unusable
+from paceline._files.data_file import DataFile, Unreachable, Unusable
 from paceline._files.listing import describe
 from paceline._files.sources import Source
 
@@ -47,6 +47,7 @@ class Pieces:
         self._seed = seed
         self._layouts = WeakKeyDictionary[Source, tuple[list[int], list[int]]]()
         self._decoded: dict[tuple[Source, int], Future[Any]] = {}
+        self._latest: DataFile | None = None  # The one that was read last.
         self._thread: ThreadPoolExecutor | None = None
 
     def stretches(self, source: Source, begin: int, end: int) -> Iterator[Stretch]:
@@ -78,6 +79,7 @@ class Pieces:
         if self._thread is not None:
             self._thread.shutdown()
         self._thread = None
+        self._turn_to(None)
 
     def _start(self, stretch: Stretch) -> Future[Any]:
         if stretch.key not in self._decoded:
@@ -85,9 +87,15 @@ class Pieces:
             self._decoded[stretch.key] = self._thread.submit(self._decode, *stretch.key)
         return self._decoded[stretch.key]
 
+    def _turn_to(self, file: DataFile | None) -> None:
+        if self._latest is not None and self._latest is not file:
+            self._latest.release()
+        self._latest = file
+
     def _decode(self, source: Source, piece: int) -> Any:
         if source.refusal:
             raise Unusable(source.refusal)
+        self._turn_to(source.file)
         try:
             try:
                 examples = source.file.read(piece)

@@ -1,25 +1,28 @@
 """Finds the file behind a part of the pass. Another worker may have listed it, long ago."""
 
+import copy
 import time
 from collections.abc import Iterator
-from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 from paceline import _native
-from paceline._files.data_file import DataFile, Unreachable, Unusable, mark_of
-from paceline._files.formats import open_file
-from paceline._files.listing import Entry, Listing, number, short
+from paceline._files.data_file import DataFile, Unreachable, Unusable, number
+from paceline._files.listing import Entry, Listing, short
 from paceline._files.options import FilePass
-from paceline._files.text import Text
+from paceline._files.rotation import Overlap, family_of, holds, relatives_of, starts_of
+from paceline._files.text import PackedText, Text
 
 _SECONDS_BETWEEN_SEARCHES = 1.0  # While they fail, since a thousand files may be gone.
+_EDITED = "has changed since it was trained. Rename it to train all of it as a new file"
+_UNLISTED = 2  # Stands for the copy of a file that is not among the pass's own.
 
 
 @dataclass(frozen=True)
 class Source:
     name: bytes
     file: DataFile
-    contents: int = 0
+    copy: int = 0
     refusal: str = ""
 
 
@@ -27,28 +30,32 @@ def file_name(part_name: bytes) -> str:
     return part_name.decode().rsplit("#", 2)[0]
 
 
+def _is_packed(entry: Entry) -> bool:
+    return entry.file is None or isinstance(entry.file, PackedText)
+
+
 class Sources:
     def __init__(self, listing: Listing, options: FilePass) -> None:
         self._listing, self._options = listing, options
-        self._found: dict[bytes, Source] = {}
+        self._found: dict[tuple[bytes, int], Source] = {}
         self._search_after = 0.0
 
     def of(self, part: _native.File) -> Source:
         """Raises Unusable if there is none."""
-        name = part.part.name
-        source = self._found.get(name) or self._find(part)
+        key = part.part.name, part.part.first
+        source = self._found.get(key) or self._find(part)
         if source is None and time.monotonic() > self._search_after:
             self._listing.refresh()
             if (source := self._find(part)) is None:
                 self._search_after = time.monotonic() + _SECONDS_BETWEEN_SEARCHES
         if source is None:
             raise Unreachable("is gone or has changed, or this worker does not see it")
-        self._found[name] = source
+        self._found[key] = source
         return source
 
     def lose(self, source: Source) -> None:
         """Its file has moved or changed."""
-        self._found.pop(source.name, None)
+        self._found = {key: each for key, each in self._found.items() if each is not source}
         self._listing.forget(source.file.path)
         self._listing.refresh()
 
@@ -56,46 +63,69 @@ class Sources:
         self._found.clear()
 
     def _find(self, part: _native.File) -> Source | None:
-        name, mark = part.part.name, part.part.name.rsplit(b"#", 2)[-2].decode()
-        for entry, file in self._candidates(part):
-            if file.mark == mark:
-                with suppress(OSError, Unusable):
-                    return self._without_known_lines(Source(name, file, entry.contents), part)
+        for file, version in self._candidates(part):
+            try:
+                source = self._without_known_lines(Source(part.part.name, file, version), part)
+                if file.is_unchanged():
+                    return source
+                self._listing.forget(file.path)
+            except FileNotFoundError:
+                self._listing.forget(file.path)
+            except (OSError, Unusable):
                 self._listing.note_unreachable(file.path, "cannot be read")
         return None
 
-    def _candidates(self, part: _native.File) -> Iterator[tuple[Entry, DataFile]]:
+    def _candidates(self, part: _native.File) -> Iterator[tuple[DataFile, int]]:
         name, files = part.part.name, self._listing.files
+        mark = name.rsplit(b"#", 2)[-2].decode()
         if name in files:
-            yield files[name]
-        yield from (each for each in files.values() if name in each[0].aliases)
-        yield from (each for each in files.values() if each[0].contents == part.contents)
-        # Text that has grown since, or that this worker has not yet seen left alone.
-        for path, entry in self._listing.entries.items():
-            is_namesake = short(path.name).decode() == file_name(name)
-            if entry.trouble or not (is_namesake or entry.status.st_ino == part.inode):
-                continue
-            with suppress(OSError, Unusable):
-                if isinstance(file := open_file(path, entry.status.st_size, self._options), Text):
-                    size = part.part.items // file.items_per_byte
-                    yield entry, open_file(path, size, self._options)
+            yield files[name][1], files[name][0].copy
+        listed = files.values()
+        yield from ((file, entry.copy) for entry, file in listed if name in entry.aliases)
+        # It has moved, or this is its good copy, which may have another mark.
+        yield from ((file, entry.copy) for entry, file in listed if entry.contents == part.contents)
+        if self._listing.of_tables:
+            return
+        for path in self._holders(part):
+            holder = self._listing.entries.get(path)
+            for file in starts_of(path, part, self._options):
+                if file.mark == mark or number(file.mark) == part.mark:
+                    yield file, holder.copy if holder else _UNLISTED
+
+    def _holders(self, part: _native.File) -> Iterator[Path]:
+        """Text that has grown or been rotated since, or that this worker has not seen at rest."""
+        name = file_name(part.part.name)
+        family, entries = family_of(Path(name)).name, self._listing.entries
+        near, related = [], []
+        for path, entry in entries.items():
+            if short(path.name).decode() == name or entry.status.st_ino == part.inode:
+                near += [] if entry.trouble else [path]
+            elif family_of(path).name == family and (family == name or _is_packed(entry)):
+                related += [] if entry.trouble else [path]
+        yield from near
+        yield from related
+        yield from (each for path in near for each in relatives_of(path) if each not in entries)
 
     def _without_known_lines(self, source: Source, part: _native.File) -> Source:
-        file = source.file
-        if not isinstance(file, Text):
+        if not isinstance(file := source.file, Text):
             return source
-        known = [
-            size
-            for former in (part.at_place, part.at_inode)
-            if 0 < (size := former.items // file.items_per_byte) < file.size
-            and number(mark_of(file.path, size)) == former.mark
-        ]
-        if known:
-            rest = open_file(file.path, file.size, self._options)
-            assert isinstance(rest, Text)
-            rest.known_bytes = max(known)
-            return Source(source.name, rest, source.contents)
-        if part.at_place.mark and short(file.path.name).decode() == file_name(source.name):
-            refusal = "has changed since it was trained. Rename it to train all of it as a new file"
-            return Source(source.name, file, source.contents, refusal)
-        return source
+        overlap = Overlap(file, part)
+        is_in_place = short(file.path.name).decode() == file_name(source.name)
+        if overlap.replaces and is_in_place and not self._lives_on(part.at_place, file.path):
+            return Source(source.name, file, source.copy, _EDITED)
+        if not (overlap.known_bytes or overlap.known_text):
+            return source
+        rest = copy.copy(file)
+        rest.release()
+        rest.known_bytes = overlap.known_bytes
+        if isinstance(rest, PackedText):
+            rest.known_text = overlap.known_text
+        return Source(source.name, rest, source.copy)
+
+    def _lives_on(self, former: _native.Extent, path: Path) -> bool:
+        """As a rotated log does. Its path is then free for another file."""
+        if any(holds(each, former, self._options) for each in relatives_of(path)):
+            return True
+        self._listing.refresh()
+        others = (each for each in self._listing.entries if each != path)
+        return any(holds(each, former, self._options) for each in others)

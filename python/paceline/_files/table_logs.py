@@ -4,8 +4,10 @@ Such a table deletes, updates and compacts by writing the rows that remain to ne
 pass would train a second time. So a pass follows only a Delta table that has never done so.
 """
 
+import itertools
 import json
 import os
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NoReturn
 from urllib.parse import unquote
@@ -15,15 +17,55 @@ from paceline._errors import InvalidArgument
 _HARMLESS_FEATURES = {"timestampNtz", "deletionVectors", "vacuumProtocolCheck", "columnMapping"}
 
 
-def committed_files(folder: Path) -> set[Path] | None:
+@dataclass(frozen=True)
+class TableLog:
+    """The files that are committed, each with the values of its partition."""
+
+    files: dict[Path, dict[str, str | None]]
+
+    def partition_of(self, path: Path) -> dict[str, str | None] | None:
+        return self.files.get(path)
+
+    def missing(self, folder: Path) -> list[Path]:
+        return [each for each in self.files if each.is_relative_to(folder) and not each.exists()]
+
+
+def read_log(folder: Path) -> TableLog | None:
     """None unless the folder is such a table."""
     if os.path.isdir(folder / ".hoodie"):
         _refuse(folder, "a Hudi table")
     if os.path.isdir(folder / "metadata") and any((folder / "metadata").glob("*.metadata.json")):
         _refuse(folder, "an Iceberg table")
-    if not os.path.isdir(log := folder / "_delta_log"):
-        return None
-    files = set()
+    if os.path.isdir(log := folder / "_delta_log"):
+        return _read_delta_log(folder, log)
+    if os.path.isdir(log := folder / "_spark_metadata"):
+        return _read_stream_log(folder, log)
+    return None
+
+
+def _read_stream_log(folder: Path, log: Path) -> TableLog:
+    """Spark's streams log whole URLs, under which the folder may no longer lie."""
+    files: dict[Path, dict[str, str | None]] = {}
+    for commit in log.glob("[0-9]*"):
+        try:
+            for line in filter(None, commit.read_bytes().splitlines()[1:]):
+                *above, name = unquote(json.loads(line)["path"]).split("/")
+                keys = list(itertools.takewhile(lambda each: "=" in each, reversed(above)))
+                keys = keys[: len(keys) - _count_keys(folder)]
+                files[folder.joinpath(*reversed(keys), name)] = {}
+        except FileNotFoundError:
+            continue  # A compacted commit has its files.
+        except (OSError, ValueError, LookupError, TypeError, AttributeError):
+            _refuse(folder, f"a Spark stream whose commit {commit.name} cannot be read")
+    return TableLog(files)
+
+
+def _count_keys(folder: Path) -> int:
+    return len(list(itertools.takewhile(lambda each: "=" in each, reversed(folder.parts))))
+
+
+def _read_delta_log(folder: Path, log: Path) -> TableLog:
+    files = {}
     for version, commit in enumerate(sorted(log.glob("[0-9]" * 20 + ".json"))):
         if int(commit.stem) != version:
             _refuse(folder, "a Delta table whose log no longer shows if rows were rewritten")
@@ -31,12 +73,16 @@ def committed_files(folder: Path) -> set[Path] | None:
             actions = [json.loads(line) for line in commit.read_bytes().splitlines() if line]
             for action in actions:
                 _check(folder, action)
-            files |= {folder / unquote(each["add"]["path"]) for each in actions if "add" in each}
+            for added in (each["add"] for each in actions if "add" in each):
+                values = added.get("partitionValues") or {}
+                files[folder / unquote(added["path"])] = {
+                    name: value or None for name, value in values.items()
+                }
         except InvalidArgument:
             raise
         except (OSError, ValueError, LookupError, TypeError, AttributeError):
             _refuse(folder, f"a Delta table whose commit {commit.name} cannot be read")
-    return files
+    return TableLog(files)
 
 
 def _check(folder: Path, action: dict[str, Any]) -> None:

@@ -6,6 +6,7 @@ import lzma
 import zlib
 from abc import abstractmethod
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -20,8 +21,7 @@ _LONGEST_LINE = 16 << 20
 _LARGEST_UNPACKED_PIECE = 256 << 20
 _BYTES_A_LINE_COSTS = 32
 _UNPACK_BYTES = 1 << 20
-# Zeros after a stream are padding if they could not hide another, or fill up a tape's block.
-_SHORTEST_STREAM, _BLOCK, _LONGEST_PADDING = 20, 512, 10240
+_SHORTEST_STREAM = 20  # So many zeros after a stream may be another that was never written.
 
 UNPACKERS: dict[bytes, Callable[[], Any]] = {
     b"\x1f\x8b": partial(zlib.decompressobj, wbits=31),
@@ -43,7 +43,10 @@ class Text(DataFile):
         if "\0" in text:
             raise Unusable("is neither Parquet nor UTF-8 text")
         lines = text.replace("\r\n", "\n").split("\n")
-        return list(filter(None, lines[1:] if starts_file and self._options.header else lines))
+        is_unread = starts_file and self._options.header
+        if (is_unread or not any(lines[1:2])) and starts_file and "\r" in lines[0].strip("\r"):
+            raise Unusable("has lines that end in CR alone: save it with LF or CR LF")
+        return list(filter(None, lines[1:] if is_unread else lines))
 
     @abstractmethod
     def _whole_lines(self, piece: int) -> tuple[bytes | bytearray, bool]:
@@ -77,7 +80,7 @@ class PlainText(Text):
     def seems_whole(self) -> bool:
         with self.path.open("rb") as file:
             file.seek(self.size - 1)
-            return file.read(1) == b"\n"
+            return file.read(1) == b"\n" and super().seems_whole()
 
     def _whole_lines(self, piece: int) -> tuple[bytes, bool]:
         end = piece * _TEXT_PIECE_BYTES + self.sizes[piece]
@@ -99,6 +102,7 @@ class _Streams:
     def __init__(self, unpacker: Callable[[], Any]) -> None:
         self._new, self._unpacker = unpacker, unpacker()
         self._offset = self._zeros = 0
+        self.checked = 0  # Up to the end of the last stream whose checksum has passed.
 
     def feed(self, packed: bytes) -> Iterator[bytes]:
         self._offset += len(packed)
@@ -106,14 +110,17 @@ class _Streams:
             if self._unpacker.eof:
                 rest = packed.lstrip(b"\0")
                 self._zeros, packed = self._zeros + len(packed) - len(rest), rest
+                if self._zeros >= _SHORTEST_STREAM:
+                    raise Unusable("cannot be unpacked: it has zeros in place of data")
                 if not packed:
                     return
-                self.check_padding(len(packed))
                 self._unpacker, self._zeros = self._new(), 0
             try:
                 text = self._unpacker.decompress(packed, _UNPACK_BYTES)
             except (OSError, zlib.error, lzma.LZMAError) as error:
                 raise Unusable(f"cannot be unpacked: {error}") from error
+            if self._unpacker.eof:
+                self.checked = self._offset - len(self._unpacker.unused_data)
             yield text
             # Only zlib hands back the input that it has not come to.
             tail = getattr(self._unpacker, "unconsumed_tail", b"")
@@ -125,17 +132,13 @@ class _Streams:
     def at_an_end(self) -> bool:
         return bool(self._unpacker.eof)
 
-    def check_padding(self, bytes_after: int = 0) -> None:
-        fills_block = 0 in (self._zeros % _BLOCK, (self._offset - bytes_after) % _BLOCK)
-        if self._zeros >= _SHORTEST_STREAM and (self._zeros > _LONGEST_PADDING or not fills_block):
-            raise Unusable(f"cannot be unpacked: it has {self._zeros} zeros in place of data")
-
 
 class PackedText(Text):
     """A line belongs to the piece whose bytes complete it. Earlier pieces are unpacked as well."""
 
     reads_in_any_order = False
     items_per_byte = _ITEMS_PER_PACKED_BYTE
+    known_text = 0  # As known_bytes, but of the plain file that it was made from.
 
     def __init__(
         self, path: Path, size: int, options: FilePass, unpacker: Callable[[], Any]
@@ -145,9 +148,46 @@ class PackedText(Text):
         self._unpacker = unpacker
         self._stream: Iterator[tuple[bytearray, bool]] = iter(())
         self._next_piece = len(self.sizes)
-        self._damage = len(self.sizes), ""  # The first piece that cannot be unpacked, and why.
+        self._damage: tuple[int, str] | None = None  # The first bad piece, and the cause.
+
+    def seems_whole(self) -> bool:
+        last = b"\n"
+        with suppress(Unusable):
+            for block in self.blocks():
+                last = block or last
+            return last.endswith(b"\n")
+        return False
+
+    def release(self) -> None:
+        self._stream, self._next_piece = iter(()), len(self.sizes)
+
+    def blocks(self, streams: _Streams | None = None) -> Iterator[bytes]:
+        """The text of all streams that begin within the size, even if one ends beyond it."""
+        streams = streams or _Streams(self._unpacker)
+        with self.path.open("rb") as file:
+            while (left := self.size - file.tell()) > 0 or not streams.at_an_end:
+                packed = file.read(min(left, _UNPACK_BYTES) if left > 0 else _UNPACK_BYTES)
+                if not packed:
+                    raise Unusable("is cut short")
+                for block in streams.feed(packed):
+                    yield block
+                    if streams.checked >= self.size:
+                        return
+
+    def _find_damage(self) -> tuple[int, str]:
+        """Most damage shows only in the checksum at a stream's end."""
+        streams = _Streams(self._unpacker)
+        try:
+            for _ in self.blocks(streams):
+                pass
+        except Unusable as error:
+            return min(streams.checked // _PACKED_PIECE_BYTES, len(self.sizes) - 1), str(error)
+        return len(self.sizes), ""
 
     def _whole_lines(self, piece: int) -> tuple[bytes | bytearray, bool]:
+        if self.known_bytes >= self.size:
+            return b"", False
+        self._damage = self._damage or self._find_damage()
         if piece >= self._damage[0]:
             raise Unusable(self._damage[1])
         if (piece + 1) * _PACKED_PIECE_BYTES < self.known_bytes:
@@ -166,23 +206,21 @@ class PackedText(Text):
         return lines
 
     def _unpack(self) -> Iterator[tuple[bytearray, bool]]:
-        streams, text, begun = _Streams(self._unpacker), bytearray(), False
+        streams, text, taken = _Streams(self._unpacker), bytearray(), 0
         for begin in range(0, self.size, _PACKED_PIECE_BYTES):
             end = min(begin + _PACKED_PIECE_BYTES, self.size)
             with self.path.open("rb") as file:
                 file.seek(begin)
-                packed, has_grown = file.read(end - begin), bool(file.read(1))
+                packed = file.read(end - begin)
             if (known := self.known_bytes - begin) > 0:
                 _append(text, streams.feed(packed[:known]))
-                begun |= bool(_take_lines(text, known <= len(packed) and streams.at_an_end))
+                taken += len(_take_lines(text, known <= len(packed) and streams.at_an_end))
             _append(text, streams.feed(packed[max(known, 0) :]))
-            if end == self.size and not has_grown:
-                streams.check_padding()
-                if not streams.at_an_end:
-                    raise Unusable("is cut short")
             lines = _take_lines(text, end == self.size and streams.at_an_end)
-            yield lines, not begun
-            begun |= bool(lines)
+            first, taken = taken, taken + len(lines)
+            if first < self.known_text:
+                del lines[: lines.find(b"\n", self.known_text - first - 1) + 1 or len(lines)]
+            yield lines, first == self.known_text == 0
 
 
 def _append(text: bytearray, blocks: Iterator[bytes]) -> None:

@@ -17,7 +17,11 @@ paceline_result paceline_listing_of_files(const paceline_file* files, size_t cou
                                   .aliases = {file.aliases, file.aliases + file.alias_count},
                                   .place = text(file.place),
                                   .inode = file.inode,
-                                  .mark = file.mark}});
+                                  .mark = file.mark,
+                                  .layout = file.layout,
+                                  .copy = file.copy,
+                                  .family = text(file.family),
+                                  .packed = file.packed != 0}});
     }
     *listing = new paceline_listing(pl::Listing(parts));
   });
@@ -31,8 +35,13 @@ paceline_result paceline_step_file_at(paceline_step* step, uint64_t item, paceli
   file->contents = origin.contents;
   file->inode = origin.inode;
   file->mark = origin.mark;
+  file->packed = origin.packed ? 1 : 0;
   file->at_place = {origin.at_place.items, origin.at_place.mark};
   file->at_inode = {origin.at_inode.items, origin.at_inode.mark};
+  step->kin.clear();
+  for (const pl::Extent& extent : origin.kin) step->kin.push_back({extent.items, extent.mark});
+  file->kin = step->kin.data();
+  file->kin_count = step->kin.size();
   return result;
 }
 

@@ -3,8 +3,6 @@ values are forced into the first one's type with loss: a count of 5 becomes True
 its hour. The same file's other rows come unchanged. With --control no batch spans both files.
 """
 
-# Open: expected to fail.
-
 import datetime
 
 import pyarrow as pa

@@ -3,8 +3,6 @@ up. A file that was written within the last second is then skipped with no word,
 as if all were trained. With --control the paths are a list.
 """
 
-# Open: expected to fail.
-
 import os
 
 import numpy as np

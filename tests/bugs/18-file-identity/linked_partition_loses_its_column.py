@@ -3,8 +3,6 @@ partition through the link, and its rows come with a null `day`. With --control 
 `latest`, which sorts after it.
 """
 
-# Open: expected to fail.
-
 import pyarrow as pa
 import pyarrow.parquet as pq
 

@@ -3,8 +3,6 @@ trained again. The listing has it under both paths, and takes the second for a n
 --control the same files are moved while no worker runs.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 import time

@@ -4,8 +4,6 @@ footer is there, trains around the hole, and then trains all of the finished fil
 --control the ranges arrive in order.
 """
 
-# Open: expected to fail.
-
 import os
 import subprocess
 import sys

@@ -4,8 +4,6 @@ under its own. The window is widest while a starting worker imports pyarrow, and
 script's writer closes the file. With --control it closes the file two seconds later.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 import time

@@ -3,8 +3,6 @@ skipped with all its rows, and nothing says so. With --control the values have a
 the dot.
 """
 
-# Open: expected to fail.
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq

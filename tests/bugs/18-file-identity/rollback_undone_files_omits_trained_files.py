@@ -4,8 +4,6 @@ five were undone: it lists files that were first *seen* since the checkpoint, no
 since.
 """
 
-# Open: expected to fail.
-
 import json
 import os
 import subprocess

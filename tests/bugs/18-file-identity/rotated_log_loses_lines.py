@@ -4,8 +4,6 @@ pass forgets that it set those lines aside, so they are never trained and `statu
 With --control the pass looks at each log once more before its rename.
 """
 
-# Open: expected to fail.
-
 import numpy as np
 
 import paceline

@@ -3,8 +3,6 @@ the pass takes in the new log first, it forgets the old one, and trains all of i
 --control the new log has another name.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 import time

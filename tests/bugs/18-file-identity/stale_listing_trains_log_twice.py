@@ -4,8 +4,6 @@ When the log next grows, every line since the pause is trained a second time. Wi
 is paused.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import subprocess

@@ -4,8 +4,6 @@ trained since its checksum is never reached. `train` exits with 0. With --contro
 damaged.
 """
 
-# Open: expected to fail.
-
 import gzip
 import io
 import json

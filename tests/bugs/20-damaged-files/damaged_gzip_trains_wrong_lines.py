@@ -4,8 +4,6 @@ while the wrong lines stay trained and the true ones never are. With --control t
 flipped bit.
 """
 
-# Open: expected to fail.
-
 import gzip
 import random
 import zlib

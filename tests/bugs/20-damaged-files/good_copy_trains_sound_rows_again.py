@@ -4,8 +4,6 @@ a second time, and `status` goes on asking for a good copy. With --control the d
 middle.
 """
 
-# Open: expected to fail.
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq

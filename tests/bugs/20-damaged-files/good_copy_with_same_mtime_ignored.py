@@ -3,8 +3,6 @@ as it does when both come from `cp -p`, `rsync -a`, `wget` or a backup. `status`
 a good copy. With --control the good copy gets the present time.
 """
 
-# Open: expected to fail.
-
 import shutil
 
 import numpy as np

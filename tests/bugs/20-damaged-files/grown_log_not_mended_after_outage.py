@@ -3,8 +3,6 @@ reach for a moment. When it is back, only its new lines are trained. The older l
 aside never are, though the good file is there. With --control the log has not grown.
 """
 
-# Open: expected to fail.
-
 from contextlib import suppress
 
 import numpy as np

@@ -3,8 +3,6 @@ given. When that file comes back, it is never trained, and nothing warns of it. 
 two files have different base names.
 """
 
-# Open: expected to fail.
-
 import os
 
 import numpy as np

@@ -3,8 +3,6 @@ starts when the trained files have been deleted, it takes the manifest's lines f
 then refuses every Parquet file that comes as "not text". With --control the trained file is kept.
 """
 
-# Open: expected to fail.
-
 import threading
 
 import numpy as np

@@ -3,8 +3,6 @@ file or folder". The file is not set aside, and the good files after it are not 
 a restart. With --control the pass is given their folder.
 """
 
-# Open: expected to fail.
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq

@@ -4,8 +4,6 @@ memory grows with the number of files until they are deleted. With --control one
 same files alone.
 """
 
-# Open: expected to fail.
-
 import gzip
 import os
 import random

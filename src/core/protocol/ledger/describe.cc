@@ -39,6 +39,9 @@ void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
     brief.clear_earlier_parts();
     brief.clear_contents();
     brief.clear_places();
+    brief.clear_families();
+    brief.clear_table_files();
+    brief.clear_text_files();
     WarnOfFilesSetAside(pass, status);
   }
   status.set_unlisted_workers(state.archived_workers());

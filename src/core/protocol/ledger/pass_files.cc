@@ -7,13 +7,14 @@
 
 #include "core/base/hash.h"
 #include "core/protocol/ledger/pass_parts.h"
+#include "core/protocol/ledger/rules.h"
+#include "paceline/errors.h"
 
 namespace paceline {
 namespace {
 
-enum PlaceWord : uint8_t { kPath, kInode, kItems, kMark, kPlaceWords };
-
 constexpr int kTakenFilesKept = 4096;
+constexpr int kCopiesKept = 256;
 constexpr size_t kFilesListed = 10;
 
 // So that the next worker to ask must say which parts it sees. No listing has the hash 0.
@@ -23,56 +24,71 @@ void AskForListing(pb::PassRecord& pass) {
   pass.add_listing_hashes(0);
 }
 
+// The operator may give a whole path, or leave out the partition.
+bool IsNamed(const pb::Part& part, std::string_view file, uint32_t rules) {
+  const std::string name = FileNameOf(part.name());
+  const std::string given = fmt::format("/{}", file);
+  if (rules < kRulesWithFileHistory || part.origin().path() == 0) {
+    return given.ends_with("/" + name) || name.ends_with(given);
+  }
+  return part.origin().path() == HashOf(file) || ("/" + name).ends_with(given);
+}
+
+// The items of a pass that are not saved, or were set aside, in order.
+Ranges UntrainedItems(const pb::LedgerState& state, const pb::PassRecord& pass) {
+  Ranges items = pass.unclaimed();
+  for (const pb::WorkerRecord& worker : state.workers()) {
+    if (worker.pass() == pass.name()) items.MergeFrom(worker.share());
+  }
+  for (const pb::Part& part : pass.parts()) items.MergeFrom(part.set_aside().items());
+  SortRanges(items);
+  return items;
+}
+
+uint64_t CountIn(const Ranges& sorted, const pb::Part& part) {
+  uint64_t count = 0;
+  auto range = std::partition_point(sorted.begin(), sorted.end(), [&](const pb::Range& each) {
+    return each.end() <= part.first();
+  });
+  for (; range != sorted.end() && range->begin() < EndOf(part); ++range) {
+    count += std::min(range->end(), EndOf(part)) - std::max(range->begin(), part.first());
+  }
+  return count;
+}
+
+void Describe(const pb::PassRecord& pass, const pb::Part& part, pb::TakenFile& file) {
+  file.set_pass(pass.name());
+  file.set_name(part.name());
+  file.set_contents(part.origin().contents());
+}
+
 }  // namespace
 
-Places::Places(pb::PassRecord& pass) : words_(*pass.mutable_places()) {
-  for (int at = 0; at + kPlaceWords <= words_.size(); at += kPlaceWords) {
-    by_path_[words_[at + kPath]] = by_inode_[words_[at + kInode]] = at;
-  }
+std::vector<uint64_t> KeysOf(const pb::Part& part) {
+  std::vector<uint64_t> keys{HashOf(part.name()), part.origin().contents()};
+  for (const std::string& alias : part.origin().aliases()) keys.push_back(HashOf(alias));
+  return keys;
 }
 
-void Places::Recall(pb::Origin& origin, bool seen_by_0_2_0) const {
-  if (origin.place().empty()) return;
-  const auto fill = [&](int at, pb::Extent& extent) {
-    extent.set_items(words_[at + kItems]);
-    extent.set_mark(words_[at + kMark]);
-  };
-  if (const auto found = by_inode_.find(origin.inode()); found != by_inode_.end()) {
-    fill(found->second, *origin.mutable_at_inode());
-  }
-  if (const auto found = by_path_.find(HashOf(origin.place())); found != by_path_.end()) {
-    fill(found->second, *origin.mutable_at_place());
-  } else if (seen_by_0_2_0) {
-    origin.mutable_at_place()->set_mark(1);
-  }
+uint64_t HashOfContents(const pb::Part& part) { return HashOf(part.fingerprint(), part.items()); }
+
+void RememberName(pb::PassRecord& pass, const pb::Part& part) {
+  pass.add_earlier_parts(HashOf(part.name()));
+  pass.add_earlier_parts(HashOfContents(part));
 }
 
-void Places::Note(const pb::Part& part) {
-  const pb::Origin& origin = part.origin();
-  if (origin.place().empty()) return;
-  const uint64_t path = HashOf(origin.place());
-  // A file that has moved leaves its path free for another.
-  const auto same_inode = by_inode_.find(origin.inode());
-  if (same_inode != by_inode_.end()) {
-    uint64_t& left = words_[same_inode->second + kPath];
-    if (left != path && words_[same_inode->second + kMark] == origin.mark()) {
-      by_path_.erase(std::exchange(left, 0));
-    }
-    words_[same_inode->second + kInode] = 0;
-  }
-  const auto [found, is_new] = by_path_.try_emplace(path, words_.size());
-  const int at = found->second;
-  if (is_new) words_.Resize(at + kPlaceWords, 0);
-  by_inode_.erase(words_[at + kInode]);
-  by_inode_[origin.inode()] = at;
-  words_[at + kPath] = path;
-  words_[at + kInode] = origin.inode();
-  words_[at + kItems] = part.items();
-  words_[at + kMark] = origin.mark();
+bool HasTried(const pb::Part& part, uint64_t copy) {
+  return std::ranges::count(part.tried(), copy) > 0;
+}
+
+void NoteTried(pb::Part& part, uint64_t copy) {
+  if (HasTried(part, copy)) return;
+  if (part.tried_size() == kCopiesKept) part.mutable_tried()->erase(part.tried().begin());
+  part.add_tried(copy);
 }
 
 const pb::Part* SetItemsAside(pb::PassRecord& pass, const pb::SetAside& aside,
-                              std::span<const pb::Range> used) {
+                              std::span<const pb::Range> used, uint32_t rules) {
   if (aside.items().empty()) return nullptr;
   const pb::Range& items = aside.items(0);
   const auto part = std::ranges::partition_point(
@@ -90,7 +106,13 @@ const pb::Part* SetItemsAside(pb::PassRecord& pass, const pb::SetAside& aside,
     *kept.add_items() = range;
     SortRanges(*kept.mutable_items());
     MergeRanges(*kept.mutable_items());
-    if (aside.damaged() == 0) AskForListing(pass);
+    if (aside.damaged() == 0) {
+      AskForListing(pass);
+    } else if (rules >= kRulesWithFileHistory) {
+      // Text that was cut short may be whole in a listing that the pass has taken in meanwhile.
+      if (part->origin().mark() != 0 && !HasTried(*part, aside.damaged())) AskForListing(pass);
+      NoteTried(*part, aside.damaged());
+    }
   }
   return is_first && part->has_set_aside() ? &*part : nullptr;
 }
@@ -104,16 +126,26 @@ void Revive(pb::PassRecord& pass, pb::Part& part) {
   part.clear_set_aside();
 }
 
-std::vector<std::string> RetireFiles(pb::PassRecord& pass, std::string_view file) {
-  std::vector<std::string> names;
+std::vector<std::string> RetireFiles(pb::PassRecord& pass, std::string_view file, uint32_t rules) {
+  std::vector<pb::Part*> parts;
+  absl::flat_hash_set<uint64_t> files;
   for (pb::Part& part : *pass.mutable_parts()) {
-    if (!part.has_set_aside()) continue;
-    std::string name = FileNameOf(part.name());
-    // The operator may give a whole path, or leave out the partition.
-    const std::string given = fmt::format("/{}", file);
-    if (!file.empty() && !given.ends_with("/" + name) && !name.ends_with(given)) continue;
-    part.clear_set_aside();
-    names.push_back(std::move(name));
+    if (!part.has_set_aside() || (!file.empty() && !IsNamed(part, file, rules))) continue;
+    parts.push_back(&part);
+    const pb::Origin& origin = part.origin();
+    files.insert(origin.path() != 0 ? origin.path()
+                                    : HashOf(FileNameOf(part.name()), origin.inode()));
+  }
+  if (rules >= kRulesWithFileHistory && !file.empty() && files.size() > 1) {
+    throw InvalidArgument(
+        fmt::format("pass '{}' has set aside {} files named '{}'. Give the whole path by which the "
+                    "workers know one, or no file to give up all",
+                    pass.name(), files.size(), file));
+  }
+  std::vector<std::string> names;
+  for (pb::Part* part : parts) {
+    part->clear_set_aside();
+    names.push_back(FileNameOf(part->name()));
   }
   return names;
 }
@@ -132,18 +164,39 @@ void NoteTakenFiles(pb::LedgerState& state, const pb::PassRecord& pass, uint64_t
   auto& taken = *state.mutable_taken_files();
   for (int i = pass.parts_size() - static_cast<int>(new_parts); i < pass.parts_size(); ++i) {
     const pb::Part& part = pass.parts(i);
-    if (!part.has_origin()) continue;
-    pb::TakenFile& file = *taken.Add();
-    file.set_pass(pass.name());
-    file.set_name(part.name());
-    file.set_contents(part.origin().contents());
+    if (part.has_origin()) Describe(pass, part, *taken.Add());
   }
   taken.DeleteSubrange(0, std::max(taken.size() - kTakenFilesKept, 0));
+}
+
+void UndoTrainingSince(const pb::LedgerState& saved, pb::LedgerState& state) {
+  for (const pb::PassRecord& then : saved.passes()) {
+    if (then.parts().empty()) continue;
+    const auto now = std::ranges::find(state.passes(), then.name(), &pb::PassRecord::name);
+    const Ranges before = UntrainedItems(saved, then);
+    // Of a pass that has gone to the archive, any file may have been trained.
+    const Ranges after = now == state.passes().end() ? Ranges() : UntrainedItems(state, *now);
+    for (const pb::Part& part : then.parts()) {
+      if (!part.has_origin() || CountIn(after, part) >= CountIn(before, part)) continue;
+      Describe(then, part, *state.add_undone_files());
+    }
+  }
 }
 
 void UndoFilesSince(const pb::LedgerState& saved, pb::LedgerState& state) {
   absl::flat_hash_set<std::pair<std::string, std::string>> known;
   for (const pb::TakenFile& file : saved.taken_files()) known.emplace(file.pass(), file.name());
+  if (state.rules() >= kRulesWithFileHistory) {
+    absl::flat_hash_set<std::pair<std::string, std::string>> undone;
+    for (const pb::TakenFile& file : state.undone_files()) undone.emplace(file.pass(), file.name());
+    for (const pb::PassRecord& pass : saved.passes()) {
+      const Ranges untrained = UntrainedItems(saved, pass);
+      for (const pb::Part& part : pass.parts()) {
+        const std::pair key(pass.name(), part.name());
+        if (undone.contains(key) && CountIn(untrained, part) > 0) known.erase(key);
+      }
+    }
+  }
   auto& undone = *state.mutable_undone_files();
   undone.MergeFrom(state.taken_files());
   absl::flat_hash_set<std::string> passes;

@@ -1,8 +1,6 @@
-// What a growing pass knows of parts that are files: which it has seen under another name or
-// shorter, which it could not train, and which a rollback has undone.
+// The parts of a growing pass that are files: which it could not train, and which a rollback has
+// undone.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include <span>
 #include <string>
@@ -12,27 +10,22 @@
 
 namespace paceline {
 
-// Follows the files that may grow, by their paths and by their inodes.
-class Places {
- public:
-  explicit Places(pb::PassRecord& pass);
-
-  // Fills in what lay where this new file lies. `seen_by_0_2_0`: a file did, of unknown length.
-  void Recall(pb::Origin& origin, bool seen_by_0_2_0) const;
-  void Note(const pb::Part& part);
-
- private:
-  google::protobuf::RepeatedField<uint64_t>& words_;
-  absl::flat_hash_map<uint64_t, int> by_path_, by_inode_;
-};
+// Those by which the pass may know a listed part: its names, and its contents.
+std::vector<uint64_t> KeysOf(const pb::Part& part);
+// Keeps the two hashes by which a part is known once it is trained.
+void RememberName(pb::PassRecord& pass, const pb::Part& part);
+uint64_t HashOfContents(const pb::Part& part);
 
 // Notes those of the items that are among the `used`. Returns the part, if this is its first fault.
 const pb::Part* SetItemsAside(pb::PassRecord& pass, const pb::SetAside& aside,
-                              std::span<const pb::Range> used);
+                              std::span<const pb::Range> used, uint32_t rules);
+bool HasTried(const pb::Part& part, uint64_t copy);
+void NoteTried(pb::Part& part, uint64_t copy);
 // Queues again what was set aside.
 void Revive(pb::PassRecord& pass, pb::Part& part);
 // Gives up what is set aside of the files that are so named, or of all. Returns their names.
-std::vector<std::string> RetireFiles(pb::PassRecord& pass, std::string_view file);
+// Throws InvalidArgument if the name fits several files.
+std::vector<std::string> RetireFiles(pb::PassRecord& pass, std::string_view file, uint32_t rules);
 
 // A part's name without the hash that ends it.
 std::string FileNameOf(std::string_view part);
@@ -40,6 +33,8 @@ std::string FileNameOf(std::string_view part);
 std::string ListFiles(const std::vector<std::string>& names);
 
 void NoteTakenFiles(pb::LedgerState& state, const pb::PassRecord& pass, uint64_t new_parts);
+// Before a rollback to `saved`: notes the files that it has, and that were trained further since.
+void UndoTrainingSince(const pb::LedgerState& saved, pb::LedgerState& state);
 // `state` has just been given the passes of `saved`.
 void UndoFilesSince(const pb::LedgerState& saved, pb::LedgerState& state);
 // Forgets the pass's undone files, and returns the names of those that the listing lacks.

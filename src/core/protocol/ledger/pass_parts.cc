@@ -8,7 +8,9 @@
 
 #include "core/base/hash.h"
 #include "core/model/size_limits.h"
+#include "core/protocol/ledger/file_history.h"
 #include "core/protocol/ledger/pass_files.h"
+#include "core/protocol/ledger/rules.h"
 #include "paceline/errors.h"
 
 namespace paceline {
@@ -16,8 +18,6 @@ namespace {
 
 // Workers list a folder at different moments. An older listing only costs a round.
 constexpr int kListingsKept = 16;
-
-uint64_t HashOfContents(const pb::Part& part) { return HashOf(part.fingerprint(), part.items()); }
 
 void CheckPart(const pb::Part& part) {
   if (part.name().empty() || part.name().size() > kMaxNameBytes ||
@@ -45,18 +45,14 @@ absl::flat_hash_map<uint64_t, uint64_t> ContentsByName(const pb::PassRecord& pas
 // Tells a listing's new parts from those that the pass has, and appends them.
 class Intake {
  public:
-  explicit Intake(pb::PassRecord& pass) : pass_(pass), known_(ContentsByName(pass)), places_(pass) {
+  Intake(pb::PassRecord& pass, FileHistory& history)
+      : pass_(pass), history_(history), known_(ContentsByName(pass)) {
     for (const uint64_t contents : pass.contents()) ++unmatched_[contents];
-    for (pb::Part& part : *pass.mutable_parts()) {
-      open_.insert({HashOf(part.name()), &part});
-      for (const uint64_t key : {part.origin().contents(), part.origin().mark()}) {
-        if (key != 0) open_.insert({key, &part});
-      }
-    }
   }
 
   // Names go first, so that of two files with equal contents it is the newcomer that is new.
-  void Take(const pb::Listing& listing) {
+  // Returns how many were new.
+  uint64_t Take(const pb::Listing& listing) {
     std::vector<const pb::Part*> strangers;
     std::vector<pb::Part> added;
     absl::flat_hash_map<std::string, const pb::Part*> listed;
@@ -67,15 +63,20 @@ class Intake {
       if (is_first && !MatchName(part)) strangers.push_back(&part);
     }
     for (const pb::Part* part : strangers) {
-      if (!MatchContents(*part)) {
-        added.push_back(WithHistory(*part));
+      if (MatchContents(*part)) {
+        RememberName(pass_, *part);
+        history_.NoteKnown(*part);
         continue;
       }
-      pass_.add_earlier_parts(HashOf(part->name()));
-      pass_.add_earlier_parts(HashOfContents(*part));
-      NoteSeen(*part);
+      pb::Part& stranger = added.emplace_back(*part);
+      stranger.clear_set_aside();
+      stranger.clear_tried();
+      if (stranger.has_origin()) stranger.mutable_origin()->clear_aliases();
+      history_.NoteStranger(stranger);
     }
+    added = history_.Admit(std::move(added));
     for (pb::Part& part : added) Append(std::move(part));
+    return added.size();
   }
 
   size_t size() const { return known_.size(); }
@@ -96,7 +97,7 @@ class Intake {
       return false;
     }
     if (!MatchContents(part) && part.has_origin()) pass_.add_contents(part.origin().contents());
-    NoteSeen(part);
+    history_.NoteKnown(part);
     return true;
   }
 
@@ -107,47 +108,8 @@ class Intake {
     return true;
   }
 
-  // The damaged copy is not tried again while it keeps its name.
-  void NoteSeen(const pb::Part& part) {
-    places_.Note(part);
-    const uint64_t contents = part.origin().contents();
-    std::vector<uint64_t> keys{HashOf(part.name()), contents};
-    for (const std::string& alias : part.origin().aliases()) keys.push_back(HashOf(alias));
-    for (const uint64_t key : keys) {
-      const auto found = open_.find(key);
-      if (found == open_.end()) continue;
-      pb::Part& known = *found->second;
-      if (!known.has_origin() && part.has_origin()) known.mutable_origin()->set_contents(contents);
-      const uint64_t damaged = known.set_aside().damaged();
-      if (damaged == 0 || damaged != contents || known.name() != part.name()) Revive(pass_, known);
-      return;
-    }
-  }
-
-  // A file that was cut short may be whole now. One of which nothing was trained gives way.
-  pb::Part WithHistory(pb::Part part) {
-    part.clear_set_aside();
-    if (!part.has_origin()) return part;
-    pb::Origin& origin = *part.mutable_origin();
-    origin.clear_aliases();
-    places_.Recall(origin, known_.contains(HashOf(origin.place())));
-    const auto former = open_.find(origin.at_place().mark());
-    if (former != open_.end() && former->second->set_aside().damaged() != 0 &&
-        CountItems(former->second->set_aside().items()) == former->second->items()) {
-      *origin.mutable_at_place() = former->second->origin().at_place();
-      *origin.mutable_at_inode() = former->second->origin().at_inode();
-      former->second->clear_set_aside();
-    }
-    for (const uint64_t mark : {origin.at_place().mark(), origin.at_inode().mark()}) {
-      const auto shorter = open_.find(mark);
-      if (shorter != open_.end()) Revive(pass_, *shorter->second);
-    }
-    return part;
-  }
-
   void Append(pb::Part part) {
     known_[HashOf(part.name())] = HashOfContents(part);
-    places_.Note(part);
     if (part.has_origin()) {
       pass_.add_contents(part.origin().contents());
       part.mutable_origin()->clear_place();
@@ -158,10 +120,9 @@ class Intake {
   }
 
   pb::PassRecord& pass_;
+  FileHistory& history_;
   absl::flat_hash_map<uint64_t, uint64_t> known_;      // See ContentsByName.
   absl::flat_hash_map<uint64_t, uint64_t> unmatched_;  // How many files had these contents.
-  absl::flat_hash_map<uint64_t, pb::Part*> open_;  // Unfinished ones, by name, contents and mark.
-  Places places_;
 };
 
 }  // namespace
@@ -170,11 +131,13 @@ bool HasTakenIn(const pb::PassRecord& pass, uint64_t listing_hash) {
   return std::ranges::count(pass.listing_hashes(), listing_hash) > 0;
 }
 
-uint64_t TakeIn(pb::PassRecord& pass, uint64_t listing_hash, const pb::Listing& listing) {
-  const int parts_before = pass.parts_size();
+uint64_t TakeIn(pb::PassRecord& pass, uint64_t listing_hash, const pb::Listing& listing,
+                uint32_t rules) {
   const uint64_t items_before = pass.items();
-  Intake intake(pass);
-  intake.Take(listing);
+  const std::unique_ptr<FileHistory> history =
+      rules < kRulesWithFileHistory ? FormerHistoryOf(pass) : HistoryOf(pass, listing);
+  Intake intake(pass, *history);
+  const uint64_t new_parts = intake.Take(listing);
   if (pass.items() > items_before) {
     pb::Range& range = *pass.add_unclaimed();
     range.set_begin(items_before);
@@ -192,7 +155,7 @@ uint64_t TakeIn(pb::PassRecord& pass, uint64_t listing_hash, const pb::Listing& 
         "time, or begin another pass",
         pass.name(), intake.size(), limit >> 20));
   }
-  return pass.parts_size() - parts_before;
+  return new_parts;
 }
 
 void ShrinkParts(pb::PassRecord& pass, uint64_t saved_below) {
@@ -203,8 +166,7 @@ void ShrinkParts(pb::PassRecord& pass, uint64_t saved_below) {
       pass.mutable_parts()->SwapElements(kept++, trained);
       continue;
     }
-    pass.add_earlier_parts(HashOf(pass.parts(trained).name()));
-    pass.add_earlier_parts(HashOfContents(pass.parts(trained)));
+    RememberName(pass, pass.parts(trained));
   }
   pass.mutable_parts()->DeleteSubrange(kept, trained - kept);
 }

@@ -23,7 +23,8 @@ bool HasTakenIn(const pb::PassRecord& pass, uint64_t listing_hash);
 
 // Returns how many parts were new. Throws InvalidArgument, leaving the pass unusable, if a known
 // part differs or a limit is passed.
-uint64_t TakeIn(pb::PassRecord& pass, uint64_t listing_hash, const pb::Listing& listing);
+uint64_t TakeIn(pb::PassRecord& pass, uint64_t listing_hash, const pb::Listing& listing,
+                uint32_t rules);
 // Every item below `saved_below` must be saved. A part with items set aside stays as it is.
 void ShrinkParts(pb::PassRecord& pass, uint64_t saved_below);
 Parts PartsOf(const pb::PassRecord& pass, const Ranges& unsaved);

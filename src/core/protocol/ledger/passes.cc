@@ -150,7 +150,7 @@ void Ledger::GrowPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
   const pb::PassRecord* before = PassOf(join);
   pb::PassRecord grown = before != nullptr ? *before : NewPass(join);
   ShrinkParts(grown, FirstUnsavedItem(grown));
-  outcome.set_new_parts(TakeIn(grown, join.listing_hash(), join.listing()));
+  outcome.set_new_parts(TakeIn(grown, join.listing_hash(), join.listing(), state_.rules()));
   pb::PassRecord* pass = MutablePass(join.name());
   if (pass == nullptr) pass = &AddPass(join);
   grown.set_since_version(pass->since_version());
@@ -167,7 +167,7 @@ void Ledger::GrowPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
 std::string Ledger::Retire(const pb::Command::Retire& retire) {
   pb::PassRecord* pass = MutablePass(retire.pass());
   if (pass == nullptr) Refuse(fmt::format("no pass '{}' is in use", retire.pass()));
-  const std::vector<std::string> names = RetireFiles(*pass, retire.file());
+  const std::vector<std::string> names = RetireFiles(*pass, retire.file(), state_.rules());
   if (names.empty()) {
     Refuse(fmt::format("pass '{}' has set aside no file{}", retire.pass(),
                        retire.file().empty() ? "" : fmt::format(" '{}'", retire.file())));
@@ -189,7 +189,8 @@ void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
   if (pass == nullptr) return;
   const bool was_finished = IsFinished(*pass);
   for (const pb::SetAside& aside : use.set_aside()) {
-    const pb::Part* part = SetItemsAside(*pass, aside, PeekItems(worker.share(), 0, use.used()));
+    const pb::Part* part =
+        SetItemsAside(*pass, aside, PeekItems(worker.share(), 0, use.used()), state_.rules());
     if (part == nullptr) continue;
     Note("pass", fmt::format("{} set aside {} of pass '{}': {}", worker.name(),
                              FileNameOf(part->name()), pass->name(), aside.cause()));

@@ -135,6 +135,7 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
       LessSlack(std::max(DenseBytesOf(saved, state_.shards()), restore.bytes() / state_.shards())),
       "the checkpoint");
 
+  if (state_.rules() >= kRulesWithFileHistory) UndoTrainingSince(saved, state_);
   for (pb::WorkerRecord& worker : *state_.mutable_workers()) {
     if (!HasGone(worker)) {
       worker.set_state(pb::WorkerRecord::DEAD);

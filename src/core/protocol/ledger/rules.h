@@ -12,6 +12,8 @@ constexpr uint32_t kFirstRules = 0;
 constexpr uint32_t kRulesWithTerms = 2;
 // Likewise: a clock ages rows even if a later one is saved first.
 constexpr uint32_t kRulesWithLateClocks = 3;
-constexpr uint32_t kRules = 3;
+// The pass keeps a text file's earlier lengths, and knows a good copy by its layout.
+constexpr uint32_t kRulesWithFileHistory = 4;
+constexpr uint32_t kRules = 4;
 
 }  // namespace paceline

@@ -1,0 +1,212 @@
+#include "core/protocol/ledger/file_history.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/base/hash.h"
+#include "core/protocol/ledger/pass_files.h"
+#include "core/protocol/ledger/text_lengths.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+bool IsText(const pb::Part& part) { return part.origin().mark() != 0; }
+
+bool IsAllDamaged(const pb::Part& part) {
+  return part.set_aside().damaged() != 0 && CountItems(part.set_aside().items()) == part.items();
+}
+
+// A worker that starts when the trained files have been deleted may see only a README beside them.
+void CheckKind(pb::PassRecord& pass, const pb::Listing& listing) {
+  if (pass.table_files() == 0 && pass.text_files() == 0) {  // Release 0.3.0 did not count them.
+    pass.set_text_files(pass.places_size() / kPlaceWords);
+    pass.set_table_files(pass.places().empty() ? pass.contents_size() : 0);
+  }
+  if (listing.parts().empty() || listing.parts(0).origin().layout() == 0) return;
+  const bool of_text = IsText(listing.parts(0));
+  if (of_text ? pass.table_files() > 0 && pass.table_files() >= pass.text_files()
+              : pass.text_files() > pass.table_files() + listing.parts_size()) {
+    throw InvalidArgument(fmt::format("pass '{}' is over another kind of file: {}", pass.name(),
+                                      of_text ? "Parquet" : "text"));
+  }
+}
+
+class History final : public FileHistory {
+ public:
+  History(pb::PassRecord& pass, const pb::Listing& listing)
+      : pass_(pass), listing_(listing), lengths_(pass, listing) {
+    for (pb::Part& part : *pass.mutable_parts()) {
+      open_.insert({HashOf(part.name()), &part});
+      if (part.has_origin()) open_.insert({part.origin().contents(), &part});
+      if (part.has_set_aside()) aside_.push_back(&part);
+    }
+  }
+
+  void NoteKnown(const pb::Part& part) override {
+    const pb::Origin& origin = part.origin();
+    if (IsText(part)) lengths_.NoteKnown(part);
+    for (const uint64_t key : KeysOf(part)) {
+      const auto found = open_.find(key);
+      if (found == open_.end()) continue;
+      pb::Part& known = *found->second;
+      listed_.insert(&known);
+      if (part.has_origin()) Follow(origin, *known.mutable_origin());
+      if (!known.has_set_aside()) return;
+      if (known.set_aside().damaged() != 0 && HasTried(known, origin.copy())) return;
+      Revive(pass_, known);
+      revived_.insert({origin.path(), origin.inode()});
+      return;
+    }
+  }
+
+  void NoteStranger(pb::Part& /*part*/) override {}
+
+  std::vector<pb::Part> Admit(std::vector<pb::Part> strangers) override {
+    std::erase_if(aside_, [&](const pb::Part* part) { return listed_.contains(part); });
+    for (pb::Part* part : aside_) {
+      for (const uint64_t key : {part->origin().path(), part->origin().inode()}) {
+        if (key != 0) aside_at_[key].push_back(part);
+      }
+    }
+    std::erase_if(strangers, [&](const pb::Part& part) { return Mends(part); });
+    AddLengths(strangers);
+    ReviveShorterText();
+    lengths_.Save(pass_);
+    auto& parts = *pass_.mutable_parts();
+    parts.erase(std::remove_if(parts.begin(), parts.end(),
+                               [&](const pb::Part& part) { return gone_.contains(part.name()); }),
+                parts.end());
+    for (pb::Part& part : strangers) {
+      if (!part.has_origin()) continue;
+      IsText(part) ? pass_.set_text_files(pass_.text_files() + 1)
+                   : pass_.set_table_files(pass_.table_files() + 1);
+      part.mutable_origin()->clear_copy();
+    }
+    return strangers;
+  }
+
+ private:
+  static void Follow(const pb::Origin& listed, pb::Origin& known) {
+    if (known.contents() == 0) known.set_contents(listed.contents());
+    known.set_path(listed.path());
+    known.set_inode(listed.inode());
+    known.set_family(listed.family());
+    known.set_layout(listed.layout());
+  }
+
+  std::vector<pb::Part*> AsideAt(uint64_t key) const {
+    const auto found = aside_at_.find(key);
+    return found == aside_at_.end() ? std::vector<pb::Part*>() : found->second;
+  }
+
+  // A good copy has another name if the damage was among the bytes that name a file.
+  bool Mends(const pb::Part& copy) {
+    const pb::Origin& origin = copy.origin();
+    if (origin.layout() == 0) return false;
+    std::vector<pb::Part*> candidates = AsideAt(origin.path());
+    if (candidates.empty() && !IsText(copy)) candidates = AsideAt(origin.inode());
+    const auto found = std::ranges::find_if(candidates, [&](const pb::Part* part) {
+      const bool is_text_to_mend = part->set_aside().damaged() != 0 && !IsAllDamaged(*part);
+      return part->has_set_aside() && part->origin().layout() == origin.layout() &&
+             part->items() == copy.items() && (!IsText(copy) || is_text_to_mend);
+    });
+    if (found == candidates.end()) return false;
+    pb::Origin& damaged = *(*found)->mutable_origin();
+    if (IsText(copy)) lengths_.Mend(damaged, origin.mark());
+    damaged.set_contents(origin.contents());
+    damaged.set_mark(origin.mark());
+    Follow(origin, damaged);
+    Revive(pass_, **found);
+    pass_.add_contents(origin.contents());
+    RememberName(pass_, copy);
+    return true;
+  }
+
+  // A log comes before its copies, and those before their compressed ones.
+  void AddLengths(std::vector<pb::Part>& strangers) {
+    std::vector<pb::Part*> texts;
+    for (pb::Part& part : strangers) {
+      if (IsText(part)) texts.push_back(&part);
+    }
+    std::ranges::stable_sort(texts, {}, [](const pb::Part* part) {
+      return std::pair(part->origin().packed(), part->origin().family() != part->origin().path());
+    });
+    absl::flat_hash_set<uint64_t> names;
+    for (int i = 0; i < pass_.earlier_parts_size(); i += 2) names.insert(pass_.earlier_parts(i));
+    for (pb::Part* part : texts) {
+      pb::Origin& origin = *part->mutable_origin();
+      ForgetReplaced(origin);
+      lengths_.Add(*part);
+      // Release 0.2.0 had an empty part for each path.
+      if (!origin.has_at_place() &&
+          (names.contains(origin.path()) || open_.contains(origin.path()))) {
+        origin.mutable_at_place()->set_mark(kUnknownMark);
+      }
+    }
+  }
+
+  // Text of which nothing could be trained gives way. If it comes back, it is a new file.
+  void ForgetReplaced(const pb::Origin& origin) {
+    const uint64_t mark = lengths_.Replaced(origin);
+    std::vector<pb::Part*> candidates = AsideAt(origin.path());
+    if (candidates.empty()) candidates = AsideAt(origin.inode());  // Release 0.3.0 kept no path.
+    for (pb::Part* part : candidates) {
+      if (mark == 0 || part->origin().mark() != mark || !IsAllDamaged(*part)) continue;
+      lengths_.ForgetLatestAt(origin.path());
+      auto& contents = *pass_.mutable_contents();
+      const auto own = std::ranges::find(contents, part->origin().contents());
+      if (own != contents.end()) contents.erase(own);
+      part->clear_set_aside();
+      gone_.insert(part->name());
+      return;
+    }
+  }
+
+  // No listing has text that has since grown, or been copied by a rotation. So it is tried once
+  // for each state of the files that may hold it.
+  void ReviveShorterText() {
+    absl::flat_hash_map<uint64_t, uint64_t> holders, packed;
+    for (const pb::Part& part : listing_.parts()) {
+      const pb::Origin& origin = part.origin();
+      if (!IsText(part)) continue;
+      for (const uint64_t key : {origin.path(), origin.inode(), origin.family()}) {
+        if (key != 0) holders[key] += origin.copy();
+      }
+      if (origin.packed()) packed[origin.family()] += origin.copy();
+    }
+    for (pb::Part* part : aside_) {
+      const pb::Origin& origin = part->origin();
+      const uint64_t state =
+          holders[origin.path()] + holders[origin.inode()] + packed[origin.family()];
+      if (!IsText(*part) || !part->has_set_aside() || state == 0) continue;
+      const bool is_back = part->set_aside().damaged() == 0 &&
+                           (revived_.contains(origin.path()) || revived_.contains(origin.inode()));
+      if (!is_back && HasTried(*part, state)) continue;
+      NoteTried(*part, state);
+      Revive(pass_, *part);
+    }
+  }
+
+  pb::PassRecord& pass_;
+  const pb::Listing& listing_;
+  TextLengths lengths_;
+  absl::flat_hash_map<uint64_t, pb::Part*> open_;  // Unfinished ones, by name and contents.
+  absl::flat_hash_set<const pb::Part*> listed_;    // Those of them that the listing has.
+  std::vector<pb::Part*> aside_;
+  absl::flat_hash_map<uint64_t, std::vector<pb::Part*>> aside_at_;  // By path and inode.
+  absl::flat_hash_set<uint64_t> revived_;                           // Paths and inodes.
+  absl::flat_hash_set<std::string> gone_;                           // Names.
+};
+
+}  // namespace
+
+std::unique_ptr<FileHistory> HistoryOf(pb::PassRecord& pass, const pb::Listing& listing) {
+  CheckKind(pass, listing);
+  return std::make_unique<History>(pass, listing);
+}
+
+}  // namespace paceline

@@ -1,0 +1,33 @@
+// What a pass makes of the files of one listing, beyond their names: which continue text that it
+// has taken in, and which may mend what it has set aside.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/protocol/wire/ledger.pb.h"
+
+namespace paceline {
+
+class FileHistory {
+ public:
+  virtual ~FileHistory() = default;
+
+  // The pass has this part, perhaps under another name.
+  virtual void NoteKnown(const pb::Part& part) = 0;
+  virtual void NoteStranger(pb::Part& part) = 0;
+  // Once all have been noted. Returns those that are to be added.
+  virtual std::vector<pb::Part> Admit(std::vector<pb::Part> strangers) = 0;
+};
+
+// Throws InvalidArgument if the pass is over another kind of file.
+std::unique_ptr<FileHistory> HistoryOf(pb::PassRecord& pass, const pb::Listing& listing);
+// For replaying rounds that were sealed before kRulesWithFileHistory.
+std::unique_ptr<FileHistory> FormerHistoryOf(pb::PassRecord& pass);
+
+// What lay at a path if release 0.2.0 took it in, which kept no length.
+constexpr uint64_t kUnknownMark = 1;
+// The words of one length of a text file in PassRecord.places.
+enum PlaceWord : uint8_t { kPath, kInode, kItems, kMark, kPlaceWords };
+
+}  // namespace paceline

@@ -1,0 +1,160 @@
+#include "core/protocol/ledger/text_lengths.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+
+#include "core/protocol/ledger/file_history.h"
+
+namespace paceline {
+namespace {
+
+// Of one path. A log's copy is listed within seconds, and a log gains one length a second at most.
+constexpr size_t kLengthsKept = 32;
+
+// Stands for a path that a file has left. Leaving it again must not bring it back.
+constexpr uint64_t Left(uint64_t path) { return (path & ~uint64_t{0xffffff}) | 0x555555; }
+
+}  // namespace
+
+TextLengths::TextLengths(const pb::PassRecord& pass, const pb::Listing& listing) {
+  for (int at = 0; (at + 1) * kPlaceWords <= pass.places_size(); ++at) {
+    const auto word = [&](PlaceWord which) { return pass.places(at * kPlaceWords + which); };
+    const uint64_t family = at < pass.families_size() ? pass.families(at) : word(kPath);
+    lengths_.push_back({word(kPath), word(kInode), word(kItems), word(kMark), family});
+    Enter(at);
+  }
+  for (const pb::Part& part : listing.parts()) {
+    listed_marks_[part.origin().path()] = part.origin().mark();
+    listed_paths_[part.origin().inode()] = part.origin().path();
+  }
+}
+
+void TextLengths::NoteKnown(const pb::Part& part) {
+  const pb::Origin& origin = part.origin();
+  // Files with the same mark each have a length of their own.
+  std::optional<size_t> own;
+  if (const auto alike = marks_.find(origin.mark()); alike != marks_.end()) {
+    for (const size_t at : alike->second) {
+      const Length& length = lengths_[at];
+      if (length.mark != origin.mark()) continue;
+      const auto there = listed_marks_.find(length.path);
+      const bool has_left = there == listed_marks_.end() || there->second != length.mark;
+      if (length.path == origin.path() || has_left) own = at;
+      if (length.path == origin.path()) break;
+    }
+  }
+  if (!own) {
+    if (AtPath(origin.path()).empty()) Append(part);
+    return;
+  }
+  Length& length = lengths_[*own];
+  if (length.path != origin.path()) FreePath(*own);
+  length = {origin.path(), origin.inode(), length.items, length.mark, origin.family()};
+  Enter(*own);
+}
+
+void TextLengths::Add(pb::Part& part) {
+  pb::Origin& origin = *part.mutable_origin();
+  const auto fill = [&](size_t at, pb::Extent& extent) {
+    extent.set_items(lengths_[at].items);
+    extent.set_mark(lengths_[at].mark);
+  };
+  const std::vector<size_t> at_path = AtPath(origin.path());
+  const std::vector<size_t> at_inode = AtInode(origin.inode());
+  if (!at_path.empty()) fill(at_path.back(), *origin.mutable_at_place());
+  if (!at_inode.empty()) fill(at_inode.back(), *origin.mutable_at_inode());
+  std::set<size_t> kin;
+  for (const uint64_t path : {origin.path(), origin.family(), Left(origin.family())}) {
+    for (const size_t at : AtPath(path)) kin.insert(at);
+  }
+  for (const size_t at : at_inode) {
+    if (lengths_[at].family == lengths_[at_inode.back()].family) kin.insert(at);
+  }
+  // Numbered files, such as part-1 and part-2, are no copies of each other.
+  if (origin.packed() || origin.family() == origin.path()) {
+    for (const size_t at : InFamily(origin.family())) kin.insert(at);
+  }
+  for (const size_t at : kin) fill(at, *origin.add_kin());
+
+  if (at_path.size() == kLengthsKept) lengths_[at_path.front()].mark = 0;
+  if (!at_inode.empty() && !listed_marks_.contains(lengths_[at_inode.back()].path)) {
+    FreePath(at_inode.back());
+  }
+  Append(part);
+}
+
+uint64_t TextLengths::Replaced(const pb::Origin& origin) const {
+  const std::vector<size_t> at_path = AtPath(origin.path());
+  if (at_path.empty()) return 0;
+  const Length& former = lengths_[at_path.back()];
+  const auto moved = listed_paths_.find(former.inode);
+  if (moved != listed_paths_.end() && moved->second != origin.path()) return 0;
+  // A later file may have left those bytes to it.
+  for (const std::vector<size_t>& later : {AtInode(former.inode), InFamily(former.path)}) {
+    if (!later.empty() && later.back() > at_path.back()) return 0;
+  }
+  return former.mark;
+}
+
+void TextLengths::ForgetLatestAt(uint64_t path) { lengths_[AtPath(path).back()].mark = 0; }
+
+void TextLengths::Mend(const pb::Origin& damaged, uint64_t mark) {
+  for (const size_t at : AtPath(damaged.path())) {
+    if (lengths_[at].mark == damaged.mark()) lengths_[at].mark = mark;
+  }
+}
+
+void TextLengths::Save(pb::PassRecord& pass) const {
+  pass.clear_places();
+  pass.clear_families();
+  for (const Length& length : lengths_) {
+    if (length.mark == 0) continue;
+    for (const uint64_t word : {length.path, length.inode, length.items, length.mark}) {
+      pass.add_places(word);
+    }
+    pass.add_families(length.family);
+  }
+}
+
+void TextLengths::Append(const pb::Part& part) {
+  const pb::Origin& origin = part.origin();
+  lengths_.push_back({origin.path(), origin.inode(), part.items(), origin.mark(), origin.family()});
+  Enter(lengths_.size() - 1);
+}
+
+void TextLengths::Enter(size_t at) {
+  const auto enter = [at](std::vector<size_t>& places) {
+    const auto place = std::ranges::lower_bound(places, at);
+    if (place == places.end() || *place != at) places.insert(place, at);
+  };
+  enter(paths_[lengths_[at].path]);
+  enter(inodes_[lengths_[at].inode]);
+  enter(families_[lengths_[at].family]);
+  enter(marks_[lengths_[at].mark]);
+}
+
+std::vector<size_t> TextLengths::Latest(const Index& index, uint64_t Length::*field,
+                                        uint64_t value) const {
+  std::vector<size_t> latest;
+  const auto found = index.find(value);
+  if (value == 0 || found == index.end()) return latest;
+  for (auto at = found->second.rbegin(); at != found->second.rend(); ++at) {
+    if (lengths_[*at].mark != 0 && lengths_[*at].*field == value) latest.push_back(*at);
+    if (latest.size() == kLengthsKept) break;
+  }
+  std::ranges::reverse(latest);
+  return latest;
+}
+
+// A file that has moved leaves its path free for another, whatever lay there before it.
+void TextLengths::FreePath(size_t at) {
+  const uint64_t path = lengths_[at].path;
+  for (const size_t earlier : AtPath(path)) {
+    if (earlier > at) break;
+    lengths_[earlier].path = Left(path);
+    Enter(earlier);
+  }
+}
+
+}  // namespace paceline

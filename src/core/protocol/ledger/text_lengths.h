@@ -1,0 +1,54 @@
+// The lengths at which a pass has taken in its text files, oldest first. The ledger cannot tell
+// which of them a new file begins with. It names all that may be, and a worker compares the bytes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "core/protocol/wire/ledger.pb.h"
+
+namespace paceline {
+
+class TextLengths {
+ public:
+  TextLengths(const pb::PassRecord& pass, const pb::Listing& listing);
+
+  // A file that the pass has may have moved.
+  void NoteKnown(const pb::Part& part);
+  // Fills in what the part may continue, and remembers it.
+  void Add(pb::Part& part);
+  // The mark of the latest file at this one's path, unless it may live on in another. Else 0.
+  uint64_t Replaced(const pb::Origin& origin) const;
+  void ForgetLatestAt(uint64_t path);
+  void Mend(const pb::Origin& damaged, uint64_t mark);
+  void Save(pb::PassRecord& pass) const;
+
+ private:
+  struct Length {
+    uint64_t path, inode, items, mark, family;  // A forgotten one has no mark.
+  };
+  // Its entries are never taken out, so they may be out of date.
+  using Index = absl::flat_hash_map<uint64_t, std::vector<size_t>>;
+
+  void Append(const pb::Part& part);
+  void Enter(size_t at);
+  // The latest few that have this value, oldest first.
+  std::vector<size_t> Latest(const Index& index, uint64_t Length::*field, uint64_t value) const;
+  std::vector<size_t> AtPath(uint64_t path) const { return Latest(paths_, &Length::path, path); }
+  std::vector<size_t> AtInode(uint64_t inode) const {
+    return Latest(inodes_, &Length::inode, inode);
+  }
+  std::vector<size_t> InFamily(uint64_t family) const {
+    return Latest(families_, &Length::family, family);
+  }
+  void FreePath(size_t at);
+
+  std::vector<Length> lengths_;
+  Index paths_, inodes_, families_, marks_;
+  absl::flat_hash_map<uint64_t, uint64_t> listed_marks_;  // By path.
+  absl::flat_hash_map<uint64_t, uint64_t> listed_paths_;  // By inode.
+};
+
+}  // namespace paceline
