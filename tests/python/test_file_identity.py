@@ -125,6 +125,19 @@ def test_a_log_may_be_rotated_out_of_the_pass(up, tmp_path):
         log.unlink()
 
 
+def test_a_log_of_a_few_bytes_may_be_copied_and_truncated(up, tmp_path):
+    cluster, folder, found = up(), tmp_path / "data", []
+    write(folder / "a.log.1", 0, 2)
+    write(folder / "a.log", 2, 4)
+    for first in 4, 6, 8:
+        found += trained(cluster, "p", folder, 8)
+        write_old(folder / f"a.log-{first}.gz", gzip.compress((folder / "a.log.1").read_bytes()))
+        write_old(folder / "a.log.1", (folder / "a.log").read_bytes())
+        os.utime(folder / "a.log.1", (first, first))
+        write(folder / "a.log", first, first + 2)
+    assert sorted(found + trained(cluster, "p", folder, 8)) == list(range(10))
+
+
 def test_a_listing_that_comes_late_brings_no_line_twice(up, tmp_path, monkeypatch):
     cluster, log, late = up(), tmp_path / "data" / "log", []
     write(log, 0, 40)

@@ -40,7 +40,7 @@ def relatives_of(path: Path) -> list[Path]:
 class Overlap:
     """How much of a file belongs to earlier parts. Every worker must come to the same answer."""
 
-    def __init__(self, file: Text, part: _native.File) -> None:
+    def __init__(self, file: Text, part: _native.File, name: Path) -> None:
         kin = [(each.items, each.mark) for each in part.kin[: part.kin_count]]
         at_place, at_inode = ((each.items, each.mark) for each in (part.at_place, part.at_inode))
         stored = _stored(file, [*kin, at_place, at_inode])
@@ -49,7 +49,8 @@ class Overlap:
         latest = {at_place, at_inode, *kin[kin.index(at_place) if at_place in kin else 0 :]}
         # A deleted file's inode soon goes to another, which may have the same few bytes.
         is_twin = at_inode != at_place and at_inode[0] == part.part.items
-        trusted = latest - {at_inode} if is_twin else latest
+        trusted = latest if family_of(name) == name else {*latest, *kin}
+        trusted = trusted - {at_inode} if is_twin else trusted
         proof = _SHORTEST_PROOF * file.items_per_byte
         sizes = [each[0] for each in stored if each in trusted or each[0] >= proof]
         # Compressed text is no copy of its numbered kin, though it may be one of a plain file.

@@ -109,7 +109,7 @@ class Sources:
     def _without_known_lines(self, source: Source, part: _native.File) -> Source:
         if not isinstance(file := source.file, Text):
             return source
-        overlap = Overlap(file, part)
+        overlap = Overlap(file, part, Path(file_name(source.name)))
         is_in_place = short(file.path.name).decode() == file_name(source.name)
         if overlap.replaces and is_in_place and not self._lives_on(part.at_place, file.path):
             return Source(source.name, file, source.copy, _EDITED)

@@ -69,7 +69,7 @@ void TextLengths::Add(pb::Part& part) {
     for (const size_t at : AtPath(path)) kin.insert(at);
   }
   for (const size_t at : at_inode) {
-    if (lengths_[at].family == lengths_[at_inode.back()].family) kin.insert(at);
+    if (lengths_[at].path == lengths_[at_inode.back()].path) kin.insert(at);
   }
   // Numbered files, such as part-1 and part-2, are no copies of each other.
   if (origin.packed() || origin.family() == origin.path()) {
@@ -139,8 +139,9 @@ std::vector<size_t> TextLengths::Latest(const Index& index, uint64_t Length::*fi
   std::vector<size_t> latest;
   const auto found = index.find(value);
   if (value == 0 || found == index.end()) return latest;
-  for (auto at = found->second.rbegin(); at != found->second.rend(); ++at) {
-    if (lengths_[*at].mark != 0 && lengths_[*at].*field == value) latest.push_back(*at);
+  for (size_t left = found->second.size(); left > 0; --left) {
+    const size_t at = found->second[left - 1];
+    if (lengths_[at].mark != 0 && lengths_[at].*field == value) latest.push_back(at);
     if (latest.size() == kLengthsKept) break;
   }
   std::ranges::reverse(latest);
