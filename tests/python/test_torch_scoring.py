@@ -13,6 +13,7 @@ from torch_support import IDS, Table, in_threads, lockstep_job, lone_worker, sgd
 
 import paceline
 import paceline.torch as pt
+from paceline.torch._link import keeper_of
 
 
 class Pair(nn.Module):
@@ -161,3 +162,50 @@ def test_a_follower_serves_on_when_its_job_is_gone():
     with follower, torch.inference_mode():
         assert_close(fresh.eval()(torch.arange(9)), expected)
         assert follower.staleness > 0
+
+
+class Towers(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.rows, self.top = nn.Embedding(4, 2), nn.Linear(2, 1)
+
+    def forward(self, ids):
+        return self.top(self.rows(ids))
+
+
+@pytest.mark.parametrize("connect", [pt.attach, pt.follow])
+def test_an_interrupted_call_holds_back_neither_versions_nor_other_threads(worker, connect):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    model = pt.convert(Towers())
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    reader = connect(served := Towers(), worker.job)
+    for call in (lambda it: it(), lambda it: in_threads(it)[0]):
+        with served.top.register_forward_hook(interrupt), pytest.raises(KeyboardInterrupt):
+            served(IDS)
+        train(model, optimizer)
+        call(reader.refresh)
+        assert_close(served(IDS), model(IDS))
+
+
+def test_a_part_of_an_attached_model_gets_the_newest_version(worker):
+    model = pt.convert(Towers())
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    pt.attach(served := Towers(), worker.job)
+    for name, argument in [("rows", IDS), ("top", torch.ones(2))] * 2:
+        train(model, optimizer)
+        assert_close(getattr(served, name)(argument), getattr(model, name)(argument))
+
+
+def test_a_slow_call_of_an_attached_model_keeps_its_version(worker):
+    def idle():
+        train(model, optimizer)
+        keeper_of(served)._pin.release(if_idle_for=1e-9)  # As its thread does now and then.
+
+    model = pt.convert(Towers())
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    expected = model(IDS)
+    pt.attach(served := Towers(), worker.job)
+    served.rows.register_forward_pre_hook(lambda *_: idle())
+    assert_close(served(IDS), expected)

@@ -44,7 +44,7 @@ CoordinatorConfig ConfigFor(const Job& job, const NodeSpec& node) {
           .coordinators = job.CoordinatorNodes(),
           .shards = job.ShardNodes(),
           .spares = job.SpareNodes(),
-          .record_may_be_old = job.etcd_members.empty(),
+          .in_memory = job.durability == Durability::kMemory,
           .initial_bound = job.initial_bound,
           .initial_settings = job.initial_settings};
 }
@@ -53,7 +53,9 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
  public:
   CoordinatorProcess(const Job& job, const NodeSpec& node)
       : NetworkHost(NetworkOptionsFor(job, node)),
-        record_(job.etcd, job.credentials.job_id),
+        record_(
+            job.etcd, job.credentials.job_id,
+            job.etcd_members.empty() ? EtcdRecord::Etcd::kOperators : EtcdRecord::Etcd::kBundled),
         coordinator_(ConfigFor(job, node), *this) {
     network().Start(HandlersFor(coordinator_, mutex_));
   }
@@ -73,6 +75,7 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
     record_.Swap(std::move(expected), std::move(desired), Locked(std::move(done)));
   }
 
+  uint64_t RecordLife() const override { return record_.life(); }
   int64_t UnixMillis() const override { return UnixMillisNow(); }
 
   Health Probe(Metrics& metrics) {

@@ -1,6 +1,10 @@
 #include "core/protocol/client/restore_script.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "core/protocol/ledger/pass_queue.h"
 #include "core/protocol/ledger/settings.h"
@@ -14,14 +18,17 @@ pb::WorkerRecord PositionOf(const pb::WorkerRecord& worker) {
   pb::WorkerRecord position;
   position.set_name(worker.name());
   position.set_member(worker.member());
-  position.set_state(pb::WorkerRecord::LEFT);
+  position.set_default_name(worker.default_name());
+  // The archive keeps no default name that has left.
+  position.set_state(worker.default_name() ? pb::WorkerRecord::DEAD : pb::WorkerRecord::LEFT);
   if (worker.has_cursor()) position.set_cursor(worker.cursor());
   position.set_trained_below(worker.trained_below());
   return position;
 }
 
-// Shares go back to their passes, and only names that can be resumed stay.
-void EndMemberships(pb::LedgerState& saved) {
+// Shares go back to their passes, and only names that can be resumed stay. After a rollback those
+// include any whose process may still be in its loop.
+void EndMemberships(pb::LedgerState& saved, bool is_rollback) {
   std::map<std::string_view, pb::PassRecord*> passes;
   for (pb::PassRecord& pass : *saved.mutable_passes()) passes[pass.name()] = &pass;
   google::protobuf::RepeatedPtrField<pb::WorkerRecord> resumable;
@@ -29,7 +36,10 @@ void EndMemberships(pb::LedgerState& saved) {
     if (const auto pass = passes.find(worker.pass()); pass != passes.end()) {
       ReturnShare(*pass->second, *worker.mutable_share());
     }
-    if (worker.has_cursor() && !worker.default_name()) *resumable.Add() = PositionOf(worker);
+    const bool may_loop = worker.trained_below() > 0 && worker.state() != pb::WorkerRecord::LEFT;
+    if ((worker.has_cursor() && !worker.default_name()) || (is_rollback && may_loop)) {
+      *resumable.Add() = PositionOf(worker);
+    }
   }
   *saved.mutable_workers() = std::move(resumable);
 }
@@ -49,8 +59,12 @@ uint64_t MoveOldest(google::protobuf::RepeatedPtrField<Record>& records, int kep
 // Finds what a checkpoint holds of some names, in its ledger or among its archive's rows.
 class PositionFinder {
  public:
-  explicit PositionFinder(const google::protobuf::RepeatedPtrField<std::string>& names) {
+  explicit PositionFinder(const google::protobuf::RepeatedPtrField<std::string>& names)
+      : names_(names.begin(), names.end()) {
+    if (names.empty()) return;
     for (const std::string& name : names) rows_[KeyOfWorker(name)];
+    // A default name lies under the member that it had then, which nobody knows any more.
+    for (MemberId member = 0; member < kDefaultNameKeys; ++member) rows_[KeyOfDefaultName(member)];
   }
 
   void Add(const Section& archive) {
@@ -67,17 +81,23 @@ class PositionFinder {
   }
 
   void Fill(const pb::LedgerState& saved, pb::Command::Restore& finish) && {
-    for (const pb::WorkerRecord& worker : saved.workers()) {
-      if (rows_.erase(KeyOfWorker(worker.name())) > 0) *finish.add_positions() = PositionOf(worker);
-    }
+    std::map<std::string, pb::WorkerRecord> latest;
     for (const auto& [key, floats] : rows_) {
       const std::optional<std::string> record = floats.empty() ? std::nullopt : RecordIn(floats);
       pb::WorkerRecord worker;
-      if (record && worker.ParseFromString(*record)) *finish.add_positions() = PositionOf(worker);
+      if (!record || !worker.ParseFromString(*record)) continue;
+      pb::WorkerRecord& position = latest[worker.name()];
+      if (worker.member() >= position.member()) position = PositionOf(worker);
+    }
+    for (const pb::WorkerRecord& worker : saved.workers())
+      latest[worker.name()] = PositionOf(worker);
+    for (auto& [name, position] : latest) {
+      if (names_.contains(name)) *finish.add_positions() = std::move(position);
     }
   }
 
  private:
+  std::set<std::string> names_;
   std::map<ArchiveKey, std::vector<float>> rows_;
 };
 
@@ -117,7 +137,7 @@ RestoreScript::RestoreScript(Source source, Target target)
   pb::LedgerState& saved = *restore.mutable_begin() = source_.ledger;
   saved.clear_events();
   saved.clear_outcomes();
-  EndMemberships(saved);
+  EndMemberships(saved, target_.replace);
   // A rollback keeps the job's own records of workers, which tell each what became of its steps.
   const int workers_kept = target_.replace ? 0 : kRecordsInCommand;
   saved.set_archived_workers(saved.archived_workers() +
@@ -140,14 +160,24 @@ void RestoreScript::SendTheRest(const pb::Outcome& begun, const Sink& sink) cons
   Uploads tables(command, target_, sink, std::move(blocked));
   Uploads archive(for_archive, target_, sink);
   PositionFinder positions(begun.names());
+  // The saved ledger is newer than its archive. Each row is sent with one value only, so that
+  // neither an earlier try nor another restore of this checkpoint can put an older one over it.
+  absl::flat_hash_set<ArchiveKey> outdated;
+  for (const ArchiveEntry& entry : overflow_) {
+    for (size_t row = 0; row < RowsOfEntry(entry); ++row) outdated.insert(entry.key + row);
+  }
+  const auto add_archived = [&](const Section& section) {
+    positions.Add(section);
+    if (section.kind != SectionKind::kSparse) return archive.WithCapacity().Add(section);
+    for (size_t row = 0; row < section.rows; ++row) {
+      if (outdated.contains(section.keys[row])) continue;
+      archive.WithCapacity().AddRow(section.table, section.shape, section.keys[row],
+                                    section.Row(row));
+    }
+  };
   source_.for_each_section([&](const Section& section) { tables.WithCapacity().Add(section); },
-                           [&](const Section& section) {
-                             archive.WithCapacity().Add(section);
-                             positions.Add(section);
-                           });
+                           add_archived);
   tables.Flush();
-  archive.Flush();
-  sink.settle();  // The saved ledger is newer than its archive.
   for (const ArchiveEntry& entry : overflow_) AddRows(entry, archive.WithCapacity());
   archive.Flush();
   sink.settle();

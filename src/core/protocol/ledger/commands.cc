@@ -42,6 +42,7 @@ void Ledger::ApplyCommands(const pb::Manifest& manifest, RoundEffect& effect) {
   }
   free_bytes_ = manifest.has_free_bytes() ? manifest.free_bytes() : UINT64_MAX;
   capacity_bytes_ = manifest.has_capacity_bytes() ? manifest.capacity_bytes() : UINT64_MAX;
+  reserves_rounds_ = manifest.reserves_rounds();
   size_t position = 0;
   for (const pb::Command& command : manifest.commands()) {
     Insist(!Reshapes(command) || manifest.commands_size() == 1, "a reshaping command is alone");
@@ -111,6 +112,8 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
     default:
       if (ChangeTables(command, outcome, effect) && command.has_upload()) {
         effect.uploads.push_back(position);
+        for (const TableId table : command.condition().added())
+          effect.added[position].insert(table);
       }
   }
 }
@@ -128,11 +131,17 @@ bool Ledger::ChangeTables(const pb::Command& command, pb::Outcome& outcome, Roun
   switch (command.action_case()) {
     case pb::Command::kDeclare:
       return declare(command.declare(), command.known_table());
-    case pb::Command::kLoad:
-      return Load(command.load(), command.session(),
-                  declare(command.load().spec(), command.load().finish()));
-    case pb::Command::kAssign:
+    case pb::Command::kLoad: {
+      const pb::Command::Load& load = command.load();
+      const bool is_new = declare(load.spec(), load.finish());
+      if (!Load(load, command.session(), is_new)) return false;
+      if (load.afresh() && !is_new) {
+        effect.emptied.push_back(catalog_.at(TableIdOf(load.spec().name())));
+      }
       return true;
+    }
+    case pb::Command::kAssign:
+      return !command.has_condition() || AssignIf(command.condition(), outcome, effect);
     case pb::Command::kDrop:
       Drop(NumberOf(command.drop()));
       effect.dropped = TableIdOf(command.drop());
