@@ -12,8 +12,8 @@ namespace {
 using Declarations = ClientTest;
 
 TEST_F(Declarations, ThoseThatRaceStayWithinTheLimitAndNoRefusedOneCommits) {
-  constexpr uint64_t kFloats = (5 << 20) / sizeof(float);  // Three fit in 16 MB.
-  StartCluster({.shards = 1, .edit = [](Job& job) { job.resources.memory_bytes = 32 << 20; }});
+  constexpr uint64_t kFloats = (5 << 20) / sizeof(float);  // Three fit in 48 MB, with their pushes.
+  StartCluster({.shards = 1, .edit = [](Job& job) { job.resources.memory_bytes = 96 << 20; }});
   std::vector<Worker> workers;
   std::map<std::string, std::future<void>> answers;
   workers.reserve(12);
