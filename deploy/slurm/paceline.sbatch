@@ -22,7 +22,6 @@ checkpoints=$folder/checkpoints
 run=$folder/run-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 data=${PACELINE_SCRATCH:-${TMPDIR:-/tmp}}/paceline-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 nodes=$SLURM_JOB_NUM_NODES
-on_each_node=(srun --overlap --whole --no-kill --kill-on-bad-exit=0 --wait=0 --nodes="$nodes" --ntasks="$nodes" --ntasks-per-node=1)
 
 # Two runs would save different models into one series.
 mkdir -p "$folder"
@@ -41,56 +40,84 @@ paceline init --job "$run/job" --hosts "$run/hosts" "${init[@]}"
 paceline credentials "$run/workers" --job "$run/job"
 export PACELINE_JOB=$run/job
 
-# The replicas' data is deleted only while this file has text in it: unless the latest checkpoint
-# failed, or the last is still to come. Other nodes may cache its name, but not its contents.
-expendable=$run/expendable
-echo yes >"$expendable"
-save() {
-  paceline checkpoint "$checkpoints" --keep 3 && echo yes >"$expendable" && return
-  : >"$expendable"
-  return 1
-}
+# The servers run until this file says "keep" or "delete". Nodes may cache its name, but not its
+# contents. It is overwritten in place, which a full disk allows.
+verdict=$run/verdict
+echo serving >"$verdict"
+durable=true
+if grep -qE '^durability = .memory' "$run/job/job.toml"; then durable=false; fi
 
-# A cancelled job can start no more steps, so each node then cleans up by itself.
-# shellcheck disable=SC2016  # Each node's shell expands it.
-"${on_each_node[@]}" --output="$run/%N.log" bash -c '
-  expendable=$1 data=$2
-  clean() { trap "" TERM; grep -q yes "$expendable" && rm -rf "$data"; }
-  trap clean TERM
-  paceline host --name "$SLURMD_NODENAME"' host "$expendable" "$data" &
+# Runs on each node. A job that is cancelled can start no more steps, and `srun` passes SIGTERM on as
+# SIGKILL, so each node stops and cleans up by itself. Slurm's SIGTERM reaches the servers too. Those
+# with a log start again, for a last checkpoint. Those without have saved, and must not go past that.
+# shellcheck disable=SC2317
+serve() {
+  local verdict=$1 data=$2 durable=$3 host='' word='' status=0
+  trap : TERM
+  until [[ $word == keep || $word == delete ]]; do
+    if [[ -z $host ]] || { $durable && ! kill -0 "$host" 2>/dev/null; }; then
+      paceline host --name "$SLURMD_NODENAME" &
+      host=$!
+    fi
+    sleep 0.5
+    read -r word <"$verdict"
+  done
+  trap '' TERM
+  kill "$host" 2>/dev/null
+  wait "$host" || status=$?
+  [[ $word == keep ]] || rm -rf "$data"
+  return "$status"
+}
+srun --overlap --whole --no-kill --kill-on-bad-exit=0 --wait=0 --nodes="$nodes" --ntasks="$nodes" --ntasks-per-node=1 \
+  --output="$run/%N.log" bash -c "$(declare -f serve); serve \"\$@\"" serve "$verdict" "$data" "$durable" &
 servers=$!
+
+rescue="To save it, run 'paceline host --job $run/job --name NODE' on each, then 'paceline checkpoint $checkpoints --keep 3 --job $run/job'"
+fate=delete
 # shellcheck disable=SC2317  # The trap calls it.
 finish() {
-  jobs -pr | xargs -r kill 2>/dev/null || true
-  wait "$servers" || true
-  if grep -q yes "$expendable"; then
-    "${on_each_node[@]}" rm -rf "$data" || true
-  else
-    echo "The last checkpoint was not saved, so $data is kept on $SLURM_JOB_NODELIST. To save it," \
-      "run 'paceline host --job $run/job --name NODE' on each, then 'paceline checkpoint'" >&2
-  fi
+  trap '' TERM USR1
+  echo "$fate" 1<>"$verdict" || kill "$servers"
+  local kept="is kept"
+  wait "$servers" || $durable || kept="may be incomplete, since not every server stopped in order. It is"
+  [[ $fate == delete ]] || echo "The last checkpoint was not saved, so $data $kept on $SLURM_JOB_NODELIST. $rescue" >&2
 }
 trap finish EXIT
 
-if compgen -G "$checkpoints/checkpoint-*[0-9]" >/dev/null; then
+if (cd "$checkpoints" && compgen -G 'checkpoint-*[0-9]') &>/dev/null; then
   paceline restore "$checkpoints" --timeout 300
 fi
 paceline set --timeout 300 >/dev/null # Returns once the job is up.
-paceline checkpoint "$checkpoints" --keep 3 # A run that cannot save must not train.
+save() { paceline checkpoint "$checkpoints" --keep 3; }
+save # A run that cannot save must not train.
 
+fate=keep
 PACELINE_JOB=$run/workers srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 "$@" &
 workers=$!
+ending=false
+# shellcheck disable=SC2317  # The trap calls it.
+on_cancel() {
+  ending=true
+  echo "The run is being ended. Unless a checkpoint is saved below, what the servers could write stays in $data on $SLURM_JOB_NODELIST. $rescue" >&2
+  kill "$workers" 2>/dev/null || true
+}
+trap on_cancel TERM
 trap 'echo "The time limit is near: saving" >&2; kill "$workers" || true' USR1
 workers_outlast() {
   timeout "$1" tail --pid="$workers" --sleep-interval=0.2 --follow /dev/null &
   wait $! || (($? != 124)) && return 1
   return 0
 }
-while workers_outlast "${PACELINE_CHECKPOINT_EVERY:-600}"; do save || true; done
+while ! $ending && workers_outlast "${PACELINE_CHECKPOINT_EVERY:-600}"; do save || true; done
 trap '' USR1
+if $ending; then
+  $durable || exit 1
+  # A task that outlasts its SIGTERM may push after any checkpoint, so the data must stay then.
+  if workers_outlast 5; then save; exit 1; fi
+fi
 status=0
 wait "$workers" || status=$?
 
-: >"$expendable"
-save
+save || save # The first may meet servers that a preemption has stopped for a moment.
+fate=delete
 exit "$status"
