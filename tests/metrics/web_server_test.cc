@@ -46,6 +46,21 @@ TEST(WebServerTest, SilentAndEndlessRequestsAreCutOffAndDelayNobody) {
   }
 }
 
+TEST(WebServerTest, TheLibrarySeesOnlyHeadersThatAHandlerNeeds) {
+  const WebServer server({"127.0.0.1", 0}, {}, [](httplib::Server& routes) {
+    routes.Get("/", [](const auto& request, auto& reply) {
+      reply.set_content(request.get_header_value("Origin") + request.get_header_value("Range"),
+                        "text/plain");
+    });
+  });
+  const httplib::Result result =
+      httplib::Client("127.0.0.1", server.address().port)
+          .Get("/", {{"origin", "here"}, {"Range", "bytes=" + std::string(8000, '1') + "-"}});
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->status, 200);
+  EXPECT_EQ(result->body, "here");
+}
+
 TEST(WebServerTest, ABlockedSlowHandlerDelaysNoOtherPath) {
   std::latch entered(1);
   std::latch resume(1);

@@ -1,6 +1,8 @@
 #include "runtime/net/tls.h"
+#include "runtime/config/files.h"
 
 #include <gmock/gmock.h>
+#include <openssl/x509v3.h>
 
 #include <array>
 #include <cstdlib>
@@ -52,6 +54,36 @@ TEST_F(TlsTest, TakesUpARenewalOnceItIsWhole) {
   EXPECT_TRUE(presents(first));
   Authority(folder_.path()).IssueServer("node", {"localhost"});
   EXPECT_TRUE(presents(ReadCertificate(files_.certificate)));
+}
+
+TEST_F(TlsTest, KeepsItsCertificateUntilItsAuthoritiesVouchForTheNewOne) {
+  const TlsContext context(files_);
+  const auto presents = [&](const auto& certificate) {
+    return X509_cmp(SSL_get_certificate(context.NewSession().get()), certificate.get()) == 0;
+  };
+  const auto first = ReadCertificate(files_.certificate);
+  const TlsFiles foreign = Authority(folder_.path() / "new").IssueServer("node", {"localhost"});
+  WritePrivateFile(files_.certificate, ReadFile(foreign.certificate));
+  WritePrivateFile(files_.key, ReadFile(foreign.key));
+  EXPECT_TRUE(presents(first));
+  WritePrivateFile(files_.ca, ReadFile(files_.ca) + ReadFile(foreign.ca));
+  EXPECT_TRUE(presents(ReadCertificate(foreign.certificate)));
+}
+
+TEST_F(TlsTest, TheIssuerIsTheAuthorityWhoseKeyIsThere) {
+  const std::filesystem::path successor = folder_.path() / "new";
+  const TlsFiles foreign = Authority(successor).IssueClient("client");
+  WritePrivateFile(folder_.path() / "ca.key", ReadFile(successor / "ca.key"));
+  const std::string before = ReadFile(files_.key);
+  const auto issue = [&] { Authority(folder_.path()).IssueServer("node", {"localhost"}); };
+  EXPECT_THAT(issue, ThrowsMessage<InvalidArgument>(HasSubstr("is not the key of any")));
+  EXPECT_EQ(ReadFile(files_.key), before);
+
+  WritePrivateFile(files_.ca, ReadFile(files_.ca) + ReadFile(foreign.ca));
+  issue();
+  EXPECT_EQ(X509_check_issued(ReadCertificate(foreign.ca).get(),
+                              ReadCertificate(files_.certificate).get()),
+            X509_V_OK);
 }
 
 TEST_F(TlsTest, NamesItsOwnExpiredCertificate) {

@@ -75,6 +75,8 @@ TEST_F(CredentialsTest, OneCommandMovesAJobToTlsAndRenewsIt) {
   StartCluster({.shards = 1});
   const std::string before_tls = HandOut("before");
   EXPECT_EQ(Count(before_tls), 1);
+  EXPECT_THAT(Paceline({"certs"}).output, HasSubstr("TLS stays off, since the job is running"));
+  EXPECT_FALSE(LoadJob(job()).credentials.tls);
   cluster().Down();
 
   ASSERT_EQ(Paceline({"certs"}).exit_code, 0);

@@ -3,6 +3,7 @@
 #include "admin/cli/command.h"
 #include "runtime/config/certify.h"
 #include "runtime/config/files.h"
+#include "runtime/config/home.h"
 #include "runtime/storage/file.h"
 
 namespace paceline {
@@ -21,7 +22,19 @@ void AppendSection(const Job& job, std::string_view heading, const TlsFiles& fil
                   heading, relative(files.ca), relative(files.certificate), relative(files.key)));
 }
 
-void Certify(const Job& job) {
+// Why TLS stays off. Nodes with it and without it would refuse each other.
+std::string ObstacleToTls(const Job& job) {
+  if (job.credentials.tls) return "";
+  if (job.credentials.trusted_network) {
+    return "the job file says `trusted_network = true`. To turn it on, stop the job, remove that "
+           "line, and run this again";
+  }
+  return job.IsLocal() && IsRunningFromItsFolder(job)
+             ? "the job is running. To turn it on, run `paceline down`, and then this again"
+             : "";
+}
+
+void CertifyNodesOf(const Job& job) {
   const TlsFiles files = CertifyNodes(job);
   if (!job.credentials.tls) AppendSection(job, "tls", files);
   fmt::print(
@@ -30,11 +43,17 @@ void Certify(const Job& job) {
       "needs.\n{}\n",
       files.ca.parent_path().string(),
       job.credentials.tls ? "Running nodes take up the new files by themselves."
-                          : "Nodes that are running must be restarted.");
+                          : "TLS is now on. Start no node or worker from an earlier folder.");
+}
 
+void Certify(const Job& job) {
+  const std::string obstacle = ObstacleToTls(job);
+  if (obstacle.empty()) CertifyNodesOf(job);
   const std::optional<TlsFiles> client = CertifyEtcd(job);
+  if (!obstacle.empty()) fmt::print("The nodes' TLS stays off, since {}.\n", obstacle);
   if (!client) return;
   if (!job.etcd.tls) AppendSection(job, "etcd.tls", *client);
+  fmt::print("Wrote etcd's certificates to {}.\n", client->ca.parent_path().string());
   if (!job.etcd_members.empty()) return;
   const TlsFiles member = EtcdMemberTls(job);
   fmt::print("\nStart each etcd member with:\n");

@@ -1,5 +1,9 @@
 #include "runtime/metrics/web_server.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
 #include <array>
 
 #include "runtime/net/stream.h"
@@ -10,6 +14,20 @@ namespace {
 constexpr size_t kMaxRequestBytes = size_t{16} << 10;
 constexpr std::string_view kEndOfHeaders = "\r\n\r\n";
 constexpr Duration kTimeToRespond = 20s;
+
+// Any other could make a short request cause much work. The library reads `Range` with a regular
+// expression, for one, which takes a frame of the stack for each character.
+constexpr std::array kKnownHeaders = {
+    "Authorization:", "Content-Length:", "Host:", "Origin:", "Sec-Fetch-Site:"};
+
+std::string WithKnownHeaders(const std::string& request) {
+  std::string kept;
+  for (const auto line : absl::StrSplit(request, '\n')) {
+    const auto names = [&](const char* header) { return absl::StartsWithIgnoreCase(line, header); };
+    if (kept.empty() || std::ranges::any_of(kKnownHeaders, names)) kept += std::string(line) + '\n';
+  }
+  return kept + "\r\n";
+}
 
 class MemoryStream final : public httplib::Stream {
  public:
@@ -40,15 +58,11 @@ class MemoryStream final : public httplib::Stream {
 
 class WebServer::Router : public httplib::Server {
  public:
-  std::string Respond(std::string_view request) {
-    MemoryStream stream(request);
+  std::string Respond(const std::string& request) {
+    const std::string known = WithKnownHeaders(request);
+    MemoryStream stream(known);
     bool closed = false;
-    // Either would let a short request cause much work.
-    const auto simplify = [](httplib::Request& parsed) {
-      parsed.ranges.clear();
-      parsed.headers.erase("Accept-Encoding");
-    };
-    Process(stream, /*close_connection=*/true, closed, simplify);
+    Process(stream, /*close_connection=*/true, closed, [](httplib::Request&) {});
     return std::move(stream.output);
   }
 

@@ -79,21 +79,29 @@ void Save(const Holder& holder, const TlsFiles& files) {
            [&](BIO* file) { return PEM_write_bio_X509(file, holder.certificate.get()); });
 }
 
-template <typename Object>
-Object ReadPem(const fs::path& path, auto read) {
-  const auto refuse_passphrase = [](char*, int, int, void* encrypted) {
-    *static_cast<bool*>(encrypted) = true;
-    return -1;
-  };
-  bool encrypted = false;
-  const File file(BIO_new_file(path.c_str(), "r"));
-  Object object(file ? read(file.get(), nullptr, refuse_passphrase, &encrypted) : nullptr);
-  if (encrypted) {
+// While the authority is being changed, its file holds several.
+Holder ReadAuthority(const TlsFiles& own) {
+  PrivateKey key = ReadPrivateKey(own.key);
+  const File file(BIO_new_file(own.certificate.c_str(), "r"));
+  RequireOpenSsl(file != nullptr, "read " + own.certificate.string());
+  while (Certificate certificate{PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr)}) {
+    if (X509_check_private_key(certificate.get(), key.get()) != 1) continue;
     ERR_clear_error();
-    throw Error(path.string() + " is encrypted: `openssl pkey` writes it without a passphrase");
+    return {std::move(key), std::move(certificate)};
   }
-  RequireOpenSsl(object != nullptr, "read " + path.string());
-  return object;
+  ERR_clear_error();
+  throw InvalidArgument(fmt::format("{} is not the key of any certificate in {}", own.key.string(),
+                                    own.certificate.string()));
+}
+
+void RequireAccepted(X509* certificate, const fs::path& authorities) {
+  const Owned<X509_STORE, X509_STORE_free> store(X509_STORE_new());
+  RequireOpenSsl(store && X509_STORE_load_file(store.get(), authorities.c_str()) == 1,
+                 "read " + authorities.string());
+  if (const std::string flaw = FlawOf(certificate, nullptr, store.get()); !flaw.empty()) {
+    throw InvalidArgument(fmt::format("nobody would accept a certificate that {} signs: {}",
+                                      authorities.string(), flaw));
+  }
 }
 
 TlsFiles Issue(const fs::path& from, const fs::path& to, const std::string& name,
@@ -102,14 +110,15 @@ TlsFiles Issue(const fs::path& from, const fs::path& to, const std::string& name
     throw InvalidArgument(fmt::format("a certificate cannot be named '{}'", name));
   }
   const TlsFiles own = TlsFilesIn(from, kAuthority);
-  const Holder authority{ReadPrivateKey(own.key),
-                         ReadPem<Certificate>(own.certificate, PEM_read_bio_X509)};
+  const Holder authority = ReadAuthority(own);
   extensions.insert(extensions.end(), {{NID_basic_constraints, "critical,CA:FALSE"},
                                        {NID_key_usage, "critical,digitalSignature"},
                                        {NID_authority_key_identifier, "keyid"}});
+  const Holder holder = NewHolder(name, extensions, &authority);
+  RequireAccepted(holder.certificate.get(), own.ca);
   TlsFiles files = TlsFilesIn(to, name);
   if (!fs::equivalent(from, to)) fs::copy(own.ca, files.ca, fs::copy_options::overwrite_existing);
-  Save(NewHolder(name, extensions, &authority), files);
+  Save(holder, files);
   return files;
 }
 
@@ -144,7 +153,32 @@ TlsFiles Authority::IssueServer(const std::string& name,
 }
 
 PrivateKey ReadPrivateKey(const fs::path& path) {
-  return ReadPem<PrivateKey>(path, PEM_read_bio_PrivateKey);
+  const auto refuse_passphrase = [](char*, int, int, void* encrypted) {
+    *static_cast<bool*>(encrypted) = true;
+    return -1;
+  };
+  bool encrypted = false;
+  const File file(BIO_new_file(path.c_str(), "r"));
+  PrivateKey key(file ? PEM_read_bio_PrivateKey(file.get(), nullptr, refuse_passphrase, &encrypted)
+                      : nullptr);
+  if (encrypted) {
+    ERR_clear_error();
+    throw Error(path.string() + " is encrypted: `openssl pkey` writes it without a passphrase");
+  }
+  RequireOpenSsl(key != nullptr, "read " + path.string());
+  return key;
+}
+
+std::string FlawOf(X509* certificate, STACK_OF(X509) * intermediates, X509_STORE* authorities) {
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
+  RequireOpenSsl(
+      check && X509_STORE_CTX_init(check.get(), authorities, certificate, intermediates) == 1,
+      "check a certificate");
+  if (X509_verify_cert(check.get()) == 1) return "";
+  ERR_clear_error();
+  const int verdict = X509_STORE_CTX_get_error(check.get());
+  // That passes by itself, and may be no more than a clock that is behind.
+  return verdict == X509_V_ERR_CERT_NOT_YET_VALID ? "" : X509_verify_cert_error_string(verdict);
 }
 
 bool HoldsAuthority(const fs::path& folder) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <openssl/evp.h>
+#include <openssl/x509.h>
 
 #include <filesystem>
 #include <string>
@@ -33,6 +34,9 @@ class Authority {
 using PrivateKey = Owned<EVP_PKEY, EVP_PKEY_free>;
 // Refuses an encrypted key, for which OpenSSL would prompt on the terminal.
 PrivateKey ReadPrivateKey(const std::filesystem::path& path);
+
+// Why those authorities do not vouch for the certificate; empty if they do.
+std::string FlawOf(X509* certificate, STACK_OF(X509) * intermediates, X509_STORE* authorities);
 
 // Whether the folder has an authority that can sign.
 bool HoldsAuthority(const std::filesystem::path& folder);

@@ -36,6 +36,12 @@ void RequireOpenFiles(size_t needed) {
   }
 }
 
+size_t OpenFileLimit() {
+  rlimit limit{};
+  PACELINE_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return limit.rlim_cur;
+}
+
 void LogToStandardError(const std::string& name) {
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>(name, std::make_shared<spdlog::sinks::stderr_sink_mt>()));

@@ -114,6 +114,13 @@ Owned<SSL_CTX, SSL_CTX_free> NewContext(const TlsFiles& files, TlsContext::Peers
   return context;
 }
 
+std::string FlawOfOwnCertificate(SSL_CTX* context) {
+  const OpenSslUse use;
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context, &intermediates);
+  return FlawOf(SSL_CTX_get0_certificate(context), intermediates, SSL_CTX_get_cert_store(context));
+}
+
 }  // namespace
 
 TlsContext::TlsContext(TlsFiles files, Peers peers)
@@ -125,11 +132,22 @@ TlsContext::TlsContext(TlsFiles files, Peers peers)
 Owned<SSL, SSL_free> TlsContext::NewSession() const {
   const std::scoped_lock lock(mutex_);
   try {
-    if (watch_.Changed()) context_ = NewContext(files_, peers_);
+    if (watch_.Changed()) Renew();
   } catch (const Error& error) {
     spdlog::warn("keeping the earlier TLS certificate: {}", error.what());
   }
   return Owned<SSL, SSL_free>(SSL_new(context_.get()));
+}
+
+void TlsContext::Renew() const {
+  Owned<SSL_CTX, SSL_CTX_free> renewed = NewContext(files_, peers_);
+  // A client's certificate may all along have been of another authority than its peers'.
+  const std::string flaw = FlawOfOwnCertificate(renewed.get());
+  if (!flaw.empty() && FlawOfOwnCertificate(context_.get()).empty()) {
+    throw Error(fmt::format("{} does not vouch for {}: {}", files_.ca.string(),
+                            files_.certificate.string(), flaw));
+  }
+  context_ = std::move(renewed);
 }
 
 TlsSession::TlsSession(const TlsContext& context, const Socket& socket, bool dialler) {

@@ -30,6 +30,8 @@ class TlsContext {
   Owned<SSL, SSL_free> NewSession() const;
 
  private:
+  void Renew() const;
+
   const TlsFiles files_;
   const Peers peers_;
   mutable std::mutex mutex_;
