@@ -152,6 +152,41 @@ TEST_F(Folder, AJobRunsOnAndIsSavedThroughARename) {
   EXPECT_EQ(Sum(renamed), 2);
 }
 
+// As `mv` does it across file systems.
+TEST_F(Folder, AJobThatIsMovedAwayAsItRunsSavesNothingMoreAndGoesOnOnlyIfForced) {
+  Must(job(), {"up", "--shards", "1"});
+  Must(job(), {"credentials", scratch() / "operator", "--operator"});
+  Add(job(), 1);
+  Process coordinator = LocalCluster::Open(job(), {.owned = false}).Find("coordinator0").value();
+  const fs::path moved = scratch() / "moved";
+  RunToEnd({"cp", "-a", job(), moved});
+  fs::remove_all(job());
+
+  EXPECT_NE(Run(scratch() / "operator", {"mode", "async", "--timeout", "1"}).exit_code, 0);
+  for (const char* command : {"up", "down"}) {
+    EXPECT_THAT(Run(moved, {command}).output, HasSubstr("moved to another file system"));
+  }
+  EXPECT_THAT(Run(moved, {"down", "--force"}).output, HasSubstr("may have lost data"));
+  EXPECT_FALSE(coordinator.Running());
+  Must(moved, {"up"});
+  EXPECT_EQ(Sum(moved), 1);
+}
+
+TEST_F(Folder, DownStopsAServerThatTheJobFileHasLostAndNamesOneThatItCannotFind) {
+  Must(job(), {"up", "--shards", "1", "--spares", "1"});
+  const LocalCluster nodes = LocalCluster::Open(job(), {.owned = false});
+  Process spare = nodes.Find("spare0").value();
+  Process hidden = nodes.Find("coordinator0").value();
+  Job without_spare = nodes.job();
+  without_spare.servers.pop_back();
+  SaveJob(without_spare);
+  fs::remove(fs::path(job()) / "run/coordinator0.pid");
+  ExpectRefusal({"down"}, "a node still runs");
+  EXPECT_FALSE(spare.Running());
+  hidden.Kill();
+  Must(job(), {"down"});
+}
+
 TEST_F(Folder, ACopyKeepsSlotsThatHaveMoved) {
   Must(job(), {"up", "--shards", "1", "--spares", "2"});
   Add(job(), 1);

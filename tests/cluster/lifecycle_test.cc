@@ -32,6 +32,17 @@ TEST_F(Up, KeepsWhatWasSavedAcrossDownAndUp) {
   ExpectRefusal({"up", "--durability", "memory"}, "made with --durability disk");
 }
 
+TEST_F(Up, TheCheckpointIntervalOfARunningJobCanBeChanged) {
+  Succeed({"up", "--shards", "1", "--checkpoint-every", "3600"});
+  const LocalCluster nodes = LocalCluster::Open(job(), {.owned = false});
+  Succeed({"up", "--checkpoint-every", "1800"});
+  EXPECT_TRUE(Eventually([&] {
+    return std::ranges::count(nodes.Find("_checkpointer").value().Arguments(), "1800") == 1;
+  }));
+  Succeed({"up", "--checkpoint-every", "0"});
+  EXPECT_FALSE(nodes.Pid("_checkpointer"));
+}
+
 TEST_F(Up, StartsOnlyWhatIsMissingAndOnlyOnce) {
   std::jthread other([&] { Succeed({"up", "--shards", "1"}); });
   Succeed({"up", "--shards", "1"});

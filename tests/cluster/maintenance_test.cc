@@ -68,6 +68,35 @@ TEST_F(Maintenance, NothingIsStoppedAtTheCostOfAMajority) {
   ExpectRefusal({"can-stop", "shard1-a"}, "shard 1 would lose its majority");
   ExpectRefusal({"restart", "--rolling"}, "shard 1 would lose its majority");
   EXPECT_EQ(cluster().Pid("shard0-b"), pid);
+
+  cluster().Kill("shard1-b");
+  ASSERT_TRUE(Eventually([&] { return !cluster().Status().can_commit(); }));
+  ExpectRefusal({"can-stop", "shard0-a"}, "the job has stopped already");
+}
+
+TEST_F(Maintenance, AFolderThatCannotSeeEtcdAnswersForNoHostOrZone) {
+  StartCluster(Zoned(1, {}));
+  const std::string folder = scratch() / "operator";
+  Succeed({"credentials", folder, "--operator"});
+  const auto ask = [&](const std::string& place) {
+    return RunToEnd({PacelineProgram(), "can-stop", place, "--wait", "--job", folder}).output;
+  };
+  EXPECT_THAT(ask("a"), HasSubstr("cannot tell whether etcd needs a"));
+  EXPECT_THAT(ask("shard0-a"), HasSubstr("Yes"));
+}
+
+TEST_F(Maintenance, ADrainedServerIsTheLastResortForAnyCoordinator) {
+  StartWithSpares(Zoned(1, {"d", "e"}));
+  Succeed({"drain", "a"});
+  cluster().Kill(cluster().ActiveCoordinator());
+  const auto idle_spares = [&] {
+    return std::ranges::count(cluster().Status().spares(), true, &pb::Status::Replica::reachable);
+  };
+  ASSERT_TRUE(Eventually([&] { return idle_spares() == 2 && Serves("shard0-c", 0); }));
+  EXPECT_THAT(Succeed({"drain", "b"}), Not(HasSubstr("drained earlier")));
+  EXPECT_TRUE(Serves("spare1", 0));
+  ASSERT_TRUE(Eventually([&] { return idle_spares() == 2; }));
+  EXPECT_THAT(Succeed({"drain", "c"}), HasSubstr("shard0-a was drained earlier"));
 }
 
 TEST_F(Maintenance, EverySlotCanMoveUnderLoadAndStaysMoved) {

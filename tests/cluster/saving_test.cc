@@ -70,6 +70,21 @@ TEST_F(Saving, DownDoesNotSayThatACrashedJobIsKept) {
   EXPECT_THAT(Succeed({"down"}), HasSubstr("no replica of shard 0 was running"));
 }
 
+TEST_F(Saving, DownDoesNotCountAReplicaThatLacksTheLastSteps) {
+  for (const ServerSpec& server : cluster().job().servers) cluster().Kill(server.name);
+  cluster().Start("shard0-a");
+  ASSERT_TRUE(
+      Eventually([&] { return ReadSaveReport(cluster().Pid("shard0-a").value()).has_value(); }));
+  EXPECT_THAT(Succeed({"down"}), HasSubstr("no running replica of shard 0 held the last version"));
+}
+
+TEST_F(Saving, AMajorityThatHasCaughtUpIsEnoughWithoutEtcd) {
+  for (const NodeSpec& member : cluster().job().etcd_members) cluster().Kill(member.name);
+  EXPECT_THAT(Succeed({"down"}), HasSubstr("Its data is kept"));
+  cluster().Up();
+  ExpectCount(1);
+}
+
 TEST_F(Saving, ARollingRestartStopsNoReplicaThatCannotSave) {
   LimitFiles(8192);
   ExpectRefusal({"restart", "--rolling"}, "could not save");

@@ -58,6 +58,31 @@ TEST_F(HostCommand, RestartsWhatDiesAndOutlivesABadEditOfTheJobFile) {
   EXPECT_EQ(Paceline({"host", "--check"}).exit_code, 1);
 }
 
+TEST_F(HostCommand, FollowsAJobFileThatArrivesBeforeItsSecret) {
+  Process host = Start();
+  PushOne();
+  Job grown = LoadJob(job());
+  const std::string& taken = grown.servers[0].address;
+  grown.servers.push_back({{.name = "late",
+                            .address = taken.substr(0, taken.rfind(':')) + ":7199",
+                            .data_dir = scratch() / "data/late"}});
+  const std::filesystem::path staged = scratch() / "staged";
+  std::filesystem::create_directory(staged);
+  const std::filesystem::path file = grown.file;
+  const std::filesystem::path secret = grown.secret_file;
+  grown.file = staged / "job.toml";
+  grown.secret_file = staged / "secret";
+  SaveJob(grown);
+
+  remove(secret);
+  rename(grown.file, file);
+  EXPECT_TRUE(Logs("cannot follow the changed job file"));
+  rename(grown.secret_file, secret);
+  EXPECT_TRUE(Logs("started late"));
+  host.Signal(SIGTERM);
+  host.Wait();
+}
+
 TEST_F(HostCommand, RefusesAStrangersNameAndWorkersCredentials) {
   ExpectRefusal({"host", "--name", "elsewhere"}, "the job has no node on elsewhere");
   Succeed({"credentials", scratch() / "workers"});

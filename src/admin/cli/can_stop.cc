@@ -14,12 +14,27 @@ struct CanStopOptions : ActionOptions {
   bool wait = false;
 };
 
+// Workers' and operators' folders hold nothing about etcd.
+void RequireSightOfEtcd(const Job& job, const Report& report,
+                        const std::vector<std::string>& places) {
+  for (const std::string& place : places) {
+    if (!job.etcd.endpoints.empty() || std::ranges::count(report.nodes, place, &NodeSpec::name) > 0)
+      continue;
+    throw InvalidArgument(fmt::format(
+        "this folder cannot tell whether etcd needs {}. Use the job's own folder or a host's, or "
+        "name single replicas and coordinators",
+        place));
+  }
+}
+
 int CanStop(const CanStopOptions& options) {
   Reporter reporter(options.job, Role::kWorker);
   std::string cost;
   const auto harmless = [&] {
     const Report report = reporter.Take();
-    cost = CostOfStopping(report, SelectNodes(report, options.places));
+    const std::set<std::string> nodes = SelectNodes(report, options.places);
+    RequireSightOfEtcd(reporter.job(), report, options.places);
+    cost = CostOfStopping(report, nodes);
     return cost.empty();
   };
   const bool safe =

@@ -1,5 +1,8 @@
-// Behind Python's local_cluster(): a cluster that lasts until its input has a line or ends.
+// Behind Python's local_cluster(): a cluster that lasts until its input has a line or ends, or
+// its owner does. A child that the owner has forked keeps the input open.
 #include <absl/cleanup/cleanup.h>
+#include <poll.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstdio>
@@ -19,13 +22,17 @@ struct HoldOptions {
   std::string folder;  // Empty for a temporary one.
   ClusterShape shape;
   double timeout = 120;
+  pid_t owner = getppid();
 };
 
 void UpUntilReleased(LocalCluster& cluster, const HoldOptions& options) {
   cluster.Up(FromSeconds(options.timeout));
   PrintJson({{"job", cluster.path()}});
   std::fflush(stdout);
-  std::getchar();
+  constexpr int kMillisBetweenLooks = 200;
+  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+  while (getppid() == options.owner && poll(&input, 1, kMillisBetweenLooks) <= 0) {
+  }
 }
 
 void HoldTemporary(const HoldOptions& options) {

@@ -24,6 +24,7 @@ int Move(const MoveOptions& options, bool one_replica) {
   for (const std::string& name : SelectNodes(report, {options.place})) request.add_vacate(name);
   request.set_to(options.to);
   request.set_author(Author());
+  request.set_drain(!one_replica);
 
   std::vector<std::string> vacated;
   Vacate(reporter.connection(), request, FromSeconds(options.timeout),
@@ -31,10 +32,19 @@ int Move(const MoveOptions& options, bool one_replica) {
            vacated.push_back(name);
            if (!options.json) fmt::print("{} has given up its slot\n", name);
          });
+  const pb::Status after = reporter.connection().FetchStatus(FromSeconds(options.timeout));
+  std::vector<std::string> refilled;
+  for (const pb::Status::Replica& spare : report.status.spares()) {
+    const std::string& name = spare.node().name();
+    if (spare.drained() && FindAssigned(after, name) != nullptr) refilled.push_back(name);
+  }
   if (options.json) {
-    PrintJson({{"vacated", vacated}});
-  } else {
-    fmt::print("No shard depends on {} now.\n", options.place);
+    PrintJson({{"vacated", vacated}, {"refilled", refilled}});
+    return 0;
+  }
+  fmt::print("No shard depends on {} now.\n", options.place);
+  for (const std::string& name : refilled) {
+    fmt::print("{} was drained earlier, but holds a slot again.\n", name);
   }
   return 0;
 }

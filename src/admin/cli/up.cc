@@ -18,6 +18,7 @@ int Up(const UpOptions& options) {
   LocalCluster cluster = LocalCluster::Create(options.job, options.shape, {.owned = false});
   cluster.Up(FromSeconds(options.timeout));
   if (options.supervise) cluster.StartSupervisor();
+  if (options.checkpoint_every) cluster.StopCheckpoints();
   const bool in_memory = cluster.job().durability == Durability::kMemory;
   if (const double every = options.checkpoint_every.value_or(in_memory ? 600 : 0); every > 0) {
     cluster.StartCheckpoints(FromSeconds(every));

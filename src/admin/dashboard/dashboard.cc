@@ -129,6 +129,13 @@ json Dashboard::SetMode(const std::string& mode) {
   return {{"boundary", outcome.boundary()}, {"version", outcome.version()}};
 }
 
-Reporter& Dashboard::reporter() { return reporter_ ? *reporter_ : reporter_.emplace(job_file_); }
+// A relative path follows a rename of the folder.
+Reporter& Dashboard::reporter() {
+  if (!reporter_ ||
+      reporter_->job().file != std::filesystem::absolute(job_file_).lexically_normal()) {
+    reporter_.emplace(job_file_);
+  }
+  return *reporter_;
+}
 
 }  // namespace paceline

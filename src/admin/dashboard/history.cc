@@ -15,12 +15,14 @@ constexpr Duration kPatience = 500ms;
 constexpr size_t kSamplesKept = 900;
 constexpr int kEventsShown = 50;
 
-Report Ask(Operator& connection) {
+Report Ask(const std::string& job, std::optional<Operator>& connection) {
   Report report;
   try {
-    report.status = connection.FetchStatus(kPatience, /*events=*/true);
-  } catch (const Error&) {
-    // An empty status leaves a gap in the charts.
+    if (!connection) connection.emplace(job);
+    report.status = connection->FetchStatus(kPatience, /*events=*/true);
+  } catch (const std::exception&) {
+    // An empty status leaves a gap in the charts. The job's folder may have been renamed.
+    connection.reset();
   }
   report.taken = Time::clock::now();
   return report;
@@ -42,15 +44,16 @@ json SampleOf(const Report& earlier, const Report& later) {
 }  // namespace
 
 History::History(const std::string& job)
-    : connection_(job), thread_(std::bind_front(&History::Follow, this)) {}
+    : job_(job), thread_(std::bind_front(&History::Follow, this)) {}
 
 void History::Follow(const std::stop_token& stop) {
   std::condition_variable_any only_stop_wakes;
+  std::optional<Operator> connection;
   std::deque<Report> window;
   std::unique_lock lock(mutex_);
   while (!only_stop_wakes.wait_for(lock, stop, kPeriod, [&] { return stop.stop_requested(); })) {
     lock.unlock();
-    const Report& latest = window.emplace_back(Ask(connection_));
+    const Report& latest = window.emplace_back(Ask(job_, connection));
     while (window.size() > SamplesInARate(latest.status) + 1) window.pop_front();
     json sample = SampleOf(window.front(), latest);
     lock.lock();

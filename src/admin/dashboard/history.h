@@ -22,7 +22,7 @@ class History {
  private:
   void Follow(const std::stop_token& stop);
 
-  Operator connection_;
+  const std::string job_;
   mutable std::mutex mutex_;
   std::deque<nlohmann::json> samples_;
   google::protobuf::RepeatedPtrField<pb::Event> events_;

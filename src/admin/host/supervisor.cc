@@ -71,15 +71,19 @@ Supervisor::Supervisor(const std::string& job, const std::string& host_name)
 
 void Supervisor::Tend() {
   try {
-    if (job_file_.Changed()) {
+    // The files that it names may arrive after it.
+    if (job_file_.Changed() || !job_file_error_.empty()) {
       Job changed = LoadForHosts(job_.file);
       if (changed.credentials.job_id != job_.credentials.job_id)
         throw InvalidArgument("it is now another job's");
       job_ = std::move(changed);
       FollowJobFile();
+      job_file_error_.clear();
     }
   } catch (const Error& error) {
-    spdlog::error("cannot follow the changed job file: {}", error.what());
+    if (std::exchange(job_file_error_, error.what()) != error.what()) {
+      spdlog::error("cannot follow the changed job file: {}", error.what());
+    }
   }
   for (auto& [name, child] : children_) Revive(name, child);
   if (Time::clock::now() < next_certificate_warning_) return;

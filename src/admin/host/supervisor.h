@@ -39,6 +39,7 @@ class Supervisor {
   Job job_;
   const std::set<std::string> hosts_;
   FileWatch job_file_;
+  std::string job_file_error_;  // While it cannot be followed.
   CertificateWatch certificates_;
   Time next_certificate_warning_;
   std::shared_ptr<void> claim_;

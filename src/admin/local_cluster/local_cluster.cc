@@ -28,6 +28,10 @@ namespace fs = std::filesystem;
 constexpr std::string_view kSupervisor = "_supervisor";
 constexpr std::string_view kCheckpointer = "_checkpointer";
 
+constexpr std::string_view kMovedWhileRunning =
+    "was moved to another file system while its job ran, and lacks any steps that were saved after "
+    "its files were copied";
+
 // Keeps two commands from making one job, or starting one node, twice.
 struct FolderLock : File {
   explicit FolderLock(const fs::path& folder) : File(folder, O_RDONLY | O_DIRECTORY) { Lock(); }
@@ -56,6 +60,7 @@ LocalCluster LocalCluster::Create(const fs::path& folder, const ClusterShape& sh
   }
   const LocalCluster cluster = Open(folder, {.owned = false});
   CheckAgrees(shape, cluster.job_);
+  cluster.RequireNoneLeftBehind();
   {
     const FolderLock lock(cluster.path());
     Open(folder, {.owned = false}).ClaimFolder();
@@ -135,6 +140,15 @@ void LocalCluster::RequireDataIfFounded() const {
       path()));
 }
 
+void LocalCluster::RequireNoneLeftBehind() const {
+  if (LeftBehind(job_).empty()) return;
+  throw InvalidArgument(
+      fmt::format("{0} {1}. `paceline down --force --job {0}` gives those up and stops the job's "
+                  "old nodes, and "
+                  "`paceline up` then starts it here",
+                  path(), kMovedWhileRunning));
+}
+
 void LocalCluster::StartSupervisor() {
   const FolderLock lock(path());
   StartCompanion(kSupervisor, {PacelineProgram(), "supervise", "--job", job_.file.filename()});
@@ -148,6 +162,11 @@ void LocalCluster::StartCheckpoints(Duration every) {
                   "--every", fmt::to_string(ToSeconds(every)), "--at-exit", "--timeout", "5"});
 }
 
+void LocalCluster::StopCheckpoints() {
+  const FolderLock lock(path());
+  if (auto checkpointer = Find(kCheckpointer)) StopProcesses({&*checkpointer, 1}, SIGTERM);
+}
+
 // It runs in the job's folder, and so follows a rename.
 void LocalCluster::StartCompanion(std::string_view name, std::vector<std::string> arguments) {
   if (Find(name)) return;
@@ -155,12 +174,16 @@ void LocalCluster::StartCompanion(std::string_view name, std::vector<std::string
                       .folder = path(),
                       .output = fs::path(path()) / "logs" / fmt::format("{}.log", name.substr(1)),
                       .owned = options_.owned};
-  WritePidFile(PidFile(job_, name), Process::Spawn(launch));
+  SpawnWithPidFile(launch, PidFile(job_, name));
 }
 
 std::string LocalCluster::Down(const DownOptions& options) {
   // With the lock held, the supervisor starts no node.
   const FolderLock lock(path());
+  if (!options.force) RequireNoneLeftBehind();
+  std::vector<Process> left_behind = LeftBehind(job_);
+  StopProcesses(left_behind, SIGKILL);
+
   std::vector<std::string> checkpoint_command;
   if (auto checkpointer = Find(kCheckpointer)) {
     checkpoint_command = checkpointer->Arguments();
@@ -193,14 +216,24 @@ std::string LocalCluster::Down(const DownOptions& options) {
   StopAll(NodeKind::kServer, SIGTERM);
   // etcd has synced all that it answered, and on SIGTERM would wait seconds to hand over its lead.
   StopAll(NodeKind::kEtcd, SIGKILL);
+  if (IsRunningFromItsFolder(job_)) {
+    throw Error(fmt::format(
+        "a node still runs from {0}, and has no pid file there. End its process: `pgrep -af "
+        "paceline-node` lists it",
+        path()));
+  }
+  if (!left_behind.empty()) return fmt::format("it {}", kMovedWhileRunning);
   if (loss.empty()) remove(UnsavedMark());
   return loss;
 }
 
 std::vector<std::string> LocalCluster::Running(NodeKind kind) const {
   std::vector<std::string> names;
-  for (const LocalNode& node : nodes_) {
-    if (node.kind == kind && Find(node.name)) names.push_back(node.name);
+  for (const std::string& name : NamesWithPidFiles(job_)) {
+    if (name == kSupervisor || name == kCheckpointer || !Find(name)) continue;
+    // One that the job file no longer has may still hold a shard.
+    const auto node = std::ranges::find(nodes_, name, &LocalNode::name);
+    if ((node == nodes_.end() ? NodeKind::kServer : node->kind) == kind) names.push_back(name);
   }
   return names;
 }
@@ -238,9 +271,8 @@ void LocalCluster::Kill(std::string_view name) {
 
 void LocalCluster::StopAll(NodeKind kind, int signal) {
   std::vector<Process> processes;
-  for (const LocalNode& node : nodes_) {
-    if (node.kind != kind) continue;
-    if (auto process = Find(node.name)) processes.push_back(std::move(*process));
+  for (const std::string& name : Running(kind)) {
+    if (auto process = Find(name)) processes.push_back(std::move(*process));
   }
   StopProcesses(processes, signal);
 }
@@ -271,7 +303,7 @@ void LocalCluster::Spawn(const LocalNode& node, Launch launch) {
   launch.output = node.log;
   launch.owned = options_.owned;
   if (options_.edit) options_.edit(node, launch);
-  WritePidFile(PidFile(job_, node.name), Process::Spawn(launch));
+  SpawnWithPidFile(launch, PidFile(job_, node.name));
 }
 
 void LocalCluster::Wipe(std::string_view name) {

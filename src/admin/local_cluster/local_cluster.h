@@ -3,13 +3,13 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "admin/process/process.h"
 #include "runtime/config/job.h"
 #include "runtime/config/placement.h"
+#include "runtime/config/save_report.h"
 
 namespace paceline {
 
@@ -68,8 +68,10 @@ class LocalCluster {
   void Up(Duration timeout = 120s);
   // Leaves a process behind that restarts dead nodes, until Down.
   void StartSupervisor();
-  // Leaves a process that saves checkpoints in the job's folder, and one more at Down.
+  // Leaves a process that saves checkpoints in the job's folder, and one more when it is stopped,
+  // unless there is one already.
   void StartCheckpoints(Duration every);
+  void StopCheckpoints();
   // Stops every node in good order. Without a log, it first has every replica save, and if one
   // cannot, it throws Error and leaves the job running. Returns why data may be lost, or nothing.
   std::string Down(const DownOptions& options = {});
@@ -115,6 +117,7 @@ class LocalCluster {
   // Exists from when a server without a log starts until Down has saved every shard.
   std::filesystem::path UnsavedMark() const { return RunFile("_unsaved", ""); }
   void RequireDataIfFounded() const;
+  void RequireNoneLeftBehind() const;
   void Spawn(const LocalNode& node, Launch launch);
   // With the folder locked.
   void StartCompanion(std::string_view name, std::vector<std::string> arguments);
@@ -123,7 +126,8 @@ class LocalCluster {
   void SeparateFromOriginal();
   // local_cluster_save.cc
   std::string SaveEveryShard(Duration timeout) const;
-  std::set<uint32_t> SaveServers(const std::vector<std::string>& names, Duration timeout) const;
+  std::vector<SaveReport> SaveServers(const std::vector<std::string>& names,
+                                      Duration timeout) const;
 
   // False if it was running.
   bool StartUnlessRunning(const LocalNode& node);

@@ -1,17 +1,44 @@
 // The part of LocalCluster that has servers without a log save what they hold.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 #include "admin/local_cluster/local_cluster.h"
 #include "admin/process/poll.h"
-#include "runtime/config/save_report.h"
 
 namespace paceline {
+namespace {
 
-// Returns the shards that were saved.
-std::set<uint32_t> LocalCluster::SaveServers(const std::vector<std::string>& names,
-                                             Duration timeout) const {
+// None if etcd cannot tell, or has forgotten it.
+std::optional<pb::CommitRecord> ReadRecord(const Job& job) {
+  EtcdClient etcd({job.etcd.endpoints, job.etcd.tls, 2s});
+  for (size_t member = 0; member < job.etcd.endpoints.size(); ++member) {
+    try {
+      pb::CommitRecord record;
+      if (!record.ParseFromString(etcd.Read(job.RecordKey())) || record.version() == 0) break;
+      return record;
+    } catch (const Unavailable&) {
+      // The next member may answer.
+    }
+  }
+  return std::nullopt;
+}
+
+// A replica that was restarted, paused or cut off saves too, but may lack the last rounds.
+bool HoldLastRound(const std::vector<SavedState>& replicas, int64_t voters,
+                   const std::optional<pb::CommitRecord>& record) {
+  if (!record) return 2 * std::ranges::count(replicas, true, &SavedState::caught_up) > voters;
+  return std::ranges::any_of(replicas, [&](const SavedState& state) {
+    return state.applied_version >= record->version() || state.logged_round >= record->round();
+  });
+}
+
+}  // namespace
+
+// Returns the reports of those that had something to save.
+std::vector<SaveReport> LocalCluster::SaveServers(const std::vector<std::string>& names,
+                                                  Duration timeout) const {
   const auto report_of = [&](const std::string& name) {
     const std::optional<pid_t> pid = Pid(name);
     return pid ? ReadSaveReport(*pid) : std::nullopt;
@@ -21,12 +48,14 @@ std::set<uint32_t> LocalCluster::SaveServers(const std::vector<std::string>& nam
     const std::optional<SaveReport> report = report_of(name);
     if (!report) continue;
     begun_before[name] = report->begun;
-    Signal(name, kSaveSignal);
-    Signal(name, SIGCONT);
+    if (const std::optional<Process> server = Find(name)) {
+      server->Signal(kSaveSignal);
+      server->Signal(SIGCONT);
+    }
   }
 
   const Time deadline = Time::clock::now() + timeout;
-  std::set<uint32_t> shards;
+  std::vector<SaveReport> reports;
   std::vector<std::string> failures;
   for (const auto& entry : begun_before) {
     std::optional<SaveReport> report;
@@ -39,22 +68,34 @@ std::set<uint32_t> LocalCluster::SaveServers(const std::vector<std::string>& nam
       failure = report ? report->failure : "its process ended";
     }
     if (report && failure.empty()) {
-      shards.insert(report->shard);
+      reports.push_back(*report);
     } else {
       failures.push_back(fmt::format("{} could not save what it holds: {}", entry.first, failure));
     }
   }
-  if (failures.empty()) return shards;
+  if (failures.empty()) return reports;
   if (failures.size() == 1) throw Error(failures[0]);
   throw Error(fmt::format("{} (and {} more could not)", failures[0], failures.size() - 1));
 }
 
 // Returns what could not be saved because no replica holds it.
 std::string LocalCluster::SaveEveryShard(Duration timeout) const {
-  const std::set<uint32_t> saved = SaveServers(Running(NodeKind::kServer), timeout);
+  std::map<uint32_t, std::vector<SavedState>> saved;
+  for (const SaveReport& report : SaveServers(Running(NodeKind::kServer), timeout)) {
+    saved[report.shard].push_back(report.state);
+  }
   if (!exists(UnsavedMark())) return "";
-  for (uint32_t shard = 0; shard < job_.ShardCount(); ++shard) {
+  const auto shards = job_.ShardNodes();
+  for (uint32_t shard = 0; shard < shards.size(); ++shard) {
     if (!saved.contains(shard)) return fmt::format("no replica of shard {} was running", shard);
+  }
+  const std::optional<pb::CommitRecord> record = ReadRecord(job_);
+  for (const auto& [shard, replicas] : saved) {
+    if (HoldLastRound(replicas, std::ssize(shards.at(shard)), record)) continue;
+    return record ? fmt::format("no running replica of shard {} held the last version, {}", shard,
+                                record->version())
+                  : fmt::format("neither etcd nor a majority of shard {} knew the last version",
+                                shard);
   }
   return "";
 }

@@ -1,39 +1,83 @@
 #include "admin/process/pid_file.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 
 #include "runtime/config/files.h"
 
 namespace paceline {
+namespace {
 
 namespace fs = std::filesystem;
 
-fs::path PidFile(const Job& job, std::string_view name) {
-  return job.file.parent_path() / "run" / (std::string(name) + ".pid");
-}
+struct Entry {
+  std::optional<Process> process;
+  bool of_this_folder = false;
+};
 
 // The folder's identity keeps a copy's pid files from naming the original's processes.
-void WritePidFile(const fs::path& file, const Process& process) {
+void Write(const fs::path& file, const Process& process) {
   fs::remove(file);  // On a full disk, this frees the block that is needed.
   const fs::path draft = file.string() + ".new";
   if (!(std::ofstream(draft) << process.Identity() << '\n'
                              << FolderIdentity(file.parent_path()) << std::endl)) {
-    const int cause = errno;
-    process.Signal(SIGKILL);  // Nobody could ever find it to stop it.
-    errno = cause;
     ThrowErrno("cannot write " + file.string());
   }
   rename(draft, file);
 }
 
-std::optional<Process> ReadPidFile(const fs::path& file) {
+Entry Read(const fs::path& file) {
   std::ifstream lines(file);
   std::string process;
   std::string folder;
-  if (!std::getline(lines, process) || !std::getline(lines, folder)) return std::nullopt;
-  if (folder != FolderIdentity(file.parent_path())) return std::nullopt;
-  return Process::Find(process);
+  if (!std::getline(lines, process) || !std::getline(lines, folder)) return {};
+  return {Process::Find(process), folder == FolderIdentity(file.parent_path())};
+}
+
+}  // namespace
+
+fs::path PidFile(const Job& job, std::string_view name) {
+  return job.file.parent_path() / "run" / (std::string(name) + ".pid");
+}
+
+void SpawnWithPidFile(const Launch& launch, const fs::path& file) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, &before);
+  const absl::Cleanup unblock = [&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); };
+  const Process process = Process::Spawn(launch);
+  absl::Cleanup abandon = [&] { process.Signal(SIGKILL); };
+  Write(file, process);
+  std::move(abandon).Cancel();
+}
+
+std::optional<Process> ReadPidFile(const fs::path& file) {
+  Entry entry = Read(file);
+  return entry.of_this_folder ? std::move(entry.process) : std::nullopt;
+}
+
+std::vector<std::string> NamesWithPidFiles(const Job& job) {
+  std::vector<std::string> names;
+  std::error_code never_started;
+  for (const fs::path& file :
+       fs::directory_iterator(PidFile(job, "").parent_path(), never_started)) {
+    if (file.extension() == ".pid") names.push_back(file.stem());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+std::vector<Process> LeftBehind(const Job& job) {
+  std::vector<Process> processes;
+  for (const std::string& name : NamesWithPidFiles(job)) {
+    const auto [process, of_this_folder] = Read(PidFile(job, name));
+    if (process && !of_this_folder && process->HasLostItsFolder()) processes.push_back(*process);
+  }
+  return processes;
 }
 
 }  // namespace paceline

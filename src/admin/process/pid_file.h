@@ -2,7 +2,9 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "admin/process/process.h"
 #include "runtime/config/job.h"
@@ -10,9 +12,15 @@
 namespace paceline {
 
 std::filesystem::path PidFile(const Job& job, std::string_view name);
-// Kills the process if it cannot.
-void WritePidFile(const std::filesystem::path& file, const Process& process);
+// Leaves no process that the file does not name, whether it fails or is interrupted.
+void SpawnWithPidFile(const Launch& launch, const std::filesystem::path& file);
 // None unless the process is running.
 std::optional<Process> ReadPidFile(const std::filesystem::path& file);
+
+// Every name that has a pid file, also those that the job file no longer has.
+std::vector<std::string> NamesWithPidFiles(const Job& job);
+// The processes that still run in a deleted folder, of which this one is a copy. That is what `mv`
+// leaves when it takes a running job to another file system.
+std::vector<Process> LeftBehind(const Job& job);
 
 }  // namespace paceline

@@ -177,6 +177,11 @@ bool Process::Paused() const {
   return !stat.empty() && stat[0] == "T";
 }
 
+bool Process::HasLostItsFolder() const {
+  std::error_code gone;
+  return fs::hard_link_count(fmt::format("/proc/{}/cwd", pid_), gone) == 0;
+}
+
 std::vector<std::string> Process::Arguments() const {
   const std::string line = ReadFile(fmt::format("/proc/{}/cmdline", pid_));
   return absl::StrSplit(line, absl::ByChar('\0'), absl::SkipEmpty());

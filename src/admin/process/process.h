@@ -45,6 +45,8 @@ class Process {
 
   bool Running() { return !WaitFor(0s); }
   bool Paused() const;
+  // Whether the folder that it runs in has been deleted.
+  bool HasLostItsFolder() const;
   std::vector<std::string> Arguments() const;
   void Signal(int signal) const;
   // True once it has ended.

@@ -62,7 +62,13 @@ std::optional<EtcdStanding> ParseAnswer(const std::string& text) {
 
 httplib::Result Get(const Credentials& credentials, const NodeSpec& member,
                     const std::string& path) {
-  httplib::Client client(UrlOf(member, credentials));
+  // Not from a URL, in which the library does not read an IPv6 address that has a letter.
+  const auto [host, port] = HttpAddressOf(member);
+  const std::unique_ptr<httplib::ClientImpl> made =
+      UsesHttps(ParseAddress(member.http), credentials)
+          ? std::make_unique<httplib::SSLClient>(host, port)
+          : std::make_unique<httplib::ClientImpl>(host, port);
+  httplib::ClientImpl& client = *made;
   client.enable_server_certificate_verification(false);  // The signature proves more.
   client.set_connection_timeout(kPatience);
   client.set_read_timeout(kPatience);

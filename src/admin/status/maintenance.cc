@@ -68,7 +68,8 @@ std::string CostOfStopping(const Report& report, const std::set<std::string>& no
                          group.voters);
     }
   }
-  return "";
+  if (report.status.can_commit()) return "";
+  return "the job has stopped already, and waits for " + report.status.waiting_for();
 }
 
 void Vacate(Operator& connection, const pb::MoveRequest& request, Duration timeout,

@@ -23,7 +23,7 @@ constexpr Duration kPatience = 800ms;
 std::optional<EtcdHealth> AskEtcd(const Job& job, size_t index) {
   try {
     return EtcdClient({{job.etcd.endpoints[index]}, job.etcd.tls, kPatience})
-        .Health(0, "/paceline/" + job.credentials.job_id + "/record");
+        .Health(0, job.RecordKey());
   } catch (const Error&) {
     return std::nullopt;  // An operator need not hold etcd's certificate.
   }

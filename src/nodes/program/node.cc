@@ -30,6 +30,7 @@ int RunNode(const Options& options, RunRole run) {
   std::ranges::for_each(job.coordinators, prepare);
   std::ranges::for_each(job.servers, prepare);
   for (const std::string& warning : CertificateWatch(job).Warnings()) spdlog::warn("{}", warning);
+  EnterFolder(job);
   const auto running = MarkAsRunning(job);
   run(job, options.name);
   return 0;

@@ -112,10 +112,14 @@ std::string Server::Save() {
   save_reporter_->Begin();
   std::promise<void> saved;
   exit_disk_->BeginSave();
-  host_.TakeTurn([&] { replica_->SaveEverything([&] { saved.set_value(); }); });
+  pb::ReplicaBeat held;
+  host_.TakeTurn([&] {
+    held = replica_->Report();
+    replica_->SaveEverything([&] { saved.set_value(); });
+  });
   saved.get_future().wait();
   std::string failure = exit_disk_->EndSave();
-  save_reporter_->End(failure);
+  save_reporter_->End(failure, {held.caught_up(), held.applied_version(), held.prepared_round()});
   return failure;
 }
 

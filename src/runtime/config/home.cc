@@ -66,6 +66,19 @@ std::optional<fs::path> OriginalOf(const Job& job) {
   return std::nullopt;
 }
 
+void EnterFolder(Job& job) {
+  if (!job.IsLocal()) return;
+  const fs::path folder = FolderOf(job);
+  fs::current_path(folder);
+  const auto shorten = [&](fs::path& path) { path = "." / RelativeIfBelow(path, folder); };
+  shorten(job.file);
+  for (std::optional<TlsFiles>* tls : {&job.credentials.tls, &job.etcd.tls}) {
+    if (!*tls) continue;
+    for (fs::path* file : {&(*tls)->ca, &(*tls)->certificate, &(*tls)->key}) shorten(*file);
+  }
+  for (NodeSpec& server : job.servers) shorten(server.data_dir);
+}
+
 std::unique_ptr<File> MarkAsRunning(const Job& job) {
   if (!job.IsLocal()) return nullptr;
   auto folder = std::make_unique<File>(FolderOf(job), O_RDONLY);

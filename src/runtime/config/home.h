@@ -23,6 +23,10 @@ bool IsAtHome(const Job& job);
 // Another folder that still holds the job, and was its home when this one was copied.
 std::optional<std::filesystem::path> OriginalOf(const Job& job);
 
+// Has a local cluster's node run in the job's folder, and name the files there by relative paths.
+// So it follows a rename, and never meets another job's files under the old name.
+void EnterFolder(Job& job);
+
 // A node holds this from before it listens. Null unless the job is a local cluster.
 std::unique_ptr<File> MarkAsRunning(const Job& job);
 bool IsRunningFromItsFolder(const Job& job);

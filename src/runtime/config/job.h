@@ -59,7 +59,7 @@ struct Job {
   static constexpr uint32_t kMaxShards = 1024;
   static constexpr uint32_t kMaxReplicas = 7;
 
-  std::filesystem::path file;         // Absolute, like every path here.
+  std::filesystem::path file;         // Absolute, like every path here, until EnterFolder.
   std::filesystem::path secret_file;  // Empty if the secret stands in the job file.
   Credentials credentials;
   std::vector<std::string> former_ids;  // Of the jobs that its folder was copied from.
@@ -80,6 +80,9 @@ struct Job {
   // Whether `paceline up` runs it, from its folder.
   bool IsLocal() const { return !etcd_members.empty() && !etcd_on_hosts; }
   std::vector<std::string> EtcdMemberUrls() const;
+  std::string RecordKey() const {
+    return "/paceline/" + credentials.job_id + "/record";
+  }  // In etcd.
   uint32_t ShardCount() const;
   std::vector<pb::Node> CoordinatorNodes() const;
   std::vector<std::vector<pb::Node>> ShardNodes() const;  // Each shard's replicas, by slot.

@@ -35,15 +35,18 @@ void SaveReporter::Begin() {
   Publish();
 }
 
-void SaveReporter::End(std::string failure) {
+void SaveReporter::End(std::string failure, const SavedState& state) {
+  report_.state = state;
   ++report_.ended;
   report_.failure = std::move(failure);
   Publish();
 }
 
 void SaveReporter::Publish() const {
-  const std::string text =
-      fmt::format("{} {} {} {}", report_.shard, report_.begun, report_.ended, report_.failure);
+  const SavedState& state = report_.state;
+  const std::string text = fmt::format("{} {} {} {}{}{:d} {} {}", report_.shard, report_.begun,
+                                       report_.ended, report_.failure, '\0', state.caught_up,
+                                       state.applied_version, state.logged_round);
   flock(descriptor_, LOCK_EX);
   const absl::Cleanup unlock = [this] { flock(descriptor_, LOCK_UN); };
   if (ftruncate(descriptor_, 0) != 0 || pwrite(descriptor_, text.data(), text.size(), 0) < 0) {
@@ -62,6 +65,7 @@ std::optional<SaveReport> ReadSaveReport(pid_t server) {
     SaveReport report;
     if (!(text >> report.shard >> report.begun >> report.ended)) return std::nullopt;
     std::getline(text >> std::ws, report.failure, '\0');
+    text >> report.state.caught_up >> report.state.applied_version >> report.state.logged_round;
     return report;
   }
   return std::nullopt;

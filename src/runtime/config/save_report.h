@@ -13,11 +13,19 @@ namespace paceline {
 
 constexpr int kSaveSignal = SIGUSR1;
 
+// What a replica held when its save began.
+struct SavedState {
+  bool caught_up = false;
+  uint64_t applied_version = 0;
+  uint64_t logged_round = 0;  // Only if it has caught up.
+};
+
 struct SaveReport {
   uint32_t shard = 0;
   uint64_t begun = 0;  // Counts of saves.
   uint64_t ended = 0;
   std::string failure;  // Of the last that ended; empty if it succeeded.
+  SavedState state;     // Likewise.
 };
 
 // The server's end. From construction on, it must be ready for kSaveSignal.
@@ -29,7 +37,7 @@ class SaveReporter {
   SaveReporter& operator=(const SaveReporter&) = delete;
 
   void Begin();
-  void End(std::string failure);
+  void End(std::string failure, const SavedState& state);
 
  private:
   void Publish() const;

@@ -67,13 +67,17 @@ Monitor::Monitor(const Job& job, const NodeSpec& node, const Network& network, P
 
 Monitor::~Monitor() = default;
 
-std::string UrlOf(const NodeSpec& node, const Credentials& credentials) {
+Address HttpAddressOf(const NodeSpec& node) {
   Address address = ParseAddress(node.http);
-  const std::string scheme = UsesHttps(address, credentials) ? "https://" : "http://";
   if (address.host == "0.0.0.0" || address.host == "::") {
     address.host = ParseAddress(node.address).host;
   }
-  return scheme + ToString(address);
+  return address;
+}
+
+std::string UrlOf(const NodeSpec& node, const Credentials& credentials) {
+  const bool https = UsesHttps(ParseAddress(node.http), credentials);
+  return (https ? "https://" : "http://") + ToString(HttpAddressOf(node));
 }
 
 }  // namespace paceline

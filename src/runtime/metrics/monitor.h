@@ -7,6 +7,7 @@
 
 #include "runtime/config/job.h"
 #include "runtime/metrics/metrics.h"
+#include "runtime/net/address.h"
 #include "runtime/net/network.h"
 
 namespace httplib {
@@ -39,6 +40,7 @@ class Monitor {
 
 // Where a browser finds a node that has an `http` address.
 std::string UrlOf(const NodeSpec& node, const Credentials& credentials);
+Address HttpAddressOf(const NodeSpec& node);
 
 // The probes of the two kinds of node. Nothing that they tell is a user's text.
 Health ProbeReplica(const pb::ReplicaBeat& report, Metrics& metrics);

@@ -76,6 +76,13 @@ void File::SyncData() const {
   if (fdatasync(descriptor_) != 0) Fail("sync");
 }
 
+void File::RequireNotDeleted() const {
+  struct stat status {};
+  if (fstat(descriptor_, &status) != 0) Fail("inspect");
+  if (status.st_nlink > 0) return;
+  throw Error(fmt::format("{} has been deleted, or moved to another file system", path_.string()));
+}
+
 void File::Publish(fs::path path) {
   SyncData();
   Rename(path_, path);

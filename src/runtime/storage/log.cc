@@ -88,6 +88,7 @@ void Log::Append(Version version, const Payload& record) {
   } else {
     WriteToTail(version, record);
     tail_->file.SyncData();
+    tail_->file.RequireNotDeleted();
   }
   segments_.back().highest = std::max(segments_.back().highest, version);
   writable_ = true;

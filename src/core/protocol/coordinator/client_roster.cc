@@ -36,6 +36,9 @@ Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat, Peer via) {
 void ClientRoster::Check(Peer from, const pb::ClientBeat& beat) const {
   const pb::WorkerBeat& worker = beat.worker();
   if (!IsSession(from)) throw InvalidArgument("a node cannot be a client");
+  if (const Client* client = Find(from); client != nullptr && client->refused) {
+    throw InvalidArgument("it keeps naming a step or an upload that it has not staged");
+  }
   if (beat.has_worker() && (worker.name().empty() || worker.name().size() > kMaxNameBytes)) {
     throw InvalidArgument(fmt::format("a worker needs a name of 1 to {} bytes", kMaxNameBytes));
   }
@@ -67,7 +70,7 @@ void ClientRoster::OnDisconnect(Peer peer) {
   Client* client = Find(peer);
   if (client == nullptr) return;
   client->hung_up = true;
-  if (IsMember(*client)) return;
+  if (IsMember(*client) || client->refused) return;
   if (client->beat.sequence() == 0 || client->beat.worker().has_join_replacing()) return;
   Erase(*client);
 }
@@ -79,6 +82,17 @@ void ClientRoster::DropSilent() {
     Client& client = *clients_[position];
     if (client.heard <= expired && !IsMember(client)) Erase(client);
   }
+}
+
+void ClientRoster::Refuse(uint64_t source) {
+  const pb::WorkerRecord* worker = IsSession(source) ? nullptr : ledger_.FindLive(source);
+  Client* client = Find(worker != nullptr ? worker->session() : source);
+  if (client == nullptr || std::exchange(client->refused, true)) return;
+  host_.Log(fmt::format("session {:x} is refused: it keeps naming a slice that it has not staged",
+                        client->peer));
+  client->beat.clear_commands();
+  if (client->beat.has_worker()) client->beat.mutable_worker()->clear_ready();
+  Recount(*client);
 }
 
 bool ClientRoster::IsMember(const Client& client) const {

@@ -28,6 +28,7 @@ struct Client {
   pb::ClientBeat beat;  // The latest.
   Time heard;
   bool hung_up = false;
+  bool refused = false;
   std::optional<Time> heard_directly;
   Peer via = 0;  // The standby that passes its messages on, while it hears none from here.
   Time viewed;
@@ -106,6 +107,9 @@ class ClientRoster {
   Client* OnBeat(Sender from, pb::ClientBeat beat, Peer via = 0);
   void OnDisconnect(Peer peer);
   void DropSilent();
+  // That member or session would have every round abandoned. It is not heard any more, and so is
+  // declared dead and forgotten like a silent one.
+  void Refuse(uint64_t source);
 
   // Readys gathered under an older placement are void.
   void RequireReceiptsFrom(Stamp epoch);

@@ -22,6 +22,7 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
   round_trip_ = replicas_.LongestRoundTrip();
   some_are_well_ = false;
   relayed_ = 0;
+  complainers_ = 0;
   std::vector<const Client*> workers;
   for (const auto& client : clients.all()) {
     const pb::ClientBeat& beat = client->beat;
@@ -31,6 +32,7 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
     if (!beat.has_worker() || !clients.IsPresent(*client)) continue;
     workers.push_back(client.get());
     if (client->via != 0) ++relayed_;
+    if (complains) ++complainers_;
     // One that is out of items may be parked, and would still take over those of a cut worker.
     const bool would_work = clients.WorkerOf(*client) != nullptr ||
                             beat.worker().activity() == pb::WorkerBeat::OUT_OF_ITEMS;

@@ -22,6 +22,8 @@ class Complaints {
   // Whether the worker cannot reach a shard, though some live worker reaches all, and no other
   // primary would help.
   bool IsCutOff(const Client& client) const;
+  // Whether there are workers, and each has a shard that it cannot reach.
+  bool AllComplain() const { return workers_ > 0 && complainers_ == workers_; }
   // Whether complaints may still be about an outage that has ended.
   bool MayBeStale() const;
 
@@ -47,6 +49,7 @@ class Complaints {
   const Primaries& primaries_;
   std::vector<Reach> shards_;
   int64_t workers_ = 0;
+  int64_t complainers_ = 0;
   int64_t relayed_ = 0;  // Workers that reach this coordinator only through a standby.
   bool some_are_well_ = false;
   Duration round_trip_{};

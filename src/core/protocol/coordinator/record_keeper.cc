@@ -147,6 +147,21 @@ void RecordKeeper::Commit(Version version, RoundId round) {
   WriteIfDue();
 }
 
+bool RecordKeeper::IsDrained(const std::string& server) const {
+  return std::ranges::count(slot_map_.drained(), server) > 0;
+}
+
+void RecordKeeper::SetDrained(const std::string& server, bool drained) {
+  if (IsDrained(server) == drained) return;
+  auto& names = *slot_map_.mutable_drained();
+  if (drained) {
+    *names.Add() = server;
+  } else {
+    names.erase(std::ranges::find(names, server));
+  }
+  slot_map_.set_stamp(std::max(slot_map_.stamp(), FirstStampOf(record_.generation())) + 1);
+}
+
 void RecordKeeper::Assign(Assignments assignments) {
   const std::string before = slot_map_.SerializeAsString();
   *slot_map_.mutable_assignments() = std::move(assignments);

@@ -48,6 +48,8 @@ class RecordKeeper {
   // What the holder's next write will say. Done once record() shows it.
   const Assignments& assignments() const { return slot_map_.assignments(); }
   void Assign(Assignments assignments);
+  bool IsDrained(const std::string& server) const;
+  void SetDrained(const std::string& server, bool drained);
   // Puts back a later slot map, which etcd has forgotten.
   void Reinstate(pb::SlotMap slot_map) { slot_map_ = std::move(slot_map); }
   bool SlotMapIsRecorded() const { return slot_map_.stamp() == record_.slot_map().stamp(); }

@@ -86,9 +86,10 @@ void RoundTracker::ReviewProgress(uint32_t index) {
     if (roster_.Serving(slot) && !HasRound(slot)) progress += slot.beat.progress();
   }
   Shard& shard = shards_[index];
-  if (std::exchange(shard.progress, progress) == progress) return;
+  const uint64_t before = std::exchange(shard.progress, progress);
+  if (before == progress) return;
   shard.moved_at = host_.Now();
-  moved_at_ = host_.Now();
+  if (before != 0 && progress > before) moved_at_ = host_.Now();
 }
 
 bool RoundTracker::HasRound(const ReplicaRoster::Slot& slot) const {

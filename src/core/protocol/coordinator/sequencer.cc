@@ -36,6 +36,7 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       watch_(host, tip_, clients_, roster, director_.primaries()),
       quorum_(host, tip_, clients_, keeper.generation()),
       announcer_(host, keeper, director_, tip_, clients_, watch_, quorum_),
+      steps_committed_at_(host.Now()),
       unavailable_at_(host.Now()) {
   event_log_.Note("coordinator",
                   fmt::format("{} is active, in generation {}", config.name, keeper.generation()));
@@ -52,6 +53,10 @@ void Sequencer::OnClientBeat(Sender from, pb::ClientBeat beat, Peer via) {
 }
 
 void Sequencer::OnReplicaBeat(ReplicaRoster::Position at) {
+  const pb::ReplicaBeat& beat = roster_.slot(at).beat;
+  if (beat.withheld_by() != 0 && sealed_ && beat.missing_round() == sealed_->round()) {
+    clients_.Refuse(beat.withheld_by());
+  }
   director_.OnBeat(at);
   Advance();
   if (at.shard == 0) announcer_.AnswerBarriers();
@@ -158,7 +163,10 @@ void Sequencer::SealIfDue() {
 
 void Sequencer::FollowSealedRound() {
   // Once the swap is asked for, the round's fate is etcd's to tell.
-  if (sealed_ && !swapping_ && !director_.round().open()) sealed_.reset();
+  if (sealed_ && !swapping_ && !director_.round().open()) {
+    sealed_.reset();
+    abandoned_at_ = host_.Now();
+  }
   if (sealed_ && !swapping_ && director_.round().Prepared()) {
     swapping_ = true;
     const pb::SlotMap& logged =
@@ -175,7 +183,11 @@ void Sequencer::FollowSealedRound() {
 
 // A replica that has yet to apply the round holds a read of it until it has.
 void Sequencer::Commit(const pb::Manifest& manifest) {
-  if (!manifest.steps().empty()) last_round_ = host_.Now() - sealed_at_;
+  if (!manifest.steps().empty()) {
+    last_round_ = host_.Now() - sealed_at_;
+    steps_committed_at_ = host_.Now();
+  }
+  if (std::exchange(abandoned_at_, std::nullopt)) first_sealed_at_ = host_.Now();
   savings_.OnCommit(manifest);
   freshness_.OnCommit(tip_, manifest);
   const RoundEffect effect = tip_.Apply(manifest, director_.round().Squares());
@@ -211,6 +223,10 @@ void Sequencer::Seal() {
     ready_since_.reset();
   }
   sealed_at_ = host_.Now();
+  if (!IsRetrying()) {
+    abandoned_at_.reset();
+    first_sealed_at_ = sealed_at_;
+  }
   director_.Prepare(sealed_.emplace(std::move(manifest)));
 }
 
@@ -281,6 +297,17 @@ bool Sequencer::RoundOutlasts(Time since, Duration limit) const {
   return (sealed_ || Unapplied() > 0) && host_.Now() - since > limit;
 }
 
+bool Sequencer::IsRetrying() const {
+  return abandoned_at_ && (sealed_ || host_.Now() - *abandoned_at_ < kStuckRound);
+}
+
+// A round on a full link is slow, but it moves. One that takes an abandoned one's place has not
+// moved by that.
+bool Sequencer::RoundsAreStuck() const {
+  const Time moved_at = std::max(first_sealed_at_, director_.round().moved_at());
+  return (sealed_ || Unapplied() > 0 || IsRetrying()) && host_.Now() - moved_at > kStuckRound;
+}
+
 bool Sequencer::Stranded() const {
   return !has_committed_ && !swapping_ && host_.Now() - unavailable_at_ > kStrandedAfter;
 }
@@ -306,11 +333,13 @@ void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status)
   status.set_waiting_for(WaitingFor());
   status.set_quorum(quorum_.size());
   if (const auto share = freshness_.share()) status.set_fresh_share(*share);
-  // A round on a full link is slow, but it moves.
-  const Time moved_at = std::max(sealed_at_, director_.round().moved_at());
-  status.set_can_commit(has_committed_ && !HasFault() && !RoundOutlasts(moved_at, kStuckRound));
-  if (!status.can_commit() && status.waiting_for().empty())
-    status.set_waiting_for("the replicas to finish a round");
+  const bool shut_out =
+      watch_.complaints().AllComplain() && host_.Now() - steps_committed_at_ > kStuckRound;
+  status.set_can_commit(has_committed_ && !HasFault() && !RoundsAreStuck() && !shut_out);
+  if (!status.can_commit() && status.waiting_for().empty()) {
+    status.set_waiting_for(shut_out ? "a route from any worker to every shard"
+                                    : "the replicas to finish a round");
+  }
   if (request.events()) *status.mutable_events() = state.events();
   for (std::string& warning : director_.Warnings()) status.add_warnings(std::move(warning));
   for (std::string& warning : watch_.complaints().Warnings())
@@ -322,6 +351,9 @@ void Sequencer::FillStatus(const pb::StatusRequest& request, pb::Status& status)
   for (pb::Status::Replica& replica : *status.mutable_replicas()) {
     const auto at = roster_.Find(PeerOfNode(replica.node().name())).value();
     replica.set_primary(director_.primaries().of(at.shard) == at.index);
+  }
+  for (pb::Status::Replica& spare : *status.mutable_spares()) {
+    spare.set_drained(keeper_.IsDrained(spare.node().name()));
   }
   for (int i = 0; i < state.workers_size(); ++i) {
     watch_.FillStatus(state.workers(i), *status.mutable_workers(i));

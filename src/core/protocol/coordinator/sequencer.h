@@ -56,6 +56,8 @@ class Sequencer {
   bool HasFault() const;
   // Whether a round is in flight, and `limit` has passed since that time.
   bool RoundOutlasts(Time since, Duration limit) const;
+  bool IsRetrying() const;
+  bool RoundsAreStuck() const;
   std::string WaitingFor() const;
 
   const CoordinatorConfig& config_;
@@ -86,7 +88,10 @@ class Sequencer {
 
   std::optional<Time> ready_since_;
   Time sealed_at_;
-  Duration last_round_{};  // From the seal to the commit, of the last with steps.
+  Duration last_round_{};             // From the seal to the commit, of the last with steps.
+  Time first_sealed_at_;              // Of the rounds that have taken each other's place.
+  std::optional<Time> abandoned_at_;  // The last of those, unless one has committed since.
+  Time steps_committed_at_;
   Time unavailable_at_;
   Time instalment_at_;
   Time next_review_;

@@ -48,6 +48,10 @@ std::string SlotPlanner::OnRequest(const pb::MoveRequest& request) {
     if (std::string refusal = Plan(*at, request, plan); !refusal.empty()) return refusal;
   }
   Adopt(std::move(plan), request.author() + " asked for it");
+  for (const std::string& name : request.vacate()) {
+    const bool is_server = roster_.Find(PeerOfNode(name)) || roster_.spares().contains(name);
+    if (request.drain() && is_server) keeper_.SetDrained(name, true);
+  }
   return "";
 }
 
@@ -93,9 +97,12 @@ std::string SlotPlanner::Plan(Position at, const pb::MoveRequest& request,
 
 const SlotPlanner::Spare* SlotPlanner::BestSpare(Position at, const pb::MoveRequest& request,
                                                  const Assignments& plan) const {
-  // One that once held this shard has most of the data, and is of no use to another.
+  // One that was drained may be about to be switched off. Any other that once held this shard has
+  // most of the data, and is of no use to another.
   const auto cost = [&](const Spare& spare) {
-    return std::tuple(Crowding(at, spare.node), !spare.shard.has_value());
+    const auto [host, zone] = Crowding(at, spare.node);
+    return std::tuple(IsDecisive(host), IsDecisive(zone), keeper_.IsDrained(spare.node.name()),
+                      host, zone, !spare.shard.has_value());
   };
   const Spare* best = nullptr;
   for (const auto& [name, spare] : roster_.spares()) {
@@ -248,7 +255,10 @@ void SlotPlanner::Promote(uint32_t shard, const pb::SlotMap& logged) {
   newcomer->set_stage(pb::Assignment::ASSIGNED);
   const std::string& leaver = roster_.slot({shard, newcomer->index()}).node.name();
   if (pb::Assignment* entry = FindByNode(plan, leaver)) entry->set_stage(pb::Assignment::RESERVE);
-  Note(fmt::format("shard {}: {} has replaced {}", shard, newcomer->node().name(), leaver));
+  const std::string& name = newcomer->node().name();
+  Note(fmt::format("shard {}: {} has replaced {}{}", shard, name, leaver,
+                   keeper_.IsDrained(name) ? ", though it was drained earlier" : ""));
+  keeper_.SetDrained(name, false);
   keeper_.Assign(std::move(plan));
 }
 

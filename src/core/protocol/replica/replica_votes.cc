@@ -178,6 +178,7 @@ pb::ReplicaBeat Replica::Report() const {
   }
   beat.set_sealing_round(sealing_);
   beat.set_missing_round(missing_);
+  if (const auto key = staging_area_.Withheld()) beat.set_withheld_by(key->first);
   beat.set_received_round(received_.id);
   beat.set_received_bytes(received_.bytes);
   beat.set_intake_micros(dispatcher_.IntakeTime() / 1us);

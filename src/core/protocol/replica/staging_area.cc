@@ -38,6 +38,7 @@ bool StagingArea::PutsOff(const pb::Stage& stage) const {
 }
 
 bool StagingArea::Add(const pb::Stage& stage, Payload slice) {
+  if (lack_.key == KeyOf(stage)) lack_.rounds = 0;
   const Key key = KeyOf(stage);
   // Each step may also give its name to a sum.
   const auto first = staged_.lower_bound({key.first, std::numeric_limits<int64_t>::min()});
@@ -137,6 +138,9 @@ bool StagingArea::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
   if (has_steps) sum_.RestrictTo(keys);
   DropLost();
   const auto is_usable = [&](Key key) {
+    if (!staged_.contains(key) && lack_.last_round != manifest.round()) {
+      lack_ = {key, manifest.round(), lack_.key == key ? lack_.rounds + 1 : 1};
+    }
     return staged_.contains(key) && reshaped_at_ >= manifest.reshaped_at();
   };
   if (!std::ranges::all_of(keys, is_usable)) return false;
@@ -169,6 +173,12 @@ bool StagingArea::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
               deliver);
   SumNamed();
   return true;
+}
+
+std::optional<StagingKey> StagingArea::Withheld() const {
+  constexpr int kRoundsToBeSure = 8;
+  const bool sure = lack_.rounds >= kRoundsToBeSure && lack_.last_round == last_sealed_;
+  return sure ? std::optional(lack_.key) : std::nullopt;
 }
 
 std::shared_ptr<const DeltaTraits> StagingArea::Traits() {

@@ -46,6 +46,9 @@ class StagingArea {
   void SumAhead(const pb::Instalment& instalment);
   // False if a slice of the manifest is not here. Otherwise `done` gets the round, later.
   bool Seal(const pb::Manifest& manifest, Bytes manifest_bytes, std::function<void(RoundPtr)> done);
+  // A slice that round after round has named, though its sender has not staged it in between. One
+  // that is merely lost is staged again.
+  std::optional<StagingKey> Withheld() const;
   void ForgetSum();
   // Call when the ledger has changed, and now and then.
   void DropSettled();
@@ -99,6 +102,11 @@ class StagingArea {
   RoundId last_summed_ = 0;  // With steps.
   RoundId last_sealed_ = 0;  // Or asked for.
   RoundId retried_ = 0;      // The last that took the place of an abandoned one.
+  struct Lack {
+    Key key;
+    RoundId last_round = 0;
+    int rounds = 0;
+  } lack_;
   RoundId named_after_ = 0;
   std::vector<Key> named_;  // By instalments for the round after that, and not yet summed.
 };
