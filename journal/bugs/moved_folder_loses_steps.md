@@ -6,7 +6,7 @@
 
 **Fix.** After each sync of its log a replica checks that the file still has a name, and stops before it votes if not. Nodes run in the job's folder, so the new folder's pid files lead to processes whose own folder is deleted, which tells a move from a copy. `up` and `down` then refuse, and `down --force` ends the old nodes and says what may be lost.
 
-Steps that are saved after `mv` has copied the log and before it deletes it are not in the new folder. Until the deletion, a move cannot be told from a backup, and after it the files are gone. That loss is now reported and needs consent, as long as one of the old processes lives.
+Steps that are saved after `mv` has copied the log and before it deletes it are not in the new folder. Until the deletion, a move cannot be told from a backup, and after it the files are gone. That loss is now reported and needs consent, as long as one of the old processes lives. It is still open, as `steps_during_move_are_lost.py` shows. A cure would have replicas keep every file open and stay alive, for `down` to copy from.
 
 **Cost.** One `fstat` for each sync of the log.
 

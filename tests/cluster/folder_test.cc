@@ -1,4 +1,6 @@
 // What becomes of a job whose folder is copied, moved or renamed.
+#include <csignal>
+
 #include "cluster/cli_test.h"
 #include "runtime/config/files.h"
 
@@ -157,10 +159,17 @@ TEST_F(Folder, AJobThatIsMovedAwayAsItRunsSavesNothingMoreAndGoesOnOnlyIfForced)
   Must(job(), {"up", "--shards", "1"});
   Must(job(), {"credentials", scratch() / "operator", "--operator"});
   Add(job(), 1);
-  Process coordinator = LocalCluster::Open(job(), {.owned = false}).Find("coordinator0").value();
+  const LocalCluster nodes = LocalCluster::Open(job(), {.owned = false});
+  Process coordinator = nodes.Find("coordinator0").value();
   const fs::path moved = scratch() / "moved";
-  RunToEnd({"cp", "-a", job(), moved});
+  std::vector<Process> paused;  // So that no file is torn in the copy.
+  for (const LocalNode& node : nodes.nodes()) {
+    paused.emplace_back(nodes.Find(node.name).value()).Signal(SIGSTOP);
+  }
+  ASSERT_TRUE(Eventually([&] { return std::ranges::all_of(paused, &Process::Paused); }));
+  Copy(job(), "moved");
   fs::remove_all(job());
+  for (const Process& process : paused) process.Signal(SIGCONT);
 
   EXPECT_NE(Run(scratch() / "operator", {"mode", "async", "--timeout", "1"}).exit_code, 0);
   for (const char* command : {"up", "down"}) {

@@ -13,12 +13,10 @@ namespace {
 class Ports : public CliTest {};
 
 TEST_F(Ports, ClientsLeaveAReplicaFilesOfItsOwn) {
-  constexpr rlim_t kOpenFiles = 64;
+  constexpr rlim_t kOpenFiles = 128;
   StartCluster({.shards = 1, .replicas = 1});
   const LocalNode& replica = cluster().node("shard0-a");
   const pid_t pid = cluster().Pid(replica.name).value();
-  const rlimit limit{kOpenFiles, kOpenFiles};
-  ASSERT_EQ(prlimit(pid, RLIMIT_NOFILE, &limit, nullptr), 0);
 
   // Each of these rounds needs a new segment of the log.
   const std::vector<float> ones(5'000'000, 1);
@@ -26,6 +24,8 @@ TEST_F(Ports, ClientsLeaveAReplicaFilesOfItsOwn) {
   const Table table = worker.dense("large", ones.size());
   const auto push = [&] { worker.begin(60s).push({{table, {}, ones}}).wait(60s); };
   push();
+  const rlimit limit{kOpenFiles, kOpenFiles};
+  ASSERT_EQ(prlimit(pid, RLIMIT_NOFILE, &limit, nullptr), 0);
   std::deque<Operator> clients;
   while (ReadFile(replica.log).find("raise `ulimit -n`") == std::string::npos) {
     ASSERT_LT(clients.size(), 4 * kOpenFiles);

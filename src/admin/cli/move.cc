@@ -26,6 +26,7 @@ int Move(const MoveOptions& options, bool one_replica) {
   request.set_author(Author());
   request.set_drain(!one_replica);
 
+  const pb::Status before = reporter.connection().FetchStatus(FromSeconds(options.timeout));
   std::vector<std::string> vacated;
   Vacate(reporter.connection(), request, FromSeconds(options.timeout),
          [&](const std::string& name) {
@@ -34,7 +35,7 @@ int Move(const MoveOptions& options, bool one_replica) {
          });
   const pb::Status after = reporter.connection().FetchStatus(FromSeconds(options.timeout));
   std::vector<std::string> refilled;
-  for (const pb::Status::Replica& spare : report.status.spares()) {
+  for (const pb::Status::Replica& spare : before.spares()) {
     const std::string& name = spare.node().name();
     if (spare.drained() && FindAssigned(after, name) != nullptr) refilled.push_back(name);
   }

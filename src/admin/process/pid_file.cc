@@ -75,7 +75,8 @@ std::vector<Process> LeftBehind(const Job& job) {
   std::vector<Process> processes;
   for (const std::string& name : NamesWithPidFiles(job)) {
     const auto [process, of_this_folder] = Read(PidFile(job, name));
-    if (process && !of_this_folder && process->HasLostItsFolder()) processes.push_back(*process);
+    if (!process || of_this_folder) continue;
+    if (process->HasLostItsFolder(job.file.filename())) processes.push_back(*process);
   }
   return processes;
 }

@@ -177,9 +177,10 @@ bool Process::Paused() const {
   return !stat.empty() && stat[0] == "T";
 }
 
-bool Process::HasLostItsFolder() const {
+bool Process::HasLostItsFolder(const fs::path& file_name) const {
+  const fs::path own = fmt::format("/proc/{}", pid_);
   std::error_code gone;
-  return fs::hard_link_count(fmt::format("/proc/{}/cwd", pid_), gone) == 0;
+  return hard_link_count(own / "fd/1", gone) == 0 && !exists(own / "cwd" / file_name, gone);
 }
 
 std::vector<std::string> Process::Arguments() const {

@@ -45,8 +45,8 @@ class Process {
 
   bool Running() { return !WaitFor(0s); }
   bool Paused() const;
-  // Whether the folder that it runs in has been deleted.
-  bool HasLostItsFolder() const;
+  // Whether its log is deleted, and the folder that it runs in has no such file.
+  bool HasLostItsFolder(const std::filesystem::path& file_name) const;
   std::vector<std::string> Arguments() const;
   void Signal(int signal) const;
   // True once it has ended.

@@ -4,8 +4,6 @@ copy of the folder starts with no warning from the older data. The control leave
 before the `down`: `down` then reports the loss, and the copy is refused.
 """
 
-# Open: expected to fail.
-
 import json
 import os
 import signal

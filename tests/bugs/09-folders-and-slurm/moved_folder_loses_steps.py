@@ -4,8 +4,6 @@ down and its data kept though every node still runs, and `up` starts from the ol
 control moves the folder within one file system. Needs root, for its mounts.
 """
 
-# Open: expected to fail.
-
 import os
 import subprocess
 import sys

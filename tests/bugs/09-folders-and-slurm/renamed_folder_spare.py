@@ -4,8 +4,6 @@ folder. Deleting that other job then loses the first one's steps. (With nothing 
 spare exits instead.) The control stops the job for the rename.
 """
 
-# Open: expected to fail.
-
 import os
 import shutil
 import subprocess

@@ -5,7 +5,6 @@
 # name.
 # shellcheck disable=SC2317  # Conditions are called by name.
 
-# Open: expected to fail.
 
 work=$(mktemp -d) && cd "$work" || exit 2
 [[ ${1:-} == --control ]] && second=other || second=job

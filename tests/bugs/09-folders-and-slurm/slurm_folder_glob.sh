@@ -4,7 +4,6 @@
 # without brackets.
 # shellcheck disable=SC2317  # Conditions are called by name.
 
-# Open: expected to fail.
 
 script=$(realpath -e "deploy/slurm/paceline.sbatch") || exit 2
 [[ ${1:-} == --control ]] && folder='ads-lr=0.1' || folder='ads[lr=0.1]'

@@ -4,7 +4,6 @@
 # steps are gone. The control uses `--durability disk`.
 # shellcheck disable=SC2317  # Conditions are called by name.
 
-# Open: expected to fail.
 
 script=$(realpath -e "deploy/slurm/paceline.sbatch") || exit 2
 [[ ${1:-} == --control ]] && durability=disk || durability=memory

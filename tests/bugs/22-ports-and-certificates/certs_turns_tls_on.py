@@ -4,8 +4,6 @@ also turns TLS on. The operator's folder then cannot reach the running job, and 
 restarts is shut out, so the job stops. The control does the same on a job that has TLS.
 """
 
-# Open: expected to fail.
-
 import time
 
 from rig import CLI, Rig, sh

@@ -4,7 +4,6 @@
 # success. Running nodes take that certificate up, and nobody can connect any more. The control puts the new
 # authority first in the file.
 
-# Open: expected to fail.
 
 work=$(mktemp -d) && cd "$work" || exit 2
 trap 'paceline down --job job &>/dev/null; rm -rf "$work"' EXIT

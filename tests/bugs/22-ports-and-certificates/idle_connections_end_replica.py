@@ -3,8 +3,6 @@ take all of a replica's descriptors. Its next log segment cannot be opened, so i
 opens none.
 """
 
-# Open: expected to fail.
-
 import json
 import resource
 import socket

@@ -4,8 +4,6 @@ round is then abandoned, also long after the sender has gone, and `status` goes 
 job can commit. The control sends the same message with an epoch of 0.
 """
 
-# Open: expected to fail.
-
 import hmac
 import json
 import os

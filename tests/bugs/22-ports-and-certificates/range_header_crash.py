@@ -3,8 +3,6 @@ that was started under `ulimit -s unlimited`, as is usual on compute clusters. S
 a job in memory, it loses every acknowledged step.
 """
 
-# Open: expected to fail.
-
 import json
 import resource
 import socket

@@ -6,8 +6,6 @@ off altogether. With --all, their ports are closed to workers too, and the flag 
 
 # Variants: --all
 
-# Open: expected to fail.
-
 import sys
 import time
 

@@ -4,8 +4,6 @@ on" for a second one, and restarting that host stops the job until the first ret
 run. The control asks with the job's own folder, which says No.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import time
 

@@ -4,8 +4,6 @@ though each printed "No shard depends on HOST now". A majority of the shard is t
 hosts. The control stops each host's replica right after its drain.
 """
 
-# Open: expected to fail.
-
 import re
 import time
 from pathlib import Path

@@ -3,8 +3,6 @@ job is down while that node runs on, and every later `up` fails, until somebody 
 process. The control interrupts `up` after it has started every node.
 """
 
-# Open: expected to fail.
-
 import glob
 import os
 import random

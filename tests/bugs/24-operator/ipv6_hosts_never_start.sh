@@ -3,7 +3,6 @@
 # has a letter in it, the hosts cannot ask each other about etcd, so it never starts, and nor does the job.
 # The control uses addresses of digits only.
 
-# Open: expected to fail.
 
 mount -t tmpfs none /run && cd /run && ip link set lo up || exit 2
 [[ ${1:-} == --control ]] && prefix=2001:2 || prefix=2001:db8

@@ -4,7 +4,6 @@
 # stay taken and their data is not deleted. The control kills no node.
 # shellcheck disable=SC2317  # Conditions are called by name.
 
-# Open: expected to fail.
 
 script=$(realpath -e "deploy/slurm/paceline.sbatch") || exit 2
 PATH=$PATH:/usr/sbin:/sbin

@@ -3,8 +3,6 @@ forked a child which is still alive, such as a data loader's or a pool's, the cl
 running after the kill for as long as the child does. With --control there is no child.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import subprocess
