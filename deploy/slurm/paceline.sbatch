@@ -84,8 +84,9 @@ finish() {
 }
 trap finish EXIT
 
-if (cd "$checkpoints" && compgen -G 'checkpoint-*[0-9]') &>/dev/null; then
-  paceline restore "$checkpoints" --timeout 300
+# By name, since the runs so far may have trained nothing.
+if newest=$(cd "$checkpoints" 2>/dev/null && compgen -G 'checkpoint-*[0-9]' | sort -V | tail -n 1); then
+  paceline restore "$checkpoints/$newest" --timeout 300
 fi
 paceline set --timeout 300 >/dev/null # Returns once the job is up.
 save() { paceline checkpoint "$checkpoints" --keep 3; }

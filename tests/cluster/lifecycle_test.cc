@@ -41,6 +41,28 @@ TEST_F(Up, TheCheckpointIntervalOfARunningJobCanBeChanged) {
   }));
   Succeed({"up", "--checkpoint-every", "0"});
   EXPECT_FALSE(nodes.Pid("_checkpointer"));
+  EXPECT_THAT(Succeed({"status"}), testing::Not(HasSubstr("no checkpoints")));
+
+  Succeed({"up", "--checkpoint-every", "3600"});
+  nodes.Find("_checkpointer").value().Kill();
+  EXPECT_TRUE(Eventually([&] {
+    return Json({"status"})["warnings"].dump().find("no checkpoints") != std::string::npos;
+  }));
+}
+
+TEST_F(Up, ASeriesOfAnEmptyJobIsNotTakenForAModel) {
+  const fs::path series = scratch() / "series";
+  const fs::path empty = scratch() / "empty";
+  Succeed({"up", "--shards", "1"});
+  Succeed({"checkpoint", series, "--keep", "3"});
+  Succeed({"checkpoint", empty});
+  ExpectRefusal({"restore", series}, "no tables and no steps");
+  PushOne();
+  Succeed({"checkpoint", series, "--keep", "3"});
+  fs::rename(empty, series / "checkpoint-000003");
+  PushOne();
+  Succeed({"restore", series, "--replace"});
+  ExpectCount(1);
 }
 
 TEST_F(Up, StartsOnlyWhatIsMissingAndOnlyOnce) {

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include "admin/checkpoint/take.h"
@@ -80,6 +81,19 @@ void RemoveDraftsBelow(const fs::path& series, uint64_t oldest_kept) {
 }
 
 }  // namespace
+
+fs::path NewestWithModel(const fs::path& folder) {
+  const std::vector<uint64_t> numbers = NumbersIn(folder);
+  if (numbers.empty()) return folder;
+  for (const uint64_t number : std::views::reverse(numbers)) {
+    const Checkpoint checkpoint(PathOf(folder, number));
+    if (!checkpoint.catalog().empty() || checkpoint.next_clock() > 0) return checkpoint.folder();
+  }
+  throw InvalidArgument(fmt::format(
+      "every checkpoint in {} is of a job with no tables and no steps. If that job was to be "
+      "restored from another, use the other's checkpoints. To use an empty one, name it: {}",
+      folder.string(), PathOf(folder, numbers.back()).string()));
+}
 
 Checkpoint AddToSeries(const JobAccess& access, const fs::path& series, size_t keep) {
   if (Checkpoint::IsAt(series)) {

@@ -9,6 +9,11 @@
 
 namespace paceline {
 
+// What to restore or export, if `folder` is a series: its newest that is not of an empty job, as
+// one is before its own restore. Throws InvalidArgument if all are. Any other folder stands for
+// itself.
+std::filesystem::path NewestWithModel(const std::filesystem::path& folder);
+
 // Takes the series' next checkpoint, and only then removes the oldest beyond `keep`. Those
 // that hold steps which the job has lost are set aside.
 Checkpoint AddToSeries(const JobAccess& access, const std::filesystem::path& series, size_t keep);

@@ -5,6 +5,8 @@
 #include "admin/checkpoint/take.h"
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
+#include "client/operator.h"
+#include "core/protocol/ledger/describe.h"
 #include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/pass_parts.h"
 #include "runtime/config/job.h"
@@ -24,6 +26,7 @@ struct Options : ActionOptions {
 };
 
 constexpr size_t kKeptByDefault = 3;
+constexpr Duration kBetweenLooks = 1s;
 
 void Report(const Options& options, std::string_view verb, const Checkpoint& checkpoint,
             const UndoneFiles& undone = {}) {
@@ -48,14 +51,28 @@ void Report(const Options& options, std::string_view verb, const Checkpoint& che
   }
 }
 
+// The version at which a restore or a rollback last finished, as far as the job tells now.
+Version LastRestore(const std::string& job, std::optional<Operator>& connection) {
+  Version version = 0;
+  try {
+    if (!connection) connection.emplace(job);
+    for (const pb::Event& event : connection->FetchEvents(kBetweenLooks)) {
+      if (event.kind() == "restore" && event.text().ends_with(kRestoreFinished))
+        version = event.version();
+    }
+  } catch (const Error&) {
+    connection.reset();  // The next checkpoint reports what is wrong.
+  }
+  return version;
+}
+
 // False if the checkpoint at exit failed.
 bool SaveOnSchedule(const Options& options) {
   LoadJob(options.job);  // Mistakes in the arguments end the command. Later failures do not.
   OpenFolder(options.path);
   BecomeNode("checkpoints");
-  const auto save = [&] {
+  const auto save = [&](size_t keep) {
     try {
-      const size_t keep = options.keep.value_or(kKeptByDefault);
       Report(options, "Saved", AddToSeries(options.access(), options.path, keep));
       return true;
     } catch (const std::exception& error) {
@@ -63,9 +80,21 @@ bool SaveOnSchedule(const Options& options) {
       return false;
     }
   };
-  save();
-  while (!WaitForStopSignal(FromSeconds(options.every))) save();
-  return !options.at_exit || save();
+  const size_t keep = options.keep.value_or(kKeptByDefault);
+  std::optional<Operator> connection;
+  Version restored_at = LastRestore(options.job, connection);
+  Time due = Time::clock::now();
+  do {
+    if (Time::clock::now() >= due) {
+      save(keep);
+      due = Time::clock::now() + FromSeconds(options.every);
+    } else if (const Version latest = LastRestore(options.job, connection); latest > restored_at) {
+      restored_at = latest;
+      // It removes none, since the operator may yet want to go back further.
+      save(std::numeric_limits<size_t>::max());
+    }
+  } while (!WaitForStopSignal(std::clamp<Duration>(due - Time::clock::now(), 0s, kBetweenLooks)));
+  return !options.at_exit || save(keep);
 }
 
 int Save(const Options& options) {
@@ -79,7 +108,7 @@ int Save(const Options& options) {
 }
 
 int Restore(const Options& options) {
-  const Checkpoint checkpoint = OpenCheckpoint(options.path);
+  const Checkpoint checkpoint = OpenCheckpoint(NewestWithModel(options.path));
   const UndoneFiles undone =
       RestoreCheckpoint(checkpoint, options.access(),
                         options.replace ? RestoreInto::kAnyJob : RestoreInto::kEmptyJob);

@@ -26,8 +26,8 @@ Exported Write(const Options& options) {
     return ExportAgain(ExportChain::Complete(options.from), options.path, options.since);
   }
   if (!options.from.empty()) {
-    return ExportCheckpoint(OpenCheckpoint(options.from[0]), options.path, options.since,
-                            options.averaged);
+    return ExportCheckpoint(OpenCheckpoint(NewestWithModel(options.from[0])), options.path,
+                            options.since, options.averaged);
   }
   if (options.job.empty()) {
     throw InvalidArgument("name a running job with --job, or a checkpoint with --from");

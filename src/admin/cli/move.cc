@@ -1,4 +1,6 @@
 // `move` and `drain`, which differ only in how they name the replicas to move.
+#include <fmt/ranges.h>
+
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
 #include "admin/status/maintenance.h"
@@ -21,7 +23,8 @@ int Move(const MoveOptions& options, bool one_replica) {
     throw InvalidArgument(fmt::format("no shard has a replica named '{}'", options.place));
   }
   pb::MoveRequest request;
-  for (const std::string& name : SelectNodes(report, {options.place})) request.add_vacate(name);
+  const std::set<std::string> named = SelectNodes(report, {options.place});
+  for (const std::string& name : named) request.add_vacate(name);
   request.set_to(options.to);
   request.set_author(Author());
   request.set_drain(!one_replica);
@@ -34,16 +37,30 @@ int Move(const MoveOptions& options, bool one_replica) {
            if (!options.json) fmt::print("{} has given up its slot\n", name);
          });
   const pb::Status after = reporter.connection().FetchStatus(FromSeconds(options.timeout));
+  if (!options.to.empty() && FindAssigned(after, options.to) == nullptr) {
+    throw InvalidArgument(
+        fmt::format("the slot of {} has gone to another spare than {}", options.place, options.to));
+  }
+  std::vector<std::string> staying;
+  for (const NodeReport& node : report.nodes) {
+    if (node.kind != NodeKind::kServer && named.contains(node.name)) staying.push_back(node.name);
+  }
   std::vector<std::string> refilled;
   for (const pb::Status::Replica& spare : before.spares()) {
     const std::string& name = spare.node().name();
     if (spare.drained() && FindAssigned(after, name) != nullptr) refilled.push_back(name);
   }
   if (options.json) {
-    PrintJson({{"vacated", vacated}, {"refilled", refilled}});
+    PrintJson({{"vacated", vacated}, {"refilled", refilled}, {"staying", staying}});
     return 0;
   }
   fmt::print("No shard depends on {} now.\n", options.place);
+  if (!staying.empty()) {
+    fmt::print(
+        "Still there: {}. Move coordinators and etcd's members before you retire it, and ask "
+        "`paceline can-stop {}` first.\n",
+        fmt::join(staying, ", "), options.place);
+  }
   for (const std::string& name : refilled) {
     fmt::print("{} was drained earlier, but holds a slot again.\n", name);
   }

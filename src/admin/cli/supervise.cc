@@ -5,6 +5,7 @@
 
 #include "admin/cli/command.h"
 #include "admin/local_cluster/local_cluster.h"
+#include "admin/process/pid_file.h"
 #include "admin/process/restart_pace.h"
 
 namespace paceline {
@@ -21,15 +22,32 @@ void Revive(LocalCluster& cluster, const LocalNode& node, RestartPace& pace) {
   }
 }
 
+// `command` is that of the last one that was seen running.
+void ReviveCheckpoints(LocalCluster& cluster, std::vector<std::string>& command,
+                       RestartPace& pace) {
+  try {
+    if (const std::optional<Process> running = cluster.Find(kCheckpointer)) {
+      if (auto arguments = running->Arguments(); !arguments.empty()) command = std::move(arguments);
+    } else if (!command.empty() && pace.IsDue()) {
+      pace.NoteStart();
+      cluster.ReviveCheckpoints(command);
+    }
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+  }
+}
+
 int Supervise(const std::string& job) {
   std::optional<LocalCluster> cluster;
   std::map<std::string, RestartPace> paces;
+  std::vector<std::string> checkpoint_command;
   while (std::filesystem::exists(job)) {
     // A relative path follows a rename of the folder.
     if (!cluster || cluster->job().file != std::filesystem::absolute(job)) {
       cluster.emplace(LocalCluster::Open(job, {.owned = false}));
     }
     for (const LocalNode& node : cluster->nodes()) Revive(*cluster, node, paces[node.name]);
+    ReviveCheckpoints(*cluster, checkpoint_command, paces[std::string(kCheckpointer)]);
     std::this_thread::sleep_for(RestartPace::kShortestPause);
   }
   return 0;

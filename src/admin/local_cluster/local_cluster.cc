@@ -24,10 +24,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// No node can have these names.
-constexpr std::string_view kSupervisor = "_supervisor";
-constexpr std::string_view kCheckpointer = "_checkpointer";
-
 constexpr std::string_view kMovedWhileRunning =
     "was moved to another file system while its job ran, and lacks any steps that were saved after "
     "its files were copied";
@@ -165,6 +161,12 @@ void LocalCluster::StartCheckpoints(Duration every) {
 void LocalCluster::StopCheckpoints() {
   const FolderLock lock(path());
   if (auto checkpointer = Find(kCheckpointer)) StopProcesses({&*checkpointer, 1}, SIGTERM);
+  remove(PidFile(job_, kCheckpointer));
+}
+
+void LocalCluster::ReviveCheckpoints(std::vector<std::string> command) {
+  const FolderLock lock(path());
+  if (exists(PidFile(job_, kCheckpointer))) StartCompanion(kCheckpointer, std::move(command));
 }
 
 // It runs in the job's folder, and so follows a rename.
@@ -213,6 +215,7 @@ std::string LocalCluster::Down(const DownOptions& options) {
     }
   }
   Kill(kSupervisor);
+  remove(PidFile(job_, kCheckpointer));
   StopAll(NodeKind::kServer, SIGTERM);
   // etcd has synced all that it answered, and on SIGTERM would wait seconds to hand over its lead.
   StopAll(NodeKind::kEtcd, SIGKILL);

@@ -72,6 +72,8 @@ class LocalCluster {
   // unless there is one already.
   void StartCheckpoints(Duration every);
   void StopCheckpoints();
+  // Runs that process's command again, if it has ended without being stopped.
+  void ReviveCheckpoints(std::vector<std::string> command);
   // Stops every node in good order. Without a log, it first has every replica save, and if one
   // cannot, it throws Error and leaves the job running. Returns why data may be lost, or nothing.
   std::string Down(const DownOptions& options = {});

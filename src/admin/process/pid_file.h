@@ -11,6 +11,10 @@
 
 namespace paceline {
 
+// No node can have these names. The checkpointer has a pid file for as long as it is meant to run.
+constexpr std::string_view kSupervisor = "_supervisor";
+constexpr std::string_view kCheckpointer = "_checkpointer";
+
 std::filesystem::path PidFile(const Job& job, std::string_view name);
 // Leaves no process that the file does not name, whether it fails or is interrupted.
 void SpawnWithPidFile(const Launch& launch, const std::filesystem::path& file);

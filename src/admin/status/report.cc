@@ -194,6 +194,12 @@ Report Reporter::Take() {
   AddEtcd(job_, etcd, report);
   NameAwaitedHosts(job_, report);
   for (NodeReport& node : report.nodes) AddProcess(node);
+  const std::filesystem::path checkpointer = PidFile(job_, kCheckpointer);
+  if (report.status.active() && exists(checkpointer) && !ReadPidFile(checkpointer)) {
+    report.status.add_warnings(
+        "no checkpoints are being saved, since that process has ended; `paceline up "
+        "--checkpoint-every SECONDS` starts it, and 0 does without");
+  }
   return report;
 }
 

@@ -11,6 +11,8 @@
 namespace paceline {
 namespace {
 
+constexpr int kMostBootsOfNewcomer = 2;  // A rolling restart must not end a move.
+
 pb::Assignment* FindByNode(Assignments& plan, const std::string& name) {
   const auto found = std::ranges::find_if(
       plan, [&](const pb::Assignment& entry) { return entry.node().name() == name; });
@@ -61,7 +63,11 @@ std::string SlotPlanner::Plan(Position at, const pb::MoveRequest& request,
   const std::string& name = holder.node.name();
   const pb::Assignment* recorded = NewcomerOf(keeper_.record().slot_map().assignments(), at.shard);
   if (const auto* newcomer = recorded != nullptr ? recorded : NewcomerOf(plan, at.shard)) {
-    if (newcomer->index() == at.index) return "";
+    if (newcomer->index() == at.index) {
+      const std::string& coming = newcomer->node().name();
+      if (request.to().empty() || request.to() == coming) return "";
+      return fmt::format("{} is already catching up to replace {}", coming, name);
+    }
     return fmt::format("shard {} moves one replica at a time, and {} is to take another slot",
                        at.shard, newcomer->node().name());
   }
@@ -101,8 +107,8 @@ const SlotPlanner::Spare* SlotPlanner::BestSpare(Position at, const pb::MoveRequ
   // most of the data, and is of no use to another.
   const auto cost = [&](const Spare& spare) {
     const auto [host, zone] = Crowding(at, spare.node);
-    return std::tuple(IsDecisive(host), IsDecisive(zone), keeper_.IsDrained(spare.node.name()),
-                      host, zone, !spare.shard.has_value());
+    return std::tuple(failed_.contains(spare.peer), IsDecisive(host), IsDecisive(zone),
+                      keeper_.IsDrained(spare.node.name()), host, zone, !spare.shard.has_value());
   };
   const Spare* best = nullptr;
   for (const auto& [name, spare] : roster_.spares()) {
@@ -206,26 +212,44 @@ std::vector<std::string> SlotPlanner::Warnings() const {
 }
 
 void SlotPlanner::Replace(Duration patience) {
-  std::map<Peer, Time> away_since;
+  std::map<Peer, Trouble> troubles;
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
     for (uint32_t index = 0; index < roster_.slots(shard).size(); ++index) {
       const ReplicaRoster::Slot& slot = roster_.slot({shard, index});
-      if (roster_.Reachable(slot)) continue;
-      const Time since = away_since_.try_emplace(slot.peer, host_.Now()).first->second;
-      away_since[slot.peer] = since;
-      if (host_.Now() - since < patience) continue;
+      const bool votes = index < roster_.voters();
+      if (votes && roster_.Serving(slot)) continue;
+      Trouble& trouble = troubles[slot.peer] = troubles_[slot.peer];
+      Watch(slot, patience, trouble);
+      const bool fails = !votes && trouble.boots > kMostBootsOfNewcomer;
+      const bool stays_away =
+          !roster_.Reachable(slot) && host_.Now() - *trouble.away_since >= patience;
+      if (!fails && !stays_away) continue;
       Assignments plan = keeper_.assignments();
-      if (index < roster_.voters()) {
+      if (votes) {
         Plan({shard, index}, {}, plan);
       } else if (pb::Assignment* newcomer = FindByNode(plan, slot.node.name());
                  newcomer != nullptr && newcomer->stage() == pb::Assignment::INCOMING) {
         newcomer->set_stage(pb::Assignment::RESERVE);
-        Note(fmt::format("shard {}: {} stays away, so its move is off", shard, slot.node.name()));
+        failed_.insert(slot.peer);
+        Note(fmt::format("shard {}: {} {}, so its move is off", shard, slot.node.name(),
+                         fails ? "keeps restarting" : "stays away"));
       }
       Adopt(std::move(plan), "that replica stays away");
     }
   }
-  away_since_ = std::move(away_since);
+  troubles_ = std::move(troubles);
+}
+
+// One that keeps dying is back for moments only, which must not start its time again.
+void SlotPlanner::Watch(const ReplicaRoster::Slot& slot, Duration patience,
+                        Trouble& trouble) const {
+  if (!roster_.Reachable(slot)) {
+    trouble.last_away = host_.Now();
+    if (!trouble.away_since) trouble.away_since = host_.Now();
+    return;
+  }
+  if (host_.Now() - trouble.last_away >= patience) trouble.away_since.reset();
+  if (std::exchange(trouble.boot, slot.beat.boot()) != slot.beat.boot()) ++trouble.boots;
 }
 
 void SlotPlanner::Adopt(Assignments plan, std::string_view why) {
@@ -259,6 +283,7 @@ void SlotPlanner::Promote(uint32_t shard, const pb::SlotMap& logged) {
   Note(fmt::format("shard {}: {} has replaced {}{}", shard, name, leaver,
                    keeper_.IsDrained(name) ? ", though it was drained earlier" : ""));
   keeper_.SetDrained(name, false);
+  failed_.erase(PeerOfNode(name));
   keeper_.Assign(std::move(plan));
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,13 @@ class SlotPlanner {
  private:
   using Position = ReplicaRoster::Position;
   using Spare = ReplicaRoster::Spare;
+  // Of a newcomer, or of a holder since it last served.
+  struct Trouble {
+    std::optional<Time> away_since;
+    Time last_away;
+    uint64_t boot = 0;
+    int boots = 0;
+  };
 
   std::string Plan(Position at, const pb::MoveRequest& request, Assignments& plan) const;
   const Spare* BestSpare(Position at, const pb::MoveRequest& request,
@@ -41,6 +49,7 @@ class SlotPlanner {
     return 2 * (others + 1) >= roster_.voters() && others > 0;
   }
   void Replace(Duration patience);
+  void Watch(const ReplicaRoster::Slot& slot, Duration patience, Trouble& trouble) const;
   void Spread(uint32_t shard, Duration patience);
   void Adopt(Assignments plan, std::string_view why);
   void Note(std::string text) { event_log_.Note("move", std::move(text)); }
@@ -49,7 +58,8 @@ class SlotPlanner {
   const ReplicaRoster& roster_;
   RecordKeeper& keeper_;
   EventLog& event_log_;
-  std::map<Peer, Time> away_since_;
+  std::map<Peer, Trouble> troubles_;
+  std::set<Peer> failed_;             // Spares whose moves were called off. Others are tried first.
   std::map<Peer, Time> spare_since_;  // Reachable ever since.
 };
 

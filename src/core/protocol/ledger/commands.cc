@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "core/protocol/ledger/describe.h"
 #include "core/protocol/ledger/fault.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/pins.h"
@@ -146,7 +147,7 @@ bool Ledger::ChangeTables(const pb::Command& command, pb::Outcome& outcome, Roun
     case pb::Command::kRestore:
       Restore(command.restore(), outcome, effect);
       if (command.restore().has_begin()) note("restore", DescribeBeginning(command.restore()));
-      if (command.restore().finish()) note("restore", "finished a restore");
+      if (command.restore().finish()) note("restore", kRestoreFinished);
       return !effect.cleared;
     default:
       throw InvalidArgument("unknown command");
