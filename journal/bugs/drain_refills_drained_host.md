@@ -4,8 +4,8 @@
 
 **Cause.** Nothing remembered a drain, and a former holder won ties.
 
-**Fix.** The slot map lists drained servers. One is chosen only if `--to` names it, or every other spare would leave the shard depending on one host or zone, or there is no other; the command and the events then say so. Forbidding them outright would break draining hosts in turn for repairs.
+**Fix.** The planner reads the slot map's list of servers that were drained or moved. One is chosen only if `--to` names it, or every other spare would leave the shard depending on one host or zone, or there is no other; the command then says so. Forbidding them outright would break draining hosts in turn for repairs.
 
-**Cost.** A field in the slot map, which earlier data lacks.
+**Cost.** A second move may use up a fresh spare where a former holder would have done.
 
 **Test.** `tests/bugs/24-operator/drain_refills_drained_host.py`, and `Maintenance.ADrainedServerIsTheLastResortForAnyCoordinator`.

@@ -55,6 +55,7 @@ void ThrowForUnseenDrops(Worker::State& worker) {
       if (pushed->drop_seen.exchange(true)) continue;
       const StepFate& fate = *pushed->fate;
       if (!fate.refusal.empty()) worker.ThrowRefused(fate.step.member, fate.refusal);
+      ThrowIfForgotten(fate);
       clocks.push_back(fate.step.clock);
     }
   });
@@ -75,6 +76,14 @@ void CheckName(std::string_view whose, std::string_view name) {
   }
 }
 
+void ThrowIfForgotten(const StepFate& fate) {
+  if (fate.state != StepFate::State::kUnknown) return;
+  throw Error(fmt::format(
+      "the job no longer knows whether the step at clock {} was saved: this worker was declared "
+      "dead, and its record has since been overwritten",
+      fate.step.clock));
+}
+
 Worker::State::State(const std::string& job, std::string_view name, const WorkerOptions& options)
     : driver(job, Role::kWorker, std::string(name), options),
       reader(driver),
@@ -88,9 +97,10 @@ void Worker::State::SettlePushes() {
   for (; !pending.empty(); pending.pop_front()) {
     const StepFate& fate = *pending.front()->fate;
     if (fate.state == StepFate::State::kPending) return;
-    if (fate.state != StepFate::State::kDropped || fate.rolled_back) continue;
+    if (fate.state == StepFate::State::kSaved || fate.rolled_back) continue;
     driver.Log(fmt::format(
-        "the step at clock {} was dropped: {}", fate.step.clock,
+        "the step at clock {} {} dropped: {}", fate.step.clock,
+        fate.state == StepFate::State::kDropped ? "was" : "may have been",
         fate.refusal.empty() ? "the worker was declared dead or replaced first" : fate.refusal));
     std::erase_if(dropped, [](const auto& pushed) { return pushed->drop_seen.load(); });
     dropped.push_back(pending.front());
@@ -157,6 +167,7 @@ Worker connect(const std::string& job, std::string_view name, Timeout timeout,
   const Deadline deadline = DeadlineAfter(timeout);
   auto state = std::make_shared<Worker::State>(job, name, options);
   state->driver.Await("to join the job", deadline, [&](Session& session) {
+    state->found_trained = session.view().trained();
     return state->Usable(session).state() != Membership::State::kJoining;
   });
   LetPredecessorHear(state->driver, deadline);
@@ -175,6 +186,8 @@ Worker::~Worker() {
 }
 
 const std::string& Worker::name() const { return state_->driver.config().worker_name; }
+
+bool Worker::found_trained() const { return state_->found_trained; }
 
 std::vector<uint32_t> Worker::order(const Table& table, std::span<const uint64_t> keys) const {
   const pb::TableSpec& spec = SpecOf(state_->driver, table);
@@ -229,7 +242,7 @@ void Worker::close(Timeout timeout) {
     if (worker.told_replaced) return true;
     worker.ThrowIfReplaced(membership);
     if (!std::exchange(worker.closing, true)) membership.Leave();
-    return membership.state() == Membership::State::kLeft;
+    return membership.state() == Membership::State::kLeft && !session.Withdrawing();
   });
   worker.driver.Stop();
   ThrowForUnseenDrops(worker);

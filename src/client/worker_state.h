@@ -19,6 +19,7 @@
 namespace paceline {
 
 void CheckName(std::string_view whose, std::string_view name);
+void ThrowIfForgotten(const StepFate& fate);
 
 // A push, and whether the user has learnt that it was dropped.
 struct Pushed {
@@ -54,6 +55,8 @@ struct Worker::State {
   TowerReads towers{driver, reader};
   const std::string job;
   bool told_rate = false;
+  bool found_trained = false;
+  std::unique_ptr<Driver> visitor;  // After close(), until its assignment has ended.
 
   // The driver's lock guards the rest.
   std::optional<OpenStep> latest;  // The last step begun.
@@ -66,6 +69,7 @@ struct Worker::State {
   bool closing = false;
   bool told_replaced = false;
   bool told_stopped = false;
+  std::optional<pb::Command> unfinished_stop;  // Its repeat must not count as another stop.
   MemberId told_refused = 0;
   Version told_rollback = 0;
 };

@@ -93,10 +93,10 @@ TEST_F(Maintenance, ADrainedServerIsTheLastResortForAnyCoordinator) {
     return std::ranges::count(cluster().Status().spares(), true, &pb::Status::Replica::reachable);
   };
   ASSERT_TRUE(Eventually([&] { return idle_spares() == 2 && Serves("shard0-c", 0); }));
-  EXPECT_THAT(Succeed({"drain", "b"}), Not(HasSubstr("drained earlier")));
+  EXPECT_THAT(Succeed({"drain", "b"}), Not(HasSubstr("vacated earlier")));
   EXPECT_TRUE(Serves("spare1", 0));
   ASSERT_TRUE(Eventually([&] { return idle_spares() == 2; }));
-  EXPECT_THAT(Succeed({"drain", "c"}), HasSubstr("shard0-a was drained earlier"));
+  EXPECT_THAT(Succeed({"drain", "c"}), HasSubstr("shard0-a was vacated earlier"));
 }
 
 TEST_F(Maintenance, EverySlotCanMoveUnderLoadAndStaysMoved) {

@@ -27,7 +27,6 @@ int Move(const MoveOptions& options, bool one_replica) {
   for (const std::string& name : named) request.add_vacate(name);
   request.set_to(options.to);
   request.set_author(Author());
-  request.set_drain(!one_replica);
 
   const pb::Status before = reporter.connection().FetchStatus(FromSeconds(options.timeout));
   std::vector<std::string> vacated;
@@ -48,7 +47,7 @@ int Move(const MoveOptions& options, bool one_replica) {
   std::vector<std::string> refilled;
   for (const pb::Status::Replica& spare : before.spares()) {
     const std::string& name = spare.node().name();
-    if (spare.drained() && FindAssigned(after, name) != nullptr) refilled.push_back(name);
+    if (spare.vacated() && FindAssigned(after, name) != nullptr) refilled.push_back(name);
   }
   if (options.json) {
     PrintJson({{"vacated", vacated}, {"refilled", refilled}, {"staying", staying}});
@@ -62,7 +61,7 @@ int Move(const MoveOptions& options, bool one_replica) {
         fmt::join(staying, ", "), options.place);
   }
   for (const std::string& name : refilled) {
-    fmt::print("{} was drained earlier, but holds a slot again.\n", name);
+    fmt::print("{} was vacated earlier, but holds a slot again.\n", name);
   }
   return 0;
 }

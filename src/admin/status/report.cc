@@ -13,6 +13,7 @@
 #include "core/protocol/ledger/schedule.h"
 #include "core/protocol/wire/capacity.h"
 #include "core/protocol/wire/laggard.h"
+#include "runtime/config/founding.h"
 #include "runtime/net/address.h"
 
 namespace paceline {
@@ -66,7 +67,7 @@ void NameAwaitedHosts(const Job& job, Report& report) {
   for (size_t i = 0; i < survey.size(); ++i) {
     const std::optional<EtcdStanding>& standing = survey[i];
     if (!standing) silent.push_back(ParseAddress(job.etcd_members[i].address).host);
-    unproved = unproved || (standing && !standing->voting);
+    unproved = unproved || (standing && standing->run == 0);
   }
   if (silent.empty() || !unproved) return;
   std::string text =
@@ -200,6 +201,9 @@ Report Reporter::Take() {
         "no checkpoints are being saved, since that process has ended; `paceline up "
         "--checkpoint-every SECONDS` starts it, and 0 does without");
   }
+  // Hosts' folders are written from this one, and it may outlive them all.
+  if (report.status.version() > 0 && RoleOf(job_.credentials.secret) == Role::kNode)
+    TryToMarkAsFounded(job_);
   return report;
 }
 

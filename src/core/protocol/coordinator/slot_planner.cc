@@ -50,10 +50,6 @@ std::string SlotPlanner::OnRequest(const pb::MoveRequest& request) {
     if (std::string refusal = Plan(*at, request, plan); !refusal.empty()) return refusal;
   }
   Adopt(std::move(plan), request.author() + " asked for it");
-  for (const std::string& name : request.vacate()) {
-    const bool is_server = roster_.Find(PeerOfNode(name)) || roster_.spares().contains(name);
-    if (request.drain() && is_server) keeper_.SetDrained(name, true);
-  }
   return "";
 }
 
@@ -103,12 +99,12 @@ std::string SlotPlanner::Plan(Position at, const pb::MoveRequest& request,
 
 const SlotPlanner::Spare* SlotPlanner::BestSpare(Position at, const pb::MoveRequest& request,
                                                  const Assignments& plan) const {
-  // One that was drained may be about to be switched off. Any other that once held this shard has
+  // One that was vacated may be about to be switched off. Any other that once held this shard has
   // most of the data, and is of no use to another.
   const auto cost = [&](const Spare& spare) {
     const auto [host, zone] = Crowding(at, spare.node);
     return std::tuple(failed_.contains(spare.peer), IsDecisive(host), IsDecisive(zone),
-                      keeper_.IsDrained(spare.node.name()), host, zone, !spare.shard.has_value());
+                      WasVacated(spare.node.name()), host, zone, !spare.shard.has_value());
   };
   const Spare* best = nullptr;
   for (const auto& [name, spare] : roster_.spares()) {
@@ -119,6 +115,12 @@ const SlotPlanner::Spare* SlotPlanner::BestSpare(Position at, const pb::MoveRequ
     if (best == nullptr || cost(spare) < cost(*best)) best = &spare;
   }
   return best;
+}
+
+bool SlotPlanner::WasVacated(const std::string& server) const {
+  return std::ranges::any_of(keeper_.releases(), [&](const pb::Release& release) {
+    return release.name() == server && release.given_up_at() == 0;
+  });
 }
 
 // How many of the shard's other slots are on the node's host, and in its zone.
@@ -279,11 +281,8 @@ void SlotPlanner::Promote(uint32_t shard, const pb::SlotMap& logged) {
   newcomer->set_stage(pb::Assignment::ASSIGNED);
   const std::string& leaver = roster_.slot({shard, newcomer->index()}).node.name();
   if (pb::Assignment* entry = FindByNode(plan, leaver)) entry->set_stage(pb::Assignment::RESERVE);
-  const std::string& name = newcomer->node().name();
-  Note(fmt::format("shard {}: {} has replaced {}{}", shard, name, leaver,
-                   keeper_.IsDrained(name) ? ", though it was drained earlier" : ""));
-  keeper_.SetDrained(name, false);
-  failed_.erase(PeerOfNode(name));
+  Note(fmt::format("shard {}: {} has replaced {}", shard, newcomer->node().name(), leaver));
+  failed_.erase(PeerOfNode(newcomer->node().name()));
   keeper_.Assign(std::move(plan));
 }
 

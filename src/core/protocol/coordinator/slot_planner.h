@@ -26,6 +26,8 @@ class SlotPlanner {
   void Review(Duration patience);
   // A sentence for each shard that one host or zone could stop, in a job that has others.
   std::vector<std::string> Warnings() const;
+  // Whether an operator has moved or drained it, and it has been offered no slot since.
+  bool WasVacated(const std::string& server) const;
   // Takes the shard's move one stage on, with the record's next write. `logged` is the slot map
   // that the prepared round holds.
   void Promote(uint32_t shard, const pb::SlotMap& logged);

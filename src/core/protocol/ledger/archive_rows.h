@@ -25,6 +25,7 @@ using ArchiveKey = uint64_t;
 ArchiveKey KeyOfWorker(std::string_view name);
 ArchiveKey KeyOfPass(std::string_view name);
 // Default names share a fixed number of keys, so that later ones overwrite earlier ones.
+constexpr MemberId kDefaultNameKeys = 1 << 16;
 ArchiveKey KeyOfDefaultName(MemberId member);
 
 struct ArchiveEntry {
@@ -47,7 +48,9 @@ void AddRows(const ArchiveEntry& entry, SliceBuilder& slices, std::optional<Shar
 void WriteArchive(const std::optional<std::vector<ArchiveEntry>>& entries, ShardIndex index,
                   Shard& shard);
 
-// How many rows an entry takes, going by its first.
+// How many rows an entry takes.
+size_t RowsOfEntry(const ArchiveEntry& entry);
+// The same, going by its first.
 size_t RowsOfEntry(std::span<const float> first_row);
 // None if the rows hold no whole record.
 std::optional<std::string> RecordIn(std::span<const float> rows);
