@@ -32,6 +32,39 @@ TEST_F(Up, KeepsWhatWasSavedAcrossDownAndUp) {
   ExpectRefusal({"up", "--durability", "memory"}, "made with --durability disk");
 }
 
+TEST_F(Up, TheCheckpointIntervalOfARunningJobCanBeChanged) {
+  Succeed({"up", "--shards", "1", "--checkpoint-every", "3600"});
+  const LocalCluster nodes = LocalCluster::Open(job(), {.owned = false});
+  Succeed({"up", "--checkpoint-every", "1800"});
+  EXPECT_TRUE(Eventually([&] {
+    return std::ranges::count(nodes.Find("_checkpointer").value().Arguments(), "1800") == 1;
+  }));
+  Succeed({"up", "--checkpoint-every", "0"});
+  EXPECT_FALSE(nodes.Pid("_checkpointer"));
+  EXPECT_THAT(Succeed({"status"}), testing::Not(HasSubstr("no checkpoints")));
+
+  Succeed({"up", "--checkpoint-every", "3600"});
+  nodes.Find("_checkpointer").value().Kill();
+  EXPECT_TRUE(Eventually([&] {
+    return Json({"status"})["warnings"].dump().find("no checkpoints") != std::string::npos;
+  }));
+}
+
+TEST_F(Up, ASeriesOfAnEmptyJobIsNotTakenForAModel) {
+  const fs::path series = scratch() / "series";
+  const fs::path empty = scratch() / "empty";
+  Succeed({"up", "--shards", "1"});
+  Succeed({"checkpoint", series, "--keep", "3"});
+  Succeed({"checkpoint", empty});
+  ExpectRefusal({"restore", series}, "no tables and no steps");
+  PushOne();
+  Succeed({"checkpoint", series, "--keep", "3"});
+  fs::rename(empty, series / "checkpoint-000003");
+  PushOne();
+  Succeed({"restore", series, "--replace"});
+  ExpectCount(1);
+}
+
 TEST_F(Up, StartsOnlyWhatIsMissingAndOnlyOnce) {
   std::jthread other([&] { Succeed({"up", "--shards", "1"}); });
   Succeed({"up", "--shards", "1"});

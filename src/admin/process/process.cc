@@ -177,6 +177,12 @@ bool Process::Paused() const {
   return !stat.empty() && stat[0] == "T";
 }
 
+bool Process::HasLostItsFolder(const fs::path& file_name) const {
+  const fs::path own = fmt::format("/proc/{}", pid_);
+  std::error_code gone;
+  return hard_link_count(own / "fd/1", gone) == 0 && !exists(own / "cwd" / file_name, gone);
+}
+
 std::vector<std::string> Process::Arguments() const {
   const std::string line = ReadFile(fmt::format("/proc/{}/cmdline", pid_));
   return absl::StrSplit(line, absl::ByChar('\0'), absl::SkipEmpty());

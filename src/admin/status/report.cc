@@ -24,7 +24,7 @@ constexpr Duration kPatience = 800ms;
 std::optional<EtcdHealth> AskEtcd(const Job& job, size_t index) {
   try {
     return EtcdClient({{job.etcd.endpoints[index]}, job.etcd.tls, kPatience})
-        .Health(0, "/paceline/" + job.credentials.job_id + "/record");
+        .Health(0, job.RecordKey());
   } catch (const Error&) {
     return std::nullopt;  // An operator need not hold etcd's certificate.
   }
@@ -195,6 +195,12 @@ Report Reporter::Take() {
   AddEtcd(job_, etcd, report);
   NameAwaitedHosts(job_, report);
   for (NodeReport& node : report.nodes) AddProcess(node);
+  const std::filesystem::path checkpointer = PidFile(job_, kCheckpointer);
+  if (report.status.active() && exists(checkpointer) && !ReadPidFile(checkpointer)) {
+    report.status.add_warnings(
+        "no checkpoints are being saved, since that process has ended; `paceline up "
+        "--checkpoint-every SECONDS` starts it, and 0 does without");
+  }
   // Hosts' folders are written from this one, and it may outlive them all.
   if (report.status.version() > 0 && RoleOf(job_.credentials.secret) == Role::kNode)
     TryToMarkAsFounded(job_);

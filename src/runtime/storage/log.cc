@@ -94,6 +94,7 @@ void Log::Write(Version version, const Payload& record, bool sync) {
     WriteToTail(version, record);
     if (sync) tail_->file.SyncData();
     tail_->synced = sync;
+    tail_->file.RequireNotDeleted();
   }
   segments_.back().highest = std::max(segments_.back().highest, version);
   writable_ = true;

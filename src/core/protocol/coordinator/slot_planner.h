@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ class SlotPlanner {
   void Review(Duration patience);
   // A sentence for each shard that one host or zone could stop, in a job that has others.
   std::vector<std::string> Warnings() const;
+  // Whether an operator has moved or drained it, and it has been offered no slot since.
+  bool WasVacated(const std::string& server) const;
   // Takes the shard's move one stage on, with the record's next write. `logged` is the slot map
   // that the prepared round holds.
   void Promote(uint32_t shard, const pb::SlotMap& logged);
@@ -32,6 +35,13 @@ class SlotPlanner {
  private:
   using Position = ReplicaRoster::Position;
   using Spare = ReplicaRoster::Spare;
+  // Of a newcomer, or of a holder since it last served.
+  struct Trouble {
+    std::optional<Time> away_since;
+    Time last_away;
+    uint64_t boot = 0;
+    int boots = 0;
+  };
 
   std::string Plan(Position at, const pb::MoveRequest& request, Assignments& plan) const;
   const Spare* BestSpare(Position at, const pb::MoveRequest& request,
@@ -41,6 +51,7 @@ class SlotPlanner {
     return 2 * (others + 1) >= roster_.voters() && others > 0;
   }
   void Replace(Duration patience);
+  void Watch(const ReplicaRoster::Slot& slot, Duration patience, Trouble& trouble) const;
   void Spread(uint32_t shard, Duration patience);
   void Adopt(Assignments plan, std::string_view why);
   void Note(std::string text) { event_log_.Note("move", std::move(text)); }
@@ -49,7 +60,8 @@ class SlotPlanner {
   const ReplicaRoster& roster_;
   RecordKeeper& keeper_;
   EventLog& event_log_;
-  std::map<Peer, Time> away_since_;
+  std::map<Peer, Trouble> troubles_;
+  std::set<Peer> failed_;             // Spares whose moves were called off. Others are tried first.
   std::map<Peer, Time> spare_since_;  // Reachable ever since.
 };
 
