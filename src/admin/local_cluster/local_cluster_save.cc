@@ -6,6 +6,7 @@
 
 #include "admin/local_cluster/local_cluster.h"
 #include "admin/process/poll.h"
+#include "runtime/etcd/record_keys.h"
 
 namespace paceline {
 namespace {
@@ -16,7 +17,9 @@ std::optional<pb::CommitRecord> ReadRecord(const Job& job) {
   for (size_t member = 0; member < job.etcd.endpoints.size(); ++member) {
     try {
       pb::CommitRecord record;
-      if (!record.ParseFromString(etcd.Read(job.RecordKey())) || record.version() == 0) break;
+      if (!record.ParseFromString(etcd.Read(RecordKeyOf(job.credentials.job_id))) ||
+          record.version() == 0)
+        break;
       return record;
     } catch (const Unavailable&) {
       // The next member may answer.

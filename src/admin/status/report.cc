@@ -14,6 +14,7 @@
 #include "core/protocol/wire/capacity.h"
 #include "core/protocol/wire/laggard.h"
 #include "runtime/config/founding.h"
+#include "runtime/etcd/record_keys.h"
 #include "runtime/net/address.h"
 
 namespace paceline {
@@ -24,7 +25,7 @@ constexpr Duration kPatience = 800ms;
 std::optional<EtcdHealth> AskEtcd(const Job& job, size_t index) {
   try {
     return EtcdClient({{job.etcd.endpoints[index]}, job.etcd.tls, kPatience})
-        .Health(0, job.RecordKey());
+        .Health(0, RecordKeyOf(job.credentials.job_id));
   } catch (const Error&) {
     return std::nullopt;  // An operator need not hold etcd's certificate.
   }

@@ -80,9 +80,6 @@ struct Job {
   // Whether `paceline up` runs it, from its folder.
   bool IsLocal() const { return !etcd_members.empty() && !etcd_on_hosts; }
   std::vector<std::string> EtcdMemberUrls() const;
-  std::string RecordKey() const {
-    return "/paceline/" + credentials.job_id + "/record";
-  }  // In etcd.
   uint32_t ShardCount() const;
   std::vector<pb::Node> CoordinatorNodes() const;
   std::vector<std::vector<pb::Node>> ShardNodes() const;  // Each shard's replicas, by slot.
