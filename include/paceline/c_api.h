@@ -250,6 +250,9 @@ paceline_result paceline_observer_tables(paceline_observer* observer, double tim
 // Freeing the snapshot releases its version.
 paceline_result paceline_observer_snapshot(paceline_observer* observer, bool may_be_older,
                                            double timeout, paceline_snapshot** snapshot);
+// See SnapshotOptions::of_worker.
+paceline_result paceline_observer_snapshot_of_worker(paceline_observer* observer, double timeout,
+                                                     paceline_snapshot** snapshot);
 
 paceline_result paceline_snapshot_version(const paceline_snapshot* snapshot, uint64_t* version);
 paceline_result paceline_snapshot_read(const paceline_snapshot* snapshot,

@@ -359,6 +359,8 @@ struct SnapshotOptions {
   // failing.
   bool may_be_older = false;
   Timeout timeout;
+  // For a worker that must see its own steps while it pauses. The limit on versions leaves it out.
+  bool of_worker = false;
 };
 
 // Reads without holding a clock.

@@ -196,6 +196,7 @@ _PARAMETERS = {
     "observer_read": (_P, _P, c_size_t, c_double, _P),
     "observer_tables": (_P, c_double, _P),
     "observer_snapshot": (_P, c_bool, c_double, _P),
+    "observer_snapshot_of_worker": (_P, c_double, _P),
     "snapshot_version": (_P, _P),
     "snapshot_read": (_P, _P, c_size_t, c_double, _P),
     "snapshot_read_averaged": (_P, _P, c_size_t, c_double, _P),

@@ -125,6 +125,12 @@ class Observer(_Reader):
         options = bool(may_be_older), _convert.seconds(timeout)
         return Snapshot(_native.Handle("observer_snapshot", observer.pointer, *options), catalog)
 
+    def _snapshot_of_worker(self, timeout: float | None = None) -> Snapshot:
+        """Neither refused for the limit on versions nor older, so it holds a worker's own steps."""
+        observer, catalog = self._held()
+        arguments = observer.pointer, _convert.seconds(timeout)
+        return Snapshot(_native.Handle("observer_snapshot_of_worker", *arguments), catalog)
+
 
 def observe(job: _convert.JobPath | None = None) -> Observer:
     """Opens a job for reading. `job` is as for connect."""

@@ -81,6 +81,7 @@ class Arrays:
 
     keys: NDArray[np.uint64] | None = None
     values: NDArray[np.float32] | None = None
+    given: object = None  # What the caller passed for the values.
 
     @classmethod
     def of_query(cls, table: Table, keys: ArrayLike | None) -> "Arrays":
@@ -93,7 +94,7 @@ class Arrays:
     @classmethod
     def of_update(cls, name: str, dim: int, update: Any) -> "Arrays":
         if not dim:
-            return cls(values=_convert.values(name, update))
+            return cls(values=_convert.values(name, update), given=update)
         if not isinstance(update, tuple | list) or len(update) != 2:
             raise InvalidArgument(f"table '{name}' is sparse, so it takes a pair (keys, values)")
         keys, values = _convert.keys(name, update[0]), _convert.values(name, update[1])
@@ -103,7 +104,7 @@ class Arrays:
                 f"table '{name}' has rows of width {dim}, so {keys.size} keys need values of shape "
                 f"{(*keys.shape, dim)}, not {values.shape}"
             )
-        return cls(keys, values)
+        return cls(keys, values, update[1])
 
     def places(self) -> tuple[int, int, int, int]:
         """The address and the size of the keys, and of the values."""
@@ -134,7 +135,16 @@ class Request:
         self.arguments = self._rows.ctypes.data, len(tables)
 
     def values(self) -> list[NDArray[np.float32]]:
-        return [each.values for each in self._arrays if each.values is not None]
+        """With the caller's own arrays, where these are views of them, as of a memmap."""
+        arrays = [each.values for each in self._arrays if each.values is not None]
+        return arrays + [
+            each.given
+            for each in self._arrays
+            if isinstance(each, Arrays)
+            and isinstance(each.given, np.ndarray)
+            and each.given is not each.values
+            and np.may_share_memory(each.given, each.values)
+        ]
 
     @classmethod
     def of_queries(cls, catalog: Catalog, queries: Queries, timeout: float | None) -> "Request":

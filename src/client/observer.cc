@@ -112,6 +112,7 @@ Read Observer::read(const std::vector<Query>& queries, Timeout timeout) {
 Snapshot Observer::snapshot(const SnapshotOptions& options) {
   pb::PinRequest request;
   request.set_may_be_older(options.may_be_older);
+  request.set_of_worker(options.of_worker);
   return Snapshot(TakeSnapshot(state_, request, DeadlineAfter(options.timeout)));
 }
 

@@ -10,6 +10,7 @@
 #include "client/tunings.h"
 #include "client/worker_state.h"
 #include "core/model/bf16.h"
+#include "core/model/optimizer.h"
 #include "core/model/slice.h"
 #include "core/protocol/ledger/settings.h"
 
@@ -27,9 +28,8 @@ void CheckOptions(const PushOptions& options) {
     throw InvalidArgument(
         fmt::format("examples must be at most {}, not {}", kMaxStepExamples, options.examples));
   }
-  if (!std::isfinite(options.lr_scale) || options.lr_scale < 0) {
-    throw InvalidArgument(
-        fmt::format("lr_scale must be finite and 0 or more, not {}", options.lr_scale));
+  if (const std::string error = ScaleError(options.lr_scale); !error.empty()) {
+    throw InvalidArgument(error);
   }
   if (options.loss && !std::isfinite(*options.loss)) {
     throw InvalidArgument(fmt::format("loss must be finite, not {}", *options.loss));
@@ -118,9 +118,11 @@ Read Step::read(const std::vector<Query>& queries, const ReadOptions& options) {
   const Time started = std::chrono::steady_clock::now();
   Read::State read = exact ? worker.reader.ServeAfresh(tables, step.step, deadline)
                            : worker.towers.Serve(tables, step.step, options, deadline);
-  if (std::ranges::any_of(read.values, [](const auto& table) { return !table.second.empty(); })) {
+  if (std::ranges::any_of(tables, AgesGradients)) {
     const double progress = read.freshness.progress;
     step.read_progress = std::min(step.read_progress.value_or(progress), progress);
+  }
+  if (std::ranges::any_of(read.values, [](const auto& table) { return !table.second.empty(); })) {
     step.With([&](Membership& membership) {
       membership.CountRead(read.clock, read.freshness.minimum,
                            std::chrono::steady_clock::now() - started);
@@ -162,7 +164,7 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
                         .catch_up = step.options.catch_up,
                         .items_used = step.taken.value_or(CountItems(step.offer))};
   try {
-    ApplyTunings(worker.driver, options, rows, contents);
+    ApplyTunings(worker.driver, step.step.clock, options, rows, contents);
     Split(rows, worker.driver, worker.towers, contents);
   } catch (const InvalidArgument& error) {
     throw InvalidArgument(fmt::format("worker '{}' at clock {}: {}",
@@ -172,6 +174,8 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
 
   auto pushed = std::make_shared<Pushed>();
   pushed->drop_seen = step.in_pass;  // The ledger hands a dropped step's items out again.
+  // Made first, since a step that has been pushed must get its ticket.
+  Ticket ticket(std::make_shared<Ticket::State>(Ticket::State{step.worker, pushed}));
   worker.driver.With([&](Session& session) {
     Membership& membership = step.Use(session);
     // A rollback replaces every table too, but it has dropped the step already.
@@ -182,7 +186,7 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
     worker.SettlePushes();
   });
   worker.reader.NotePush(step.step, rows);
-  return Ticket(std::make_shared<Ticket::State>(Ticket::State{step.worker, std::move(pushed)}));
+  return ticket;
 }
 
 Ticket::Status Ticket::peek() const {

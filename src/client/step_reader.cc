@@ -1,6 +1,9 @@
 #include "client/step_reader.h"
 
 #include <algorithm>
+#include <limits>
+
+#include "core/model/optimizer.h"
 
 namespace paceline {
 namespace {
@@ -22,6 +25,10 @@ bool TrainsAlone(Driver& driver, std::span<const TableKeys> tables) {
   };
   return std::ranges::any_of(tables, has_optimizer) &&
          driver.With([](const Session& session) { return session.view().live_workers() == 1; });
+}
+
+bool AgesGradients(const TableKeys& table) {
+  return Learns(table.spec->optimizer()) && (table.spec->dim() == 0 || !table.keys.empty());
 }
 
 void StepReader::Fetch::Add(const pb::TableSpec* spec, std::vector<uint64_t> table_keys) {
@@ -59,9 +66,10 @@ void StepReader::Forget() {
 
 // A table that was dropped may be back under the same name.
 void StepReader::FollowTables() {
-  const Version reshaped_at =
-      driver_.With([](const Session& session) { return session.view().reshaped_at(); });
-  if (std::exchange(reshaped_at_, reshaped_at) != reshaped_at) Forget();
+  const auto [reshaped_at, is_sure] = driver_.With([](const Session& session) {
+    return std::pair(session.view().reshaped_at(), session.HasViewLease());
+  });
+  if (std::exchange(reshaped_at_, reshaped_at) != reshaped_at || !is_sure) Forget();
 }
 
 void StepReader::NotePush(const OpenStep& step, std::span<const TableRows> updates) {
@@ -116,6 +124,9 @@ Read::State StepReader::ReadThroughCache(std::span<const TableKeys> tables, cons
   for (const TableKeys& table : tables) {
     RowCache::Found found = cache_.Find(table, reader, cached);
     read.values[TableIdOf(table.spec->name())] = found.values.Share();
+    if (found.freshness && !AgesGradients(table)) {
+      found.freshness->progress = std::numeric_limits<double>::max();
+    }
     Include(freshness, found.freshness);
     if (found.missing.empty()) continue;
     std::vector<uint64_t> keys;

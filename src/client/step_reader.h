@@ -12,6 +12,9 @@ namespace paceline {
 // Whether this is the job's only live worker, and an optimizer trains one of the tables.
 bool TrainsAlone(Driver& driver, std::span<const TableKeys> tables);
 
+// Whether it reads weights that an optimizer trains. Old values of other tables damp no rate.
+bool AgesGradients(const TableKeys& table);
+
 // Serves a worker's reads: from its prefetches and its row cache where asked to, else afresh.
 class StepReader {
  public:

@@ -142,7 +142,7 @@ pb::TableSpec MakeSpec(const Table& shape, const TableOptions& options) {
   CheckSpec(spec);
   CutIntoBlocks(spec);
   CheckSpec(spec);  // Now with its blocks.
-  CheckTuning(spec, 1, std::nullopt);
+  CheckTuning(spec, spec.optimizer().lr(), std::nullopt);
   return spec;
 }
 

@@ -9,6 +9,7 @@
 #include "core/model/optimizer.h"
 #include "core/model/table_set.h"
 #include "core/protocol/ledger/clipping.h"
+#include "core/protocol/ledger/tables.h"
 
 namespace paceline {
 namespace {
@@ -25,7 +26,10 @@ Settings SettingsOf(Driver& driver, const std::vector<Tuning>& tunings) {
   Settings settings;
   for (const Tuning& tuning : tunings) {
     const pb::TableSpec& spec = SpecOf(driver, tuning.table);
-    CheckTuning(spec, tuning.lr_scale, tuning.momentum);
+    if (const std::string error = ScaleError(tuning.lr_scale); !error.empty()) {
+      throw InvalidArgument(fmt::format("table '{}': {}", spec.name(), error));
+    }
+    CheckTuning(spec, /*lr=*/0, tuning.momentum);
     if (!settings.emplace(spec.name(), Setting{tuning.lr_scale, tuning.momentum}).second) {
       throw InvalidArgument(fmt::format("the push has two tunings for table '{}'", spec.name()));
     }
@@ -35,27 +39,24 @@ Settings SettingsOf(Driver& driver, const std::vector<Tuning>& tunings) {
 
 }  // namespace
 
-void ApplyTunings(Driver& driver, const PushOptions& options, std::span<TableRows> rows,
-                  StepContents& step) {
+void ApplyTunings(Driver& driver, Clock clock, const PushOptions& options,
+                  std::span<TableRows> rows, StepContents& step) {
   static_assert(kAutoClipNorm == kAutoClip);
   if (!IsClipNorm(options.clip_norm)) {
     throw InvalidArgument(
         fmt::format("clip_norm must be finite and positive, not {}", options.clip_norm));
   }
   Settings settings = SettingsOf(driver, options.tunings);
-  for (TableRows& table : rows) {
-    const Setting& setting = settings[table.spec->name()];
-    table.lr_scale = options.lr_scale * setting.lr_scale;
-    CheckTuning(*table.spec, table.lr_scale, setting.momentum);
-  }
   // Hundreds of tables share a few settings, and every step's are kept in the round.
   std::map<Setting, std::string> groups;
   std::string& pushed = step.tables.emplace();
   driver.With([&](const Session& session) {
-    for (const TableRows& table : rows) {
-      const uint32_t number = session.TableNumber(TableIdOf(table.spec->name()));
+    for (TableRows& table : rows) {
+      const TableId id = TableIdOf(table.spec->name());
+      const uint32_t number = session.TableNumber(id);
       AddTable(pushed, number);
       const Setting& setting = settings[table.spec->name()];
+      table.lr = RateAt(*session.RecordOf(id), clock) * options.lr_scale * setting.lr_scale;
       if (setting != Setting{}) AddTable(groups[setting], number);
     }
   });

@@ -9,7 +9,7 @@
 namespace paceline {
 
 // Checks a push's schedule, and writes it into the rows and the step. Throws InvalidArgument.
-void ApplyTunings(Driver& driver, const PushOptions& options, std::span<TableRows> rows,
-                  StepContents& step);
+void ApplyTunings(Driver& driver, Clock clock, const PushOptions& options,
+                  std::span<TableRows> rows, StepContents& step);
 
 }  // namespace paceline

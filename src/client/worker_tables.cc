@@ -1,6 +1,9 @@
 // The part of a worker that declares, lists and overwrites tables.
 #include <fmt/format.h>
 
+#include <list>
+#include <unordered_map>
+
 #include "client/catalog.h"
 #include "client/table_options.h"
 #include "client/uploads.h"
@@ -29,6 +32,27 @@ Table Declare(Worker::State& worker, const Table& shape, const TableOptions& opt
                DeadlineAfter(timeout));
   NoteChangedRate(worker, spec);
   return TableOf(spec);
+}
+
+struct OwnRows {
+  std::vector<uint64_t> keys;
+  std::vector<float> values;
+};
+
+// If a key is repeated, `rows` then points into `copy`. A wrong length is left to be refused.
+void KeepLastOfEachKey(TableRows& rows, OwnRows& copy) {
+  const size_t dim = rows.spec->dim();
+  if (rows.values.size() != rows.keys.size() * dim) return;
+  std::unordered_map<uint64_t, size_t> last;
+  for (size_t i = 0; i < rows.keys.size(); ++i) last[rows.keys[i]] = i;
+  if (last.size() == rows.keys.size()) return;
+  for (size_t i = 0; i < rows.keys.size(); ++i) {
+    if (last.at(rows.keys[i]) != i) continue;
+    copy.keys.push_back(rows.keys[i]);
+    std::ranges::copy(rows.values.subspan(i * dim, dim), std::back_inserter(copy.values));
+  }
+  rows.keys = copy.keys;
+  rows.values = copy.values;
 }
 
 }  // namespace
@@ -100,8 +124,11 @@ void Worker::assign(const std::vector<Update>& updates, Timeout timeout) {
   const Deadline deadline = DeadlineAfter(timeout);
   std::vector<TableRows> rows;
   rows.reserve(updates.size());
+  std::list<OwnRows> copies;
   for (const Update& update : updates) {
     rows.push_back({&SpecOf(state_->driver, update.table), update.keys, update.values});
+    // A new row's average would start at the first value of a repeated key.
+    if (rows.back().spec->average() > 0) KeepLastOfEachKey(rows.back(), copies.emplace_back());
   }
   if (state_->driver.stopped()) {
     Driver visitor(state_->job, Role::kWorker);

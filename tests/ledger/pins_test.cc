@@ -60,6 +60,21 @@ TEST_F(Pins, AFleetThatPausesLeavesSomeForObservers) {
   EXPECT_THAT([&] { Ask(++session); }, ThrowsMessage<InvalidArgument>(HasSubstr("16 versions")));
 }
 
+TEST_F(Pins, AWorkersOwnIsNeverOlderAndLeavesTheLimitToObservers) {
+  pb::PinRequest paused;
+  paused.set_of_worker(true);
+  Peer session = 0;
+  for (int turn = 0; turn < kMaxPins; ++turn) {
+    for (const pb::PinRequest& request : {paused, pb::PinRequest(), paused}) {
+      Train();
+      const Version pinned = Ask(++session, request);
+      EXPECT_EQ(pinned, version_);
+    }
+  }
+  Train();
+  EXPECT_THAT([&] { Ask(++session); }, ThrowsMessage<InvalidArgument>(HasSubstr("16 versions")));
+}
+
 TEST_F(Pins, FollowersShareARecentOne) {
   pb::PinRequest recent;
   recent.set_max_age_millis(250);

@@ -95,5 +95,58 @@ TEST_F(Weighing, ALockstepRoundIsAWholeClockWhateverTheFleetWas) {
   EXPECT_EQ(Weigh().clock_examples, 10);
 }
 
+TEST_F(Weighing, AWorkerThatIdlesCountsForTheStartTimeoutAndAgainOnceItPushes) {
+  Begin(kAsync, {"a", "idle"});
+  const auto share_after_a_second = [&] {
+    unix_millis_ += 1000;
+    Push("a", 10, {}).set_fleet(2);
+    return Weigh().share;
+  };
+  for (int second = 0; second < state().settings().start_timeout(); ++second) {
+    ASSERT_EQ(share_after_a_second(), 0.5);
+  }
+  share_after_a_second();
+  EXPECT_EQ(share_after_a_second(), 1);
+
+  rules_ = kRulesWithLateClocks;
+  EXPECT_EQ(share_after_a_second(), 0.5);
+  rules_ = kRules;
+
+  Push("idle", 10, {});
+  EXPECT_EQ(Weigh().share, 0.5);
+  EXPECT_EQ(share_after_a_second(), 0.5);
+}
+
+TEST_F(Weighing, WorkersWhoseStepsOutlastTheStartTimeoutAreNotIdle) {
+  Begin(kAsync, {"a", "b"});
+  for (int step = 0; step < 20; ++step) {
+    for (int second = 0; second < 2 * state().settings().start_timeout(); ++second) {
+      unix_millis_ += 1000;
+      Commit();
+    }
+    Push(step % 2 == 0 ? "a" : "b", 10, {});
+    ASSERT_EQ(Weigh().share, 0.5);
+  }
+}
+
+TEST_F(Weighing, ALongRoundCountsTheClocksThatPushedToEachTable) {
+  Begin(kAsync, {"a"});
+  DeclareTables(2);
+  for (Clock clock = 0; clock < 3; ++clock) {
+    pb::Step& step = clock == 1 ? Push("a", 10, {0, 1}) : Push("a", 10, {0});
+    step.set_clock(clock);
+    step.set_next_clock(clock + 1);
+  }
+  const RoundScale scale = Weigh();
+  EXPECT_EQ(scale.share, 3);
+  EXPECT_TRUE(scale.caps_shares);
+  EXPECT_EQ(scale.tables.at(TableIdOf("0")).clocks, 3);
+  EXPECT_EQ(scale.tables.at(TableIdOf("1")).clocks, 1);
+
+  rules_ = kRulesWithLateClocks;
+  Push("a", 10, {0});
+  EXPECT_FALSE(Weigh().caps_shares);
+}
+
 }  // namespace
 }  // namespace paceline

@@ -181,7 +181,7 @@ TEST(Overflow, TenMillionValuesAtTheLimitLeaveRoomInTheState) {
   for (const pb::Optimizer& optimizer : WithEveryState()) {
     const auto spec = With(SparseSpec("t", 1), optimizer);
     ShardedModel model(1, {spec});
-    const Floats values(10'000, PushLimit(optimizer, 1));
+    const Floats values(10'000, PushLimit(optimizer, optimizer.lr()));
     const Keys keys(values.size(), 1);
     for (int worker = 0; worker < 1000; ++worker) model.Push({{&spec, keys, values}});
     model.Commit();

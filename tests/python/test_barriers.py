@@ -55,6 +55,28 @@ def test_a_barrier_does_not_wait_for_a_process_that_was_killed(job):
         worker.barrier("end", 2, timeout=60)
 
 
+def evict(job, name):
+    command = [sys.executable, "-m", "paceline", "evict", name, "--job", job]
+    subprocess.run(command, check=True, capture_output=True)
+
+
+def test_a_barrier_gives_up_an_evicted_worker_that_hangs_until_it_goes_on():
+    with (
+        paceline.local_cluster(replicas=1, spares=0, durability="memory", idle_timeout=3) as job,
+        paceline.connect(job, "early") as early,
+        paceline.connect(job, "hung") as hung,
+    ):
+        hung.barrier("end", 0)
+        step = hung.begin()
+        evict(job, "hung")
+        early.barrier("end", 1, timeout=60)
+        with pytest.raises(paceline.StepDropped):
+            step.push().wait(60)
+        hung.barrier("end", 1, timeout=60)
+        with pytest.raises(paceline.Unavailable, match="hung to reach barrier 2"):
+            early.barrier("end", 2, timeout=5)
+
+
 def test_a_barrier_holds_through_a_change_of_coordinator(up):
     cluster = up(shards=1)
     with cluster.connect("early") as early, cluster.connect("late") as late:

@@ -62,6 +62,18 @@ def test_a_paused_worker_keeps_its_version_while_another_trains(pair):
     assert not any(worker.get("deaths") for worker in workers)
 
 
+def test_a_paused_worker_sees_its_own_steps_however_many_versions_are_held(pair):
+    validator, other = pair
+    observer = paceline.observe(other.optimizer.worker.job)
+    with contextlib.ExitStack() as held:
+        for _ in range(16):
+            other.train(1)
+            held.enter_context(observer.snapshot(may_be_older=True))
+        validator.train(3)
+        with validator.optimizer.paused():
+            assert validator.model().tolist() == [21, 21]
+
+
 def test_weights_that_are_loaded_only_to_validate_do_not_reach_the_job(pair):
     validator, other = pair
     with validator.optimizer.paused():

@@ -213,7 +213,7 @@ class Mirror:
         self.follow_once()
         if self._pin is not None:
             return {table: self._pin.keys(table) for table in tables}
-        with self.observer.snapshot(may_be_older=True) as snapshot:
+        with self.observer._snapshot_of_worker() as snapshot:
             return {table: snapshot.keys(table).view(np.int64) for table in tables}
 
     def follow_once(self) -> None:

@@ -18,7 +18,7 @@ class Pin:
     """One version of a job. Unless it is `kept`, it lets go when nobody has read it for a while."""
 
     def __init__(self, observer: paceline.Observer, kept: bool, timeout: float | None) -> None:
-        self._snapshot = observer.snapshot(may_be_older=True, timeout=timeout)
+        self._snapshot = observer._snapshot_of_worker(timeout)
         self.averaged = False  # Whether reads give moving averages.
         self._lock = threading.Lock()
         self._released = threading.Event()

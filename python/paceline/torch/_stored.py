@@ -54,7 +54,7 @@ class Stored:
     @staticmethod
     def in_job(observer: paceline.Observer, timeout: float | None = None) -> "Stored":
         def keys(table: str) -> NDArray[np.uint64]:
-            with observer.snapshot(may_be_older=True, timeout=timeout) as snapshot:
+            with observer._snapshot_of_worker(timeout) as snapshot:
                 return snapshot.keys(table, timeout=timeout)
 
         tables = observer.tables(timeout=timeout)

@@ -18,7 +18,8 @@ ExportSource SourceOf(const Checkpoint& checkpoint, bool averaged) {
     if (table.loader() != 0) whole.erase(TableIdOf(table.spec().name()));
   }
   return {checkpoint.ledger().version(), checkpoint.next_clock(), std::move(whole),
-          std::bind_front(&AveragedWeights::ForEachSection, AveragedWeights(checkpoint, averaged))};
+          std::bind_front(&AveragedWeights::ForEachSection, AveragedWeights(checkpoint, averaged)),
+          checkpoint.ledger().minimum()};
 }
 
 // `use` calls its argument with the source, which need not outlive that call.
@@ -67,7 +68,7 @@ Exported ExportAgain(const ExportChain& chain, const fs::path& file, const Since
   const ExportHead& head = chain.head();
   return Export(file, since, [&](const auto& write) {
     return write({head.mark.version, head.clock, head.catalog,
-                  [&](const VisitSection& visit) { chain.ForEachSection(visit); }});
+                  [&](const VisitSection& visit) { chain.ForEachSection(visit); }, head.min_clock});
   });
 }
 

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <deque>
 #include <future>
+#include <thread>
 
 #include "client/operator.h"
 #include "core/model/footprint.h"
 #include "core/protocol/client/restore_script.h"
 #include "core/protocol/ledger/pass_files.h"
+#include "core/protocol/timing/views.h"
 
 namespace paceline {
 namespace {
@@ -50,7 +52,9 @@ UndoneFiles RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& acc
     in_flight.push_back(std::async(std::launch::async, run, std::move(command), std::move(upload)));
   };
   const pb::Outcome begun = run(script.first_command(), {});
+  const Time leases_end = std::chrono::steady_clock::now() + kViewLease;
   script.SendTheRest(begun, {send, [&] { settle_all_but(0); }});
+  if (into == RestoreInto::kAnyJob) std::this_thread::sleep_until(leases_end);
   UndoneFiles undone;
   for (const pb::TakenFile& file : begun.undone_files()) {
     undone[file.pass()].push_back(FileNameOf(file.name()));

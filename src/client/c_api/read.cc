@@ -30,6 +30,14 @@ paceline_result paceline_observer_snapshot(paceline_observer* observer, bool may
   });
 }
 
+paceline_result paceline_observer_snapshot_of_worker(paceline_observer* observer, double timeout,
+                                                     paceline_snapshot** snapshot) {
+  return Guard([&] {
+    *snapshot = new paceline_snapshot(
+        observer->object.snapshot({.timeout = Seconds(timeout), .of_worker = true}));
+  });
+}
+
 paceline_result paceline_snapshot_version(const paceline_snapshot* snapshot, uint64_t* version) {
   *version = snapshot->object.version();
   return PACELINE_OK;

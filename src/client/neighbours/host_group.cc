@@ -60,6 +60,11 @@ bool IsSameUser(const Descriptor& socket) {
          other.uid == geteuid();
 }
 
+// Whether an aggregator sends it, and not a worker that turns to one.
+bool IsAnswer(const pb::Envelope& envelope) {
+  return envelope.has_summed() || envelope.has_copy_reply() || envelope.preview().has_reply();
+}
+
 }  // namespace
 
 HostGroup::Link::Link(IoThread& thread, Descriptor socket, const HostGroup& group, size_t rank)
@@ -205,7 +210,7 @@ void HostGroup::Serve(std::list<Link>::iterator link) {
 void HostGroup::Greet(const Link& link) {
   {
     const std::scoped_lock lock(mutex_);
-    channels_[link.channel->neighbour()] = link.channel;
+    channels_[{link.channel->neighbour(), posts_.contains(link.rank)}] = link.channel;
   }
   const Peer aggregator = posts_.contains(link.rank) ? self_ : link.channel->neighbour();
   owner_.with_session(
@@ -225,7 +230,7 @@ void HostGroup::Part(std::list<Link>::iterator link) {
       if (std::ranges::none_of(links_, is_company)) session.neighbour().OnAggregator(0, rank);
     });
     const std::scoped_lock lock(mutex_);
-    channels_.erase(gone);
+    channels_.erase({gone, posts_.contains(rank)});
   }
   if (posts_.contains(rank)) return;
   thread_->After(kQuickRetry, [this, rank] { FindAggregator(rank); });
@@ -244,13 +249,13 @@ void HostGroup::Send(Peer to, Message message) {
     return thread_->Post([this, message = std::move(message)] { Deliver(self_, message); });
   }
   const std::scoped_lock lock(mutex_);
-  const auto channel = channels_.find(to);
+  const auto channel = channels_.find({to, IsAnswer(message.envelope)});
   if (channel != channels_.end()) channel->second->Send(std::move(message));
 }
 
 std::optional<ArenaPlace> HostGroup::PlaceOf(const void* address) {
   const std::scoped_lock lock(mutex_);
-  for (const auto& [peer, channel] : channels_) {
+  for (const auto& [way, channel] : channels_) {
     if (auto place = channel->neighbours_arena().PlaceOf(address)) return place;
   }
   return arena_->view().PlaceOf(address);

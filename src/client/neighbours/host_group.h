@@ -109,7 +109,9 @@ class HostGroup final : public AggregatorHost {
   std::shared_ptr<Arena> arena_;
 
   std::mutex mutex_;
-  std::map<Peer, std::shared_ptr<Channel>> channels_;
+  // By neighbour, and whether this worker is its aggregator there. Two workers may each be the
+  // other's, and what a user reads must not be lent over a socket that Stop shuts down.
+  std::map<std::pair<Peer, bool>, std::shared_ptr<Channel>> channels_;
 
   std::optional<IoThread> thread_;
   size_t ranks_ = 0;

@@ -58,7 +58,7 @@ void LocalCopy::Write(uint32_t shard, const Section& section) {
   }
 }
 
-Model LocalCopy::Publish(uint64_t version, int64_t clock, Catalog catalog) {
+Model LocalCopy::Publish(uint64_t version, int64_t clock, int64_t min_clock, Catalog catalog) {
   for (Part& part : parts_) {
     const std::scoped_lock lock(part.mutex);
     std::erase_if(part.tables, [&](TableId table) {
@@ -69,7 +69,7 @@ Model LocalCopy::Publish(uint64_t version, int64_t clock, Catalog catalog) {
     part.shard.Pin(version);
   }
   const auto state = std::make_shared<const Model::State>(
-      Model::State{shared_from_this(), version, clock, std::move(catalog)});
+      Model::State{shared_from_this(), version, clock, min_clock, std::move(catalog)});
   published_[version] = state;
   return Model(state);
 }

@@ -27,7 +27,7 @@ class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
   void StartPage(uint32_t shard, const pb::ListPage& page, const Catalog& catalog);
   void Write(uint32_t shard, const Section& section);
   // Makes a version of what has been written, and drops the tables that are not in `catalog`.
-  Model Publish(uint64_t version, int64_t clock, Catalog catalog);
+  Model Publish(uint64_t version, int64_t clock, int64_t min_clock, Catalog catalog);
   // Of the versions that nobody holds any more.
   void FreeUnused();
 
@@ -55,6 +55,7 @@ struct Model::State {
   std::shared_ptr<const LocalCopy> copy;
   uint64_t version = 0;
   int64_t clock = 0;
+  int64_t min_clock = 0;
   Catalog catalog;
   uint64_t serial = ++made;
 

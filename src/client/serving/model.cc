@@ -50,7 +50,7 @@ Read Model::read(const std::vector<Query>& queries) const {
   const auto read = std::make_shared<Read::State>(
       Read::State{.clock = state_->clock,
                   .bound = kAsync,
-                  .freshness = {.version = state_->version, .minimum = state_->clock}});
+                  .freshness = {.version = state_->version, .minimum = state_->min_clock}});
   for (size_t i = 0; i < tables.size(); ++i) {
     read->values[TableIdOf(tables[i].spec->name())] = std::move(values[i]);
   }
@@ -69,7 +69,7 @@ Model load_export(const std::vector<std::string>& paths) {
   for (const auto& [id, spec] : head.catalog) page.add_begun(id);
   copy->StartPage(0, page, head.catalog);
   chain.ForEachSection([&](const Section& section) { copy->Write(0, section); });
-  return copy->Publish(head.mark.version, head.clock, head.catalog);
+  return copy->Publish(head.mark.version, head.clock, head.min_clock, head.catalog);
 }
 
 }  // namespace paceline

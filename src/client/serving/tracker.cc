@@ -77,7 +77,7 @@ std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
   spent_ = std::exchange(held_, std::move(snapshot));
   if (spent_) spent_->base_after = held_->hold;
   first_rest_due_ = !spent_;
-  return copy_->Publish(version, minimum, *std::move(catalog));
+  return copy_->Publish(version, minimum, minimum, *std::move(catalog));
 }
 
 void Tracker::Tidy() {

@@ -167,15 +167,21 @@ RuleForShare PrepareUpdate(const TableRound& round) {
   return FindDefinition(round.spec.optimizer())->prepare(round);
 }
 
-void CheckTuning(const pb::TableSpec& spec, double lr_scale, std::optional<double> momentum) {
+std::string ScaleError(double lr_scale) {
+  if (!std::isfinite(lr_scale) || lr_scale < 0) {
+    return fmt::format("lr_scale must be finite and 0 or more, not {}", lr_scale);
+  }
+  if (lr_scale <= kMaxRateScale) return "";
+  return fmt::format("an lr_scale of {} could overflow the weights: the limit is {}", lr_scale,
+                     kMaxRateScale);
+}
+
+void CheckTuning(const pb::TableSpec& spec, double lr, std::optional<double> momentum) {
   const auto refuse = [&](std::string_view why) {
     throw InvalidArgument(fmt::format("table '{}': {}", spec.name(), why));
   };
-  if (!std::isfinite(lr_scale) || lr_scale < 0) {
-    refuse(fmt::format("lr_scale must be finite and 0 or more, not {}", lr_scale));
-  }
   if (!Learns(spec.optimizer())) return;
-  if (const double lr = spec.optimizer().lr() * lr_scale; lr > kMaxRate) {
+  if (lr > kMaxRate) {
     refuse(fmt::format("a learning rate of {} could overflow the weights: the limit is {}", lr,
                        kMaxRate));
   }
@@ -189,11 +195,11 @@ void CheckTuning(const pb::TableSpec& spec, double lr_scale, std::optional<doubl
   }
 }
 
-float PushLimit(const pb::Optimizer& optimizer, double lr_scale) {
+float PushLimit(const pb::Optimizer& optimizer, double lr) {
   if (!Learns(optimizer)) return kMaxFloat;
   const double limit = FindDefinition(optimizer)->squares_gradients
                            ? kMaxSquaredGradient
-                           : kMaxPlainStep / std::max(optimizer.lr() * lr_scale, 1.0);
+                           : kMaxPlainStep / std::max(lr, 1.0);
   return optimizer.clip() > 0 && optimizer.clip() <= limit ? kMaxFloat : ToFloat(limit);
 }
 

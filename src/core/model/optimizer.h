@@ -27,9 +27,11 @@ OptimizerState StateOf(const pb::Optimizer& optimizer);
 // The result refers to `round.spec`.
 RuleForShare PrepareUpdate(const TableRound& round);
 
-// Throws InvalidArgument unless a step may scale this table's rate and set its momentum so.
-void CheckTuning(const pb::TableSpec& spec, double lr_scale, std::optional<double> momentum);
+// Empty if a step may scale a rate so.
+std::string ScaleError(double lr_scale);
+// Throws InvalidArgument unless a step may give this table such a rate and momentum.
+void CheckTuning(const pb::TableSpec& spec, double lr, std::optional<double> momentum);
 // The largest magnitude that a push may hold. It leaves room for sums of millions of them.
-float PushLimit(const pb::Optimizer& optimizer, double lr_scale);
+float PushLimit(const pb::Optimizer& optimizer, double lr);
 
 }  // namespace paceline

@@ -13,6 +13,7 @@ struct TableScale {
   double lr = 0;  // Before any damping for age.
   std::optional<double> momentum;
   double examples = 1;
+  double clocks = 1;  // That those steps are of.
 };
 
 // What the optimizers need to know of a round besides its delta. The same on every shard.
@@ -25,6 +26,8 @@ struct RoundScale {
   int64_t clock = 0;                // Counts the clocks of training, for expiry.
   double progress = 0;  // The job's, with this round. 0 if every table counts as pushed.
   double clip = 1;  // The factor on every gradient that keeps the fleet's norm within its limit.
+  // A table's share is at most its `clocks`, and a row's one clock. Not in rounds of release 0.3.0.
+  bool caps_shares = false;
 };
 
 }  // namespace paceline

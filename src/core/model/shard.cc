@@ -100,9 +100,13 @@ const Shard::Entry& Shard::EntryFor(const SectionHeader& section, SectionUse use
 }
 
 // A table's gradient stands for the time since its last one, up to a clock: in lockstep a table
-// that few workers push gets a whole update, and short rounds must not shrink that.
+// that few workers push gets a whole update, and short rounds must not shrink that. Nor may
+// long ones give it the clocks in which nobody pushed to it.
 double Shard::ShareOf(const Entry& entry, const RoundScale& scale) {
-  return std::max(scale.share, std::min(scale.progress - entry.last_push, 1.0));
+  const double share = std::max(scale.share, std::min(scale.progress - entry.last_push, 1.0));
+  const auto asked = scale.tables.find(entry.table->id());
+  if (!scale.caps_shares || asked == scale.tables.end()) return share;
+  return std::min(share, asked->second.clocks);
 }
 
 void Shard::CountPush(Entry& entry, const RoundScale& scale) {
@@ -150,8 +154,11 @@ Chores Shard::Apply(const Payload& delta, const RoundScale& scale) {
   ShareJobs(parallel_, jobs, [&](Job& job, const Parallel& parallel) {
     StoredTable& table = *job.entry->table;
     const TableRound round = RoundOf(table, job.share > 0 ? job.share : 1, scale);
+    // A sum does not say how many of its steps pushed to a row.
+    const bool of_rows = scale.caps_shares && table.spec().dim() != 0;
+    const double share = of_rows ? std::min(round.share, 1.0) : round.share;
     job.fingerprint = table.Apply(
-        job.sections, {PrepareUpdate(round), round.share, clock_before, clock_, &round}, parallel);
+        job.sections, {PrepareUpdate(round), share, clock_before, clock_, &round}, parallel);
   });
   Chores chores;
   for (const Job& job : jobs) {

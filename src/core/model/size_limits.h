@@ -27,5 +27,7 @@ inline uint8_t CountIn(float value) {
 constexpr double kMaxSquaredGradient = 1e12;
 constexpr double kMaxPlainStep = 1e31;
 constexpr double kMaxRate = 1e12;
+// Its product with a round's examples is finite, so a rate of 0 stays 0.
+constexpr double kMaxRateScale = 1e100;
 
 }  // namespace paceline

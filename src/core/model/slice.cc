@@ -149,7 +149,7 @@ std::vector<Payload> Split(std::span<const TableRows> tables, uint32_t shards, R
     CountStepBytes(*rows.spec, rows.keys.size(), purpose == RouteFor::kPush ? "push" : "upload",
                    bytes);
     CheckLength(rows);
-    if (purpose == RouteFor::kPush) CheckTuning(*rows.spec, rows.lr_scale, std::nullopt);
+    if (purpose == RouteFor::kPush) CheckTuning(*rows.spec, rows.lr, std::nullopt);
   }
   std::vector<Drafts> drafts(shards);
   std::vector<Route> routes;
@@ -166,7 +166,7 @@ std::vector<Payload> Split(std::span<const TableRows> tables, uint32_t shards, R
                       : routes[i].blocks() ? CopyByBlocks
                                            : Scatter;
     const float limit = purpose == RouteFor::kPush
-                            ? PushLimit(tables[i].spec->optimizer(), tables[i].lr_scale)
+                            ? PushLimit(tables[i].spec->optimizer(), tables[i].lr)
                             : kMaxFloat;
     if (!copy(routes[i], tables[i].values, limit, drafts)) RefuseValue(tables[i], limit);
   }

@@ -16,7 +16,7 @@ struct TableRows {
   std::span<const uint64_t> keys;
   std::span<const float> values;
   std::shared_ptr<const void> owner;  // If set, slices may point into `values`.
-  double lr_scale = 1;                // The step's, for this table.
+  double lr = spec != nullptr ? spec->optimizer().lr() : 0;  // The step's, for this table.
 };
 
 // Copies a push into one slice a shard, empty where a shard gets nothing. It may sum repeated keys.

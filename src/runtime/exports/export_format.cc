@@ -16,7 +16,8 @@ namespace {
 constexpr uint64_t kFormat = 2;
 constexpr std::string_view kDescription = "paceline.table.";
 constexpr std::string_view kSpec = "paceline.spec.";
-// Release 0.2.0 neither writes this nor minds it, so the format is still that release's.
+// Release 0.2.0 neither writes these nor minds them, so the format is still that release's.
+constexpr const char* kMinClock = "paceline.min_clock";
 constexpr const char* kMetadataChecksum = "paceline.metadata.checksum";
 
 template <typename Integer>
@@ -115,7 +116,8 @@ SectionHeader WeightsOf(const pb::TableSpec& spec) {
 Metadata EncodeExportHead(const ExportHead& head) {
   Metadata metadata = {{"format", "pt"},
                        {"paceline.format", std::to_string(kFormat)},
-                       {"paceline.clock", std::to_string(head.clock)}};
+                       {"paceline.clock", std::to_string(head.clock)},
+                       {kMinClock, std::to_string(head.min_clock)}};
   AddMark("paceline.", head.mark, metadata);
   if (head.since) AddMark("paceline.since.", *head.since, metadata);
   for (const auto& [table, spec] : head.catalog) {
@@ -143,6 +145,7 @@ ExportHead DecodeExportHead(const Metadata& metadata) {
   };
   ExportHead head{.mark = mark("paceline."),
                   .clock = IntegerOf<int64_t>(Entry(metadata, "paceline.clock"))};
+  if (metadata.contains(kMinClock)) head.min_clock = IntegerOf<int64_t>(metadata.at(kMinClock));
   if (metadata.contains("paceline.since.version")) head.since = mark("paceline.since.");
   for (const auto& [key, text] : metadata) {
     if (!key.starts_with(kDescription)) continue;

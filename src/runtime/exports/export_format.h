@@ -31,7 +31,8 @@ struct ExportHead {
   ExportMark mark;
   std::optional<ExportMark> since;  // Set in an increment.
   int64_t clock = 0;
-  Catalog catalog;  // Every table, changed or not.
+  Catalog catalog;        // Every table, changed or not.
+  int64_t min_clock = 0;  // The job's minimum. Release 0.3.0 did not record it.
 };
 
 using Metadata = std::map<std::string, std::string>;

@@ -4,8 +4,6 @@ step was pushed and is then applied. The script tries a range of limits, each in
 own. With --control the reads are not cached, under the same limits.
 """
 
-# Open: expected to fail.
-
 import contextlib
 import os
 import resource

@@ -4,8 +4,6 @@ never held: 257 and 514 where the table has 256 and 512, and infinity where the 
 largest float. With --control the reads are not cached.
 """
 
-# Open: expected to fail.
-
 import paceline
 
 from verdict import CONTROL, conclude

@@ -5,8 +5,6 @@ paused() and stalls for 60 ms at a time, while two neighbours declare a table an
 key in the same lockstep clock. With --control the workers use host_group="off".
 """
 
-# Open: expected to fail.
-
 import signal
 import subprocess
 import sys

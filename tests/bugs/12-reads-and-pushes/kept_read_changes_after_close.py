@@ -5,8 +5,6 @@ table, or other memory of a neighbour. The manual says that a read's arrays are 
 keep.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import subprocess

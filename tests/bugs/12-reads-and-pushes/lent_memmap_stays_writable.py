@@ -4,8 +4,6 @@ the servers apply the later values instead of the pushed ones. With --control th
 ndarray.
 """
 
-# Open: expected to fail.
-
 import tempfile
 
 import numpy as np

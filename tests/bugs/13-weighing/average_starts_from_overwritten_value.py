@@ -3,8 +3,6 @@ average there. If such an `assign` names the key twice, the weight is the last v
 average is the first, which the table never held. With --control the key is named once.
 """
 
-# Open: expected to fail.
-
 from verdict import CONTROL, conclude
 
 

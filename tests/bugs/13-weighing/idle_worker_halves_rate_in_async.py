@@ -5,8 +5,6 @@ train then halves the other's `reduce="mean"` steps for as long as it stays conn
 --control the mode is a bound of 3.
 """
 
-# Open: expected to fail.
-
 import time
 
 from verdict import CONTROL, conclude

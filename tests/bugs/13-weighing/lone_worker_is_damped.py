@@ -5,8 +5,6 @@ plain SGD ends a third short of its result, with no error. With --control the st
 tables in the other order.
 """
 
-# Open: expected to fail.
-
 from verdict import CONTROL, conclude
 
 STEPS = 30

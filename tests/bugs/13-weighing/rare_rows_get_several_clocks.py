@@ -5,8 +5,6 @@ several times as far as in lockstep, by an amount that depends on how long the c
 --control each worker waits for its ticket, so no round holds more than one clock.
 """
 
-# Open: expected to fail.
-
 import threading
 from collections import Counter
 

@@ -4,8 +4,6 @@ though the job never declares it dead and it goes on training. It depends on tim
 cuts the link up to 12 times. With --control there is no cut.
 """
 
-# Open: expected to fail.
-
 import os
 import sys
 import time

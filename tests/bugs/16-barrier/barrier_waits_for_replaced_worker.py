@@ -4,8 +4,6 @@ every worker waits at the next barrier for ever, for "w0", though the w0 that th
 reached it. With --control the old process is killed before the new one starts.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 import time

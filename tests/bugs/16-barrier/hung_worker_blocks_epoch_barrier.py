@@ -3,8 +3,6 @@ the pass without it, but the others then wait for it at the end of the epoch for
 `paceline evict`.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import subprocess

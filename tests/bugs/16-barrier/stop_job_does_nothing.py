@@ -3,8 +3,6 @@ steps, calls it after an earlier stop by another worker was cleared everywhere. 
 normally and stops nobody. With --control there is no earlier stop.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import sys
 import time

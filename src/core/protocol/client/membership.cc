@@ -220,9 +220,11 @@ void Membership::Reach(std::string barrier, uint64_t number) {
 
 pb::Command Membership::StopCommand() {
   pb::Command command;
-  // A stop that came since its last step is taken for the same decision, made by another worker.
+  // A stop that came since its last step is taken for the same decision, made by another worker,
+  // unless this one has cleared it.
   const bool again = std::exchange(asked_to_stop_, true);
-  command.mutable_stop()->set_seen(again ? job_.ledger.stops() : stops_at_begin_);
+  const uint64_t over = std::max(stops_at_begin_, cleared_stops_.value_or(0));
+  command.mutable_stop()->set_seen(again ? job_.ledger.stops() : over);
   return command;
 }
 

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <functional>
 #include <limits>
+#include <new>
 
 namespace paceline {
 namespace {
@@ -19,12 +21,12 @@ std::span<const uint64_t> RowKeys(const pb::TableSpec& spec, std::span<const uin
 size_t RowWidth(const pb::TableSpec& spec) { return spec.dim() > 0 ? spec.dim() : spec.size(); }
 
 // Whether a push changes a row by exactly what was pushed, whatever else its round holds. A key
-// that is not admitted discards it, and a row that has expired starts again.
+// that is not admitted discards it, a row that has expired starts again, and bf16 rounds it.
 bool IsAdditive(const pb::TableSpec& spec) {
   const pb::Optimizer& optimizer = spec.optimizer();
   return optimizer.kind() == pb::Optimizer::ADD && optimizer.clip() == 0 &&
          optimizer.weight_decay() == 0 && !spec.reduce_mean() && !AdmitsByCount(spec) &&
-         spec.expire_after() == 0;
+         spec.expire_after() == 0 && !spec.bf16();
 }
 
 }  // namespace
@@ -74,15 +76,32 @@ void RowCache::Insert(const TableKeys& table, std::span<const float> values, con
   }
   if (holds_below < forgotten_below_) return;
 
-  Batch& batch = batches_.emplace_back(Batch{Rows(*table.spec, table.keys, values), *freshness,
-                                             request.clock, holds_below, lacks_from});
+  try {
+    Batch batch{Rows(*table.spec, table.keys, values), *freshness, request.clock, holds_below,
+                lacks_from};
+    MakeRoomInIndex(batch.rows.keys.size());
+    if (request.prefetch) prefetched_.try_emplace(batch.rows.table, freshness->version);
+    batches_.push_back(std::move(batch));
+  } catch (const std::bad_alloc&) {
+    return Clear();  // Older rows must not stand in for these.
+  }
+  Batch& batch = batches_.back();
   const Rows& rows = batch.rows;
   for (size_t row = 0; row < rows.keys.size(); ++row) {
     index_[{rows.table, rows.keys[row]}] = {&batch, row};
   }
-  if (request.prefetch) prefetched_.try_emplace(rows.table, freshness->version);
   bytes_ += rows.bytes();
   Shrink();
+}
+
+// The map does not survive a failure to grow. While it is under three quarters full it never does.
+void RowCache::MakeRoomInIndex(size_t rows) {
+  constexpr size_t kFewestSlots = 32;
+  const size_t slots = (index_.size() + rows) * 4 / 3 + kFewestSlots;
+  if (slots <= index_.capacity()) return;
+  decltype(index_) larger(slots);
+  larger.insert(index_.begin(), index_.end());
+  index_.swap(larger);
 }
 
 void RowCache::NotePush(MemberId member, Clock clock, std::span<const TableRows> updates) {
@@ -92,10 +111,15 @@ void RowCache::NotePush(MemberId member, Clock clock, std::span<const TableRows>
     forgotten_below_ = clock + 1;
     return;
   }
-  OwnStep& step = own_steps_.emplace_back(OwnStep{clock, {}});
-  for (const TableRows& update : updates) {
-    const auto overlay = IsAdditive(*update.spec) ? update.values : std::span<const float>();
-    bytes_ += step.updates.emplace_back(*update.spec, update.keys, overlay).bytes();
+  try {
+    OwnStep& step = own_steps_.emplace_back(OwnStep{clock, {}});
+    for (const TableRows& update : updates) {
+      const auto overlay = IsAdditive(*update.spec) ? update.values : std::span<const float>();
+      bytes_ += step.updates.emplace_back(*update.spec, update.keys, overlay).bytes();
+    }
+  } catch (const std::bad_alloc&) {
+    Clear();
+    forgotten_below_ = clock + 1;
   }
   Shrink();
 }
@@ -146,9 +170,8 @@ bool RowCache::MayServe(const Batch& batch, const Reader& reader) {
 bool RowCache::FollowMember(MemberId member) {
   if (member <= member_) return member == member_;
   // Nothing says which of the last incarnation's steps the rows hold.
-  const bool in_use = in_use_;
-  *this = RowCache(max_bytes_);
-  in_use_ = in_use;
+  Clear();
+  forgotten_below_ = 0;
   member_ = member;
   return true;
 }
@@ -171,9 +194,12 @@ void RowCache::Settle(const Rows& update, Clock clock) {
       index_.erase(place);
       continue;
     }
-    const auto kept = std::span(batch.rows.values).subspan(place->second.row * update.width);
+    const auto kept =
+        std::span(batch.rows.values).subspan(place->second.row * update.width, update.width);
     const auto added = std::span(update.values).subspan(row * update.width, update.width);
     std::transform(added.begin(), added.end(), kept.begin(), kept.begin(), std::plus());
+    // The servers' sum stops at the largest float.
+    if (!std::ranges::all_of(kept, [](float x) { return std::isfinite(x); })) index_.erase(place);
   }
 }
 

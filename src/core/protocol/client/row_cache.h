@@ -30,6 +30,7 @@ std::optional<Freshness> FreshnessOf(std::span<const std::optional<pb::ReadReply
 
 // Rows that one worker fetched earlier, and the rules for when they may stand in for a read.
 // Until the first Insert it keeps nothing, so a worker that only reads afresh pays nothing for it.
+// Short of memory, Insert and NotePush give up every row, and do not throw.
 class RowCache {
  public:
   static constexpr size_t kDefaultBytes = size_t{256} << 20;
@@ -111,6 +112,7 @@ class RowCache {
   static bool MayServe(const Batch& batch, const Reader& reader);
   // Returns false if `member` is an incarnation that has been succeeded.
   bool FollowMember(MemberId member);
+  void MakeRoomInIndex(size_t rows);
   void SettleOldestStep();
   void Settle(const Rows& update, Clock clock);
   void ForgetOldestStep();

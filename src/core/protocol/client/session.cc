@@ -88,6 +88,7 @@ void Session::OnView(Peer from, Message message) {
     answer = std::exchange(generation_, view.generation()) != generation_ || !viewed_;
     viewed_ = host_.Now();
     unconfirmed_ = view.unconfirmed();
+    if (!unconfirmed_ && !view.ledger().replacing()) leased_ = viewed_;
     if (!view.relayed()) {
       active_ = from;
       heard_ = host_.Now() - view.heard_millis_ago() * 1ms;

@@ -71,6 +71,8 @@ class Session {
   bool DroppedAfter(TableId table, Version seen) const { return tables_.DroppedAfter(table, seen); }
   // False from when its connection to the active one breaks, until a coordinator answers again.
   bool HasCoordinator() const { return viewed_.has_value(); }
+  // If not, the job may have been rolled back since view().
+  bool HasViewLease() const { return leased_ >= host_.Now() - kViewLease; }
   // One sentence for a timeout's message, naming the shard or the workers at fault.
   std::string WaitingFor() const;
   // Empty unless the job has lost what this client has seen. The client then falls silent.
@@ -114,6 +116,7 @@ class Session {
   Time started_;
   std::optional<Time> heard_;   // When that one last heard this client.
   std::optional<Time> viewed_;  // Also by way of a standby.
+  std::optional<Time> leased_;
   bool unconfirmed_ = false;
   bool searching_ = false;  // The last beat went to every coordinator.
   Time beaten_;

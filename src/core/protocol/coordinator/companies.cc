@@ -5,10 +5,19 @@
 #include <algorithm>
 
 namespace paceline {
+namespace {
+
+// A rollback ends every membership, and says nothing of a worker's health.
+bool IsDead(const pb::WorkerRecord* record) {
+  return record == nullptr || (record->state() == pb::WorkerRecord::DEAD && !record->rolled_back());
+}
+
+}  // namespace
 
 void Companies::Review() {
   reached_by_all_.clear();
   waiting_for_.clear();
+  NoteDeaths();
   ByName<const pb::WorkerBeat*> last;
   ByName<uint64_t> highest;
   for (const auto& client : clients_.all()) {
@@ -30,9 +39,30 @@ void Companies::Review() {
   }
 }
 
-// A broken connection may be made again, and a worker that was declared dead may only be slow.
+void Companies::NoteDeaths() {
+  absl::flat_hash_map<Peer, Death> deaths;
+  for (const auto& client : clients_.all()) {
+    const pb::WorkerBeat& beat = client->beat.worker();
+    if (!beat.has_barrier() || !IsDead(ledger_.FindWorker(beat.name()))) continue;
+    const Client::Task task{beat.totals().steps(), beat.activity()};
+    Death death = deaths_.try_emplace(client->peer, Death{host_.Now(), task}).first->second;
+    death.went_on = death.went_on || task != death.task;
+    deaths[client->peer] = death;
+  }
+  deaths_ = std::move(deaths);
+}
+
 bool Companies::MayStillCome(const Client& client) const {
+  const pb::WorkerRecord* record = ledger_.FindWorker(client.beat.worker().name());
+  if (record != nullptr && record->session() != client.peer) return false;
+  if (record != nullptr && !HasGone(*record)) return true;
+  // A worker that was declared dead may only be slow, and joins again only for its next step.
   const pb::Settings& settings = ledger_.state().settings();
+  const auto death = deaths_.find(client.peer);
+  if (death != deaths_.end() && !death->second.went_on &&
+      ToSeconds(host_.Now() - death->second.at) > settings.idle_timeout()) {
+    return false;
+  }
   const double patience = client.hung_up ? settings.silent_timeout() : settings.idle_timeout();
   return ToSeconds(host_.Now() - client.heard) < patience;
 }

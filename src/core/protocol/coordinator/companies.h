@@ -25,12 +25,21 @@ class Companies {
   template <typename Value>
   using ByName = absl::flat_hash_map<std::string, Value>;
 
+  // Of a worker that is still heard.
+  struct Death {
+    Time at;
+    Client::Task task;
+    bool went_on = false;  // Its own code has since left that task, so it does not hang there.
+  };
+
+  void NoteDeaths();
   bool MayStillCome(const Client& client) const;
   uint32_t SharersOf(const std::string& pass) const;
 
   Host& host_;
   const Ledger& ledger_;
   ClientRoster& clients_;
+  absl::flat_hash_map<Peer, Death> deaths_;
   ByName<uint64_t> reached_by_all_;
   std::string waiting_for_;
   // Counted for each version, so that the view of a lockstep round has all who took part in it.

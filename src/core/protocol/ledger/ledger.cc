@@ -137,7 +137,8 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
     Insist(step.clock() == worker.next_clock(), "a step is at its worker's next clock");
     worker.set_next_clock(step.next_clock());
     worker.set_has_pushed(true);
-    // An idle worker still counts in a clock's weight.
+    MarkActive(worker, state_);
+    // An empty step leaves the worker's part in a clock's weight as it was.
     const uint64_t weight = WeightOf(step, state_.shards());
     if (weight > 0 || UnderFirstRules()) worker.set_last_examples(weight);
     if (step.has_cursor()) worker.set_cursor(step.cursor());
@@ -183,6 +184,8 @@ void Ledger::Depart(const pb::Departure& departure) {
 
   pb::WorkerRecord& worker = *state_.mutable_workers(member.worker);
   worker.set_state(StateAfter(departure));
+  worker.clear_active_progress();
+  worker.clear_active_millis();
   if (!UnderFirstRules()) worker.set_gone_version(version());
   MarkSlow(*worker.mutable_share(), departure.slow_items());
   LeavePass(worker);
@@ -229,6 +232,7 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
     worker.set_default_name(join.default_name());
     worker.set_state(pb::WorkerRecord::LIVE);
     worker.set_has_pushed(false);
+    MarkActive(worker, state_);
     // A name never saves two steps at one clock.
     worker.set_next_clock(std::max(state_.median(), worker.next_clock()));
     live_.push_back({worker.member(), place});

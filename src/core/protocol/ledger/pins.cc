@@ -25,6 +25,13 @@ void DropUnheld(pb::Pins& pins) {
   EraseIf(*pins.mutable_pins(), [](const pb::Pin& pin) { return pin.holds().empty(); });
 }
 
+// Those that count towards kMaxPins.
+int LimitedPins(const pb::Pins& pins) {
+  return static_cast<int>(std::ranges::count_if(pins.pins(), [](const pb::Pin& pin) {
+    return !std::ranges::all_of(pin.holds(), &pb::Pin::Hold::of_worker);
+  }));
+}
+
 int PinsOfFollowers(const pb::Pins& pins) {
   return static_cast<int>(std::ranges::count_if(pins.pins(), [](const pb::Pin& pin) {
     return std::ranges::all_of(pin.holds(), &pb::Pin::Hold::follower);
@@ -52,11 +59,11 @@ void MergeRestingPin(pb::Pins& pins) {
 
 // Followers never wait for each other to let go. If they are all fetching, one that finishes will.
 bool MakeRoomForFollower(pb::Pins& pins) {
-  if (PinsOfFollowers(pins) >= kPinsOfRestingFollowers || pins.pins_size() >= kMaxPins) {
+  if (PinsOfFollowers(pins) >= kPinsOfRestingFollowers || LimitedPins(pins) >= kMaxPins) {
     MergeRestingPin(pins);
   }
   const int held = PinsOfFollowers(pins);
-  return held == 0 || (held < kPinsBeforeSharing && pins.pins_size() < kMaxPins);
+  return held == 0 || (held < kPinsBeforeSharing && LimitedPins(pins) < kMaxPins);
 }
 
 bool CanShareNewest(const pb::Pins& pins, const pb::PinRequest& request) {
@@ -65,7 +72,7 @@ bool CanShareNewest(const pb::Pins& pins, const pb::PinRequest& request) {
   return newest.version() >= pins.tables_changed() ||
          (request.at_least() != 0 && newest.version() >= request.at_least()) ||
          pins.millis() - newest.taken() < request.max_age_millis() ||
-         (request.may_be_older() && pins.pins_size() >= kPinsBeforeSharing);
+         (request.may_be_older() && LimitedPins(pins) >= kPinsBeforeSharing);
 }
 
 Version Take(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::Pin now) {
@@ -76,9 +83,9 @@ Version Take(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::
         fmt::format("the job has {} snapshots open, which is the limit: close one", holds));
   }
   if (!CanShareNewest(pins, request) && (!request.follower() || MakeRoomForFollower(pins))) {
-    if (pins.pins_size() >= kMaxPins) {
+    if (!request.of_worker() && LimitedPins(pins) >= kMaxPins) {
       throw InvalidArgument(fmt::format(
-          "snapshots of {} versions are open, which is the limit: close one", pins.pins_size()));
+          "snapshots of {} versions are open, which is the limit: close one", LimitedPins(pins)));
     }
     now.set_taken(pins.millis());
     *pins.add_pins() = std::move(now);
@@ -88,6 +95,7 @@ Version Take(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::
   hold.set_session(asker.session);
   hold.set_sequence(asker.sequence);
   hold.set_follower(request.follower());
+  hold.set_of_worker(request.of_worker());
   hold.set_lapses(pins.millis() + kPinLease.count());
   return pin.version();
 }

@@ -12,6 +12,9 @@ constexpr uint32_t kFirstRules = 0;
 constexpr uint32_t kRulesWithTerms = 2;
 // Likewise: a clock ages rows even if a later one is saved first.
 constexpr uint32_t kRulesWithLateClocks = 3;
-constexpr uint32_t kRules = 3;
+// A clock's weight leaves idle workers out, and a long round gives no table or row more clocks than
+// pushed to it.
+constexpr uint32_t kRulesWithCappedShares = 4;
+constexpr uint32_t kRules = 4;
 
 }  // namespace paceline

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 #include <tuple>
+#include <utility>
 
 #include "core/model/optimizer.h"
 #include "core/model/table_set.h"
@@ -58,9 +59,15 @@ const pb::Tuning& TuningOf(const pb::Step& step, uint32_t number) {
 std::map<TableId, TableScale> ScaleTables(const pb::LedgerState& state,
                                           const StepsByLikeness& steps) {
   std::map<uint32_t, TableScale> by_number;
-  for (const auto& [likeness, alike] : steps) {
-    ForEachPushedTable(state, *alike.first, [&, weight = alike.weight](uint32_t number, auto&) {
-      by_number.try_emplace(number, TableScale{.examples = 0}).first->second.examples += weight;
+  std::map<uint32_t, Clock> last_clocks;  // The steps are in the order of their clocks.
+  for (const auto& entry : steps) {
+    const AlikeSteps& alike = entry.second;
+    const Clock clock = alike.first->clock();
+    ForEachPushedTable(state, *alike.first, [&](uint32_t number, auto&) {
+      TableScale& scale = by_number.try_emplace(number, TableScale{.examples = 0}).first->second;
+      scale.examples += alike.weight;
+      Clock& last = last_clocks.try_emplace(number, clock).first->second;
+      if (std::exchange(last, clock) != clock) ++scale.clocks;
     });
   }
   for (const auto& entry : steps) {
@@ -85,17 +92,30 @@ std::map<TableId, TableScale> ScaleTables(const pb::LedgerState& state,
   return by_id;
 }
 
+// It counts for as long as a parked worker would. Time alone would take a slow fleet for idle.
+bool IsIdle(const pb::WorkerRecord& worker, const pb::LedgerState& state) {
+  constexpr double kClocksMissed = 4;
+  const auto millis = static_cast<double>(state.pins().millis() - worker.active_millis());
+  return state.rules() >= kRulesWithCappedShares &&
+         state.progress() - worker.active_progress() > kClocksMissed &&
+         millis / 1000 > state.settings().start_timeout();
+}
+
 // Workers that have yet to push, or have finished already, count as the mean of the others.
 double WeightOfClock(const Ledger& ledger, double fleet) {
   double weight = 0;
   double counted = 0;
   for (const Ledger::Member member : ledger.live()) {
     const pb::WorkerRecord& worker = ledger.record(member);
+    if (IsIdle(worker, ledger.state())) {
+      --fleet;
+      continue;
+    }
     if (!worker.has_pushed()) continue;
     weight += static_cast<double>(worker.last_examples());
     ++counted;
   }
-  return weight * (fleet / counted);
+  return counted > 0 ? weight * (fleet / counted) : 0;
 }
 
 }  // namespace
@@ -103,6 +123,12 @@ double WeightOfClock(const Ledger& ledger, double fleet) {
 uint64_t WeightOf(const pb::Step& step, uint32_t shards) {
   if (step.examples() > 0) return step.examples();
   return TouchesAny(step.untouched(), shards) ? 1 : 0;
+}
+
+void MarkActive(pb::WorkerRecord& worker, const pb::LedgerState& state) {
+  if (state.rules() < kRulesWithCappedShares) return;
+  worker.set_active_progress(state.progress());
+  worker.set_active_millis(state.pins().millis());
 }
 
 RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
@@ -131,6 +157,7 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
   }
 
   RoundScale scale{.tables = ScaleTables(state, steps), .clock = ledger.TrainingClock()};
+  scale.caps_shares = state.rules() >= kRulesWithCappedShares;
   if (total == 0) return scale;
   const bool lockstep = manifest.steps(0).bound() == kLockstep;
   const double clock_weight = lockstep ? total : WeightOfClock(ledger, live + absent / total);

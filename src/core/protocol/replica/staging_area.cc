@@ -79,6 +79,8 @@ void StagingArea::Check(Sender from, const pb::Stage& stage, const Payload& slic
 
 void StagingArea::CheckTables(const pb::Stage& stage, const Payload& slice) const {
   if (stage.seen_version() < reshaped_at_ && !stage.has_declares()) {
+    // It may lack the counts that a table now needs. Its steps will come one by one.
+    if (IsGroup(KeyOf(stage))) throw InvalidArgument("a table has changed since it was summed");
     for (const Section& section : DecodeSlice(slice)) {
       if (!ledger_.ReplacedAfter(section.table, stage.seen_version())) continue;
       throw InvalidArgument("one of its tables was dropped or rolled back while it was on its way");

@@ -19,6 +19,10 @@ constexpr Duration kLongestWithoutView = 3 * kSessionTick;
 // A client that no view has shown to be heard for this long turns to every coordinator. Scaled.
 constexpr Duration kCoordinatorSilenceForClient = 7 * kSessionTick;
 
+// A worker uses no cached row on an older view than this, and a rollback takes at least as long.
+// So a worker that is cut off does not read what a finished rollback has undone.
+constexpr Duration kViewLease = 2s;
+
 // A worker that has called a standby for this long hears no active coordinator. Scaled.
 constexpr Duration kStrayWorkerSpan = kClientBeatInterval + kSessionTick;
 

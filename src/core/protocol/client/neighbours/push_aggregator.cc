@@ -93,10 +93,18 @@ void PushAggregator::OnDisconnect(Peer peer) {
   gathering_.OnGone(peer);
 }
 
+// A sum is counted and rounded by this worker's catalog, which may be behind the step's or ahead.
+bool PushAggregator::KnowsTablesOf(const Step& step) const {
+  const auto is_known = [&](const Section& section) { return catalog_.contains(section.table); };
+  return step.reshaped_at == job_.ledger.reshaped_at() &&
+         std::ranges::all_of(step.slices, [&](const Payload& slice) {
+           return std::ranges::all_of(DecodeSlice(slice), is_known);
+         });
+}
+
 void PushAggregator::Close() {
-  // One name may stand for two tables in these, even of different shapes. Each goes alone.
-  if (std::ranges::adjacent_find(open_, std::not_equal_to(), &Step::reshaped_at) != open_.end()) {
-    Tell(std::exchange(open_, {}), {});
+  if (!std::ranges::all_of(open_, std::bind_front(&PushAggregator::KnowsTablesOf, this))) {
+    Tell(std::exchange(open_, {}), {});  // Each goes alone.
   }
   if (open_.empty()) return gathering_.OnAbandoned();
   const auto batch = std::make_shared<Batch>();

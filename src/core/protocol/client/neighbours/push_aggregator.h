@@ -57,6 +57,7 @@ class PushAggregator {
   bool IsNew(Peer from, OfferId id);
   void Accept(Peer from, OfferId id, Message message);
   void Remove(const std::function<bool(const Step&)>& which, bool breaks_group);
+  bool KnowsTablesOf(const Step& step) const;
   void Close();
   void Sum(const std::shared_ptr<Batch>& batch);
   void Announce(Batch& batch);
