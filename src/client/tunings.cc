@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 #include "client/catalog.h"
@@ -48,7 +49,7 @@ void ApplyTunings(Driver& driver, Clock clock, const PushOptions& options,
   }
   Settings settings = SettingsOf(driver, options.tunings);
   // Hundreds of tables share a few settings, and every step's are kept in the round.
-  std::map<Setting, std::string> groups;
+  std::map<Setting, std::vector<uint32_t>> groups;
   std::string& pushed = step.tables.emplace();
   driver.With([&](const Session& session) {
     for (TableRows& table : rows) {
@@ -57,14 +58,17 @@ void ApplyTunings(Driver& driver, Clock clock, const PushOptions& options,
       AddTable(pushed, number);
       const Setting& setting = settings[table.spec->name()];
       table.lr = RateAt(*session.RecordOf(id), clock) * options.lr_scale * setting.lr_scale;
-      if (setting != Setting{}) AddTable(groups[setting], number);
+      if (setting != Setting{}) groups[setting].push_back(number);
     }
   });
   step.lr_scale = options.lr_scale;
   step.clip_norm = options.clip_norm;
-  for (auto& [setting, tables] : groups) {
+  for (auto& [setting, numbers] : groups) {
     pb::Tuning& tuning = step.tunings.emplace_back();
-    tuning.set_tables(std::move(tables));
+    tuning.set_first_table(std::ranges::min(numbers));
+    for (const uint32_t number : numbers) {
+      AddTable(*tuning.mutable_tables(), number - tuning.first_table());
+    }
     if (setting.lr_scale != 1) tuning.set_lr_scale(setting.lr_scale);
     if (setting.momentum) tuning.set_momentum(*setting.momentum);
   }

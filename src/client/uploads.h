@@ -8,14 +8,16 @@
 
 namespace paceline {
 
-// What one command carries, unless a single dense table is larger.
+// What one command of a load carries.
 constexpr size_t kUploadPieceBytes = size_t{32} << 20;
 
 size_t BytesOf(const TableRows& rows);
 // Throws InvalidArgument for a wrong length, or a value that is not finite.
 void CheckUpload(const TableRows& rows);
 
-void AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline deadline);
+// In one command, so that it is applied whole or not at all.
+pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline deadline,
+                       const std::optional<pb::Condition>& condition = {});
 
 // One worker's turn at filling a new sparse table. The ledger takes pieces from one session at a
 // time, and only until the table is whole, so no piece can land on trained rows.

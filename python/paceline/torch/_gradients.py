@@ -1,13 +1,14 @@
 """The gradients of the parameters and rows that an optimizer trains."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import cast
 
 import torch
 from torch import Tensor
 
 from paceline._packed import Packed
 from paceline.torch._clipping import ClipWatch, unwatched
-from paceline.torch._intercept import unintercepted
+from paceline.torch._intercept import uncompiled, unintercepted
 from paceline.torch._row_gradients import Part
 from paceline.torch._stand_in import StandIn
 from paceline.torch._transfer import joined_on_host
@@ -17,6 +18,45 @@ def pack(parts: Sequence[Part], factors: Sequence[float]) -> Packed:
     """A push of each part times its factor."""
     values = joined_on_host([part.values for part in parts], factors)
     return Packed.join([part.ids for part in parts])._replace(values=values)
+
+
+def _cloned(parts: Sequence[Part]) -> list[Part]:
+    return [Part(ids, values.clone()) for ids, values in parts]
+
+
+class GradientEdits:
+    """Tells whether a parameter's gradient is still as the last backward pass left it."""
+
+    def __init__(self) -> None:
+        self.is_on = False
+        self._left: dict[int, tuple[int, int] | None] = {}
+
+    def watch(self, parameters: Iterable[Tensor]) -> None:
+        self.is_on = True
+        with unintercepted():
+            for each in parameters:
+                if id(each) not in self._left and each.requires_grad:
+                    self._note(each)
+                    each.register_post_accumulate_grad_hook(uncompiled(self._note))  # type: ignore[no-untyped-call]
+
+    def is_edited(self, parameter: Tensor) -> bool:
+        """One that was zeroed, and that no backward pass has reached since, is not."""
+        stamp = _stamp_of(parameter)
+        with unintercepted():
+            is_changed = stamp is not None and stamp != self._left.get(id(parameter), stamp)
+            return is_changed and is_nonzero(cast(Tensor, parameter.grad))
+
+    def _note(self, parameter: Tensor) -> None:
+        self._left[id(parameter)] = _stamp_of(parameter)
+
+
+def is_nonzero(gradient: Tensor) -> bool:
+    return gradient.layout != torch.strided or bool(unwatched(gradient).any())
+
+
+def _stamp_of(parameter: Tensor) -> tuple[int, int] | None:
+    with unintercepted():
+        return None if parameter.grad is None else (id(parameter.grad), parameter.grad._version)
 
 
 class Gradients:
@@ -39,12 +79,34 @@ class Gradients:
         ]
         return dense + [part for it in self._trained for part in it.shared.gradients.parts]
 
+    def saved(self) -> Callable[[], None]:
+        """What puts back the gradients as they are now."""
+        dense = {name: unwatched(it).clone() for name, it in self._of_parameters().items()}
+        rows = [(it.shared.gradients, _cloned(it.shared.gradients.parts)) for it in self._trained]
+
+        def restore() -> None:
+            with unintercepted():
+                for name, parameter in self._dense.items():
+                    parameter.grad = dense[name].clone() if name in dense else None
+            for gradients, parts in rows:
+                gradients.clear()
+                gradients.parts = _cloned(parts)
+
+        return restore
+
     def unscale(self, scale: float) -> None:
         for gradient in self.tensors():
             unwatched(gradient).div_(scale)
 
     def watch(self, watch: ClipWatch) -> None:
         watch.begin_step(self._dense.values())
+
+    def watch_edits(self, edits: GradientEdits) -> None:
+        edits.watch(self._dense.values())
+
+    def is_edited(self, edits: GradientEdits) -> bool:
+        rows = (part.values for it in self._trained for part in it.shared.gradients.parts)
+        return any(map(edits.is_edited, self._dense.values())) or any(it._version for it in rows)
 
     def refuse_clipping(self, watch: ClipWatch) -> None:
         watch.refuse_clipping(weight.shared.gradients.uses for weight in self._trained)

@@ -180,16 +180,15 @@ void CheckTuning(const pb::TableSpec& spec, double lr, std::optional<double> mom
   const auto refuse = [&](std::string_view why) {
     throw InvalidArgument(fmt::format("table '{}': {}", spec.name(), why));
   };
+  if (momentum && !(*momentum >= 0 && *momentum < 1)) {
+    refuse(fmt::format("a momentum must be 0 or more and below 1, not {}", *momentum));
+  }
   if (!Learns(spec.optimizer())) return;
   if (lr > kMaxRate) {
     refuse(fmt::format("a learning rate of {} could overflow the weights: the limit is {}", lr,
                        kMaxRate));
   }
-  if (!momentum) return;
-  if (std::isnan(*momentum) || *momentum < 0 || *momentum >= 1) {
-    refuse(fmt::format("a momentum must be 0 or more and below 1, not {}", *momentum));
-  }
-  if (*momentum > 0 && !MomentumOf(spec.optimizer())) {
+  if (momentum > 0 && !MomentumOf(spec.optimizer())) {
     refuse(fmt::format("a step can set only a momentum that was declared, and {} has none",
                        Describe(spec.optimizer())));
   }

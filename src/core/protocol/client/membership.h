@@ -170,6 +170,7 @@ class Membership {
   Host& host_;
   const JobView& job_;
   Neighbour& neighbour_;
+  CommandQueue& commands_;
   std::function<void()> beat_;
 
   State state_ = State::kJoining;
@@ -190,6 +191,7 @@ class Membership {
   bool loop_ended_ = false;
   bool out_of_items_ = false;
   bool paused_ = false;
+  bool paused_in_step_ = false;  // And not after a loop that left its step open.
   std::optional<Clock> paused_at_;
   bool parking_ = false;
   std::optional<uint64_t> cleared_stops_;

@@ -109,25 +109,25 @@ void Session::OnView(Peer from, Message message) {
     view.clear_ledger();
     view.clear_outcomes();
   }
-  tables_.Learn(view.ledger());
-  view.mutable_ledger()->clear_changed_tables();
   if (TakeIn(std::move(view)) || answer) Beat();
 }
 
 bool Session::TakeIn(pb::View view) {
   pb::LedgerView& ledger = *view.mutable_ledger();
   const bool is_first = job_.ledger.version() == 0 && ledger.version() > 0;
-  if (ledger.version() > job_.ledger.version()) {
-    if (own_record_ && !own_record_->Complete(ledger)) {
-      incomplete_view_ = std::move(view);
-      return false;
-    }
-    job_.ledger = std::move(ledger);
+  const bool is_newer = ledger.version() > job_.ledger.version();
+  if (is_newer && own_record_ && !own_record_->Complete(ledger)) {
+    incomplete_view_ = std::move(view);
+    return false;
   }
-  for (const pb::Outcome& outcome : view.outcomes()) commands_.OnOutcome(outcome);
+  tables_.Learn(ledger);
+  ledger.clear_changed_tables();
+  if (is_newer) job_.ledger = std::move(ledger);
+  bool has_news = is_first;
+  for (const pb::Outcome& outcome : view.outcomes()) has_news |= commands_.OnOutcome(outcome);
   if (membership_) membership_->OnView(view.fleet());
   if (view.has_hold()) neighbour_.OnHold(view.hold());
-  return is_first;
+  return has_news;
 }
 
 void Session::AdvanceLookups() {
@@ -175,6 +175,7 @@ void Session::OnDisconnect(Peer peer) {
 }
 
 void Session::Tick() {
+  commands_.Tick(host_.Now());
   stager_.Tick();
   reader_.Tick();
   neighbour_.Tick();
@@ -228,18 +229,22 @@ void Session::Beat() {
   for (const Peer coordinator : coordinators_) host_.Send(coordinator, message);
 }
 
-uint64_t Session::Submit(pb::Command command, std::vector<Payload> upload) {
+uint64_t Session::Submit(pb::Command command, std::vector<Payload> upload, uint64_t fingerprint) {
   if (command.has_declare() && catalog().contains(TableIdOf(command.declare().name()))) {
     command.set_known_table(!upload.empty());
     upload.clear();
   }
-  const uint64_t sequence = commands_.Submit(std::move(command), std::move(upload));
+  const uint64_t sequence = commands_.Submit(std::move(command), std::move(upload), fingerprint);
   Beat();
   return sequence;
 }
 
 std::optional<pb::Outcome> Session::TakeOutcome(uint64_t command) {
   return commands_.TakeOutcome(command);
+}
+
+bool Session::Abandon(uint64_t command, uint64_t fingerprint) {
+  return commands_.Abandon(command, fingerprint, host_.Now());
 }
 
 uint64_t Session::StartRead(std::vector<Payload> queries, std::optional<Clock> clock) {
