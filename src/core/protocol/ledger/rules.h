@@ -12,6 +12,8 @@ constexpr uint32_t kFirstRules = 0;
 constexpr uint32_t kRulesWithTerms = 2;
 // Likewise: a clock ages rows even if a later one is saved first.
 constexpr uint32_t kRulesWithLateClocks = 3;
+// The pass keeps a text file's earlier lengths, and knows a good copy by its layout.
+constexpr uint32_t kRulesWithFileHistory = 4;
 // A clock's weight leaves idle workers out, and a long round gives no table or row more clocks than
 // pushed to it.
 constexpr uint32_t kRulesWithCappedShares = 4;
