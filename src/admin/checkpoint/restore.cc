@@ -4,12 +4,14 @@
 #include <deque>
 #include <future>
 #include <numeric>
+#include <thread>
 
 #include "client/operator.h"
 #include "core/model/footprint.h"
 #include "core/protocol/client/restore_script.h"
 #include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/tables.h"
+#include "core/protocol/timing/views.h"
 
 namespace paceline {
 namespace {
@@ -66,7 +68,9 @@ UndoneFiles RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& acc
   // machine.
   const pb::Outcome begun =
       run(script.first_command(), std::vector(job.shards(), SliceWithoutSections()));
+  const Time leases_end = std::chrono::steady_clock::now() + kViewLease;
   script.SendTheRest(begun, {send, [&] { settle_all_but(0); }});
+  if (into == RestoreInto::kAnyJob) std::this_thread::sleep_until(leases_end);
   UndoneFiles undone;
   for (const pb::TakenFile& file : begun.undone_files()) {
     undone[file.pass()].push_back(FileNameOf(file.name()));

@@ -14,6 +14,9 @@ constexpr uint32_t kRulesWithTerms = 2;
 constexpr uint32_t kRulesWithLateClocks = 3;
 // The pass keeps a text file's earlier lengths, and knows a good copy by its layout.
 constexpr uint32_t kRulesWithFileHistory = 4;
+// A clock's weight leaves idle workers out, and a long round gives no table or row more clocks than
+// pushed to it.
+constexpr uint32_t kRulesWithCappedShares = 4;
 constexpr uint32_t kRules = 4;
 
 }  // namespace paceline
