@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+from collections.abc import Mapping
 from typing import Any, ClassVar, Generic, TypeVar
 
 import numpy as np
@@ -61,7 +62,16 @@ class _Reader(Closable[tuple[_native.Handle, Catalog]]):
 
     def _read(self, function: str, queries: Queries, timeout: float | None) -> Read:
         source, catalog = self._held()
-        request = Request.of_queries(catalog, queries, timeout)
+        try:
+            request = Request.of_queries(catalog, queries, timeout)
+        except InvalidArgument:
+            # A name may have gone to a table of the other kind.
+            if not isinstance(queries, Mapping):
+                raise
+            named = [catalog.find(name, timeout) for name in queries if isinstance(name, str)]
+            if not catalog.refresh(named, timeout):
+                raise
+            request = Request.of_queries(catalog, queries, timeout)
         arguments = source.pointer, *request.arguments, _convert.seconds(timeout)
         try:
             return Read(_native.Handle(function, *arguments), request)

@@ -77,6 +77,9 @@ class Calls:
         call = self._by_thread.get(threading.get_ident())
         return call is not None and not call.was_interrupted()
 
+    def has_open_block(self) -> bool:
+        return any(call.of is self for call in self._by_thread.values())
+
     def wait(self) -> bool:
         """False, at once, if no other thread is in a call."""
         if self._by_thread:

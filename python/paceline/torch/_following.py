@@ -121,7 +121,10 @@ class Follower:
 
     @contextmanager
     def snapshot(self) -> Iterator[None]:
-        """Keeps the model at one version, as a call does. Calls that want a newer one wait."""
+        """Keeps the model at one version, also for other threads' calls.
+
+        Another thread's block waits for this one to end, if there is a newer version.
+        """
         with self._calls.block():
             yield
 
@@ -160,10 +163,13 @@ class Follower:
             )
         return self._weights
 
-    def _begin_call(self, _: object) -> None:
+    def _begin_call(self, of: object) -> None:
         # The parameters are overwritten in place, so the calls under way must end first.
-        while (latest := self._good.get()).serial != self._loaded and self._calls.wait():
-            pass
+        while (latest := self._good.get()).serial != self._loaded:
+            if isinstance(of, nn.Module) and self._calls.has_open_block():
+                return  # The block may be waiting for this call.
+            if not self._calls.wait():
+                break
         if latest.serial != self._loaded:
             self._load(latest)
         self._weights = self._weights or latest

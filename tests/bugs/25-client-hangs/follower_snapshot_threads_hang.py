@@ -3,8 +3,6 @@ parts see one version. As soon as the job has trained a step meanwhile, the thre
 block to end and the block waits for them, for ever, and so does every other request.
 """
 
-# Open: expected to fail.
-
 import time
 
 import paceline

@@ -5,8 +5,6 @@ though it does from any other change of shape. With --control the table is decla
 with another size.
 """
 
-# Open: expected to fail.
-
 import time
 
 from verdict import CONTROL, conclude
