@@ -1,10 +1,11 @@
 """Rates are the same as in one process, also for a worker that restarts or misses clocks."""
 
 import gc
+import os
 import threading
 import time
 import zlib
-from contextlib import nullcontext
+from contextlib import closing, nullcontext, suppress
 from functools import partial
 from itertools import islice
 
@@ -98,7 +99,7 @@ def test_a_second_scheduler_starts_at_its_beginning(worker):
 def test_a_rate_that_a_plateau_lowered_survives_a_restart(job):
     for expected in ([1, 1, 0.1], [0.1]):
         with paceline.connect(job) as worker:
-            model, optimizer = start(worker)
+            model, optimizer = start(worker, schedule="run")
             schedule = lr_scheduler.ReduceLROnPlateau(optimizer, patience=0)
             for rate in expected:
                 assert moves(model, optimizer, range(2)) == [rate] * 2
@@ -129,27 +130,98 @@ def test_a_restart_keeps_the_rate_of_a_schedule_beside_a_plateau(job, in_epochs,
 def test_a_plateau_at_its_least_rate_stays_there_after_a_restart(job):
     for expected in ([1, 1, 0.6], [0.6]):
         with paceline.connect(job) as worker:
-            model, optimizer = start(worker)
+            model, optimizer = start(worker, schedule="run")
             schedule = lr_scheduler.ReduceLROnPlateau(optimizer, patience=0, min_lr=0.6)
             for rate in expected:
                 assert moves(model, optimizer, range(2)) == [rate] * 2
                 schedule.step(1.0)
 
 
-def test_a_pass_over_files_that_was_left_at_its_floor_says_so(job, tmp_path, caplog):
-    for day, expected in ("monday", [1, 0.5]), ("tuesday", [0.125, 0.125]):
-        assert not caplog.text
-        (tmp_path / day).write_text("a\n" * 3)
+class CrashError(Exception):
+    pass
+
+
+def launch(job, folder, day, data, ending="break", **options):
+    """The rates of a script that takes two steps."""
+    if not (file := folder / day).exists():
+        file.write_text(f"{day}\n" * 9)
+        os.utime(file, (0, 0))  # Text that is fresh waits its turn.
+    batches = paceline.FilePass("clicks", folder, 1) if data == "files" else range(2)
+    seen = []
+    with suppress(CrashError), closing(paceline.connect(job)) as worker:
+        model, optimizer = start(worker, **options)
+        schedule = lr_scheduler.ExponentialLR(optimizer, 0.5)
+        for _ in optimizer.steps(batches):
+            seen.append(optimizer.param_groups[0]["lr"])
+            model.weight.sum().backward()
+            optimizer.step()
+            schedule.step()
+            if len(seen) == 2 and data != "finished":
+                break
+        if ending == "crash":
+            raise CrashError
+    return seen
+
+
+@pytest.mark.parametrize("data", ["finished", "left", "files"])
+def test_after_a_script_that_ended_the_next_must_say_whether_it_goes_on(job, tmp_path, data):
+    assert launch(job, tmp_path, "monday", data) == [1, 0.5]
+    with pytest.raises(ValueError, match=r"schedule='day 2'.*schedule=''"):
+        launch(job, tmp_path, "tuesday", data)
+    assert launch(job, tmp_path, "tuesday", data, schedule="") == [0.25, 0.125]
+    assert launch(job, tmp_path, "wednesday", data, schedule="wednesday") == [1, 0.5]
+
+
+@pytest.mark.parametrize("data", ["finished", "left", "files"])
+def test_after_a_crash_the_next_script_goes_on(job, tmp_path, data):
+    assert launch(job, tmp_path, "monday", data, "crash") == [1, 0.5]
+    assert launch(job, tmp_path, "tuesday", data, "crash") == [0.25, 0.125]
+
+
+def test_a_schedule_goes_on_after_passes_of_one_step(job):
+    for days, expected in (2, [1, 0.5]), (4, [0.25, 0.125]):
         with paceline.connect(job) as worker:
             model, optimizer = start(worker)
-            schedule, seen = to_a_floor(optimizer, steps=2), []
-            for _ in islice(optimizer.steps(paceline.FilePass("clicks", tmp_path, 1)), 2):
-                seen.append(optimizer.param_groups[0]["lr"])
-                model.weight.sum().backward()
-                optimizer.step()
-                schedule.step()
-        assert seen == expected
-    assert "goes on from step 2" in caplog.text
+            step = lr_scheduler.ExponentialLR(optimizer, 0.5).step
+            passes = [paceline.Pass(f"day {day}", 1, 1) for day in range(days)]
+            assert [rate for it in passes for rate in moves(model, optimizer, it, step)] == expected
+
+
+def test_a_schedule_keeps_to_the_data_when_the_accumulation_changes(worker):
+    model, optimizer = start(worker, workers=2)
+    schedule = lr_scheduler.ExponentialLR(optimizer, 0.9)
+    for index, _ in enumerate(optimizer.steps(paceline.Pass("day", 60, 1))):
+        model.weight.sum().backward()
+        if index < 20 or index % 2:
+            optimizer.step()
+            schedule.step()
+    assert schedule.last_epoch == pytest.approx(20 / 2 + 40 / 4, abs=1)
+
+
+def test_a_decay_follows_the_data_beside_each_days_warm_up(worker):
+    model, optimizer = start(worker, workers=2)
+    decay = lr_scheduler.ExponentialLR(optimizer, 0.9)
+    for day in range(3):
+        warm_up = lr_scheduler.LinearLR(optimizer, 0.5, total_iters=2)
+        for _ in optimizer.steps(paceline.Pass(f"day {day}", 20, 1)):
+            model.weight.sum().backward()
+            optimizer.step()
+            decay.step()
+            warm_up.step()
+    assert decay.last_epoch == pytest.approx(30, abs=2)
+
+
+def test_a_parameter_that_moves_to_another_group_gets_its_rate(worker):
+    model = nn.Linear(1, 1)
+    optimizer = pt.Optimizer(sgd(model, 1), model, worker)
+    assert moves(model, optimizer, [0]) == [1]
+    optimizer.param_groups[0]["params"] = [model.bias]
+    optimizer.add_param_group({"params": [model.weight], "lr": 0.25})
+    optimizer.zero_grad()
+    assert moves(model, optimizer, [0]) == [0.25]
+    del optimizer.param_groups[1]
+    with pytest.raises(ValueError, match="in place"):
+        moves(model, optimizer, [0])
 
 
 @pytest.mark.parametrize("wrapped", [False, True])
@@ -330,18 +402,20 @@ def test_another_day_starts_its_own_schedule_and_a_restart_does_not(job, tmp_pat
 
 
 def test_epochs_tell_a_restart_from_another_day_with_data_of_ones_own(job, caplog):
-    def day(name, batches=(2, 2)):
+    def day(name, batches=(2, 2), crashes=False):
         with paceline.connect(job) as worker:
             model, optimizer = start(worker)
             schedule, seen = lr_scheduler.ExponentialLR(optimizer, 0.5), []
             for epoch in optimizer.epochs(name, 2):
                 seen += moves(model, optimizer, range(batches[epoch]), schedule.step)
-                if batches == (2, 1) and epoch == 1:
+                if crashes and epoch == 1:
                     break
             return seen
 
     assert day("monday") == [1, 0.5, 0.25, 0.125]
-    assert day("tuesday", (2, 1)) + day("tuesday", (0, 1)) == [1, 0.5, 0.25, 0.125]
+    # A script that leaves out what it has trained goes on. One that repeats it repeats its rates.
+    assert day("tuesday", (1, 2), True) + day("tuesday", (0, 1)) == [1, 0.5, 0.25, 0.125]
+    assert day("friday", (2, 1), True) + day("friday", (0, 1)) == [1, 0.5, 0.25, 0.25]
     assert "goes on from step" not in caplog.text
 
 
@@ -368,7 +442,7 @@ def test_a_schedule_at_its_floor_is_not_inherited_with_data_of_ones_own(job):
 def test_a_frozen_scheduler_is_followed(job):
     for expected in ([1, 0.5], [0.25, 0.125]):
         with paceline.connect(job) as worker:
-            model, optimizer = start(worker)
+            model, optimizer = start(worker, schedule="run")
             schedule = lr_scheduler.ExponentialLR(optimizer, 0.5)
             gc.freeze()
             try:
@@ -400,7 +474,8 @@ def test_a_scheduler_of_an_unknown_kind_must_be_named(job):
         model = nn.Linear(1, 1, bias=False)
         schedule = Halving(inner := sgd(model, 1))
         with paceline.connect(job) as worker:
-            optimizer = pt.Optimizer(inner, model, worker, scheduler=schedule if told else None)
+            options = {"scheduler": schedule if told else None, "schedule": "run"}
+            optimizer = pt.Optimizer(inner, model, worker, **options)
             return moves(model, optimizer, range(2), schedule.step)
 
     with pytest.raises(ValueError, match="scheduler=it"):

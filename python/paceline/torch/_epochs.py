@@ -11,6 +11,7 @@ from paceline._conditions import Condition, Conflict
 from paceline._errors import InvalidArgument, RolledBack
 from paceline._kept import Kept
 from paceline.torch._encoding import decode, encode
+from paceline.torch._groups import Groups
 from paceline.torch._link import keeper_of
 from paceline.torch._schedulers import Scheduler, options_of, set_options
 from paceline.torch._schedules import Schedules
@@ -23,8 +24,8 @@ _log = logging.getLogger("paceline")
 class _Entry:
     """One value of the script's `state`."""
 
-    def __init__(self, state: MutableMapping[str, Any], key: str) -> None:
-        self._state, self._key = state, key
+    def __init__(self, state: MutableMapping[str, Any], key: str, groups: Groups) -> None:
+        self._state, self._key, self._groups = state, key, groups
 
     def get(self) -> Any:
         """Of a connected model or an optimizer, only what the job does not keep anyway."""
@@ -32,13 +33,13 @@ class _Entry:
         if isinstance(value, torch.nn.Module) and keeper_of(value):
             return None
         if isinstance(getattr(value, "state", None), RemoteState):
-            return options_of(value)
+            return self._groups.with_bases(value, options_of(value))
         return value.state_dict() if hasattr(value, "load_state_dict") else value
 
     def set(self, value: Any) -> None:
         own = self._state[self._key]
         if isinstance(getattr(own, "state", None), RemoteState):
-            set_options(own, value)
+            set_options(own, self._groups.at_job_rates(own, value))
         elif hasattr(own, "load_state_dict"):
             own.load_state_dict(value)
         else:
@@ -46,20 +47,22 @@ class _Entry:
 
 
 class _SchedulerEntry:
-    def __init__(self, scheduler: Scheduler) -> None:
-        self._scheduler = scheduler
+    def __init__(self, scheduler: Scheduler, groups: Groups) -> None:
+        self._scheduler, self._groups = scheduler, groups
 
     def get(self) -> Any:
         scheduler = self._scheduler
         if scheduler.can_replay:
             return scheduler.position
-        return scheduler.own.state_dict(), [{"lr": rate} for rate in scheduler.rates]
+        rates = [{"lr": rate} for rate in scheduler.rates]
+        return scheduler.own.state_dict(), self._groups.with_bases(scheduler.own.optimizer, rates)
 
     def set(self, value: Any) -> None:
         if self._scheduler.can_replay:
             self._scheduler.advance_to(value)
         else:
-            self._scheduler.restore(value)
+            (state, rates), optimizer = value, self._scheduler.own.optimizer
+            self._scheduler.restore((state, self._groups.at_job_rates(optimizer, rates)))
 
 
 class Epochs:
@@ -75,6 +78,7 @@ class Epochs:
         worker: paceline.Worker,
         observer: paceline.Observer,
         schedules: Schedules,
+        groups: Groups,
         name: str,
         state: MutableMapping[str, Any],
         timeout: float | None,
@@ -90,10 +94,10 @@ class Epochs:
         self._at_start: dict[str, bytes] = {}
         schedules.find()
         self._entries: dict[str, _Entry | _SchedulerEntry] = {
-            f"{name}/scheduler/{each.key}": _SchedulerEntry(each)
+            f"{name}/scheduler/{each.key}": _SchedulerEntry(each, groups)
             for each in sorted(schedules.followed, key=lambda each: not each.can_replay)
         }
-        self._entries |= {f"{name}/state/{key}": _Entry(state, key) for key in state}
+        self._entries |= {f"{name}/state/{key}": _Entry(state, key, groups) for key in state}
 
     def run(self, count: int) -> Iterator[int]:
         self._worker.barrier(self._name, 0, self._timeout)
@@ -122,6 +126,7 @@ class Epochs:
             )
             self._worker.barrier(self._name, epoch, self._timeout)
         while epoch < count and not self._worker.stopped:
+            self._schedules.begin_epoch(epoch)
             yield epoch
             self._save(epoch)
             self._worker.barrier(self._name, epoch + 1, self._timeout)

@@ -23,6 +23,9 @@ from paceline.torch._translate import (
     what_moves_other_rows,
 )
 
+_BASE = "paceline_base_rate"
+Options = list[dict[str, Any]]
+
 
 @dataclass(eq=False)
 class Group:
@@ -58,25 +61,25 @@ class Groups:
         self._group_of: dict[int, Group] = {}
         self._tables: dict[str, _Trained] = {}
         self._unaccepted: dict[str, str] = {}  # Errors for tables that are frozen so far.
-        self._sizes: list[int] = []
+        self._members: list[list[int]] = []  # The ids of each group and its parameters.
         self.scan()
 
     def scan(self) -> bool:
-        """True if groups or parameters were added since the last call."""
+        """True if groups or their parameters have changed since the last call."""
         listed = [(it, group) for it in self._optimizers for group in it.param_groups]
-        sizes = [len(options["params"]) for _, options in listed]
-        if sizes == self._sizes:
+        members = [[id(options), *map(id, options["params"])] for _, options in listed]
+        if members == self._members:
             return False
         known = {id(group.options): group for group in self._groups}
         self._groups = [known.get(id(it)) or self._group(owner, it) for owner, it in listed]
         self._group_of = {id(it): group for group in self._groups for it in group.options["params"]}
-        if len(self._group_of) != sum(sizes):
+        if len(self._group_of) != sum(len(options["params"]) for _, options in listed):
             raise InvalidArgument("a parameter is in two groups or optimizers: leave it in one")
-        self._sizes = sizes
+        self._members = members
         return True
 
     def forget_scan(self) -> None:
-        self._sizes = []
+        self._members = []
 
     def has(self, weight: Tensor) -> bool:
         return id(weight) in self._group_of
@@ -117,7 +120,10 @@ class Groups:
 
     def bind(self, weights: Mapping[str, Tensor], stored: Mapping[str, paceline.TableInfo]) -> None:
         for name, weight in weights.items():
-            if name in self._tables or (group := self._group_of.get(id(weight))) is None:
+            if (group := self._group_of.get(id(weight))) is None:
+                continue
+            if name in self._tables:
+                self._move(name, group)
                 continue
             rule = weight.tables.optimizer if isinstance(weight, StandIn) else None
             own, clip = rule is not None, self._extras["clip"]
@@ -161,6 +167,19 @@ class Groups:
                         stored[name].lr if name in tables else table.base_rate * factors[0]
                     )
 
+    def with_bases(self, optimizer: torch.optim.Optimizer, options: Options) -> Options:
+        """Its groups' options for saving, with what `paceline lr` had made their rates mean."""
+        return [
+            it | {_BASE: base} for it, base in zip(options, self._bases(optimizer), strict=True)
+        ]
+
+    def at_job_rates(self, optimizer: torch.optim.Optimizer, saved: Options) -> Options:
+        """Those options, with any change that `paceline lr` has made since."""
+        for options, base in zip(saved, self._bases(optimizer), strict=False):
+            if (then := options.pop(_BASE, None)) and base and then != base:
+                options["lr"] = options["lr"] * base / then
+        return saved
+
     def tunings(self, tables: Iterable[str]) -> tuple[dict[str, float], dict[str, float]]:
         """The lr_scale and the momentum of a push to these tables."""
         now = {group: self._tuning(group) for group in self._groups}
@@ -175,6 +194,21 @@ class Groups:
             if momentum != table.momentum and momentum is not None and not table.has_own_optimizer:
                 momenta[name] = momentum
         return scales, momenta
+
+    def _bases(self, optimizer: torch.optim.Optimizer) -> list[float | None]:
+        tables = (it for it in self._tables.values() if not it.has_own_optimizer)
+        bases = {id(table.group.options): table.base_rate for table in tables}
+        return [bases.get(id(options)) for options in optimizer.param_groups]
+
+    def _move(self, name: str, group: Group) -> None:
+        table = self._tables[name]
+        before, after = table.group.first, group.first
+        if tuned(before, rate_of(after), momentum_of(after)) != after:
+            raise InvalidArgument(
+                f"{name} began with {before} and is now in a group with {after}, but only lr and "
+                "a momentum above 0 may change"
+            )
+        table.group = group
 
     def _tuning(self, group: Group) -> tuple[float, float | None]:
         rule = self._translate(group.owner, group.options)

@@ -130,7 +130,9 @@ class Optimizer(torch.optim.Optimizer):
         self._edits = Edits(self._mirror, worker, start.rank, job_had_trained)
         self._epochs: Epochs | None = None
         self._expiry = Expiry(model, worker, self._groups)
-        self._schedules = Schedules([self, *inner], worker, scheduler, schedule, workers)
+        self._schedules = Schedules(
+            [self, *inner], worker, self._observer, job_had_trained, scheduler, schedule, workers
+        )
         self._skipped = Skipped(self._mirror, self._schedules, job_had_trained)
         self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
         self._leftover = Leftover(self, lambda: self._gradients, self._tally)
@@ -190,7 +192,9 @@ class Optimizer(torch.optim.Optimizer):
         saved in the job, and every worker gets what any has changed.
         """
         count, state = _convert.count("count", count), {} if state is None else state
-        epochs = Epochs(self.worker, self._observer, self._schedules, name, state, timeout)
+        epochs = Epochs(
+            self.worker, self._observer, self._schedules, self._groups, name, state, timeout
+        )
         self._skipped.lift()
         self._edits.before_epochs()
         outer, self._epochs = self._epochs, epochs
@@ -285,26 +289,31 @@ class Optimizer(torch.optim.Optimizer):
     ) -> Iterator[Any]:
         role = sampler_role(batches)
         name = (getattr(batches, role) if role else batches).name if loop.shared else None
-        self._prepare_loop(name)
+        has_place = loop.shared or self.worker._bookmark.is_used
+        self._prepare_loop(
+            name, None if has_place else _length_of(batches), isinstance(batches, paceline.FilePass)
+        )
         with self._edits.looping():
             yield from self._looper.run(loop, in_parts, timeout)
         self._keep_up_with_epochs()
         if loop.shared and self.worker.came_late and not self._schedules.in_epochs:
             self._skipped.note(f"pass '{name}'")
 
-    def _prepare_loop(self, pass_name: str | None) -> None:
+    def _prepare_loop(
+        self, pass_name: str | None, own_length: int | None, over_files: bool
+    ) -> None:
         self._require_usable()
         self._skipped.lift()
         self._follow_groups()
         self._edits.before_loop()
         self._expiry.scan()
         self._groups.show_job_rates(self.worker.tables())
-        self._schedules.begin_loop(pass_name)
+        self._schedules.begin_loop(pass_name, own_length, over_files)
         self._has_looped = True
 
     def _begin(self, step: paceline.Step, timeout: float | None) -> None:
         rolled_back_at = self.worker.rolled_back_at
-        if rolled_back := rolled_back_at != self._rolled_back_at:
+        if rolled_back_at != self._rolled_back_at:
             require_same_model(self._inventory, self.worker, self._observer, timeout)
             self._rolled_back_at = rolled_back_at
             self._mirror.refresh(timeout)  # Steps read only what is being trained.
@@ -312,7 +321,7 @@ class Optimizer(torch.optim.Optimizer):
         self._skipped.accept()
         self._gradients.clear_pushed()
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
-        self._schedules.begin_step(step, rolled_back)
+        self._schedules.begin_step(step, rolled_back_at, timeout)
         self.clock = step.clock
         self._mirror.begin(step, timeout)
         if self.worker.live_workers > 1:
@@ -323,7 +332,7 @@ class Optimizer(torch.optim.Optimizer):
         ends_early = not finished or self.worker.stopped
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
-        self._schedules.end_loop(self._observer, finished, self._rolled_back_at, timeout)
+        self._schedules.end_loop(finished, timeout)
 
     def _step(self, cursor: bytes | None, closure: Callable[[], Any] | None) -> Any:
         with torch.enable_grad():
@@ -391,16 +400,21 @@ class Optimizer(torch.optim.Optimizer):
         tally.clear()
 
     def _follow_groups(self) -> None:
+        if list(map(id, self.param_groups)) != list(map(id, self._listed)):
+            raise InvalidArgument(
+                "a group in the wrapper's param_groups was replaced, added or removed. Change a "
+                "group in place, as in param_groups[0]['lr'] = x, or call add_param_group"
+            )
         if not self._groups.scan():
             return
         try:
             self._groups.check(self._inventory, self._mirror.model)
             self._declarer.declare(self._inventory)
+            self._bind()
         except BaseException:
             self._groups.forget_scan()
             self._edits.note_refusal()
             raise
-        self._bind()
 
     def _bind(self) -> None:
         mirror, groups = self._mirror, self._groups
@@ -408,7 +422,8 @@ class Optimizer(torch.optim.Optimizer):
             if weight.tables.optimizer and not groups.has(weight):
                 self._inner[0].param_groups[0]["params"].append(weight)
         groups.scan()
-        self.param_groups[:] = [group for each in self._inner for group in each.param_groups]
+        self._listed = [group for each in self._inner for group in each.param_groups]
+        self.param_groups[:] = self._listed
         dense = {name: it for name, it in mirror.parameters.all.items() if groups.has(it)}
         sparse = {table: weight for weight in mirror.stand_ins for table in weight.tables.dims}
         groups.bind(dense | sparse, self.worker.tables())
@@ -455,6 +470,13 @@ class Optimizer(torch.optim.Optimizer):
                 "groups. To go back to it, or on from it in a new job, use paceline.checkpoint and "
                 "paceline.restore. To start with no state, load only the model"
             )
+
+
+def _length_of(batches: Any) -> int:
+    try:
+        return len(batches)
+    except TypeError:  # Also of a DataLoader over a stream.
+        return 0
 
 
 def _queries(ids: Mapping[str, Tensor]) -> Queries:

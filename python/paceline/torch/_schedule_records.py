@@ -1,4 +1,7 @@
-"""How a job stores a scheduler's position. Each step pushes it, and the job keeps the mean."""
+"""How a job stores a scheduler's position. Each step pushes it, and the job keeps the mean.
+
+Outside lockstep a mean moves only part of the way, so what names a schedule is assigned first.
+"""
 
 import re
 import zlib
@@ -35,6 +38,21 @@ class Record(NamedTuple):
     @property
     def mark(self) -> Mark:
         return self.pass_high, self.pass_low
+
+    @property
+    def follows_loops(self) -> bool:
+        """It was never seen to move within one."""
+        return not (self.pace or self.moved_at)
+
+    @property
+    def is_of_first_step(self) -> bool:
+        """If its scheduler steps with the optimizer, then the position lacks that step."""
+        return self.follows_loops and self.span > 0 and not self.finished
+
+    @property
+    def reached(self) -> int:
+        """Without the step that is expected after a loop."""
+        return self.position - (self.follows_loops and self.finished)
 
     def floats(self) -> Floats:
         return np.array(self, np.float32)

@@ -40,6 +40,12 @@ def schedulers_of(optimizers: Sequence[torch.optim.Optimizer]) -> list[Any]:
     return [each for each in found if each not in parts]
 
 
+def share_groups(one: Any, other: Any) -> bool:
+    """Whether two schedulers set the rate of the same group."""
+    theirs = set(map(id, other.optimizer.param_groups))
+    return not theirs.isdisjoint(map(id, one.optimizer.param_groups))
+
+
 class Scheduler:
     def __init__(self, scheduler: Any) -> None:
         self.own, self.kind = scheduler, type(scheduler).__name__

@@ -1,106 +1,40 @@
 """Keeps each scheduler at the position that the job's data has reached."""
 
-import copy
+import itertools
 import logging
 import math
+import weakref
 import zlib
-from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
 
 import paceline
 from paceline import _convert
-from paceline._conditions import Condition, assign_if
+from paceline._conditions import Condition, Conflict, assign_if
 from paceline._errors import InvalidArgument
 from paceline._step import PassProgress
 from paceline.torch import _schedule_records as records
+from paceline.torch._endings import Endings
+from paceline.torch._followed import Followed
 from paceline.torch._own_rates import OwnRates
 from paceline.torch._schedule_records import NO_PASS, Mark, Record
-from paceline.torch._schedulers import Scheduler, Snapshot, schedulers_of
+from paceline.torch._schedulers import Scheduler, Snapshot, schedulers_of, share_groups
+from paceline.torch._transfer import Floats
+
+_TOPICS = ["schedules"]
 
 
-class _Followed(Scheduler):
-    """The script steps it once for each of its own steps, and this makes up the difference."""
+class _Replaced(NamedTuple):
+    """A scheduler whose optimizer has got a newer one. It is followed again if it moves."""
 
-    def __init__(self, scheduler: Any, key: str, phase: int) -> None:
-        super().__init__(scheduler)
-        self.key, self.table, self.phase = key, records.table_for(key), phase
-        self._floats = Record(0, 0, 0, 0, 0).floats()
-        self._tensor = torch.from_numpy(self._floats)
-        self.pace = self.moved_at = self.base = self.start = self.span = 0
-        self.at_begin: int | None = None  # Its position as the last step of this loop began.
-        self._last_move: int | None = None
-        self._is_whole_step = True
-        self._before: Snapshot | None = None  # As the last step began, if it may be taken back.
-        self._held = 0  # How far it is behind the script's own count.
-        self._first = copy.deepcopy(self.snapshot())
-
-    @property
-    def may_count(self) -> bool:
-        """False if it explains a loop's rates otherwise than by the script's count of steps."""
-        return not self.pace and (self.can_replay or not self.moved_at)
-
-    def record(self, position: int, mark: Mark, workers: int, finished: bool = False) -> Tensor:
-        """The fields of a Record, until the next call."""
-        rate = float(self.own.optimizer.param_groups[0]["lr"])
-        own = self.phase, position, self.pace, self.moved_at, rate
-        self._floats[:] = *own, *mark, finished, self.base, self.start, self.span, workers
-        return self._tensor
-
-    def note_push(self, batches: int) -> None:
-        self._is_whole_step, self.span = batches >= self.span, max(batches, self.span)
-
-    def observe(self, clock: int) -> None:
-        if self.at_begin is None or not self._is_whole_step:
-            return
-        move = self.position - self.at_begin
-        self.pace = move if self.can_replay and self._last_move in (None, move) else 0
-        self.moved_at = clock if move else self.moved_at
-        self._last_move = move
-        if not self.pace:  # As when a script stops stepping a warm-up.
-            self.advance_to(self.position + self._held)
-            self._held = 0
-
-    def go_on_from(self, record: Record, is_first: bool) -> None:
-        if is_first:
-            self.pace, self.moved_at = record.pace, record.moved_at
-        if not self.can_replay and is_first:
-            self.lower_rate_to(record.rate)
-        elif self.can_replay and (is_first or self.pace):
-            self.advance_to(record.position)
-
-    def position_after(self, steps: int) -> int:
-        return self.base + self.pace * steps
-
-    def steps_in(self, batches: float, workers: int) -> float:
-        """That DDP takes for the pass's first so many batches."""
-        return (batches - self.start) / (workers * self.span)
-
-    def follow(self, progress: PassProgress, workers: int) -> None:
-        """A lone worker's own count is right, whatever the sizes of its batches."""
-        if workers == 1:
-            return
-        if self.pace and self.span:
-            target = self.position_after(math.floor(self.steps_in(progress.trained, workers)))
-            own = self.position
-            if target < own and self._before is not None and self.at_begin is not None:
-                self.take_back(self._before, own - self.at_begin)
-            self.advance_to(target)
-            self._held += own - self.position
-        may_move = self.pace or self._last_move is None
-        self._before = self.snapshot() if may_move else None
-
-    def begin_loop(self) -> None:
-        self.at_begin = self._before = None
-
-    def rewind(self) -> None:
-        self.restore(copy.deepcopy(self._first))
-        self.begin_loop()
-        self._held = 0
+    scheduler: "weakref.ref[Any]"
+    position: int
+    phase: int
+    origin: tuple[int, Snapshot]
 
 
 def _note_going_on(scheduler: Scheduler) -> None:
@@ -118,11 +52,15 @@ class Schedules:
         self,
         optimizers: Sequence[torch.optim.Optimizer],
         worker: paceline.Worker,
+        observer: paceline.Observer,
+        job_had_trained: bool,
         told: Any,
         name: str | None,
         workers: int | None,
     ) -> None:
         self._optimizers, self._worker, self._name = optimizers, worker, name
+        self._observer, self._endings = observer, Endings(worker, observer)
+        self._job_had_trained = job_had_trained
         self._told = told if told is None or isinstance(told, Sequence) else [told]
         for each in self._told or ():
             if not any(getattr(each, "optimizer", None) is it for it in optimizers):
@@ -130,18 +68,23 @@ class Schedules:
         if workers is not None and not _convert.count("workers", workers):
             raise InvalidArgument("workers must be 1 or more")
         self._told_workers, self._workers = workers, workers or 1
-        self.followed: list[_Followed] = []
+        self.followed: list[Followed] = []
+        self._replaced: list[_Replaced] = []
         self._epochs_mark = NO_PASS
         self._after_rollback: Callable[[], None] = lambda: None
-        self._seen: list[Any] = []
-        self._phases = 0
+        self._seen: list[weakref.ref[Any]] = []
+        # A restart skips epochs, so schedulers are counted from the latest one's beginning or end.
+        self._phases, self._epoch_loops, self._place_in_script = 0, 0, ""
+        self._has_found = self._is_nameless = False
+        self._own_length: int | None = None
+        self._since = worker.rolled_back_at
+        self._timeout: float | None = None
         self._batches = 1  # In the last step.
         self._stored: Collection[str] = ()
         self._mark, self._in_pass = NO_PASS, False
         self._earlier: set[Mark] = set()
         self._progress: PassProgress | None = None
         self._own_rates: OwnRates | None = None
-        self._has_stepped = self._loop_has_stepped = False
 
     @property
     def in_epochs(self) -> bool:
@@ -153,84 +96,167 @@ class Schedules:
         self._epochs_mark = records.mark_of(f"epochs {name}")
         self._earlier.add(self._epochs_mark)
         self._after_rollback = after_rollback
+        self._epoch_loops += 1
         try:
             yield
         finally:
             self._epochs_mark, self._after_rollback = NO_PASS, lambda: None
+            self._phases, self._place_in_script = 0, f" after {self._epoch_loops}"
+
+    def begin_epoch(self, epoch: int) -> None:
+        if epoch:
+            self._phases, self._place_in_script = 0, f" in {self._epoch_loops}.{epoch}"
+        for each in self.followed:
+            each.begin_epoch()
 
     def find(self) -> None:
-        """Schedulers that are new take the place of those before them."""
+        """Schedulers that are new take the place of those before them on the same groups."""
         found = schedulers_of(self._optimizers) if self._told is None else list(self._told)
-        new = [each for each in found if each not in self._seen]
-        self._seen = found
+        seen = [each() for each in self._seen]
+        new = [each for each in found if each not in seen]
+        self._seen = list(map(weakref.ref, found))
         if not new:
             self._refuse_unknown()
             return
-        self._phases += 1
-        phase = 1 + zlib.crc32(f"{self._phases} {self._name or ''}".encode()) % 2**16
+        self._phases, self._has_found = self._phases + 1, True
+        label = f"{self._phases} {self._name or ''}{self._place_in_script}"
         self._stored = self._worker.tables().keys()
         records.refuse_newer(self._stored)
-        self.followed, counts = [], Counter[str]()
+        for old in [it for it in self.followed if any(share_groups(it.own, each) for each in new)]:
+            self.followed.remove(old)
+            self._replaced += [_Replaced(weakref.ref(old.own), old.position, old.phase, old.origin)]
         for scheduler in new:
-            kind = type(scheduler).__name__
-            self.followed.append(_Followed(scheduler, f"{kind}.{counts[kind]}", phase))
-            records.declare(self._worker, self.followed[-1].key)
-            counts[kind] += 1
+            self._follow(scheduler, 1 + zlib.crc32(label.encode()) % 2**16)
 
-    def begin_loop(self, pass_name: str | None) -> None:
+    def begin_loop(self, pass_name: str | None, own_length: int | None, over_files: bool) -> None:
+        """`own_length` is that of batches which are no pass: 0 if unknown, None with a cursor."""
         self.find()
         self._earlier.add(self._mark)
         self._in_pass = pass_name is not None
         self._mark = self._epochs_mark if pass_name is None else records.mark_of(pass_name)
-        self._loop_has_stepped, self._progress = False, None
+        self._progress, self._own_length = None, own_length
+        # One pass over files may serve for months, so its name does not tell the days apart.
+        self._is_nameless = (
+            self._name is None and not self.in_epochs and (over_files or own_length is not None)
+        )
+        self._endings.expect((), 0, self._since)
         self._own_rates = None if pass_name is None or self._told is not None else OwnRates()
         for each in self.followed:
             each.begin_loop()
 
-    def begin_step(self, step: paceline.Step, rolled_back: bool) -> None:
+    def begin_step(self, step: paceline.Step, since: int, timeout: float | None) -> None:
+        """`since` is the version of the latest rollback."""
+        rolled_back, self._since, self._timeout = since != self._since, since, timeout
         if rolled_back:
             self._after_rollback()
+        self._follow_replaced()
         if self.followed:
             self._place(step, rolled_back)
         if self._own_rates is not None and all(each.may_count for each in self.followed):
             rate = float(self._optimizers[0].param_groups[0]["lr"])
             self._own_rates.check(step, rate, self._batches)
-        self._has_stepped = self._loop_has_stepped = True
 
     def records(self, batches: int) -> dict[str, Tensor]:
         """For the step in hand to push."""
-        pushed, self._batches = {}, batches
-        for each in self.followed:
-            if each.at_begin is not None:
-                each.note_push(batches)
-                position = each.at_begin + each.pace
-                pushed[each.table] = each.record(position, self._mark, self._workers)
-        return pushed
+        self._batches = batches
+        placed = [each for each in self.followed if each.at_begin is not None]
+        for each in placed:
+            each.note_push(batches, self._workers)
+        if self._workers > 1 or self._worker.live_workers > 1:
+            self._announce(placed)
+        return {
+            each.table: each.record((each.at_begin or 0) + each.pace, self._mark, self._workers)
+            for each in placed
+        }
 
-    def end_loop(
-        self, observer: paceline.Observer, finished: bool, since: int, timeout: float | None
-    ) -> None:
+    def end_loop(self, finished: bool, timeout: float | None) -> None:
         """Puts every worker's scheduler at the pass's end, and saves what no step has pushed."""
-        finished = finished and not self._worker.stopped
-        news = {}
+        finished, observer = finished and not self._worker.stopped, self._observer
         for each in self.followed:
-            if each.at_begin is None:
-                continue
-            if finished and self._progress and self._workers > 1 and each.pace and each.span:
+            if each.at_begin is None and finished and self._in_pass:
+                self._go_past_pass(each, self._read(observer, each, timeout))
+            elif finished and self._progress and self._workers > 1 and each.pace and each.span:
                 steps = math.ceil(each.steps_in(self._progress.total, self._workers))
                 each.advance_to(each.position_after(steps))
-            # One that stood still through a whole loop is about to be stepped.
-            stood_still = not each.pace and each.position == each.at_begin and not each.moved_at
-            position = each.position + (finished and stood_still)
-            kept = self._read(observer, each, timeout)
-            if kept and position > kept.position:
-                news[each.table] = each.record(
-                    position, self._mark, self._workers, finished
-                ).numpy()
-            elif kept and kept.mark == self._mark and finished > kept.finished:
-                news[each.table] = kept._replace(finished=True).floats()
-        if news:  # A rollback after `since` has undone these positions.
-            assign_if(self._worker, news.items(), Condition(since), timeout)
+        placed = [each for each in self.followed if each.at_begin is not None]
+        if self._is_nameless and not (finished and self._in_pass):
+            total = self._progress.total if self._progress else 0
+            self._endings.expect([each.key for each in placed], total, self._since)
+        while placed:
+            version = observer.read({}, timeout=timeout).version
+            ends = {
+                each.table: self._end_of(each, self._read(observer, each, timeout), finished)
+                for each in placed
+            }
+            news = [(table, end) for table, end in ends.items() if end is not None]
+            # A rollback since the last step has undone these positions.
+            condition = Condition(self._since, version, watched=_TOPICS)
+            if not news or (
+                assign_if(self._worker, news, condition, timeout).conflict != Conflict.WRITTEN
+            ):
+                return
+
+    def _follow(self, scheduler: Any, phase: int) -> Followed:
+        keys = (f"{type(scheduler).__name__}.{number}" for number in itertools.count())
+        key = next(key for key in keys if all(key != each.key for each in self.followed))
+        self.followed.append(followed := Followed(scheduler, key, phase))
+        records.declare(self._worker, key)
+        return followed
+
+    def _follow_replaced(self) -> None:
+        replaced, self._replaced = self._replaced, []
+        for each in replaced:
+            if (scheduler := each.scheduler()) is None:
+                continue
+            if Scheduler(scheduler).position == each.position:
+                self._replaced.append(each)
+            else:
+                self._follow(scheduler, each.phase).origin = each.origin
+
+    def _announce(self, placed: list[Followed]) -> None:
+        """Assigns what has changed besides the position, since a blend of that means nothing."""
+        fields = {
+            each: (each.pace, each.base, each.start, each.span if each.pace else 0, self._workers)
+            for each in placed
+        }
+        news = []
+        for each, now in fields.items():
+            if now != each.announced:
+                values = each.record(each.at_begin or 0, self._mark, self._workers).tolist()
+                news.append((each.table, Record(*values)._replace(span=now[3]).floats()))
+        if news:
+            condition = Condition(self._since, live=True, written=_TOPICS)
+            if not assign_if(self._worker, news, condition, self._timeout).conflict:
+                for each, now in fields.items():
+                    each.announced = now
+
+    def _end_of(self, each: Followed, kept: Record | None, finished: bool) -> Floats | None:
+        """What to write in place of the job's record, if anything."""
+        # For a script that does not come by this loop again, it has had its step after the loop.
+        stood_still = not each.pace and each.position == each.at_begin and not each.moved_at
+        position = each.position + (finished and stood_still)
+        if kept is None:  # Every step so far was skipped, as after an overflow.
+            is_ahead = each.position > 0 and self._worker.live_workers <= 1
+        else:  # Others may have gone on to a later pass.
+            is_overtaken = self._workers > 1 and kept.mark not in self._earlier | {self._mark}
+            is_ahead = position > kept.position and not is_overtaken
+        if is_ahead:
+            end = Record(*each.record(position, self._mark, self._workers, finished).tolist())
+            if end.follows_loops and each.position != each.at_begin:  # In the loop's only step.
+                end = end._replace(moved_at=1)
+            return end.floats()
+        if kept and kept.mark == self._mark and finished > kept.finished:
+            return kept._replace(finished=True).floats()
+        return None
+
+    def _go_past_pass(self, each: Followed, record: Record | None) -> None:
+        """Others have trained it. What follows the loop must find the scheduler at its end."""
+        if record is None or record.mark != self._mark or not each.can_replay:
+            return
+        if record.pace:
+            each.go_on_from(record, self._workers == record.workers == 1)
+        elif not self.in_epochs:
+            each.advance_to(record.reached)
 
     def _place(self, step: paceline.Step, rolled_back: bool) -> None:
         for each in self.followed:
@@ -239,44 +265,78 @@ class Schedules:
             self._stored = self._worker.tables().keys()
             for each in self.followed:
                 records.declare(self._worker, each.key)  # The checkpoint may lack it.
-                if each.pace:  # The script's epochs do not go back.
-                    each.rewind()
+                each.begin_loop()
         progress = self._progress = step.pass_progress() if self._in_pass else None
-        if rolled_back or not (self._loop_has_stepped if progress else self._has_stepped):
-            kept = {each: self._read(step, each) for each in self.followed}
-            # A plateau's record has the rate that all have led to, so it comes last.
-            order = {
-                it: (not it.can_replay, own.moved_at if own else 0) for it, own in kept.items()
-            }
-            for each, record in sorted(kept.items(), key=lambda it: order[it[0]]):
-                if progress:
-                    self._enter_pass(each, record, progress)
-                elif record and (not self.in_epochs or self._is_of_this_script(record)):
-                    self._go_on(each, record)
+        kept = {
+            each: self._read(step, each)
+            for each in self.followed
+            if rolled_back or not (each.is_placed if progress else each.has_stepped)
+        }
+        for each in self.followed if self._is_nameless else ():
+            if not each.is_placed:
+                self._endings.declare(each.key)
+        for each, record in kept.items() if rolled_back else ():
+            if each.pace:  # The script's epochs do not go back.
+                each.rewind(record.position if record else 0)
+        # A plateau's record has the rate that all have led to, so it comes last.
+        order = {it: (not it.can_replay, own.moved_at if own else 0) for it, own in kept.items()}
+        for each, record in sorted(kept.items(), key=lambda it: order[it[0]]):
+            if progress:
+                self._enter_pass(each, record, progress)
+            elif record and (not self.in_epochs or self._goes_on_in_epoch(each, record)):
+                self._refuse_if_ended(each, record, None)
+                self._go_on(each, record)
         if progress:
             self._workers = self._told_workers or max(self._workers, progress.workers)
         for each in self.followed:
             if progress:
                 each.follow(progress, self._workers)
+            elif self.in_epochs:
+                each.start = (self._own_length or 0) % 2**16
             each.keep_within_cycle()
-            each.at_begin = each.position
+        for each in self.followed:
+            each.note_placed()
 
-    def _enter_pass(self, each: _Followed, record: Record | None, progress: PassProgress) -> None:
+    def _goes_on_in_epoch(self, each: Followed, record: Record) -> bool:
+        """Batches that begin again after a restart take the schedule back to the epoch's start."""
+        length = self._own_length
+        is_repeated = length is not None and length % 2**16 == record.start
+        is_restart = not each.has_stepped and record.mark == self._mark
+        return self._is_of_this_script(record) and not (is_restart and is_repeated)
+
+    def _enter_pass(self, each: Followed, record: Record | None, progress: PassProgress) -> None:
         is_under_way = record is not None and record.mark == self._mark and not record.finished
         if record and is_under_way:
+            self._refuse_if_ended(each, record, progress.total)
             own = each.position
-            each.go_on_from(record, not self._has_stepped)
+            self._workers = self._told_workers or max(self._workers, record.workers)
+            each.go_on_from(record, self._workers == 1)
             # A loop over files that was left early looks like one that crashed.
-            is_inherited = self._name is None and each.position > own and not self._has_stepped
+            is_inherited = self._name is None and each.position > own and not each.has_stepped
             if is_inherited and (each.is_at_end() or each.is_at_floor()):
                 _note_going_on(each)
-            each.base, each.start, each.span = record.base, record.start, record.span
-            self._workers = self._told_workers or max(self._workers, record.workers)
+            each.enter(record.base, record.start, record.span)
             return
         if record and self._is_same_run(record, progress):
             self._go_on(each, record)
             self._workers = self._told_workers or max(self._workers, record.workers)
-        each.base, each.start, each.span = each.position, math.floor(progress.trained), 0
+        each.enter(each.position, math.floor(progress.trained), 0)
+
+    def _refuse_if_ended(self, each: Followed, record: Record, total: float | None) -> None:
+        """Then this launch may be another day, or the rest of that one."""
+        if each.has_stepped or not (self._is_nameless and self._job_had_trained):
+            return
+        would_move = (
+            record.position > each.position
+            if each.can_replay
+            else not math.isclose(record.rate, each.rates[0], rel_tol=1e-3)
+        )
+        if would_move and self._endings.has_ended(each.key, record, total, self._timeout):
+            raise InvalidArgument(
+                f"a script that has ended ran a {each.kind} on this job. To start another, name "
+                "it, as in Optimizer(..., schedule='day 2'), and give a restart the same name. To "
+                "go on with the job's, pass schedule=''"
+            )
 
     def _is_of_this_script(self, record: Record) -> bool:
         return self._name is not None or record.mark in self._earlier - {NO_PASS}
@@ -287,13 +347,15 @@ class Schedules:
         names_no_pass = record.pass_high < 0  # Release 0.2.0 wrote it.
         return names_no_pass and (progress.trained > 0 or len(self._earlier) > 1)
 
-    def _go_on(self, each: _Followed, record: Record) -> None:
+    def _go_on(self, each: Followed, record: Record) -> None:
         """From where the job's schedule is, unless a new run would begin at its end."""
         if self.in_epochs and not record.pace:
             return
-        own, is_first = each.position, not self._has_stepped
-        each.go_on_from(record, is_first)
-        if not is_first or each.position == own or record.mark in self._earlier - {NO_PASS}:
+        own, has_come_by = each.position, record.mark in self._earlier - {NO_PASS}
+        if has_come_by:  # Then the script has made its own steps after that loop.
+            record = record._replace(position=record.reached)
+        each.go_on_from(record, not self._in_pass)
+        if each.has_stepped or each.position == own or has_come_by:
             return
         # Data of the worker's own does not tell a restart from another day.
         if each.is_at_end() or (self._name is None and record.finished and each.is_at_floor()):
@@ -307,7 +369,7 @@ class Schedules:
     def _read(
         self,
         reader: paceline.Step | paceline.Observer,
-        each: _Followed,
+        each: Followed,
         timeout: float | None = None,
     ) -> Record | None:
         record = records.read(reader, each.key, self._stored, timeout)
@@ -315,7 +377,7 @@ class Schedules:
 
     def _refuse_unknown(self) -> None:
         groups = self._optimizers[0].param_groups
-        if self._told is None and not self._phases and any("initial_lr" in it for it in groups):
+        if self._told is None and not self._has_found and any("initial_lr" in it for it in groups):
             raise InvalidArgument(
                 "the optimizer has a scheduler that Paceline does not know. Pass it as "
                 "Optimizer(..., scheduler=it), or scheduler=[] if the script sets the rates itself"

@@ -1,7 +1,5 @@
 """A parameter that is moved to another group, or a group that is replaced, keeps its old rate."""
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

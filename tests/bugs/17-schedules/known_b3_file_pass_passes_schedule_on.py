@@ -2,8 +2,6 @@
 the old position and not at its own first step.
 """
 
-# Open: expected to fail.
-
 import os
 import time
 

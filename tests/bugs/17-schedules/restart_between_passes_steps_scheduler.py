@@ -3,8 +3,6 @@ between two passes of the first day gets one step too many, and silently trains 
 rate from then on.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 

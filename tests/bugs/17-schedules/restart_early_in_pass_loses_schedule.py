@@ -3,8 +3,6 @@ for the first clocks of each pass, and names neither. Workers that restart then 
 schedule, and silently begin it again at the full rate.
 """
 
-# Open: expected to fail.
-
 import time
 
 import torch

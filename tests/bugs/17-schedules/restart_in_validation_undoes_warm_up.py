@@ -3,8 +3,6 @@ restarted while the other validates. It saves the rate of the epoch's start with
 every worker silently trains at a hundredth of the rate from then on.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import time

@@ -3,8 +3,6 @@ data from the start, but its scheduler goes on from the middle of the epoch. The
 early for good, and a cosine silently climbs again.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 

@@ -3,8 +3,6 @@ a later day does not find that day's position, and silently starts the decay aga
 in the middle of the pass.
 """
 
-# Open: expected to fail.
-
 import json
 import os
 import signal

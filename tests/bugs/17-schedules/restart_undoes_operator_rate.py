@@ -3,8 +3,6 @@ ReduceLROnPlateau inside optimizer.epochs() is restarted. It silently trains at 
 for good, while the job shows the new one.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 

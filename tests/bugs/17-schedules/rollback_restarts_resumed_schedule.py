@@ -3,8 +3,6 @@ start of that epoch. The scheduler goes back to step 0, not to the checkpoint's 
 silently trains the rest at far too high a rate.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 

@@ -3,8 +3,6 @@ pass. From the second pass on the tower's decay no longer follows the data, but 
 count of steps, so fast and slow workers silently train at different rates.
 """
 
-# Open: expected to fail.
-
 import time
 
 import torch

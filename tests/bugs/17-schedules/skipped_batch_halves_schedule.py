@@ -3,8 +3,6 @@ takes every step of the pass for two batches, and silently runs at half speed, s
 half way.
 """
 
-# Open: expected to fail.
-
 import time
 
 import torch

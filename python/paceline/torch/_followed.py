@@ -1,0 +1,137 @@
+"""One scheduler, and where the job's data puts it."""
+
+import copy
+import math
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from paceline._step import PassProgress
+from paceline.torch import _schedule_records as records
+from paceline.torch._schedule_records import Mark, Record
+from paceline.torch._schedulers import Scheduler, Snapshot
+
+
+class Followed(Scheduler):
+    """The script steps it once for each of its own steps, and this makes up the difference."""
+
+    def __init__(self, scheduler: Any, key: str, phase: int) -> None:
+        super().__init__(scheduler)
+        self.key, self.table, self.phase = key, records.table_for(key), phase
+        self._floats = Record(0, 0, 0, 0, 0).floats()
+        self._tensor = torch.from_numpy(self._floats)
+        self.pace = self.moved_at = self.base = self.start = self.span = 0
+        self.at_begin: int | None = None  # Its position as the last step of this loop began.
+        self._last_move: int | None = None
+        self._is_whole_step = True
+        self._before: Snapshot | None = None  # As the last step began, if it may be taken back.
+        self._held = 0  # How far it is behind the script's own count.
+        self._last_batches = 0
+        self._is_usual_span = False  # It has been seen twice.
+        self._trained = 0.0  # Of the pass, as the last step began.
+        self._owes_step = False  # The job has one that was pushed before the pace was known.
+        self.is_placed = False  # In this loop.
+        self.has_stepped = False
+        self.announced: object = None  # What the job was last told exactly.
+        self.origin = self._at_loop = self._here()
+
+    @property
+    def may_count(self) -> bool:
+        """False if it explains a loop's rates otherwise than by the script's count of steps."""
+        return not self.pace and (self.can_replay or not self.moved_at)
+
+    def record(self, position: int, mark: Mark, workers: int, finished: bool = False) -> Tensor:
+        """The fields of a Record, until the next call."""
+        rate = float(self.own.optimizer.param_groups[0]["lr"])
+        own = self.phase, position, self.pace, self.moved_at, rate
+        self._floats[:] = *own, *mark, finished, self.base, self.start, self.span, workers
+        return self._tensor
+
+    def note_push(self, batches: int, workers: int) -> None:
+        """One step of another size, as for a skipped batch, leaves the span as it is."""
+        is_repeat, self._last_batches = batches == self._last_batches, batches
+        if batches == self.span:
+            self._is_usual_span = True
+        elif is_repeat:
+            if self._is_usual_span:  # The steps so far keep their size.
+                steps = max(math.floor(self.steps_in(self._trained, workers)), 0)
+                self.base = self.position_after(steps)
+                self.start += steps * workers * self.span
+            self.span, self._is_usual_span = batches, True
+        elif not self._is_usual_span:
+            self.span = max(batches, self.span)
+        self._is_whole_step = batches >= self.span
+
+    def enter(self, base: int, start: int, span: int) -> None:
+        self.base, self.start, self.span = base, start, span
+        self._last_batches, self._is_usual_span = 0, False
+
+    def observe(self, clock: int) -> None:
+        if self.at_begin is None or not self._is_whole_step:
+            return
+        move = self.position - self.at_begin
+        self.pace = move if self.can_replay and self._last_move in (None, move) else 0
+        self.moved_at = clock if move else self.moved_at
+        self._last_move = move
+        if self._owes_step:
+            self.advance_to(self.position + self.pace)
+            self.at_begin, self._before, self._owes_step = self.position - move, None, False
+        if not self.pace:  # As when a script stops stepping a warm-up.
+            self.advance_to(self.position + self._held)
+            self._held = 0
+
+    def go_on_from(self, record: Record, by_own_count: bool) -> None:
+        is_first = not self.has_stepped
+        if is_first:
+            self.pace, self.moved_at = record.pace, record.moved_at
+        if not self.can_replay and is_first:
+            self.lower_rate_to(record.rate)
+        elif self.can_replay and (is_first or self.pace):
+            lacks_step = by_own_count and record.is_of_first_step
+            self.advance_to(record.position + self.pace * lacks_step)
+            self._owes_step = lacks_step and not self.pace
+
+    def position_after(self, steps: int) -> int:
+        return self.base + self.pace * steps
+
+    def steps_in(self, batches: float, workers: int) -> float:
+        """That DDP takes for the pass's first so many batches."""
+        return (batches - self.start) / (workers * self.span)
+
+    def follow(self, progress: PassProgress, workers: int) -> None:
+        """A lone worker's own count is right, whatever the sizes of its batches."""
+        self._trained = progress.trained
+        if workers == 1:
+            return
+        if self.pace and self.span:
+            target = self.position_after(math.floor(self.steps_in(progress.trained, workers)))
+            own = self.position
+            if target < own and self._before is not None and self.at_begin is not None:
+                self.take_back(self._before, own - self.at_begin)
+            self.advance_to(target)
+            self._held += own - self.position
+        may_move = self.pace or self._last_move is None
+        self._before = self.snapshot() if may_move else None
+
+    def begin_loop(self) -> None:
+        self.at_begin = self._before = self.announced = None
+        self.is_placed = False
+
+    def note_placed(self) -> None:
+        if not self.is_placed:
+            self._at_loop = self._here()
+        self.at_begin, self.is_placed, self.has_stepped = self.position, True, True
+
+    def begin_epoch(self) -> None:
+        """No step goes on after a rollback to before this."""
+        self.origin = self._at_loop = self._here()
+
+    def rewind(self, position: int) -> None:
+        """To that position or before it, keeping what it can of the others' changes to the rate."""
+        _, snapshot = self._at_loop if self._at_loop[0] <= position else self.origin
+        self.restore(copy.deepcopy(snapshot))
+        self._held = 0
+
+    def _here(self) -> tuple[int, Snapshot]:
+        return self.position, copy.deepcopy(self.snapshot())

@@ -1,0 +1,144 @@
+"""A short run is interrupted at every point, and has the rates of one that was left alone."""
+
+import itertools
+import random
+from contextlib import suppress
+
+import pytest
+import torch
+from torch import nn
+from torch.optim import lr_scheduler
+from torch_support import lockstep_job, sgd  # noqa: F401
+
+import paceline
+import paceline.torch as pt
+from paceline.torch._schedules import Schedules
+
+EPOCHS, STEPS = 3, 3
+TOTAL = EPOCHS * STEPS
+POINTS = STEPS + 2  # Of an epoch: before its loop, after each step, and after the loop.
+SHAPES = [
+    lambda optimizer: lr_scheduler.ExponentialLR(optimizer, 0.9),
+    lambda optimizer: lr_scheduler.LinearLR(optimizer, 0.1, 1.0, TOTAL),
+    lambda optimizer: lr_scheduler.CosineAnnealingLR(optimizer, TOTAL + 1),
+]
+# What yields the epochs, what the batches are, and when the scheduler is stepped or made.
+LOOPS = [
+    *itertools.product(["epochs"], ["pass", "loader"], ["step", "epoch", "anew"]),
+    *itertools.product(["range"], ["pass"], ["step", "epoch", "second epoch", "anew"]),
+]
+
+
+class KilledError(Exception):
+    pass
+
+
+def train(worker, loop, seed, rates, point=lambda optimizer, epoch: None):
+    """Fills `rates` by epoch and batch. With no worker it is plain PyTorch."""
+    outer, data, when = loop
+    draw = random.Random(f"{loop} {seed}")
+    shape, losses = draw.choice(SHAPES), [draw.random() for _ in range(EPOCHS)]
+    model = nn.Linear(1, 1, bias=False)
+    optimizer = sgd(model, 1)
+    if worker:
+        optimizer = pt.Optimizer(optimizer, model, worker)
+    schedule = None if when == "anew" else shape(optimizer)
+    plateau = None
+    if outer == "epochs" and when != "anew":
+        plateau = lr_scheduler.ReduceLROnPlateau(optimizer, factor=0.5, patience=0)
+    for epoch in optimizer.epochs("run", EPOCHS) if worker and outer == "epochs" else range(EPOCHS):
+        schedule = shape(optimizer) if when == "anew" else schedule
+        batches = [[index] for index in range(STEPS)]
+        if worker:
+            shared = paceline.Pass(f"epoch {epoch}", STEPS, 1)
+            batches = optimizer.steps(shared if data == "pass" else batches)
+        point(optimizer, epoch)
+        for batch in batches:
+            rates[epoch, int(batch[0])] = optimizer.param_groups[0]["lr"]
+            optimizer.zero_grad()
+            model(torch.ones(1)).sum().backward()
+            optimizer.step()
+            if when in ("step", "anew"):
+                schedule.step()
+            point(optimizer, epoch)
+        point(optimizer, None)
+        if when == "epoch" or (when == "second epoch" and epoch % 2):
+            schedule.step()
+        if plateau:
+            plateau.step(losses[epoch])
+        if when == "anew":
+            optimizer.param_groups[0]["lr"] = 1
+
+
+def differing(rates, loop, seed):
+    """The batches whose rates are not PyTorch's."""
+    train(None, loop, seed, expected := {})
+    return {it for it in expected if rates[it] != pytest.approx(expected[it])}
+
+
+@pytest.fixture
+def restart_job(job, tmp_path):
+    """Takes the job back to when it was new, which is faster than making another."""
+    paceline.checkpoint(tmp_path / "new", job)
+    return lambda: paceline.restore(tmp_path / "new", job, replace=True)
+
+
+def wrong_after_a_kill(job, loop, kill_at):
+    rates, points = {}, itertools.count()
+    with pytest.MonkeyPatch.context() as patch:
+
+        def point(optimizer, _):
+            if next(points) == kill_at:
+                optimizer.ticket and optimizer.ticket.wait()
+                patch.setattr(Schedules, "end_loop", lambda *_: None)  # A kill saves nothing.
+                raise KilledError
+
+        with pytest.raises(KilledError), paceline.connect(job) as worker:
+            train(worker, loop, kill_at, rates, point)
+    with paceline.connect(job) as worker:
+        train(worker, loop, kill_at, rates)
+    return differing(rates, loop, kill_at)
+
+
+@pytest.mark.parametrize("loop", LOOPS, ids=" ".join)
+def test_a_kill_at_any_point(job, restart_job, loop):
+    for kill_at in range(EPOCHS * POINTS):
+        restart_job()
+        epoch, steps = divmod(kill_at, POINTS)
+        is_open = steps == 1 and (loop[2] == "anew" or (loop[2] == "step" and not epoch))
+        allowed = {(epoch, 1)} if is_open and loop[1] == "pass" else set()  # See the next test.
+        assert wrong_after_a_kill(job, loop, kill_at) <= allowed, kill_at
+
+
+@pytest.mark.xfail(reason="the job cannot know yet that the scheduler steps with the optimizer")
+def test_the_batch_after_a_kill_at_a_schedules_first_step(job):
+    assert not wrong_after_a_kill(job, ("epochs", "pass", "step"), 1)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("outer", ["epochs", "range"])
+def test_a_rollback_to_any_point_of_the_pass(job, restart_job, outer, restarts, tmp_path):
+    loop = outer, "pass", "step"
+    for seed, (epoch, steps) in enumerate(itertools.product(range(EPOCHS), range(STEPS - 1))):
+        rates, saved, points = {}, tmp_path / str(seed), itertools.count()
+        story = {steps: "save", STEPS - 1: "restore"}
+
+        def point(optimizer, now, epoch=epoch, saved=saved, points=points, story=story):
+            event = story.get(next(points)) if now == epoch else None
+            if event and optimizer.ticket:
+                optimizer.ticket.wait()
+            if event == "save":
+                paceline.checkpoint(saved, optimizer.worker.job)
+            elif event == "restore" and restarts:
+                story[next(points) + 2] = "restore again"
+                raise KilledError
+            elif event:
+                paceline.restore(saved, optimizer.worker.job, replace=True)
+
+        restart_job()
+        for _ in range(1 + restarts):
+            with suppress(KilledError), paceline.connect(job) as worker:
+                before = worker.rolled_back_at
+                train(worker, loop, seed, rates, point)
+                assert worker.rolled_back_at > before
+        assert not differing(rates, loop, seed), (epoch, steps)
