@@ -5,9 +5,6 @@ In the control both are in the loop before either edits.
 
 # Open: expected to fail.
 
-
-# Open: expected to fail.
-
 import math
 
 import torch

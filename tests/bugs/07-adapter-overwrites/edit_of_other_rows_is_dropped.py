@@ -5,9 +5,6 @@ is silently dropped, with its row. The control has no mark.
 
 # Open: expected to fail.
 
-
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

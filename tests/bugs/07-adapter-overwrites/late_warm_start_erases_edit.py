@@ -6,9 +6,6 @@ In the control the ranks wait for each other after the load.
 
 # Open: expected to fail.
 
-
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

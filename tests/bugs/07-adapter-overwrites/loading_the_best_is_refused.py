@@ -5,9 +5,6 @@ after all the training. In the control only rank 0 loads.
 
 # Open: expected to fail.
 
-
-# Open: expected to fail.
-
 import copy
 
 import paceline

@@ -5,9 +5,6 @@ skips its own. In the control rank 0 was first on day 1.
 
 # Open: expected to fail.
 
-
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

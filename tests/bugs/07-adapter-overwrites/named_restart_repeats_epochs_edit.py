@@ -5,9 +5,6 @@ cursors need, the edit is silently made again. The control's worker has no name.
 
 # Open: expected to fail.
 
-
-# Open: expected to fail.
-
 import os
 import signal
 

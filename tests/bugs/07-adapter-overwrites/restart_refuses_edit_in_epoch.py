@@ -4,9 +4,6 @@ rank that did not write the first launch's first edit takes that old edit for th
 """
 
 # Open: expected to fail.
-
-
-# Open: expected to fail.
 # Variants: --restart
 
 import os

@@ -5,9 +5,6 @@ silently scores the wrong weights. In the control both have loaded before either
 
 # Open: expected to fail.
 
-
-# Open: expected to fail.
-
 import copy
 
 import paceline

@@ -6,9 +6,6 @@ In the control the rollback comes just after that read.
 
 # Open: expected to fail.
 
-
-# Open: expected to fail.
-
 import torch
 from torch import nn
 
