@@ -1,0 +1,51 @@
+"""A loop over a pass calls step() twice for each batch. The first saves the batch's items, so if
+the worker is killed before the second, that one is never made. With --control it is killed after
+the second.
+"""
+
+# Open: expected to fail.
+
+import contextlib
+import os
+import signal
+
+import torch
+from torch import nn
+
+import paceline
+import paceline.torch as pt
+
+from forks import finish, start
+from verdict import conclude, on_cluster
+
+ITEMS = 4
+
+
+def train(job, dies_at):
+    model = nn.Linear(ITEMS, 1, bias=False)  # Each step on an item adds 1 to its weight.
+    nn.init.zeros_(model.weight)
+    with paceline.connect(job, "w") as worker:
+        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+        for (item,) in optimizer.steps(paceline.Pass("day", ITEMS, 1)):
+            for turn in range(2):
+                optimizer.zero_grad()
+                (-model(torch.eye(ITEMS)[int(item)])).sum().backward()
+                optimizer.step()
+                if (item, turn) == dies_at:
+                    with contextlib.suppress(paceline.StepDropped):
+                        optimizer.ticket.wait()
+                    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def main(job, _, control):
+    first = start(train, job, (1, 1 if control else 0))
+    first.join()
+    assert first.exitcode == -signal.SIGKILL
+    finish(start(train, job, None))
+    counts = paceline.observe(job).read({"weight": None})["weight"].ravel().tolist()
+    print(f"expected 2 steps on each item; seen {counts}")
+    return counts != [2] * ITEMS
+
+
+if __name__ == "__main__":
+    conclude(on_cluster, main)
