@@ -29,13 +29,13 @@ using ValuePair = std::array<float, 2>;
 
 constexpr uint64_t kRowsPerProgressUpdate = 4096;
 
-void Encode(const ParsedRow& row, std::vector<uint64_t>& words) {
+void Encode(const ParsedRow& row, bool reversed, std::vector<uint64_t>& words) {
   const std::vector<Feature>& features = row.features;
   const bool has_values = std::ranges::any_of(features, [](Feature f) { return f.value != 1; });
   words.assign(1, std::bit_cast<uint64_t>(Header{.features = static_cast<uint32_t>(features.size()),
                                                  .has_values = has_values,
                                                  .has_weight = row.weight != 1,
-                                                 .clicked = row.clicked}));
+                                                 .clicked = row.clicked != reversed}));
   if (row.weight != 1) words.push_back(std::bit_cast<uint64_t>(double{row.weight}));
   for (const Feature& feature : features) words.push_back(feature.key);
   for (size_t i = 0; has_values && i < features.size(); i += 2) {
@@ -93,6 +93,7 @@ FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& option
         fmt::format("--holdout takes a share below 1 or a whole number, not {}", held_out.last));
   }
   Labels labels(options.positive, options.known_labels);
+  as_if_unnamed_ = !options.were_named && labels.Repeats();
   AppendWord(offsets_, 0);
   reading_.layout = Read(paths, options, labels);
   const uint64_t read = size_;
@@ -102,8 +103,8 @@ FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& option
   offsets_.FinishWriting();
   if (options.scoring) return;
   labels.Finish();
-  classes_swapped_ = labels.Swapped();
-  reading_.positive = options.positive;
+  classes_swapped_ = as_if_unnamed_ ? labels.Reverses() : labels.Swapped();
+  if (!as_if_unnamed_) reading_.positive = options.positive;
   reading_.labels = labels.Known();
   training_size_ = held_out.files.empty() ? TrainingSize(read, held_out.last) : read;
   if (training_size_ == 0) {
@@ -124,7 +125,7 @@ TableLayout FileLog::Read(std::span<const std::string> paths, const ColumnOption
   uint64_t earlier_bytes = 0;
   TableLayout layout;
   const RowSink sink = [&](const ParsedRow& row, uint64_t bytes_read) {
-    Append(row);
+    Append(row, as_if_unnamed_ && labels.Reverses());
     if (size_ % kRowsPerProgressUpdate != 0) return;
     bar.Show("reading",
              static_cast<double>(earlier_bytes + bytes_read) / static_cast<double>(all_bytes),
@@ -143,8 +144,8 @@ TableLayout FileLog::Read(std::span<const std::string> paths, const ColumnOption
   return layout;
 }
 
-void FileLog::Append(const ParsedRow& row) {
-  Encode(row, record_);
+void FileLog::Append(const ParsedRow& row, bool reversed) {
+  Encode(row, reversed, record_);
   const std::span<const std::byte> bytes = std::as_bytes(std::span(record_));
   digest_ = HashOf({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, digest_);
   records_.Append(bytes);

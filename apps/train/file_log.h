@@ -33,7 +33,7 @@ class FileLog final : public ClickLog {
  private:
   TableLayout Read(std::span<const std::string> paths, const ColumnOptions& options,
                    Labels& labels);
-  void Append(const ParsedRow& row);
+  void Append(const ParsedRow& row, bool reversed);
 
   Spool records_;
   Spool offsets_;  // Where each record starts, and where the last one ends.
@@ -42,6 +42,9 @@ class FileLog final : public ClickLog {
   uint64_t training_size_ = 0;
   uint64_t digest_ = 0;
   bool classes_swapped_ = false;
+  // --positive only repeats what the model took by itself. The records, whose digest names the
+  // pass, are then those of a run without it.
+  bool as_if_unnamed_ = false;
   Reading reading_;
 };
 

@@ -41,6 +41,7 @@ void SaveReading(Worker& worker, const TrainOptions& options, const Reading& rea
                         {"separator", layout.separator},
                         {"decimal_mark", layout.decimal_mark},
                         {"has_header", layout.has_header},
+                        {"has_line_ends", layout.has_line_ends},
                         {"positive", reading.positive},
                         {"labels", nlohmann::json::array()}};
   for (const auto& [text, clicked] : reading.labels) record["labels"].push_back({text, clicked});
@@ -72,7 +73,8 @@ Reading LoadReading(Observer& observer, const TrainOptions& options) {
   }
   TableLayout layout{.separator = record.value("separator", '\0'),
                      .has_header = record.value("has_header", false),
-                     .decimal_mark = record.value("decimal_mark", '\0')};
+                     .decimal_mark = record.value("decimal_mark", '\0'),
+                     .has_line_ends = record.value("has_line_ends", false)};
   for (const nlohmann::json& column : record.at("columns")) {
     layout.columns.push_back(
         {.name = column.at(0), .kind = column.at(1), .comma_lists = column.at(2)});

@@ -31,7 +31,9 @@ void Predict(std::span<const std::string> paths, ColumnOptions columns, const Tr
   const Table rows = RowsOf(observer, options);
   const Table tower = observer.table(options.TowerTable(), options.timeout);
   columns.scoring = true;
-  columns.trained = LoadReading(observer, options).layout;
+  Reading reading = LoadReading(observer, options);
+  columns.trained = std::move(reading.layout);
+  columns.known_labels = std::move(reading.labels);
   const FileLog log(paths, columns);
   const Snapshot snapshot = observer.snapshot({.timeout = options.timeout});
   const auto [begin, end] = log.held_out();

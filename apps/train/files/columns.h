@@ -23,7 +23,8 @@ struct TableLayout {
   char separator = 0;  // 0 if unknown, as in a model of release 0.3.0.
   std::vector<Column> columns;
   bool has_header = false;
-  char decimal_mark = 0;  // 0 if unknown.
+  char decimal_mark = 0;       // 0 if unknown.
+  bool has_line_ends = false;  // In a quoted cell.
 };
 
 // What a model has taken a label for.
@@ -46,7 +47,8 @@ struct ColumnOptions {
   std::vector<std::string> weight, ignore, keep, multi, number, category;
   bool scoring = false;  // Labels are not read.
   TableLayout trained;   // For scoring: that of the table that the model was trained on.
-  std::vector<KnownLabel> known_labels;  // For training: those of the model's earlier runs.
+  std::vector<KnownLabel> known_labels;  // Those of the model's earlier runs.
+  bool were_named = false;               // Whether --positive named them.
 
   bool LabelMayComeFirst() const { return label.empty() || label == "0"; }
   bool NamesColumns() const {

@@ -33,7 +33,7 @@ bool Labels::Sort(std::string_view text, std::optional<double> number) {
   const auto known = std::ranges::find(classes_, value, &Class::value);
   if (known != classes_.end()) return known->clicked;
   const bool first = classes_.empty();
-  const bool negative = value == Value(0.0) || value == Value(-1.0);
+  const bool negative = IsNegative(value);
   bool clicked = first ? !negative : !classes_[0].clicked;
   std::string fault;
   if (IsMissing(text) && !positive_) {
@@ -52,7 +52,7 @@ bool Labels::Sort(std::string_view text, std::optional<double> number) {
 
 bool Labels::Swapped() const {
   if (positive_) return false;
-  if (AllKnown()) return ClickedBefore(classes_[0]) != classes_[0].clicked;
+  if (AllKnown()) return ClickedBefore(classes_[0].value) != classes_[0].clicked;
   if (classes_.size() < 2) return false;
   const Value& click = classes_[classes_[0].clicked ? 0 : 1].value;
   const Value& other = classes_[classes_[0].clicked ? 1 : 0].value;
@@ -63,23 +63,37 @@ bool Labels::Swapped() const {
   return click < other;
 }
 
+bool Labels::Repeats() const { return positive_ && ClickedBefore(*positive_) == true; }
+
+bool Labels::Reverses() const {
+  return !classes_.empty() && classes_[0].clicked == IsNegative(classes_[0].value);
+}
+
+bool Labels::MayBe(std::string_view text) const {
+  return known_.empty() || UsualLabel(text) ||
+         ClickedBefore(ValueOf(text, ParseNumber(text))).has_value();
+}
+
+bool Labels::IsNegative(const Value& value) { return value == Value(0.0) || value == Value(-1.0); }
+
 bool Labels::AllUsual() const {
   return std::ranges::all_of(classes_, [](const Class& each) {
     return each.value == Value(each.clicked ? 1.0 : 0.0) || each.value == Value(-1.0);
   });
 }
 
-std::optional<bool> Labels::ClickedBefore(const Class& each) const {
+std::optional<bool> Labels::ClickedBefore(const Value& value) const {
   for (const auto& [text, clicked] : known_) {
-    if (ValueOf(text, ParseNumber(text)) == each.value) return clicked;
+    if (ValueOf(text, ParseNumber(text)) == value) return clicked;
   }
   return std::nullopt;
 }
 
 bool Labels::AllKnown() const {
-  const auto is_known = [&](const Class& each) { return ClickedBefore(each).has_value(); };
+  const auto is_known = [&](const Class& each) { return ClickedBefore(each.value).has_value(); };
   return !classes_.empty() && !only_usual_ && std::ranges::all_of(classes_, is_known) &&
-         (classes_.size() == 1 || ClickedBefore(classes_[0]) != ClickedBefore(classes_[1]));
+         (classes_.size() == 1 ||
+          ClickedBefore(classes_[0].value) != ClickedBefore(classes_[1].value));
 }
 
 std::vector<KnownLabel> Labels::Known() const {
@@ -106,7 +120,7 @@ void Labels::EndFile() {
 void Labels::Finish() const {
   if (positive_ || AllKnown()) return;
   for (const Class& each : classes_) {
-    if (ClickedBefore(each) != (each.clicked == Swapped())) continue;
+    if (ClickedBefore(each.value) != (each.clicked == Swapped())) continue;
     throw InvalidArgument(fmt::format(
         "the model has been trained with the label {} as {} click, and these labels say the "
         "opposite: --positive must name that of a click",

@@ -22,6 +22,12 @@ class Labels {
   // Whether it is a click, unless Swapped() says otherwise in the end. `number` is the text's.
   bool Sort(std::string_view text, std::optional<double> number);
   bool Swapped() const;
+  // Whether --positive names the click of the model's earlier runs.
+  bool Repeats() const;
+  // Whether Sort() has put the first label in the other class than it would without --positive.
+  bool Reverses() const;
+  // Whether it is a usual label, or one that the model knows. Any is, if it knows none.
+  bool MayBe(std::string_view text) const;
   // The next file may write -1 where this one has 0.
   void EndFile();
   // Says which value is a click, unless that is plain, or throws if nothing tells.
@@ -38,8 +44,9 @@ class Labels {
   };
 
   static Value ValueOf(std::string_view text, std::optional<double> number);
+  static bool IsNegative(const Value& value);
   bool AllUsual() const;
-  std::optional<bool> ClickedBefore(const Class& each) const;
+  std::optional<bool> ClickedBefore(const Value& value) const;
   bool AllKnown() const;
 
   std::optional<Value> positive_;

@@ -88,7 +88,7 @@ bool HeadsTheLabel(Lines lines, char separator, const Row& row, size_t column,
 
 // How far the first lines bear a layout out. Tabs are never a cell's text, and spaces often are.
 auto Evidence(Lines lines, const TableLayout& layout, const ColumnOptions& options) {
-  const auto& [separator, columns, has_header, decimal_mark] = layout;
+  const auto& [separator, columns, has_header, decimal_mark, has_line_ends] = layout;
   const auto wide = std::ranges::count_if(lines, [&](const std::string& line) {
     return Split(line, layout.separator).size() == layout.columns.size();
   });
@@ -142,15 +142,31 @@ std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, 
   }
   if (layout->separator == options.trained.separator)
     layout->decimal_mark = options.trained.decimal_mark;
+  layout->has_line_ends = options.trained.has_line_ends;
   return MakeTableParser(*std::move(layout), lines);
 }
 
-// Whether each line starts as 0,63;... does, so that its first comma may be a decimal mark.
+// Whether the lines are rows of one width that start as 0,63;... does, with a decimal comma.
 bool MayStartWithDecimalCommas(Lines lines) {
-  static const std::regex start(R"(^-?\d+,\d+[;|\t])");
-  return std::ranges::all_of(lines, [](std::string_view line) {
-    line = line.substr(0, 40);
-    return line.empty() || std::regex_search(line.begin(), line.end(), start);
+  static const std::regex start(R"(^-?\d+,\d+([;|\t]))");
+  std::set<size_t> widths;
+  for (const std::string& line : lines) {
+    if (line.empty()) continue;
+    const std::string head = line.substr(0, 40);
+    std::smatch match;
+    if (!std::regex_search(head, match, start)) return false;
+    widths.insert(Split(line, *match[1].first).size());
+  }
+  return widths.size() == 1;
+}
+
+// Whether each line starts as 0,12|57|1 does, and has no further decimal comma.
+bool StartWithListsOfIds(Lines lines) {
+  return std::ranges::all_of(lines, [](const std::string& line) {
+    const Row row = Split(line, ',');
+    if (row.size() < 2) return true;
+    const bool ends = row.size() == 2 || row[2].find_first_of("0123456789") != 0;
+    return ends && row[1].find_first_not_of("0123456789;|") == std::string::npos;
   });
 }
 
@@ -160,7 +176,8 @@ Columns Without(Columns columns, Kind kind) {
 }
 
 // Of a model's columns in a table with no header, which may lack the label, the weight or both.
-Columns PresentColumns(Lines lines, char separator, const Columns& trained) {
+Columns PresentColumns(Lines lines, char separator, const ColumnOptions& options) {
+  const Columns& trained = options.trained.columns;
   const Row first = Split(lines.front(), separator);
   if (first.size() >= trained.size()) return trained;
   const Columns weighted = Without(trained, Kind::kLabel);
@@ -177,7 +194,12 @@ Columns PresentColumns(Lines lines, char separator, const Columns& trained) {
   const bool may_be_weighted = std::ranges::all_of(weights, [](const std::string& cell) {
     return IsMissing(cell) || ParseSavedNumber(cell, ',') || ParseSavedNumber(cell, '.');
   });
-  if (label_at == weight_at || may_be_weighted != (labels.size() <= 2))
+  const bool may_be_labelled =
+      labels.size() <= 2 && std::ranges::all_of(labels, [&](const std::string& cell) {
+        const bool is_placeholder = cell == "?" || (labels.size() == 1 && lines.size() > 2);
+        return is_placeholder || IsMissing(cell) || Labels("", options.known_labels).MayBe(cell);
+      });
+  if (label_at == weight_at || may_be_weighted != may_be_labelled)
     return may_be_weighted ? weighted : labelled;
   throw InvalidArgument(
       "a column is missing, which could be the label or the weight: give both, or neither");
@@ -191,7 +213,7 @@ std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& opt
     throw InvalidArgument("--label takes a column's name or number, not a value in it");
   }
   return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
-    auto& [separator, columns, has_header, decimal_mark] = layout;
+    auto& [separator, columns, has_header, decimal_mark, has_line_ends] = layout;
     for (size_t i = 0; i < row.size(); ++i) {
       // Columns with no name, such as a data frame's index, are ignored.
       columns.push_back({row[i], row[i].empty() ? Kind::kIgnored : Kind::kAny});
@@ -231,8 +253,12 @@ std::unique_ptr<RowParser> RecogniseBareTable(Lines lines, const ColumnOptions& 
              AreUsualLabels(ValuesBelow(lines, layout.separator, column));
     };
     if (row.size() < 2) return false;
-    if (options.label.empty() && layout.separator == ',' && MayStartWithDecimalCommas(lines))
-      return false;
+    if (options.label.empty() && layout.separator == ',' && MayStartWithDecimalCommas(lines)) {
+      if (!may_be_label(0) || !StartWithListsOfIds(lines)) return false;
+      throw InvalidArgument(
+          "each line starts with a label and a list, or else with a number that has a decimal "
+          "comma: add a header line that names the columns");
+    }
     std::optional<size_t> at = PositionOf(options.label, row.size());
     if (options.label.empty() && may_be_label(0) != may_be_label(row.size() - 1))
       at = may_be_label(0) ? 0 : row.size() - 1;
@@ -248,7 +274,7 @@ std::unique_ptr<RowParser> RecogniseBareTable(Lines lines, const ColumnOptions& 
 std::unique_ptr<RowParser> RecogniseTrained(Lines lines, const ColumnOptions& options) {
   const Columns& trained = options.trained.columns;
   return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
-    auto& [separator, columns, has_header, decimal_mark] = layout;
+    auto& [separator, columns, has_header, decimal_mark, has_line_ends] = layout;
     const auto is_named = [&](const Column& each) {
       return std::ranges::count(row, each.name) > 0;
     };
@@ -263,7 +289,7 @@ std::unique_ptr<RowParser> RecogniseTrained(Lines lines, const ColumnOptions& op
     if (!has_header) {
       // Width alone tells too little, unless the model's columns had no names either.
       if (!ParseNumber(trained.back().name) && trained.back().name != "c26") return false;
-      columns = PresentColumns(lines, separator, trained);
+      columns = PresentColumns(lines, separator, options);
       return columns.size() == row.size() && (row.size() > 1 || !Has(row[0], ','));
     }
     for (const std::string& name : row) {

@@ -62,7 +62,9 @@ void WatchForOddNumbers(WatchedColumn& column, std::string_view cell, bool numbe
 class TableParser final : public RowParser {
  public:
   TableParser(TableLayout layout, Lines lines)
-      : separator_(layout.separator), has_header_(layout.has_header) {
+      : separator_(layout.separator),
+        has_header_(layout.has_header),
+        has_line_ends_(layout.has_line_ends) {
     for (Column& column : layout.columns) columns_.push_back({std::move(column)});
     const auto for_each_cell = [&](const auto& look) {
       for (const std::string& line : lines) {
@@ -85,13 +87,7 @@ class TableParser final : public RowParser {
 
   Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) override {
     if (!SplitCells(line, separator_, cells_, storage_)) return Outcome::kQuoteStillOpen;
-    if (Has(line, '\n') && AreAllRows(line)) {
-      throw InvalidArgument(
-          "a quoted cell begins here and spans lines that each look like a row of their own. If "
-          "they are, remove the stray quote, or quote the whole cell and double the quote in it. "
-          "If "
-          "not, remove the cell's line ends");
-    }
+    if (Has(line, '\n')) NoteLineEnds(line);
     // With no label to miss, a row of empty cells is an example, and is owed its score.
     if (std::ranges::all_of(cells_, &std::string_view::empty) &&
         (labels != nullptr || cells_.size() != columns_.size())) {
@@ -142,12 +138,23 @@ class TableParser final : public RowParser {
             Excerpt(column.name)));
       }
     }
-    return {separator_, {columns_.begin(), columns_.end()}, has_header_, decimal_mark_};
+    return {
+        separator_, {columns_.begin(), columns_.end()}, has_header_, decimal_mark_, has_line_ends_};
   }
 
  private:
   bool IsWideAsARow(std::string_view line) const {
     return static_cast<size_t>(std::ranges::count(line, separator_)) + 1 == columns_.size();
+  }
+
+  void NoteLineEnds(std::string_view lines) {
+    if (AreAllRows(lines)) {
+      throw InvalidArgument(
+          "a quoted cell begins here and spans lines that each look like a row of their own. If "
+          "they are, remove the stray quote, or quote the whole cell and double the quote in it. "
+          "If not, remove the cell's line ends");
+    }
+    has_line_ends_ = true;
   }
 
   // Whether each line is a row if its quotes are mere text, as in a file that quotes nothing.
@@ -158,7 +165,7 @@ class TableParser final : public RowParser {
         absl::StrSplit(std::string(lines), '\n', absl::SkipEmpty());
     return std::ranges::all_of(rows, [&](const std::string& row) {
       if (!IsWideAsARow(row)) return false;
-      if (label == columns_.size()) return true;
+      if (label == columns_.size()) return !has_line_ends_;
       const std::vector<std::string> cells = absl::StrSplit(row, separator_);
       const std::string cell(absl::StripAsciiWhitespace(cells[label]));
       return UsualLabel(cell) || labels_seen_.contains(cell);
@@ -205,6 +212,7 @@ class TableParser final : public RowParser {
 
   char separator_;
   bool has_header_;
+  bool has_line_ends_;  // In this table, or in the one that the model was trained on.
   char decimal_mark_ = '.';
   std::vector<WatchedColumn> columns_;
   std::set<std::string> labels_seen_;

@@ -135,6 +135,7 @@ std::unique_ptr<ClickLog> OpenLog(const Arguments& arguments, const Reading& bef
   ColumnOptions columns = arguments.columns;
   if (columns.positive.empty()) columns.positive = before.positive;
   columns.known_labels = before.labels;
+  columns.were_named = !before.positive.empty();
   return std::make_unique<FileLog>(arguments.files, columns, arguments.held_out);
 }
 
