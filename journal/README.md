@@ -2,6 +2,8 @@
 
 One file for each design decision: the problem, the options with their numbers, and what failed. An entry tells what was known at its time. [The manual](../README.md#documentation) describes today.
 
+[bugs/](bugs) has one file for each bug of 0.3.0 and since, under the name of its test.
+
 ## The main job
 
 - [A fair race](fair-race.md)

@@ -21,7 +21,7 @@ struct PACELINE_API Unavailable : Error {
   using Error::Error;
 };
 
-// The worker was declared dead before a step was saved. Nothing of that step was applied.
+// Nothing of a step was applied: its worker was declared dead first, or as the message says.
 struct PACELINE_API StepDropped : Error {
   using Error::Error;
 };

@@ -183,12 +183,16 @@ TEST_F(ExpiringCapacity, RefusedStepsAgeAFullShardsRowsUntilThereIsRoom) {
 TEST_F(ExpiringCapacity, RowsDoNotAgeIfThatCannotMakeRoom) {
   Worker worker = connect(job(), "w", 60s);
   const Table lasting = worker.sparse("lasting", kDim);
-  uint64_t batch = 0;
-  while (Saves(worker, lasting, batch)) ASSERT_LT(++batch, 40);
   const Table table = worker.sparse("ads", 1, {.expire_after = 2});
-  worker.begin(60s).push({{table, std::vector<uint64_t>{0}, std::vector<float>{1}}}).wait(60s);
+  uint64_t batch = 0;
+  // The row is there before the shard is full, since a full one may have no room even for that.
+  for (;; ++batch) {
+    ASSERT_LT(batch, 40);
+    worker.begin(60s).push({{table, std::vector<uint64_t>{0}, std::vector<float>{1}}}).wait(60s);
+    if (!Saves(worker, lasting, batch)) break;
+  }
   for (int i = 0; i < 10; ++i) EXPECT_FALSE(Saves(worker, lasting, batch));
-  EXPECT_EQ(ValueInBatch(0), 1);
+  EXPECT_EQ(ValueInBatch(0), batch + 1);
 }
 
 TEST_F(Capacity, ADenseTableThatCannotFitIsRefused) {
