@@ -111,6 +111,8 @@ Read Step::read(const std::vector<Query>& queries, const ReadOptions& options) {
   Worker::State& worker = *step.worker;
   const Deadline deadline = DeadlineAfter(options.timeout);
   step.With([](Membership&) {});
+  // A cache, a neighbour or a replica that is cut off too may hold what a rollback has undone.
+  worker.driver.Await("to read", deadline, [](Session& session) { return session.HasViewLease(); });
   const std::vector<TableKeys> tables = Resolve(worker.driver, queries);
   // With nobody to overlap with, a stale read would only cost the optimizer its exact result.
   const bool exact = !options.cached && TrainsAlone(worker.driver, tables);

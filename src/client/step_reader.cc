@@ -66,10 +66,9 @@ void StepReader::Forget() {
 
 // A table that was dropped may be back under the same name.
 void StepReader::FollowTables() {
-  const auto [reshaped_at, is_sure] = driver_.With([](const Session& session) {
-    return std::pair(session.view().reshaped_at(), session.HasViewLease());
-  });
-  if (std::exchange(reshaped_at_, reshaped_at) != reshaped_at || !is_sure) Forget();
+  const Version reshaped_at =
+      driver_.With([](const Session& session) { return session.view().reshaped_at(); });
+  if (std::exchange(reshaped_at_, reshaped_at) != reshaped_at) Forget();
 }
 
 void StepReader::NotePush(const OpenStep& step, std::span<const TableRows> updates) {

@@ -49,7 +49,7 @@ void CheckUpload(const TableRows& rows) {
 }
 
 pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline deadline,
-                       const std::optional<pb::Condition>& condition) {
+                       pb::Command command) {
   for (const TableRows& table : tables) {
     CheckUpload(table);
     if (std::ranges::count(tables, table.spec, &TableRows::spec) == 1) continue;
@@ -57,17 +57,14 @@ pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadli
   }
   size_t bytes = 0;
   for (const TableRows& table : tables) bytes += BytesOf(table);
-  if (bytes == 0 && !condition) return {};
+  if (bytes == 0 && !command.has_condition()) return {};
   if (bytes > kMaxStepBytes) {
     throw InvalidArgument(
         fmt::format("an assignment is applied whole, so it holds {} GiB at most, and this one has "
                     "{} bytes: assign its tables or rows in several calls",
                     kMaxStepBytes >> 30, bytes));
   }
-  pb::Command command;
   command.mutable_assign();
-  command.set_author(driver.config().worker_name);
-  if (condition) *command.mutable_condition() = *condition;
   if (bytes == 0) return driver.Run("to assign values", std::move(command), deadline);
   return driver.Run("to assign values", std::move(command), deadline,
                     SplitUpload(tables, driver.config().shards));

@@ -17,7 +17,7 @@ void CheckUpload(const TableRows& rows);
 
 // In one command, so that it is applied whole or not at all.
 pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline deadline,
-                       const std::optional<pb::Condition>& condition = {});
+                       pb::Command command = {});
 
 // One worker's turn at filling a new sparse table. The ledger takes pieces from one session at a
 // time, and only until the table is whole, so no piece can land on trained rows.

@@ -237,6 +237,7 @@ std::optional<std::string> Worker::cursor() const {
 
 void Worker::close(Timeout timeout) {
   State& worker = *state_;
+  worker.EndVisit(DeadlineAfter(timeout));
   worker.driver.Await("to leave the job", DeadlineAfter(timeout), [&](Session& session) {
     Membership& membership = session.membership();
     if (worker.told_replaced) return true;

@@ -57,6 +57,8 @@ struct Worker::State {
   bool told_rate = false;
   bool found_trained = false;
   std::unique_ptr<Driver> visitor;  // After close(), until its assignment has ended.
+  std::optional<MemberId> last_member_at_visit;
+  void EndVisit(Deadline deadline);  // Withdraws an assignment that has timed out.
 
   // The driver's lock guards the rest.
   std::optional<OpenStep> latest;  // The last step begun.

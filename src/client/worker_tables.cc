@@ -86,22 +86,33 @@ pb::Outcome Assign(Worker::State& worker, const std::vector<Update>& updates,
     // A new row's average would start at the first value of a repeated key.
     if (rows.back().spec->average() > 0) KeepLastOfEachKey(rows.back(), copies.emplace_back());
   }
+  pb::Command command;
+  command.set_author(worker.driver.config().worker_name);
+  if (condition) *command.mutable_condition() = *condition;
   if (worker.driver.stopped()) {
     // After a timeout the connection stays, so that what comes next cannot overtake this attempt.
     std::unique_ptr<Driver>& visitor = worker.visitor;
     if (!visitor) visitor = std::make_unique<Driver>(worker.job, Role::kWorker);
-    if (visitor->With([](const Session& session) { return session.view().version() == 0; })) {
+    if (!worker.last_member_at_visit) {
       visitor->Barrier(deadline);
+      worker.last_member_at_visit =
+          visitor->With([](const Session& session) { return session.view().last_member(); });
     }
-    pb::Outcome outcome = AssignRows(*visitor, rows, deadline, condition);
-    visitor.reset();
-    return outcome;
+    command.set_last_member(*worker.last_member_at_visit);
+    try {
+      pb::Outcome outcome = AssignRows(*visitor, rows, deadline, command);
+      worker.EndVisit({});
+      return outcome;
+    } catch (const InvalidArgument&) {
+      worker.EndVisit(deadline);
+      throw;
+    }
   }
   worker.With([](Membership&) {});
   worker.AwaitPushes(deadline);
   worker.reader.Forget();
   try {
-    return AssignRows(worker.driver, rows, deadline, condition);
+    return AssignRows(worker.driver, rows, deadline, command);
   } catch (const InvalidArgument&) {
     worker.With([](Membership&) {});  // It may have been replaced meanwhile.
     throw;
@@ -109,6 +120,16 @@ pb::Outcome Assign(Worker::State& worker, const std::vector<Update>& updates,
 }
 
 }  // namespace
+
+void Worker::State::EndVisit(Deadline deadline) {
+  if (!visitor) return;
+  visitor->Await("to withdraw an assignment", deadline, [](Session& session) {
+    session.Supersede();
+    return !session.Withdrawing();
+  });
+  visitor.reset();
+  last_member_at_visit.reset();
+}
 
 struct TableLoader::State {
   std::shared_ptr<Worker::State> worker;

@@ -28,7 +28,7 @@ class Commands : public testing::Test, private Host {
   };
   Call Submit(const pb::Command& command, const std::vector<Payload>& upload = {}) {
     const uint64_t fingerprint = FingerprintOf(command, upload);
-    return {commands_.Submit(command, upload, fingerprint), fingerprint};
+    return {commands_.Submit(command, upload, fingerprint, job_.ledger.reshaped_at()), fingerprint};
   }
   Call Assign(std::string_view rows) {
     pb::Command command;

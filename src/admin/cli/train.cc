@@ -140,7 +140,8 @@ std::unique_ptr<ClickLog> OpenLog(const Arguments& arguments, const Reading& bef
 }
 
 // A model keeps the options that it was made with. One that is given again must be the same.
-void AdoptModel(const CLI::App& app, const TableOptions& rows, TrainOptions& options) {
+void AdoptModel(const CLI::App& app, const TableInfo& info, TrainOptions& options) {
+  const TableOptions& rows = info.options;
   const auto adopt = [&](const std::string& option, auto& value, auto models, const char* advice) {
     if (app.count(option) > 0 && value != models) {
       throw InvalidArgument(fmt::format(
@@ -157,6 +158,7 @@ void AdoptModel(const CLI::App& app, const TableOptions& rows, TrainOptions& opt
                                       options.RowTable()));
   }
   LearningOptions& learning = options.learning;
+  if (learning.lr == info.lr) learning.lr = optimizer->options.at("lr");  // `paceline lr` set it.
   adopt("--lr", learning.lr, optimizer->options.at("lr"),
         " and change the rate with `paceline lr`");
   adopt("--seed", learning.seed, init->seed, "");
@@ -175,7 +177,7 @@ int Run(const CLI::App& app, const Arguments& arguments) {
   Reading before;
   for (const TableInfo& info : observer.tables(options.timeout)) {
     if (info.table.name != options.RowTable()) continue;
-    AdoptModel(app, info.options, options);
+    AdoptModel(app, info, options);
     before = LoadReading(observer, options);
   }
   const std::unique_ptr<ClickLog> log = OpenLog(arguments, before);

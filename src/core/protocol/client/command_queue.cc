@@ -42,8 +42,9 @@ uint64_t FingerprintOf(const pb::Command& command, const std::vector<Payload>& u
 }
 
 uint64_t CommandQueue::Submit(pb::Command command, std::vector<Payload> upload,
-                              uint64_t fingerprint) {
-  if (RepeatsAbandoned(fingerprint)) return std::exchange(abandoned_, std::nullopt).value().id;
+                              uint64_t fingerprint, Version undone_at) {
+  if (RepeatsAbandoned(fingerprint, undone_at))
+    return std::exchange(abandoned_, std::nullopt).value().id;
   const bool is_write = IsWrite(command);
   if (is_write) Supersede();
   command.set_session(job_.session);
@@ -57,11 +58,10 @@ uint64_t CommandQueue::Submit(pb::Command command, std::vector<Payload> upload,
   return last_sequence_;
 }
 
-// If a rollback or a drop may have undone the first attempt, the repeat is a new write.
-bool CommandQueue::RepeatsAbandoned(uint64_t fingerprint) const {
+bool CommandQueue::RepeatsAbandoned(uint64_t fingerprint, Version undone_at) const {
   if (!abandoned_ || abandoned_->fingerprint != fingerprint) return false;
   const auto outcome = outcomes_.find(abandoned_->id);
-  return outcome == outcomes_.end() || outcome->second.version() >= job_.ledger.reshaped_at();
+  return outcome == outcomes_.end() || outcome->second.version() >= undone_at;
 }
 
 void CommandQueue::Start(Pending pending) {

@@ -23,8 +23,9 @@ class CommandQueue {
       : job_(job), stager_(stager), reader_(reader) {}
 
   // Returns the command's id, which is its first sequence number. The repeat of an abandoned write
-  // gets that one's id, and adds no command.
-  uint64_t Submit(pb::Command command, std::vector<Payload> upload, uint64_t fingerprint = 0);
+  // gets that one's id, and adds no command, unless that one ran before `undone_at`.
+  uint64_t Submit(pb::Command command, std::vector<Payload> upload, uint64_t fingerprint = 0,
+                  Version undone_at = 0);
   std::optional<pb::Outcome> TakeOutcome(uint64_t id);
   // Its caller waits no longer. False if the command has not run, and never will.
   bool Abandon(uint64_t id, uint64_t fingerprint, Time now);
@@ -58,7 +59,7 @@ class CommandQueue {
     Time since;
   };
 
-  bool RepeatsAbandoned(uint64_t fingerprint) const;
+  bool RepeatsAbandoned(uint64_t fingerprint, Version undone_at) const;
   bool HasSupersededWrite() const;
   void Start(Pending pending);
 

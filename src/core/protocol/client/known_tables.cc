@@ -39,9 +39,9 @@ uint32_t KnownTables::NumberOf(TableId table) const {
   return record->number();
 }
 
-bool KnownTables::DroppedAfter(TableId table, Version seen) const {
+Version KnownTables::DroppedBy(TableId table) const {
   const auto found = dropped_by_.find(table);
-  return found != dropped_by_.end() && found->second > seen;
+  return found == dropped_by_.end() ? 0 : found->second;
 }
 
 const pb::TableRecord* KnownTables::RecordOf(TableId table) const {

@@ -21,7 +21,9 @@ class KnownTables {
   // Null if the table is not in the catalog.
   const pb::TableRecord* RecordOf(TableId table) const;
   // Whether a table of this name has been dropped since this client saw that version.
-  bool DroppedAfter(TableId table, Version seen) const;
+  bool DroppedAfter(TableId table, Version seen) const { return DroppedBy(table) > seen; }
+  // The version at which it learned of the last such drop, or 0.
+  Version DroppedBy(TableId table) const;
 
  private:
   Version version_ = 0;

@@ -1,6 +1,7 @@
 #include "core/protocol/client/session.h"
 
 #include <fmt/core.h>
+#include "core/model/slice_format.h"
 
 #include <algorithm>
 
@@ -236,7 +237,18 @@ uint64_t Session::Submit(pb::Command command, std::vector<Payload> upload, uint6
     command.set_known_table(!upload.empty());
     upload.clear();
   }
-  const uint64_t sequence = commands_.Submit(std::move(command), std::move(upload), fingerprint);
+  // If a rollback or a drop may have undone an earlier attempt, its repeat is a new write.
+  Version undone_at = job_.ledger.reshaped_at();
+  if (command.has_assign()) {
+    undone_at = job_.ledger.rolled_back_at();
+    for (const Payload& slice : upload) {
+      for (const Section& section : DecodeSlice(slice)) {
+        undone_at = std::max(undone_at, tables_.DroppedBy(section.table));
+      }
+    }
+  }
+  const uint64_t sequence =
+      commands_.Submit(std::move(command), std::move(upload), fingerprint, undone_at);
   Beat();
   return sequence;
 }

@@ -52,6 +52,7 @@ class Session {
   // In place of TakeOutcome. False if the command has not run, and never will.
   bool Abandon(uint64_t command, uint64_t fingerprint = 0);
   // Whether an upload that its caller gave up may still be applied.
+  void Supersede() { commands_.Supersede(); }
   bool Withdrawing() const { return commands_.Withdrawing(); }
 
   // Reads at the newest version seen, or later. An observer runs a barrier first and gives no

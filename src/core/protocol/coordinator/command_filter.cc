@@ -81,7 +81,9 @@ std::optional<pb::Outcome> CommandFilter::AnswerWithoutRound(Role role,
   }
   // What a process sent before it was replaced may arrive after its successor's steps.
   const pb::WorkerRecord* author = ledger_.FindWorker(command.author());
-  if (command.has_assign() && author != nullptr && author->session() != command.session()) {
+  if (command.has_assign() && author != nullptr &&
+      (command.has_last_member() ? author->member() > command.last_member()
+                                 : author->session() != command.session())) {
     return OutcomeOf(fmt::format("worker '{}' was replaced first", command.author()));
   }
   if (command.has_declare() && ledger_.catalog().contains(TableIdOf(command.declare().name()))) {

@@ -19,7 +19,7 @@ constexpr Duration kLongestWithoutView = 3 * kSessionTick;
 // A client that no view has shown to be heard for this long turns to every coordinator. Scaled.
 constexpr Duration kCoordinatorSilenceForClient = 7 * kSessionTick;
 
-// A worker uses no cached row on an older view than this, and a rollback takes at least as long.
+// A step reads nothing on an older view than this, and a rollback takes at least as long.
 // So a worker that is cut off does not read what a finished rollback has undone.
 constexpr Duration kViewLease = 2s;
 
