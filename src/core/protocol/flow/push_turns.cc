@@ -70,6 +70,16 @@ void PushTurns::OnStage(Sender from, Message message) {
   OnAsk(from.peer, std::move(message));
 }
 
+// A replica holds a round, the one before it, and part of a copy for the snapshot that it makes
+// due.
+bool PushTurns::HasRoomForRound(const pb::Stage& stage) const {
+  constexpr uint64_t kAlwaysFits = uint64_t{48} << 20;  // More than a piece of a load or a restore.
+  if (!IsSession(stage.source()) || stage.has_declares() || ledger_.restoring()) return true;
+  const uint64_t tables = std::max<uint64_t>(served_.summary().bytes, stage.bytes());
+  return stage.bytes() <= kAlwaysFits || !directive_.capacity().has_memory() ||
+         tables + 5 * stage.bytes() / 2 <= 2 * directive_.capacity().memory();
+}
+
 void PushTurns::OnAsk(Peer from, Message ask) {
   const pb::Stage stage = ask.envelope.stage();
   const StagingKey key = KeyOf(stage);
@@ -81,6 +91,13 @@ void PushTurns::OnAsk(Peer from, Message ask) {
                                 stage.bytes() >> 20, shard_, directive_.capacity().memory() >> 20));
   }
   Turn* turn = turns_.Find(key);
+  if (turn == nullptr && !staging_area_.Holds(key) && !HasRoomForRound(stage)) {
+    return Conclude(from, stage, pb::Receipt::INVALID,
+                    fmt::format("an assignment of {} MB to shard {} was refused: it is applied "
+                                "whole, and the shard's memory cannot hold it beside the tables. "
+                                "Assign the rows in several calls, or use more memory or shards",
+                                stage.bytes() >> 20, shard_));
+  }
   const TurnRank rank = RankOf(stage.priority(), key);
   if (turn == nullptr || (turn->state == State::kWaiting && rank < turn->rank)) {
     turn = &turns_.Add({key, rank, from, stage.bytes(), std::move(ask)});

@@ -34,6 +34,7 @@ class PushTurns {
 
   void Answer(Peer to, const pb::Stage& stage, pb::Receipt::Result result,
               const std::string& error = "", bool crowded_out = false);
+  bool HasRoomForRound(const pb::Stage& stage) const;
   void OnAsk(Peer from, Message ask);
   void OnSlice(Sender from, Message message);
   uint64_t LimitFor(const pb::Stage& stage) const;

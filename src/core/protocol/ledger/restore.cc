@@ -109,7 +109,19 @@ void Ledger::BeginRestore(const pb::LedgerState& saved, RoundEffect& effect) {
         obstacle));
   }
   CheckSaved(saved);
-  Reserve(LessSlack(DenseBytesOf(saved, state_.shards())), "the checkpoint");
+  const uint64_t dense = DenseBytesOf(saved, state_.shards());
+  Reserve(LessSlack(dense), "the checkpoint");
+  uint64_t in_training = dense;
+  for (const pb::TableRecord& table : saved.tables()) {
+    in_training += DenseRoundBytes(table.spec(), state_.shards());
+  }
+  // Laxer than a declaration, so that a job of 0.3.0 fits where it could be trained.
+  if (reserves_rounds_ && in_training / 2 > capacity_bytes_) {
+    Refuse(fmt::format(
+        "the checkpoint's dense tables need {} MB on each shard with their pushes, but one has "
+        "only {} MB in all: use more shards, or give the servers more memory or disk",
+        in_training >> 20, capacity_bytes_ >> 19));
+  }
 
   TakeOver(saved, effect);
   effect.scale = RoundScale{.clock = TrainingClock()};  // Rows expire by the saved clock.
