@@ -1,7 +1,7 @@
 """What a script has changed in its model, beside what it had read."""
 
 import zlib
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -12,7 +12,7 @@ from torch import Tensor
 from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
 from paceline._packed import Keys
-from paceline.torch._encoding import require_readable
+from paceline.torch._encoding import decode, require_readable
 from paceline.torch._mirror import Mirror
 from paceline.torch._tables import pieces
 from paceline.torch._transfer import Floats, to_host
@@ -102,7 +102,8 @@ class Changes:
 
     def footprints(self) -> dict[str, int]:
         """For each table, a checksum of where it was changed, or 0 if it was in most places."""
-        found = dict.fromkeys(self.entries, 0)
+        in_job = self.mirror.entries.in_job
+        found = {name: _footprint(in_job[name], it) for name, it in self.entries.items()}
         counts = {name: it.row_count for it in self.mirror.stand_ins for name in it.tables.dims}
         places: dict[str, list[Any]] = {}
         for it in self.weights():
@@ -130,9 +131,34 @@ class Changes:
         self.mirror.note_write()
         self.mirror.update(timeout)
 
+    def discard_in(self, tables: Collection[str]) -> None:
+        """The rest is still to be written. The model's next update replaces these."""
+        gone = Changes(self.mirror)
+        for name in tables:
+            if name in self.parameters:
+                gone.parameters[name] = self.parameters.pop(name)
+            elif name in self.buffers:
+                gone.buffers[name] = self.buffers.pop(name)
+            elif name in self.entries:
+                gone.entries[name] = self.entries.pop(name)
+        self.rows = [it for it in self.rows if it.table not in tables]
+        self.mirror.entries.concede(gone.entries)
+        gone._let_go()
+
     def _let_go(self) -> None:
         self.mirror.parameters.mark_synced(self.parameters)
         self.mirror.buffers.mark_synced(self.buffers)
+
+
+def _footprint(before: bytes, after: bytes) -> int:
+    """Of an entry."""
+    old, new = decode(before), decode(after)
+    if not (isinstance(old, Tensor) and isinstance(new, Tensor)) or old.shape != new.shape:
+        return 0
+    if new.layout != torch.strided or new.dtype != old.dtype:
+        return 0
+    places = np.flatnonzero((old != new).numpy())
+    return 0 if 2 * len(places) > new.numel() else checksum([places])
 
 
 def checksum(parts: Iterable[Any]) -> int:

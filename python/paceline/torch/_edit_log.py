@@ -11,8 +11,9 @@ from paceline._kept import Kept
 from paceline.torch._stored import EDITS, TABLE
 
 _FORMAT = 1
-_MOST_EDITS = 32
-_MOST_FOOTPRINTS = 1024
+# Of edits and of their footprints. Those of every step must not push out one of the epoch.
+_MOST_IN_LOOPS = 32, 1024
+_MOST_ELSEWHERE = 128, 4096
 _SECONDS_FOR_A_PIECE = 120.0
 
 
@@ -23,19 +24,36 @@ class Edit:
     rank: int | None
     line: str  # Of the script.
     epoch: str | None
+    turn: int  # How often the worker has come to that line in the epoch.
+    loop: int | None  # Which of the worker's loops it was made in.
+    clock: int | None  # Of the step in hand.
     at_start: bool  # Of the script, before any loop.
     is_warm_start: bool
     is_load: bool
     checksum: int  # Of the values.
     footprints: dict[str, int]
+    entries: list[str]  # Those of the footprints that are not of weights.
+
+    @property
+    def is_absolute(self) -> bool:
+        """Whether its values do not depend on what the job held."""
+        return self.is_load or self.is_warm_start
+
+    def is_at(self, other: "Edit") -> bool:
+        return (self.epoch, self.line, self.turn) == (other.epoch, other.line, other.turn)
+
+    def has_maker_of(self, other: "Edit") -> bool:
+        """It may have been restarted."""
+        return other.worker == self.worker or (self.rank is not None and other.rank == self.rank)
 
     def is_like(self, other: "Edit") -> bool:
-        """Whether another worker has run the same line of the script on the same weights."""
-        if other.worker == self.worker or other.line != self.line:
-            return False
-        if self.is_load and other.is_load:
-            return bool(self.footprints.keys() & other.footprints.keys())
-        return bool(self.footprints.items() & other.footprints.items())
+        """Whether both change the same weights, or this finds nothing left to change.
+
+        A counter that two edits move does not make them one, if their weights differ.
+        """
+        places = {it for it in self.footprints.items() if it[0] not in self.entries}
+        places = places or set(self.footprints.items())
+        return not places or not places.isdisjoint(other.footprints.items())
 
 
 @dataclass
@@ -77,10 +95,27 @@ class EditLog:
     def ids(self) -> set[int]:
         return {it.id for it in self.edits}
 
+    @property
+    def whole(self) -> list[Edit]:
+        """An edit that was left half written is not one that anybody could repeat."""
+        return self.edits[:-1] if self.pieces_left else self.edits
+
+    def over(self, edit: Edit) -> list[Edit]:
+        """The later edits of its tables."""
+        later = self.edits[self.edits.index(edit) + 1 :]
+        return [it for it in later if not it.footprints.keys().isdisjoint(edit.footprints)]
+
     def atom_with(self, edit: Edit, pieces_left: int) -> Atom:
-        # An edit that was left half written is not one that anybody could repeat.
-        edits = [*(self.edits[:-1] if self.pieces_left else self.edits), edit][-_MOST_EDITS:]
-        while len(edits) > 1 and sum(len(it.footprints) for it in edits) > _MOST_FOOTPRINTS:
-            del edits[0]
-        fields = {"format": _FORMAT, "edits": list(map(asdict, edits)), "pieces_left": pieces_left}
+        edits = [*self.whole, edit]
+        kept = _latest([it for it in edits if it.loop is not None], *_MOST_IN_LOOPS)
+        kept |= _latest([it for it in edits if it.loop is None], *_MOST_ELSEWHERE)
+        listed = [asdict(it) for it in edits if it.id in kept]
+        fields = {"format": _FORMAT, "edits": listed, "pieces_left": pieces_left}
         return Kept(TABLE).atom(EDITS, json.dumps(fields).encode())
+
+
+def _latest(edits: list[Edit], most: int, most_footprints: int) -> set[int]:
+    edits = edits[-most:]
+    while len(edits) > 1 and sum(len(it.footprints) for it in edits) > most_footprints:
+        del edits[0]
+    return {it.id for it in edits}

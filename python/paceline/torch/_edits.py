@@ -115,6 +115,10 @@ class Edits:
         self._author.begin_loop()
         self._steps = 0
 
+    def after_rollback(self, timeout: float | None) -> None:
+        self._mirror.refresh(timeout)  # Steps read only what is being trained.
+        self._author.begin_loop()  # The restored values are no sign of another author.
+
     def before_step(self) -> None:
         self._author.begin_step()
         self._refuse(moving_only=True)

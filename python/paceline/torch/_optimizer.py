@@ -316,7 +316,7 @@ class Optimizer(torch.optim.Optimizer):
         if rolled_back_at != self._rolled_back_at:
             require_same_model(self._inventory, self.worker, self._observer, timeout)
             self._rolled_back_at = rolled_back_at
-            self._mirror.refresh(timeout)  # Steps read only what is being trained.
+            self._edits.after_rollback(timeout)
         self._edits.before_step()
         self._skipped.accept()
         self._gradients.clear_pushed()

@@ -16,12 +16,13 @@ from paceline._conditions import (
     bytes_of,
     in_assignments,
 )
-from paceline._errors import Error, InvalidArgument, RolledBack
+from paceline._errors import Error, RolledBack
 from paceline.torch._changes import Change, Changes
 from paceline.torch._edit_log import Edit, EditLog
 from paceline.torch._entries import TOPIC as ENTRIES
 from paceline.torch._entries import record_of
 from paceline.torch._mirror import Mirror
+from paceline.torch._repeats import Repeats
 from paceline.torch._stored import EDITS
 from paceline.torch._transfer import Floats
 
@@ -38,28 +39,15 @@ class Origin(NamedTuple):
 
 
 class Overwriter:
-    """Under DDP each rank changes a model of its own. Here a late one would change the result.
-
-    So a worker's edit is a repeat if another has made it, from the same line of the script, and
-    this worker has neither matched that edit yet nor trained a whole loop on it.
-    """
-
     def __init__(
         self, mirror: Mirror, worker: paceline.Worker, rank: int | None, job_had_trained: bool
     ) -> None:
         self._mirror, self._worker, self._rank = mirror, worker, rank
         self._job_had_trained = job_had_trained
         self.epoch: str | None = None
-        self.in_loop = self._has_looped = False
-        # A rank that starts late has yet to come to the edits at the start of the script.
-        edits = EditLog.read(mirror.observer).edits
-        self._known = {
-            it.id for it in edits if not it.at_start or None in (rank, it.rank) or it.rank == rank
-        }
-        self._older = {it.id for it in edits}  # They may be of an earlier launch.
-        self._before_loop: set[int] = set()
-        self._trained_on: set[int] = set()
-        self._matched: set[int] = set()
+        self.in_loop = False
+        self._loops = 0
+        self._repeats = Repeats(EditLog.read(mirror.observer), self._is_connected)
 
     def begin_loop(self) -> None:
         log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
@@ -68,22 +56,34 @@ class Overwriter:
                 f"worker '{log.edits[-1].worker}' has overwritten only part of the job's weights. "
                 "Load them all in `with optimizer.editing():`, or roll the job back"
             )
-        self._before_loop, self._has_looped = log.ids, True
-        self._matched &= log.ids
+        self._loops += 1
+        self._repeats.begin_loop(log)
 
     def end_loop(self, has_stepped: bool, timeout: float | None) -> None:
-        self._known |= self._before_loop
-        if has_stepped:
-            self._trained_on = EditLog.read(self._mirror.observer, timeout).ids
+        self._repeats.end_loop(
+            EditLog.read(self._mirror.observer, timeout) if has_stepped else None
+        )
 
     def overwrite(self, changes: Changes, origin: Origin) -> None:
         """For an edit, or a load by a worker that has trained."""
         edit = self._describe(changes, origin, is_warm_start=False)
+        # After a restart, the same lines may find something to change.
+        is_noted = edit.epoch is not None and edit.loop is None
+        is_partial = False
         while True:
             log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
-            if self._is_repeat(edit, log, changes):
-                return changes.discard()
-            if not changes:
+            try:
+                repeat = self._repeats.of(edit, log)
+            except Error:
+                changes.discard()
+                raise
+            if repeat.ids:
+                self._repeats.note_matched(repeat)
+                if repeat.tables == edit.footprints.keys():
+                    return changes.discard() if changes else None
+                changes.discard_in(repeat.tables)
+                edit.footprints, is_partial = changes.footprints(), True
+            if not changes and not is_noted:
                 return None
             # Two differences from one base would add up, so there the later edit wins.
             contested = {
@@ -94,15 +94,14 @@ class Overwriter:
             if conflict == Conflict.ROLLED_BACK:
                 return self.undo(may_raise=not self.in_loop)
             if not conflict:
-                return None
+                return self._mirror.update() if is_partial else None
 
     def warm_start(self, changes: Changes, origin: Origin) -> bool:
         """False, with the changes still in the model, if they would erase a step."""
         edit, untrained = self._describe(changes, origin, is_warm_start=True), True
         while True:
             log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
-            is_made = not log.pieces_left and any(self._is_same_start(edit, it) for it in log.edits)
-            if is_made and (not untrained or self._is_same_start(edit, log.edits[-1])):
+            if self._is_made(edit, log, untrained):
                 if self._job_had_trained:
                     _log.warning("the job began with these weights, and goes on from its own")
                 changes.discard()
@@ -137,48 +136,37 @@ class Overwriter:
 
     def _describe(self, changes: Changes, origin: Origin, is_warm_start: bool) -> Edit:
         changes.require_readable()
+        step = self._mirror.step
         return Edit(
             id=secrets.randbits(48),
             worker=self._worker.name,
             rank=self._rank,
             line=origin.line,
-            epoch=None if self.in_loop else self.epoch,
-            at_start=not self._has_looped,
+            epoch=self.epoch,
+            turn=0 if self.in_loop else self._repeats.next_turn(self.epoch, origin.line),
+            loop=self._loops if self.in_loop else None,
+            clock=None if step is None else step.clock,
+            at_start=not self._loops,
             is_warm_start=is_warm_start,
             is_load=origin.loaded is not None,
             checksum=changes.checksum() if origin.loaded is None else origin.loaded,
             footprints=changes.footprints(),
+            entries=list(changes.entries),
         )
 
-    def _is_repeat(self, edit: Edit, log: EditLog, changes: Changes) -> bool:
-        """It raises where a repeat may also be meant as a second edit."""
-        known = self._before_loop if self.in_loop else self._known
-        others = [
-            it
-            for it in (log.edits[:-1] if log.pieces_left else log.edits)
-            if it.id not in self._matched
-            and (it.id not in known or (edit.epoch is not None and it.epoch == edit.epoch))
-            and (edit.is_like(it) or (not changes and it.line == edit.line))
-        ]
-        self._matched.update(it.id for it in (others if self.in_loop else others[:1]))
-        if not others or not changes:
+    def _is_connected(self, worker: str) -> bool:
+        condition = Condition(self._mirror.since, absent=[worker])
+        return assign_if(self._worker, [], condition).conflict == Conflict.OCCUPIED
+
+    def _is_made(self, edit: Edit, log: EditLog, untrained: bool) -> bool:
+        """A warm start is written again if that erases neither a step nor a peer's edit."""
+        same = [it for it in log.edits if self._is_same_start(edit, it)]
+        if log.pieces_left or not same:
             return False
-        if self.in_loop:
+        if not untrained:
             return True
-        first = others[0]
-        if first.checksum == edit.checksum and (first.id not in self._older or edit.epoch):
-            # A load also means to undo this worker's steps since the other's.
-            return not (edit.is_load and first.id in self._trained_on)
-        is_same_epoch = edit.epoch is not None and first.epoch == edit.epoch
-        is_of_start = edit.at_start and first.at_start and not self._job_had_trained
-        if not edit.is_load and (is_same_epoch or is_of_start):
-            return True
-        changes.discard()
-        raise InvalidArgument(
-            f"worker '{first.worker}' has already changed the job's weights at {edit.line}. Ranks "
-            "share one model, so this would change them twice. Make the change on one rank, or in "
-            "an epoch of optimizer.epochs()"
-        )
+        are_peers = all(self._repeats.is_of_peer(edit, it) for it in log.over(same[-1]))
+        return are_peers and self._repeats.still_holds(same[-1], log)
 
     def _is_same_start(self, edit: Edit, other: Edit) -> bool:
         """A restart with nobody else at work is told, since it may be a second experiment."""
@@ -241,7 +229,7 @@ class Overwriter:
                     "so the job has only part of them. Load them before making the optimizer, or "
                     "in `with optimizer.editing():`"
                 )
-        self._matched.add(edit.id)
+        self._repeats.note_written(edit, log)
         changes.note_written()
         self._mirror.forget_rows()
         self._mirror.note_write()

@@ -3,8 +3,6 @@ moment after rank 0, which has by then made its first edit. That is not taken fo
 In the control both are in the loop before either edits.
 """
 
-# Open: expected to fail.
-
 import math
 
 import torch

@@ -3,8 +3,6 @@ in a buffer. The rows differ, but any change to such a buffer counts as the same
 is silently dropped, with its row. The control has no mark.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

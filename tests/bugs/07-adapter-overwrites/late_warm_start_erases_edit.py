@@ -4,8 +4,6 @@ and its own edit is then skipped as a repeat, so the job silently trains from th
 In the control the ranks wait for each other after the load.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

@@ -3,8 +3,6 @@ as a DDP script does. Outside lockstep they validate different versions, so the 
 after all the training. In the control only rank 0 loads.
 """
 
-# Open: expected to fail.
-
 import copy
 
 import paceline

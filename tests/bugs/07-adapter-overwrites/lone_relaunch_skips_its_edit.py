@@ -3,8 +3,6 @@ rank 1 gets there first. On day 2 it has one, which takes day 1's edit for today
 skips its own. In the control rank 0 was first on day 1.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

@@ -3,8 +3,6 @@ The docs say that a restarted script's edit in an epoch is skipped. If its worke
 cursors need, the edit is silently made again. The control's worker has no name.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 

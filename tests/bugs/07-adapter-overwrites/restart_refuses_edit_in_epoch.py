@@ -3,7 +3,6 @@ The script is launched again for the next day, or with --restart in the middle o
 rank that did not write the first launch's first edit takes that old edit for this one, and raises.
 """
 
-# Open: expected to fail.
 # Variants: --restart
 
 import os

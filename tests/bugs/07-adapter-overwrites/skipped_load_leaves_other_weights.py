@@ -3,8 +3,6 @@ is a little slower. Its load is skipped as a repeat, though rank 0 has since und
 silently scores the wrong weights. In the control both have loaded before either goes back.
 """
 
-# Open: expected to fail.
-
 import copy
 
 import paceline

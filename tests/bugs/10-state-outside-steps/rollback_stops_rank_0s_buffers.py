@@ -4,8 +4,6 @@ another rank 0, and silently gives up its own changes for 10 s or the rest of th
 In the control the rollback comes just after that read.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 
