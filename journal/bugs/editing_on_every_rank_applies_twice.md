@@ -5,10 +5,10 @@
 **Cause.** A late rank began from the early one's result.
 
 **Fix.** The job's list of edits names each one's worker, line of the script and places. Another worker's edit of the same places from the same line is a repeat. It is skipped
-in a loop or an epoch, and refused elsewhere (`_overwriter.py`). A restart that has only skipped passes may not edit.
+in a loop or an epoch, and refused elsewhere (`_repeats.py`). A restart that has only skipped passes may not edit.
 
 **Rejected.** Letting only rank 0's edit count would silently lose one that another rank makes alone. The attempt in 9320f38 refused any differing edit, so also a clamp after each step.
 
-**Left.** A restarted script that edits before its first loop, or has no pass, edits again: nothing tells it from the next day's.
+**Later.** See [restart_refuses_edit_in_epoch](restart_refuses_edit_in_epoch.md) and [restarted_script_repeats_its_edit](restarted_script_repeats_its_edit.md).
 
 **Test.** The script of this name, and `tests/python/test_torch_edits.py`.

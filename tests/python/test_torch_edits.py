@@ -7,6 +7,7 @@ import copy
 
 import pytest
 import torch
+from edits_support import Model, Rank, halve, weights
 from torch import nn
 from torch.testing import assert_close
 from torch_support import in_threads, sgd
@@ -15,56 +16,6 @@ import paceline
 import paceline.torch as pt
 from paceline import _conditions
 from paceline.torch import _edit_log, _overwriter
-
-
-class Model(nn.Module):
-    """Each step adds 1 to every weight but the frozen one."""
-
-    def __init__(self, value=8.0):
-        super().__init__()
-        self.rows, self.top = nn.Embedding(4, 1), nn.Parameter(torch.full((4,), value))
-        self.frozen = nn.Parameter(torch.full((1,), value), requires_grad=False)
-        self.register_buffer("count", torch.tensor(0))
-        nn.init.constant_(self.rows.weight, value)
-
-    def forward(self):
-        return -self.rows(torch.arange(4)).sum() - self.top.sum()
-
-
-class Rank:
-    def __init__(self, job, rank):
-        self.model, self.worker = pt.convert(Model()), paceline.connect(job)
-        inner = torch.optim.SGD([self.model.rows.weight, self.model.top], 1)
-        options = {"reduction": "sum", "age_aware": False, "rank": rank}
-        self.optimizer = pt.Optimizer(inner, self.model, self.worker, **options)
-
-    def train(self, steps=1):
-        for _ in self.optimizer.steps(range(steps)):
-            self.step()
-
-    @torch.enable_grad()
-    def step(self):
-        self.optimizer.zero_grad()
-        self.model().backward()
-        self.optimizer.step()
-
-    def edit(self, change):
-        with self.optimizer.editing(), torch.no_grad():
-            change(self.model)
-
-    def load(self, value):
-        self.model.load_state_dict(Model(value).state_dict())
-
-
-def halve(model):
-    model.top.mul_(0.5)
-    model.rows.weight.mul_(0.5)
-
-
-def weights(job):
-    read = paceline.observe(job).read({"top": None, "rows.weight": range(4)})
-    assert read["top"].tolist() == read["rows.weight"].ravel().tolist()
-    return read["top"].tolist()
 
 
 @pytest.fixture
@@ -360,6 +311,20 @@ def test_a_restart_with_nothing_left_to_train_keeps_the_jobs_buffers(job):
     assert attached.count == 3
 
 
+def test_no_step_is_saved_on_a_frozen_layer_that_was_changed_by_hand(job, ranks):
+    first, _ = ranks
+    for index in first.optimizer.steps(range(6)):
+        if index < 5:
+            first.step()
+            continue
+        first.model.frozen.zero_()
+        with pytest.raises(ValueError, match="frozen was changed"):
+            first.step()
+        first.optimizer.refresh()
+        break
+    assert weights(job) == [13] * 4
+
+
 def test_a_closed_worker_may_still_edit(job):
     Rank(job, 0).worker.close()
     with (rank := Rank(job, 1)).worker:
@@ -368,7 +333,6 @@ def test_a_closed_worker_may_still_edit(job):
     assert weights(job) == [4.5] * 4
 
 
-@pytest.mark.xfail(strict=True, reason="a load in paused() is compared with that block's version")
 def test_a_load_in_a_pause_overwrites_what_others_train_during_it(job, ranks):
     first, second = ranks
     first.train()
@@ -376,6 +340,57 @@ def test_a_load_in_a_pause_overwrites_what_others_train_during_it(job, ranks):
         second.train()
         first.model.load_state_dict(Model(9.0).state_dict())
     assert weights(job) == [9] * 4
+
+
+def test_weights_that_are_put_back_in_a_pause_erase_no_step(job, ranks):
+    first, second = ranks
+    first.train()
+    with first.optimizer.paused():
+        trained = copy.deepcopy(first.model.state_dict())
+        first.load(2.0)
+        second.train()
+        first.model.load_state_dict(trained)
+        first.model.count += 1
+    assert weights(job) == [10] * 4
+
+
+def test_a_load_in_a_pause_also_writes_the_rows_that_it_leaves_as_they_were(job, ranks):
+    first, second = ranks
+    first.train()
+    with first.optimizer.paused():
+        state = copy.deepcopy(first.model.state_dict())
+        state["top"][0] = state["rows.weight"][0] = 0
+        second.train()
+        first.model.load_state_dict(state)
+    assert first.model.top.tolist() == weights(job) == [0, 9, 9, 9]
+
+
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_a_late_ranks_load_keeps_the_edit_that_followed_it(job, ranks, has_trained):
+    for rank in ranks if has_trained else ():
+        rank.train()
+    ranks[0].load(2.0)
+    ranks[0].edit(halve)
+    ranks[1].load(2.0)
+    assert ranks[1].model.top.tolist() == weights(job) == [1] * 4
+
+
+def test_a_late_rank_that_loads_twice_makes_the_edit_again_that_it_has_undone(job, ranks):
+    for rank in ranks:
+        rank.load(2.0)
+        rank.load(6.0)
+        rank.edit(halve)
+    assert weights(job) == [3] * 4
+
+
+def test_ranks_that_share_part_of_an_edit_each_write_the_rest(job, ranks):
+    def change(model, row):
+        model.frozen.mul_(0.5)
+        model.top[row] = model.rows.weight[row] = 0
+
+    for row, rank in enumerate(ranks):
+        rank.edit(lambda model, row=row: change(model, row))
+    assert (weights(job), ranks[1].model.frozen.item()) == ([0, 0, 8, 8], 4)
 
 
 @pytest.mark.xfail(strict=True, reason="more than one assignment holds is written in pieces")

@@ -75,6 +75,12 @@ class Changes:
         buffers = {name: it.detach().clone() for name, it in self.buffers.items()}
         return Changes(self.mirror, buffers=buffers, entries=dict(self.entries))
 
+    def reverse(self) -> "Changes":
+        """What takes these back, once they are written."""
+        weights = [it._replace(old=it.new.copy(), new=it.old.copy()) for it in self.weights()]
+        entries = {name: self.mirror.entries.in_job[name] for name in self.entries}
+        return Changes(self.mirror, entries=entries, rows=weights)
+
     def leave_out(self, earlier: "Changes") -> None:
         self.entries = dict(self.entries.items() - earlier.entries.items())
         for name, tensor in earlier.buffers.items():

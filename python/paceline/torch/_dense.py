@@ -46,6 +46,17 @@ class Copies:
     def as_read(self, names: Collection[str]) -> list[Tensor]:
         return [self._synced[name] for name in names]
 
+    def differences(self, tensors: Mapping[str, Tensor]) -> dict[str, tuple[Tensor, Tensor]]:
+        """Where they are not as they were read, and their values there."""
+        places = {name: it != self._synced[name].to(it) for name, it in tensors.items()}
+        return {name: (at, tensors[name].detach()[at]) for name, at in places.items()}
+
+    def change(self, differences: Mapping[str, tuple[Tensor, Tensor]]) -> None:
+        for tensor, (at, values) in zip(
+            self.tensors(differences), differences.values(), strict=True
+        ):
+            tensor.detach()[at] = values.to(tensor)
+
     def mark_synced(self, tensors: Mapping[str, Tensor]) -> None:
         self._synced.update({name: each.detach().clone() for name, each in tensors.items()})
 
@@ -62,6 +73,14 @@ class Parameters(Copies):
 
     def tensors(self, names: Collection[str]) -> list[Tensor]:
         return [self.all[name] for name in names]
+
+    def writes_to_untrained(self) -> int:
+        """It grows with every write but one through .data."""
+        if len(self.trained) == len(self.all):
+            return 0
+        with unintercepted():
+            others = (it for name, it in self.all.items() if name not in self.trained)
+            return sum(it._version for it in others if not it.is_inference())
 
     def have_aliases(self) -> bool:
         """Whether the script can see their values through other tensors, as from state_dict()."""

@@ -33,6 +33,9 @@ class Edit:
     checksum: int  # Of the values.
     footprints: dict[str, int]
     entries: list[str]  # Those of the footprints that are not of weights.
+    # Of an edit before the script's first pass or epochs(): their name, or "" if they have none.
+    run: str | None = None
+    is_over: bool = False  # That script has finished its last loop, and closed its worker.
 
     @property
     def is_absolute(self) -> bool:
@@ -105,8 +108,14 @@ class EditLog:
         later = self.edits[self.edits.index(edit) + 1 :]
         return [it for it in later if not it.footprints.keys().isdisjoint(edit.footprints)]
 
-    def atom_with(self, edit: Edit, pieces_left: int) -> Atom:
-        edits = [*self.whole, edit]
+    def atom(self) -> Atom:
+        return self._atom(self.edits, self.pieces_left)
+
+    def atom_with(self, added: list[Edit], pieces_left: int) -> Atom:
+        return self._atom([*self.whole, *added], pieces_left)
+
+    @staticmethod
+    def _atom(edits: list[Edit], pieces_left: int) -> Atom:
         kept = _latest([it for it in edits if it.loop is not None], *_MOST_IN_LOOPS)
         kept |= _latest([it for it in edits if it.loop is None], *_MOST_ELSEWHERE)
         listed = [asdict(it) for it in edits if it.id in kept]

@@ -1,5 +1,6 @@
 """Changes that a script makes to the weights itself."""
 
+import copy
 import os
 import sys
 from collections.abc import Iterator, Mapping
@@ -22,6 +23,7 @@ from paceline.torch._overwriter import Origin, Overwriter
 from paceline.torch._row_gradients import Part
 from paceline.torch._stand_in import StandIn
 
+_START = "the start"  # In place of a line, for the weights that a model was wrapped with.
 _LIBRARIES = ("contextlib", "paceline", "torch")
 # A step compares what it trains. The whole model is compared after 1, 2, 4... steps, up to this.
 _STEPS_BETWEEN_AUDITS = 256
@@ -43,11 +45,18 @@ class Edits:
         self._overwriter = Overwriter(mirror, worker, rank, job_had_trained)
         self._outline, self._steps = outline(mirror.model), 0
         self._tensors = tensors_of(mirror.model)
+        self._writes = 0  # To the parameters that are not trained, as of the last step.
         self._has_refused = False
         self._loop: object = None
         self._editing: Origin | None = None
         self._loading: nn.Module | None = None  # The module whose load_state_dict() was called.
         self._loaded: Origin | None = None  # Of a load that is yet to be written.
+        self._is_own_load = False
+        self._is_lone_load = False  # Nothing else had changed the model in this pause.
+        self._loads_in_pause: list[tuple[nn.Module, set[str]]] = []
+        self._run: str | None = None  # The name of the script's first pass or epochs().
+        self._is_over_files = self._has_finished = False  # Of the latest loop.
+        self._is_in_run = False  # It has looped in an epoch, though perhaps with no batch left.
         # Without a step, buffers are saved only if the script has asked for the job's model or
         # looped. Its changes before a loop are not, since it may have been restarted.
         self._has_jobs_state = False
@@ -78,9 +87,11 @@ class Edits:
     @contextmanager
     def frozen(self, timeout: float | None, averaged: bool) -> Iterator[None]:
         """Weights that are loaded for validation, and then put back, never reach the job."""
+        self._loads_in_pause = self._loads_in_pause if self._mirror.is_frozen else []
         with self._mirror.frozen(timeout), self._mirror.averaged(averaged, timeout):
             yield
             if not self._editing:
+                self._load_over_newest()
                 self._write_loaded()
 
     @contextmanager
@@ -100,16 +111,32 @@ class Edits:
         self._overwriter.epoch = epoch
 
     def refresh(self, timeout: float | None) -> None:
-        self._mirror.refresh(timeout)
+        if self._overwriter.is_waiting:
+            self._mirror.update(timeout)
+        else:
+            self._mirror.refresh(timeout)
         self._has_jobs_state, self._of_start = True, Changes(self._mirror)
 
-    def before_epochs(self) -> None:
-        if self._mirror.ticket is None:
-            self._of_start = Changes.of_state(self._mirror).copy()
+    def replace_start(self, state: Mapping[str, Any]) -> bool:
+        """Of an earlier launch. False if the job has trained on them or been edited since."""
+        mirror = self._mirror
+        if any(it.line != _START for it in EditLog.read(mirror.observer).edits):
+            return False
+        self._load_unseen(mirror.model, state)
+        origin = Origin(_START, mirror.since, loaded=_checksum_of(state))
+        if not (is_written := self._warm_start(Changes.of_all(mirror), origin)):
+            mirror.refresh()
+        return is_written
 
-    def before_loop(self) -> None:
+    def before_epochs(self, name: str) -> None:
+        self._begin_run(f"epochs {name}")
+        self._note_start()
+
+    def before_loop(self, pass_name: str | None, over_files: bool) -> None:
+        self._begin_run("" if pass_name is None else f"pass {pass_name}")
+        self._is_over_files, self._has_finished = over_files, False
         self._write_if_new()
-        self.before_epochs()
+        self._note_start()
         self._audit()
         self._overwriter.begin_loop()
         self._author.begin_loop()
@@ -127,16 +154,22 @@ class Edits:
         """What the step must push besides gradients and means. note_push() follows if it does."""
         self._steps, self._of_start = self._steps + 1, Changes(self._mirror)
         is_due = self._steps.bit_count() == 1 or self._steps % _STEPS_BETWEEN_AUDITS == 0
+        writes = self._mirror.parameters.writes_to_untrained()
         if is_due:
             self._audit()
         else:
-            self._refuse(moving_only=True)
+            self._refuse(moving_only=writes == self._writes)
+        self._writes = writes
         return self._author.parts(step, thorough=is_due)
 
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._author.note_push(ticket)
 
-    def after_loop(self, timeout: float | None) -> None:
+    def after_loop(self, finished: bool, timeout: float | None) -> None:
+        self._has_finished = finished
+        self._is_in_run |= self._overwriter.epoch is not None
+        if finished and self._is_over_files and self._overwriter.epoch is None:
+            self._overwriter.note_run("", False, timeout)  # New files come under the same name.
         self._overwriter.end_loop(self._steps > 0, timeout)
         self._has_jobs_state = True
         self._save_buffers(timeout, thorough=True)
@@ -148,6 +181,11 @@ class Edits:
         is_in_block = mirror.is_frozen or self._editing
         if mirror.released or (is_leaving and (self._has_refused or is_in_block)):
             return
+        if not self._editing:
+            self._end_waiting("")
+        if is_leaving and (self._has_finished or self._run is None):
+            run = "" if self._is_over_files and not self._is_in_run else self._run or ""
+            self._overwriter.note_run(run, True, timeout)
         if is_in_block:
             is_deferred = self._editing or self._loaded
             if self._edited() or (is_deferred and Changes.of_state(mirror)):
@@ -166,6 +204,24 @@ class Edits:
         self._refuse(moving_only=False)
         for weight in mirror.stand_ins if is_leaving else ():
             weight.shared.handed_out.update()  # The job may be gone when they are used.
+
+    def _begin_run(self, name: str) -> None:
+        if self._run is None:
+            self._end_waiting(name)
+            self._overwriter.take_back(name)
+            self._run = name
+        elif not self._is_over_files:
+            return
+        self._overwriter.note_run(self._run, is_over=False)
+
+    def _end_waiting(self, run: str) -> None:
+        if self._overwriter.is_waiting:
+            self._overwriter.end_waiting(Changes.of_all(self._mirror), run)
+            self._mirror.forget_rows()
+
+    def _note_start(self) -> None:
+        if self._mirror.ticket is None:
+            self._of_start = Changes.of_state(self._mirror).copy()
 
     def _write_if_new(self) -> None:
         if self._mirror.ticket is None and self._edited():
@@ -235,11 +291,14 @@ class Edits:
 
     def _before_load(self, module: nn.Module, state: Any, prefix: str, *_: object) -> None:
         mirror = self._mirror
-        if prefix and module is not mirror.model:
+        if self._is_own_load or (prefix and module is not mirror.model):
             return
+        if mirror.is_frozen and not self._editing:
+            self._is_lone_load = not (self._loads_in_pause or Changes.of_all(mirror))
+            self._loads_in_pause.append((module, set(state)))
         self._loading = module
         # A load writes what differs from the model, which must therefore be the job's newest.
-        if mirror.ticket is not None and not (mirror.is_frozen or self._editing):
+        if self._may_overwrite() and not (mirror.is_frozen or self._editing):
             mirror.show_newest()
         mirror.update_if_outdated()
         self._loaded = Origin(_line_of_script(), mirror.since, loaded=_checksum_of(state))
@@ -251,11 +310,45 @@ class Edits:
         if not (self._mirror.is_frozen or self._editing):
             self._write_loaded()
 
+    def _load_over_newest(self) -> None:
+        """What equals the pause's version may differ from the job's by now."""
+        mirror, loads, self._loads_in_pause = self._mirror, self._loads_in_pause, []
+        if not (loads and self._loaded and self._may_overwrite()) or mirror.is_averaged:
+            return
+        changes = Changes.of_all(mirror)
+        if not (self._is_lone_load or changes.parameters or changes.rows):
+            return  # The weights were put back.
+        held = [
+            (
+                module,
+                {key: it for key, it in module.state_dict(keep_vars=True).items() if key in keys},
+            )
+            for module, keys in loads
+        ]
+        states = [(module, copy.deepcopy(state)) for module, state in held]
+        for _, state in held:
+            for weight in state.values():
+                if isinstance(weight, StandIn):
+                    weight.forget_whole()
+        mirror.show_newest()
+        for module, state in states:
+            self._load_unseen(module, state)
+
+    def _load_unseen(self, module: nn.Module, state: Mapping[str, Any]) -> None:
+        self._is_own_load = True
+        try:
+            module.load_state_dict(state, strict=False)
+        finally:
+            self._is_own_load = False
+
+    def _may_overwrite(self) -> bool:
+        return self._mirror.ticket is not None or (self._is_in_run and not self._overwriter.in_loop)
+
     def _write_loaded(self) -> None:
         origin, self._loaded = self._loaded, None
         if origin is None:
             return
-        if self._mirror.ticket is not None:
+        if self._may_overwrite():
             self._overwrite(origin, Changes(self._mirror))
         elif not self._warm_start(Changes.of_all(self._mirror), origin):
             self._mirror.refresh()
@@ -269,7 +362,8 @@ class Edits:
         changes = Changes.of_all(self._mirror)
         changes.leave_out(of_step)
         self._overwriter.overwrite(changes, origin)
-        self._mirror.forget_rows()
+        if not self._overwriter.is_waiting:
+            self._mirror.forget_rows()
 
     def _warm_start(self, changes: Changes, origin: Origin) -> bool:
         if changes and not self._overwriter.warm_start(changes, origin):

@@ -52,6 +52,8 @@ class Mirror:
         self.released = False
         self.previews = False  # Whether a step may train on a preview of the parameters.
         self._preview = Preview(self.parameters)
+        # Of a step that ended on a preview: where the script had changed it, and to what.
+        self._by_hand: dict[str, tuple[Tensor, Tensor]] = {}
         self._outdated = Outdated(list(inventory.parameters.values()), self.update_if_outdated)
         self._forecast = Forecast()
         self._was_called = False  # Since the latest step began.
@@ -117,7 +119,9 @@ class Mirror:
     def leave_step(self) -> None:
         """For a step that ends without a push. Its preview must not outlive it."""
         self.step = None
-        if self._preview and not self._outdated and not self._changed(self.parameters, True):
+        if self._preview and not self._outdated:
+            changed = self._changed(self.parameters, moving_only=True)
+            self._by_hand = self.parameters.differences(changed)
             self._outdated.set()
         self._preview.end()
 
@@ -207,6 +211,8 @@ class Mirror:
             self._show(before, timeout)
 
     def changed_parameters(self, moving_only: bool = False) -> dict[str, Tensor]:
+        if self._by_hand:
+            self.update_if_outdated()
         return self._changed(self.parameters, moving_only)
 
     def unpin(self) -> None:
@@ -381,6 +387,8 @@ class Mirror:
         self._outdated.clear()
         for copies, names in wanted.items():
             copies.load(read, names)
+        by_hand, self._by_hand = self._by_hand, {}
+        self.parameters.change(by_hand if keep_changes else {})
         if self.entries.all:
             overwrite = isinstance(reader, paceline.Step) and moving_only
             self.entries.load(reader, read[TABLE][watches:], overwrite, timeout=timeout)

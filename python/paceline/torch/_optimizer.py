@@ -128,6 +128,7 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror.previews = preview
         self._mirror.rolled_back_at = lambda: worker.rolled_back_at
         self._edits = Edits(self._mirror, worker, start.rank, job_had_trained)
+        start.replace_earlier(self._edits.replace_start)
         self._epochs: Epochs | None = None
         self._expiry = Expiry(model, worker, self._groups)
         self._schedules = Schedules(
@@ -196,7 +197,7 @@ class Optimizer(torch.optim.Optimizer):
             self.worker, self._observer, self._schedules, self._groups, name, state, timeout
         )
         self._skipped.lift()
-        self._edits.before_epochs()
+        self._edits.before_epochs(name)
         outer, self._epochs = self._epochs, epochs
         try:
             for index, epoch in enumerate(epochs.run(count)):
@@ -305,7 +306,7 @@ class Optimizer(torch.optim.Optimizer):
         self._require_usable()
         self._skipped.lift()
         self._follow_groups()
-        self._edits.before_loop()
+        self._edits.before_loop(pass_name, over_files)
         self._expiry.scan()
         self._groups.show_job_rates(self.worker.tables())
         self._schedules.begin_loop(pass_name, own_length, over_files)
@@ -328,7 +329,7 @@ class Optimizer(torch.optim.Optimizer):
             self._gradients.watch(self._clip_watch)
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
-        self._edits.after_loop(timeout)
+        self._edits.after_loop(finished, timeout)
         ends_early = not finished or self.worker.stopped
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)

@@ -69,6 +69,28 @@ class Repeats:
             return self._in_epoch(edit, others)
         return self._between_loops(edit, others)
 
+    def forerunner(self, edit: Edit, log: EditLog) -> Edit | None:
+        """An earlier launch's edit that this one repeats, if the script's run has the same name."""
+        if not edit.at_start or edit.epoch is not None:
+            return None
+        for it in self._at_start(edit, log)[-1:]:
+            is_undone = any(later.is_warm_start for later in log.over(it))
+            return it if it.run and not (is_undone or self._is_new(it)) else None
+        return None
+
+    def of_run(self, edit: Edit, log: EditLog, run: str) -> Repeat:
+        """For an edit that has waited for that name."""
+        others = self._at_start(edit, log)
+        for it in others:
+            if (run and it.run == run) or (it is others[-1] and self._is_open(edit, it)):
+                is_whole = edit.is_load or edit.has_maker_of(it)
+                return Repeat.whole(edit, it) if is_whole else _joined(edit, [it])
+        return Repeat()
+
+    def own_at_start(self, log: EditLog) -> list[Edit]:
+        own = (it for it in log.edits if it.id in self._matched and not it.is_warm_start)
+        return [it for it in own if it.at_start and it.epoch is None]
+
     def still_holds(self, load: Edit, log: EditLog) -> bool:
         """Whether only other workers' edits, which this one has yet to come to, have followed."""
         later = log.over(load)
@@ -76,9 +98,31 @@ class Repeats:
 
     def is_of_peer(self, edit: Edit, other: Edit) -> bool:
         """Whether it is by another worker of this launch."""
-        return self._is_new(other) or (
-            not edit.has_maker_of(other) and self._is_connected(other.worker)
-        )
+        if self._is_new(other):
+            return True
+        if other.is_over or edit.has_maker_of(other):
+            return False
+        # A rank other than 0 is never alone. Were the edit an old one, its maker would renew it.
+        return bool(edit.rank and other.rank is not None) or self._is_connected(other.worker)
+
+    def _at_start(self, edit: Edit, log: EditLog) -> list[Edit]:
+        """What other workers, or earlier launches, have made of this edit before their loops."""
+        others = (it for it in log.whole if it.id not in self._matched and not it.is_warm_start)
+        return [
+            it
+            for it in others
+            if (it.at_start, it.epoch, it.is_load) == (True, None, edit.is_load)
+            and (
+                (it.is_at(edit) and (edit.is_load or edit.has_maker_of(it) or edit.is_like(it)))
+                or self._has_moved(edit, it)
+            )
+        ]
+
+    def _has_moved(self, edit: Edit, other: Edit) -> bool:
+        """A script may have been mended before its restart, which moves its lines."""
+        scripts = {it.line.rpartition(":")[0] for it in (edit, other)}
+        is_alike = other.footprints == edit.footprints and len(scripts) == 1
+        return is_alike and not self._is_new(other)
 
     def _is_new(self, other: Edit) -> bool:
         return other.id not in self._older
@@ -105,7 +149,7 @@ class Repeats:
             is_this_step = edit.clock is not None and other.clock == edit.clock
             return other.id not in self._before_loop or is_this_loop or is_this_step
         if edit.at_start and other.at_start:
-            return self.is_of_peer(edit, other)
+            return self._is_new(other) or (not other.run and self.is_of_peer(edit, other))
         return other.id not in self._known
 
     def _in_loop(self, edit: Edit, others: list[Edit]) -> Repeat:
@@ -113,19 +157,20 @@ class Repeats:
         return _joined(edit, [it for it in others if edit.is_like(it)])
 
     def _in_epoch(self, edit: Edit, others: list[Edit]) -> Repeat:
-        # A script may have been mended before its restart, which moves its lines.
         alike = [
             it
             for it in others
-            if (it.line == edit.line and edit.is_like(it))
-            or (not self._is_new(it) and it.footprints == edit.footprints)
+            if (it.line == edit.line and edit.is_like(it)) or self._has_moved(edit, it)
         ]
         if own := [it for it in others if it.is_at(edit) and edit.has_maker_of(it)]:
             return Repeat.whole(edit, *own, *(it for it in alike if it.is_at(edit)))
         return _joined(edit, alike[:1])
 
     def _between_loops(self, edit: Edit, others: list[Edit]) -> Repeat:
-        alike = (it for it in others if it.line == edit.line and edit.is_like(it))
+        alike = [it for it in others if it.line == edit.line and edit.is_like(it)]
+        # Of the older ones, only the latest can be of this launch.
+        latest = {it.turn: it for it in alike}
+        alike = [it for it in alike if self._is_new(it) or latest[it.turn] is it]
         if (first := next((it for it in alike if self._is_open(edit, it)), None)) is None:
             return Repeat()
         repeat = _joined(edit, [first])

@@ -2,8 +2,6 @@
 the edit a second time, on the trained weights. With --control it is not killed.
 """
 
-# Open: expected to fail.
-
 import contextlib
 import os
 import signal

@@ -2,8 +2,6 @@
 has rounded, uncommitted weights in its untouched elements.
 """
 
-# Open: expected to fail.
-
 import time
 
 import torch

@@ -1,0 +1,5 @@
+# A lone relaunch skipped its edit
+
+**Found by** an independent test of the PyTorch adapter. The cause and the fix are those of [restart_refuses_edit_in_epoch](restart_refuses_edit_in_epoch.md).
+
+**Test.** The script of this name.
