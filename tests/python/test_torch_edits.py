@@ -383,6 +383,32 @@ def test_a_late_rank_that_loads_twice_makes_the_edit_again_that_it_has_undone(jo
     assert weights(job) == [3] * 4
 
 
+@pytest.mark.parametrize("loads_again", [False, True])
+def test_a_load_that_changed_nothing_counts_for_a_late_rank(job, ranks, loads_again):
+    for rank in ranks:
+        rank.train()
+    ranks[0].optimizer.refresh()
+    best = copy.deepcopy(ranks[0].model.state_dict())
+    for rank in ranks:
+        rank.model.load_state_dict(best)
+        if rank is ranks[0] and loads_again:
+            rank.load(2.0)
+        rank.train()
+    assert weights(job) == [11 if loads_again else 12] * 4
+
+
+def test_a_pause_that_puts_its_weights_back_keeps_the_version_that_it_validated(ranks):
+    first, second = ranks
+    for _ in first.optimizer.epochs("run", 1):
+        first.train()
+        with first.optimizer.paused():
+            trained = copy.deepcopy(first.model.state_dict())
+            first.load(2.0)
+            second.train()
+            first.model.load_state_dict(trained)
+        assert_close(first.model.state_dict(), trained)
+
+
 def test_ranks_that_share_part_of_an_edit_each_write_the_rest(job, ranks):
     def change(model, row):
         model.frozen.mul_(0.5)

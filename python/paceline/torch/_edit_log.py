@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections.abc import Iterable
 from dataclasses import asdict, dataclass, field
 
 import paceline
@@ -103,10 +104,10 @@ class EditLog:
         """An edit that was left half written is not one that anybody could repeat."""
         return self.edits[:-1] if self.pieces_left else self.edits
 
-    def over(self, edit: Edit) -> list[Edit]:
-        """The later edits of its tables."""
-        later = self.edits[self.edits.index(edit) + 1 :]
-        return [it for it in later if not it.footprints.keys().isdisjoint(edit.footprints)]
+    def over(self, edit: Edit, others: Iterable[str] = ()) -> list[Edit]:
+        """The later edits of its tables, or of those others."""
+        later, tables = self.edits[self.edits.index(edit) + 1 :], {*edit.footprints, *others}
+        return [it for it in later if not tables.isdisjoint(it.footprints)]
 
     def atom(self) -> Atom:
         return self._atom(self.edits, self.pieces_left)

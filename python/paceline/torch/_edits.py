@@ -313,11 +313,13 @@ class Edits:
     def _load_over_newest(self) -> None:
         """What equals the pause's version may differ from the job's by now."""
         mirror, loads, self._loads_in_pause = self._mirror, self._loads_in_pause, []
-        if not (loads and self._loaded and self._may_overwrite()) or mirror.is_averaged:
+        if not (loads and self._loaded and self._may_overwrite()):
             return
         changes = Changes.of_all(mirror)
-        if not (self._is_lone_load or changes.parameters or changes.rows):
-            return  # The weights were put back.
+        is_put_back = not (self._is_lone_load or changes.parameters or changes.rows)
+        if is_put_back or mirror.is_averaged:
+            self._loaded = self._loaded if changes else None
+            return
         held = [
             (
                 module,

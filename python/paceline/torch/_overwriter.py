@@ -147,8 +147,9 @@ class Overwriter:
                         key: at for key, at in it.footprints.items() if key not in made
                     }
                 is_partial = True
-            # Outside a loop, the same lines may find something to change after a restart.
-            if not changes and (self.in_loop or (self._loops and self.epoch is None)):
+            # For a late rank, or after a restart, the same lines may find something to change.
+            is_matched = edits[0].is_load or edits[0].at_start or self.epoch is not None
+            if not changes and (self.in_loop or not is_matched):
                 return None
             # Two differences from one base would add up, so there the later edit wins.
             contested = {
@@ -244,7 +245,7 @@ class Overwriter:
         if not untrained:
             return True
         are_peers = all(self._repeats.is_of_peer(edit, it) for it in log.over(same[-1]))
-        return are_peers and self._repeats.still_holds(same[-1], log)
+        return are_peers and self._repeats.still_holds(edit, same[-1], log)
 
     def _is_same_start(self, edit: Edit, other: Edit) -> bool:
         """A restart with nobody else at work is told, since it may be a second experiment."""

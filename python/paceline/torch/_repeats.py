@@ -53,7 +53,7 @@ class Repeats:
         self._matched.add(edit.id)
         same = [it for it in log.whole if edit.is_absolute and it.checksum == edit.checksum]
         if same:  # It has undone the edits that followed the same load, so they are due again.
-            undone = [it for it in log.over(same[0]) if not it.is_absolute]
+            undone = [it for it in log.over(same[0], edit.footprints) if not it.is_absolute]
             self._matched.update(it.id for it in undone if edit.epoch is None or self._is_new(it))
 
     def of(self, edit: Edit, log: EditLog) -> Repeat:
@@ -91,9 +91,9 @@ class Repeats:
         own = (it for it in log.edits if it.id in self._matched and not it.is_warm_start)
         return [it for it in own if it.at_start and it.epoch is None]
 
-    def still_holds(self, load: Edit, log: EditLog) -> bool:
+    def still_holds(self, edit: Edit, load: Edit, log: EditLog) -> bool:
         """Whether only other workers' edits, which this one has yet to come to, have followed."""
-        later = log.over(load)
+        later = log.over(load, edit.footprints)
         return not any(it.is_absolute or it.id in self._matched for it in later)
 
     def is_of_peer(self, edit: Edit, other: Edit) -> bool:
@@ -134,10 +134,10 @@ class Repeats:
             is_restart = edit.epoch is not None and not self._is_new(it)
             is_same = it.checksum == edit.checksum
             if is_restart and edit.loop is None and (is_same or it.is_at(edit)):
-                is_repeat = edit.at_start or self.still_holds(it, log)
+                is_repeat = edit.at_start or self.still_holds(edit, it, log)
             else:
                 is_alike = is_same and it.line == edit.line and self._is_open(edit, it)
-                is_repeat = is_alike and self.still_holds(it, log)
+                is_repeat = is_alike and self.still_holds(edit, it, log)
             if is_repeat:
                 return Repeat.whole(edit, it)
         return Repeat()
