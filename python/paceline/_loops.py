@@ -12,7 +12,7 @@ from typing import Any, Generic, TypeVar
 
 from paceline._errors import InvalidArgument, RolledBack, StepDropped, Stopped
 from paceline._rewind import Rewinder
-from paceline._spare import spare_of
+from paceline._spare import Spares
 from paceline._step import Step, Ticket
 
 Batch = TypeVar("Batch")
@@ -72,7 +72,6 @@ class Loop(Iterator[tuple[Step, Batch]], Generic[Batch]):
 
     shared = False
     examples = 0  # In the batches that the step in hand has taken. Only a pass knows them.
-    _batch_size = 0  # Of a pass.
     _has_repeated = False  # It has handed out one of the script's own batches twice.
 
     def __init__(self, steps: Steps, micro_batches: int | None, timeout: float | None) -> None:
@@ -136,7 +135,7 @@ class BatchLoop(Loop[Any]):
     ) -> None:
         super().__init__(steps, micro_batches, timeout)
         self._source, self._prefetch = iter(batches), prefetch
-        self._rewinder = rewinder
+        self._rewinder, self._spares = rewinder, Spares()
         self._queue: deque[_Queued] = deque()
         self._unsettled: deque[_Used] = deque()
         self._handed_out = 0
@@ -227,7 +226,7 @@ class BatchLoop(Loop[Any]):
         if queued.retry:
             used.step._mark_retry()
             self._has_repeated = True
-        used.batches.append(spare_of(queued.batch))
+        used.batches.append(self._spares.of(queued.batch))
         self._handed_out += 1
         return self._queue.popleft().batch
 

@@ -22,7 +22,7 @@ Begin = Callable[[_native.Pass, _native.PassOptions], Step | None]
 class Feed(ABC):
     """Joins a pass, and turns its items into batches."""
 
-    batch_size: int
+    step_items: int  # In which Step.pass_progress counts.
 
     @abstractmethod
     def next_step(self, begin: Begin) -> Step | None: ...
@@ -43,6 +43,16 @@ class Feed(ABC):
         """Of the batch that was taken last."""
         return len(batch)
 
+    def may_grow(self) -> bool:
+        return False
+
+    def await_more(self) -> bool:
+        """Whether the pass has grown, which only the next step can show."""
+        return False
+
+    def begin_without_growing(self, begin: Begin) -> Step | None:
+        return self.next_step(begin)
+
     def close(self) -> None:
         """Ends any threads and processes."""
         return
@@ -53,7 +63,7 @@ class ItemFeed(Feed):
 
     def __init__(self, shared: Pass, per_step: int, ahead: int) -> None:
         self._batch, self._described = shared.batch, describe_pass(shared, per_step, ahead)
-        self.batch_size = shared.batch
+        self.step_items = shared.batch * per_step
         self._smallest = shared.batch if shared.drop_last else 1
 
     def next_step(self, begin: Begin) -> Step | None:
@@ -85,7 +95,7 @@ class PassLoop(Loop[Any]):
     ) -> None:
         super().__init__(Steps(partial(feed.next_step, begin)), micro_batches, timeout)
         self._feed, self._prefetch, self._taken = feed, prefetch, 0
-        self._batch_size = feed.batch_size
+        self._begin = begin
 
     def __next__(self) -> tuple[Step, Any]:
         for step in self._steps:
@@ -101,6 +111,19 @@ class PassLoop(Loop[Any]):
     def close(self) -> None:
         super().close()
         self._feed.close()
+
+    def _has_all_the_rest(self) -> bool:
+        """Whether the open step, which got no further batch, offers every item that is unsaved."""
+        step = self._steps.open_step()
+        progress = step.pass_progress()
+        return round((progress.total - progress.trained) * self._feed.step_items) <= _offered(step)
+
+    def _is_done(self) -> bool:
+        """For a closed loop. It waits for what other workers hold."""
+        step = self._feed.begin_without_growing(self._begin)
+        if step is not None:
+            step._end_loop()
+        return step is None
 
     def _take(self, step: Step) -> Any | None:
         try:
@@ -141,14 +164,14 @@ def _look_ahead(loop: "weakref.ref[PassLoop]") -> None:
 
 def offer_at_least(step: Step, items: int, timeout: float | None) -> int:
     """Returns how many the step offers, taken or not. They are fewer if the pass has no more."""
-
-    def offered() -> int:
-        return sum(end - begin for begin, end in step._offered().tolist())
-
-    if (count := offered()) >= items:
+    if (count := _offered(step)) >= items:
         return count
     step._extend(items - count, timeout)
-    return offered()
+    return _offered(step)
+
+
+def _offered(step: Step) -> int:
+    return sum(end - begin for begin, end in step._offered().tolist())
 
 
 def _numbers(ranges: NDArray[np.int64]) -> Items:

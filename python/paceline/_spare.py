@@ -2,56 +2,137 @@
 
 import copy
 import dataclasses
+import enum
 import sys
+import weakref
 from collections import UserDict, UserList
+from contextlib import suppress
 from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 
 _ATOMS = frozenset({int, float, bool, str, bytes, type(None)})
+# An object of another class may lead to the whole data set, or the whole program.
+_DEEPEST_OBJECT = 3
+_MOST_BYTES_OF_ATTRIBUTE = 2**28
 
 
-def spare_of(batch: Any) -> Any:
-    """Arrays, tensors and their containers are copied. Anything else, such as a file, is shared."""
-    return _copied(batch, {})
+class Spares:
+    """Arrays, tensors, containers and objects that hold arrays are copied. The rest is shared.
 
+    So is an object's attribute that the batch before had too, which is not the batch's own.
+    """
 
-def _copied(value: Any, copies: dict[int, Any]) -> Any:
-    if type(value) in _ATOMS:
-        return value
-    if id(value) in copies:
-        return copies[id(value)]
-    torch = sys.modules.get("torch")
-    spare: Any = value
-    if isinstance(value, np.ndarray):
-        spare = value.copy("K") if value.flags.writeable else value
-    elif torch is not None and isinstance(value, torch.Tensor):
-        spare = value.detach().clone().requires_grad_(value.requires_grad)
-    elif isinstance(value, tuple):
-        members = [_copied(each, copies) for each in value]
-        if any(new is not old for new, old in zip(members, value, strict=True)):
-            spare = getattr(value, "_make", type(value))(members)
-    elif isinstance(value, list | dict):
-        spare = copies[id(value)] = copy.copy(value)
-        if isinstance(value, dict):
+    def __init__(self) -> None:
+        self._before: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+        self._met: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+        self._copies: dict[int, Any] = {}
+        self._arrays = 0
+
+    def of(self, batch: Any) -> Any:
+        try:
+            return self._copied(batch, 0)
+        finally:
+            self._copies = {}
+            if self._met or self._before:
+                self._before, self._met = self._met, weakref.WeakValueDictionary()
+
+    def _copied(self, value: Any, depth: int) -> Any:
+        """`depth` counts the objects of other classes that it lies in."""
+        if type(value) in _ATOMS:
+            return value
+        if id(value) not in self._copies:
+            self._copies[id(value)] = value
+            if not depth or self._is_own(value):
+                with suppress(TypeError, AttributeError):  # It cannot be changed, or not be copied.
+                    self._copies[id(value)] = self._copy(value, depth)
+        return self._copies[id(value)]
+
+    def _is_own(self, value: Any) -> bool:
+        with suppress(TypeError):  # Containers have no weak references.
+            self._met[id(value)] = value
+        is_large = isinstance(value, np.ndarray | _torch("Tensor")) and (
+            _bytes_of(value) > _MOST_BYTES_OF_ATTRIBUTE
+        )
+        return not is_large and id(value) not in self._before
+
+    def _copy(self, value: Any, depth: int) -> Any:
+        spare: Any = value
+        if isinstance(value, np.ndarray):
+            self._arrays += 1
+            spare = value.copy("K") if value.flags.writeable else value
+        elif isinstance(value, _torch("Tensor")):
+            self._arrays += 1
+            spare = value.detach().clone().requires_grad_(value.requires_grad)
+        elif isinstance(value, tuple):
+            members = [self._copied(each, depth) for each in value]
+            if any(new is not old for new, old in zip(members, value, strict=True)):
+                spare = _tuple_like(value, members)
+                self._copy_attributes(value, spare, depth)
+        elif isinstance(value, dict):
+            spare = copy.copy(value)
             for key, each in value.items():
-                spare[key] = _copied(each, copies)
-        elif not _ATOMS.issuperset(map(type, value)):
-            spare[:] = [_copied(each, copies) for each in value]
-    elif dataclasses.is_dataclass(value) and not isinstance(value, type):
-        spare = copies[id(value)] = copy.copy(value)
-        for name in (each.name for each in dataclasses.fields(value) if hasattr(value, each.name)):
-            object.__setattr__(spare, name, _copied(getattr(value, name), copies))
-    elif isinstance(value, UserDict | UserList | SimpleNamespace):
-        spare = copies[id(value)] = copy.copy(value)
-        vars(spare).update({name: _copied(each, copies) for name, each in vars(value).items()})
-    elif isinstance(value, set | bytearray) or _is_batch_type(type(value)):
-        spare = copy.deepcopy(value)
-    copies[id(value)] = spare
-    return spare
+                spare[key] = self._copied(each, depth)
+        elif isinstance(value, list):
+            spare = copy.copy(value)
+            if not _ATOMS.issuperset(map(type, value)):
+                spare[:] = [self._copied(each, depth) for each in value]
+        elif isinstance(value, type):
+            pass
+        elif dataclasses.is_dataclass(value) or isinstance(
+            value, UserDict | UserList | SimpleNamespace
+        ):
+            self._copy_attributes(value, spare := copy.copy(value), depth)
+        elif isinstance(value, set | bytearray) or _is_batch_type(type(value)):
+            self._arrays += 1
+            spare = copy.deepcopy(value)
+        elif depth < _DEEPEST_OBJECT and _may_be_record(value):
+            arrays, record = self._arrays, object.__new__(type(value))
+            self._copy_attributes(value, record, depth + 1)
+            spare = record if self._arrays > arrays else value
+        return spare
+
+    def _copy_attributes(self, value: Any, spare: Any, depth: int) -> None:
+        for name, each in _attributes_of(value).items():
+            object.__setattr__(spare, name, self._copied(each, depth))
+
+
+def _torch(name: str) -> Any:
+    """That class of PyTorch's. If nobody has imported it, a class that nothing has."""
+    return getattr(sys.modules.get("torch"), name, Spares)
+
+
+def _bytes_of(array: Any) -> int:
+    return int(array.nbytes if isinstance(array, np.ndarray) else array.numel() * array.itemsize)
+
+
+def _tuple_like(value: tuple[Any, ...], members: list[Any]) -> Any:
+    """A subclass's own constructor may take anything."""
+    try:
+        return tuple.__new__(type(value), members)
+    except TypeError:  # It is written in C, as the results of torch.sort are.
+        return type(value)(members)
+
+
+def _attributes_of(value: Any) -> dict[str, Any]:
+    slots = {
+        name: getattr(value, name)
+        for kind in type(value).__mro__
+        if "__slots__" in vars(kind)
+        for name, member in vars(kind).items()
+        if type(member).__name__ == "member_descriptor" and hasattr(value, name)
+    }
+    return slots | (vars(value) if type(value).__dictoffset__ else {})
 
 
 def _is_batch_type(kind: type) -> bool:
     """By PyTorch's mark of a custom batch, or a table of pandas."""
     return hasattr(kind, "pin_memory") or hasattr(kind, "iloc")
+
+
+def _may_be_record(value: Any) -> bool:
+    """The end of a copy must not close or delete what the original stands for."""
+    torch = sys.modules.get("torch")
+    others = (enum.Enum, torch.nn.Module, torch.utils.data.Dataset) if torch else enum.Enum
+    return not hasattr(type(value), "__del__") and not isinstance(value, others)

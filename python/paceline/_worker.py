@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import math
 import os
+import sys
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
@@ -13,7 +14,7 @@ from typing import Any, TypeVar, overload
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from paceline import _convert, _loans, _native, _unsaved
+from paceline import _convert, _held, _loans, _native, _unsaved
 from paceline._bookmark import Bookmark
 from paceline._declare import Reduce as Reduce
 from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables
@@ -146,6 +147,7 @@ class Worker:
         If the last step was not pushed, it ends, and its clock is handed out again.
         Raises Stopped once the job is stopped.
         """
+        _held.end(self)
         handle = _native.Handle(
             "worker_next", self._handle.pointer, None, False, False, _convert.seconds(timeout)
         )
@@ -221,6 +223,7 @@ class Worker:
         options = bool(catch_up), bool(trim), _convert.seconds(timeout)
 
         def begin(function: str, *source: object) -> Step | None:
+            _held.end(self)
             handle = _native.Handle(function, self._handle.pointer, *source, *options)
             return Step(self._catalog, self._bookmark, handle) if handle else None
 
@@ -252,6 +255,7 @@ class Worker:
         A step that is not pushed yet can be pushed after the block. It is dropped if the others
         have gone on meanwhile, and a loop over batches then hands its batch out again.
         """
+        _held.end(self)
         results: list[int] = []
         try:
             seconds = _convert.seconds(timeout)
@@ -268,6 +272,7 @@ class Worker:
         leaves this one, closes or dies.
         """
         place = _convert.text("a barrier's name", name), _convert.count("number", number)
+        _held.end(self)
         _native.call("worker_barrier", self._handle.pointer, *place, _convert.seconds(timeout))
 
     def leave_barrier(self) -> None:
@@ -283,6 +288,7 @@ class Worker:
 
     def stop_job(self, timeout: float | None = None) -> None:
         """Ends the loops of all workers that are connected now, this one included."""
+        _held.end(self)
         _native.call("worker_stop_job", self._handle.pointer, _convert.seconds(timeout))
 
     @property
@@ -345,7 +351,10 @@ class Worker:
 
         Raises StepDropped for a drop that was neither seen on its ticket nor handed out again.
         """
-        _native.call("worker_close", self._handle.pointer, _convert.seconds(timeout))
+        try:
+            _held.end(self)
+        finally:
+            _native.call("worker_close", self._handle.pointer, _convert.seconds(timeout))
         _loans.collect()
         _unsaved.settle(self, timeout)
 
@@ -354,6 +363,7 @@ class Worker:
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         if kind is not None:
+            _held.forget(self)
             _leave(self._handle, 1 if issubclass(kind, KeyboardInterrupt) else None)
         elif not self._handle.inherited:
             self.close()
@@ -388,5 +398,9 @@ def _leave(connection: _native.Handle, timeout: float | None = None) -> None:
 
 @atexit.register
 def _leave_all() -> None:
-    for connection in list(_connections):
-        _leave(connection)
+    try:
+        if not hasattr(sys, "last_value"):  # It is set if an exception has ended the script.
+            _held.end_all()
+    finally:
+        for connection in list(_connections):
+            _leave(connection)

@@ -20,7 +20,7 @@ from torch_support import lockstep_job, lone_worker, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt
-from paceline._spare import spare_of
+from paceline._spare import Spares
 
 ITEMS, BATCH, EVERY = 10, 2, 3  # So the second accumulation is short.
 VALUES = torch.from_numpy(np.random.default_rng(0).integers(1, 100, ITEMS)).float()
@@ -222,6 +222,16 @@ def test_a_step_after_a_break_saves_items_only_with_their_gradient(worker, adds_
     assert times_trained(model) == [1] * ITEMS
 
 
+@pytest.fixture(name="peer")
+def idle_peer(job):
+    """It shares the pass, and takes none of its items."""
+    with paceline.connect(job) as peer:
+        step, _ = next(peer.steps(a_pass()))
+        with peer.paused():
+            yield step
+
+
+@pytest.mark.usefixtures("peer")
 def test_a_last_step_of_the_scripts_own_adds_nothing(worker):
     model, optimizer = connected(worker)
     scaler = torch.amp.GradScaler("cpu", init_scale=4)
@@ -234,6 +244,7 @@ def test_a_last_step_of_the_scripts_own_adds_nothing(worker):
     assert times_trained(model) == [1] * ITEMS
 
 
+@pytest.mark.usefixtures("peer")
 @pytest.mark.parametrize("where", ["in the loop", "in a hook", "after each batch"])
 def test_the_rest_is_not_pushed_without_the_scripts_changes(worker, where):
     model, optimizer = connected(worker)
@@ -339,7 +350,7 @@ def test_a_spare_batch_shares_nothing_that_a_loop_may_change():
     pair, file = collections.namedtuple("pair", "left right"), object()
     ids = np.zeros(1)
     batch = {"pair": pair(torch.zeros(1), [ids, 1]), "record": Record(ids), "file": file}
-    spare = spare_of(batch)
+    spare = Spares().of(batch)
     ids += 1
     batch["pair"].left.add_(1)
     batch.pop("pair").right.clear()

@@ -38,7 +38,7 @@ class FileFeed(Feed):
         self, options: FilePass, worker: Member, per_step: int, timeout: float | None
     ) -> None:
         self._options, self._worker, self._timeout = options, worker, timeout
-        self._per_step, self.batch_size = per_step, options.batch
+        self._per_step = per_step
         self._listing = Listing(options)
         self._cutter = Cutter(self._listing, options)
         self._joined: set[tuple[bytes, int]] = set()
@@ -96,6 +96,17 @@ class FileFeed(Feed):
             batches += [cut.batch] if self._hands_out(cut) else []
             skip += cut.items
         return batches
+
+    def may_grow(self) -> bool:
+        return self._has_news() or bool(self._options.wait or self._listing.unfinished)
+
+    def await_more(self) -> bool:
+        if has_grown := self._has_news() or self._await_work():
+            self._describe()
+        return has_grown
+
+    def begin_without_growing(self, begin: Begin) -> Step | None:
+        return self._begin(begin, *self._described) if self._described else None
 
     def close(self) -> None:
         self._cutter.close()
@@ -185,7 +196,7 @@ class FileFeed(Feed):
         sizes = [size for _, file in files.values() for size in file.sizes] or [1]
         piece_items = sum(size * size for size in sizes) // max(sum(sizes), 1)  # Of a typical item.
         self._batch_items = self._batch_items or self._cutter.estimate_batch_items()
-        step_items = self._per_step * self._batch_items
+        step_items = self.step_items = self._per_step * self._batch_items
         claim = max(_PIECES_A_CLAIM * piece_items, step_items)
         mark = f"files {_FORMAT} {options.shuffle} {bool(options.header)}".encode()
         self._parts = self._listing.to_c()

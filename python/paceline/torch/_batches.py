@@ -1,27 +1,24 @@
 """The loop that Optimizer.steps gives."""
 
 import weakref
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import AbstractContextManager, nullcontext, suppress
+from functools import partial
 from typing import Any
 
-import torch
-
 import paceline
+from paceline import _held
 from paceline._errors import Error, InvalidArgument, PushRefused, Unavailable
+from paceline._pass_loop import PassLoop
+from paceline.torch import _look_ahead
 from paceline.torch._distributed import watch_collectives
+from paceline.torch._last_step import LastStep
 from paceline.torch._leftover import Leftover
 from paceline.torch._mirror import Mirror
 from paceline.torch._tally import Tally
 
 # A loop may be left by an exception, which must not hang on a cluster that is down.
 _SECONDS_AFTER_BREAK = 3.0
-_LOOKED_AHEAD = (
-    "the loop took its second batch before it had done anything with the first. A step is saved "
-    "or repeated with the batch that was taken last, so nothing may fetch ahead of steps(): put "
-    "that inside it, or give Lightning's training_step a dataloader_iter. To skip a batch, call "
-    "optimizer.zero_grad() before `continue`"
-)
 
 Run = Callable[[paceline.Loop[Any]], Iterator[Any]]
 
@@ -113,8 +110,13 @@ class Looper:
         self._is_shared = False
         self._before: list[tuple[int, int]] = []  # The gradient, before the batch in hand.
         self._left: paceline.Step | None = None  # Of a pass, if it owes a gradient of every batch.
-        self._zeroed = 0
-        self._may_look_ahead = False
+        self._first: _look_ahead.FirstBatch | None = None  # While no batch has been used.
+        self._looks_ahead = False
+        self._passed_first = False  # Of a pass, unused. So the script may yet prove to look ahead.
+        self._is_upset = False  # The loop's batches have not come as they would in one process.
+        self._has_given_back = False
+        self._last: LastStep | None = None
+        mirror.add_hook(mirror.model.register_state_dict_pre_hook, lambda *_: _held.end(worker))
 
     def run(self, loop: paceline.Loop[Any], in_parts: bool, timeout: float | None) -> Iterator[Any]:
         if self._loop is not None:
@@ -125,19 +127,23 @@ class Looper:
         # The garbage collector clears this before it frees the connection and ends the loop.
         mirror = weakref.ref(self._mirror)
         refuse_collectives = watch_collectives() if loop.shared else lambda: None
+        is_held = False
         try:
             for step, batch in loop:
                 is_first = self._begin_step(step, loop, timeout)
-                signs = self._signs_of_use()
-                yield from self._in_parts(batch) if in_parts else self._until_stepped(batch, loop)
-                if is_first and step.ticket is None and signs == self._signs_of_use():
-                    self._may_look_ahead = True
-                    if (
-                        loop.shared and loop.examples >= loop._batch_size
-                    ):  # Scripts skip short ones.
-                        raise InvalidArgument(_LOOKED_AHEAD)
+                if in_parts:
+                    yield from self._in_parts(batch)
+                else:
+                    in_hand = [batch]
+                    del batch  # FirstBatch counts who has it.
+                    if is_first:
+                        self._first = _look_ahead.FirstBatch(in_hand)
+                    if (yield from self._until_stepped(in_hand, loop)):
+                        is_held = self._run_out(step, loop)
                 self._leave_step()
                 refuse_collectives()
+                if is_held:
+                    break
         except GeneratorExit:
             if mirror() is None:
                 self._loop = None
@@ -147,15 +153,34 @@ class Looper:
             raise
         finally:
             self._leave(loop)
-        self._end(True, timeout)
+        self._is_shared = False  # The pass has recorded the items of any gradient that is left.
+        if is_held:
+            assert isinstance(loop, PassLoop)
+            self._hold(step, loop, timeout)
+        else:
+            self._end(True, timeout)
 
     def note_zero_grad(self) -> None:
-        self._zeroed += 1
+        self._leftover.note_zero_grad()
         self._owes, self._left = False, None
+        if self._first is not None and not self._first.passed:  # So it is not held back.
+            self._forget_first()
+        if self._last is not None:
+            _held.end(self._worker)
+
+    def stepping(self) -> AbstractContextManager[None]:
+        """The script's step() is made in this context."""
+        self._judge_first(is_stepping=True)
+        self._leftover.note_step(in_loop=self._mirror.step is not None)
+        return nullcontext() if self._last is None else self._last.by_script()
 
     def step_outside(self) -> paceline.Step | None:
         """For the rest of an accumulated gradient, or a second step on one batch."""
         owes, left, self._owes, self._left = self._owes, self._left, False, None
+        if self._last is not None:
+            return self._last.step
+        if self._passed_first and self._loop is None and not (owes or self._leftover.is_taken()):
+            raise _look_ahead.refusal()
         if owes and self._is_shared:  # Only the step that holds its items may have it.
             if left is None:
                 self._discard()
@@ -178,9 +203,12 @@ class Looper:
         """Returns whether it is its loop's first."""
         is_first = self._step_of() is not loop
         if is_first:
-            self._may_look_ahead = False
-        elif self._may_look_ahead and loop._has_repeated:
-            raise InvalidArgument(_LOOKED_AHEAD)
+            self._looks_ahead = self._passed_first = self._is_upset = False
+        elif self._looks_ahead and loop._has_repeated:
+            raise _look_ahead.refusal()
+        elif self._was_rolled_back() or (self._ticket and self._ticket._fate() == "dropped"):
+            self._is_upset = True
+        self._is_upset |= self._worker.live_workers > 1
         if self._was_rolled_back() and (self._owes or not is_first):
             self._leftover.forget_carried()
             self._discard()
@@ -193,25 +221,116 @@ class Looper:
         self._leftover.begin_step(step, is_first)
         return is_first
 
-    def _until_stepped(self, batch: Any, loop: paceline.Loop[Any]) -> Iterator[Any]:
+    def _until_stepped(
+        self, in_hand: list[Any], loop: paceline.Loop[Any]
+    ) -> Generator[Any, None, bool]:
+        """Returns whether the batches ran out in the middle of an accumulation."""
+        unused = 0  # Examples.
         while True:
-            self.examples = loop.examples
-            self._tally.begin_batch(batch)
+            self.examples = loop.examples - unused
+            self._tally.begin_batch(in_hand[0])
+            self._leftover.accumulation.begin_batch()
             self._before = self._leftover.stamps() if loop.shared else []
-            yield batch
-            if not self._is_accumulating():
-                return
-            if self.batches == 1:
-                self._leftover.watch()
+            yield in_hand.pop()
+            if self._keeps_unused(loop):
+                unused = loop.examples
+            elif self._is_accumulating():
+                self._leftover.note_unstepped()
+            else:
+                return False
             try:
-                batch = loop.extend()
+                in_hand.append(loop.extend())
             except StopIteration:
-                break
+                self._judge_first(is_stepping=False)
+                return self._is_accumulating()
             self.batches += 1
-        # Otherwise the rest stays for the script's next step(), as in PyTorch. That also keeps it
-        # with its cursor, which only the script can give.
-        if loop._must_end_on_a_push() and (loop.shared or not self._worker._bookmark.is_used):
-            self._leftover.step_on()
+
+    def _keeps_unused(self, loop: paceline.Loop[Any]) -> bool:
+        """A pass must not record a loop's first batches while the script may be fetching ahead."""
+        if (first := self._first) is None:
+            return False
+        if not first.is_unused():
+            if self._is_accumulating():
+                self._judge_first(is_stepping=True)
+            else:
+                self._passed_first = False
+            self._forget_first()
+            return False
+        self._passed_first = loop.shared
+        if first.go_past(self._mirror.model):
+            return loop.shared
+        self._judge_first(is_stepping=False)
+        return False
+
+    def _judge_first(self, is_stepping: bool) -> None:
+        """Only once another batch has taken its place does a loop's variable let go of it."""
+        if (first := self._first) is not None and first.passed > (not is_stepping):
+            self._looks_ahead = first.is_kept()
+            if self._looks_ahead and self._is_shared:
+                self._discard()
+                raise _look_ahead.refusal()
+        self._forget_first()
+
+    def _forget_first(self) -> None:
+        first, self._first = self._first, None
+        if first is not None:
+            first.close()
+
+    def _run_out(self, step: paceline.Step, loop: paceline.Loop[Any]) -> bool:
+        """Decides on the rest of an accumulation. Returns whether the loop ends with its step open.
+
+        As in PyTorch, it is the script's. The loop steps on it only where the script cannot:
+        others wait for its items, more may come, or they have not come as the script counts them.
+        """
+        leftover, worker = self._leftover, self._worker
+        if not isinstance(loop, PassLoop):
+            # Only the script can give the cursor that belongs with it.
+            is_due = loop._must_end_on_a_push() and not worker._bookmark.is_used
+            if is_due and leftover.has_values() and not leftover.is_rejected():
+                leftover.own_step()()
+            return False
+        if worker.live_workers == 0 or self._was_rolled_back():  # The step is dropped.
+            return self._give_back(step)
+        if not leftover.has_values():
+            self._discard()
+            return False
+        is_alone = step.pass_progress().workers <= 1
+        has_stepped, needs_script = leftover.accumulation.steps > 0, leftover.needs_script()
+        if is_alone and loop._has_all_the_rest():
+            is_awaited = worker.live_workers > 1 or loop._feed.may_grow()
+            if not (is_awaited or (self._is_upset and has_stepped)):
+                return True
+            if needs_script and not leftover.is_rejected():
+                return not loop._feed.await_more() or self._give_back(step)
+        if leftover.is_rejected():
+            if not (has_stepped or self._has_given_back):  # Its next batch will show that for sure.
+                self._give_back(step)
+        elif needs_script and is_alone:  # A worker that has gone holds the others, or this is dead.
+            self._give_back(step)
+        else:
+            leftover.own_step()()
+        return False
+
+    def _give_back(self, step: paceline.Step) -> bool:
+        """The step's items come again."""
+        self._discard()
+        step._was_interrupted = self._is_upset = self._has_given_back = True
+        return False
+
+    def _hold(self, step: paceline.Step, loop: PassLoop, timeout: float | None) -> None:
+        def end(has_gradient: bool) -> None:
+            self._last, self._owes, self._left = None, has_gradient, None
+
+        self._last = LastStep(
+            self._worker,
+            self._mirror,
+            self._leftover,
+            loop,
+            step,
+            timeout,
+            end,
+            partial(self._end, True, timeout),
+        )
 
     def _in_parts(self, parts: Iterable[Any]) -> Iterator[Any]:
         yield self._counted(parts)
@@ -229,10 +348,6 @@ class Looper:
     def _is_accumulating(self) -> bool:
         step = self._mirror.step
         return step is not None and step.ticket is None and self._tally.has_gradients()
-
-    def _signs_of_use(self) -> tuple[int, int]:
-        """They change with zero_grad(), and with anything that autograd records."""
-        return self._zeroed, torch.autograd._get_sequence_nr()  # type: ignore[attr-defined]
 
     def _was_rolled_back(self) -> bool:
         return self._worker.rolled_back_at != self._rolled_back_at
@@ -256,6 +371,7 @@ class Looper:
         if self._loop is not loop:
             return False
         self._leave_step()
+        self._forget_first()
         self._loop = None
         loop.close()
         return True

@@ -9,7 +9,7 @@ from typing import Any
 from torch import Tensor, nn
 
 import paceline
-from paceline import _unsaved
+from paceline import _held, _unsaved
 from paceline._errors import InvalidArgument
 from paceline.torch._author import Author
 from paceline.torch._changes import Changes, checksum
@@ -233,6 +233,7 @@ class Edits:
         mirror = self._mirror
         if prefix and module is not mirror.model:
             return
+        _held.end(self.worker)
         self._loading = module
         # A load writes what differs from the model, which must therefore be the job's newest.
         if mirror.ticket is not None and not (mirror.is_frozen or self._editing):

@@ -27,8 +27,9 @@ def _cloned(parts: Sequence[Part]) -> list[Part]:
 class GradientEdits:
     """Tells whether a parameter's gradient is still as the last backward pass left it."""
 
-    def __init__(self) -> None:
+    def __init__(self, before_backward: Callable[[], None]) -> None:
         self.is_on = False
+        self.before_backward = before_backward  # It is called before each gradient is added to.
         self._left: dict[int, tuple[int, int] | None] = {}
 
     def watch(self, parameters: Iterable[Tensor]) -> None:
@@ -37,6 +38,7 @@ class GradientEdits:
             for each in parameters:
                 if id(each) not in self._left and each.requires_grad:
                     self._note(each)
+                    each.register_hook(uncompiled(self._before))  # type: ignore[no-untyped-call]
                     each.register_post_accumulate_grad_hook(uncompiled(self._note))  # type: ignore[no-untyped-call]
 
     def is_edited(self, parameter: Tensor) -> bool:
@@ -45,6 +47,9 @@ class GradientEdits:
         with unintercepted():
             is_changed = stamp is not None and stamp != self._left.get(id(parameter), stamp)
             return is_changed and is_nonzero(cast(Tensor, parameter.grad))
+
+    def _before(self, _: Tensor) -> None:
+        self.before_backward()
 
     def _note(self, parameter: Tensor) -> None:
         self._left[id(parameter)] = _stamp_of(parameter)
@@ -103,6 +108,8 @@ class Gradients:
 
     def watch_edits(self, edits: GradientEdits) -> None:
         edits.watch(self._dense.values())
+        for weight in self._trained:
+            weight.shared.gradients.before_add = edits.before_backward
 
     def is_edited(self, edits: GradientEdits) -> bool:
         rows = (part.values for it in self._trained for part in it.shared.gradients.parts)

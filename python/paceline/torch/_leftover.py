@@ -10,8 +10,16 @@ from torch.amp.grad_scaler import GradScaler
 
 import paceline
 from paceline._errors import InvalidArgument
+from paceline.torch._accumulation import Accumulation
+from paceline.torch._clipping import unwatched
 from paceline.torch._gradients import GradientEdits, Gradients, is_nonzero
+from paceline.torch._schedulers import options_of, set_options
 from paceline.torch._tally import Tally
+
+_ADVICE = (
+    "Write Optimizer(..., clip_norm=X) to clip, scale the loss and not the gradient, and put "
+    "anything else in optimizer.register_step_pre_hook"
+)
 
 
 class _Carried(NamedTuple):
@@ -28,41 +36,62 @@ class Leftover:
     def __init__(
         self, optimizer: torch.optim.Optimizer, gradients: Callable[[], Gradients], tally: Tally
     ) -> None:
+        self.accumulation = Accumulation(self.has_values)
         self._was_scaled: bool | None = None  # The latest step(), by a GradScaler.
-        self._was_edited = False  # The gradient, between a backward pass and step().
-        self._edits = GradientEdits()
+        self._was_edited = False  # Some gradient, between a backward pass and step().
+        self._edits = GradientEdits(self.accumulation.before_backward)
         self._optimizer, self._gradients, self._tally = optimizer, gradients, tally
         self._carried: _Carried | None = None
-        self._was_taken = False  # By step_on(), since the latest step began.
+        self._zeros: list[tuple[int, int]] | None = None  # As the loop's own step() left them.
 
     def stamps(self) -> list[tuple[int, int]]:
         """They change with the gradient."""
         return [(id(each), each._version) for each in self._gradients().tensors()]
 
-    def watch(self) -> None:
-        """For a loop that may come to call step_on()."""
-        self._gradients().watch_edits(self._edits)
+    def has_values(self) -> bool:
+        return any(map(is_nonzero, self._gradients().tensors()))
 
-    def note_step(self) -> None:
+    def note_unstepped(self) -> None:
+        """A batch has left a gradient without step()."""
+        if self.accumulation.note_unstepped() == 1:
+            self._gradients().watch_edits(self._edits)
+
+    def note_step(self, in_loop: bool) -> None:
         self._was_scaled = hasattr(self._optimizer, "found_inf")
         if self._was_scaled:  # Its own check counts as an edit, so only unscale_() gives one away.
-            self._was_edited = getattr(self._optimizer, "grad_scale", None) is None
+            is_edited = getattr(self._optimizer, "grad_scale", None) is None
+        elif self._zeros is not None and not in_loop:
+            is_edited = self.stamps() != self._zeros
         else:
-            self._was_edited = self._edits.is_on and self._gradients().is_edited(self._edits)
+            is_edited = self._edits.is_on and self._gradients().is_edited(self._edits)
+        if in_loop:
+            self._was_edited |= is_edited
+            self.accumulation.note_step()
+        elif is_edited and self.is_taken() and self._tally.has_gradients():
+            raise InvalidArgument(
+                "the batches ran out between two calls of step(), and the loop has had to step on "
+                f"the rest itself, before the script changed the gradient. {_ADVICE}"
+            )
+
+    def note_zero_grad(self) -> None:
+        self.accumulation.note_clearing()
+        if self._zeros is not None:
+            self._zeros = self.stamps()
 
     def discard(self) -> None:
         self._gradients().zero(set_to_none=True)
         self._tally.clear()
+        self.accumulation.note_discard()
 
     def forget_carried(self) -> None:
         self._carried = None
 
     def begin_step(self, step: paceline.Step, is_first: bool) -> None:
         """What a loop's first step starts with goes into another, if that one is dropped."""
-        self._was_taken = False
+        self._zeros = None
         if is_first:
             self._carried = None
-            if self._has_values():
+            if self.has_values():
                 tally = _copy_of(vars(self._tally))
                 self._carried = _Carried(step._ticket, self._gradients().saved(), tally)
         elif (carried := self._carried) is not None:
@@ -73,49 +102,65 @@ class Leftover:
             elif fate == "saved":
                 self._carried = None
 
-    def step_on(self) -> None:
-        """As the script would have, had there been more batches."""
-        if not self._has_values():
-            self.discard()
-            return
-        if self._was_edited and not self._gradients().is_edited(self._edits):
-            raise InvalidArgument(
-                "the batches ran out between two calls of step(), so the loop must step on the "
-                "rest itself, but the script changes the gradient before each step(). Write "
-                "Optimizer(..., clip_norm=X) to clip, scale the loss and not the gradient, and put "
-                "anything else in optimizer.register_step_pre_hook. Those batches are not used up"
-            )
-        if scaler := self._scaler():
-            scaler.step(self._optimizer)
-            scaler.update()
-        else:
-            self._optimizer.step()
-        # Zeros are left, since a GradScaler needs some gradient for the script's own last step.
-        self._gradients().zero(set_to_none=False)
-        self._gradients().note_push()
-        self._was_taken = True
+    def is_rejected(self) -> bool:
+        """Nobody steps on what is not finite, but a GradScaler must hear of it."""
+        tensors = (it for it in self._gradients().tensors() if it.layout == torch.strided)
+        return self.accumulation.is_rejected() or not (
+            all(unwatched(it).isfinite().all() for it in tensors) or self._scalers()
+        )
+
+    def needs_script(self) -> bool:
+        """Whether it lacks a change that the script makes before step()."""
+        return self._was_edited and not self._gradients().is_edited(self._edits)
+
+    def own_step(self) -> Callable[[], None]:
+        """Steps as the script would have now, had there been more batches."""
+        scalers, options = self._scalers(), options_of(self._optimizer)
+
+        def step() -> None:
+            later = options_of(self._optimizer)
+            set_options(self._optimizer, options)
+            try:
+                with torch.inference_mode(False):
+                    self._step_through(scalers)
+            finally:
+                set_options(self._optimizer, later)
+
+        return step
 
     def is_taken(self) -> bool:
         """Whether a step() that follows the loop has nothing left to do."""
-        return self._was_taken and not self._has_values()
+        return self._zeros is not None and not self.has_values()
 
-    def _has_values(self) -> bool:
-        return any(map(is_nonzero, self._gradients().tensors()))
-
-    def _scaler(self) -> GradScaler | None:
-        """An optimizer is never told which GradScaler steps it."""
-        if self._was_scaled is False:
-            return None
-        if found := _scalers_in_use():
-            del found
-            gc.collect()
-            found = _scalers_in_use()
-        if len({each.get_scale() for each in found}) > 1:
+    def _step_through(self, scalers: list[GradScaler]) -> None:
+        if self.needs_script():
+            raise InvalidArgument(
+                "the batches ran out between two calls of step(), so the loop must step on the "
+                "rest itself, but the script changes the gradient before each step(). "
+                f"{_ADVICE}. Those batches are not used up"
+            )
+        if len({each.get_scale() for each in scalers}) > 1:
             raise InvalidArgument(
                 "the batches ran out between two calls of step(), so the loop must step on the "
                 "rest itself, and cannot tell which GradScaler has scaled it: keep only one"
             )
-        return found[0] if found else None
+        with self.accumulation.own_step():
+            if scalers:
+                scalers[0].step(self._optimizer)
+                scalers[0].update()
+            else:
+                self._optimizer.step()
+        # Zeros are left, since a GradScaler needs some gradient for the script's own last step.
+        self._gradients().zero(set_to_none=False)
+        self._gradients().note_push()
+        self._zeros = self.stamps()
+
+    def _scalers(self) -> list[GradScaler]:
+        """An optimizer is never told which GradScaler steps it."""
+        if self._was_scaled is False or not _scalers_in_use():
+            return []
+        gc.collect()
+        return _scalers_in_use()
 
 
 def _scalers_in_use() -> list[GradScaler]:

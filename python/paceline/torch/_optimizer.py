@@ -11,7 +11,7 @@ from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
 
 import paceline
-from paceline import _convert
+from paceline import _convert, _held
 from paceline._conditions import found_trained
 from paceline._errors import Error, InvalidArgument
 from paceline._loader_feed import sampler_role
@@ -95,6 +95,7 @@ class Optimizer(torch.optim.Optimizer):
         schedule: str | None = None,
         workers: int | None = None,
     ) -> None:
+        _held.end(worker)
         inner = [optimizer] if isinstance(optimizer, torch.optim.Optimizer) else list(optimizer)
         for each in inner:
             require_unstepped(each.state)
@@ -204,6 +205,7 @@ class Optimizer(torch.optim.Optimizer):
                     self._skipped.accept()
                 self._edits.set_epoch(f"{name} {epoch}")
                 yield epoch
+                _held.end(self.worker)
         finally:
             self._epochs = outer
             self._edits.set_epoch(None)
@@ -224,12 +226,14 @@ class Optimizer(torch.optim.Optimizer):
     def step(self, closure: Callable[[], Any] | None = None, *, cursor: bytes | None = None) -> Any:
         """Pushes the gradients and ends the step."""
         self._require_usable()
-        self._leftover.note_step()
-        if getattr(self, "found_inf", False):  # PyTorch would not have called step() or its hooks.
-            return self._step(cursor, closure)
-        if (scale := getattr(self, "grad_scale", None)) is not None:
-            self._gradients.unscale(float(scale))
-        return step_within_hooks(self._inner, partial(self._step, cursor), closure)
+        with self._looper.stepping():
+            if getattr(
+                self, "found_inf", False
+            ):  # PyTorch would call neither step() nor its hooks.
+                return self._step(cursor, closure)
+            if (scale := getattr(self, "grad_scale", None)) is not None:
+                self._gradients.unscale(float(scale))
+            return step_within_hooks(self._inner, partial(self._step, cursor), closure)
 
     step.hooked = True  # type: ignore[attr-defined]  # The wrapped optimizers run all hooks, once.
 
@@ -255,6 +259,7 @@ class Optimizer(torch.optim.Optimizer):
 
     def refresh(self, timeout: float | None = None) -> None:
         """Loads the job's latest parameters into the model, also after the worker has left."""
+        _held.end(self.worker)
         self._skipped.accept()
         self._edits.refresh(timeout)
 
@@ -264,6 +269,7 @@ class Optimizer(torch.optim.Optimizer):
 
         If `averaged`, the model has the moving average until the block ends.
         """
+        _held.end(self.worker)
         with self._edits.frozen(timeout, bool(averaged)), self.worker.paused(timeout):
             self._keep_up_with_epochs()
             yield
@@ -271,6 +277,7 @@ class Optimizer(torch.optim.Optimizer):
 
     def editing(self) -> AbstractContextManager[None]:
         """What the block changes in the weights and buffers is written to the job when it ends."""
+        _held.end(self.worker)
         self._skipped.refuse()
         return self._edits.editing()
 
@@ -287,6 +294,7 @@ class Optimizer(torch.optim.Optimizer):
     def _run(
         self, loop: paceline.Loop[Any], batches: Any, in_parts: bool, timeout: float | None
     ) -> Iterator[Any]:
+        _held.end(self.worker)
         role = sampler_role(batches)
         name = (getattr(batches, role) if role else batches).name if loop.shared else None
         has_place = loop.shared or self.worker._bookmark.is_used

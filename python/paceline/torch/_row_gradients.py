@@ -1,6 +1,6 @@
 """The gradient of the rows that were looked up."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
@@ -26,6 +26,7 @@ class RowGradients:
         self.parts: list[Part] = []
         self.pushed = False
         self.uses = Uses()
+        self.before_add: Callable[[], None] | None = None
         self._dims = dims
         self._joined: Tensor | None = None
 
@@ -46,6 +47,8 @@ class RowGradients:
             ids = Packed.of(tables, keys)
         if self.pushed:
             self.clear()
+        if self.before_add is not None:
+            self.before_add()
         self.parts.append(Part(ids, _flat(gradients).detach()))
         self._joined, self.uses.measured = None, self.uses.clipped
 

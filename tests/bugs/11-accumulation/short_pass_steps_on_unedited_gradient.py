@@ -3,8 +3,6 @@ already stepped on the gradient as it was, with no error, since it has seen no s
 does not know of the edit. With --control the script halves the loss instead.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

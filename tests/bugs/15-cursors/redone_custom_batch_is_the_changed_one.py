@@ -3,8 +3,6 @@ out again as the loop's body left it, so `batch.values /= 10` is applied twice, 
 --control the class is a dataclass.
 """
 
-# Open: expected to fail.
-
 import dataclasses
 import subprocess
 

@@ -1,0 +1,63 @@
+"""Tells an accumulation that is under way from a gradient that the script has rejected."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+
+class Accumulation:
+    """Either is left in the model without a step(). They differ in what the script does next.
+
+    One that accumulates adds the next batch's gradient to it. One that rejects clears it first.
+    """
+
+    def __init__(self, has_values: Callable[[], bool]) -> None:
+        self.steps = 0  # That the script has made in loops.
+        self._has_values = has_values
+        self._batches = 0  # In the gradient, before the batch in hand.
+        self._longest = 0  # Of the gradients that the script has stepped on.
+        self._has_added = False  # Ever, one batch's gradient to another's.
+        self._began_by_clearing = False  # The gradient's first batch did.
+        self._was_cleared = False  # In the batch in hand.
+        self._had_backward = False  # Likewise. It is known only while `_batches` is not 0.
+
+    def begin_batch(self) -> None:
+        self._was_cleared = self._had_backward = False
+
+    def note_clearing(self) -> None:
+        self._batches, self._was_cleared = 0, True
+
+    def note_discard(self) -> None:
+        self._batches = 0
+
+    def before_backward(self) -> None:
+        """It sees model.zero_grad() and the like by their result."""
+        if self._batches and not self._had_backward and not self._has_values():
+            self.note_clearing()
+        self._had_backward = True
+
+    def note_unstepped(self) -> int:
+        """Returns how many batches the gradient now has."""
+        if not self._batches:
+            self._batches, self._began_by_clearing = 1, self._was_cleared
+        elif self._had_backward:
+            self._batches, self._has_added = self._batches + 1, True
+        return self._batches
+
+    def note_step(self) -> None:
+        self._longest, self._batches = max(self._longest, self.note_unstepped()), 0
+        self.steps += 1
+
+    @contextmanager
+    def own_step(self) -> Iterator[None]:
+        """The loop's own step() says nothing of the script."""
+        before = self.steps, self._longest
+        try:
+            yield
+        finally:
+            (self.steps, self._longest), self._batches = before, 0
+
+    def is_rejected(self) -> bool:
+        """The script steps on as many batches as the gradient has, and has not on these."""
+        if self._has_added:
+            return self._began_by_clearing and self._batches == self._longest
+        return self._began_by_clearing or self.steps > 1
