@@ -4,8 +4,6 @@ the batches that the checkpoint holds are applied twice. `departed_kept` is 0, s
 is enough to archive it. With --control the worker has a name.
 """
 
-# Open: expected to fail.
-
 import subprocess
 import tempfile
 

@@ -19,6 +19,9 @@ pb::WorkerRecord Ended(pb::WorkerRecord record) {
 }  // namespace
 
 bool OwnRecord::Complete(pb::LedgerView& view) {
+  const pb::WorkerRecord& last = job_.ledger.worker();
+  if (default_name_ && last.member() != 0 && (members_.empty() || members_.back() != last.member()))
+    members_.push_back(last.member());
   if (view.has_worker() || view.forgotten_since() == 0) {
     if (lookup_) lookup_->Cancel();
     lookup_.reset();
@@ -27,12 +30,15 @@ bool OwnRecord::Complete(pb::LedgerView& view) {
   }
   rolled_back_ = view.rolled_back_at() > job_.ledger.rolled_back_at();
   if (!recollection_ || recollection_->absent_at() < view.forgotten_since()) {
-    const pb::WorkerRecord& last = job_.ledger.worker();
+    if (lookup_) return false;
+    if (!default_name_) {
+      lookup_.emplace(reader_, job_.shards, KeyOfWorker(name_), view.version());
+      return false;
+    }
     // Nobody else uses a default name, so the archive can only tell how this worker's last turn
-    // ended.
-    if (!default_name_ || (last.member() != 0 && !HasGone(last))) {
-      const ArchiveKey key = default_name_ ? KeyOfDefaultName(last.member()) : KeyOfWorker(name_);
-      if (!lookup_) lookup_.emplace(reader_, job_.shards, key, view.version());
+    // ended, or where a rollback has put it.
+    if (last.member() != 0 && (rolled_back_ || !HasGone(last))) {
+      LookUpMember(members_.size() - 1, view.version());
       return false;
     }
     Recollect(view.version(), std::nullopt);
@@ -45,10 +51,20 @@ bool OwnRecord::Advance() {
   if (!lookup_ || !lookup_->Advance()) return false;
   std::optional<pb::WorkerRecord> found = lookup_->Found<pb::WorkerRecord>(name_);
   // Members share a default name's key.
-  if (default_name_ && found && found->member() != job_.ledger.worker().member()) found.reset();
+  if (default_name_ && found && found->member() != members_[sought_]) found.reset();
+  // A checkpoint has the name under the member that it was then.
+  if (default_name_ && !found && rolled_back_ && sought_ > 0) {
+    LookUpMember(sought_ - 1, lookup_->absent_at());
+    return false;
+  }
   Recollect(lookup_->absent_at(), std::move(found));
   lookup_.reset();
   return true;
+}
+
+void OwnRecord::LookUpMember(size_t index, Version absent_at) {
+  sought_ = index;
+  lookup_.emplace(reader_, job_.shards, KeyOfDefaultName(members_[index]), absent_at);
 }
 
 void OwnRecord::Recollect(Version absent_at, std::optional<pb::WorkerRecord> found) {

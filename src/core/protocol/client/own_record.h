@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "core/protocol/client/archive_lookup.h"
 #include "core/protocol/client/job_view.h"
@@ -23,13 +24,16 @@ class OwnRecord {
   void FillBeat(pb::ClientBeat& beat) const;
 
  private:
+  void LookUpMember(size_t index, Version absent_at);
   void Recollect(Version absent_at, std::optional<pb::WorkerRecord> found);
 
   std::string name_;
   bool default_name_;
   const JobView& job_;
   Reader& reader_;
-  bool rolled_back_ = false;  // Since the last whole view.
+  bool rolled_back_ = false;       // Since the last whole view.
+  std::vector<MemberId> members_;  // Those that a default name has been, in order.
+  size_t sought_ = 0;              // Which of them `lookup_` is for.
   std::optional<ArchiveLookup> lookup_;
   std::optional<pb::Recollection> recollection_;
 };
