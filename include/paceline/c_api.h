@@ -347,6 +347,7 @@ paceline_result paceline_step_items(paceline_step* step, const paceline_range** 
                                     size_t* count);
 paceline_result paceline_step_take(paceline_step* step, uint64_t items,
                                    const paceline_range** ranges, size_t* count);
+paceline_result paceline_step_put_back(paceline_step* step, uint64_t items);
 paceline_result paceline_step_upcoming(paceline_step* step, uint64_t items,
                                        const paceline_range** ranges, size_t* count);
 // The part's texts last until the step's next call.

@@ -192,6 +192,8 @@ class PACELINE_API Step {
   // but a step that never calls take() uses all of them.
   std::vector<Range> items() const;
   std::vector<Range> take(uint64_t count);
+  // The last `count` of those taken stay queued after all.
+  void put_back(uint64_t count);
   // Up to `count` of the items that this worker holds after those taken, to load them ahead. Later
   // steps offer them in this order, unless the worker lags or dies.
   std::vector<Range> upcoming(uint64_t count) const;

@@ -14,4 +14,6 @@ left for this one is put back if its step is dropped, since those batches cannot
 **Cost:** the loop's own step skips the script's lines before `step()`. If those were seen to change the gradient, it raises an error. Before the script's first
 `step()` it cannot know. It finds the `GradScaler` among the process's objects, since an optimizer is never told of it.
 
+A lone worker's loop has since come to leave the rest to its script: see [loop_steps_before_script_clips](loop_steps_before_script_clips.md).
+
 **Tests:** `tests/bugs/11-accumulation/accumulation_drops_items.py`, and `tests/python/test_disturbed_loops.py`, which puts a kill, a drop or a rollback at every point of a run.

@@ -254,6 +254,7 @@ _PARAMETERS = {
     "step_preview": (_P, _P, c_size_t, c_double, _P),
     "step_out_of_time": (_P, _P),
     "step_take": (_P, c_uint64, _P, _P),
+    "step_put_back": (_P, c_uint64),
     "step_upcoming": (_P, c_uint64, _P, _P),
     "step_pass_progress": (_P, _P, _P, _P),
     "step_items": (_P, _P, _P),

@@ -96,6 +96,7 @@ class PassLoop(Loop[Any]):
         super().__init__(Steps(partial(feed.next_step, begin)), micro_batches, timeout)
         self._feed, self._prefetch, self._taken = feed, prefetch, 0
         self._begin = begin
+        self._in_hand: list[Items] = []  # The ranges of the batch that was taken last.
 
     def __next__(self) -> tuple[Step, Any]:
         for step in self._steps:
@@ -112,6 +113,16 @@ class PassLoop(Loop[Any]):
         super().close()
         self._feed.close()
 
+    def _items_in_hand(self) -> list[list[int]]:
+        return [each for ranges in self._in_hand for each in ranges.tolist()]
+
+    def _put_back(self) -> bool:
+        """Leaves the last batch out of the open step, so that the next step offers it first."""
+        step = self._steps.open_step()
+        if not step._has_set_aside:
+            step._put_back(sum(end - begin for begin, end in self._items_in_hand()))
+        return not step._has_set_aside
+
     def _has_all_the_rest(self) -> bool:
         """Whether the open step, which got no further batch, offers every item that is unsaved."""
         step = self._steps.open_step()
@@ -126,12 +137,14 @@ class PassLoop(Loop[Any]):
         return step is None
 
     def _take(self, step: Step) -> Any | None:
+        step._taken.clear()
         try:
             batch = self._feed.take(step)
         except BaseException:
             self._steps.close()  # Or going on would push the step, with items that nobody saw.
             raise
         self._taken += 1
+        self._in_hand = list(step._taken)
         self.examples += 0 if batch is None else self._feed.examples_in(batch)
         return batch
 

@@ -73,6 +73,8 @@ class Step:
         self.mode, self.bound = mode_and_bound(bound.value)
         self._ticket = Ticket(catalog.connection, _native.Handle())
         self._was_interrupted = False  # Its latest wait has failed, or its `for` was left.
+        self._taken: list[NDArray[np.int64]] = []
+        self._has_set_aside = False
         self._after_read: Callable[[], None] | None = None
 
     @property
@@ -197,7 +199,11 @@ class Step:
             _native.call("step_end_loop", self._handle.pointer)
 
     def _take(self, limit: int) -> NDArray[np.int64]:
-        return self._ranges("step_take", limit)
+        self._taken.append(self._ranges("step_take", limit))
+        return self._taken[-1]
+
+    def _put_back(self, items: int) -> None:
+        _native.call("step_put_back", self._handle.pointer, items)
 
     def _upcoming(self, limit: int) -> NDArray[np.int64]:
         return self._ranges("step_upcoming", limit)
@@ -220,6 +226,7 @@ class Step:
         return file
 
     def _set_aside(self, begin: int, end: int, cause: bytes, damaged: int) -> None:
+        self._has_set_aside = True
         _native.call("step_set_aside", self._handle.pointer, begin, end, cause, damaged)
 
     def __repr__(self) -> str:

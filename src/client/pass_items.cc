@@ -64,6 +64,15 @@ std::vector<Range> Step::take(uint64_t count) {
   return ItemsOf(*state_, state_->offer, skip, count);
 }
 
+void Step::put_back(uint64_t count) {
+  state_->With([](Membership&) {});
+  const uint64_t taken = state_->taken.value_or(0);
+  if (count > taken) {
+    throw InvalidArgument(fmt::format("cannot put back {} items of {} taken", count, taken));
+  }
+  state_->taken = taken - count;
+}
+
 void Step::extend(uint64_t count, Timeout timeout) {
   State& step = *state_;
   Worker::State& worker = *step.worker;

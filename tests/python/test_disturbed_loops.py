@@ -16,7 +16,7 @@ import torch
 from numpy.testing import assert_array_equal
 from torch import nn
 from torch.utils.data import DataLoader
-from torch_support import lockstep_job, lone_worker, sgd  # noqa: F401
+from torch_support import lockstep_job, lone_worker, pretended_peer, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt
@@ -71,6 +71,15 @@ def scaling_over_a_pass(model, optimizer, point):
             scaler.step(optimizer)
             scaler.update()
             optimizer.zero_grad()
+
+
+def stepping_before_backward(model, optimizer, point):
+    for index, ids in enumerate(optimizer.steps(a_pass())):
+        if index % EVERY != EVERY - 1:
+            optimizer.step()
+            optimizer.zero_grad()
+        backward(model, ids, point)
+    optimizer.step()
 
 
 def breaking_out_of_a_pass(model, optimizer, point):
@@ -172,6 +181,7 @@ STORIES = [
         [
             accumulating_over_a_pass,
             scaling_over_a_pass,
+            stepping_before_backward,
             breaking_out_of_a_pass,
             accumulating_with_cursors,
         ],
@@ -220,15 +230,6 @@ def test_a_step_after_a_break_saves_items_only_with_their_gradient(worker, adds_
     assert sum(times_trained(model)) == 2 * BATCH * adds_gradient
     accumulating_over_a_pass(model, optimizer, lambda: None)
     assert times_trained(model) == [1] * ITEMS
-
-
-@pytest.fixture(name="peer")
-def idle_peer(job):
-    """It shares the pass, and takes none of its items."""
-    with paceline.connect(job) as peer:
-        step, _ = next(peer.steps(a_pass()))
-        with peer.paused():
-            yield step
 
 
 @pytest.mark.usefixtures("peer")
@@ -307,6 +308,22 @@ def test_a_batch_that_an_error_kept_from_its_push_comes_again(worker, source, fa
     assert (paceline.observe(worker.job).read({"seen": np.arange(ITEMS)})["seen"] == 1).all()
 
 
+@pytest.mark.parametrize("source", [a_pass, lambda: batches_from(0)])
+def test_a_batch_whose_read_failed_in_an_accumulation_comes_again(worker, source):
+    model, optimizer = connected(worker)
+    for index, ids in enumerate(optimizer.steps(source())):
+        if index == 1:
+            with pytest.raises(paceline.InvalidArgument), worker.paused():
+                model(ids)
+            continue
+        model(ids).backward()
+        if index % EVERY == EVERY - 1:
+            optimizer.step()
+            optimizer.zero_grad()
+    optimizer.step()
+    assert times_trained(model) == [1] * ITEMS
+
+
 def test_a_rollback_between_two_loops_with_cursors_is_not_missed(worker, tmp_path):
     def train(first, end):
         for step, item in worker.steps(range(first, end)):
@@ -356,3 +373,24 @@ def test_a_spare_batch_shares_nothing_that_a_loop_may_change():
     batch.pop("pair").right.clear()
     assert (spare["pair"].left, spare["pair"].right, spare["file"]) == (0, [0, 1], file)
     assert spare["record"].ids is spare["pair"].right[0]
+
+
+class Holder:
+    __slots__ = ("__dict__", "__weakref__", "ids")
+
+    def __init__(self, ids, **others):
+        self.ids = ids
+        vars(self).update(others)
+
+
+def test_a_spare_has_an_objects_own_arrays_and_shares_what_all_batches_have(tmp_path):
+    spares, data = Spares(), np.zeros(100)
+    for _ in range(2):
+        packed = nn.utils.rnn.pack_sequence([torch.zeros(1)])
+        batch = Holder(np.zeros(1), inner=Holder(packed), data=data, path=tmp_path)
+        spare = spares.of(batch)
+        batch.ids += 1
+        packed.data.add_(1)
+        assert (spare.ids, spare.inner.ids.data, type(spare.inner.ids)) == (0, 0, type(packed))
+    assert spare.data is data
+    assert spare.path is tmp_path

@@ -260,3 +260,30 @@ def test_a_worker_that_was_left_behind_takes_the_jobs_state_and_decides_nothing(
         optimizer.stop_job()
         assert (next(epochs), state, other.stopped) == (2, {"best": 4}, False)
         epochs.close()
+
+
+@pytest.mark.parametrize("begins_anew", [False, True])
+def test_epochs_go_on_after_a_timeout(worker, monkeypatch, begins_anew):
+    model, barrier, failed = nn.Linear(1, 1), paceline.Worker.barrier, []
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+
+    def late_once(self, name, number, timeout):
+        if number not in failed:
+            failed.append(number)
+            raise paceline.Unavailable("another worker is late")
+        barrier(self, name, number, timeout)
+
+    monkeypatch.setattr(paceline.Worker, "barrier", late_once)
+    state, given = {"count": 0}, []
+    loops = [optimizer.epochs("run", 3, state)]
+    while True:
+        try:
+            for epoch in loops[-1]:
+                given.append(epoch)
+                state["count"] += 1
+            break
+        except paceline.Unavailable:
+            if begins_anew:
+                loops.append(optimizer.epochs("run", 3, state))
+    assert (failed, state) == ([0, 1, 2, 3], {"count": 3})
+    assert given == ([0, 0, 1, 1, 2, 2] if begins_anew else [0, 1, 2])

@@ -11,7 +11,7 @@ import torch
 from torch import nn
 from torch.testing import assert_close
 from torch.utils.data import DataLoader
-from torch_support import lockstep_job, lone_worker, sgd  # noqa: F401
+from torch_support import lockstep_job, lone_worker, pretended_peer, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt
@@ -166,6 +166,51 @@ def skipping_the_first_batch_and_accumulating(model, optimizer):
 
 
 @script
+def stepping_before_each_backward(model, optimizer):
+    for name in "ab":
+        for ids in batches(optimizer, name):
+            optimizer.step()
+            optimizer.zero_grad()
+            model(ids).backward()
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@script
+def stepping_once_for_nothing(model, optimizer):
+    for name, trains in (("a", True), ("b", False)):
+        for index, ids in enumerate(batches(optimizer, name)):
+            optimizer.zero_grad()
+            if index == 0:
+                optimizer.step()
+            if index > 0 or trains:
+                model(ids).backward()
+                optimizer.step()
+
+
+@script
+def skipping_the_batch_on_which_it_steps(model, optimizer):
+    for index, ids in enumerate(batches(optimizer), 1):
+        if index % 3 and index < 7:
+            model(ids).backward()
+        else:
+            optimizer.step()
+            optimizer.zero_grad()
+
+
+@script
+def validating_in_the_middle_of_each_accumulation(model, optimizer):
+    for index, ids in enumerate(batches(optimizer), 1):
+        model(ids).backward()
+        with getattr(optimizer, "paused", torch.no_grad)(), torch.no_grad():
+            model.top(model.rows(ids))
+        if index % EVERY == 0 or index == ITEMS // BATCH:
+            clip(model)
+            optimizer.step()
+            optimizer.zero_grad()
+
+
+@script
 def counting_and_scoring(model, optimizer):
     assert sum(len(ids) for ids in batches(optimizer, "counted")) == ITEMS
     with torch.no_grad():
@@ -282,15 +327,19 @@ def test_a_drop_before_the_scripts_last_step_is_told(worker):
     assert_job_has(worker.job, expected)
 
 
-def test_a_change_that_comes_after_the_loops_own_step_is_told(job):
-    with paceline.connect(job) as worker, paceline.connect(job) as peer:
-        next(peer.steps(paceline.Pass("day", ITEMS, BATCH)))
-        with peer.paused():
-            model, optimizer = connected(worker)
-            accumulate(model, optimizer)
-            model.top.weight.grad *= EVERY / 3
-            with pytest.raises(paceline.InvalidArgument, match="before the script changed"):
-                optimizer.step()
+@pytest.mark.usefixtures("peer")
+def test_a_change_that_comes_after_the_loops_own_step_is_told(worker):
+    model, optimizer = connected(worker)
+    accumulate(model, optimizer)
+    model.top.weight.grad *= EVERY / 3
+    with pytest.raises(paceline.InvalidArgument, match="before the script changed"):
+        optimizer.step()
+
+
+@pytest.mark.usefixtures("peer")
+@pytest.mark.parametrize("script", [rejecting_each_last_accumulation, rejecting_every_gradient])
+def test_a_shared_pass_steps_on_no_rejected_gradient(worker, script):
+    test_a_script_ends_as_in_pytorch(worker, script)
 
 
 def test_a_worker_that_clips_leaves_its_rest_for_the_next_file(worker, tmp_path, monkeypatch):

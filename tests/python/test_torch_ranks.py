@@ -23,13 +23,13 @@ def rank_of_two(job, store, rank):
     with paceline.connect(job) as worker:
         optimizer = pt.Optimizer(sgd(model), model, worker)
 
-        def train(batches, logs):
+        def train(batches, logs, group=None):
             dist.barrier()
             for _ in optimizer.steps(batches):
                 model(data).sum().backward()
                 optimizer.step()
                 if logs:
-                    dist.all_reduce(torch.ones(1))
+                    dist.all_reduce(torch.ones(1), group=group)
 
         train(paceline.Pass("quiet", 5, 1), logs=False)
         train(DataLoader(data), logs=True)
@@ -37,6 +37,19 @@ def rank_of_two(job, store, rank):
         train(DataLoader(data, sampler=DistributedSampler(data)), logs=True)
         with pytest.raises(ValueError, match="DistributedSampler"):
             train(DataLoader(data), logs=False)
+        both, alone = dist.new_group([0, 1]), [dist.new_group([each]) for each in range(2)]
+        train(paceline.Pass("alone", 5, 1), logs=True, group=alone[rank])
+        if rank == 0:
+            train(paceline.Pass("helped", 3, 1), logs=True, group=both)
+            dist.all_reduce(torch.zeros(1), group=both)
+        else:  # It takes no batches, and only helps with each of the other's.
+            with worker.paused():
+                dist.barrier()
+                goes_on = torch.ones(1)
+                while goes_on:
+                    dist.all_reduce(goes_on.zero_(), group=both)
+        with pytest.raises(ValueError, match="all_reduce"):
+            train(paceline.Pass("logged in a group", 5, 1), logs=True, group=both)
         with pytest.raises(ValueError, match="all_reduce"):
             train(paceline.Pass("logged", 5, 1), logs=True)
     dist.destroy_process_group()

@@ -25,6 +25,13 @@ def lone_worker(job):
         yield worker
 
 
+@pytest.fixture(name="peer")
+def pretended_peer(monkeypatch):
+    """Every pass seems to have a second worker, which takes none of its items."""
+    progress = paceline.Step.pass_progress
+    monkeypatch.setattr(paceline.Step, "pass_progress", lambda it: progress(it)._replace(workers=2))
+
+
 def sgd(model, lr=0.1, **options):
     return torch.optim.SGD(model.parameters(), lr, **options)
 

@@ -12,6 +12,7 @@ from paceline._errors import Error, InvalidArgument, PushRefused, Unavailable
 from paceline._pass_loop import PassLoop
 from paceline.torch import _look_ahead
 from paceline.torch._distributed import watch_collectives
+from paceline.torch._early_step import EarlyStep
 from paceline.torch._last_step import LastStep
 from paceline.torch._leftover import Leftover
 from paceline.torch._mirror import Mirror
@@ -116,9 +117,13 @@ class Looper:
         self._is_upset = False  # The loop's batches have not come as they would in one process.
         self._has_given_back = False
         self._last: LastStep | None = None
+        self._early = EarlyStep()
+        self._earlier_examples = 0  # In the step, before the batch in hand.
         mirror.add_hook(mirror.model.register_state_dict_pre_hook, lambda *_: _held.end(worker))
 
-    def run(self, loop: paceline.Loop[Any], in_parts: bool, timeout: float | None) -> Iterator[Any]:
+    def run(
+        self, loop: paceline.Loop[Any], pass_name: str | None, in_parts: bool, timeout: float | None
+    ) -> Iterator[Any]:
         if self._loop is not None:
             self._leave(self._loop)
         if self._owes and (self._is_shared or self._step_of() is loop):
@@ -126,19 +131,20 @@ class Looper:
         self._loop, self.examples = loop, 0
         # The garbage collector clears this before it frees the connection and ends the loop.
         mirror = weakref.ref(self._mirror)
-        refuse_collectives = watch_collectives() if loop.shared else lambda: None
+        refuse_collectives = watch_collectives(pass_name)
         is_held = False
         try:
             for step, batch in loop:
+                is_back = self._is_back(loop)
                 is_first = self._begin_step(step, loop, timeout)
                 if in_parts:
                     yield from self._in_parts(batch)
                 else:
-                    in_hand = [batch]
+                    in_hand = [] if is_back else [batch]
                     del batch  # FirstBatch counts who has it.
                     if is_first:
                         self._first = _look_ahead.FirstBatch(in_hand)
-                    if (yield from self._until_stepped(in_hand, loop)):
+                    if (yield from self._until_stepped(in_hand, loop, is_first)):
                         is_held = self._run_out(step, loop)
                 self._leave_step()
                 refuse_collectives()
@@ -174,11 +180,18 @@ class Looper:
         self._leftover.note_step(in_loop=self._mirror.step is not None)
         return nullcontext() if self._last is None else self._last.by_script()
 
+    def before_push(self) -> None:
+        loop = self._loop
+        if isinstance(loop, PassLoop) and self._early.put_back(loop, self._tally.has_gradients):
+            self.examples, self.batches = self._earlier_examples, max(self.batches - 1, 1)
+
     def step_outside(self) -> paceline.Step | None:
         """For the rest of an accumulated gradient, or a second step on one batch."""
         owes, left, self._owes, self._left = self._owes, self._left, False, None
         if self._last is not None:
             return self._last.step
+        if self._loop is not None and self._early.has_put_back:
+            return self._step_on_put_back(self._loop)
         if self._passed_first and self._loop is None and not (owes or self._leftover.is_taken()):
             raise _look_ahead.refusal()
         if owes and self._is_shared:  # Only the step that holds its items may have it.
@@ -196,6 +209,26 @@ class Looper:
             self._discard()
             return None
         return step
+
+    def _step_on_put_back(self, loop: paceline.Loop[Any]) -> paceline.Step | None:
+        step, _ = next(loop, (None, None))
+        if step is None:
+            self._discard()
+        elif self._is_back(loop):
+            self._ticket, self.examples, self.batches = step._ticket, loop.examples, 1
+            return step
+        else:
+            self._give_back(step)
+        return None
+
+    def _is_back(self, loop: paceline.Loop[Any]) -> bool:
+        """Whether the new step's batch is one that the script has had, and that was put back."""
+        if not (self._early.has_put_back and isinstance(loop, PassLoop)):
+            return False
+        is_back = self._early.is_back(loop) and not self._was_rolled_back()
+        if not is_back:
+            self._discard()
+        return is_back
 
     def _begin_step(
         self, step: paceline.Step, loop: paceline.Loop[Any], timeout: float | None
@@ -222,18 +255,27 @@ class Looper:
         return is_first
 
     def _until_stepped(
-        self, in_hand: list[Any], loop: paceline.Loop[Any]
+        self, in_hand: list[Any], loop: paceline.Loop[Any], is_first: bool
     ) -> Generator[Any, None, bool]:
-        """Returns whether the batches ran out in the middle of an accumulation."""
-        unused = 0  # Examples.
+        """Returns whether the batches ran out in the middle of an accumulation.
+
+        `in_hand` has the step's first batch, unless the script has had that already.
+        """
+        unused = self.examples = 0
         while True:
-            self.examples = loop.examples - unused
-            self._tally.begin_batch(in_hand[0])
-            self._leftover.accumulation.begin_batch()
-            self._before = self._leftover.stamps() if loop.shared else []
-            yield in_hand.pop()
-            if self._keeps_unused(loop):
-                unused = loop.examples
+            self._earlier_examples, self.examples = self.examples, loop.examples - unused
+            if not (is_back := not in_hand):
+                self._tally.begin_batch(in_hand[0])
+                self._leftover.accumulation.begin_batch()
+                self._early.begin_batch(opens_step=self.batches == 1, in_first_step=is_first)
+                self._before = self._leftover.stamps() if loop.shared else []
+                yield in_hand.pop()
+                self._early.end_batch(was_pushed=self._mirror.step is None)
+            if (step := self._mirror.step) is not None and step._was_interrupted:
+                self._forget_first()
+                return step.ticket is None and self._give_back(step)  # A read of this batch failed.
+            if self._keeps_unused(loop) or (is_back and not self._is_accumulating()):
+                unused, self.examples = loop.examples, 0
             elif self._is_accumulating():
                 self._leftover.note_unstepped()
             else:
@@ -372,6 +414,9 @@ class Looper:
             return False
         self._leave_step()
         self._forget_first()
+        if self._early.has_put_back:
+            self._discard()
+        self._early.forget()
         self._loop = None
         loop.close()
         return True

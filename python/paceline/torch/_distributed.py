@@ -2,6 +2,8 @@
 
 import sys
 from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
 
 import torch.distributed as dist
 from torch.utils.data import DataLoader, RandomSampler, SequentialSampler
@@ -14,15 +16,29 @@ def _has_peers() -> bool:
     return dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1
 
 
-def watch_collectives() -> Callable[[], None]:
-    """The result raises once the default group has run a collective. A pass must have none."""
-    if not _has_peers():
+def watch_collectives(pass_name: str | None) -> Callable[[], None]:
+    """The result raises once ranks that share a pass have run a collective. They must have none.
+
+    A rank may have a group with helpers that take no batches, as for a model in several parts.
+    """
+    if pass_name is None or not _has_peers():
         return lambda: None
-    count = dist.group.WORLD._get_sequence_number_for_group  # type: ignore[union-attr]
-    before = count()
+    c10d: Any = dist.distributed_c10d
+    world, rank, store = dist.group.WORLD, dist.get_rank(), c10d._get_default_store()
+    before = {group: _collectives_of(group) for group in c10d._world.pg_map}
+    if len(before) > 1:
+        with suppress(RuntimeError):  # The store's process has died, and the pass goes on.
+            store.set(f"paceline/{pass_name}/{rank}", "")
+
+    def is_shared_in(group: Any) -> bool:
+        others = set(dist.get_process_group_ranks(group)) - {rank}
+        return any(store.check([f"paceline/{pass_name}/{each}"]) for each in others)
 
     def refuse() -> None:
-        if count() != before:
+        used = [group for group, count in before.items() if _collectives_of(group) != count]
+        for group in used:
+            del before[group]
+        if any(group is world or is_shared_in(group) for group in used):
             raise InvalidArgument(
                 "the loop over a pass ran a collective, such as all_reduce or DDP's. That would "
                 "hang, since ranks take unequal numbers of a pass's batches. Reduce after the "
@@ -31,6 +47,13 @@ def watch_collectives() -> Callable[[], None]:
             )
 
     return refuse
+
+
+def _collectives_of(group: Any) -> int:
+    try:
+        return int(group._get_sequence_number_for_group())
+    except RuntimeError:  # Its backend does not count them.
+        return 0
 
 
 def require_sharded(batches: object) -> None:

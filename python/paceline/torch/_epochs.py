@@ -1,14 +1,16 @@
 """The epoch loop that resumes, and the state that it keeps in the job."""
 
 import logging
-from collections.abc import Iterator, Mapping, MutableMapping
-from typing import Any
+from collections.abc import Callable, Generator, Iterator, Mapping, MutableMapping
+from functools import partial
+from typing import Any, TypeVar
 
 import torch
 
 import paceline
+from paceline import _held
 from paceline._conditions import Condition, Conflict
-from paceline._errors import InvalidArgument, RolledBack
+from paceline._errors import InvalidArgument, RolledBack, Unavailable
 from paceline._kept import Kept
 from paceline.torch._encoding import decode, encode
 from paceline.torch._groups import Groups
@@ -19,6 +21,36 @@ from paceline.torch._wrapped import RemoteState
 
 _TABLE = "paceline.epochs.v1"  # Its name has the version of its format.
 _log = logging.getLogger("paceline")
+
+Result = TypeVar("Result")
+
+
+class EpochLoop(Iterator[int]):
+    """A generator that raises is over, so this one's yields its timeouts, which are raised here."""
+
+    def __init__(self, epochs: Generator[int | Unavailable, None, None]) -> None:
+        self._epochs = epochs
+        self.has_timed_out = False
+
+    def __next__(self) -> int:
+        result = next(self._epochs)
+        self.has_timed_out = isinstance(result, Unavailable)
+        if isinstance(result, Unavailable):
+            # A new one, since the generator has the other: a cycle would keep a dropped loop alive.
+            raise Unavailable(*result.args)
+        return result
+
+    def close(self) -> None:
+        """As a `break`, for a loop that is kept in a variable."""
+        self._epochs.close()
+
+
+def _patiently(wait: Callable[[], Result]) -> Generator[Unavailable, None, Result]:
+    while True:
+        try:
+            return wait()
+        except Unavailable as error:
+            yield error
 
 
 class _Entry:
@@ -99,8 +131,8 @@ class Epochs:
         }
         self._entries |= {f"{name}/state/{key}": _Entry(state, key, groups) for key in state}
 
-    def run(self, count: int) -> Iterator[int]:
-        self._worker.barrier(self._name, 0, self._timeout)
+    def run(self, count: int) -> Iterator[int | Unavailable]:
+        yield from self._barrier(0)
         try:
             with self._schedules.epochs(self._name, self._require_same_epoch):
                 yield from self._remaining(count)
@@ -116,21 +148,26 @@ class Epochs:
             self._load(finished, self._read_entries(), of_script)
         return self._is_behind
 
-    def _remaining(self, count: int) -> Iterator[int]:
+    def _remaining(self, count: int) -> Iterator[int | Unavailable]:
         if self._worker.stopped:
             _log.warning("'%s' trains nothing after a stop. See worker.clear_stop()", self._name)
-        self._since = self._observer.read({}, timeout=self._timeout).version
-        if epoch := self._begin(0):
+        read = yield from _patiently(partial(self._observer.read, {}, timeout=self._timeout))
+        self._since = read.version
+        if epoch := (yield from _patiently(partial(self._begin, 0))):
             _log.warning(
                 "the job has finished %d of the %d epochs of '%s'", epoch, count, self._name
             )
-            self._worker.barrier(self._name, epoch, self._timeout)
+            yield from self._barrier(epoch)
         while epoch < count and not self._worker.stopped:
             self._schedules.begin_epoch(epoch)
             yield epoch
-            self._save(epoch)
-            self._worker.barrier(self._name, epoch + 1, self._timeout)
-            epoch = self._begin(epoch + 1)
+            yield from _patiently(partial(_held.end, self._worker))
+            yield from _patiently(partial(self._save, epoch))
+            yield from self._barrier(epoch + 1)
+            epoch = yield from _patiently(partial(self._begin, epoch + 1))
+
+    def _barrier(self, number: int) -> Iterator[Unavailable]:
+        return _patiently(partial(self._worker.barrier, self._name, number, self._timeout))
 
     def _begin(self, earliest: int) -> int:
         """Loads the state of that epoch, or of a later one that the job has come to."""

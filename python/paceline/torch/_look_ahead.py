@@ -34,14 +34,14 @@ class FirstBatch:
         self._references = self._counts()
         if self._members:
             self._references[0] -= 1
-        self._recorded = _recorded_by_autograd()
+        self._recorded = recorded_by_autograd()
         self._was_called = False
         self.passed = 0  # Batches, unused.
         self._hooks: list[Any] = []
 
     def is_unused(self) -> bool:
         """Whether the script has yet to compute on any batch."""
-        return not self._was_called and self._recorded == _recorded_by_autograd()
+        return not self._was_called and self._recorded == recorded_by_autograd()
 
     def is_kept(self) -> bool:
         return any(now > then for now, then in zip(self._counts(), self._references, strict=True))
@@ -65,7 +65,7 @@ class FirstBatch:
         return [sys.getrefcount(each) for each in self._members]
 
 
-def _recorded_by_autograd() -> int:
+def recorded_by_autograd() -> int:
     return int(torch.autograd._get_sequence_nr())  # type: ignore[attr-defined]
 
 

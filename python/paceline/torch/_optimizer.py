@@ -1,7 +1,15 @@
 """The optimizer that sends a model's gradients to the servers."""
 
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping, Sequence
+from collections.abc import (
+    Callable,
+    Generator,
+    Iterable,
+    Iterator,
+    Mapping,
+    MutableMapping,
+    Sequence,
+)
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from typing import Any
@@ -13,7 +21,7 @@ from torch.utils.hooks import RemovableHandle
 import paceline
 from paceline import _convert, _held
 from paceline._conditions import found_trained
-from paceline._errors import Error, InvalidArgument
+from paceline._errors import Error, InvalidArgument, Unavailable
 from paceline._loader_feed import sampler_role
 from paceline._packed import Packed
 from paceline._table import Queries
@@ -23,7 +31,7 @@ from paceline.torch._clipping import ClipWatch
 from paceline.torch._declare import Declarer
 from paceline.torch._distributed import require_sharded
 from paceline.torch._edits import Edits
-from paceline.torch._epochs import Epochs
+from paceline.torch._epochs import EpochLoop, Epochs
 from paceline.torch._expiry import Expiry
 from paceline.torch._gradients import Gradients, pack
 from paceline.torch._groups import Groups
@@ -130,6 +138,7 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror.rolled_back_at = lambda: worker.rolled_back_at
         self._edits = Edits(self._mirror, worker, start.rank, job_had_trained)
         self._epochs: Epochs | None = None
+        self._epoch_loops: weakref.WeakSet[EpochLoop] = weakref.WeakSet()
         self._expiry = Expiry(model, worker, self._groups)
         self._schedules = Schedules(
             [self, *inner], worker, self._observer, job_had_trained, scheduler, schedule, workers
@@ -190,9 +199,18 @@ class Optimizer(torch.optim.Optimizer):
         """Yields the numbers of the epochs of `name` that the job has yet to finish.
 
         Each ends at a barrier for all workers. There the schedulers and the values of `state` are
-        saved in the job, and every worker gets what any has changed.
+        saved in the job, and every worker gets what any has changed. After Unavailable, the same
+        iterator goes on where it was.
         """
         count, state = _convert.count("count", count), {} if state is None else state
+        self._epoch_loops.add(loop := EpochLoop(self._run_epochs(name, count, state, timeout)))
+        return loop
+
+    def _run_epochs(
+        self, name: str, count: int, state: MutableMapping[str, Any], timeout: float | None
+    ) -> Generator[int | Unavailable, None, None]:
+        for earlier in [each for each in self._epoch_loops if each.has_timed_out]:
+            earlier.close()
         epochs = Epochs(
             self.worker, self._observer, self._schedules, self._groups, name, state, timeout
         )
@@ -200,12 +218,14 @@ class Optimizer(torch.optim.Optimizer):
         self._edits.before_epochs()
         outer, self._epochs = self._epochs, epochs
         try:
-            for index, epoch in enumerate(epochs.run(count)):
-                if index < epoch:  # The run is the script's own, though no step of it may be left.
-                    self._skipped.accept()
-                self._edits.set_epoch(f"{name} {epoch}")
+            given = 0
+            for epoch in epochs.run(count):
+                if not isinstance(epoch, Unavailable):
+                    if given < epoch:  # The run is the script's own, though no step may be left.
+                        self._skipped.accept()
+                    self._edits.set_epoch(f"{name} {epoch}")
+                    given += 1
                 yield epoch
-                _held.end(self.worker)
         finally:
             self._epochs = outer
             self._edits.set_epoch(None)
@@ -302,7 +322,7 @@ class Optimizer(torch.optim.Optimizer):
             name, None if has_place else _length_of(batches), isinstance(batches, paceline.FilePass)
         )
         with self._edits.looping():
-            yield from self._looper.run(loop, in_parts, timeout)
+            yield from self._looper.run(loop, name, in_parts, timeout)
         self._keep_up_with_epochs()
         if loop.shared and self.worker.came_late and not self._schedules.in_epochs:
             self._skipped.note(f"pass '{name}'")
@@ -354,6 +374,7 @@ class Optimizer(torch.optim.Optimizer):
                 each.state = self._remote_state
         if self.worker.live_workers > 1:
             self._gradients.refuse_clipping(self._clip_watch)
+        self._looper.before_push()
         self._push(cursor)
         return result
 

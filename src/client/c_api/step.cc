@@ -78,6 +78,10 @@ paceline_result paceline_step_take(paceline_step* step, uint64_t items,
   return Guard([&] { Lend(step->object.take(items), *step, ranges, count); });
 }
 
+paceline_result paceline_step_put_back(paceline_step* step, uint64_t items) {
+  return Guard([&] { step->object.put_back(items); });
+}
+
 paceline_result paceline_step_upcoming(paceline_step* step, uint64_t items,
                                        const paceline_range** ranges, size_t* count) {
   return Guard([&] { Lend(step->object.upcoming(items), *step, ranges, count); });

@@ -3,8 +3,6 @@ the items of the batch in hand, whose gradient is yet to come. If the worker is 
 are never trained. With --control step() follows the batch's own backward().
 """
 
-# Open: expected to fail.
-
 import contextlib
 import os
 import signal

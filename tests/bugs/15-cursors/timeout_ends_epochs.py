@@ -2,8 +2,6 @@
 that it has ended, with epochs untrained. With --control the script calls epochs() anew.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 
