@@ -341,8 +341,9 @@ def test_a_rollback_between_two_loops_with_cursors_is_not_missed(worker, tmp_pat
     assert worker.cursor == b"6"
 
 
+@pytest.mark.parametrize("has_heard", [False, True])
 @pytest.mark.parametrize("name", ["w", None])
-def test_a_worker_that_is_archived_at_a_rollback_goes_back_to_its_place(tmp_path, name):
+def test_a_worker_that_is_archived_at_a_rollback_goes_back_to_its_place(tmp_path, name, has_heard):
     settings, trained = {"replicas": 1, "spares": 0, "departed_kept": 0}, []
     with paceline.local_cluster(**settings) as job, paceline.connect(job, name) as worker:
         for step, item in worker.steps(range(6)):
@@ -354,6 +355,9 @@ def test_a_worker_that_is_archived_at_a_rollback_goes_back_to_its_place(tmp_path
                 evict = [sys.executable, "-m", "paceline", "evict", worker.name, "--job", job]
                 subprocess.run(evict, check=True)
                 paceline.connect(job, "visitor").close()
+                if has_heard:  # Of its death, and that the ledger has forgotten it.
+                    paceline.connect(job, "another").close()
+                    worker.tables()
                 paceline.restore(tmp_path / "saved", job, replace=True)
                 worker.tables()
     assert trained == [0, 1, 2, 3, 2, 3, 4, 5]
