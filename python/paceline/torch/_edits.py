@@ -10,7 +10,7 @@ from typing import Any
 from torch import Tensor, nn
 
 import paceline
-from paceline import _unsaved
+from paceline import _held, _unsaved
 from paceline._errors import InvalidArgument
 from paceline.torch._author import Author
 from paceline.torch._changes import Changes, checksum
@@ -293,6 +293,7 @@ class Edits:
         mirror = self._mirror
         if self._is_own_load or (prefix and module is not mirror.model):
             return
+        _held.end(self.worker)
         if mirror.is_frozen and not self._editing:
             self._is_lone_load = not (self._loads_in_pause or Changes.of_all(mirror))
             self._loads_in_pause.append((module, set(state)))
