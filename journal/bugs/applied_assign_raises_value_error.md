@@ -4,8 +4,6 @@
 
 **Cause.** The ledger had forgotten the outcome, and the client took that answer for a refusal.
 
-**Fix.** Loads and snapshots, which may safely run twice, are simply sent again. For any other command the call raises `Unavailable`, which says that it may have run.
-
-**Left.** A repeat is then a second command. Keeping each session's last outcome would change the ledger's rules, and was not built.
+**Fix.** Loads and snapshots, which may safely run twice, are simply sent again. For the others, see [forgotten_assign_is_applied_again](forgotten_assign_is_applied_again.md).
 
 **Test.** The script of this name.

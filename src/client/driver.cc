@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "client/neighbours/host_group.h"
+#include "core/protocol/ledger/ledger.h"
 #include "core/protocol/wire/outcomes.h"
 #include "runtime/config/job.h"
 
@@ -265,6 +266,7 @@ std::string Driver::ObstacleUnderLock() const {
 pb::Outcome Driver::Run(std::string_view what, pb::Command command, Deadline deadline,
                         std::vector<Payload> upload) {
   const uint64_t fingerprint = FingerprintOf(command, upload);
+  const bool overwrites = Overwrites(command);
   const uint64_t id = With([&](Session& session) {
     return session.Submit(std::move(command), std::move(upload), fingerprint);
   });
@@ -274,7 +276,10 @@ pb::Outcome Driver::Run(std::string_view what, pb::Command command, Deadline dea
   pb::Outcome outcome = AwaitOutcome(what, id, deadline);
   std::move(abandon).Cancel();
   if (outcome.error() == kOutcomeForgotten) {
-    throw Unavailable(fmt::format("gave up waiting {}: {}", what, outcome.error()));
+    const std::string message = fmt::format("gave up waiting {}: {}", what, outcome.error());
+    // Unavailable invites a repeat.
+    if (overwrites) throw Error(message + ". Look at its effect before you repeat it");
+    throw Unavailable(message);
   }
   if (!outcome.error().empty()) throw InvalidArgument(outcome.error());
   return outcome;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "core/protocol/wire/ledger.pb.h"
@@ -152,6 +153,63 @@ TEST_F(Warden, AMemberThatRunsIsReplacedOnlyIfTheOthersCanSpareIt) {
 TEST_F(Warden, AMemberOfAnotherFoundingJoins) {
   warden_.OnStarted({kFound, 8}, 1, now_);
   EXPECT_EQ(Decide(kLed, {}).action, kJoin);
+}
+
+TEST_F(Warden, ItsRecordIsNewsWhileAMajorityCouldRunWithoutKnowingIt) {
+  const auto has_news = [&](const Answer& second, const Answer& third) {
+    return warden_.HasNews(std::vector<Answer>{{}, second, third});
+  };
+  EXPECT_FALSE(has_news({}, {}));
+  warden_.Offer(1, FloorAt(5));
+  EXPECT_TRUE(has_news({}, {}));
+  EXPECT_TRUE(has_news(kLed, kLed));
+  EXPECT_TRUE(has_news(Leaderless(2), {}));
+  EXPECT_FALSE(has_news(Restarted(2), {}));
+  EtcdStanding knowing = kLed;
+  knowing.floor = FloorAt(5);
+  EXPECT_FALSE(has_news(knowing, {}));
+}
+
+// The hosts act in turn, and a majority of one founding has a leader, which serves its floor.
+std::vector<EtcdStanding> Settle(std::vector<RecordFloor> disks) {
+  std::vector<EtcdWarden> wardens;
+  wardens.reserve(disks.size());
+  for (size_t i = 0; i < disks.size(); ++i) wardens.emplace_back(i);
+  std::vector<EtcdStanding> all(disks.size());
+  for (uint64_t turn = 0; turn < 12; ++turn) {
+    const size_t member = turn % disks.size();
+    EtcdWarden& warden = wardens[member];
+    const uint64_t founding = warden.standing().founding;
+    const size_t fellows = std::ranges::count(all, founding, &EtcdStanding::founding);
+    if (founding != 0 && 2 * fellows > all.size()) warden.OnHealth(disks[member], {});
+    if (warden.ShouldOffer({})) warden.Offer(turn + 1, disks[member]);
+    const EtcdDecision decision = warden.Decide(std::vector<Answer>(all.begin(), all.end()), {});
+    if (decision.action != kWait) {
+      disks[member] = decision.action == kFound
+                          ? decision.floor
+                          : std::ranges::find_if(all, &EtcdStanding::led)->floor;
+      warden.OnCleared(disks[member]);
+      warden.OnStarted(decision, turn + 1, {});
+    }
+    all[member] = warden.standing();
+  }
+  return all;
+}
+
+TEST(Wardens, FromAnyDisksAllEndInOneClusterThatHasTheHighestRecord) {
+  const std::vector<RecordFloor> kinds = {{}, FloorAt(1), FloorAt(2), FloorAt(3)};
+  const size_t count = kinds.size();
+  for (size_t state = 0; state < count * count * count; ++state) {
+    SCOPED_TRACE(state);
+    const std::vector picks = {state % count, state / count % count, state / count / count};
+    const auto all = Settle({kinds[picks[0]], kinds[picks[1]], kinds[picks[2]]});
+    EXPECT_TRUE(std::ranges::all_of(all, &EtcdStanding::led));
+    EXPECT_EQ(std::ranges::count(all, all[0].founding, &EtcdStanding::founding), 3);
+    EXPECT_EQ(std::ranges::count(all, kinds[std::ranges::max(picks)], &EtcdStanding::floor), 3);
+  }
+  const EtcdStanding alone = Settle({FloorAt(2)})[0];
+  EXPECT_TRUE(alone.led);
+  EXPECT_EQ(alone.floor, FloorAt(2));
 }
 
 TEST(RecordFloor, WithinOneClusterTheLaterEntryWinsAndOtherwiseTheHigherRound) {

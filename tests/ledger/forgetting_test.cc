@@ -207,6 +207,68 @@ TEST_F(Forgetting, ALateCopyOfARefusedDeclarationGetsNoRound) {
   EXPECT_FALSE(CommandFilter(ledger_).AnswerWithoutRound(Role::kOperator, refused));
 }
 
+class OldOverwrites : public LedgerTest {
+ protected:
+  pb::Command Overwrite(Peer session) {
+    pb::Command& command = Command(session);
+    command.mutable_set_mode()->set_bound(1);
+    return command;
+  }
+
+  // Each command comes from a session of its own.
+  void ForgetAllSoFar(bool by_overwrites) {
+    Commit();
+    for (const Version now = ledger_.version(); state().forgotten_version() <= now; Commit()) {
+      for (int i = 0; i < 1000; ++i) {
+        pb::Command& command = Command(++stranger_);
+        command.mutable_stop();
+        if (by_overwrites) command.mutable_configure();
+      }
+    }
+  }
+
+  bool IsKnown(const pb::Command& command) const {
+    return ledger_.FindOutcome(command.session(), command.sequence()) != nullptr;
+  }
+  bool WouldRun(const pb::Command& command) const {
+    return CommandFilter(ledger_).NeedsRound(Role::kOperator, command);
+  }
+
+  Peer stranger_ = 1000;
+};
+
+TEST_F(OldOverwrites, EachSessionStillLearnsWhetherItsLastOneRan) {
+  Begin(0, {"a"});
+  const pb::Command earlier = Overwrite(1);
+  const pb::Command last = Overwrite(1);
+  const pb::Command never_sent = Overwrite(1);
+  next_.mutable_commands()->RemoveLast();
+  for (int i = 0; i < 3; ++i) ForgetAllSoFar(/*by_overwrites=*/false);
+  ledger_ = Ledger(state());
+  EXPECT_TRUE(IsKnown(last));
+  EXPECT_TRUE(WouldRun(never_sent));
+  EXPECT_FALSE(IsKnown(earlier) || WouldRun(earlier));
+}
+
+TEST_F(OldOverwrites, NoneRunsAgainOnceTooManySessionsHaveFollowed) {
+  Begin(0, {"a"});
+  const pb::Command command = Overwrite(1);
+  for (int i = 0; i < 3; ++i) ForgetAllSoFar(/*by_overwrites=*/true);
+  EXPECT_FALSE(IsKnown(command) || WouldRun(command));
+  EXPECT_LT(state().outcomes_size(), 10'000);
+}
+
+TEST_F(OldOverwrites, NoneRunsAgainThatEarlierRulesForgot) {
+  rules_ = kRulesWithLateClocks;
+  Begin(0, {"a"});
+  const pb::Command command = Overwrite(1);
+  ForgetAllSoFar(/*by_overwrites=*/false);
+  EXPECT_FALSE(IsKnown(command) || WouldRun(command));
+  rules_ = kRules;
+  Commit();
+  EXPECT_FALSE(WouldRun(command));
+}
+
 TEST_F(Forgetting, ALargeSavedLedgerIsSlimmedWithoutLosingACursor) {
   rules_ = kFirstRules;
   BeginKeeping(8);

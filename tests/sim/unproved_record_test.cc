@@ -1,4 +1,5 @@
 // Whom a job hears before it goes on from a commit record that may be old.
+#include "core/protocol/hosts/record_floor.h"
 #include "sim/story.h"
 
 namespace paceline::sim {
@@ -331,6 +332,34 @@ TEST_P(Floor, IsGivenUpOnlyByNameAndOnlyOnDisk) {
 }
 
 INSTANTIATE_TEST_SUITE_P(InMemoryOrNot, Floor, testing::Bool());
+
+TEST_F(UnprovedRecord, ALateHostDoesNotPutBackTheRecordThatWasGivenUp) {
+  Start(2);
+  Quiesce();
+  const Backup backup = TakeBackup();
+  LetWorkersGoOn();
+  AwaitProgress();
+  CutPower();
+  const RecordFloor given_up{job_->etcd().value()};
+  const Version lost = job_->etcd().record().version();
+  for (ReplicaProcess& replica : job_->replicas())
+    replica.disk().contents() = backup.disks.at(&replica);
+  // The job stays between the operator's word and its first commit.
+  std::optional<RecordFloor> lowered;
+  job_->etcd().set_filter([&](const Process&, const std::optional<Etcd::Swap>& swap) {
+    if (!swap || ParseRecord(swap->desired).version() >= lost) return Etcd::Fate::kAnswered;
+    lowered = RecordFloor{swap->desired};
+    return Etcd::Fate::kLost;
+  });
+  StartAllBut(nullptr);
+  RunFor(2s);
+  pb::GoOn consent;
+  consent.set_from_less(true);
+  job_->ActiveCoordinator().GoOn(consent);
+  Await("a lower record", [&] { return lowered.has_value(); });
+  EXPECT_FALSE(RaiseTo(given_up, lowered.value(), job_->etcd().life()));
+  EXPECT_EQ(HighestFloor(std::vector{given_up, lowered.value()}), lowered);
+}
 
 TEST_F(UnprovedRecord, AVersionThatAServerHasShownStaysAFloor) {
   Start(2);

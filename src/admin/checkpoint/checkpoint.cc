@@ -58,9 +58,9 @@ void Checkpoint::Hold() {
   hold_->Hold();
 }
 
-void Checkpoint::RemoveUnlessHeld(const fs::path& folder) {
+void Checkpoint::RemoveUnlessHeld(const fs::path& folder, const std::function<bool()>& is_needed) {
   const File index(folder / kIndexName, O_RDWR);
-  if (index.ExcludeHolders()) fs::remove_all(folder);
+  if (index.ExcludeHolders() && !is_needed()) fs::remove_all(folder);
 }
 
 ShardFiles Checkpoint::FilesOf(uint32_t shard) const {

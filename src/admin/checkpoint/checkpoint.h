@@ -27,7 +27,9 @@ class Checkpoint {
 
   // From here on RemoveUnlessHeld spares it, for as long as this object or a copy lives.
   void Hold();
-  static void RemoveUnlessHeld(const std::filesystem::path& folder);
+  // `is_needed` is asked once it has no holder, and can get none.
+  static void RemoveUnlessHeld(const std::filesystem::path& folder,
+                               const std::function<bool()>& is_needed);
 
   const std::filesystem::path& folder() const { return folder_; }
   const pb::CheckpointIndex& index() const { return index_; }

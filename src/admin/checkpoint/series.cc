@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "admin/checkpoint/take.h"
+#include "client/operator.h"
 #include "core/protocol/ledger/lineage.h"
 #include "paceline/errors.h"
 #include "runtime/storage/file.h"
@@ -69,6 +70,22 @@ bool SetAsideIfLost(const Checkpoint& newest, const fs::path& series, uint64_t n
   return true;
 }
 
+// A restore whose command was killed holds no checkpoint, and has to be run again.
+bool MayBeHalfRestored(const JobAccess& access) {
+  try {
+    Operator job(access.path);
+    // It does nothing, but its round follows any command that the restore had already sent.
+    pb::Command nothing;
+    nothing.mutable_pin()->set_hold(UINT64_MAX);
+    nothing.mutable_pin()->set_release(true);
+    job.Run(nothing, access.timeout);
+    return job.view().restoring();
+  } catch (const Error& error) {
+    spdlog::warn("no checkpoint is removed this time: {}", error.what());
+    return true;
+  }
+}
+
 // What killed writers have left. One that still runs would only make a checkpoint too old to keep.
 void RemoveDraftsBelow(const fs::path& series, uint64_t oldest_kept) {
   for (const std::string& suffix : {std::string(kDraft), ClaimFile(kDraft).string()}) {
@@ -108,9 +125,11 @@ Checkpoint AddToSeries(const JobAccess& access, const fs::path& series, size_t k
   numbers.push_back(next);
   if (numbers.size() < keep) return newest;
   const auto oldest_kept = numbers.end() - static_cast<ptrdiff_t>(keep);
+  bool spare_all = false;
+  const auto is_needed = [&] { return spare_all = spare_all || MayBeHalfRestored(access); };
   for (auto number = numbers.begin(); number != oldest_kept; ++number) {
     const fs::path path = PathOf(series, *number);
-    if (Supersedes(newest, path)) Checkpoint::RemoveUnlessHeld(path);
+    if (Supersedes(newest, path)) Checkpoint::RemoveUnlessHeld(path, is_needed);
   }
   RemoveDraftsBelow(series, *oldest_kept);
   return newest;

@@ -1,5 +1,6 @@
 #include "admin/host/etcd_keeper.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -49,7 +50,7 @@ void EtcdKeeper::Update(const Job& job) {
 }
 
 bool EtcdKeeper::HasSpoken() const {
-  return has_spoken_ || Time::clock::now() - began_ > kLongestTurn;
+  return has_spoken_ || (cannot_read_ && Time::clock::now() - began_ > kLongestTurn);
 }
 
 void EtcdKeeper::Keep(const std::stop_token& stop) {
@@ -81,7 +82,10 @@ void EtcdKeeper::Tend(const Job& job) {
   WatchProcess(job);
   if (warden_.ShouldOffer(Time::clock::now())) {
     Publish();
+    absl::Cleanup note_failure = [this] { cannot_read_ = true; };
     warden_.Offer(RandomId(), folder_.Read());
+    std::move(note_failure).Cancel();
+    cannot_read_ = false;
   }
   Publish();
   // Tried again and again, since a new pod's name takes a while to resolve.
@@ -90,10 +94,14 @@ void EtcdKeeper::Tend(const Job& job) {
                     [this] { ordered_to_go_on_ = true; });
   }
   const auto survey = SurveyStandings(job);
-  const auto is_idle = [](const auto& standing) { return standing && standing->run == 0; };
-  // No etcd can be running then, and the next is founded with this host's offer.
-  if (2 * std::ranges::count_if(survey, is_idle) > std::ssize(survey)) has_spoken_ = true;
   const Time now = Time::clock::now();
+  if (!has_spoken_ && !warden_.HasNews(survey)) has_spoken_ = true;
+  if (!has_spoken_ && now - began_ > kLongestTurn && !std::exchange(has_warned_, true)) {
+    spdlog::warn(
+        "this host's servers wait until etcd has been told of the commit record in {}, which may "
+        "be the last. That needs the hosts of etcd's other members",
+        member_.data_dir.string());
+  }
   if (ordered_to_go_on_.exchange(false)) warden_.GoOn(now);
   if (links_.ShouldRedial(IndexOf(member_, job), survey, now) && !leads_) warden_.Redial();
   const EtcdDecision decision = warden_.Decide(survey, now);
@@ -198,7 +206,7 @@ std::string EtcdKeeper::WhyItWaits(const Job& job, EtcdWarden::Survey survey) co
 void EtcdKeeper::Publish() {
   const std::scoped_lock lock(mutex_);
   published_ = warden_.standing();
-  if (published_.led) published_.floor = {};  // Nobody needs it, and the slot map may be large.
+  if (published_.led) published_.floor.slot_map.clear();  // Nobody needs it, and it may be large.
   published_at_ = Time::clock::now();
 }
 

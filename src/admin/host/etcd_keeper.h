@@ -23,8 +23,8 @@ class EtcdKeeper {
 
   // For the other members' addresses.
   void Update(const Job& job);
-  // Whether it has had its chance to tell a running etcd of the record on its disk. Until then this
-  // host's servers may not answer, or the job could go on from them although they are behind that.
+  // Whether any etcd that runs knows of the record on its disk, or that cannot be read. Until then
+  // this host's servers may not answer, or the job could go on from them although they are behind.
   bool HasSpoken() const;
 
  private:
@@ -48,6 +48,7 @@ class EtcdKeeper {
   Time published_at_;
   std::atomic<bool> ordered_to_go_on_ = false;
   std::atomic<bool> has_spoken_ = false;
+  std::atomic<bool> cannot_read_ = false;
 
   EtcdFolder folder_;
   EtcdWarden warden_;
@@ -55,6 +56,7 @@ class EtcdKeeper {
   std::optional<EtcdClient> client_;  // Of that process.
   bool carried_over_ = false;         // Into the cluster of that process.
   bool leads_ = false;
+  bool has_warned_ = false;
   LinkWatch links_;
   RestartPace pace_;
   std::string last_said_;

@@ -4,8 +4,6 @@ reach etcd, and after 10 s starts its servers without having handed the record o
 on from the stale replicas. With --control it can reach etcd.
 """
 
-# Open: expected to fail.
-
 import tomllib
 from pathlib import Path
 
@@ -37,9 +35,17 @@ def main():
         for member in tomllib.loads(Path("job/job.toml").read_text())["etcd"]["member"]:
             r.drop(["s2"], ["s0", "s1"], f"tcp dport {member['address'].rpartition(':')[2]}")
     r.again("s2")
-    r.until(lambda: r.status().get("can_commit") or waits_for("which was committed"), 40)
-    seen = look(3)
+
+    def has_decided():
+        holds_back = "servers wait until etcd" in Path("s2.log").read_text()
+        return holds_back or r.status().get("can_commit") or waits_for("which was committed")
+
+    r.until(has_decided, 40)
+    seen = look(5)
     print("One disk is back. Expected [50.0] or a job that waits; seen", seen)
+    if seen is None:
+        r.heal()
+        need(r.until(lambda: waits_for("which was committed"), 60), "the record should be heard")
     return seen not in (None, [50])
 
 

@@ -4,8 +4,6 @@ first worker repeats the call until it succeeds, as the manual says it may, and 
 step. With --control the job runs few commands.
 """
 
-# Open: expected to fail.
-
 import contextlib
 import os
 import signal

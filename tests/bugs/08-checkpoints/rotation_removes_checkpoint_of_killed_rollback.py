@@ -3,8 +3,6 @@
 half-cleared job can no longer go back to it. With --control the command is not killed.
 """
 
-# Open: expected to fail.
-
 import fcntl
 import signal
 import subprocess
@@ -24,12 +22,13 @@ ROWS = 2_000_000
 def main():
     folder = Path(tempfile.mkdtemp())
     oldest = folder / "checkpoint-000001"
-    with paceline.local_cluster(1, replicas=1) as job, paceline.connect(job) as worker:
+    with paceline.local_cluster(1, replicas=1) as job:
 
         def begin(*words):
             return subprocess.Popen(["paceline", *map(str, words), "--job", job])
 
-        worker.sparse("t", dim=8, values=(np.arange(ROWS), np.ones((ROWS, 8), np.float32)))
+        with paceline.connect(job) as worker:
+            worker.sparse("t", dim=8, values=(np.arange(ROWS), np.ones((ROWS, 8), np.float32)))
         for _ in range(2):
             need(begin("checkpoint", folder, "--keep", 2).wait() == 0, "a checkpoint")
 
@@ -50,10 +49,14 @@ def main():
         third.send_signal(signal.SIGCONT)
         third.wait()
         print("the series now has", *sorted(path.name for path in folder.iterdir()))
-        if was_killed and begin("restore", oldest, "--replace").wait() != 0:
-            print("expected that the rollback can be run again; it fails")
+        # If it was killed only after its last command, its checkpoint is no longer needed.
+        if was_killed and oldest.exists():
+            need(begin("restore", oldest, "--replace").wait() == 0, "the rollback's second run")
+        try:
+            return paceline.observe(job).read({"t": [1, ROWS - 1]}, timeout=30)["t"].min() != 1
+        except paceline.Unavailable as error:
+            print("expected that the rollback can be finished; seen:", error)
             return True
-        return paceline.observe(job).read({"t": [1]})["t"].min() != 1
 
 
 if __name__ == "__main__":

@@ -76,9 +76,7 @@ std::optional<pb::Outcome> CommandFilter::AnswerWithoutRound(Role role,
   if (TextBytesOf(command) > kMaxTextBytes) {
     return OutcomeOf(fmt::format("a command's names take {} bytes at most", kMaxTextBytes));
   }
-  if (command.seen_version() < ledger_.state().forgotten_version()) {
-    return OutcomeOf(std::string(kOutcomeForgotten));
-  }
+  if (ledger_.MayHaveForgotten(command)) return OutcomeOf(std::string(kOutcomeForgotten));
   // What a process sent before it was replaced may arrive after its successor's steps.
   const pb::WorkerRecord* author = ledger_.FindWorker(command.author());
   if (command.has_assign() && author != nullptr && author->session() != command.session()) {

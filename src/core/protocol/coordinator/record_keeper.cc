@@ -186,6 +186,8 @@ void RecordKeeper::Reinstate(const pb::CommitRecord& record) {
   slot_map_ = record.slot_map();
   to_commit_ = {record.version(), record.round(), record.provenance()};
   to_commit_->provenance.clear_life();
+  to_commit_->provenance.set_replaced_round(
+      std::max(record_.round(), record_.provenance().replaced_round()));
   reinstatement_ = RequestConfirmation();
 }
 

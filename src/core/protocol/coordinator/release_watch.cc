@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/protocol/ledger/early_releases.h"
+
 namespace paceline {
 namespace {
 
@@ -34,6 +36,14 @@ void ReleaseWatch::RecordGivenUp(Version version) {
   keeper_.Release(std::move(releases));
   event_log_.Note("recovery", fmt::format("the job goes on without what {:.200} may hold",
                                           fmt::to_string(fmt::join(names, ", "))));
+}
+
+void ReleaseWatch::Inherit(const pb::LedgerState& ledger) {
+  if (ledger.slot_map().stamp() != keeper_.record().slot_map().stamp()) return;
+  Releases releases = keeper_.releases();
+  for (const std::string& name : EarlyReleases(ledger))
+    EntryOf(name, releases).set_away(!roster_.Reaches(name));
+  keeper_.Release(std::move(releases));
 }
 
 void ReleaseWatch::OnVacate(const pb::MoveRequest& request) {

@@ -19,6 +19,8 @@ class ReleaseWatch {
   bool GivesUp() const { return !given_up_.empty(); }
   // Call just before each commit.
   void RecordGivenUp(Version version);
+  // Lists those that a ledger of an earlier release shows only in its events.
+  void Inherit(const pb::LedgerState& ledger);
   void OnVacate(const pb::MoveRequest& request);
   void Review();
 

@@ -153,11 +153,28 @@ RollCall::Names RollCall::Awaited() const {
   return names;
 }
 
+// Those that the operator has released, and that have not come back.
+RollCall::Names RollCall::Away() const {
+  Names away;
+  if (chosen_ == nullptr) return away;
+  const pb::SlotMap& slot_map = chosen_->LatestSlotMap();
+  const auto furthest = std::ranges::find_if(
+      chosen_->copies, [&](const Copy* copy) { return testimony_.replies.contains(copy->holder); });
+  if (furthest != chosen_->copies.end()) {
+    const pb::PromiseReply& reply = testimony_.replies.at((*furthest)->holder);
+    // Under a later slot map they may have been given a slot again.
+    if (reply.slot_map().stamp() == slot_map.stamp())
+      away.insert(reply.early_releases().begin(), reply.early_releases().end());
+  }
+  for (const pb::Release& release : slot_map.releases()) {
+    if (release.away()) away.insert(release.name());
+  }
+  return away;
+}
+
 RollCall::Names RollCall::Silent(Names names) const {
-  if (chosen_ != nullptr) {
-    for (const pb::Release& release : chosen_->LatestSlotMap().releases()) {
-      if (release.away() && !roster_.Reaches(release.name())) names.erase(release.name());
-    }
+  for (const std::string& name : Away()) {
+    if (!roster_.Reaches(name)) names.erase(name);
   }
   // A spare that offers itself holds nothing.
   for (const auto& [name, spare] : roster_.spares()) {

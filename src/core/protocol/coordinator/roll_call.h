@@ -67,6 +67,7 @@ class RollCall {
   std::vector<uint32_t> UnprovedShards(const History& history) const;
   Names Everybody() const;
   Names Awaited() const;
+  Names Away() const;
   Names Silent(Names names) const;
   bool IsExcused(const std::string& name) const;
   std::optional<uint32_t> ShardWithoutCommit() const;

@@ -41,6 +41,7 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       unavailable_at_(host.Now()) {
   event_log_.Note("coordinator",
                   fmt::format("{} is active, in generation {}", config.name, keeper.generation()));
+  releases_.Inherit(tip_.state());
   Advance();
 }
 

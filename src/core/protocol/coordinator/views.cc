@@ -25,6 +25,7 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   view.set_tables_changed(state.pins().tables_changed());
   view.set_trained(ledger.trained());
   view.set_replacing(state.replacing());
+  view.set_restoring(ledger.restoring());
   view.set_reshaped_at(state.reshaped_at());
   if (beat.catalog_version() < state.catalog_version()) {
     for (const uint32_t number : ledger.TablesChangedAfter(beat.catalog_version())) {

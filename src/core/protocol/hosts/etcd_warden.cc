@@ -70,6 +70,17 @@ EtcdDecision EtcdWarden::Decide(Survey survey, Time now) {
   return DecideWithLeader(all, led->founding, now);
 }
 
+// A host that has only just started takes part in no founding without this host's offer.
+bool EtcdWarden::HasNews(Survey survey) const {
+  size_t unaware = 0;
+  for (size_t i = 0; i < survey.size(); ++i) {
+    const std::optional<EtcdStanding>& other = survey[i];
+    if (i == member_ || (other && other->run == 0 && !other->unbroken)) continue;
+    if (IsAhead(own_.floor, other ? other->floor : RecordFloor())) ++unaware;
+  }
+  return 2 * unaware > survey.size();
+}
+
 EtcdDecision EtcdWarden::DecideWithLeader(Standings all, uint64_t founding, Time now) {
   if (!own_.led && own_.founding != founding) return {EtcdDecision::kJoin, founding};
   const bool can_be_spared = IsMajority(all, [&](const EtcdStanding& other) {

@@ -45,6 +45,8 @@ class EtcdWarden {
   bool ShouldOffer(Time now) const;
   void Offer(uint64_t ticket, RecordFloor on_disk);
   EtcdDecision Decide(Survey survey, Time now);
+  // After its first offer: whether a majority could run without it, and lack the record it holds.
+  bool HasNews(Survey survey) const;
 
   // Its connections may have stalled. It is added afresh if the others can do without it.
   void Redial() { redial_ = true; }

@@ -14,13 +14,18 @@ pb::CommitRecord RecordOf(const RecordFloor& floor) {
   return record;
 }
 
+// A record that a recovery has lowered stands for the one that it gave up.
+RoundId HeightOf(const pb::CommitRecord& record) {
+  return std::max(record.round(), record.provenance().replaced_round());
+}
+
 }  // namespace
 
 bool IsAhead(const RecordFloor& floor, const RecordFloor& other) {
   const pb::CommitRecord a = RecordOf(floor);
   const pb::CommitRecord b = RecordOf(other);
-  return std::tuple(a.round(), a.generation(), a.write()) >
-         std::tuple(b.round(), b.generation(), b.write());
+  return std::tuple(HeightOf(a), a.generation(), a.write()) >
+         std::tuple(HeightOf(b), b.generation(), b.write());
 }
 
 RecordFloor HighestFloor(std::span<const RecordFloor> floors) {
@@ -46,7 +51,7 @@ std::optional<RecordFloor> RaiseTo(const RecordFloor& floor, const RecordFloor& 
   const pb::CommitRecord present = RecordOf(held);
   pb::CommitRecord raised = RecordOf(floor);
   if (!held.record.empty() && (present.provenance().life() == cluster || floor.cluster == cluster ||
-                               raised.round() <= present.round())) {
+                               HeightOf(raised) <= HeightOf(present))) {
     return std::nullopt;
   }
   if (raised.format() == 0) raised.set_format(RecordKeeper::kFormat);

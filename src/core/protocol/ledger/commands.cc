@@ -7,6 +7,7 @@
 #include "core/protocol/ledger/fault.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/pins.h"
+#include "core/protocol/ledger/rules.h"
 #include "core/protocol/ledger/settings.h"
 #include "paceline/errors.h"
 
@@ -14,6 +15,12 @@ namespace paceline {
 namespace {
 
 constexpr int kOutcomesKept = 4096;
+constexpr int kOverwritesSpared = kOutcomesKept / 2;
+
+Version ForgottenOverwritesVersion(const pb::LedgerState& state) {
+  return state.has_forgotten_overwrites_version() ? state.forgotten_overwrites_version()
+                                                  : state.forgotten_version();
+}
 
 // A new snapshot must not bring back what was dropped or undone.
 pb::PinRequest Narrow(pb::PinRequest request, const pb::LedgerState& state) {
@@ -36,11 +43,7 @@ void Ledger::Refuse(const std::string& error) {
 
 void Ledger::ApplyCommands(const pb::Manifest& manifest, RoundEffect& effect) {
   auto& outcomes = *state_.mutable_outcomes();
-  if (outcomes.size() >= 2 * kOutcomesKept) {
-    state_.set_forgotten_version(outcomes[kOutcomesKept - 1].version());
-    outcomes.DeleteSubrange(0, kOutcomesKept);
-    IndexOutcomes();
-  }
+  if (outcomes.size() >= 2 * kOutcomesKept) ForgetOutcomes();
   free_bytes_ = manifest.has_free_bytes() ? manifest.free_bytes() : UINT64_MAX;
   capacity_bytes_ = manifest.has_capacity_bytes() ? manifest.capacity_bytes() : UINT64_MAX;
   reserves_rounds_ = manifest.reserves_rounds();
@@ -53,6 +56,8 @@ void Ledger::ApplyCommands(const pb::Manifest& manifest, RoundEffect& effect) {
     outcome.set_sequence(command.sequence());
     outcome.set_version(version());
     outcome.set_boundary(Boundary());
+    outcome.set_expendable(state_.rules() >= kRulesWithKeptOverwrites && !Overwrites(command));
+    IndexOverwrite(outcome);
     try {
       Run(command, position++, outcome, effect);
     } catch (const InvalidArgument& error) {
@@ -183,10 +188,48 @@ void Ledger::SetMode(int64_t bound) {
   if (live_.empty()) state_.set_minimum(std::max(state_.minimum(), Boundary()));
 }
 
+// Drops the older half, but for the outcome that each session is likeliest to be waiting for still.
+void Ledger::ForgetOutcomes() {
+  auto& outcomes = *state_.mutable_outcomes();
+  int spared = 0;
+  const Version forgotten = outcomes[kOutcomesKept - 1].version();
+  if (state_.rules() >= kRulesWithKeptOverwrites) {
+    state_.set_forgotten_overwrites_version(ForgottenOverwritesVersion(state_));
+    for (int i = 0; i < kOutcomesKept; ++i) {
+      const auto last = last_overwrites_.find(outcomes[i].session());
+      if (last != last_overwrites_.end() && last->second == outcomes[i].sequence())
+        outcomes.SwapElements(spared++, i);
+    }
+  }
+  outcomes.DeleteSubrange(spared, kOutcomesKept - spared);
+  if (const int excess = spared - kOverwritesSpared; excess > 0) {
+    state_.set_forgotten_overwrites_version(forgotten);
+    outcomes.DeleteSubrange(0, excess);
+  }
+  state_.set_forgotten_version(forgotten);
+  IndexOutcomes();
+}
+
+bool Ledger::MayHaveForgotten(const pb::Command& command) const {
+  if (command.seen_version() >= state_.forgotten_version()) return false;
+  if (!Overwrites(command) || command.seen_version() < ForgottenOverwritesVersion(state_))
+    return true;
+  const auto last = last_overwrites_.find(command.session());
+  return last != last_overwrites_.end() && last->second > command.sequence();
+}
+
+void Ledger::IndexOverwrite(const pb::Outcome& outcome) {
+  if (outcome.expendable()) return;
+  uint64_t& last = last_overwrites_[outcome.session()];
+  last = std::max(last, outcome.sequence());
+}
+
 void Ledger::IndexOutcomes() {
   outcomes_.clear();
+  last_overwrites_.clear();
   for (int i = 0; i < state_.outcomes_size(); ++i) {
     outcomes_[{state_.outcomes(i).session(), state_.outcomes(i).sequence()}] = i;
+    IndexOverwrite(state_.outcomes(i));
   }
 }
 

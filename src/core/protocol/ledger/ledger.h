@@ -33,6 +33,11 @@ inline bool IsRepeatable(const pb::Command& command) {
          command.has_load() || command.has_pin();
 }
 
+// Whether its sender must learn its outcome, since a second one could undo what others have done.
+inline bool Overwrites(const pb::Command& command) {
+  return !IsRepeatable(command) && !command.has_restore() && !command.has_checkpoint();
+}
+
 // Whether the command may void what is staged for the present tables. It gets a round to itself.
 inline bool Reshapes(const pb::Command& command) {
   return command.has_drop() || command.has_alter() || command.restore().replace();
@@ -102,6 +107,8 @@ class Ledger {
   uint64_t DenseBytesDeclaredAfter(Version seen) const;  // On each shard.
   const pb::PassRecord* FindPass(std::string_view name) const;
   const pb::Outcome* FindOutcome(Peer session, uint64_t sequence) const;
+  // For a command that has no outcome: whether it may have had one.
+  bool MayHaveForgotten(const pb::Command& command) const;
 
   // Why no correct worker could have made this step; empty if one could.
   std::string StepError(const pb::Step& step) const;
@@ -141,7 +148,9 @@ class Ledger {
   void NoteCommand(const pb::Command& command, std::string_view kind, std::string_view what);
   void NoteTablesChangedBy(const RoundEffect& effect);
   void SetMode(int64_t bound);
+  void ForgetOutcomes();
   void IndexOutcomes();
+  void IndexOverwrite(const pb::Outcome& outcome);
   // Nobody can have begun this clock, nor begin it without seeing the present version.
   Clock Boundary() const { return state_.horizon() + 1; }
 
@@ -213,6 +222,7 @@ class Ledger {
   absl::flat_hash_map<std::string, int> passes_by_name_;
   Version pass_finished_at_ = 0;
   absl::flat_hash_map<std::pair<Peer, uint64_t>, int> outcomes_;
+  absl::flat_hash_map<Peer, uint64_t> last_overwrites_;  // Their sequence numbers, by session.
 };
 
 }  // namespace paceline

@@ -17,6 +17,10 @@ constexpr uint32_t kRulesWithFileHistory = 4;
 // A clock's weight leaves idle workers out, and a long round gives no table or row more clocks than
 // pushed to it.
 constexpr uint32_t kRulesWithCappedShares = 4;
+// The outcome of each session's last overwrite outlasts the others.
+constexpr uint32_t kRulesWithKeptOverwrites = 4;
+// The slot map lists the servers that were drained.
+constexpr uint32_t kRulesWithReleases = 4;
 constexpr uint32_t kRules = 4;
 
 }  // namespace paceline

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/protocol/ledger/describe.h"
+#include "core/protocol/ledger/early_releases.h"
 #include "core/protocol/replica/replica.h"
 
 namespace paceline {
@@ -106,6 +107,7 @@ void Replica::OnPromiseRequest(Peer from, const pb::Promise& asked) {
       if (round->layout.has_part()) *held.mutable_squares() = round->layout.part();
     }
     *reply.mutable_slot_map() = ledger_.state().slot_map();
+    for (const std::string& name : EarlyReleases(ledger_.state())) reply.add_early_releases(name);
     reply.set_founding(config_.founding);
     reply.set_shard(config_.shard.index);
     reply.set_witness(IsWitness());
