@@ -1,5 +1,7 @@
 // What becomes of a job whose folder is copied, moved or renamed.
 #include <csignal>
+#include <map>
+#include <ranges>
 
 #include "cluster/cli_test.h"
 #include "runtime/config/files.h"
@@ -155,30 +157,69 @@ TEST_F(Folder, AJobRunsOnAndIsSavedThroughARename) {
 }
 
 // As `mv` does it across file systems.
-TEST_F(Folder, AJobThatIsMovedAwayAsItRunsSavesNothingMoreAndGoesOnOnlyIfForced) {
+class MovedFolder : public Folder {
+ protected:
+  fs::path moved() const { return scratch() / "moved"; }
+
+  // Returns the nodes, by name.
+  std::map<std::string, Process> Move(const std::function<void()>& meanwhile) {
+    const LocalCluster cluster = LocalCluster::Open(job(), {.owned = false});
+    std::map<std::string, Process> nodes;
+    for (const LocalNode& node : cluster.nodes())
+      nodes.emplace(node.name, cluster.Find(node.name).value());
+    const auto processes = std::views::values(nodes);
+    // So that no file comes or goes under `cp` or the removal.
+    const auto while_paused = [&](const std::function<void()>& work) {
+      for (const Process& process : processes) process.Signal(SIGSTOP);
+      EXPECT_TRUE(Eventually([&] { return std::ranges::all_of(processes, &Process::Paused); }));
+      work();
+      for (const Process& process : processes) process.Signal(SIGCONT);
+    };
+    while_paused([&] { Copy(job(), "moved"); });
+    meanwhile();
+    while_paused([&] { fs::remove_all(job()); });
+    return nodes;
+  }
+};
+
+TEST_F(MovedFolder, SavesNothingMoreAndGoesOnOnlyIfForcedOnceItsReplicasAreGone) {
   Must(job(), {"up", "--shards", "1"});
   Must(job(), {"credentials", scratch() / "operator", "--operator"});
   Add(job(), 1);
-  const LocalCluster nodes = LocalCluster::Open(job(), {.owned = false});
-  Process coordinator = nodes.Find("coordinator0").value();
-  const fs::path moved = scratch() / "moved";
-  std::vector<Process> paused;  // So that no file is torn in the copy.
-  for (const LocalNode& node : nodes.nodes()) {
-    paused.emplace_back(nodes.Find(node.name).value()).Signal(SIGSTOP);
-  }
-  ASSERT_TRUE(Eventually([&] { return std::ranges::all_of(paused, &Process::Paused); }));
-  Copy(job(), "moved");
-  fs::remove_all(job());
-  for (const Process& process : paused) process.Signal(SIGCONT);
-
+  auto nodes = Move([] {});
   EXPECT_NE(Run(scratch() / "operator", {"mode", "async", "--timeout", "1"}).exit_code, 0);
+  for (const char* name : {"shard0-a", "shard0-b"}) nodes.at(name).Kill();
   for (const char* command : {"up", "down"}) {
-    EXPECT_THAT(Run(moved, {command}).output, HasSubstr("moved to another file system"));
+    const Finished refused = Run(moved(), {command});
+    EXPECT_NE(refused.exit_code, 0);
+    EXPECT_THAT(refused.output, HasSubstr("moved to another file system"));
   }
-  EXPECT_THAT(Run(moved, {"down", "--force"}).output, HasSubstr("may have lost data"));
-  EXPECT_FALSE(coordinator.Running());
-  Must(moved, {"up"});
-  EXPECT_EQ(Sum(moved), 1);
+  EXPECT_THAT(Run(moved(), {"down", "--force"}).output, HasSubstr("may have lost data"));
+  EXPECT_FALSE(nodes.at("coordinator0").Running());
+  Must(moved(), {"up"});
+  EXPECT_EQ(Sum(moved()), 1);
+}
+
+TEST_F(MovedFolder, DownFetchesTheSegmentsSnapshotsAndSlotsThatCameAfterTheCopy) {
+  Must(job(), {"up", "--shards", "1", "--spares", "2"});
+  Must(job(), {"credentials", scratch() / "operator", "--operator"});
+  Add(job(), 1);
+  auto nodes = Move([&] {
+    {
+      Worker worker = connect(job(), "ballast", 60s);
+      const Table table = worker.dense("ballast", 2'000'000);
+      const std::vector<float> ones(table.size, 1);
+      for (int i = 0; i < 5; ++i) worker.begin(60s).push({{table, {}, ones}}).wait(60s);
+    }
+    Must(job(), {"move", "shard0-a"});
+    Add(job(), 1);
+  });
+  EXPECT_NE(Run(scratch() / "operator", {"mode", "async", "--timeout", "1"}).exit_code, 0);
+  nodes.at("shard0-b").Kill();
+  EXPECT_THAT(Run(moved(), {"down"}).output, HasSubstr("Its data is kept"));
+  for (auto& [name, process] : nodes) EXPECT_FALSE(process.Running()) << name;
+  Must(moved(), {"up"});
+  EXPECT_EQ(Sum(moved()), 2);
 }
 
 TEST_F(Folder, DownStopsAServerThatTheJobFileHasLostAndNamesOneThatItCannotFind) {

@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import os
 import re
 import subprocess
 import sys
@@ -128,6 +129,19 @@ def test_a_job_goes_on_in_its_folder(stored, training, job):
     story.run(job, "down")
     story.run(job, "up")
     assert training.weights(job) == weights
+
+
+@pytest.mark.parametrize("archive", [FORMATS / "jobs-3.tar.xz"], ids=["jobs-3"])
+@pytest.mark.parametrize("job", ["disk"], indirect=True)
+def test_a_server_that_an_earlier_release_drained_is_not_awaited(stored, training, job):
+    retired = os.open(job / "data/shard0-c", os.O_RDONLY)
+    fcntl.flock(retired, fcntl.LOCK_EX)  # So it cannot start.
+    for _ in range(2):
+        with pytest.raises(subprocess.CalledProcessError):
+            story.run(job, "up")
+        assert training.weights(job) == expected(stored)["weights"]
+        story.run(job, "down")
+    os.close(retired)
 
 
 def test_a_checkpoint_is_restored(stored, training, up):

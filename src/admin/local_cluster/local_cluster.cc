@@ -12,6 +12,7 @@
 #include "admin/local_cluster/etcd_starter.h"
 #include "admin/local_cluster/limits.h"
 #include "admin/local_cluster/local_job.h"
+#include "admin/local_cluster/rescue.h"
 #include "admin/process/pid_file.h"
 #include "core/base/program_names.h"
 #include "runtime/config/files.h"
@@ -31,6 +32,23 @@ constexpr std::string_view kMovedWhileRunning =
 struct FolderLock : File {
   explicit FolderLock(const fs::path& folder) : File(folder, O_RDONLY | O_DIRECTORY) { Lock(); }
 };
+
+// Returns why data may be lost, or nothing.
+std::string EndLeftBehind(const Job& job, bool force) {
+  std::vector<Process> processes = LeftBehind(job);
+  std::string loss;
+  try {
+    if (!processes.empty()) RescueDeletedFiles(job);
+  } catch (const std::exception& failure) {
+    loss = fmt::format("it {}, and {}", kMovedWhileRunning, failure.what());
+    if (!force) {
+      throw Error(fmt::format("{} is not down: {}. `paceline down --force` gives those steps up",
+                              job.file.parent_path().string(), loss));
+    }
+  }
+  StopProcesses(processes, SIGKILL);
+  return loss;
+}
 
 }  // namespace
 
@@ -137,9 +155,8 @@ void LocalCluster::RequireDataIfFounded() const {
 void LocalCluster::RequireNoneLeftBehind() const {
   if (LeftBehind(job_).empty()) return;
   throw InvalidArgument(
-      fmt::format("{0} {1}. `paceline down --force --job {0}` gives those up and stops the job's "
-                  "old nodes, and "
-                  "`paceline up` then starts it here",
+      fmt::format("{0} {1}. `paceline down --job {0}` fetches those from the job's old nodes and "
+                  "stops them, and `paceline up` then starts it here",
                   path(), kMovedWhileRunning));
 }
 
@@ -180,9 +197,7 @@ void LocalCluster::StartCompanion(std::string_view name, std::vector<std::string
 std::string LocalCluster::Down(const DownOptions& options) {
   // With the lock held, the supervisor starts no node.
   const FolderLock lock(path());
-  if (!options.force) RequireNoneLeftBehind();
-  std::vector<Process> left_behind = LeftBehind(job_);
-  StopProcesses(left_behind, SIGKILL);
+  const std::string lost_in_move = EndLeftBehind(job_, options.force);
 
   std::vector<std::string> checkpoint_command;
   if (auto checkpointer = Find(kCheckpointer)) {
@@ -223,7 +238,7 @@ std::string LocalCluster::Down(const DownOptions& options) {
         "paceline-node` lists it",
         path()));
   }
-  if (!left_behind.empty()) return fmt::format("it {}", kMovedWhileRunning);
+  if (!lost_in_move.empty()) return lost_in_move;
   if (loss.empty()) remove(UnsavedMark());
   return loss;
 }

@@ -74,11 +74,15 @@ std::vector<std::string> NamesWithPidFiles(const Job& job) {
 std::vector<Process> LeftBehind(const Job& job) {
   std::vector<Process> processes;
   for (const std::string& name : NamesWithPidFiles(job)) {
-    const auto [process, of_this_folder] = Read(PidFile(job, name));
-    if (!process || of_this_folder) continue;
-    if (process->HasLostItsFolder(job.file.filename())) processes.push_back(*process);
+    if (auto process = FindLeftBehind(job, name)) processes.push_back(*std::move(process));
   }
   return processes;
+}
+
+std::optional<Process> FindLeftBehind(const Job& job, std::string_view name) {
+  const auto [process, of_this_folder] = Read(PidFile(job, name));
+  const bool is_left = process && !of_this_folder && process->HasLostItsFolder(job.file.filename());
+  return is_left ? process : std::nullopt;
 }
 
 }  // namespace paceline

@@ -26,5 +26,6 @@ std::vector<std::string> NamesWithPidFiles(const Job& job);
 // The processes that still run in a deleted folder, of which this one is a copy. That is what `mv`
 // leaves when it takes a running job to another file system.
 std::vector<Process> LeftBehind(const Job& job);
+std::optional<Process> FindLeftBehind(const Job& job, std::string_view name);
 
 }  // namespace paceline

@@ -51,8 +51,8 @@ uint64_t DiskSpace(const fs::path& folder, size_t sharers) {
   std::error_code error;
   uint64_t bytes = fs::space(folder, error).available / sharers;
   if (error) return 0;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
-    const uint64_t size = entry.file_size(error);
+  for (fs::directory_iterator entry(folder, error); entry != end(entry); entry.increment(error)) {
+    const uint64_t size = entry->file_size(error);
     if (!error) bytes += size;
   }
   return bytes;

@@ -74,7 +74,11 @@ Server::Server(const Job& job, const ServerSpec& spec)
   config.staging_bytes = StagingBytes(job, spec);
   config.servers_on_host = ServersOnHost(job, spec);
   Disk* disk = &folder_;
-  if (job.durability == Durability::kMemory) disk = &exit_disk_.emplace(folder_);
+  if (job.durability == Durability::kMemory) {
+    disk = &exit_disk_.emplace(folder_);
+  } else if (job.IsLocal()) {
+    disk = &held_disk_.emplace(folder_, job.file, OpenFileLimit() / 4);
+  }
   host_.TakeTurn([&] { replica_ = std::make_unique<Replica>(std::move(config), host_, *disk); });
   if (exit_disk_) save_reporter_.emplace(ShardOf(job, spec).index);
   SetCapacity(CapacityGauge(job, spec).Measure());
@@ -114,6 +118,7 @@ std::string Server::Save() {
 
 void Server::Stop() {
   host_.network().Stop();
+  if (held_disk_) held_disk_->StopWaiting();
   if (exit_disk_) {
     // A round that has just come in may not have reached the disk's lane yet.
     std::promise<void> drained;

@@ -11,6 +11,7 @@
 #include "runtime/metrics/monitor.h"
 #include "runtime/storage/exit_disk.h"
 #include "runtime/storage/folder_disk.h"
+#include "runtime/storage/held_disk.h"
 
 namespace paceline {
 
@@ -37,6 +38,7 @@ class Server {
 
   FolderDisk folder_;
   std::optional<ExitDisk> exit_disk_;
+  std::optional<HeldDisk> held_disk_;
   std::optional<SaveReporter> save_reporter_;
   ThreadedHost host_;
   std::unique_ptr<Replica> replica_;

@@ -76,10 +76,14 @@ void File::SyncData() const {
   if (fdatasync(descriptor_) != 0) Fail("sync");
 }
 
-void File::RequireNotDeleted() const {
+bool File::IsDeleted() const {
   struct stat status {};
   if (fstat(descriptor_, &status) != 0) Fail("inspect");
-  if (status.st_nlink > 0) return;
+  return status.st_nlink == 0;
+}
+
+void File::RequireNotDeleted() const {
+  if (!IsDeleted()) return;
   throw Error(fmt::format("{} has been deleted, or moved to another file system", path_.string()));
 }
 

@@ -24,6 +24,7 @@ class File {
   void Write(uint64_t offset, std::span<const std::byte> bytes) const;
   void Truncate(uint64_t size) const;
   void SyncData() const;
+  bool IsDeleted() const;
   // A deleted file takes writes and syncs, but keeps nothing.
   void RequireNotDeleted() const;
   // Syncs the data, then gives the file a name that survives a power cut.

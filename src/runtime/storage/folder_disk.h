@@ -15,6 +15,7 @@ namespace paceline {
 class FolderDisk final : public Disk {
  public:
   static constexpr uint64_t kSegmentBytes = uint64_t{16} << 20;
+  static constexpr const char* kSnapshotName = "snapshot";
 
   // Creates the folder if need be. Throws Error, and changes nothing, if another process uses it or
   // it belongs to another job or shard, or to a later release. It takes over files of `former_ids`:
@@ -25,6 +26,7 @@ class FolderDisk final : public Disk {
 
   // It follows the folder through renames.
   std::filesystem::path path() const { return folder_.CurrentPath(); }
+  Log::Span segments() const { return log_.span(); }
 
   void Append(Version version, const Payload& record) override { log_.Append(version, record); }
   void AppendAhead(Version version, const Payload& record) override {
@@ -40,7 +42,7 @@ class FolderDisk final : public Disk {
   bool ReadSnapshot(const std::function<void(Payload)>& visit) override;
 
  private:
-  std::filesystem::path SnapshotFile() const { return path() / "snapshot"; }
+  std::filesystem::path SnapshotFile() const { return path() / kSnapshotName; }
 
   const std::string owner_;
   const File folder_;  // Holds the lock.

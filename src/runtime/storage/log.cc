@@ -24,6 +24,10 @@ constexpr std::string_view kSpare = "spare";
 constexpr size_t kSmallRecordBytes = size_t{64} << 10;
 constexpr size_t kPreallocatedBytes = size_t{512} << 10;
 
+std::string NameOf(std::string_view kind, uint64_t number) {
+  return fmt::format("{:010}.{}", number, kind);
+}
+
 std::string LinkTo(RecordPosition end) { return fmt::format("{:016x}", end.checksum); }
 
 }  // namespace
@@ -166,6 +170,12 @@ std::vector<fs::path> Log::SegmentFiles() const {
   return paths;
 }
 
+Log::Span Log::span() const {
+  return segments_.empty() ? Span() : Span{segments_.front().number, segments_.back().number + 1};
+}
+
+std::string Log::SegmentName(uint64_t number) { return NameOf(kLive, number); }
+
 std::vector<uint64_t> Log::NumbersOf(std::string_view kind) const {
   std::vector<uint64_t> numbers;
   for (const fs::path& path : fs::directory_iterator(folder_.CurrentPath())) {
@@ -179,7 +189,7 @@ std::vector<uint64_t> Log::NumbersOf(std::string_view kind) const {
 }
 
 fs::path Log::PathOf(std::string_view kind, uint64_t number) const {
-  return folder_.CurrentPath() / fmt::format("{:010}.{}", number, kind);
+  return folder_.CurrentPath() / NameOf(kind, number);
 }
 
 }  // namespace paceline

@@ -16,6 +16,12 @@ namespace paceline {
 // Dropped segments are kept as spares, since overwriting a file syncs faster than growing one.
 class Log {
  public:
+  // Of segments' numbers.
+  struct Span {
+    uint64_t first = 0;
+    uint64_t end = 0;
+  };
+
   // A segment is closed once it holds `segment_bytes`. A record never spans two.
   Log(const File& folder, std::string owner, uint64_t segment_bytes);
 
@@ -31,6 +37,9 @@ class Log {
 
   // Oldest first.
   std::vector<std::filesystem::path> SegmentFiles() const;
+  // Those that hold its records.
+  Span span() const;
+  static std::string SegmentName(uint64_t number);
 
  private:
   struct Segment {

@@ -3,8 +3,6 @@ saved in between are in no file afterwards. `up` and `down` say so, but cannot b
 control saves none in between.
 """
 
-# Open: expected to fail.
-
 import os
 import shutil
 import signal

@@ -19,9 +19,14 @@ pb::Release& EntryOf(const std::string& name, Releases& releases) {
 
 }  // namespace
 
-ReleaseWatch::ReleaseWatch(const ReplicaRoster& roster, RecordKeeper& keeper, EventLog& event_log,
+ReleaseWatch::ReleaseWatch(const CoordinatorConfig& config, const ReplicaRoster& roster,
+                           RecordKeeper& keeper, EventLog& event_log,
                            std::vector<pb::Release> given_up)
-    : roster_(roster), keeper_(keeper), event_log_(event_log), given_up_(std::move(given_up)) {}
+    : config_(config),
+      roster_(roster),
+      keeper_(keeper),
+      event_log_(event_log),
+      given_up_(std::move(given_up)) {}
 
 // Each change comes with an event, whose round takes the slot map to the replicas.
 void ReleaseWatch::RecordGivenUp(Version version) {
@@ -49,10 +54,9 @@ void ReleaseWatch::Inherit(const pb::LedgerState& ledger) {
 void ReleaseWatch::OnVacate(const pb::MoveRequest& request) {
   Releases releases = keeper_.releases();
   for (const std::string& name : request.vacate()) {
-    if (roster_.FindServer(name) != nullptr) EntryOf(name, releases);
+    if (IsServer(name)) EntryOf(name, releases);
   }
   keeper_.Release(std::move(releases));
-  Review();
 }
 
 void ReleaseWatch::Review() {
@@ -70,6 +74,14 @@ void ReleaseWatch::Review() {
     if (!has_rejoined) *releases.Add() = std::move(release);
   }
   keeper_.Release(std::move(releases));
+}
+
+// The roster has no server without a slot that this coordinator has never heard.
+bool ReleaseWatch::IsServer(const std::string& name) const {
+  const auto is_it = [&](const pb::Node& node) { return node.name() == name; };
+  return roster_.FindServer(name) != nullptr || std::ranges::any_of(config_.spares, is_it) ||
+         std::ranges::any_of(std::views::join(config_.shards), is_it) ||
+         std::ranges::any_of(keeper_.assignments(), is_it, &pb::Assignment::node);
 }
 
 bool ReleaseWatch::HasRejoined(const pb::Release& release) const {

@@ -12,8 +12,8 @@ namespace paceline {
 // for none of them that was away, so each counts as away only for as long as it is.
 class ReleaseWatch {
  public:
-  ReleaseWatch(const ReplicaRoster& roster, RecordKeeper& keeper, EventLog& event_log,
-               std::vector<pb::Release> given_up);
+  ReleaseWatch(const CoordinatorConfig& config, const ReplicaRoster& roster, RecordKeeper& keeper,
+               EventLog& event_log, std::vector<pb::Release> given_up);
 
   // Whether the next commit is the first without some servers.
   bool GivesUp() const { return !given_up_.empty(); }
@@ -25,9 +25,11 @@ class ReleaseWatch {
   void Review();
 
  private:
+  bool IsServer(const std::string& name) const;
   bool HasRejoined(const pb::Release& release) const;
   bool IsAway(const pb::Release& release) const;
 
+  const CoordinatorConfig& config_;
   const ReplicaRoster& roster_;
   RecordKeeper& keeper_;
   EventLog& event_log_;

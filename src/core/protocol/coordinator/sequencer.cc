@@ -32,7 +32,7 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       director_(host, roster, keeper, capacity_, event_log_, inheritance),
       savings_(roster, director_.primaries()),
       planner_(host, roster, keeper, event_log_),
-      releases_(roster, keeper, event_log_, inheritance.given_up),
+      releases_(config, roster, keeper, event_log_, inheritance.given_up),
       clients_(host, tip_),
       watch_(host, tip_, clients_, roster, director_.primaries()),
       quorum_(host, tip_, clients_, keeper.generation()),
@@ -66,7 +66,9 @@ void Sequencer::OnReplicaBeat(ReplicaRoster::Position at) {
 
 std::string Sequencer::OnMove(const pb::MoveRequest& request) {
   std::string refusal = planner_.OnRequest(request);
-  if (refusal.empty() && has_committed_) releases_.OnVacate(request);
+  if (!refusal.empty()) return refusal;
+  releases_.OnVacate(request);
+  if (has_committed_) releases_.Review();
   return refusal;
 }
 

@@ -1,0 +1,126 @@
+#include "runtime/storage/held_disk.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "core/base/time.h"
+
+namespace paceline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// If the job file outlasts a replica's files by this long, only that replica has lost its disk.
+constexpr Duration kLongestDeletion = 10s;
+
+}  // namespace
+
+HeldDisk::HeldDisk(FolderDisk& disk, fs::path job_file, size_t most_files)
+    : disk_(disk), job_file_(std::move(job_file)), most_files_(most_files) {
+  for (const fs::path& file : fs::directory_iterator(disk_.path())) {
+    if (is_regular_file(file) && !file.has_extension() && file.filename() != kProof)
+      Hold(file.filename());
+  }
+}
+
+template <typename Work>
+void HeldDisk::Guard(const Work& work) {
+  try {
+    work();
+  } catch (const std::exception&) {
+    if (HasLostAFile()) AwaitRescue();
+    throw;
+  }
+}
+
+void HeldDisk::Append(Version version, const Payload& record) {
+  Guard([&] {
+    disk_.Append(version, record);
+    HoldSegments();
+  });
+}
+
+void HeldDisk::AppendAhead(Version version, const Payload& record) {
+  Guard([&] {
+    disk_.AppendAhead(version, record);
+    HoldSegments();
+  });
+}
+
+void HeldDisk::FreeSpares() {
+  Guard([&] { disk_.FreeSpares(); });
+}
+
+void HeldDisk::DropThrough(Version version) {
+  Guard([&] {
+    disk_.DropThrough(version);
+    HoldSegments();
+  });
+}
+
+void HeldDisk::ReadLog(const std::function<void(Payload)>& visit) {
+  disk_.ReadLog(visit);
+  HoldSegments();
+  Hold(kProof);
+}
+
+void HeldDisk::ScanLog(Version after, const std::function<bool(Payload)>& visit) {
+  Guard([&] { disk_.ScanLog(after, visit); });
+}
+
+void HeldDisk::WriteSnapshot(const ShardImage& image) {
+  Guard([&] {
+    disk_.WriteSnapshot(image);
+    Hold(FolderDisk::kSnapshotName);
+  });
+}
+
+bool HeldDisk::ReadSnapshot(const std::function<void(Payload)>& visit) {
+  return disk_.ReadSnapshot(visit);
+}
+
+void HeldDisk::HoldSegments() {
+  const Log::Span kept = disk_.segments();
+  for (uint64_t number = std::max(kept.first, held_segments_.end); number < kept.end; ++number)
+    Hold(Log::SegmentName(number));
+  const std::scoped_lock lock(mutex_);
+  for (uint64_t number = held_segments_.first; number < std::min(kept.first, held_segments_.end);
+       ++number) {
+    files_.erase(Log::SegmentName(number));
+  }
+  held_segments_ = kept;
+}
+
+// An older file of that name is let go only once this one is open.
+void HeldDisk::Hold(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  has_given_up_ = has_given_up_ || files_.size() >= most_files_;
+  if (has_given_up_) {
+    files_.erase(kProof);
+    return files_.clear();
+  }
+  std::map<std::string, File> opened;
+  opened.try_emplace(name, disk_.path() / name, O_RDONLY);
+  files_.erase(name);
+  files_.merge(opened);
+}
+
+bool HeldDisk::HasLostAFile() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(files_, [](const auto& file) { return file.second.IsDeleted(); });
+}
+
+void HeldDisk::AwaitRescue() {
+  spdlog::error(
+      "this replica's files have been deleted, and it acknowledges nothing more. If the job's "
+      "folder was moved, run `paceline down` on the new one");
+  const Time give_up = Time::clock::now() + kLongestDeletion;
+  std::error_code unreadable;
+  while (!stopped_ && (Time::clock::now() < give_up || !exists(job_file_, unreadable)))
+    std::this_thread::sleep_for(50ms);
+}
+
+}  // namespace paceline
