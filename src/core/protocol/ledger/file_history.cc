@@ -71,6 +71,8 @@ class History final : public FileHistory {
       for (const uint64_t key : {part->origin().path(), part->origin().inode()}) {
         if (key != 0) aside_at_[key].push_back(part);
       }
+      // Release 0.3.0 kept neither path nor layout.
+      if (part->origin().layout() == 0) aside_at_[HashOf(FileNameOf(part->name()))].push_back(part);
     }
     std::erase_if(strangers, [&](const pb::Part& part) { return Mends(part); });
     AddLengths(strangers);
@@ -109,9 +111,12 @@ class History final : public FileHistory {
     if (origin.layout() == 0) return false;
     std::vector<pb::Part*> candidates = AsideAt(origin.path());
     if (candidates.empty() && !IsText(copy)) candidates = AsideAt(origin.inode());
+    if (candidates.empty() && !IsText(copy)) candidates = AsideAt(HashOf(FileNameOf(copy.name())));
     const auto found = std::ranges::find_if(candidates, [&](const pb::Part* part) {
       const bool is_text_to_mend = part->set_aside().damaged() != 0 && !IsAllDamaged(*part);
-      return part->has_set_aside() && part->origin().layout() == origin.layout() &&
+      const uint64_t layout = part->origin().layout();
+      const bool is_old_table = layout == 0 && !IsText(copy) && part->set_aside().damaged() != 0;
+      return part->has_set_aside() && (layout == origin.layout() || is_old_table) &&
              part->items() == copy.items() && (!IsText(copy) || is_text_to_mend);
     });
     if (found == candidates.end()) return false;

@@ -12,6 +12,9 @@ namespace {
 // Of one path. A log's copy is listed within seconds, and a log gains one length a second at most.
 constexpr size_t kLengthsKept = 32;
 
+// Of a length that release 0.3.0 kept, until its file is listed.
+constexpr uint64_t kUnknownFamily = 1;
+
 // Stands for a path that a file has left. Leaving it again must not bring it back.
 constexpr uint64_t Left(uint64_t path) { return (path & ~uint64_t{0xffffff}) | 0x555555; }
 
@@ -20,7 +23,7 @@ constexpr uint64_t Left(uint64_t path) { return (path & ~uint64_t{0xffffff}) | 0
 TextLengths::TextLengths(const pb::PassRecord& pass, const pb::Listing& listing) {
   for (int at = 0; (at + 1) * kPlaceWords <= pass.places_size(); ++at) {
     const auto word = [&](PlaceWord which) { return pass.places(at * kPlaceWords + which); };
-    const uint64_t family = at < pass.families_size() ? pass.families(at) : word(kPath);
+    const uint64_t family = at < pass.families_size() ? pass.families(at) : kUnknownFamily;
     lengths_.push_back({word(kPath), word(kInode), word(kItems), word(kMark), family});
     Enter(at);
   }
@@ -74,6 +77,9 @@ void TextLengths::Add(pb::Part& part) {
   // Numbered files, such as part-1 and part-2, are no copies of each other.
   if (origin.packed() || origin.family() == origin.path()) {
     for (const size_t at : InFamily(origin.family())) kin.insert(at);
+  }
+  if (origin.packed()) {
+    for (const size_t at : InFamily(kUnknownFamily)) kin.insert(at);
   }
   for (const size_t at : kin) fill(at, *origin.add_kin());
 
