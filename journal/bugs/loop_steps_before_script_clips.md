@@ -5,7 +5,7 @@ Found by an independent test of the fix for [accumulation_drops_items](accumulat
 **Cause:** the loop stepped as soon as the pass ran out, and guessed from earlier steps whether the script would change the gradient.
 
 **Fix:** a worker that has the pass to itself ends its loop with the step open, so the script's own lines run and its `step()` saves the items. If the script goes on to anything else, the step is ended then.
-Only a lone worker may clip. A worker of a shared pass still steps at once, since the others wait for its items, and a change that the script then makes raises an error.
+Only a lone worker may clip. A worker of a shared pass still steps at once, since the others wait for its items, and a change or a further loss that the script then makes raises an error.
 A lone worker that clips, and whose pass may get more files, waits for them with the step open, and hands its items back if some come.
 
 **Considered:** leaving the step open in a shared pass too. A worker that had left its loop could not take over the items of one that died.

@@ -84,9 +84,9 @@ class Spares:
             value, UserDict | UserList | SimpleNamespace
         ):
             self._copy_attributes(value, spare := copy.copy(value), depth)
-        elif isinstance(value, set | bytearray) or _is_batch_type(type(value)):
+        elif (whole := _deep_copy(value)) is not None:
             self._arrays += 1
-            spare = copy.deepcopy(value)
+            spare = whole
         elif depth < _DEEPEST_OBJECT and _may_be_record(value):
             arrays, record = self._arrays, object.__new__(type(value))
             self._copy_attributes(value, record, depth + 1)
@@ -126,9 +126,13 @@ def _attributes_of(value: Any) -> dict[str, Any]:
     return slots | (vars(value) if type(value).__dictoffset__ else {})
 
 
-def _is_batch_type(kind: type) -> bool:
-    """By PyTorch's mark of a custom batch, or a table of pandas."""
-    return hasattr(kind, "pin_memory") or hasattr(kind, "iloc")
+def _deep_copy(value: Any) -> Any | None:
+    """Of what has PyTorch's mark of a custom batch, or is a table of pandas."""
+    kind = type(value)
+    if isinstance(value, set | bytearray) or hasattr(kind, "pin_memory") or hasattr(kind, "iloc"):
+        with suppress(Exception):  # It holds a file, say.
+            return copy.deepcopy(value)
+    return None
 
 
 def _may_be_record(value: Any) -> bool:

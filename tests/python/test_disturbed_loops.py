@@ -386,15 +386,19 @@ class Holder:
         self.ids = ids
         vars(self).update(others)
 
+    def pin_memory(self):
+        return self
+
 
 def test_a_spare_has_an_objects_own_arrays_and_shares_what_all_batches_have(tmp_path):
     spares, data = Spares(), np.zeros(100)
     for _ in range(2):
         packed = nn.utils.rnn.pack_sequence([torch.zeros(1)])
-        batch = Holder(np.zeros(1), inner=Holder(packed), data=data, path=tmp_path)
+        batch = Holder(np.zeros(1), inner=Holder(packed), data=data, path=tmp_path, out=sys.stdout)
         spare = spares.of(batch)
         batch.ids += 1
         packed.data.add_(1)
         assert (spare.ids, spare.inner.ids.data, type(spare.inner.ids)) == (0, 0, type(packed))
     assert spare.data is data
     assert spare.path is tmp_path
+    assert spare.out is sys.stdout

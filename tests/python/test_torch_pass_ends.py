@@ -86,6 +86,14 @@ def clipping_and_carrying_the_rest_over(model, optimizer):
 
 
 @script
+def adding_losses_to_the_rest(model, optimizer):
+    accumulate(model, optimizer)
+    model.top.weight.square().sum().backward()
+    model(torch.arange(ITEMS)).backward()
+    optimizer.step()
+
+
+@script
 def rejecting_the_rest(model, optimizer):
     for name, owner in (("a", optimizer), ("b", model)):
         accumulate(model, optimizer, name)
@@ -334,6 +342,16 @@ def test_a_change_that_comes_after_the_loops_own_step_is_told(worker):
     model.top.weight.grad *= EVERY / 3
     with pytest.raises(paceline.InvalidArgument, match="before the script changed"):
         optimizer.step()
+
+
+@pytest.mark.usefixtures("peer")
+def test_a_loss_that_comes_after_the_loops_own_step_needs_a_step_of_its_own(worker):
+    model, optimizer = connected(worker)
+    with pytest.raises(paceline.InvalidArgument, match="before the script added"):
+        adding_losses_to_the_rest(model, optimizer)
+    model.zero_grad()
+    model.top.weight.square().sum().backward()
+    optimizer.step()
 
 
 @pytest.mark.usefixtures("peer")

@@ -41,7 +41,8 @@ class LastStep:
         self._own_step = None if is_the_scripts else leftover.own_step()
         self._hook = None
         if not isinstance(mirror.model, torch.jit.ScriptModule):  # That takes no hook.
-            hook = Hook(lambda *_: _held.end(worker))
+            # A call that autograd records may be for one more loss.
+            hook = Hook(lambda *_: None if torch.is_grad_enabled() else _held.end(worker))
             self._hook = mirror.model.register_forward_pre_hook(hook, prepend=True)
         _held.hold(worker, self._end)
 

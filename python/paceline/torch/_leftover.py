@@ -2,6 +2,7 @@
 
 import copy
 import gc
+import weakref
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -43,6 +44,7 @@ class Leftover:
         self._optimizer, self._gradients, self._tally = optimizer, gradients, tally
         self._carried: _Carried | None = None
         self._zeros: list[tuple[int, int]] | None = None  # As the loop's own step() left them.
+        self._left_by_step: list[weakref.ref[torch.Tensor]] = []  # Those, until they are cleared.
 
     def stamps(self) -> list[tuple[int, int]]:
         """They change with the gradient."""
@@ -72,9 +74,16 @@ class Leftover:
                 "the batches ran out between two calls of step(), and the loop has had to step on "
                 f"the rest itself, before the script changed the gradient. {_ADVICE}"
             )
+        elif self._is_added_to():
+            raise InvalidArgument(
+                "the batches ran out between two calls of step(), and the loop has had to step on "
+                "the rest itself, before the script added to the gradient. Add that loss in the "
+                "loop, or call zero_grad() before it to make a step of its own"
+            )
 
     def note_zero_grad(self) -> None:
         self.accumulation.note_clearing()
+        self._left_by_step = []
         if self._zeros is not None:
             self._zeros = self.stamps()
 
@@ -88,7 +97,7 @@ class Leftover:
 
     def begin_step(self, step: paceline.Step, is_first: bool) -> None:
         """What a loop's first step starts with goes into another, if that one is dropped."""
-        self._zeros = None
+        self._zeros, self._left_by_step = None, []
         if is_first:
             self._carried = None
             if self.has_values():
@@ -154,6 +163,11 @@ class Leftover:
         self._gradients().zero(set_to_none=False)
         self._gradients().note_push()
         self._zeros = self.stamps()
+        self._left_by_step = list(map(weakref.ref, self._gradients().tensors()))
+
+    def _is_added_to(self) -> bool:
+        left = {id(each()) for each in self._left_by_step}
+        return any(id(it) in left and is_nonzero(it) for it in self._gradients().tensors())
 
     def _scalers(self) -> list[GradScaler]:
         """An optimizer is never told which GradScaler steps it."""
