@@ -365,6 +365,15 @@ void Faults::GoOnIfRecordIsUnproved(const std::vector<Process*>& lost) {
   const Version latest = cluster_.history().latest();
   const Etcd& etcd = cluster_.etcd();
   if (etcd.life() != 0 && etcd.record().provenance().life() == etcd.life()) return;
+  // The replicas that are left prove it too, unless one has only just been started.
+  bool is_witnessed = latest > 0 && etcd.record().version() >= latest;
+  for (uint32_t shard = 0; shard < cluster_.plan().shards; ++shard) {
+    for (size_t slot = 0; slot < cluster_.plan().replicas; ++slot) {
+      const ReplicaProcess& replica = cluster_.replica(shard, slot);
+      if (!replica.IsWitness() && std::ranges::count(lost, &replica) == 0) is_witnessed = false;
+    }
+  }
+  if (is_witnessed) return world_.Count("minority left broken with only witnesses for proof");
   pb::GoOn consent;
   consent.set_found(latest == 0);
   for (const Process* server : lost) consent.add_without(server->name());

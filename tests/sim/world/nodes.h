@@ -64,6 +64,7 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
                  Listeners listeners);
 
   pb::ReplicaBeat Report() const { return replica_ ? replica_->Report() : pb::ReplicaBeat(); }
+  bool IsWitness() const { return replica_ && replica_->IsWitness(); }
   // It holds after restarts too.
   void set_capacity(pb::Capacity capacity);
   // From its next start on.

@@ -46,6 +46,7 @@ class Replica {
 
   // What it last told the coordinator, for metrics and health checks.
   pb::ReplicaBeat Report() const;
+  bool IsWitness() const;
   // It holds steps that the job has gone on without. It then does nothing more, so that its owner
   // can set its files aside before they are overwritten.
   bool diverged() const { return diverged_; }
@@ -107,7 +108,6 @@ class Replica {
   bool IsStale(RoundId id) const;
   bool IsPrimary() const;
   bool CaughtUp() const;
-  bool IsWitness() const;
 
   const ReplicaConfig config_;
   ReplicaHost& host_;
