@@ -1,7 +1,15 @@
 """The optimizer that sends a model's gradients to the servers."""
 
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping, Sequence
+from collections.abc import (
+    Callable,
+    Generator,
+    Iterable,
+    Iterator,
+    Mapping,
+    MutableMapping,
+    Sequence,
+)
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from typing import Any
@@ -11,9 +19,9 @@ from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
 
 import paceline
-from paceline import _convert
+from paceline import _convert, _held
 from paceline._conditions import found_trained
-from paceline._errors import Error, InvalidArgument
+from paceline._errors import Error, InvalidArgument, Unavailable
 from paceline._loader_feed import sampler_role
 from paceline._packed import Packed
 from paceline._table import Queries
@@ -23,7 +31,7 @@ from paceline.torch._clipping import ClipWatch
 from paceline.torch._declare import Declarer
 from paceline.torch._distributed import require_sharded
 from paceline.torch._edits import Edits
-from paceline.torch._epochs import Epochs
+from paceline.torch._epochs import EpochLoop, Epochs
 from paceline.torch._expiry import Expiry
 from paceline.torch._gradients import Gradients, pack
 from paceline.torch._groups import Groups
@@ -95,6 +103,7 @@ class Optimizer(torch.optim.Optimizer):
         schedule: str | None = None,
         workers: int | None = None,
     ) -> None:
+        _held.end(worker)
         inner = [optimizer] if isinstance(optimizer, torch.optim.Optimizer) else list(optimizer)
         for each in inner:
             require_unstepped(each.state)
@@ -128,7 +137,9 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror.previews = preview
         self._mirror.rolled_back_at = lambda: worker.rolled_back_at
         self._edits = Edits(self._mirror, worker, start.rank, job_had_trained)
+        start.replace_earlier(self._edits.replace_start)
         self._epochs: Epochs | None = None
+        self._epoch_loops: weakref.WeakSet[EpochLoop] = weakref.WeakSet()
         self._expiry = Expiry(model, worker, self._groups)
         self._schedules = Schedules(
             [self, *inner], worker, self._observer, job_had_trained, scheduler, schedule, workers
@@ -189,20 +200,32 @@ class Optimizer(torch.optim.Optimizer):
         """Yields the numbers of the epochs of `name` that the job has yet to finish.
 
         Each ends at a barrier for all workers. There the schedulers and the values of `state` are
-        saved in the job, and every worker gets what any has changed.
+        saved in the job, and every worker gets what any has changed. After Unavailable, the same
+        iterator goes on where it was.
         """
         count, state = _convert.count("count", count), {} if state is None else state
+        self._epoch_loops.add(loop := EpochLoop(self._run_epochs(name, count, state, timeout)))
+        return loop
+
+    def _run_epochs(
+        self, name: str, count: int, state: MutableMapping[str, Any], timeout: float | None
+    ) -> Generator[int | Unavailable, None, None]:
+        for earlier in [each for each in self._epoch_loops if each.has_timed_out]:
+            earlier.close()
         epochs = Epochs(
             self.worker, self._observer, self._schedules, self._groups, name, state, timeout
         )
         self._skipped.lift()
-        self._edits.before_epochs()
+        self._edits.before_epochs(name)
         outer, self._epochs = self._epochs, epochs
         try:
-            for index, epoch in enumerate(epochs.run(count)):
-                if index < epoch:  # The run is the script's own, though no step of it may be left.
-                    self._skipped.accept()
-                self._edits.set_epoch(f"{name} {epoch}")
+            given = 0
+            for epoch in epochs.run(count):
+                if not isinstance(epoch, Unavailable):
+                    if given < epoch:  # The run is the script's own, though no step may be left.
+                        self._skipped.accept()
+                    self._edits.set_epoch(f"{name} {epoch}")
+                    given += 1
                 yield epoch
         finally:
             self._epochs = outer
@@ -224,12 +247,14 @@ class Optimizer(torch.optim.Optimizer):
     def step(self, closure: Callable[[], Any] | None = None, *, cursor: bytes | None = None) -> Any:
         """Pushes the gradients and ends the step."""
         self._require_usable()
-        self._leftover.note_step()
-        if getattr(self, "found_inf", False):  # PyTorch would not have called step() or its hooks.
-            return self._step(cursor, closure)
-        if (scale := getattr(self, "grad_scale", None)) is not None:
-            self._gradients.unscale(float(scale))
-        return step_within_hooks(self._inner, partial(self._step, cursor), closure)
+        with self._looper.stepping():
+            if getattr(
+                self, "found_inf", False
+            ):  # PyTorch would call neither step() nor its hooks.
+                return self._step(cursor, closure)
+            if (scale := getattr(self, "grad_scale", None)) is not None:
+                self._gradients.unscale(float(scale))
+            return step_within_hooks(self._inner, partial(self._step, cursor), closure)
 
     step.hooked = True  # type: ignore[attr-defined]  # The wrapped optimizers run all hooks, once.
 
@@ -255,6 +280,7 @@ class Optimizer(torch.optim.Optimizer):
 
     def refresh(self, timeout: float | None = None) -> None:
         """Loads the job's latest parameters into the model, also after the worker has left."""
+        _held.end(self.worker)
         self._skipped.accept()
         self._edits.refresh(timeout)
 
@@ -264,6 +290,7 @@ class Optimizer(torch.optim.Optimizer):
 
         If `averaged`, the model has the moving average until the block ends.
         """
+        _held.end(self.worker)
         with self._edits.frozen(timeout, bool(averaged)), self.worker.paused(timeout):
             self._keep_up_with_epochs()
             yield
@@ -271,6 +298,7 @@ class Optimizer(torch.optim.Optimizer):
 
     def editing(self) -> AbstractContextManager[None]:
         """What the block changes in the weights and buffers is written to the job when it ends."""
+        _held.end(self.worker)
         self._skipped.refuse()
         return self._edits.editing()
 
@@ -287,6 +315,7 @@ class Optimizer(torch.optim.Optimizer):
     def _run(
         self, loop: paceline.Loop[Any], batches: Any, in_parts: bool, timeout: float | None
     ) -> Iterator[Any]:
+        _held.end(self.worker)
         role = sampler_role(batches)
         name = (getattr(batches, role) if role else batches).name if loop.shared else None
         has_place = loop.shared or self.worker._bookmark.is_used
@@ -294,7 +323,7 @@ class Optimizer(torch.optim.Optimizer):
             name, None if has_place else _length_of(batches), isinstance(batches, paceline.FilePass)
         )
         with self._edits.looping():
-            yield from self._looper.run(loop, in_parts, timeout)
+            yield from self._looper.run(loop, name, in_parts, timeout)
         self._keep_up_with_epochs()
         if loop.shared and self.worker.came_late and not self._schedules.in_epochs:
             self._skipped.note(f"pass '{name}'")
@@ -305,7 +334,7 @@ class Optimizer(torch.optim.Optimizer):
         self._require_usable()
         self._skipped.lift()
         self._follow_groups()
-        self._edits.before_loop()
+        self._edits.before_loop(pass_name, over_files)
         self._expiry.scan()
         self._groups.show_job_rates(self.worker.tables())
         self._schedules.begin_loop(pass_name, own_length, over_files)
@@ -316,7 +345,7 @@ class Optimizer(torch.optim.Optimizer):
         if rolled_back_at != self._rolled_back_at:
             require_same_model(self._inventory, self.worker, self._observer, timeout)
             self._rolled_back_at = rolled_back_at
-            self._mirror.refresh(timeout)  # Steps read only what is being trained.
+            self._edits.after_rollback(timeout)
         self._edits.before_step()
         self._skipped.accept()
         self._gradients.clear_pushed()
@@ -328,7 +357,7 @@ class Optimizer(torch.optim.Optimizer):
             self._gradients.watch(self._clip_watch)
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
-        self._edits.after_loop(timeout)
+        self._edits.after_loop(finished, timeout)
         ends_early = not finished or self.worker.stopped
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
@@ -346,6 +375,7 @@ class Optimizer(torch.optim.Optimizer):
                 each.state = self._remote_state
         if self.worker.live_workers > 1:
             self._gradients.refuse_clipping(self._clip_watch)
+        self._looper.before_push()
         self._push(cursor)
         return result
 
