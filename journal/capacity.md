@@ -50,7 +50,7 @@ A first expiry may pass the limit by a sixteenth. A strict limit would deny a fu
 Rows aged only in clocks that trained, and a full shard refuses every step with a new key. Evicting the oldest rows early would free it at once, but
 would turn `expire_after` into a hint. So refused steps age rows as if they had trained. Two guards keep that from costing rows for nothing. The primary says
 whether expiry could make the room at all. And a clock passes only when one worker is refused twice, so a fleet of 800 ages rows no faster than one worker.
-A worker that dies of each refusal and returns under a new name never ages them.
+Nor need it [keep its name](bugs/full_shard_ignores_new_names.md).
 
 ## Changing an expiry
 

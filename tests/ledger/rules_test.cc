@@ -41,6 +41,31 @@ TEST_F(Rules, AClockAgesRowsOnceThoughALaterOneWasSavedFirst) {
   for (int clock = 0; clock < 5; ++clock) EXPECT_EQ(Train("b"), 4);
 }
 
+TEST_F(Rules, AClockAgesRowsOnceHoweverLateItIsSaved) {
+  Begin(kAsync, {"idle", "a", "b"});
+  for (int i = 0; i < 200; ++i) Idle("idle");
+  EXPECT_EQ(Train("idle"), 0);
+  for (int pair = 1; pair <= 100; ++pair) {
+    Idle("a");
+    EXPECT_EQ(Train("a"), pair);
+  }
+  for (int pair = 1; pair <= 100; ++pair) {
+    EXPECT_EQ(Train("b"), 100 + pair);
+    EXPECT_EQ(Train("b"), 100 + pair);
+  }
+  EXPECT_THAT(state().untrained_clocks(), testing::IsEmpty());
+}
+
+TEST_F(Rules, ClocksThatAnOldLogOvertookAgeRowsOnceTheyAreSaved) {
+  rules_ = kRulesWithLateClocks;
+  Begin(kAsync, {"skipper", "a"});
+  Step("skipper", 3);
+  Commit();
+  EXPECT_EQ(Train("skipper"), 1);
+  rules_ = kRules;
+  for (const Clock aged : {1, 2, 3, 3, 4}) EXPECT_EQ(Train("a"), aged);
+}
+
 TEST_F(Rules, InAnOldLogAnOvertakenClockAgesNoRows) {
   rules_ = kRulesWithTerms;
   Begin(kAsync, {"skipper", "a"});

@@ -130,9 +130,29 @@ TEST_F(TableChanges, ARollbackThatCannotFitIsRefusedBeforeItChangesAnything) {
   EXPECT_FALSE(ledger_.restoring());
 }
 
-class FullShard : public LedgerTest {};
+class FullShard : public LedgerTest, public testing::WithParamInterface<uint32_t> {};
 
-TEST_F(FullShard, AgesRowsByOneClockForEachStepOfTheWholeFleet) {
+using FullShardOfNewcomers = LedgerTest;
+
+TEST_F(FullShardOfNewcomers, AgesRowsAlikeIfWorkersReturnUnderNewNames) {
+  Begin(kAsync, {"a0", "b0", "c0"});
+  const Clock before = ledger_.TrainingClock();
+  for (int step = 0; step < 10; ++step) {
+    for (const std::string name : {"a", "b", "c"}) {
+      Depart(name + std::to_string(step));
+      next_.mutable_departures(0)->set_crowded_out(true);
+      Commit();
+      Join(name + std::to_string(step + 1));
+      Commit();
+    }
+    EXPECT_EQ(ledger_.TrainingClock(), before + step);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Rules, FullShard, testing::Values(kRulesWithLateClocks, kRules));
+
+TEST_P(FullShard, AgesRowsByOneClockForEachStepOfTheWholeFleet) {
+  rules_ = GetParam();
   Begin(kAsync, {"a", "b", "c"});
   const Clock before = ledger_.TrainingClock();
   for (int step = 0; step < 10; ++step) {

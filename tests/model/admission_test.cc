@@ -103,13 +103,28 @@ TEST(Admission, KeepsItsCountsWhenTheOptionsChange) {
   EXPECT_THAT(model.Read(spec, {3}), ElementsAre(1));
 }
 
-TEST(Admission, MillionsOfKeysTakeBoundedMemoryAndNoneIsLate) {
+TEST(Admission, IsExactForMillionsOfKeys) {
+  const auto spec = Admitting(2);
+  ShardedModel spread(2, {spec});
+  Round(spread, spec, KeysBelow(2 * KeyCounts::kMostExactKeys + 100'000));
+  ShardedModel model(1, {spec});
+  model.Restore(spread.Freeze());
+  Keys fresh = KeysBelow(100'000);
+  for (uint64_t& key : fresh) key = ~key;
+  Round(model, spec, fresh);
+  EXPECT_EQ(model.rows(), 0);
+  Round(model, spec, fresh);
+  EXPECT_EQ(model.rows(), fresh.size());
+}
+
+TEST(Admission, InAnOldLogMillionsOfKeysTakeBoundedMemoryAndNoneIsLate) {
   const auto spec = Admitting(3);
   ShardedModel model(1, {spec});
   const Keys all = KeysBelow(2 * KeyCounts::kMostExactKeys);
   Keys twice;  // From before and after the counts become a sketch.
   for (size_t key = 0; key < all.size(); key += 1000) twice.push_back(key);
-  Round(model, spec, all);
+  Step(model, spec, all);
+  model.Commit({.share = 1, .sketches_counts = true});
   const std::vector<ShardImage> early = model.Freeze();
   Round(model, spec, twice);
   EXPECT_LT(model.rows(), all.size() / 1000);

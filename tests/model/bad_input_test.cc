@@ -38,7 +38,7 @@ TEST(BadInput, SlicesThatDisagreeOnAShapeAreNotSummed) {
 TEST(BadInput, ANonFiniteValueIsFoundAtEveryPlace) {
   for (const uint32_t dim : {1, 3, 4, 7, 16, 17, 37, 64}) {
     for (size_t at = 0; at < size_t{2} * dim; ++at) {
-      Floats values(size_t{2} * dim, std::numeric_limits<float>::max());
+      Floats values(size_t{2} * dim, 1e31F);  // The most that they take.
       values[at] = NAN;
       EXPECT_THAT(Splitting(SparseSpec("t", dim), {1, 2}, values), Refuses("not finite"));
       EXPECT_THAT(Splitting(DenseSpec("t", values.size()), {}, values), Refuses("not finite"));

@@ -18,6 +18,8 @@ class Bf16 : public testing::Test {
   Bf16() {
     lossy_.set_name("lossy");
     lossy_.set_dim(1);
+    lossy_.mutable_optimizer()->set_kind(pb::Optimizer::SGD);
+    lossy_.mutable_optimizer()->set_clip(1);  // So it takes any finite value.
     exact_.set_name("exact");
     exact_.set_size(1);
   }

@@ -126,8 +126,7 @@ void ExpectFiniteAfterExtremes(const pb::TableSpec& spec) {
   constexpr float kMax = std::numeric_limits<float>::max();
   const Floats extremes = {kMax, -kMax, 0, 1e-45F, 1e-30F, 1, 1e20F};
   const Keys keys = spec.dim() == 0 ? Keys{} : Keys{1};
-  pb::TableSpec unguarded = spec;  // A client would refuse these, but old logs may hold them.
-  unguarded.clear_optimizer();
+  const pb::TableSpec unguarded = TakingAnyFiniteValue(spec);
   std::mt19937_64 random(1);
   ShardedModel model(1, {spec});
   for (int round = 0; round < 30; ++round) {

@@ -40,6 +40,14 @@ inline pb::TableSpec DenseSpec(const std::string& name, uint64_t size) {
 }
 
 // With every option of that optimizer set, and random starting weights.
+// For pushes that a client would refuse, but that old logs may hold.
+inline pb::TableSpec TakingAnyFiniteValue(pb::TableSpec spec) {
+  spec.clear_optimizer();
+  spec.mutable_optimizer()->set_kind(pb::Optimizer::SGD);
+  spec.mutable_optimizer()->set_clip(1);
+  return spec;
+}
+
 inline pb::TableSpec Trained(pb::TableSpec spec, pb::Optimizer::Kind kind) {
   spec.mutable_init()->set_kind(pb::Initializer::NORMAL);
   spec.mutable_init()->set_scale(0.5);

@@ -191,15 +191,23 @@ TEST(Overflow, TenMillionValuesAtTheLimitLeaveRoomInTheState) {
   }
 }
 
-TEST(Overflow, AClipOrAnAdditiveTableTakesAnyFiniteValue) {
+TEST(Overflow, AClipTakesAnyFiniteValue) {
   const auto clipped = With(DenseSpec("c", 1), MakeOptimizer("Adagrad", {{"lr", 1}, {"clip", 2}}));
-  const auto added = DenseSpec("a", 1);
-  ShardedModel model(1, {clipped, added});
-  for (int i = 0; i < 2; ++i)
-    model.Push({{&clipped, {}, Floats{kMax}}, {&added, {}, Floats{kMax}}});
+  ShardedModel model(1, {clipped});
+  for (int i = 0; i < 2; ++i) model.Push({{&clipped, {}, Floats{kMax}}});
   model.Commit();
   EXPECT_THAT(model.Read(clipped), Each(FloatEq(-1)));
-  EXPECT_THAT(model.Read(added), Each(kMax));
+}
+
+TEST(Overflow, APushThatCouldOverflowASumOrAMeanIsRefused) {
+  for (const char* rule : {"Add", "Mean"}) {
+    const auto spec = With(DenseSpec("t", 1), MakeOptimizer(rule, {}));
+    ShardedModel model(1, {spec});
+    EXPECT_THAT([&] { model.Push({{&spec, {}, Floats{2e38F}}}); }, Refuses("overflow the sum"));
+    for (int i = 0; i < 2; ++i) model.Push({{&spec, {}, Floats{1e31F}}});
+    model.Commit();
+    EXPECT_THAT(model.Read(spec), Each(2e31F));
+  }
 }
 
 TEST(Overflow, TheRateCountsToo) {
@@ -216,7 +224,7 @@ TEST(Overflow, TheRateCountsToo) {
 
 TEST(Overflow, NothingThatAnOldLogHoldsMakesStateInfinite) {
   const Floats extremes = {kMax, -kMax, 0, 1e-45F, 1e-30F, 1, 1e20F};
-  const auto unguarded = SparseSpec("t", 37);
+  const auto unguarded = TakingAnyFiniteValue(SparseSpec("t", 37));
   for (const pb::Optimizer& optimizer : WithEveryState()) {
     std::mt19937_64 random(1);
     ShardedModel model(1, {With(unguarded, optimizer)});

@@ -21,11 +21,11 @@ void Footprint::Add(const Section& section) {
       ++keys.by_shard[ShardOfKey(section.table, key, shards_)];
       continue;
     }
-    // One block makes a whole sketch, which is what countless keys take.
+    // One block makes a whole sketch, which takes in any other counts.
     const auto places = std::bit_cast<PlaceRange>(key);
     for (uint32_t shard = ShardOfPlace(places.first, shards_);
          shard <= ShardOfPlace(places.last, shards_); ++shard) {
-      keys.by_shard[shard] = CountSketch::kBytes;
+      keys.sketched_shards.insert(shard);
     }
   }
 }
@@ -33,9 +33,10 @@ void Footprint::Add(const Section& section) {
 uint64_t Footprint::OnFullestShard() const {
   std::vector<uint64_t> bytes(shards_, dense_bytes_ / shards_);
   for (const auto& [name, keys] : keys_) {
-    const uint64_t most = std::get<bool>(name) ? CountSketch::kBytes : UINT64_MAX;
     for (uint32_t shard = 0; shard < shards_; ++shard) {
-      bytes[shard] += std::min<uint64_t>(RowMap::BytesFor(keys.by_shard[shard], keys.width), most);
+      bytes[shard] += keys.sketched_shards.contains(shard)
+                          ? CountSketch::kBytes
+                          : RowMap::BytesFor(keys.by_shard[shard], keys.width);
     }
   }
   return std::ranges::max(bytes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -20,6 +21,7 @@ class Footprint {
   struct Keys {
     uint32_t width = 0;
     std::vector<uint64_t> by_shard;
+    std::set<uint32_t> sketched_shards;
   };
 
   uint32_t shards_;

@@ -26,7 +26,10 @@ void KeyCounts::Raise(uint64_t key, uint8_t count) {
   exact_->Unshare({&slot, 1}, RunInTurn);
   float& stored = *exact_->Row(slot & ~kFresh);
   stored = (slot & kFresh) != 0 ? count : std::max(CountIn(stored), count);
-  if (exact_->size() > kMostExactKeys) MakeSketch();
+}
+
+void KeyCounts::SketchIfLarge() {
+  if (exact_ && exact_->size() > kMostExactKeys) MakeSketch();
 }
 
 void KeyCounts::Forget(uint64_t key) {

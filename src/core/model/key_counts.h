@@ -10,7 +10,7 @@
 
 namespace paceline {
 
-// Small counts by key, in bounded memory. They are exact until they would outgrow a sketch.
+// Small counts by key. They are exact, unless a release up to 0.3.0 has made a sketch of them.
 class KeyCounts {
  public:
   static constexpr size_t kMostExactKeys = 1'500'000;
@@ -20,6 +20,8 @@ class KeyCounts {
   uint8_t Get(uint64_t key) const;
   // To at least `count`.
   void Raise(uint64_t key, uint8_t count);
+  // Past `kMostExactKeys`, as the logs of those releases expect.
+  void SketchIfLarge();
   // A sketch cannot forget.
   void Forget(uint64_t key);
 

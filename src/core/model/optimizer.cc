@@ -195,7 +195,7 @@ void CheckTuning(const pb::TableSpec& spec, double lr, std::optional<double> mom
 }
 
 float PushLimit(const pb::Optimizer& optimizer, double lr) {
-  if (!Learns(optimizer)) return kMaxFloat;
+  if (!Learns(optimizer)) return ToFloat(kMaxPlainStep);
   const double limit = FindDefinition(optimizer)->squares_gradients
                            ? kMaxSquaredGradient
                            : kMaxPlainStep / std::max(lr, 1.0);

@@ -160,7 +160,9 @@ Chores Shard::Apply(const Payload& delta, const RoundScale& scale) {
     const bool of_rows = scale.caps_shares && table.spec().dim() != 0;
     const double share = of_rows ? std::min(round.share, 1.0) : round.share;
     job.fingerprint = table.Apply(
-        job.sections, {PrepareUpdate(round), share, clock_before, clock_, &round}, parallel);
+        job.sections,
+        {PrepareUpdate(round), share, clock_before, clock_, &round, scale.sketches_counts},
+        parallel);
   });
   Chores chores;
   for (const Job& job : jobs) {
@@ -239,6 +241,13 @@ void Shard::Assign(const Payload& slice) {
 }
 
 void Shard::Assign(const Section& section) { digest_ = Mix(digest_ + Overwrite({&section, 1})); }
+
+void Shard::SketchLargeCounts() {
+  for (auto& [id, entry] : tables_) {
+    entry.table->SketchLargeCounts();
+    bytes_ += entry.table->bytes() - std::exchange(entry.bytes, entry.table->bytes());
+  }
+}
 
 void Shard::Amend(const Payload& slice, const std::set<TableId>& added) {
   for (Section section : DecodeSlice(slice)) {

@@ -53,6 +53,9 @@ class Shard {
   // The same, but for the weights of these tables it adds to what they are. No optimizer runs.
   void Amend(const Payload& slice, const std::set<TableId>& added);
 
+  // Ends an Alter or Assign of a round up to release 0.3.0.
+  void SketchLargeCounts();
+
   // Answers a ReadPlan's query. Throws InvalidArgument if it is malformed or names no known table.
   // A `version` must be pinned.
   Payload Read(const Payload& query, std::optional<uint64_t> version = std::nullopt) const;

@@ -42,12 +42,15 @@ void CheckLength(const TableRows& rows) {
     what = rows.keys.empty()
                ? fmt::format("the value {} at index {}", *bad, at)
                : fmt::format("the value {} for key {}", *bad, rows.keys[at / rows.spec->dim()]);
-    what += !std::isfinite(*bad)
-                ? " is not finite"
-                : fmt::format(
-                      " could overflow the optimizer and ruin the weight for good. Keep gradients "
-                      "within {:g}, or give the optimizer a clip",
-                      limit);
+    what +=
+        !std::isfinite(*bad) ? " is not finite"
+        : !Learns(rows.spec->optimizer())
+            ? fmt::format(" could overflow the sum. Keep pushes within {:g}, or assign the value",
+                          limit)
+            : fmt::format(
+                  " could overflow the optimizer and ruin the weight for good. Keep gradients "
+                  "within {:g}, or give the optimizer a clip",
+                  limit);
   }
   throw InvalidArgument(fmt::format("table '{}': {}", rows.spec->name(), what));
 }

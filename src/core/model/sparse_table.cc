@@ -123,6 +123,7 @@ uint64_t SparseTable::HoldBack(std::span<const Section> delta, std::span<Slot> s
       const auto repeated = repeats.find(key);
       const uint32_t steps = 1 + (repeated == repeats.end() ? 0 : repeated->second);
       if (admission_.Admit(key, steps, spec().min_count(), update.clock_after)) continue;
+      if (update.sketches_counts) SketchLargeCounts();
       slot = kHeldBack;
       fingerprint += Mix(key ^ id()) * steps;
     }

@@ -35,6 +35,7 @@ class SparseTable final : public StoredTable {
   std::unique_ptr<StoredTable> CopyFor(std::span<const uint64_t> keys,
                                        int64_t clock) const override;
   size_t rows() const override { return rows_.size(); }
+  void SketchLargeCounts() override { admission_.SketchLargeCounts(); }
   size_t bytes() const override { return rows_.bytes() + admission_.bytes(); }
   size_t expiring_bytes() const override;
   uint64_t expiry_changes() const override { return lifetime_.changes(); }

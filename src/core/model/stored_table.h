@@ -73,6 +73,7 @@ struct TableUpdate {
   int64_t clock_before = 0;
   int64_t clock_after = 0;
   const TableRound* round = nullptr;
+  bool sketches_counts = false;
 };
 
 // One shard's part of one table. The sections that it is given must fit its shape.
@@ -95,6 +96,8 @@ class StoredTable : public TableReader {
                          const Parallel& parallel) = 0;
   virtual uint64_t Assign(const Section& section, int64_t clock) = 0;
 
+  // What rounds up to release 0.3.0 did once very many keys awaited admission.
+  virtual void SketchLargeCounts() {}
   virtual void TakeChores(Chores& /*chores*/) {}
 
   // In how many clocks a sweep is worth its cost. None while no row can expire.

@@ -4,18 +4,22 @@ never held: 257 and 514 where the table has 256 and 512, and infinity where the 
 largest float. With --control the reads are not cached.
 """
 
+import numpy as np
+
 import paceline
 
 from verdict import CONTROL, conclude
+
+LARGEST = float(np.finfo(np.float32).max)
 
 
 def main(control):
     bad = False
     with paceline.local_cluster(1, replicas=1) as job, paceline.connect(job) as worker:
         observer = paceline.observe(job)
-        for table, value in (
-            (worker.sparse("narrow", 1, bf16=True), 257.0),
-            (worker.sparse("large", 1), 3e38),
+        for table, value, keys in (
+            (worker.sparse("narrow", 1, bf16=True), 257.0, [7]),
+            (worker.sparse("large", 1, init=paceline.Constant(LARGEST)), 1e31, [7] * 4),
         ):
             for pushes in range(3):
                 step = worker.begin()
@@ -26,7 +30,7 @@ def main(control):
                     f"seen {seen:g}"
                 )
                 bad |= seen != true
-                step.push({table: ([7], [value])}).wait()
+                step.push({table: (keys, [value] * len(keys))}).wait()
     return int(bad)
 
 

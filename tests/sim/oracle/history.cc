@@ -80,10 +80,10 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
   for (const double gradient : sum.contains(kWeights) ? sum.at(kWeights) : Cells{}) {
     squares.set_of_sums(squares.of_sums() + gradient * gradient);
   }
-  std::vector<std::string> crowded_out;
+  std::vector<MemberId> crowded_out;
   for (const pb::Departure& departure : manifest.departures()) {
     const pb::WorkerRecord* worker = ledger_.FindLive(departure.member());
-    if (departure.crowded_out() && worker != nullptr) crowded_out.push_back(worker->name());
+    if (departure.crowded_out() && worker != nullptr) crowded_out.push_back(worker->member());
   }
   const RoundEffect effect = ledger_.Apply(manifest, squares);
   state.model.CountTraining(trained);
@@ -97,16 +97,15 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
   state.model.Apply(sum, rate_by_examples / examples, clip);
 }
 
-// The ledger may have forgotten a worker, so it chooses. But it may let only one clock pass, and
-// only for a worker that was crowded out in this clock before.
-void History::AgeWhileFull(const std::vector<std::string>& crowded_out, ReferenceModel& model) {
-  const bool again = std::ranges::any_of(crowded_out, [&](const std::string& name) {
-    return crowded_out_at_.contains(name) && crowded_out_at_.at(name) >= model.now();
-  });
+// Only one clock may pass, and only for a worker that joined after another was crowded out in it.
+void History::AgeWhileFull(const std::vector<MemberId>& crowded_out, ReferenceModel& model) {
+  const auto first = last_member_when_crowded_.find(model.now());
+  const bool again =
+      first != last_member_when_crowded_.end() && std::ranges::max(crowded_out) > first->second;
   Require(ledger_.TrainingClock() <= model.now() + (again ? 1 : 0),
           "a full shard aged its rows from clock {} to {}", model.now(), ledger_.TrainingClock());
   model.AgeTo(ledger_.TrainingClock());
-  for (const std::string& name : crowded_out) crowded_out_at_[name] = model.now();
+  last_member_when_crowded_.try_emplace(model.now(), last_member_);
 }
 
 void History::SaveStep(const pb::Step& step, PushedStep& pushed, State& state) {

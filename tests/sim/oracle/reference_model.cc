@@ -62,11 +62,8 @@ double ReferenceModel::Clip(double squares, double share, const std::set<double>
 }
 
 void ReferenceModel::CountTraining(const std::set<int64_t>& clocks) {
-  constexpr int64_t kClocksRemembered = 64;
   for (const int64_t clock : clocks) {
-    if (!trained_.empty() && clock <= *trained_.rbegin() - kClocksRemembered) continue;
     if (trained_.insert(clock).second) ++trained_clocks_;
-    trained_.erase(trained_.begin(), trained_.upper_bound(*trained_.rbegin() - kClocksRemembered));
   }
 }
 

@@ -48,7 +48,7 @@ class ReferenceModel {
   void Expire(Table& table);
 
   std::map<std::string, Table> tables_;
-  std::set<int64_t> trained_;  // The latest clocks.
+  std::set<int64_t> trained_;
   int64_t trained_clocks_ = 0;
   size_t expired_rows_ = 0;
   std::vector<std::pair<double, double>> clipped_rounds_;  // Squares and share, the newest first.

@@ -123,6 +123,8 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   ApplyCommands(manifest, effect);
   MeasureClocks();
   AdvanceHorizon(manifest.start());
+  effect.sketches_counts =
+      state_.rules() < kRulesWithExactCounts && (effect.altered || !effect.uploads.empty());
   if (UnderFirstRules()) return effect;
   NoteTablesChangedBy(effect);
   ExpirePins(*state_.mutable_pins(), unix_millis_);
@@ -154,12 +156,41 @@ void Ledger::CountTraining(const pb::Manifest& manifest) {
   if (UnderFirstRules()) {
     return state_.set_highest_trained_clock(state_.highest_clock());
   }
-  constexpr Clock kRemembered = 64;
-  const auto bit = [](Clock below) { return below < kRemembered ? uint64_t{1} << below : 0; };
   std::set<Clock> trained;
   for (const pb::Step& step : manifest.steps()) {
     if (WeightOf(step, state_.shards()) > 0) trained.insert(step.clock());
   }
+  if (state_.rules() < kRulesWithExactAges) return CountTrainingAsBefore(trained);
+  Ranges& untrained = *state_.mutable_untrained_clocks();
+  const auto note_untrained = [&](Clock begin, Clock end) {
+    untrained.Add()->set_begin(begin);
+    untrained.rbegin()->set_end(end);
+  };
+  for (uint64_t bits = state_.overtaken_clocks(); bits != 0; bits ^= std::bit_floor(bits)) {
+    const Clock clock =
+        state_.highest_trained_clock() - static_cast<Clock>(std::bit_width(bits) - 1);
+    note_untrained(clock, clock + 1);
+  }
+  state_.clear_overtaken_clocks();
+  for (const Clock clock : trained) {
+    const Clock next = state_.highest_trained_clock() + 1;
+    if (clock >= next) {
+      if (clock > next) note_untrained(next, clock);
+      state_.set_highest_trained_clock(clock);
+      state_.set_idle_clocks(state_.idle_clocks() + clock - next);
+    } else if (RemoveItem(untrained, clock)) {
+      state_.set_idle_clocks(state_.idle_clocks() - 1);
+    }
+  }
+  const auto may_yet_train = [&](const pb::Range& range) {
+    return static_cast<Clock>(range.end()) > state_.minimum();
+  };
+  untrained.erase(untrained.begin(), std::ranges::find_if(untrained, may_yet_train));
+}
+
+void Ledger::CountTrainingAsBefore(const std::set<Clock>& trained) {
+  constexpr Clock kRemembered = 64;
+  const auto bit = [](Clock below) { return below < kRemembered ? uint64_t{1} << below : 0; };
   uint64_t overtaken = state_.overtaken_clocks();
   for (const Clock clock : trained) {
     const Clock ahead = clock - state_.highest_trained_clock();
@@ -188,7 +219,7 @@ void Ledger::Depart(const pb::Departure& departure) {
   worker.clear_active_progress();
   worker.clear_active_millis();
   if (!UnderFirstRules()) worker.set_gone_version(version());
-  MarkSlow(*worker.mutable_share(), departure.slow_items());
+  MarkSlow(*worker.mutable_share(), departure.slow_items(), departure.lost_retries());
   LeavePass(worker);
   if (!HasGone(worker)) {
     parked_.insert(std::ranges::lower_bound(parked_, id, {}, &Member::id), member);

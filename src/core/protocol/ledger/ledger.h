@@ -54,6 +54,7 @@ struct RoundEffect {
   std::vector<size_t> uploads;                        // The commands whose uploads count.
   std::map<size_t, std::set<TableId>> added;          // By command: tables that it adds to.
   bool checkpoint = false;
+  bool sketches_counts = false;  // As in RoundScale, after the rest.
 };
 
 // The job's control state at one version: a pure function of the committed rounds.
@@ -122,6 +123,7 @@ class Ledger {
   bool UnderFirstRules() const { return state_.rules() == kFirstRules; }
   void ApplySteps(const pb::Manifest& manifest);
   void CountTraining(const pb::Manifest& manifest);
+  void CountTrainingAsBefore(const std::set<Clock>& trained);
   void ApplyJoins(const pb::Manifest& manifest);
   int AddWorker(pb::WorkerRecord worker);
   void Depart(const pb::Departure& departure);

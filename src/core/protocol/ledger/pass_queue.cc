@@ -21,7 +21,8 @@ uint64_t DropItems(Ranges& ranges, uint64_t count) {
 
 void AppendRange(Ranges& ranges, const pb::Range& range) {
   if (!ranges.empty() && ranges.rbegin()->end() == range.begin() &&
-      ranges.rbegin()->slow() == range.slow()) {
+      ranges.rbegin()->slow() == range.slow() &&
+      ranges.rbegin()->lost_retries() == range.lost_retries()) {
     ranges.rbegin()->set_end(range.end());
   } else {
     *ranges.Add() = range;
@@ -46,9 +47,8 @@ std::vector<pb::Range> PeekItems(const Ranges& ranges, uint64_t skip, uint64_t c
     skip -= skipped;
     count -= taken;
     if (taken == 0) continue;
-    items.emplace_back().set_begin(range.begin() + skipped);
+    items.emplace_back(range).set_begin(range.begin() + skipped);
     items.back().set_end(range.begin() + skipped + taken);
-    items.back().set_slow(range.slow());
   }
   return items;
 }
@@ -64,11 +64,28 @@ void MergeRanges(Ranges& ranges) {
   ranges = std::move(merged);
 }
 
-void MarkSlow(Ranges& share, uint64_t count) {
+bool RemoveItem(Ranges& sorted, uint64_t item) {
+  const auto found = std::ranges::upper_bound(sorted, item, {}, &pb::Range::end);
+  if (found == sorted.end() || found->begin() > item) return false;
+  const auto index = found - sorted.begin();
+  if (item + 1 < found->end()) {
+    pb::Range rest = *found;
+    rest.set_begin(item + 1);
+    sorted.Add(std::move(rest));
+    std::rotate(sorted.pointer_begin() + index + 1, sorted.pointer_end() - 1, sorted.pointer_end());
+  }
+  const auto front = sorted.begin() + index;
+  front->set_end(item);
+  if (front->begin() == item) sorted.erase(front);
+  return true;
+}
+
+void MarkSlow(Ranges& share, uint64_t count, uint32_t lost_retries) {
   if (count == 0) return;
   Ranges marked;
   for (pb::Range range : PeekItems(share, 0, count)) {
     range.set_slow(true);
+    range.set_lost_retries(std::max(range.lost_retries(), lost_retries));
     AppendRange(marked, range);
   }
   for (const pb::Range& range : PeekItems(share, count, UINT64_MAX)) AppendRange(marked, range);

@@ -17,8 +17,10 @@ std::vector<pb::Range> PeekItems(const Ranges& ranges, uint64_t skip, uint64_t c
 void SortRanges(Ranges& ranges);
 // Joins those that touch.
 void MergeRanges(Ranges& ranges);
+// False if no range has it.
+bool RemoveItem(Ranges& sorted, uint64_t item);
 // Flags the first `count` items.
-void MarkSlow(Ranges& share, uint64_t count);
+void MarkSlow(Ranges& share, uint64_t count, uint32_t lost_retries);
 void SaveItems(pb::PassRecord& pass, Ranges& share, uint64_t count);
 void ReturnShare(pb::PassRecord& pass, Ranges& share);
 // Claims whole chunks, which shrink as the queue empties so that `workers` end together. The share

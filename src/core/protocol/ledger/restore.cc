@@ -180,6 +180,7 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
   state_.set_progress(saved.progress());
   state_.set_examples(saved.examples());
   *state_.mutable_forebears() = saved.forebears();
+  state_.clear_crowding();
   state_.clear_clipping();
   if (saved.has_clipping()) *state_.mutable_clipping() = saved.clipping();
 

@@ -17,6 +17,11 @@ constexpr uint32_t kRulesWithFileHistory = 4;
 // A clock's weight leaves idle workers out, and a long round gives no table or row more clocks than
 // pushed to it.
 constexpr uint32_t kRulesWithCappedShares = 4;
+// A clock ages rows however late it is saved, and a full shard ages them whatever its workers'
+// names.
+constexpr uint32_t kRulesWithExactAges = 4;
+// Admission counts any number of keys exactly.
+constexpr uint32_t kRulesWithExactCounts = 4;
 constexpr uint32_t kRules = 4;
 
 }  // namespace paceline

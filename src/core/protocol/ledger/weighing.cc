@@ -165,6 +165,7 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
 
   RoundScale scale{.tables = ScaleTables(state, steps), .clock = ledger.TrainingClock()};
   scale.caps_shares = state.rules() >= kRulesWithCappedShares;
+  scale.sketches_counts = state.rules() < kRulesWithExactCounts;
   if (total == 0) return scale;
   const bool lockstep = manifest.steps(0).bound() == kLockstep;
   const double clock_weight = lockstep ? total : WeightOfClock(ledger, live + absent / total);

@@ -78,6 +78,7 @@ void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger
       const auto added = effect.added.find(command);
       added == effect.added.end() ? shard_->Assign(upload) : shard_->Amend(upload, added->second);
     }
+    if (effect.sketches_counts) shard_->SketchLargeCounts();
   });
 }
 
