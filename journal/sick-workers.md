@@ -55,4 +55,4 @@ pace is against a run with no fault.
 | Frozen | 0.2 s | 99% |
 | Cut from a primary | 0.4 s | 99% |
 
-The loader now costs 0.2 s. A worker that slows down by degrees is still waited for, as the bound says.
+The loader now costs 0.2 s. A worker that slows down by degrees is still waited for, as the bound says, up to `stuck_timeout` a step.

@@ -203,7 +203,7 @@ class PACELINE_API Step {
   void set_aside(Range items, const std::string& cause, uint64_t damaged = 0);
   // Puts up to `count` more of the pass's items on offer, for a step that accumulates batches.
   void extend(uint64_t count, Timeout timeout = {});
-  // Says that this step redoes a dropped one, so that the fleet waits for it however slow it is.
+  // Says that this step redoes a dropped one, so that the fleet waits longer for it.
   void mark_retry();
   // Says that the loop ends with this step. If it is not pushed yet, the worker may be parked all
   // the same, and a push after that is dropped. Destroying an unpushed step does this too.

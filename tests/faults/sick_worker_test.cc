@@ -23,9 +23,11 @@ TEST_F(SickWorker, CutFromAWholeShardIsKeptOutUntilTheLinkIsBack) {
   Start();
   const std::string primary = cluster().Primary(1);
   Side shard;
+  std::vector<std::string> names;
   const auto nodes = cluster().job().ShardNodes();
   for (const pb::Node& replica : nodes[1]) {
     shard.listeners.push_back(replica.address());
+    names.push_back(replica.name());
   }
   const std::string cut =
       Cut({.dialers = {fleet().ProcessOf(0).pid()}}, shard, CutDirection::kBoth);
@@ -36,6 +38,7 @@ TEST_F(SickWorker, CutFromAWholeShardIsKeptOutUntilTheLinkIsBack) {
   EXPECT_EQ(status.state(), pb::WorkerRecord::DEAD);
   EXPECT_EQ(status.next_clock(), stopped_at);
   EXPECT_THAT(status.cut_from(), testing::Contains(primary));
+  EXPECT_THAT(status.cut_from(), testing::IsSubsetOf(names));
   EXPECT_EQ(cluster().Primary(1), primary);
 
   Heal(cut);

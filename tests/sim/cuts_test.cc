@@ -128,6 +128,59 @@ TEST_F(Cuts, ThatComeAgainAndAgainAreEachFoundAsSoon) {
   EXPECT_EQ(deaths(), 0);
 }
 
+TEST_F(Cuts, LeaveAWorkerTimeToAskAroundEachShard) {
+  plan_.bound = kAsync;
+  plan_.habits = {.step_time = 200ms, .read_percent = 0};
+  plan_.settings.set_window(16);
+  Start(8);
+  int silent_shards = 0;
+  job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
+    if (&from == &worker(0) && message.envelope.has_client_beat()) {
+      silent_shards = message.envelope.client_beat().silent_shards_size();
+    }
+    return Network::Verdict::kPass;
+  });
+  job_->network().CutLink(worker(0), job_->Primary(0));
+  Await("a complaint", [&] { return silent_shards == 1; });
+  RunFor(750ms);
+  for (size_t slot = 0; slot < 3; ++slot)
+    job_->network().CutLink(worker(0), job_->replica(1, slot));
+  Await("another", [&] { return silent_shards == 2; });
+  Await("the first one's end", [&] { return silent_shards == 1; });
+  const auto is_cut_off = [&] {
+    return std::ranges::any_of(job_->ActiveCoordinator().Status().workers(),
+                               [](const auto& each) { return !each.cut_from().empty(); });
+  };
+  RunFor(50ms);
+  EXPECT_FALSE(is_cut_off());
+  Await("a verdict", is_cut_off, 1s);
+  Deliver();
+}
+
+TEST_F(Cuts, DoNotKeepTheLimitOfAReplicaThatMissedAChangeOfMemory) {
+  plan_.capacity_bytes = 1 << 20;
+  Start(2);
+  const auto limit = [&] {
+    uint64_t bytes = 0;
+    job_->network().set_filter([&](const Process&, const Process&, const Message& message) {
+      const pb::Directive& directive = message.envelope.directive();
+      if (directive.stamp() != 0 && directive.shard() == 0) bytes = directive.capacity().memory();
+      return Network::Verdict::kPass;
+    });
+    RunFor(2s);
+    Deliver();
+    return bytes;
+  };
+  pb::Capacity less;
+  less.set_memory(1 << 19);
+  job_->Backup(0, 1).set_capacity(less);
+  RunFor(1s);
+  job_->Backup(0, 1).Pause();
+  EXPECT_EQ(limit(), 1 << 19);
+  job_->SetCapacity(1 << 21);
+  EXPECT_EQ(limit(), 1 << 21);
+}
+
 TEST_F(Cuts, FromEveryPrimaryAWorkerCouldHaveMoveNone) {
   plan_.habits.read_percent = 0;
   Start(4);

@@ -123,6 +123,52 @@ TEST_F(ServerLinks, ThatAreFullMayStallAPrimarysGreetingsAndThenItsBeats) {
   ExpectNoFalseAlarm();
 }
 
+TEST_F(ServerLinks, ThatAreFullMayStallAPrimarysBeatsAndThenItsPulsesTwice) {
+  Start(3);
+  job_->network().set_weather({.latency = 10ms});
+  RunFor(2s);
+  Quiesce();
+  const Process* primary = &job_->Primary(0);
+  const Duration pulses_stall = world_.now() + 600ms;
+  job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
+    const bool lost = !message.envelope.has_pulse() || world_.now() > pulses_stall;
+    return &from == primary && lost ? Verdict::kDrop : Verdict::kPass;
+  });
+  RunFor(1100ms);
+  Deliver();
+  RunFor(1s);
+  ExpectNoFalseAlarm();
+}
+
+TEST_F(ServerLinks, ANewPrimaryMayHearNothingButTheSlicesThatAreSentAgain) {
+  plan_.shards = 1;
+  plan_.bound = kAsync;
+  plan_.habits.read_percent = 0;
+  plan_.settings.set_window(2);
+  Start(8);
+  job_->network().set_weather({.latency = 10ms});
+  RunFor(2s);
+  job_->Primary(0).Pause();
+  LimitReplicas({.bytes_per_second = 3000, .queue = 10ms});
+  RunFor(1s);
+  EXPECT_GT(SavedIn(10s), 8);
+  EXPECT_EQ(world_.counted("primary changed"), 1);
+  EXPECT_EQ(world_.counted("coordinator changed"), 0);
+}
+
+TEST_F(ServerLinks, APrimaryIsReachedThroughWhicheverPeerItHears) {
+  Start(3);
+  const uint64_t whole = SavedIn(10s);
+  const Process& primary = job_->Primary(0);
+  job_->network().Cut(job_->ActiveCoordinator(), primary);
+  for (const size_t offset : {1, 2}) {
+    job_->network().Cut(job_->Backup(0, offset), primary);
+    EXPECT_GE(SavedIn(10s), whole * 9 / 10);
+    job_->network().Mend(job_->Backup(0, offset), primary);
+  }
+  ExpectNoFalseAlarm();
+}
+
 TEST_F(ServerLinks, APrimaryThatIsShortOfMemoryIsNotTimedAgainstOneThatIsNot) {
   plan_.limits.staging_bytes = 2000;
   Start(4);

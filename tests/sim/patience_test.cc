@@ -122,6 +122,27 @@ TEST_F(OwnTime, ASilenceOnFullLinksGetsTheGraceWhateverTheLastBeatSaid) {
   EXPECT_EQ(deaths(), 0) << Events();
 }
 
+TEST_F(OwnTime, AnUploadOnFullLinksMayCostThreeBeatsRunning) {
+  plan_.bound = kLockstep;
+  plan_.habits.read_percent = 0;
+  Start(3);
+  job_->network().set_weather({.latency = 30ms});
+  RunFor(3s);
+  bool uploads = false;
+  job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
+    if (&from != &worker(0)) return Network::Verdict::kPass;
+    if (uploads || message.envelope.has_stage()) return Network::Verdict::kDrop;
+    const pb::ClientBeat& beat = message.envelope.client_beat();
+    uploads = beat.transferring() && beat.worker().staging();
+    return Network::Verdict::kPass;
+  });
+  Await("an upload", [&] { return uploads; });
+  RunFor(1400ms);
+  Deliver();
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 0) << Events();
+}
+
 TEST_F(OwnTime, ALoneWorkersLostViewsOnFullLinksCostNoTakeover) {
   Start(1);
   job_->network().set_weather({.latency = 30ms});

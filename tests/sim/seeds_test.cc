@@ -82,6 +82,14 @@ TEST(Seeds, KeepEveryPromiseAndReachEveryRarePath) {
   for (const std::string_view path : kRarePaths) EXPECT_THAT(findings.counts, Contains(Key(path)));
 }
 
+// Each has failed on some build. A change to the protocol gives a seed another run, so their causes
+// have stories too.
+TEST(Seeds, ThatOnceFailedKeepEveryPromise) {
+  for (const uint64_t seed : {20473, 22236, 37064, 41691, 56948, 191613}) {
+    EXPECT_THAT(RunSeed(seed).failures, IsEmpty());
+  }
+}
+
 // Hash tables are salted by their addresses, so a run in another thread's heap would show any
 // reliance on their order.
 TEST(Seeds, ReplayExactly) {

@@ -4,7 +4,7 @@
 namespace paceline::sim {
 namespace {
 
-using testing::Contains;
+using testing::ElementsAre;
 using testing::HasSubstr;
 
 using StalledWorker = WorkerStory;
@@ -55,6 +55,49 @@ TEST_F(StalledWorker, IsWaitedForWhenItRetries) {
   EXPECT_EQ(deaths(), 1);
 }
 
+TEST_F(StalledWorker, ThatHangsInARetryIsGivenUp) {
+  plan_.habits.redoes = true;
+  Start(3);
+  worker(0).StallFor(5s);
+  Await(
+      "the drop", [&] { return worker(0).dropped() == 1; }, 10s);
+  worker(0).StallFor(1h);
+  RunFor(42s);
+  EXPECT_EQ(deaths(), 2);
+  EXPECT_THAT(Events(), HasSubstr("for try 2 of one batch"));
+  const uint64_t saved = SavedByOthers();
+  RunFor(1s);
+  EXPECT_GT(SavedByOthers(), saved);
+}
+
+TEST_F(StalledWorker, GetsLongerWithEachRetry) {
+  plan_.habits.redoes = true;
+  plan_.settings.set_stuck_timeout(1);
+  Start(3);
+  SlowDown(20s);
+  RunFor(1s);
+  const uint64_t saved = worker(0).saved();
+  Await(
+      "the long batch", [&] { return worker(0).saved() > saved; }, 150s);
+  EXPECT_EQ(worker(0).dropped(), 3);
+}
+
+TEST_F(StalledWorker, WhoseLinkOnlyTricklesIsGivenUp) {
+  plan_.turn_free_bytes = 0;
+  plan_.settings.set_stuck_timeout(1);
+  Start(3);
+  job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
+    const bool is_slice = message.envelope.has_stage() && !message.payload.empty();
+    return &from == &worker(0) && is_slice ? Network::Verdict::kDrop : Network::Verdict::kPass;
+  });
+  RunFor(8s);
+  EXPECT_EQ(deaths(), 0);
+  RunFor(8s);
+  EXPECT_EQ(deaths(), 1);
+  Deliver();
+  AwaitProgress();
+}
+
 TEST_F(StalledWorker, IsNotOneThatIsMerelySlow) {
   plan_.habits.redoes = true;
   plan_.habits.step_time = 300ms;
@@ -94,6 +137,31 @@ TEST_P(SlowBatch, IsDroppedOnceWhoeverRetriesIt) {
   Await(
       "the end of the pass", [&] { return job_->history().ItemsSaved("pass 0") == 400; }, 20s);
   EXPECT_EQ(deaths(), 1);
+}
+
+TEST_P(SlowBatch, ThatHangsInItsRetryGoesToAnotherWorker) {
+  plan_.bound = GetParam();
+  plan_.pass_items = 400;
+  Start(4);
+  for (Worker& each : job_->workers()) each.StallOnItem(277, 1h);
+  Await(
+      "the retry's drop", [&] { return deaths() == 2; }, 60s);
+  for (Worker& each : job_->workers()) each.StallOnItem(277, 0s);
+  Await("the end of the pass", [&] { return job_->history().ItemsSaved("pass 0") == 400; });
+}
+
+TEST_P(SlowBatch, GetsLongerWithEachRetryWhoeverTakesIt) {
+  plan_.bound = GetParam();
+  plan_.pass_items = 400;
+  plan_.settings.set_stuck_timeout(1);
+  Start(4);
+  for (Worker& each : job_->workers()) each.StallOnItem(277, 30s);
+  Await(
+      "the first retry's drop", [&] { return deaths() == 2; }, 20s);
+  job_->ActiveCoordinator().Kill();
+  Await(
+      "the end of the pass", [&] { return job_->history().ItemsSaved("pass 0") == 400; }, 60s);
+  EXPECT_EQ(deaths(), 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(EveryMode, SlowBatch, testing::Values(kLockstep, 3, kAsync));
@@ -240,7 +308,7 @@ TEST_F(CutLink, ThatNoOtherPrimaryWouldMendIsNamedInTheStatusAndTheEvents) {
   job_->Backup(1, 2).Kill();
   worker(0).habits().read_percent = 0;
   RunFor(10s);
-  EXPECT_THAT(StatusOf("w0").cut_from(), Contains(primary));
+  EXPECT_THAT(StatusOf("w0").cut_from(), ElementsAre(primary));
   EXPECT_THAT(Events(), HasSubstr("it cannot reach " + primary + ", the primary of shard 1"));
   EXPECT_EQ(deaths(), 1);
   EXPECT_EQ(world_.counted("primary changed"), 0);

@@ -87,7 +87,7 @@ class Membership {
   bool WantsHints() const { return wave_.WantsPreviews() && previews_.wanted(); }
   pb::Cohort CohortOfRead() const { return UnlessLagging(wave_.CohortOfRead()); }
   Previews& previews() { return previews_; }
-  // The open step's batch was dropped before, so the fleet waits for it however long it takes.
+  // The open step's batch was dropped before, so the fleet waits longer for it.
   void MarkRetry();
   // Whether the open step should end now. Call it between micro-batches.
   bool OutOfTime();

@@ -122,6 +122,7 @@ std::optional<pb::Departure> ClientRoster::DepartureOf(const Client& client,
   if (dies) {
     departure.set_death(client.death);
     departure.set_slow_items(client.slow_items);
+    if (client.slow_items > 0) departure.set_lost_retries(client.fatal_retry);
     return departure;
   }
   departure.set_parks(true);

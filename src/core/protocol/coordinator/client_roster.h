@@ -55,13 +55,17 @@ struct Client {
   Duration time_on_task{};     // Less any in which it waited for the job.
   Duration longest_silence{};  // Of late: it fades.
   std::optional<Time> complains_since;
+  std::vector<uint32_t> silent_shards;  // At the last review,
+  Time complained_anew;                 // and when it began to complain or added one.
   std::optional<Time> last_live;
   Strikes strikes;
+  uint32_t lost_retries = 0;  // The most of any batch. It stops rising once they get long enough.
 
   // The watch's verdict.
   MemberId judged_as = 0;
   std::string death;  // Why the next round should declare it dead.
   uint64_t slow_items = 0;
+  uint32_t fatal_retry = 0;  // Which retry of a batch that death ends, if any.
   bool asked_to_park = false;
   bool kept_out = false;
 

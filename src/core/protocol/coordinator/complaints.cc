@@ -29,6 +29,11 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
     const pb::ClientBeat& beat = client->beat;
     const bool complains = !beat.silent_shards().empty() || !beat.unread_shards().empty();
     if (!complains) client->complains_since.reset();
+    if (!client->complains_since ||
+        !std::ranges::includes(client->silent_shards, beat.silent_shards())) {
+      client->complained_anew = client->heard;
+    }
+    client->silent_shards.assign(beat.silent_shards().begin(), beat.silent_shards().end());
     if (complains && !client->complains_since) client->complains_since = client->heard;
     if (!clients.IsPresent(*client)) continue;
     if (!beat.has_worker()) {
@@ -88,7 +93,7 @@ bool Complaints::IsCutOff(const Client& client) const {
   constexpr Duration kTimeToAskAround = timing::kReplicaPing + timing::kRetransmission;
   const auto could_help = [this](uint32_t shard) { return primaries_.CouldDoBetter(shard); };
   return some_are_well_ && client.complains_since &&
-         host_.Now() - *client.complains_since > Stretched(kTimeToAskAround) &&
+         host_.Now() - client.complained_anew > Stretched(kTimeToAskAround) &&
          std::ranges::none_of(client.beat.silent_shards(), could_help);
 }
 

@@ -185,6 +185,11 @@ std::optional<ReplicaRoster::Position> ReplicaRoster::OnBeat(Peer from, pb::Repl
   if (beat.boot() == slot.beat.boot() && beat.sequence() <= slot.beat.sequence()) {
     return std::nullopt;
   }
+  if (slot.beat.boot() == 0 ||
+      slot.beat.totals().capacity().memory() != beat.totals().capacity().memory()) {
+    for (Slot& peer : slots_[at->shard]) peer.limit_is_outdated = true;
+  }
+  if (beat.promised() >= generation_) slot.limit_is_outdated = false;
   slot.beat = std::move(beat);
   slot.heard = last_heard_ = host_.Now();
   TakeTestimony(slot, at->shard);
@@ -202,7 +207,6 @@ void ReplicaRoster::TakeTestimony(const Slot& witness, uint32_t shard) {
     const auto slot = std::ranges::find(slots_[shard], sighting.peer(), &Slot::peer);
     if (slot == slots_[shard].end() || slot->sighted > ago(sighting.millis_ago())) continue;
     slot->sighted = ago(sighting.millis_ago());
-    slot->witness = witness.peer;
   }
 }
 
@@ -237,7 +241,11 @@ void ReplicaRoster::Send(const Slot& slot, Message message) const {
     relay.set_coordinator(PeerOfNode(config_.name));
     relay.set_replica(slot.peer);
     relay.set_envelope(message.envelope.SerializeAsString());
-    host_.Send(slot.witness, std::move(detour));
+    // It may not hear every one of them.
+    for (const Slot& witness : slots_[Find(slot.peer).value().shard]) {
+      if (std::ranges::count(witness.beat.peers(), slot.peer, &pb::ReplicaBeat::Sighting::peer) > 0)
+        host_.Send(witness.peer, detour);
+    }
   }
   host_.Send(slot.peer, std::move(message));
 }
@@ -256,8 +264,11 @@ bool ReplicaRoster::IsRecent(std::optional<Time> heard, Duration grace) const {
 
 // One that follows a deposed coordinator does not take itself for deaf, and may still be.
 bool ReplicaRoster::Reachable(const Slot& slot) const {
-  return IsRecent(slot.heard, timing::GraceFor(slot.beat.round_trip_micros() * 1us)) ||
-         (IsRecent(slot.sighted) && slot.heard > host_.Now() - timing::kLongestStall &&
+  // A replica without peers has no round trips that would show a full link.
+  const Duration grace = voters() == 1 ? timing::kFullQueueGrace
+                                       : timing::GraceFor(slot.beat.round_trip_micros() * 1us);
+  return IsRecent(slot.heard, grace) ||
+         (IsRecent(slot.sighted, grace) && slot.heard > host_.Now() - timing::kLongestStall &&
           slot.beat.promised() >= generation_);
 }
 
@@ -306,7 +317,9 @@ pb::Capacity ReplicaRoster::CapacityOf(uint32_t shard) const {
   pb::Capacity capacity;
   for (const Slot& slot : slots_[shard]) {
     const pb::Capacity& own = slot.beat.totals().capacity();
-    if (own.has_memory() && (!capacity.has_memory() || own.memory() < capacity.memory())) {
+    // Or else more memory would be of no use while one replica is away.
+    const bool counts = own.has_memory() && (Reachable(slot) || !slot.limit_is_outdated);
+    if (counts && (!capacity.has_memory() || own.memory() < capacity.memory())) {
       capacity.set_memory(own.memory());
     }
     const auto has_as_much = [&](const Slot& other) {

@@ -41,9 +41,8 @@ class ReplicaRoster {
     pb::ReplicaBeat beat;       // The latest.
     std::optional<Time> heard;  // None once its connection broke.
     std::optional<Time> heard_directly;
-    // When a peer last heard from it, and which.
-    std::optional<Time> sighted;
-    Peer witness = 0;
+    std::optional<Time> sighted;     // When a peer last heard from it.
+    bool limit_is_outdated = false;  // A peer's memory has been changed since its last beat.
   };
   // A server without a slot.
   struct Spare : Slot {
@@ -65,7 +64,7 @@ class ReplicaRoster {
   void OnDisconnect(Peer peer);
   // Greets the replicas. They beat only to coordinators that they hear, so a beat proves both ways.
   void Tick(bool active);
-  // Also by way of a peer, if the slot's own connection is silent.
+  // Also by way of the peers that hear it, if the slot's own connection is silent.
   void Send(const Slot& slot, Message message) const;
   // Silence before now counts against nobody, since this process was not listening.
   void ExcuseSilence() { excused_until_ = host_.Now(); }

@@ -30,6 +30,7 @@ ShardDirector::ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeep
     for (const auto& slot : roster.slots(shard)) {
       shards_[shard].slots.push_back({slot.peer});
       rebuilds_noted_[slot.peer] = {slot.beat.boot(), slot.beat.rebuilds()};
+      last_heard_as_standby_.insert(slot.peer);
     }
   }
   Review();
@@ -249,7 +250,10 @@ std::vector<std::string> ShardDirector::Warnings() const {
 
 void ShardDirector::NoteRebuild(const ReplicaRoster::Slot& slot) {
   const std::pair rebuilds(slot.beat.boot(), slot.beat.rebuilds());
-  if (std::exchange(rebuilds_noted_[slot.peer], rebuilds) == rebuilds || rebuilds.second == 0)
+  // A whole rebuild fits between two beats to a standby, and the last coordinator has noted it.
+  const bool is_past = last_heard_as_standby_.erase(slot.peer) > 0 && slot.beat.caught_up();
+  if (std::exchange(rebuilds_noted_[slot.peer], rebuilds) == rebuilds || rebuilds.second == 0 ||
+      is_past)
     return;
   event_log_.Note("rebuild", fmt::format("shard {}: {} is rebuilding from a peer's image",
                                          slot.beat.shard(), slot.node.name()));

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -108,6 +109,7 @@ class ShardDirector {
   Stamp stamp_;
   std::vector<Shard> shards_;
   std::map<Peer, std::pair<uint64_t, uint32_t>> rebuilds_noted_;  // A boot, and its count.
+  std::set<Peer> last_heard_as_standby_;
   bool available_ = false;
   bool newcomer_ready_ = false;
   pb::Directive::Lineage lineage_;

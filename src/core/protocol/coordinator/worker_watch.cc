@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <set>
 
+#include "core/protocol/ledger/pass_queue.h"
 #include "core/protocol/ledger/settings.h"
 #include "core/protocol/timing/replication.h"
 #include "core/protocol/timing/workers.h"
@@ -23,6 +25,10 @@ constexpr size_t kWorkersPerRepeatOffender = 10;
 // Only a new process needs time to start. One that rejoins has started already.
 bool IsStarting(const pb::WorkerRecord& record, const Beat& beat) {
   return !record.has_pushed() && beat.totals().steps() == 0;
+}
+
+bool IsInTransit(const pb::ClientBeat& beat) {
+  return beat.transferring() || beat.reading() || beat.worker().staging();
 }
 
 }  // namespace
@@ -52,11 +58,15 @@ void WorkerWatch::Review(bool servers_at_fault, Time listened_until) {
     const Beat& beat = worker.beat();
     return worker.clock > minimum && !(beat.has_paused_at() && beat.paused_at() == minimum);
   });
+  size_t awaited_transfers = 0;
+  for (size_t i = 0; i < workers.size(); ++i) {
+    if (waited_on[i] && IsInTransit(workers[i].client->beat)) ++awaited_transfers;
+  }
   std::vector<std::string> named;
   size_t count = 0;
   for (size_t i = 0; i < workers.size(); ++i) {
     const auto [record, client, clock] = workers[i];
-    RunTimers(workers[i], waited_on[i], std::min(since, host_.Now()));
+    RunTimers(workers[i], waited_on[i], awaited_transfers, std::min(since, host_.Now()));
     const bool stalled = HasStalled(workers[i], somebody_went_on);
     client->asked_to_park = stalled && workers[i].beat().activity() != Beat::IN_STEP;
     Sentence(*client, record->member(), Judge(workers[i], stalled, listened_until));
@@ -156,12 +166,14 @@ std::vector<bool> WorkerWatch::FindWaitedOn(const std::vector<Worker>& workers) 
 }
 
 // Time in which a worker reads or uploads is not its own. Others wait for it no less then, if it
-// gets no answer.
-void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, Time since) {
+// gets no answer. If it does, a little of their wait counts, so that reads without end or a
+// trickling link do not hold them for ever. Transfers that share a link share that too.
+void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, size_t awaited_transfers,
+                            Time since) {
   Client& client = *worker.client;
   const Beat& beat = worker.beat();
   const bool is_new = client.judged_as != worker.record->member();
-  const bool in_transit = client.beat.transferring() || client.beat.reading() || beat.staging();
+  const bool in_transit = IsInTransit(client.beat);
 
   const bool resumes = client.task.second == Beat::PAUSED && beat.activity() != Beat::PAUSED;
   if (is_new || resumes || !waited_on) {
@@ -170,7 +182,9 @@ void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, Time since) {
     client.waited_on_since = host_.Now();
     client.waited_on_at = worker.clock;
   } else if (in_transit && !client.complains_since) {
-    *client.waited_on_since += host_.Now() - since;
+    const Duration passed = host_.Now() - since;
+    *client.waited_on_since +=
+        passed - passed / (timing::kPatienceInTransit * static_cast<int64_t>(awaited_transfers));
   }
 
   const Client::Task task{beat.totals().steps(), beat.activity()};
@@ -243,15 +257,32 @@ WorkerWatch::Verdict WorkerWatch::Judge(const Worker& worker, bool stalled,
     return {at_once || waited > stuck ? complaints_.Describe(client) : ""};
   }
   const bool in_step = beat.activity() == Beat::IN_STEP;
-  if (beat.activity() == Beat::PAUSED || (in_step && beat.step_kind() == Beat::RETRY)) return {};
+  if (beat.activity() == Beat::PAUSED) return {};
   if (in_step && stalled) {
     return {fmt::format("its step had taken {:.1f} s, and others waited",
                         ToSeconds(client.time_on_task)),
             true};
   }
+  // A long batch looks like one that hangs. So each try ends, and the next gets longer.
+  const bool retries = beat.step_kind() == Beat::RETRY && (in_step || beat.staging());
+  const uint32_t retry = retries ? LostRetries(worker) + 1 : 0;
+  const double limit = stuck * std::pow(timing::kRetryGrowth, retry);
   const bool starting = IsStarting(*worker.record, beat);
-  if (waited <= (starting ? std::max(stuck, settings.start_timeout()) : stuck)) return {};
-  return {fmt::format("others waited {:.1f} s for one step", waited), in_step};
+  if (waited <= (starting ? std::max(limit, settings.start_timeout()) : limit)) return {};
+  return {fmt::format("others waited {:.1f} s for {}", waited,
+                      retries ? fmt::format("try {} of one batch", retry + 1) : "one step"),
+          in_step, retry};
+}
+
+// In a pass, any worker may get the batch. Otherwise the same process takes it again.
+uint32_t WorkerWatch::LostRetries(const Worker& worker) {
+  if (worker.beat().pass().empty()) return worker.client->lost_retries;
+  uint32_t lost = 0;
+  for (const pb::Range& range :
+       PeekItems(worker.record->share(), 0, worker.beat().offered_items())) {
+    lost = std::max(lost, range.lost_retries());
+  }
+  return lost;
 }
 
 std::string WorkerWatch::JudgeSilence(const Client& client, Time listened_until) const {
@@ -259,7 +290,11 @@ std::string WorkerWatch::JudgeSilence(const Client& client, Time listened_until)
   const double silence = ToSeconds(listened_until - std::max(client.heard, excused_until_));
   const double timeout =
       client.waited_on_since ? settings.silent_timeout() : settings.idle_timeout();
-  const Duration grace = silence > timeout ? timing::GraceFor(replicas_.LongestRoundTrip()) : 0s;
+  Duration grace = silence > timeout ? timing::GraceFor(replicas_.LongestRoundTrip()) : 0s;
+  // Its own slices can keep its beats out of a full link a third time, which takes twice as long.
+  if (grace > 0s && client.beat.transferring() && client.beat.worker().staging()) {
+    grace += 4 * timing::kRetransmission;
+  }
   const double excused = client.hung_up ? 0 : ToSeconds(fleet_.allowance() + grace);
   if (silence <= timeout * ToSeconds(ForFleet(1s, ledger_.live().size())) + excused) return "";
   return fmt::format("silent for {:.1f} s", silence);
@@ -267,7 +302,11 @@ std::string WorkerWatch::JudgeSilence(const Client& client, Time listened_until)
 
 void WorkerWatch::Sentence(Client& client, MemberId member, Verdict verdict) {
   needs_recount_ = needs_recount_ || verdict.death.empty() != client.death.empty();
+  if (client.judged_as != member) {
+    client.lost_retries = std::max(client.lost_retries, client.fatal_retry);
+  }
   client.judged_as = member;
+  client.fatal_retry = verdict.retry;
   client.death = std::move(verdict.death);
   client.slow_items = verdict.for_slowness ? client.beat.worker().offered_items() : 0;
   Client::Strikes& strikes = client.strikes;

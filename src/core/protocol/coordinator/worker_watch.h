@@ -44,16 +44,18 @@ class WorkerWatch {
   struct Verdict {
     std::string death;
     bool for_slowness = false;
+    uint32_t retry = 0;
   };
 
   std::vector<Worker> Gather();
   std::string DescribeHang(const std::vector<Worker>& workers) const;
   std::vector<bool> FindWaitedOn(const std::vector<Worker>& workers) const;
-  void RunTimers(const Worker& worker, bool waited_on, Time since);
+  void RunTimers(const Worker& worker, bool waited_on, size_t awaited_transfers, Time since);
   bool HasStalled(const Worker& worker, bool somebody_went_on) const;
   Verdict Judge(const Worker& worker, bool stalled, Time listened_until) const;
   std::string JudgeSilence(const Client& client, Time listened_until) const;
   double StuckSeconds() const;
+  static uint32_t LostRetries(const Worker& worker);
   Duration Waited(const Client& client) const;
   void Sentence(Client& client, MemberId member, Verdict verdict);
   void KeepOut(bool fleet_is_working);

@@ -69,9 +69,15 @@ void Heartbeat::Beat() {
   }
   ticks_since_wide_beat_ = 0;
   // Falling silent for greetings that a full queue has dropped would use up the grace for beats.
-  const Duration grace = timing::GraceFor(beat.round_trip_micros() * 1us);
+  // Without peers there is no telling whether the queue is full.
+  const Duration grace = beat.round_trip_micros() == 0
+                             ? timing::kFullQueueGrace
+                             : timing::GraceFor(beat.round_trip_micros() * 1us);
+  // Slices can crowd every server out of a full link, and would do the same to the next primary.
+  const bool is_flooded = grace > 0s && beat.peers().empty() &&
+                          slice_arrived_ > beaten_ - timing::kReplicaSilence - grace;
   for (const auto& [coordinator, when] : greeted_) {
-    if (Hears(coordinator, grace)) host_.Send(coordinator, message);
+    if (is_flooded || Hears(coordinator, grace)) host_.Send(coordinator, message);
   }
 }
 

@@ -22,6 +22,7 @@ class Heartbeat {
   void OnGreeting(Peer from);
   // The coordinator's message has come by way of a peer.
   void OnRelayed(Peer coordinator, Peer via);
+  void OnSlice() { slice_arrived_ = host_.Now(); }
   // Passes a peer's beat on.
   void Forward(const pb::Relay& relay);
   void Tick();
@@ -48,6 +49,7 @@ class Heartbeat {
   uint64_t beats_ = 0;
   int ticks_since_wide_beat_ = 0;
   Time beaten_;
+  std::optional<Time> slice_arrived_;
   Time said_hello_;
 };
 

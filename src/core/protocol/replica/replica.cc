@@ -90,8 +90,9 @@ void Replica::OnMessage(Sender from, Message message) {
   if (message.envelope.has_stage() || message.envelope.has_read_request()) {
     const bool brings_slice = message.envelope.has_stage() && !message.payload.empty();
     dispatcher_.OnRequest(from, std::move(message));
-    if (brings_slice) TrySeal();
-    return;
+    if (!brings_slice) return;
+    heartbeat_.OnSlice();
+    return TrySeal();
   }
   if (message.envelope.has_preview()) return previewer_.OnMessage(from, std::move(message));
   if (message.envelope.has_image_request() && from.role != Role::kWorker) {

@@ -34,6 +34,10 @@ inline constexpr int kCyclesOfALaggard = 3;
 inline constexpr int kCyclesToPark = 4;
 inline constexpr int kCyclesToPassOver = 6;
 inline constexpr int kStepsToBeStuck = 20;
+// Each retry of a batch gets this many times as long as the try before it could have had.
+inline constexpr int kRetryGrowth = 4;
+// A worker that only reads or uploads gets this many times as long.
+inline constexpr int kPatienceInTransit = 10;
 inline constexpr Duration kLeastWaitToPark = 200ms;
 inline constexpr Duration kLeastWaitToPassOver = 500ms;
 // For a step that no loop would redo, and between the steps of a loop that skips no clock. It is
