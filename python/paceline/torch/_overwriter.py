@@ -2,7 +2,8 @@
 
 import logging
 import secrets
-from collections.abc import Collection
+from collections.abc import Callable, Collection
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -16,12 +17,13 @@ from paceline._conditions import (
     bytes_of,
     in_assignments,
 )
-from paceline._errors import Error, InvalidArgument, RolledBack
+from paceline._errors import Error, RolledBack
 from paceline.torch._changes import Change, Changes
 from paceline.torch._edit_log import Edit, EditLog
 from paceline.torch._entries import TOPIC as ENTRIES
 from paceline.torch._entries import record_of
 from paceline.torch._mirror import Mirror
+from paceline.torch._repeats import Repeat, Repeats
 from paceline.torch._stored import EDITS
 from paceline.torch._transfer import Floats
 
@@ -38,28 +40,19 @@ class Origin(NamedTuple):
 
 
 class Overwriter:
-    """Under DDP each rank changes a model of its own. Here a late one would change the result.
-
-    So a worker's edit is a repeat if another has made it, from the same line of the script, and
-    this worker has neither matched that edit yet nor trained a whole loop on it.
-    """
-
     def __init__(
         self, mirror: Mirror, worker: paceline.Worker, rank: int | None, job_had_trained: bool
     ) -> None:
         self._mirror, self._worker, self._rank = mirror, worker, rank
         self._job_had_trained = job_had_trained
         self.epoch: str | None = None
-        self.in_loop = self._has_looped = False
-        # A rank that starts late has yet to come to the edits at the start of the script.
-        edits = EditLog.read(mirror.observer).edits
-        self._known = {
-            it.id for it in edits if not it.at_start or None in (rank, it.rank) or it.rank == rank
-        }
-        self._older = {it.id for it in edits}  # They may be of an earlier launch.
-        self._before_loop: set[int] = set()
-        self._trained_on: set[int] = set()
-        self._matched: set[int] = set()
+        self.in_loop = False
+        self._loops = 0
+        self._waiting: list[tuple[Edit, Origin]] = []  # Their changes are only in the model.
+        self._ways_back: list[tuple[str | None, Changes]] = []  # Each for a run of that name.
+        self._latest = 0  # The id of what was last written.
+        self._has_edited_at_start = False
+        self._repeats = Repeats(EditLog.read(mirror.observer), self._is_connected)
 
     def begin_loop(self) -> None:
         log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
@@ -68,41 +61,124 @@ class Overwriter:
                 f"worker '{log.edits[-1].worker}' has overwritten only part of the job's weights. "
                 "Load them all in `with optimizer.editing():`, or roll the job back"
             )
-        self._before_loop, self._has_looped = log.ids, True
-        self._matched &= log.ids
+        self._loops += 1
+        self._repeats.begin_loop(log)
 
     def end_loop(self, has_stepped: bool, timeout: float | None) -> None:
-        self._known |= self._before_loop
-        if has_stepped:
-            self._trained_on = EditLog.read(self._mirror.observer, timeout).ids
+        self._repeats.end_loop(
+            EditLog.read(self._mirror.observer, timeout) if has_stepped else None
+        )
+
+    @property
+    def is_waiting(self) -> bool:
+        return bool(self._waiting)
 
     def overwrite(self, changes: Changes, origin: Origin) -> None:
         """For an edit, or a load by a worker that has trained."""
         edit = self._describe(changes, origin, is_warm_start=False)
+        self._has_edited_at_start |= edit.at_start and edit.epoch is None
+        earlier = None
+        if edit.at_start and not self._waiting:
+            earlier = self._repeats.forerunner(edit, EditLog.read(self._mirror.observer))
+        # After a script that has ended, other ranks may count on this edit before they loop.
+        has_ended = earlier and earlier.is_over and edit.has_maker_of(earlier)
+        is_awaited = has_ended and (self._worker.live_workers > 1 or self._ways_back)
+        if self._waiting or (earlier and not is_awaited):
+            self._waiting.append((edit, origin))
+            return
+        way_back = earlier and (earlier.run, changes.reverse())
+        self._overwrite(changes, [edit], origin, self._repeats.of)
+        if way_back and self._latest == edit.id:
+            self._ways_back.append(way_back)
+
+    def take_back(self, run: str) -> None:
+        """A script that had ended was launched again on the same data, and has edited again."""
+        while self._ways_back:
+            name, changes = self._ways_back.pop()
+            while name == run:
+                log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
+                edit = self._describe(changes, Origin("", 0, loaded=0), is_warm_start=False)
+                edit.footprints = {}  # For other ranks, the earlier launch's edit still holds.
+                conflict = self._write(changes, [edit], log, Condition(self._mirror.since), ())
+                if conflict in (Conflict.NONE, Conflict.ROLLED_BACK):
+                    self._mirror.refresh()
+                    break
+
+    def end_waiting(self, changes: Changes, run: str) -> None:
+        """The script's first pass or epochs() has that name. A restart's edits are discarded."""
+        (edits, origins), self._waiting = zip(*self._waiting, strict=True), []
+        if self._mirror.since != origins[0].since:
+            self.undo(may_raise=True)
+        self._overwrite(changes, list(edits), origins[0], partial(self._repeats.of_run, run=run))
+
+    def note_run(self, run: str, is_over: bool, timeout: float | None = None) -> None:
+        """Tells a later launch what has followed this script's first edits."""
+        while self._has_edited_at_start:
+            log = EditLog.read(self._mirror.observer, timeout)
+            own = self._repeats.own_at_start(log)
+            if all((it.run, it.is_over) == (run, is_over) for it in own):
+                return
+            for it in own:
+                it.run, it.is_over = run, is_over
+            condition = Condition(log.version, log.version, watched=[EDITS], written=[EDITS])
+            assign_if(self._worker, [log.atom()], condition, timeout)
+
+    def _overwrite(
+        self,
+        changes: Changes,
+        edits: list[Edit],
+        origin: Origin,
+        repeat_of: Callable[[Edit, EditLog], Repeat],
+    ) -> None:
+        is_partial = False
         while True:
             log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
-            if self._is_repeat(edit, log, changes):
-                return changes.discard()
-            if not changes:
+            try:
+                made = self._match(edits, log, repeat_of)
+            except Error:
+                changes.discard()
+                raise
+            if made is not None:
+                changes.discard_in(made)
+                if not changes:
+                    return changes.discard() if made else None
+                for it in edits:
+                    it.footprints = {
+                        key: at for key, at in it.footprints.items() if key not in made
+                    }
+                is_partial = True
+            # For a late rank, or after a restart, the same lines may find something to change.
+            is_matched = edits[0].is_load or edits[0].at_start or self.epoch is not None
+            if not changes and (self.in_loop or not is_matched):
                 return None
             # Two differences from one base would add up, so there the later edit wins.
             contested = {
                 table for it in log.edits if it.id not in origin.edits for table in it.footprints
             }
-            merges = None if edit.is_load else contested
-            conflict = self._write(changes, edit, log, Condition(origin.since), merges)
+            merges = None if any(it.is_load for it in edits) else contested
+            conflict = self._write(changes, edits, log, Condition(origin.since), merges)
             if conflict == Conflict.ROLLED_BACK:
                 return self.undo(may_raise=not self.in_loop)
             if not conflict:
-                return None
+                return self._mirror.update() if is_partial else None
+
+    def _match(
+        self, edits: list[Edit], log: EditLog, repeat_of: Callable[[Edit, EditLog], Repeat]
+    ) -> set[str] | None:
+        """The tables whose changes the job has, or None if it has none of these edits."""
+        made: set[str] | None = None
+        for edit in edits:
+            if (repeat := repeat_of(edit, log)).ids:
+                self._repeats.note_matched(repeat)
+                made = {*(made or ()), *repeat.tables}
+        return made
 
     def warm_start(self, changes: Changes, origin: Origin) -> bool:
         """False, with the changes still in the model, if they would erase a step."""
         edit, untrained = self._describe(changes, origin, is_warm_start=True), True
         while True:
             log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
-            is_made = not log.pieces_left and any(self._is_same_start(edit, it) for it in log.edits)
-            if is_made and (not untrained or self._is_same_start(edit, log.edits[-1])):
+            if self._is_made(edit, log, untrained):
                 if self._job_had_trained:
                     _log.warning("the job began with these weights, and goes on from its own")
                 changes.discard()
@@ -110,7 +186,7 @@ class Overwriter:
             if not untrained and not self._erases_no_step(changes):
                 return False
             condition = Condition(origin.since, untrained=untrained)
-            conflict = self._write(changes, edit, log, condition, merges=None)
+            conflict = self._write(changes, [edit], log, condition, merges=None)
             if conflict == Conflict.ROLLED_BACK:
                 self.undo(may_raise=True)
             if not conflict:
@@ -137,48 +213,39 @@ class Overwriter:
 
     def _describe(self, changes: Changes, origin: Origin, is_warm_start: bool) -> Edit:
         changes.require_readable()
+        step = self._mirror.step
         return Edit(
             id=secrets.randbits(48),
             worker=self._worker.name,
             rank=self._rank,
             line=origin.line,
-            epoch=None if self.in_loop else self.epoch,
-            at_start=not self._has_looped,
+            epoch=self.epoch,
+            turn=0 if self.in_loop else self._repeats.next_turn(self.epoch, origin.line),
+            loop=self._loops if self.in_loop else None,
+            clock=None if step is None else step.clock,
+            at_start=not self._loops,
             is_warm_start=is_warm_start,
             is_load=origin.loaded is not None,
             checksum=changes.checksum() if origin.loaded is None else origin.loaded,
             footprints=changes.footprints(),
+            entries=list(changes.entries),
         )
 
-    def _is_repeat(self, edit: Edit, log: EditLog, changes: Changes) -> bool:
-        """It raises where a repeat may also be meant as a second edit."""
-        known = self._before_loop if self.in_loop else self._known
-        others = [
-            it
-            for it in (log.edits[:-1] if log.pieces_left else log.edits)
-            if it.id not in self._matched
-            and (it.id not in known or (edit.epoch is not None and it.epoch == edit.epoch))
-            and (edit.is_like(it) or (not changes and it.line == edit.line))
-        ]
-        self._matched.update(it.id for it in (others if self.in_loop else others[:1]))
-        if not others or not changes:
+    def _is_connected(self, worker: str) -> bool:
+        condition = Condition(self._mirror.since, absent=[worker])
+        return assign_if(self._worker, [], condition).conflict == Conflict.OCCUPIED
+
+    def _is_made(self, edit: Edit, log: EditLog, untrained: bool) -> bool:
+        """A warm start is written again if that erases neither a step nor a peer's edit."""
+        if edit.epoch and not untrained and any(it.is_load and it.is_at(edit) for it in log.whole):
+            return True
+        same = [it for it in log.edits if self._is_same_start(edit, it)]
+        if log.pieces_left or not same:
             return False
-        if self.in_loop:
+        if not untrained:
             return True
-        first = others[0]
-        if first.checksum == edit.checksum and (first.id not in self._older or edit.epoch):
-            # A load also means to undo this worker's steps since the other's.
-            return not (edit.is_load and first.id in self._trained_on)
-        is_same_epoch = edit.epoch is not None and first.epoch == edit.epoch
-        is_of_start = edit.at_start and first.at_start and not self._job_had_trained
-        if not edit.is_load and (is_same_epoch or is_of_start):
-            return True
-        changes.discard()
-        raise InvalidArgument(
-            f"worker '{first.worker}' has already changed the job's weights at {edit.line}. Ranks "
-            "share one model, so this would change them twice. Make the change on one rank, or in "
-            "an epoch of optimizer.epochs()"
-        )
+        are_peers = all(self._repeats.is_of_peer(edit, it) for it in log.over(same[-1]))
+        return are_peers and self._repeats.still_holds(edit, same[-1], log)
 
     def _is_same_start(self, edit: Edit, other: Edit) -> bool:
         """A restart with nobody else at work is told, since it may be a second experiment."""
@@ -214,7 +281,7 @@ class Overwriter:
     def _write(
         self,
         changes: Changes,
-        edit: Edit,
+        edits: list[Edit],
         log: EditLog,
         condition: Condition,
         merges: Collection[str] | None,
@@ -228,20 +295,22 @@ class Overwriter:
         condition = condition._replace(watched=[EDITS], written=written)
         left = len(pieces)
         while left:
-            piece = [*pieces[-left], log.atom_with(edit, left - 1)]
+            piece = [*pieces[-left], log.atom_with(edits[-1:] if left > 1 else edits, left - 1)]
             conflict = self._send(piece, condition._replace(base=log.version), merges)
             if conflict and (left == len(pieces) or conflict == Conflict.ROLLED_BACK):
                 return conflict
             left -= not conflict
             log = EditLog.read(self._mirror.observer) if left else log
-            is_ousted = left and [it.id for it in log.edits[-1:]] != [edit.id]
+            is_ousted = left and [it.id for it in log.edits[-1:]] != [edits[-1].id]
             if conflict == Conflict.TRAINED or is_ousted:
                 raise Error(
                     "other workers went on while these weights of over 1 GiB were being written, "
                     "so the job has only part of them. Load them before making the optimizer, or "
                     "in `with optimizer.editing():`"
                 )
-        self._matched.add(edit.id)
+        for edit in edits:
+            self._repeats.note_written(edit, log)
+        self._latest = edits[-1].id
         changes.note_written()
         self._mirror.forget_rows()
         self._mirror.note_write()

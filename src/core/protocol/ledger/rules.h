@@ -22,6 +22,10 @@ constexpr uint32_t kRulesWithCappedShares = 4;
 constexpr uint32_t kRulesWithExactAges = 4;
 // Admission counts any number of keys exactly.
 constexpr uint32_t kRulesWithExactCounts = 4;
+// The outcome of each session's last overwrite outlasts the others.
+constexpr uint32_t kRulesWithKeptOverwrites = 4;
+// The slot map lists the servers that were drained.
+constexpr uint32_t kRulesWithReleases = 4;
 constexpr uint32_t kRules = 4;
 
 }  // namespace paceline
