@@ -6,6 +6,6 @@ It was a known issue. Day 2 began at the rate 0.122, with a warning.
 
 **Fix:** a worker that closes with no exception copies the record, and a script that finds the copy current must name its
 schedule. Marking the loop's end would have refused a restart after a kill in validation. A script that never closes its worker
-still counts as crashed.
+makes the copy as its process exits, unless an exception ends it. `sys.exit` cannot be told from a plain end there.
 
 **Tests:** `tests/bugs/17-schedules/known_b4_day_two_inherits_schedule.py`, and `tests/python/test_torch_schedules.py`.

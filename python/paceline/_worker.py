@@ -49,6 +49,7 @@ class Worker:
         self._catalog = Catalog("worker_table", self._handle)
         self._bookmark = Bookmark(self._handle)
         self._loads = Loads(self._handle)
+        self._was_abandoned = False  # An exception has ended its `with`.
         _connections.add(self._handle)
         chosen = ctypes.c_char_p()
         _native.call("worker_name", self._handle.pointer, ctypes.byref(chosen))
@@ -354,6 +355,7 @@ class Worker:
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         if kind is not None:
+            self._was_abandoned = True
             _leave(self._handle, 1 if issubclass(kind, KeyboardInterrupt) else None)
         elif not self._handle.inherited:
             self.close()

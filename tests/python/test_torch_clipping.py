@@ -96,7 +96,22 @@ def through_data(parameters):
     parameters[1].grad.data = parameters[1].grad.data.sign()
 
 
+def outside_pytorch(gradient):
+    values = np.asarray(gradient)
+    values /= np.abs(values).max()
+
+
+def between_backward_passes(parameters):
+    outside_pytorch(parameters[1].grad)
+    parameters[1].sum().backward()
+
+
 CLIPS = {
+    "numpy": lambda it: outside_pytorch(it[1].grad),
+    "numpy of a view": lambda it: outside_pytorch(it[1].grad.detach().view(-1).numpy()),
+    "numpy of rows": lambda it: outside_pytorch(it[0].grad),
+    "numpy between backward passes": between_backward_passes,
+    "dlpack": lambda it: torch.from_dlpack(it[1].grad.detach()).clamp_(-0.01, 0.01),
     "norm": lambda it: clip_grad_norm_(it, 0.3),
     "rows": lambda it: clip_grad_norm_(it[0], 0.3),
     "foreach": lambda it: clip_grad_norm_(it[1:], 0.3, foreach=True),
@@ -131,6 +146,16 @@ def test_what_commutes_with_the_mean_is_allowed_and_may_be_logged(in_pair):
 
     assert_close(in_pair(edit), alone(edit))
     assert type(logged[0][0]) is torch.Tensor
+
+
+def test_numpy_may_read_a_gradient_and_change_a_copy(in_pair):
+    def edit(parameters):
+        for each in parameters:
+            np.linalg.norm(each.grad.cpu().numpy())
+            each.grad.clone().numpy().sort()
+        parameters[1].sum().backward()
+
+    assert_close(in_pair(edit), alone(edit))
 
 
 @pytest.mark.parametrize("limit", [0, -1, float("nan"), float("inf"), "Auto", True])

@@ -20,7 +20,7 @@ from torch.testing import assert_close
 import paceline
 import paceline.torch as pt
 
-FOUND_FAULTS = {69, 82, 174}
+FOUND_FAULTS = {34, 41, 69, 82, 174}
 SEEDS = sorted({*range(*map(int, os.environ.get("TORCH_SEEDS", "0:16").split(":"))), *FOUND_FAULTS})
 EPOCHS, STEPS, BAG = 3, 4, 3
 TOTAL = EPOCHS * STEPS

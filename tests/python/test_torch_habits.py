@@ -33,7 +33,9 @@ def plain_step(model, optimizer, _):
     optimizer.step()
 
 
-def assert_trains_alike(worker, make_optimizer, step=plain_step, top=None, dtype=torch.float32):
+def assert_trains_alike(
+    worker, make_optimizer, step=plain_step, top=None, dtype=torch.float32, atol=1e-5
+):
     """Trains a table and `top` for four steps, on the servers and in PyTorch alone."""
     torch.manual_seed(0)
     top = top or nn.Linear(4, 1)
@@ -47,8 +49,8 @@ def assert_trains_alike(worker, make_optimizer, step=plain_step, top=None, dtype
         step(theirs, reference, index)
     for index in optimizer.steps(range(4)):
         step(ours, optimizer, index)
-    assert_close(ours[0](torch.arange(4)), rows.weight, atol=1e-5, rtol=0)
-    assert_close(ours[1].state_dict(), top.state_dict(), atol=1e-5, rtol=0)
+    assert_close(ours[0](torch.arange(4)), rows.weight, atol=atol, rtol=0)
+    assert_close(ours[1].state_dict(), top.state_dict(), atol=atol, rtol=0)
 
 
 def sgd(model):
@@ -100,7 +102,24 @@ def test_a_model_may_be_nothing_but_tables(worker):
 
 
 def test_rows_follow_the_models_type(worker):
-    assert_trains_alike(worker, sgd, dtype=torch.float64)
+    assert_trains_alike(worker, sgd, dtype=torch.float16, atol=2**-9)
+
+
+def test_float64_is_served_but_not_trained(worker):
+    model = nn.Sequential(Table(), nn.Linear(4, 1))
+    for part in model:
+        part.double()
+        with pytest.raises(ValueError, match=r"float64.*float\(\)"):
+            paceline.torch.Optimizer(sgd(model), model, worker)
+        part.float()
+    assert not worker.tables()
+    optimizer = paceline.torch.Optimizer(sgd(model), model, worker)
+    served = nn.Sequential(Table(), nn.Linear(4, 1)).double()
+    paceline.torch.attach(served, worker.job)
+    assert_close(served(IDS), model(IDS).double(), atol=1e-5, rtol=0)
+    model.double()
+    with pytest.raises(ValueError, match="float64"):
+        next(optimizer.steps(range(1)))
 
 
 def test_tied_and_transposed_weights_keep_their_layout(worker):

@@ -3,12 +3,13 @@
 import itertools
 import random
 from contextlib import suppress
+from functools import partial
 
 import pytest
 import torch
 from torch import nn
 from torch.optim import lr_scheduler
-from torch_support import lockstep_job, sgd  # noqa: F401
+from torch_support import in_threads, lockstep_job, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt
@@ -104,15 +105,37 @@ def wrong_after_a_kill(job, loop, kill_at):
 def test_a_kill_at_any_point(job, restart_job, loop):
     for kill_at in range(EPOCHS * POINTS):
         restart_job()
-        epoch, steps = divmod(kill_at, POINTS)
-        is_open = steps == 1 and (loop[2] == "anew" or (loop[2] == "step" and not epoch))
-        allowed = {(epoch, 1)} if is_open and loop[1] == "pass" else set()  # See the next test.
-        assert wrong_after_a_kill(job, loop, kill_at) <= allowed, kill_at
+        assert not wrong_after_a_kill(job, loop, kill_at), kill_at
 
 
-@pytest.mark.xfail(reason="the job cannot know yet that the scheduler steps with the optimizer")
-def test_the_batch_after_a_kill_at_a_schedules_first_step(job):
-    assert not wrong_after_a_kill(job, ("epochs", "pass", "step"), 1)
+@pytest.mark.parametrize("by_epoch", [False, True])
+@pytest.mark.parametrize("count", [1, 2])
+def test_a_kill_at_a_schedules_first_step_changes_no_weight(job, count, by_epoch):
+    def run(worker, is_killed=False):
+        model = nn.Sequential(nn.BatchNorm1d(1), nn.Linear(1, 1))
+        nn.init.zeros_(model[1].bias)
+        with suppress(KilledError), worker:
+            optimizer = pt.Optimizer(sgd(model, 1), model, worker)
+            schedule = lr_scheduler.ExponentialLR(optimizer, 0.5)
+            for _ in optimizer.steps(paceline.Pass("day", 3 * count, 1)):
+                optimizer.zero_grad()
+                model(torch.ones(2, 1)).mean().backward()
+                optimizer.step()
+                if not by_epoch:
+                    schedule.step()
+                if is_killed:
+                    optimizer.ticket.wait()
+                    raise KilledError
+            return model[1].bias.item(), model[0].running_mean.item()
+
+    def launch(is_killed):
+        workers = [paceline.connect(job) for _ in range(count)]
+        return in_threads(*[partial(run, worker, is_killed) for worker in workers])[0]
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Schedules, "end_loop", lambda *_: None)
+        launch(is_killed=True)
+    assert launch(is_killed=False) == pytest.approx((-3 if by_epoch else -1.75, 1 - 0.9**3))
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -2,6 +2,8 @@
 
 import gc
 import os
+import subprocess
+import sys
 import threading
 import time
 import zlib
@@ -176,6 +178,58 @@ def test_after_a_script_that_ended_the_next_must_say_whether_it_goes_on(job, tmp
 def test_after_a_crash_the_next_script_goes_on(job, tmp_path, data):
     assert launch(job, tmp_path, "monday", data, "crash") == [1, 0.5]
     assert launch(job, tmp_path, "tuesday", data, "crash") == [0.25, 0.125]
+
+
+UNCLOSED = """
+import sys, torch, paceline, paceline.torch as pt
+
+def main(worker):
+    model = torch.nn.Linear(1, 1, bias=False)
+    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
+    schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    for _ in optimizer.steps(range(2)):
+        model.weight.sum().backward()
+        optimizer.step()
+        schedule.step()
+
+worker = paceline.connect(sys.argv[1])
+"""
+ENDINGS = {
+    "plain": "main(worker); del worker; import gc; gc.collect()",
+    "crash": "main(worker); raise KeyError",
+    "exit in with": "with worker: main(worker); sys.exit(3)",
+}
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_a_script_has_ended_without_close_unless_it_raised(job, tmp_path, ending):
+    script = subprocess.run([sys.executable, "-c", UNCLOSED + ENDINGS[ending], job])
+    assert bool(script.returncode) == (ending != "plain")
+    with nullcontext() if script.returncode else pytest.raises(ValueError, match="has ended"):
+        assert launch(job, tmp_path, "tuesday", "finished") == [0.25, 0.125]
+
+
+def test_a_rank_that_restarts_slowly_goes_on_where_the_others_do(job):
+    def run(worker, batches, is_slow=False):
+        with worker:
+            model, optimizer = start(worker)
+            step, seen = lr_scheduler.ExponentialLR(optimizer, 0.5).step, []
+            for _ in optimizer.epochs("day", 1):
+                assert not is_slow or has_pushed.wait(60)
+                for _ in islice(optimizer.steps(batches), 2):
+                    seen.append(optimizer.param_groups[0]["lr"])
+                    model.weight.sum().backward()
+                    optimizer.step()
+                    step()
+                    has_pushed.set()
+                break
+            return seen
+
+    has_pushed = threading.Event()
+    assert run(paceline.connect(job), range(4)) == [1, 0.5]
+    has_pushed.clear()
+    ranks = [partial(run, paceline.connect(job), range(2), is_slow) for is_slow in (False, True)]
+    assert in_threads(*ranks) == [[0.25, 0.125]] * 2
 
 
 def test_a_schedule_goes_on_after_passes_of_one_step(job):

@@ -9,6 +9,7 @@ from torch import Tensor, nn
 
 from paceline._errors import InvalidArgument
 from paceline._options import Initializer, Optimizer
+from paceline.torch._intercept import gradient_hooks_of
 from paceline.torch._names import plain_name
 from paceline.torch._stand_in import MAX_NORM_ADVICE, StandIn
 from paceline.torch._tables import Tables
@@ -111,6 +112,8 @@ def _replace_meta(model: nn.Module, module: Embedding, init: Initializer | None)
     old = module.weight
     count, dim = old.shape
     empty = nn.Parameter(torch.empty(0, dtype=old.dtype, device="cpu"), old.requires_grad)
+    for hook in gradient_hooks_of(old) if old.requires_grad else ():
+        empty.register_hook(hook)  # type: ignore[no-untyped-call]  # For an optimizer to refuse.
     new: Tensor = StandIn.take_over(empty, Tables({"weight": dim}, init, count))
     if module.padding_idx is not None:
         new[module.padding_idx] = 0

@@ -1,19 +1,25 @@
 """Tells a launch that ended from one that crashed, where the data does not.
 
-A worker that closes with no exception copies each scheduler's record. While the record equals that
-copy, nobody has trained since.
+A worker that closes, or whose process ends, with no exception copies each scheduler's record. While
+the record equals that copy, nobody has trained since.
 """
 
+import atexit
 import sys
 from collections.abc import Collection
+from contextlib import suppress
 
 import numpy as np
 
 import paceline
 from paceline import _unsaved
 from paceline._conditions import Condition, assign_if
+from paceline._errors import Error
 from paceline.torch import _schedule_records as records
 from paceline.torch._schedule_records import Record
+
+_SECONDS_AT_EXIT = 3.0
+_awaiting_exit: list["Endings"] = []  # The latest, which the script itself may have let go of.
 
 
 class Endings:
@@ -31,11 +37,15 @@ class Endings:
     def expect(self, keys: Collection[str], total: float, since: int) -> None:
         """These schedulers' loop is the last so far. `total` is the batches of its pass."""
         self._keys, self._total, self._since = keys, total, since
+        _awaiting_exit[:] = [self] if keys else [it for it in _awaiting_exit if it is not self]
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
-        if not is_leaving or sys.exc_info()[1] is not None:  # As in a `finally`.
+        if not is_leaving:
             return
-        keys, self._keys, copies = self._keys, (), []
+        keys, copies = self._keys, []
+        self.expect((), self._total, self._since)
+        if sys.exc_info()[1] is not None:  # As in a `finally`.
+            return
         for key in keys if self.worker.rolled_back_at == self._since else ():
             if record := records.read(self._observer, key, (), timeout):
                 values = np.append(record.floats(), np.float32(self._total))
@@ -51,6 +61,15 @@ class Endings:
         values = self._observer.read({table: None}, timeout=timeout)[table]
         has_grown = total is None or np.float32(total) > values[-1]
         return bool(has_grown and np.array_equal(values[:-1], record.floats()))
+
+
+@atexit.register
+def _settle_at_exit() -> None:
+    is_crash = hasattr(sys, "last_value")  # An exception that nobody caught.
+    for endings in () if is_crash else list(_awaiting_exit):
+        if not (endings.worker._handle.inherited or endings.worker._was_abandoned):
+            with suppress(Error):
+                endings.settle(True, _SECONDS_AT_EXIT)
 
 
 def _table_for(key: str) -> str:

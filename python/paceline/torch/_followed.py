@@ -45,7 +45,8 @@ class Followed(Scheduler):
         """The fields of a Record, until the next call."""
         rate = float(self.own.optimizer.param_groups[0]["lr"])
         own = self.phase, position, self.pace, self.moved_at, rate
-        self._floats[:] = *own, *mark, finished, self.base, self.start, self.span, workers
+        span = self.span if self.pace or self._last_move is None else 0
+        self._floats[:] = *own, *mark, finished, self.base, self.start, span, workers
         return self._tensor
 
     def note_push(self, batches: int, workers: int) -> None:
@@ -91,6 +92,14 @@ class Followed(Scheduler):
             lacks_step = by_own_count and record.is_of_first_step
             self.advance_to(record.position + self.pace * lacks_step)
             self._owes_step = lacks_step and not self.pace
+
+    def find_pace(self, record: Record) -> bool:
+        """True if the script must first show whether that record's step was the scheduler's too."""
+        is_in_doubt = record.is_of_first_step and self.position == record.position
+        if not (is_in_doubt and self.can_replay and not self.has_stepped):
+            return False
+        self._owes_step = False
+        return True
 
     def position_after(self, steps: int) -> int:
         return self.base + self.pace * steps

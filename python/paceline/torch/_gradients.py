@@ -8,7 +8,7 @@ from torch import Tensor
 
 from paceline._packed import Packed
 from paceline.torch._clipping import ClipWatch, unwatched
-from paceline.torch._intercept import uncompiled, unintercepted
+from paceline.torch._intercept import own_hook, unintercepted
 from paceline.torch._row_gradients import Part
 from paceline.torch._stand_in import StandIn
 from paceline.torch._transfer import joined_on_host
@@ -37,7 +37,7 @@ class GradientEdits:
             for each in parameters:
                 if id(each) not in self._left and each.requires_grad:
                     self._note(each)
-                    each.register_post_accumulate_grad_hook(uncompiled(self._note))  # type: ignore[no-untyped-call]
+                    each.register_post_accumulate_grad_hook(own_hook(self._note))  # type: ignore[no-untyped-call]
 
     def is_edited(self, parameter: Tensor) -> bool:
         """One that was zeroed, and that no backward pass has reached since, is not."""

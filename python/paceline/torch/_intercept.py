@@ -68,6 +68,19 @@ def uncompiled(function: Function) -> Function:
     return cast(Function, torch.compiler.disable(function))  # type: ignore[no-untyped-call]
 
 
+def own_hook(function: Function) -> Function:
+    """A gradient hook of the adapter's, which a table can do without."""
+    hook = uncompiled(function)
+    vars(hook)["is_own_hook"] = True
+    return hook
+
+
+def gradient_hooks_of(weight: Tensor) -> list[Any]:
+    """Those that the script has registered."""
+    kinds = weight._backward_hooks or {}, weight._post_accumulate_grad_hooks or {}
+    return [it for hooks in kinds for it in hooks.values() if not hasattr(it, "is_own_hook")]
+
+
 def is_tracing() -> bool:
     """Under torch.compile, it is false again in an uncompiled function."""
     jit: Any = torch.jit

@@ -88,6 +88,10 @@ class Mirror:
         return self._averaged
 
     @property
+    def timeout(self) -> float | None:
+        return self._timeout
+
+    @property
     def has_validated(self) -> bool:
         return self._validated is not None
 

@@ -2,7 +2,7 @@
 
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -13,7 +13,7 @@ from torch.utils.hooks import RemovableHandle
 import paceline
 from paceline import _convert
 from paceline._conditions import found_trained
-from paceline._errors import Error, InvalidArgument
+from paceline._errors import Error, InvalidArgument, Unavailable
 from paceline._loader_feed import sampler_role
 from paceline._packed import Packed
 from paceline._table import Queries
@@ -32,10 +32,12 @@ from paceline.torch._leftover import Leftover
 from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
 from paceline.torch._row_gradients import Part
+from paceline.torch._scaler import forget_scaling, report_overflow
 from paceline.torch._schedules import Schedules
 from paceline.torch._skipped import Skipped
 from paceline.torch._start import Start, rank_of, require_same_model
 from paceline.torch._tally import Tally
+from paceline.torch._trainable import require_trainable
 from paceline.torch._transfer import arrays_on_host
 from paceline.torch._translate import has_state
 from paceline.torch._wrapped import (
@@ -111,6 +113,7 @@ class Optimizer(torch.optim.Optimizer):
         )
         start = Start(model, self._observer, names or {}, strict, rank_of(rank))
         self._inventory, self.skipped = start.inventory, start.skipped
+        require_trainable(self._inventory)
         self._groups.check(self._inventory, model)
         self._require_first_of(worker, model)
         self._require_state_of(max(take_clock(each.param_groups) for each in inner), since=0)
@@ -223,13 +226,17 @@ class Optimizer(torch.optim.Optimizer):
     @uncompiled
     def step(self, closure: Callable[[], Any] | None = None, *, cursor: bytes | None = None) -> Any:
         """Pushes the gradients and ends the step."""
-        self._require_usable()
-        self._leftover.note_step()
-        if getattr(self, "found_inf", False):  # PyTorch would not have called step() or its hooks.
-            return self._step(cursor, closure)
-        if (scale := getattr(self, "grad_scale", None)) is not None:
-            self._gradients.unscale(float(scale))
-        return step_within_hooks(self._inner, partial(self._step, cursor), closure)
+        try:
+            self._require_usable()
+            self._leftover.note_step()
+            if getattr(self, "found_inf", False):  # PyTorch would call neither step() nor hooks.
+                return self._step(cursor, closure)
+            if (scale := getattr(self, "grad_scale", None)) is not None:
+                self._gradients.unscale(float(scale))
+            return step_within_hooks(self._inner, partial(self._step, cursor), closure)
+        except BaseException:
+            forget_scaling(self)
+            raise
 
     step.hooked = True  # type: ignore[attr-defined]  # The wrapped optimizers run all hooks, once.
 
@@ -303,6 +310,7 @@ class Optimizer(torch.optim.Optimizer):
         self, pass_name: str | None, own_length: int | None, over_files: bool
     ) -> None:
         self._require_usable()
+        require_trainable(self._inventory)
         self._skipped.lift()
         self._follow_groups()
         self._edits.before_loop()
@@ -346,8 +354,21 @@ class Optimizer(torch.optim.Optimizer):
                 each.state = self._remote_state
         if self.worker.live_workers > 1:
             self._gradients.refuse_clipping(self._clip_watch)
-        self._push(cursor)
+        if self._schedules.is_trial:
+            self._give_back()
+        else:
+            self._push(cursor)
         return result
+
+    def _give_back(self) -> None:
+        """Ends the step as if it were dropped."""
+        assert self._mirror.step is not None
+        self._schedules.end_trial(self._looper.batches)
+        self._mirror.step._was_interrupted = True
+        self._gradients.note_push()
+        self._tally.clear()
+        self._mirror.leave_step()
+        self._mirror.refresh(self._mirror.timeout)
 
     def _begin_outside_loop(self) -> bool:
         if not self._tally.has_gradients():
@@ -362,7 +383,7 @@ class Optimizer(torch.optim.Optimizer):
         step, tally, buffers = self._mirror.step, self._tally, self._mirror.buffers
         assert step is not None
         exact = self._edits.before_push(step)
-        is_scaled = hasattr(self, "found_inf")
+        is_scaled, in_lockstep = hasattr(self, "found_inf"), step.bound == 0
         overflowed = bool(getattr(self, "found_inf", False))
         examples = tally.examples or self._looper.examples or 1
         factor = examples if self._reduction == "mean" else 1
@@ -372,10 +393,10 @@ class Optimizer(torch.optim.Optimizer):
         if parts:
             parts += self._expiry.keep_alive()
             means = changed | self._schedules.records(self._looper.batches)
-        else:
-            examples = (
-                1  # The least weight, for the buffers that forward() has changed all the same.
-            )
+        elif not (overflowed and in_lockstep):
+            examples = 1  # The least weight, for the buffers that forward() has changed anyway.
+        if overflowed:
+            step._mark_overflow()
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
         if not (parts or changed or exact):
             ticket = step.push(cursor=cursor)
@@ -398,6 +419,11 @@ class Optimizer(torch.optim.Optimizer):
         self._gradients.note_push()
         self._mirror.note_push(ticket)
         tally.clear()
+        if is_scaled and in_lockstep and not overflowed and self.worker.live_workers > 1:
+            with suppress(Unavailable):  # The loop's next wait says so, and can be tried again.
+                self._mirror.await_push(self._mirror.timeout)
+            if ticket._was_skipped():
+                report_overflow(self)
 
     def _follow_groups(self) -> None:
         if list(map(id, self.param_groups)) != list(map(id, self._listed)):

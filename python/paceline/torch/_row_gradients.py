@@ -1,15 +1,16 @@
 """The gradient of the rows that were looked up."""
 
+import weakref
 from collections.abc import Mapping, Sequence
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from paceline._errors import InvalidArgument
 from paceline._packed import Keys, Packed
-from paceline.torch._clipping import Uses, Watched
+from paceline.torch._clipping import Uses
+from paceline.torch._placed import Placed
 
 
 class Part(NamedTuple):
@@ -46,6 +47,7 @@ class RowGradients:
             ids = Packed.of(tables, keys)
         if self.pushed:
             self.clear()
+        self.uses.end_loan()
         self.parts.append(Part(ids, _flat(gradients).detach()))
         self._joined, self.uses.measured = None, self.uses.clipped
 
@@ -65,9 +67,12 @@ class RowGradients:
                     rows[table].append(piece.view(-1, dim))
             sums = [_summed(keys[table], torch.cat(rows[table])) for table in keys]
             flat = _flat([total for _, total in sums])
-            self.parts = [Part(Packed.of(list(keys), [distinct for distinct, _ in sums]), flat)]
+            ids = Packed.of(list(keys), [distinct for distinct, _ in sums])
+            self.parts = [Part(ids, flat)]
+            width, *others = set(self._dims.values())
             # Some norms are undefined for no elements.
-            self._joined = _Joined.of(flat if len(flat) else flat.new_zeros(1), self)
+            values = flat if len(flat) else flat.new_zeros(width)
+            self._joined = _Joined.of(values if others else values.view(-1, width), ids, self)
         return self._joined
 
 
@@ -90,15 +95,16 @@ def _summed(keys: Keys, rows: Tensor) -> tuple[Keys, Tensor]:
     return distinct.numpy(), total.index_add_(0, places.to(rows.device), rows)
 
 
-class _Joined(Watched):
-    """A stand-in's `.grad`. It can be scaled and measured, but its places are not ids."""
+class _Joined(Placed):
+    """A stand-in's `.grad`."""
 
     _owner: RowGradients
 
     @staticmethod
-    def of(values: Tensor, owner: RowGradients) -> "_Joined":
+    def of(values: Tensor, ids: Packed, owner: RowGradients) -> "_Joined":
         joined = values.as_subclass(_Joined)
-        joined._owner, joined.uses = owner, owner.uses
+        joined._owner, joined.uses, joined.ids = owner, owner.uses, ids
+        joined.has_rows, owner.uses.gradient = values.dim() == 2, weakref.ref(joined)
         return joined
 
     @property
@@ -113,29 +119,3 @@ class _Joined(Watched):
         """As for a sparse gradient, no row is left to count as touched."""
         self._owner.clear()
         return super().zero_()
-
-    def __getitem__(self, *_: Any) -> NoReturn:
-        raise InvalidArgument(
-            "a table's .grad holds only the rows that were looked up, so it cannot be indexed. To "
-            "keep some rows fixed, write `torch.where(fixed[ids, None], rows.detach(), rows)`"
-        )
-
-    __setitem__ = __getitem__
-
-    def add_(self, other: Any, **options: Any) -> Tensor:
-        return super().add_(_not_whole(other), **options)
-
-    def __add__(self, other: Any) -> Tensor:
-        return super().__add__(_not_whole(other))
-
-    __iadd__ = add_
-
-
-def _not_whole(addend: Any) -> Any:
-    if isinstance(addend, Tensor) and addend.dim() > 1:
-        raise InvalidArgument(
-            "a table's .grad holds only the rows that were looked up, so a whole table cannot be "
-            "added to it. Use weight_decay, or a term in the loss. For noise, write "
-            "`torch.randn_like(parameter.grad)`"
-        )
-    return addend

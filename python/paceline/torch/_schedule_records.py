@@ -31,7 +31,7 @@ class Record(NamedTuple):
     pass_low: int = -1
     finished: int = 0  # Whether the loop ran to its end.
     base: int = 0  # The position at which the schedule came to the pass,
-    start: int = 0  # and the batches that had been trained by then.
+    start: int = 0  # and the batches that had been trained by then. With no pass: their count.
     span: int = 0  # The batches in a step.
     workers: int = 1
 

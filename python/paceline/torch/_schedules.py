@@ -77,6 +77,9 @@ class Schedules:
         self._phases, self._epoch_loops, self._place_in_script = 0, 0, ""
         self._has_found = self._is_nameless = False
         self._own_length: int | None = None
+        self._whole_length = (
+            0  # Of those batches, before a restart left some out. See Record.start.
+        )
         self._since = worker.rolled_back_at
         self._timeout: float | None = None
         self._batches = 1  # In the last step.
@@ -85,6 +88,8 @@ class Schedules:
         self._earlier: set[Mark] = set()
         self._progress: PassProgress | None = None
         self._own_rates: OwnRates | None = None
+        # The step in hand only shows how a scheduler moves. Its batches are handed out again.
+        self.is_trial = self._allows_trial = False
 
     @property
     def in_epochs(self) -> bool:
@@ -135,6 +140,7 @@ class Schedules:
         self._in_pass = pass_name is not None
         self._mark = self._epochs_mark if pass_name is None else records.mark_of(pass_name)
         self._progress, self._own_length = None, own_length
+        self._whole_length = (own_length or 0) % 2**16
         # One pass over files may serve for months, so its name does not tell the days apart.
         self._is_nameless = (
             self._name is None and not self.in_epochs and (over_files or own_length is not None)
@@ -150,6 +156,9 @@ class Schedules:
         if rolled_back:
             self._after_rollback()
         self._follow_replaced()
+        # Beside others under a bound, no rate is exact to the step.
+        is_exact = step.bound == 0 or self._worker.live_workers <= 1
+        self.is_trial, self._allows_trial = False, is_exact and self._job_had_trained
         if self.followed:
             self._place(step, rolled_back)
         if self._own_rates is not None and all(each.may_count for each in self.followed):
@@ -169,8 +178,14 @@ class Schedules:
             for each in placed
         }
 
+    def end_trial(self, batches: int) -> None:
+        self.is_trial, self._batches = False, 0
+        for each in self.followed:
+            each.note_push(batches, self._workers)
+
     def end_loop(self, finished: bool, timeout: float | None) -> None:
         """Puts every worker's scheduler at the pass's end, and saves what no step has pushed."""
+        self.is_trial = False
         finished, observer = finished and not self._worker.stopped, self._observer
         for each in self.followed:
             if each.at_begin is None and finished and self._in_pass:
@@ -247,6 +262,8 @@ class Schedules:
             return end.floats()
         if kept and kept.mark == self._mark and finished > kept.finished:
             return kept._replace(finished=True).floats()
+        if kept and kept.mark == self._mark and kept.is_of_first_step:
+            return kept._replace(span=0).floats()  # It has stood still.
         return None
 
     def _go_past_pass(self, each: Followed, record: Record | None) -> None:
@@ -285,14 +302,18 @@ class Schedules:
                 self._enter_pass(each, record, progress)
             elif record and (not self.in_epochs or self._goes_on_in_epoch(each, record)):
                 self._refuse_if_ended(each, record, None)
+                if not each.has_stepped and record.position > each.position:
+                    self._whole_length = record.start  # Slower ranks have yet to judge by it.
                 self._go_on(each, record)
+                if self._allows_trial and record.mark == self._mark:
+                    self.is_trial |= each.find_pace(record)
         if progress:
             self._workers = self._told_workers or max(self._workers, progress.workers)
         for each in self.followed:
             if progress:
                 each.follow(progress, self._workers)
             elif self.in_epochs:
-                each.start = (self._own_length or 0) % 2**16
+                each.start = self._whole_length
             each.keep_within_cycle()
         for each in self.followed:
             each.note_placed()
@@ -311,6 +332,7 @@ class Schedules:
             own = each.position
             self._workers = self._told_workers or max(self._workers, record.workers)
             each.go_on_from(record, self._workers == 1)
+            self.is_trial |= self._allows_trial and each.find_pace(record)
             # A loop over files that was left early looks like one that crashed.
             is_inherited = self._name is None and each.position > own and not each.has_stepped
             if is_inherited and (each.is_at_end() or each.is_at_floor()):

@@ -14,12 +14,18 @@ namespace fs = std::filesystem;
 
 ExportSource SourceOf(const Checkpoint& checkpoint, bool averaged) {
   Catalog whole = checkpoint.catalog();
+  LearningRates rates;
   for (const pb::TableRecord& table : checkpoint.ledger().tables()) {
-    if (table.loader() != 0) whole.erase(TableIdOf(table.spec().name()));
+    const TableId id = TableIdOf(table.spec().name());
+    if (table.loader() != 0) whole.erase(id);
+    if (!table.rates().empty()) rates[id] = table.rates().rbegin()->lr();
   }
-  return {checkpoint.ledger().version(), checkpoint.next_clock(), std::move(whole),
+  return {checkpoint.ledger().version(),
+          checkpoint.next_clock(),
+          std::move(whole),
           std::bind_front(&AveragedWeights::ForEachSection, AveragedWeights(checkpoint, averaged)),
-          checkpoint.ledger().minimum()};
+          checkpoint.ledger().minimum(),
+          std::move(rates)};
 }
 
 // `use` calls its argument with the source, which need not outlive that call.
@@ -68,7 +74,8 @@ Exported ExportAgain(const ExportChain& chain, const fs::path& file, const Since
   const ExportHead& head = chain.head();
   return Export(file, since, [&](const auto& write) {
     return write({head.mark.version, head.clock, head.catalog,
-                  [&](const VisitSection& visit) { chain.ForEachSection(visit); }, head.min_clock});
+                  [&](const VisitSection& visit) { chain.ForEachSection(visit); }, head.min_clock,
+                  head.rates});
   });
 }
 

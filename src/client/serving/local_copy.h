@@ -11,6 +11,7 @@
 #include "core/model/read_plan.h"
 #include "core/model/shard.h"
 #include "paceline/serving.h"
+#include "runtime/exports/export_format.h"
 
 namespace paceline {
 
@@ -27,7 +28,8 @@ class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
   void StartPage(uint32_t shard, const pb::ListPage& page, const Catalog& catalog);
   void Write(uint32_t shard, const Section& section);
   // Makes a version of what has been written, and drops the tables that are not in `catalog`.
-  Model Publish(uint64_t version, int64_t clock, int64_t min_clock, Catalog catalog);
+  Model Publish(uint64_t version, int64_t clock, int64_t min_clock, Catalog catalog,
+                LearningRates rates);
   // Of the versions that nobody holds any more.
   void FreeUnused();
 
@@ -57,6 +59,7 @@ struct Model::State {
   int64_t clock = 0;
   int64_t min_clock = 0;
   Catalog catalog;
+  LearningRates rates;
   uint64_t serial = ++made;
 
   static inline std::atomic<uint64_t> made = 0;

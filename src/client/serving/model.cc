@@ -37,7 +37,9 @@ Table Model::table(std::string_view name) const { return TableOf(Find(state_->ca
 std::vector<TableInfo> Model::tables() const {
   std::vector<TableInfo> tables;
   for (const auto& [id, spec] : state_->catalog) {
-    tables.push_back({TableOf(spec), OptionsOf(spec), spec.optimizer().lr()});
+    const auto rate = state_->rates.find(id);
+    tables.push_back({TableOf(spec), OptionsOf(spec),
+                      rate != state_->rates.end() ? rate->second : spec.optimizer().lr()});
   }
   SortByName(tables);
   return tables;
@@ -69,7 +71,7 @@ Model load_export(const std::vector<std::string>& paths) {
   for (const auto& [id, spec] : head.catalog) page.add_begun(id);
   copy->StartPage(0, page, head.catalog);
   chain.ForEachSection([&](const Section& section) { copy->Write(0, section); });
-  return copy->Publish(head.mark.version, head.clock, head.min_clock, head.catalog);
+  return copy->Publish(head.mark.version, head.clock, head.min_clock, head.catalog, head.rates);
 }
 
 }  // namespace paceline

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "client/catalog.h"
 #include "client/row_listing.h"
 #include "core/protocol/ledger/archive_rows.h"
+#include "core/protocol/ledger/tables.h"
 
 namespace paceline {
 namespace {
@@ -37,7 +39,7 @@ Version Tracker::NeededVersion() {
 }
 
 // A client knows only the latest tables. None if those are not the tables of that version.
-std::optional<Catalog> Tracker::CatalogAt(Version version) {
+std::optional<Catalog> Tracker::CatalogAt(Version version, LearningRates& rates) {
   return observer_->driver.With([&](const Session& session) -> std::optional<Catalog> {
     Catalog catalog;
     for (const auto& [id, spec] : session.catalog()) {
@@ -46,6 +48,7 @@ std::optional<Catalog> Tracker::CatalogAt(Version version) {
       if (record.loader() != 0) continue;
       if (record.changed_version() > version) return std::nullopt;
       catalog[id] = spec;
+      rates[id] = RateAt(record, kLastClock);
     }
     return catalog;
   });
@@ -60,7 +63,8 @@ std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
   if (held_) request.set_base(held_->hold);
   auto snapshot = TakeSnapshot(observer_, request, DeadlineAfter(kPatience));
   const Version version = snapshot->version;
-  std::optional<Catalog> catalog = CatalogAt(version);
+  LearningRates rates;
+  std::optional<Catalog> catalog = CatalogAt(version, rates);
   if (!catalog || version <= published_) return std::nullopt;
   if (copy_->averaged()) RequireAverage(*catalog);
   Clock minimum = 0;
@@ -77,7 +81,7 @@ std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
   spent_ = std::exchange(held_, std::move(snapshot));
   if (spent_) spent_->base_after = held_->hold;
   first_rest_due_ = !spent_;
-  return copy_->Publish(version, minimum, minimum, *std::move(catalog));
+  return copy_->Publish(version, minimum, minimum, *std::move(catalog), std::move(rates));
 }
 
 void Tracker::Tidy() {

@@ -30,7 +30,7 @@ class Tracker {
   std::string Obstacle() const { return observer_->driver.Obstacle(); }
 
  private:
-  std::optional<Catalog> CatalogAt(Version version);
+  std::optional<Catalog> CatalogAt(Version version, LearningRates& rates);
   // Returns the minimum clock.
   Clock Fetch(const Catalog& catalog, Version since, Version version);
 

@@ -28,6 +28,7 @@ struct RoundScale {
   double clip = 1;  // The factor on every gradient that keeps the fleet's norm within its limit.
   // A table's share is at most its `clocks`, and a row's one clock. Not in rounds of release 0.3.0.
   bool caps_shares = false;
+  bool skips_gradients = false;  // Only the tables that do not learn take their part of the delta.
 };
 
 }  // namespace paceline

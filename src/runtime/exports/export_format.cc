@@ -18,6 +18,7 @@ constexpr std::string_view kDescription = "paceline.table.";
 constexpr std::string_view kSpec = "paceline.spec.";
 // Release 0.2.0 neither writes these nor minds them, so the format is still that release's.
 constexpr const char* kMinClock = "paceline.min_clock";
+constexpr std::string_view kRate = "paceline.lr.";
 constexpr const char* kMetadataChecksum = "paceline.metadata.checksum";
 
 template <typename Integer>
@@ -123,6 +124,9 @@ Metadata EncodeExportHead(const ExportHead& head) {
   for (const auto& [table, spec] : head.catalog) {
     metadata[std::string(kDescription) + spec.name()] = Describe(spec);
     metadata[std::string(kSpec) + spec.name()] = JsonOf(spec);
+    const auto rate = head.rates.find(table);
+    if (rate == head.rates.end() || rate->second == spec.optimizer().lr()) continue;
+    metadata[std::string(kRate) + spec.name()] = fmt::format("{}", rate->second);
   }
   metadata[kMetadataChecksum] = ChecksumOf(metadata);
   return metadata;
@@ -154,6 +158,8 @@ ExportHead DecodeExportHead(const Metadata& metadata) {
                                           : SpecOfDescription(name, text);
     CheckSpec(spec);
     head.catalog[TableIdOf(spec.name())] = spec;
+    const auto rate = metadata.find(std::string(kRate) + name);
+    if (rate != metadata.end()) head.rates[TableIdOf(spec.name())] = RealOf(rate->second);
   }
   return head;
 }

@@ -26,13 +26,17 @@ struct ExportMark {
   std::optional<uint64_t> checksum;  // Of all weights. Format 1 has none.
 };
 
+// After any `paceline lr`. A table that has none here has its declared one.
+using LearningRates = std::map<TableId, double>;
+
 // What the file's metadata says.
 struct ExportHead {
   ExportMark mark;
   std::optional<ExportMark> since;  // Set in an increment.
   int64_t clock = 0;
-  Catalog catalog;        // Every table, changed or not.
-  int64_t min_clock = 0;  // The job's minimum. Release 0.3.0 did not record it.
+  Catalog catalog;           // Every table, changed or not.
+  int64_t min_clock = 0;     // The job's minimum. Release 0.3.0 did not record it.
+  LearningRates rates = {};  // Likewise.
 };
 
 using Metadata = std::map<std::string, std::string>;

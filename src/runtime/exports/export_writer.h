@@ -12,6 +12,7 @@ struct ExportSource {
   // Is called several times. It may give optimizer state and other tables too, which are left out.
   VisitVersion for_each_section;
   int64_t min_clock = 0;
+  LearningRates rates = {};
 };
 
 struct Exported {

@@ -2,8 +2,6 @@
 the declared rate where an observer gives the new one. With --control the rate is not changed.
 """
 
-# Open: expected to fail.
-
 import tempfile
 
 import paceline

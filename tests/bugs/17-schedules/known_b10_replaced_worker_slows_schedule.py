@@ -2,8 +2,6 @@
 the schedule silently runs for a fleet of one more from then on, and its decay is never finished.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 import time

@@ -3,8 +3,6 @@ given the gradient, so the rows that it freezes are trained. The manual says tha
 refused.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

@@ -2,8 +2,6 @@
 the model is not DDP's.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

@@ -1,7 +1,5 @@
 """float64 parameters are kept as float32, with no error."""
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

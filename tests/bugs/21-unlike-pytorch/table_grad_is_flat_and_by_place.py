@@ -2,8 +2,6 @@
 code that treats it as PyTorch's (rows, dim) matrix is not refused, and changes the wrong weights.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

@@ -26,6 +26,7 @@ Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat, Peer via) {
   if (via != 0 || !beat.hears_no_coordinator()) client.via = via;
   if (beat.sequence() <= client.beat.sequence()) return nullptr;
   client.role = from.role;
+  if (beat.worker().pass() != client.beat.worker().pass()) client.in_pass_since = host_.Now();
   client.beat = std::move(beat);
   client.heard = host_.Now();
   client.hung_up = false;
@@ -230,6 +231,7 @@ void ClientRoster::Recount(Client& client) {
 void ClientRoster::TakeStock(Client& client) {
   const pb::WorkerBeat& worker = client.beat.worker();
   const Steps ready = ReadySteps(client);
+  if (client.tally.ready_steps > 0) client.had_ready_step = host_.Now();
   client.ready_below = ready.empty() ? 0 : ready.back()->next_clock();
   const auto steps = static_cast<int>(ready.size());
   const pb::WorkerRecord* record = WorkerOf(client);

@@ -27,6 +27,8 @@ struct Client {
   Role role = Role::kWorker;
   pb::ClientBeat beat;  // The latest.
   Time heard;
+  Time in_pass_since;   // Its first beat that named its present pass.
+  Time had_ready_step;  // When it last had one that waited for its round.
   bool hung_up = false;
   bool refused = false;
   std::optional<Time> heard_directly;

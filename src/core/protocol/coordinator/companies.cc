@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <vector>
+
+#include "core/protocol/timing/views.h"
 
 namespace paceline {
 namespace {
@@ -10,6 +13,25 @@ namespace {
 // A rollback ends every membership, and says nothing of a worker's health.
 bool IsDead(const pb::WorkerRecord* record) {
   return record == nullptr || (record->state() == pb::WorkerRecord::DEAD && !record->rolled_back());
+}
+
+// One that has fallen silent seems present for a while, but has never worked beside its
+// replacement.
+uint32_t MostAtOnce(const std::vector<const Client*>& clients) {
+  std::vector<Time> starts;
+  std::vector<Time> ends;
+  for (const Client* client : clients) {
+    starts.push_back(client->in_pass_since);
+    ends.push_back(std::max(client->heard + 2 * kClientBeatInterval, client->had_ready_step));
+  }
+  std::ranges::sort(starts);
+  std::ranges::sort(ends);
+  size_t most = 0;
+  for (size_t started = 0, ended = 0; started < starts.size(); ++started) {
+    while (ends[ended] < starts[started]) ++ended;
+    most = std::max(most, started + 1 - ended);
+  }
+  return static_cast<uint32_t>(most);
 }
 
 }  // namespace
@@ -69,11 +91,13 @@ bool Companies::MayStillCome(const Client& client) const {
 
 uint32_t Companies::SharersOf(const std::string& pass) const {
   if (std::exchange(counted_at_, ledger_.version()) != ledger_.version()) {
-    sharers_.clear();
+    ByName<std::vector<const Client*>> present;
     for (const auto& client : clients_.all()) {
       const std::string& its = client->beat.worker().pass();
-      if (!its.empty() && clients_.IsPresent(*client)) ++sharers_[its];
+      if (!its.empty() && clients_.IsPresent(*client)) present[its].push_back(client.get());
     }
+    sharers_.clear();
+    for (const auto& [name, clients] : present) sharers_[name] = MostAtOnce(clients);
   }
   const auto found = sharers_.find(pass);
   return found == sharers_.end() ? 0 : found->second;

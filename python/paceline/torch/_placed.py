@@ -1,0 +1,129 @@
+"""Tensors with a row for each id that was looked up, where PyTorch's have one for every id.
+
+Whatever treats each row by itself gives PyTorch's result. Whatever goes by a row's place does not,
+and is refused.
+"""
+
+from typing import Any, NoReturn
+
+import numpy as np
+from torch import Tensor
+
+from paceline._errors import InvalidArgument
+from paceline._packed import Packed
+from paceline.torch._clipping import Uses, Watched, is_in_place, verb_of
+from paceline.torch._intercept import (
+    SHAPE_QUERIES,
+    is_metadata,
+    name_of,
+    uncompiled,
+    unintercepted,
+)
+
+_BY_PLACE = frozenset(
+    {"as_strided", "chunk", "diagonal", "fill_diagonal", "flip", "gather", "iter", "narrow", "put"}
+    | {"roll", "select", "split", "take", "tensor_split", "tril", "triu", "unbind", "unfold"}
+)
+_TURNING = frozenset({"T", "mT", "movedim", "permute", "swapaxes", "swapdims", "t", "transpose"})
+_ALL = slice(None)
+
+
+class Placed(Watched):
+    """A table's gradient, or what was made from it row by row."""
+
+    ids: Packed
+    has_rows: bool  # It is a matrix of them, and not flat or turned.
+
+    @classmethod
+    @uncompiled
+    def __torch_function__(
+        cls, function: Any, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        name = name_of(function)
+        is_known = all(issubclass(each, Watched) or each is Tensor for each in types)
+        if not is_known or is_metadata(name) or name in SHAPE_QUERIES:
+            return super().__torch_function__(function, types, args, kwargs)
+        options = dict(kwargs or {})
+        out, verb = options.pop("out", None), verb_of(name)
+        calls = _calls([*args, *options.values()], "foreach" in name)
+        with unintercepted():
+            sources = [_source(verb, it, is_in_place(function), out) for it in calls]
+        result = super().__torch_function__(function, types, args, kwargs)
+        results = result if "foreach" in name and isinstance(result, tuple | list) else [result]
+        with unintercepted():
+            for source, each in zip(sources, results, strict=False):
+                if source is not None and type(each) in (Tensor, Watched):
+                    _place(each, source, source.has_rows and verb not in _TURNING)
+        return result
+
+
+def _calls(arguments: list[Any], is_foreach: bool) -> list[list[Any]]:
+    """A foreach function makes one for each member of its lists."""
+    if not is_foreach:
+        return [arguments]
+    return [
+        [each[index] if isinstance(each, tuple | list) else each for each in arguments]
+        for index in range(len(arguments[0]))
+    ]
+
+
+def _source(verb: str, arguments: list[Any], is_in_place: bool, out: Any) -> Placed | None:
+    """The argument whose rows the result may have."""
+    placed = [each for each in (*arguments, out) if isinstance(each, Placed)]
+    if not placed:
+        return None
+    source = placed[0]
+    if verb in _BY_PLACE or verb.startswith(("index_", "scatter", "masked_scatter")):
+        _refuse_place()
+    if verb in ("getitem", "setitem") and not _keeps_rows(source, arguments[1]):
+        _refuse_place()
+    if not all(_are_same(each.ids, source.ids) for each in placed):
+        raise InvalidArgument(
+            "a table's .grad holds only the rows that were looked up, and these two are of other "
+            "rows. Let backward() add them up, and weigh the losses instead of their gradients"
+        )
+    tensors = [each for each in arguments if isinstance(each, Tensor)]
+    if verb in ("to", "type_as") or all(_fits(each, source) for each in tensors):
+        return source
+    if isinstance(arguments[0] if is_in_place else out, Placed):
+        raise InvalidArgument(
+            "a table's .grad holds only the rows that were looked up, so it cannot be changed by "
+            "a tensor of other rows. Use weight_decay, a term in the loss, or a hook on the rows "
+            "that you look up. For noise, write `torch.randn_like(parameter.grad)`"
+        )
+    return None
+
+
+def _keeps_rows(source: Placed, index: Any) -> bool:
+    """As a mask that was made from it does, or a choice of columns."""
+    if isinstance(index, tuple) and index and source.has_rows:
+        return index[0] is Ellipsis or (isinstance(index[0], slice) and index[0] == _ALL)
+    return isinstance(index, Placed) or index is Ellipsis
+
+
+def _fits(operand: Tensor, source: Placed) -> bool:
+    """Whether it is of the same rows, or the same for all."""
+    if isinstance(operand, Placed) or operand.numel() == 1:
+        return True
+    is_matrix = source.has_rows and source.dim() > 1
+    return is_matrix and operand.numel() == operand.shape[-1] == source.shape[-1]
+
+
+def _are_same(one: Packed, other: Packed) -> bool:
+    return one is other or (one.counts == other.counts and np.array_equal(one.keys, other.keys))
+
+
+def _place(result: Any, source: Placed, may_have_rows: bool) -> None:
+    has_rows = may_have_rows and result.dim() > 0 and len(result) == len(source)
+    if not has_rows and (result.dim() == 0 or result.numel() != source.numel()):
+        return
+    if not isinstance(result, Watched):
+        result.uses = Uses()
+    result.__class__, result.ids, result.has_rows = Placed, source.ids, has_rows
+
+
+def _refuse_place() -> NoReturn:
+    raise InvalidArgument(
+        "a table's .grad holds only the rows that were looked up, so it cannot be indexed. To "
+        "keep some rows fixed, write `torch.where(fixed[ids, None], rows.detach(), rows)`"
+    )

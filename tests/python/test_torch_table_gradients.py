@@ -1,0 +1,113 @@
+"""What a script does to a table's .grad has PyTorch's result, or is refused."""
+
+import pytest
+import torch
+from torch import nn
+from torch.nn.functional import normalize
+from torch_support import assert_alike, lockstep_job, lone_worker, loop, sgd  # noqa: F401
+
+import paceline.torch as pt
+
+BATCHES = [torch.tensor([0, 4, 5, 4]), torch.tensor([6, 7, 8])]
+
+
+def script_of(edit):
+    def script(model, optimizer):
+        seen = []
+        for ids in loop(optimizer, BATCHES):
+            optimizer.zero_grad()
+            model(ids).square().sum().backward()
+            seen.append(edit(model, ids))
+            optimizer.step()
+        return [each for each in seen if isinstance(each, float)]
+
+    return script
+
+
+def unit_rows(model, _):
+    model.weight.grad /= model.weight.grad.norm(dim=-1, keepdim=True).clamp(min=1e-6)
+
+
+def centred_rows(model, _):
+    if (gradient := model.weight.grad).dim() > 1:
+        gradient.sub_(gradient.mean(dim=1, keepdim=True))
+
+
+def columns(model, _):
+    model.weight.grad[:, 0] = 0
+    model.weight.grad.mul_(torch.arange(3.0))
+
+
+def masked(model, _):
+    model.weight.grad[model.weight.grad.abs() > 1] = 0
+
+
+def replaced(model, _):
+    model.weight.grad = normalize(model.weight.grad.detach(), dim=1)
+
+
+def in_lists(model, _):
+    gradients = [model.weight.grad]
+    torch._foreach_add_(gradients, torch._foreach_mul(gradients, 0.5))
+
+
+def logged(model, _):
+    flat = model.weight.grad.detach().cpu().reshape(-1)
+    return float(torch.cat([flat, torch.ones(2)]).norm() + flat[flat.isfinite()].abs().max())
+
+
+def second_task(model, ids):
+    first = model.weight.grad.clone()
+    model.zero_grad()
+    model(ids).sum().backward()
+    model.weight.grad.add_(first)
+
+
+ALIKE = [unit_rows, centred_rows, columns, masked, replaced, in_lists, logged, second_task]
+REFUSED = {
+    "index_fill": lambda it, _: it.weight.grad.index_fill_(0, torch.tensor([0, 1]), 0),
+    "a view's row": lambda it, _: it.weight.grad.detach()[0].zero_(),
+    "narrow": lambda it, _: it.weight.grad.narrow(0, 0, 2).zero_(),
+    "turned": lambda it, _: it.weight.grad.t()[:, 0].zero_(),
+    "a row's norm": lambda it, _: it.weight.grad.norm(dim=1)[1],
+    "a mask by place": lambda it, _: it.weight.grad.mul_(torch.arange(3.0)[:, None]),
+    "a product by place": lambda it, _: it.weight.grad.copy_(it.weight.grad * torch.eye(3)),
+    "other rows": lambda it, ids: second_task(it, ids + 1),
+}
+
+
+@pytest.mark.parametrize("edit", ALIKE)
+def test_what_treats_each_row_by_itself_is_as_in_pytorch(worker, edit):
+    assert_alike(worker, nn.Embedding(10, 3), script_of(edit))
+
+
+@pytest.mark.parametrize("edit", REFUSED)
+def test_what_goes_by_a_rows_place_is_refused(worker, edit):
+    model = pt.convert(nn.Embedding(10, 3))
+    with pytest.raises(ValueError, match="only the rows that were looked up"):
+        script_of(REFUSED[edit])(model, pt.Optimizer(sgd(model), model, worker))
+
+
+@pytest.mark.parametrize("device", ["cpu", "meta"])
+@pytest.mark.parametrize("register", ["register_hook", "register_post_accumulate_grad_hook"])
+def test_a_hook_from_before_the_conversion_is_refused(worker, register, device):
+    model = nn.Embedding(10, 3, device=device)
+    getattr(model.weight, register)(lambda _: None)
+    pt.convert(model)
+    with pytest.raises(ValueError, match="gradient hooks"):
+        pt.Optimizer(sgd(model), model, worker)
+    assert not worker.tables()
+
+
+@pytest.mark.parametrize("kind", [torch.optim.Adam, torch.optim.AdamW, torch.optim.Adagrad])
+def test_a_parameter_that_misses_gradients_counts_its_own_steps(worker, kind):
+    def script(model, optimizer):
+        for step in loop(optimizer, range(9)):
+            optimizer.zero_grad()
+            model[0].bias.requires_grad_(step > 3)
+            model[step % 3 == 2](torch.ones(2)).square().sum().backward()
+            optimizer.step()
+
+    options = {"lr_decay": 0.5} if kind is torch.optim.Adagrad else {}
+    branches = nn.ModuleList([nn.Linear(2, 2), nn.Linear(2, 2)])
+    assert_alike(worker, branches, script, lambda it: kind(it.parameters(), 0.1, **options))
