@@ -232,6 +232,30 @@ def test_a_rank_that_restarts_slowly_goes_on_where_the_others_do(job):
     assert in_threads(*ranks) == [[0.25, 0.125]] * 2
 
 
+def test_a_later_schedule_goes_on_from_the_record_of_release_0_3(job):
+    def run(steps):
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker)
+            first = lr_scheduler.ConstantLR(optimizer, 1)
+            for _ in optimizer.epochs("first", 1):
+                moves(model, optimizer, paceline.Pass("first", 2, 1), first.step)
+            second, seen = lr_scheduler.ExponentialLR(optimizer, 0.5), []
+            for _ in islice(optimizer.steps(paceline.Pass("second", 9, 1)), steps):
+                seen.append(optimizer.param_groups[0]["lr"])
+                model.weight.sum().backward()
+                optimizer.step()
+                second.step()
+            return seen
+
+    assert run(2) == [1, 0.5]
+    with paceline.connect(job) as worker:
+        table = worker.table("paceline.schedule.v2.ExponentialLR.0")
+        record = paceline.observe(job).read({table.name: None})[table.name]
+        record[0] = 1 + zlib.crc32(b"2 ") % 2**16
+        worker.assign({table: record})
+    assert run(2) == [0.25, 0.125]
+
+
 def test_a_schedule_goes_on_after_passes_of_one_step(job):
     for days, expected in (2, [1, 0.5]), (4, [0.25, 0.125]):
         with paceline.connect(job) as worker:

@@ -65,6 +65,24 @@ class _SchedulerEntry:
             self._scheduler.restore((state, self._groups.at_job_rates(optimizer, rates)))
 
 
+class _RatesEntry:
+    """Replaying several schedulers in turn may not give the rates that they made together."""
+
+    def __init__(self, groups: list[dict[str, Any]]) -> None:
+        self._groups = groups
+
+    def get(self) -> Any:
+        return [float(it["lr"] / (it.get("initial_lr") or 1)) for it in self._groups]
+
+    def set(self, value: Any) -> None:
+        for group, own, factor in zip(self._groups, self.get(), value, strict=False):
+            if own != factor and group.get("initial_lr"):
+                group["lr"] = group["initial_lr"] * factor
+
+
+_AnyEntry = _Entry | _SchedulerEntry | _RatesEntry
+
+
 class Epochs:
     """A worker writes the entries that it has changed, and then waits for the others.
 
@@ -92,11 +110,14 @@ class Epochs:
         self._declared_at: int | None = None
         self._count_topic, self._state_topic = f"count of {name}", f"state of {name}"
         self._at_start: dict[str, bytes] = {}
+        self._rates_key = f"{name}/rates"
         schedules.find()
-        self._entries: dict[str, _Entry | _SchedulerEntry] = {
+        self._entries: dict[str, _AnyEntry] = {
             f"{name}/scheduler/{each.key}": _SchedulerEntry(each, groups)
             for each in sorted(schedules.followed, key=lambda each: not each.can_replay)
         }
+        if sum(each.can_replay for each in schedules.followed) > 1:
+            self._entries[self._rates_key] = _RatesEntry(schedules.groups)
         self._entries |= {f"{name}/state/{key}": _Entry(state, key, groups) for key in state}
 
     def run(self, count: int) -> Iterator[int]:
@@ -146,13 +167,16 @@ class Epochs:
         if self._worker.rolled_back_at > self._since:
             raise self._rolled_back()
         self._epoch = max(earliest, finished)
-        self._load(self._epoch, kept, self._entries)
+        entries = dict(self._entries)
+        if finished <= earliest:  # It skips no epoch, so its own rates are right.
+            entries.pop(self._rates_key, None)
+        self._load(self._epoch, kept, entries)
         self._is_behind = False
         self._at_start = {key: encode(entry.get()) for key, entry in self._entries.items()}
         return self._epoch
 
     def _load(
-        self, epoch: int, kept: Mapping[str, bytes], entries: Mapping[str, _Entry | _SchedulerEntry]
+        self, epoch: int, kept: Mapping[str, bytes], entries: Mapping[str, _AnyEntry]
     ) -> None:
         for key, entry in entries.items():
             value = self._at_start.get(key) if self._is_behind else None

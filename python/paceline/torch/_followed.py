@@ -19,11 +19,16 @@ class Followed(Scheduler):
     def __init__(self, scheduler: Any, key: str, phase: int) -> None:
         super().__init__(scheduler)
         self.key, self.table, self.phase = key, records.table_for(key), phase
+        # Release 0.3.0 counted phases otherwise. Its record counts in these passes.
+        self.former_phase, self.marks = phase, set[Mark]()
         self._floats = Record(0, 0, 0, 0, 0).floats()
         self._tensor = torch.from_numpy(self._floats)
         self.pace = self.moved_at = self.base = self.start = self.span = 0
         self.at_begin: int | None = None  # Its position as the last step of this loop began.
         self._last_move: int | None = None
+        self._has_had_pace = False  # Since `base`.
+        self._needs_base = False  # It has only begun to move, in the middle of a pass.
+        self._left_at = 0  # Its position when the adapter last saw it between loops.
         self._is_whole_step = True
         self._before: Snapshot | None = None  # As the last step began, if it may be taken back.
         self._held = 0  # How far it is behind the script's own count.
@@ -40,6 +45,11 @@ class Followed(Scheduler):
     def may_count(self) -> bool:
         """False if it explains a loop's rates otherwise than by the script's count of steps."""
         return not self.pace and (self.can_replay or not self.moved_at)
+
+    @property
+    def was_put_back(self) -> bool:
+        """By the script, which then means to begin it again."""
+        return self.position < self._left_at
 
     def record(self, position: int, mark: Mark, workers: int, finished: bool = False) -> Tensor:
         """The fields of a Record, until the next call."""
@@ -67,12 +77,15 @@ class Followed(Scheduler):
     def enter(self, base: int, start: int, span: int) -> None:
         self.base, self.start, self.span = base, start, span
         self._last_batches, self._is_usual_span = 0, False
+        self._has_had_pace, self._needs_base = self.pace > 0, False
 
     def observe(self, clock: int) -> None:
         if self.at_begin is None or not self._is_whole_step:
             return
         move = self.position - self.at_begin
-        self.pace = move if self.can_replay and self._last_move in (None, move) else 0
+        self.pace = max(move, 0) if self.can_replay and self._last_move in (None, move) else 0
+        self._needs_base = bool(self.pace and self._last_move and not self._has_had_pace)
+        self._has_had_pace = move >= 0 and (self._has_had_pace or self.pace > 0)
         self.moved_at = clock if move else self.moved_at
         self._last_move = move
         if self._owes_step:
@@ -87,11 +100,17 @@ class Followed(Scheduler):
         if is_first:
             self.pace, self.moved_at = record.pace, record.moved_at
         if not self.can_replay and is_first:
-            self.lower_rate_to(record.rate)
+            self.catch_up_with(record)
         elif self.can_replay and (is_first or self.pace):
             lacks_step = by_own_count and record.is_of_first_step
             self.advance_to(record.position + self.pace * lacks_step)
             self._owes_step = lacks_step and not self.pace
+
+    def catch_up_with(self, record: Record) -> None:
+        """For a plateau, which can have lowered the rate only in steps that this one lacks."""
+        if record.position > self.position:
+            self.lower_rate_to(record.rate)
+            self.own.last_epoch = record.reached
 
     def find_pace(self, record: Record) -> bool:
         """True if the script must first show whether that record's step was the scheduler's too."""
@@ -111,6 +130,9 @@ class Followed(Scheduler):
     def follow(self, progress: PassProgress, workers: int) -> None:
         """A lone worker's own count is right, whatever the sizes of its batches."""
         self._trained = progress.trained
+        if self._needs_base:
+            self.base, self.start = self.position, math.floor(progress.trained)
+            self._needs_base = False
         if workers == 1:
             return
         if self.pace and self.span:
@@ -127,7 +149,11 @@ class Followed(Scheduler):
         self.at_begin = self._before = self.announced = None
         self.is_placed = False
 
+    def end_loop(self) -> None:
+        self._left_at = self.position
+
     def note_placed(self) -> None:
+        self._left_at = 0
         if not self.is_placed:
             self._at_loop = self._here()
         self.at_begin, self.is_placed, self.has_stepped = self.position, True, True
@@ -135,12 +161,13 @@ class Followed(Scheduler):
     def begin_epoch(self) -> None:
         """No step goes on after a rollback to before this."""
         self.origin = self._at_loop = self._here()
+        self._left_at = max(self._left_at, self.position)
 
     def rewind(self, position: int) -> None:
         """To that position or before it, keeping what it can of the others' changes to the rate."""
         _, snapshot = self._at_loop if self._at_loop[0] <= position else self.origin
         self.restore(copy.deepcopy(snapshot))
-        self._held = 0
+        self._held = self._left_at = 0
 
     def _here(self) -> tuple[int, Snapshot]:
         return self.position, copy.deepcopy(self.snapshot())

@@ -100,7 +100,8 @@ class Scheduler:
 
     def keep_within_cycle(self) -> None:
         """After repeated batches, OneCycleLR would outrun its loop, and raise."""
-        if isinstance(self.own, OneCycleLR) and self.position >= self.own.total_steps:
+        is_over = isinstance(self.own, OneCycleLR) and self.position >= self.own.total_steps
+        if is_over and self.rates == self.own.get_last_lr():  # Else the script has taken over.
             self.own.last_epoch = self.own.total_steps - 2
             self.own.step()
 

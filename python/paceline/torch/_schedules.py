@@ -5,7 +5,7 @@ import logging
 import math
 import weakref
 import zlib
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
@@ -26,6 +26,7 @@ from paceline.torch._schedulers import Scheduler, Snapshot, schedulers_of, share
 from paceline.torch._transfer import Floats
 
 _TOPICS = ["schedules"]
+_have_scheduled: "weakref.WeakSet[paceline.Worker]" = weakref.WeakSet()
 
 
 class _Replaced(NamedTuple):
@@ -35,6 +36,17 @@ class _Replaced(NamedTuple):
     position: int
     phase: int
     origin: tuple[int, Snapshot]
+
+
+def _phase_of(label: str) -> int:
+    return 1 + zlib.crc32(label.encode()) % 2**16
+
+
+def _in_order(kept: Mapping[Followed, Record | None]) -> list[tuple[Followed, Record | None]]:
+    """As they last moved. A plateau's record has the rate that all have led to, so it is last."""
+    return sorted(
+        kept.items(), key=lambda it: (not it[0].can_replay, it[1].moved_at if it[1] else 0)
+    )
 
 
 def _note_going_on(scheduler: Scheduler) -> None:
@@ -61,6 +73,7 @@ class Schedules:
         self._optimizers, self._worker, self._name = optimizers, worker, name
         self._observer, self._endings = observer, Endings(worker, observer)
         self._job_had_trained = job_had_trained
+        self._is_later_stage = worker in _have_scheduled  # Of a script, and so no restart.
         self._told = told if told is None or isinstance(told, Sequence) else [told]
         for each in self._told or ():
             if not any(getattr(each, "optimizer", None) is it for it in optimizers):
@@ -75,7 +88,7 @@ class Schedules:
         self._seen: list[weakref.ref[Any]] = []
         # A restart skips epochs, so schedulers are counted from the latest one's beginning or end.
         self._phases, self._epoch_loops, self._place_in_script = 0, 0, ""
-        self._has_found = self._is_nameless = False
+        self._found, self._is_nameless = 0, False  # How often it has found new schedulers.
         self._own_length: int | None = None
         self._whole_length = (
             0  # Of those batches, before a restart left some out. See Record.start.
@@ -94,6 +107,10 @@ class Schedules:
     @property
     def in_epochs(self) -> bool:
         return self._epochs_mark != NO_PASS
+
+    @property
+    def groups(self) -> list[dict[str, Any]]:
+        return self._optimizers[0].param_groups
 
     @contextmanager
     def epochs(self, name: str, after_rollback: Callable[[], None]) -> Iterator[None]:
@@ -123,7 +140,7 @@ class Schedules:
         if not new:
             self._refuse_unknown()
             return
-        self._phases, self._has_found = self._phases + 1, True
+        self._phases, self._found = self._phases + 1, self._found + 1
         label = f"{self._phases} {self._name or ''}{self._place_in_script}"
         self._stored = self._worker.tables().keys()
         records.refuse_newer(self._stored)
@@ -131,7 +148,8 @@ class Schedules:
             self.followed.remove(old)
             self._replaced += [_Replaced(weakref.ref(old.own), old.position, old.phase, old.origin)]
         for scheduler in new:
-            self._follow(scheduler, 1 + zlib.crc32(label.encode()) % 2**16)
+            each = self._follow(scheduler, _phase_of(label))
+            each.former_phase = _phase_of(f"{self._found} {self._name or ''}")
 
     def begin_loop(self, pass_name: str | None, own_length: int | None, over_files: bool) -> None:
         """`own_length` is that of batches which are no pass: 0 if unknown, None with a cursor."""
@@ -149,6 +167,8 @@ class Schedules:
         self._own_rates = None if pass_name is None or self._told is not None else OwnRates()
         for each in self.followed:
             each.begin_loop()
+            if self._in_pass or not self.in_epochs:
+                each.marks.add(self._mark)
 
     def begin_step(self, step: paceline.Step, since: int, timeout: float | None) -> None:
         """`since` is the version of the latest rollback."""
@@ -160,9 +180,10 @@ class Schedules:
         is_exact = step.bound == 0 or self._worker.live_workers <= 1
         self.is_trial, self._allows_trial = False, is_exact and self._job_had_trained
         if self.followed:
+            _have_scheduled.add(self._worker)
             self._place(step, rolled_back)
         if self._own_rates is not None and all(each.may_count for each in self.followed):
-            rate = float(self._optimizers[0].param_groups[0]["lr"])
+            rate = float(self.groups[0]["lr"])
             self._own_rates.check(step, rate, self._batches)
 
     def records(self, batches: int) -> dict[str, Tensor]:
@@ -187,12 +208,22 @@ class Schedules:
         """Puts every worker's scheduler at the pass's end, and saves what no step has pushed."""
         self.is_trial = False
         finished, observer = finished and not self._worker.stopped, self._observer
+        skipped = [it for it in self.followed if it.at_begin is None and finished and self._in_pass]
+        for each, record in _in_order({it: self._read(observer, it, timeout) for it in skipped}):
+            self._go_past_pass(each, record)
         for each in self.followed:
-            if each.at_begin is None and finished and self._in_pass:
-                self._go_past_pass(each, self._read(observer, each, timeout))
-            elif finished and self._progress and self._workers > 1 and each.pace and each.span:
+            if (
+                each not in skipped
+                and finished
+                and self._progress
+                and self._workers > 1
+                and each.pace
+                and each.span
+            ):
                 steps = math.ceil(each.steps_in(self._progress.total, self._workers))
                 each.advance_to(each.position_after(steps))
+        for each in self.followed:
+            each.end_loop()
         placed = [each for each in self.followed if each.at_begin is not None]
         if self._is_nameless and not (finished and self._in_pass):
             total = self._progress.total if self._progress else 0
@@ -268,11 +299,14 @@ class Schedules:
 
     def _go_past_pass(self, each: Followed, record: Record | None) -> None:
         """Others have trained it. What follows the loop must find the scheduler at its end."""
-        if record is None or record.mark != self._mark or not each.can_replay:
+        if record is None or record.mark != self._mark:
             return
-        if record.pace:
+        if not each.can_replay:
+            if self.in_epochs and record.moved_at:  # Else the epoch's state has it all.
+                each.catch_up_with(record)
+        elif record.pace:
             each.go_on_from(record, self._workers == record.workers == 1)
-        elif not self.in_epochs:
+        elif record.moved_at or not self.in_epochs:
             each.advance_to(record.reached)
 
     def _place(self, step: paceline.Step, rolled_back: bool) -> None:
@@ -295,11 +329,11 @@ class Schedules:
         for each, record in kept.items() if rolled_back else ():
             if each.pace:  # The script's epochs do not go back.
                 each.rewind(record.position if record else 0)
-        # A plateau's record has the rate that all have led to, so it comes last.
-        order = {it: (not it.can_replay, own.moved_at if own else 0) for it, own in kept.items()}
-        for each, record in sorted(kept.items(), key=lambda it: order[it[0]]):
+        for each, record in _in_order(kept):
             if progress:
                 self._enter_pass(each, record, progress)
+            elif self._is_nameless and self._is_later_stage and not each.has_stepped:
+                continue
             elif record and (not self.in_epochs or self._goes_on_in_epoch(each, record)):
                 self._refuse_if_ended(each, record, None)
                 if not each.has_stepped and record.position > each.position:
@@ -335,11 +369,11 @@ class Schedules:
             self.is_trial |= self._allows_trial and each.find_pace(record)
             # A loop over files that was left early looks like one that crashed.
             is_inherited = self._name is None and each.position > own and not each.has_stepped
-            if is_inherited and (each.is_at_end() or each.is_at_floor()):
+            if is_inherited and each.can_replay and (each.is_at_end() or each.is_at_floor()):
                 _note_going_on(each)
             each.enter(record.base, record.start, record.span)
             return
-        if record and self._is_same_run(record, progress):
+        if record and self._is_same_run(record, progress) and not each.was_put_back:
             self._go_on(each, record)
             self._workers = self._told_workers or max(self._workers, record.workers)
         each.enter(each.position, math.floor(progress.trained), 0)
@@ -377,7 +411,7 @@ class Schedules:
         if has_come_by:  # Then the script has made its own steps after that loop.
             record = record._replace(position=record.reached)
         each.go_on_from(record, not self._in_pass)
-        if each.has_stepped or each.position == own or has_come_by:
+        if each.has_stepped or each.position == own or has_come_by or not each.can_replay:
             return
         # Data of the worker's own does not tell a restart from another day.
         if each.is_at_end() or (self._name is None and record.finished and each.is_at_floor()):
@@ -395,11 +429,12 @@ class Schedules:
         timeout: float | None = None,
     ) -> Record | None:
         record = records.read(reader, each.key, self._stored, timeout)
+        if record and record.phase == each.former_phase and record.mark in each.marks:
+            return record._replace(phase=each.phase)
         return record if record and record.phase == each.phase else None
 
     def _refuse_unknown(self) -> None:
-        groups = self._optimizers[0].param_groups
-        if self._told is None and not self._has_found and any("initial_lr" in it for it in groups):
+        if self._told is None and not self._found and any("initial_lr" in it for it in self.groups):
             raise InvalidArgument(
                 "the optimizer has a scheduler that Paceline does not know. Pass it as "
                 "Optimizer(..., scheduler=it), or scheduler=[] if the script sets the rates itself"
