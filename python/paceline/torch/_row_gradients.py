@@ -1,7 +1,7 @@
 """The gradient of the rows that were looked up."""
 
 import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -27,6 +27,7 @@ class RowGradients:
         self.parts: list[Part] = []
         self.pushed = False
         self.uses = Uses()
+        self.before_add: Callable[[], None] | None = None
         self._dims = dims
         self._joined: Tensor | None = None
 
@@ -48,6 +49,8 @@ class RowGradients:
         if self.pushed:
             self.clear()
         self.uses.end_loan()
+        if self.before_add is not None:
+            self.before_add()
         self.parts.append(Part(ids, _flat(gradients).detach()))
         self._joined, self.uses.measured = None, self.uses.clipped
 

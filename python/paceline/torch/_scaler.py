@@ -1,6 +1,8 @@
 """Tells a GradScaler of another worker's overflow, which under DDP it would see for itself."""
 
 import inspect
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import torch
 from torch.amp.grad_scaler import GradScaler
@@ -17,7 +19,12 @@ def report_overflow(optimizer: torch.optim.Optimizer) -> None:
         frame = frame.f_back
 
 
-def forget_scaling(optimizer: torch.optim.Optimizer) -> None:
-    """After an error a GradScaler leaves these, and would multiply its next scale into them."""
-    for name in ("found_inf", "grad_scale"):
-        vars(optimizer).pop(name, None)
+@contextmanager
+def unscaled_after_error(optimizer: torch.optim.Optimizer) -> Iterator[None]:
+    """A GradScaler then leaves its attributes, and would multiply its next scale into them."""
+    try:
+        yield
+    except BaseException:
+        for name in ("found_inf", "grad_scale"):
+            vars(optimizer).pop(name, None)
+        raise
