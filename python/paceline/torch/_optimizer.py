@@ -10,7 +10,7 @@ from collections.abc import (
     MutableMapping,
     Sequence,
 )
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -40,10 +40,12 @@ from paceline.torch._leftover import Leftover
 from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
 from paceline.torch._row_gradients import Part
+from paceline.torch._scaler import report_overflow, unscaled_after_error
 from paceline.torch._schedules import Schedules
 from paceline.torch._skipped import Skipped
 from paceline.torch._start import Start, rank_of, require_same_model
 from paceline.torch._tally import Tally
+from paceline.torch._trainable import require_trainable
 from paceline.torch._transfer import arrays_on_host
 from paceline.torch._translate import has_state
 from paceline.torch._wrapped import (
@@ -120,6 +122,7 @@ class Optimizer(torch.optim.Optimizer):
         )
         start = Start(model, self._observer, names or {}, strict, rank_of(rank))
         self._inventory, self.skipped = start.inventory, start.skipped
+        require_trainable(self._inventory)
         self._groups.check(self._inventory, model)
         self._require_first_of(worker, model)
         self._require_state_of(max(take_clock(each.param_groups) for each in inner), since=0)
@@ -247,10 +250,8 @@ class Optimizer(torch.optim.Optimizer):
     def step(self, closure: Callable[[], Any] | None = None, *, cursor: bytes | None = None) -> Any:
         """Pushes the gradients and ends the step."""
         self._require_usable()
-        with self._looper.stepping():
-            if getattr(
-                self, "found_inf", False
-            ):  # PyTorch would call neither step() nor its hooks.
+        with unscaled_after_error(self), self._looper.stepping():
+            if getattr(self, "found_inf", False):  # PyTorch would call neither step() nor hooks.
                 return self._step(cursor, closure)
             if (scale := getattr(self, "grad_scale", None)) is not None:
                 self._gradients.unscale(float(scale))
@@ -332,6 +333,7 @@ class Optimizer(torch.optim.Optimizer):
         self, pass_name: str | None, own_length: int | None, over_files: bool
     ) -> None:
         self._require_usable()
+        require_trainable(self._inventory)
         self._skipped.lift()
         self._follow_groups()
         self._edits.before_loop(pass_name, over_files)
@@ -367,7 +369,8 @@ class Optimizer(torch.optim.Optimizer):
         with torch.enable_grad():
             result = None if closure is None else closure()
         self._follow_groups()
-        if self._mirror.step is None and not self._begin_outside_loop():
+        is_in_loop = self._mirror.step is not None
+        if not is_in_loop and not self._begin_outside_loop():
             return result
         for each in (self, *self._inner):
             if each.state is not self._remote_state:
@@ -375,9 +378,22 @@ class Optimizer(torch.optim.Optimizer):
                 each.state = self._remote_state
         if self.worker.live_workers > 1:
             self._gradients.refuse_clipping(self._clip_watch)
-        self._looper.before_push()
-        self._push(cursor)
+        if self._schedules.is_trial and is_in_loop:
+            self._give_back()
+        else:
+            self._looper.before_push()
+            self._push(cursor)
         return result
+
+    def _give_back(self) -> None:
+        """Ends the step as if it were dropped."""
+        assert self._mirror.step is not None
+        self._schedules.end_trial(self._looper.batches)
+        self._mirror.step._was_interrupted = True
+        self._gradients.note_push()
+        self._tally.clear()
+        self._mirror.leave_step()
+        self._mirror.refresh(self._mirror.timeout)
 
     def _begin_outside_loop(self) -> bool:
         if not self._tally.has_gradients():
@@ -392,7 +408,7 @@ class Optimizer(torch.optim.Optimizer):
         step, tally, buffers = self._mirror.step, self._tally, self._mirror.buffers
         assert step is not None
         exact = self._edits.before_push(step)
-        is_scaled = hasattr(self, "found_inf")
+        is_scaled, in_lockstep = hasattr(self, "found_inf"), step.bound == 0
         overflowed = bool(getattr(self, "found_inf", False))
         examples = tally.examples or self._looper.examples or 1
         factor = examples if self._reduction == "mean" else 1
@@ -402,10 +418,10 @@ class Optimizer(torch.optim.Optimizer):
         if parts:
             parts += self._expiry.keep_alive()
             means = changed | self._schedules.records(self._looper.batches)
-        else:
-            examples = (
-                1  # The least weight, for the buffers that forward() has changed all the same.
-            )
+        elif not (overflowed and in_lockstep):
+            examples = 1  # The least weight, for the buffers that forward() has changed anyway.
+        if overflowed:
+            step._mark_overflow()
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
         if not (parts or changed or exact):
             ticket = step.push(cursor=cursor)
@@ -428,6 +444,11 @@ class Optimizer(torch.optim.Optimizer):
         self._gradients.note_push()
         self._mirror.note_push(ticket)
         tally.clear()
+        if is_scaled and in_lockstep and not overflowed and self.worker.live_workers > 1:
+            with suppress(Unavailable):  # The loop's next wait says so, and can be tried again.
+                self._mirror.await_push(self._mirror.timeout)
+            if ticket._was_skipped():
+                report_overflow(self)
 
     def _follow_groups(self) -> None:
         if list(map(id, self.param_groups)) != list(map(id, self._listed)):
