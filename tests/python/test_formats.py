@@ -23,7 +23,12 @@ import sequel  # noqa: E402
 import story  # noqa: E402
 
 ARCHIVES = sorted(FORMATS.glob("jobs-*.tar.xz"))
-TRAININGS = {"jobs-0.1.0.tar.xz": story, "jobs-2.tar.xz": sequel, "jobs-3.tar.xz": format3}
+TRAININGS = {
+    "jobs-0.1.0.tar.xz": story,
+    "jobs-2.tar.xz": sequel,
+    "jobs-3.tar.xz": format3,
+    "jobs-4.tar.xz": format3,
+}
 
 
 def x509(pem, *options):
@@ -156,7 +161,7 @@ def test_a_checkpoint_is_exported(stored):
     assert_same_tensors(stored / "again.safetensors", stored / "model.safetensors")
 
 
-@pytest.mark.parametrize("archive", [FORMATS / "jobs-3.tar.xz"], ids=["jobs-3"])
+@pytest.mark.parametrize("archive", ARCHIVES[2:], ids=lambda it: it.name.removesuffix(".tar.xz"))
 def test_averages_and_a_models_state_are_exported(stored):
     again = stored / "again.safetensors"
     story.run("", "export", again, "--from", stored / "checkpoint", "--averaged")

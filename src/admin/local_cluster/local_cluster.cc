@@ -197,7 +197,7 @@ void LocalCluster::StartCompanion(std::string_view name, std::vector<std::string
 std::string LocalCluster::Down(const DownOptions& options) {
   // With the lock held, the supervisor starts no node.
   const FolderLock lock(path());
-  const std::string lost_in_move = EndLeftBehind(job_, options.force);
+  std::string lost_in_move = EndLeftBehind(job_, options.force);
 
   std::vector<std::string> checkpoint_command;
   if (auto checkpointer = Find(kCheckpointer)) {
