@@ -16,6 +16,20 @@ namespace {
 
 constexpr int kWitnessesOnFullLinks = 3;
 
+// Returns whether it has any.
+bool TimeComplaints(Client& client) {
+  const pb::ClientBeat& beat = client.beat;
+  const bool complains = !beat.silent_shards().empty() || !beat.unread_shards().empty();
+  if (!complains) client.complains_since.reset();
+  if (!client.complains_since ||
+      !std::ranges::includes(client.silent_shards, beat.silent_shards())) {
+    client.complained_anew = client.heard;
+  }
+  client.silent_shards.assign(beat.silent_shards().begin(), beat.silent_shards().end());
+  if (complains && !client.complains_since) client.complains_since = client.heard;
+  return complains;
+}
+
 }  // namespace
 
 void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
@@ -27,14 +41,7 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
   std::vector<const Client*> uploaders;  // A restore, or a closed worker's assignment.
   for (const auto& client : clients.all()) {
     const pb::ClientBeat& beat = client->beat;
-    const bool complains = !beat.silent_shards().empty() || !beat.unread_shards().empty();
-    if (!complains) client->complains_since.reset();
-    if (!client->complains_since ||
-        !std::ranges::includes(client->silent_shards, beat.silent_shards())) {
-      client->complained_anew = client->heard;
-    }
-    client->silent_shards.assign(beat.silent_shards().begin(), beat.silent_shards().end());
-    if (complains && !client->complains_since) client->complains_since = client->heard;
+    const bool complains = TimeComplaints(*client);
     if (!clients.IsPresent(*client)) continue;
     if (!beat.has_worker()) {
       if (!beat.unreached().empty()) uploaders.push_back(client.get());
