@@ -94,7 +94,7 @@ class _SchedulerEntry:
             self._scheduler.advance_to(value)
         else:
             (state, rates), optimizer = value, self._scheduler.own.optimizer
-            self._scheduler.restore((state, self._groups.at_job_rates(optimizer, rates)))
+            self._scheduler.restore(([state], self._groups.at_job_rates(optimizer, rates)))
 
 
 class _RatesEntry:

@@ -1,7 +1,7 @@
 """One scheduler, and where the job's data puts it."""
 
-import copy
 import math
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import torch
@@ -10,7 +10,7 @@ from torch import Tensor
 from paceline._step import PassProgress
 from paceline.torch import _schedule_records as records
 from paceline.torch._schedule_records import Mark, Record
-from paceline.torch._schedulers import Scheduler, Snapshot
+from paceline.torch._schedulers import Scheduler, Snapshot, kept_copy
 
 
 class Followed(Scheduler):
@@ -38,6 +38,8 @@ class Followed(Scheduler):
         self._owes_step = False  # The job has one that was pushed before the pace was known.
         self.is_placed = False  # In this loop.
         self.has_stepped = False
+        self.is_held = False  # By another, whose steps may step it too.
+        self.lacks_predecessor = False  # A restart has skipped the one whose table it took over.
         self.announced: object = None  # What the job was last told exactly.
         self.origin = self._at_loop = self._here()
 
@@ -102,6 +104,13 @@ class Followed(Scheduler):
         if not self.can_replay and is_first:
             self.catch_up_with(record)
         elif self.can_replay and (is_first or self.pace):
+            if (
+                is_first
+                and self.lacks_predecessor
+                and self.position < record.position
+                and self.pace
+            ):
+                self.scale_to(record)
             lacks_step = by_own_count and record.is_of_first_step
             self.advance_to(record.position + self.pace * lacks_step)
             self._owes_step = lacks_step and not self.pace
@@ -163,11 +172,37 @@ class Followed(Scheduler):
         self.origin = self._at_loop = self._here()
         self._left_at = max(self._left_at, self.position)
 
-    def rewind(self, position: int) -> None:
-        """To that position or before it, keeping what it can of the others' changes to the rate."""
-        _, snapshot = self._at_loop if self._at_loop[0] <= position else self.origin
-        self.restore(copy.deepcopy(snapshot))
-        self._held = self._left_at = 0
+    def scale_to(self, record: Record) -> None:
+        """Gives the rate what the scheduler before this one did to it, whose record is gone."""
+        self.advance_to(record.position - record.pace)
+        pushed, now = self.rates[0], kept_copy(self.snapshot())
+        self.advance_to(record.position)
+        change = abs(self.rates[0] - pushed)  # A blend of several steps' records is that far off.
+        self.restore(now)
+        if pushed and not math.isclose(record.rate, pushed, rel_tol=1e-3, abs_tol=change):
+            for group in self.own.optimizer.param_groups:
+                group["lr"] = group["lr"] * record.rate / pushed
 
     def _here(self) -> tuple[int, Snapshot]:
-        return self.position, copy.deepcopy(self.snapshot())
+        return self.position, kept_copy(self.snapshot())
+
+
+def rewind(followed: Sequence[Followed], positions: Mapping[Followed, int]) -> None:
+    """Takes some back to those positions or before. The rate keeps what the others have done."""
+    is_within_loop = all(each._at_loop[0] <= position for each, position in positions.items())
+    points = {each: each._at_loop if is_within_loop else each.origin for each in followed}
+    rates = [_rates_in(points[each][1]) for each in positions]
+    others = {
+        each: each.position
+        for each in sorted(followed, key=lambda it: it.moved_at)
+        if each not in positions and each.can_replay and _rates_in(points[each][1]) in rates
+    }
+    for each in (*others, *positions):
+        each.restore(kept_copy(points[each][1]))
+        each._held = each._left_at = 0
+    for each, position in others.items():
+        each.advance_to(position)
+
+
+def _rates_in(snapshot: Snapshot) -> list[float]:
+    return [float(group["lr"]) for group in snapshot[1]]

@@ -4,13 +4,18 @@ import copy
 import itertools
 import math
 import weakref
+from collections import deque
 from collections.abc import Sequence
 from typing import Any
 
+import numpy as np
 import torch
 from torch.optim.lr_scheduler import LRScheduler, OneCycleLR, ReduceLROnPlateau
 
-Snapshot = tuple[dict[str, Any], list[dict[str, Any]]]
+from paceline._errors import InvalidArgument
+
+# The states of a scheduler and of those that it holds, and the groups' options.
+Snapshot = tuple[list[dict[str, Any]], list[dict[str, Any]]]
 
 
 class _Register:
@@ -40,6 +45,11 @@ def schedulers_of(optimizers: Sequence[torch.optim.Optimizer]) -> list[Any]:
     return [each for each in found if each not in parts]
 
 
+def held_by(scheduler: Any) -> list[Any]:
+    """Those in its attributes, which its own steps may step, as a warm-up does the next."""
+    return [each for each in vars(scheduler).values() if isinstance(each, LRScheduler)]
+
+
 def share_groups(one: Any, other: Any) -> bool:
     """Whether two schedulers set the rate of the same group."""
     theirs = set(map(id, other.optimizer.param_groups))
@@ -50,6 +60,12 @@ class Scheduler:
     def __init__(self, scheduler: Any) -> None:
         self.own, self.kind = scheduler, type(scheduler).__name__
         self.can_replay = not isinstance(scheduler, ReduceLROnPlateau)
+        if not (hasattr(scheduler, "last_epoch") or _parts(scheduler)):
+            raise InvalidArgument(
+                f"a {self.kind} has no last_epoch to follow. Call super().__init__() in it, or "
+                "pass Optimizer(..., scheduler=[]) if the script sets the rates itself"
+            )
+        self._family = [scheduler, *held_by(scheduler)]
         # ChainedScheduler counts no steps of its own.
         self._counter = scheduler if hasattr(scheduler, "last_epoch") else _parts(scheduler)[0]
         self._peak = self.rates  # Of the positions that it was advanced from.
@@ -63,11 +79,12 @@ class Scheduler:
         return [float(group["lr"]) for group in self.own.optimizer.param_groups]
 
     def snapshot(self) -> Snapshot:
-        return self.own.state_dict(), options_of(self.own.optimizer)
+        return [each.state_dict() for each in self._family], options_of(self.own.optimizer)
 
     def restore(self, snapshot: Snapshot) -> None:
-        state, options = snapshot
-        self.own.load_state_dict(state)
+        states, options = snapshot
+        for each, state in zip(self._family, states, strict=False):
+            each.load_state_dict(state)
         set_options(self.own.optimizer, options)
 
     def advance_to(self, position: int) -> None:
@@ -112,7 +129,7 @@ class Scheduler:
 
     def is_at_floor(self) -> bool:
         """Whether it has fallen, and would fall no further in as many steps again."""
-        now, rates = copy.deepcopy(self.snapshot()), self.rates
+        now, rates = kept_copy(self.snapshot()), self.rates
         if rates >= self._peak:
             return False
         try:
@@ -123,6 +140,17 @@ class Scheduler:
             return True
         finally:
             self.restore(now)
+
+
+def kept_copy(value: Any) -> Any:
+    """Of a snapshot's containers and arrays. Other objects, such as an open file, are shared."""
+    if type(value) in (list, tuple):
+        return type(value)(map(kept_copy, value))
+    if type(value) is dict:
+        return {key: kept_copy(each) for key, each in value.items()}
+    if type(value) is torch.Tensor:
+        return value.detach().clone()
+    return copy.copy(value) if isinstance(value, dict | set | deque | np.ndarray) else value
 
 
 def options_of(optimizer: torch.optim.Optimizer) -> list[dict[str, Any]]:

@@ -19,10 +19,10 @@ from paceline._errors import InvalidArgument
 from paceline._step import PassProgress
 from paceline.torch import _schedule_records as records
 from paceline.torch._endings import Endings
-from paceline.torch._followed import Followed
+from paceline.torch._followed import Followed, rewind
 from paceline.torch._own_rates import OwnRates
 from paceline.torch._schedule_records import NO_PASS, Mark, Record
-from paceline.torch._schedulers import Scheduler, Snapshot, schedulers_of, share_groups
+from paceline.torch._schedulers import Scheduler, Snapshot, held_by, schedulers_of, share_groups
 from paceline.torch._transfer import Floats
 
 _TOPICS = ["schedules"]
@@ -44,9 +44,9 @@ def _phase_of(label: str) -> int:
 
 def _in_order(kept: Mapping[Followed, Record | None]) -> list[tuple[Followed, Record | None]]:
     """As they last moved. A plateau's record has the rate that all have led to, so it is last."""
-    return sorted(
-        kept.items(), key=lambda it: (not it[0].can_replay, it[1].moved_at if it[1] else 0)
-    )
+    moved_at = {each: record.moved_at if record else 0 for each, record in kept.items()}
+    order = sorted(kept, key=lambda it: (not it.can_replay, it.is_held, moved_at[it]))
+    return [(each, kept[each]) for each in order]
 
 
 def _note_going_on(scheduler: Scheduler) -> None:
@@ -144,11 +144,17 @@ class Schedules:
         label = f"{self._phases} {self._name or ''}{self._place_in_script}"
         self._stored = self._worker.tables().keys()
         records.refuse_newer(self._stored)
-        for old in [it for it in self.followed if any(share_groups(it.own, each) for each in new)]:
+        gone = [it for it in self.followed if any(share_groups(it.own, each) for each in new)]
+        for old in gone:
             self.followed.remove(old)
             self._replaced += [_Replaced(weakref.ref(old.own), old.position, old.phase, old.origin)]
-        for scheduler in new:
+        held = [part for each in new for part in held_by(each)]
+        for scheduler in sorted(new, key=held.__contains__):
             each = self._follow(scheduler, _phase_of(label))
+            each.is_held = scheduler in held
+            each.lacks_predecessor = len(new) == len(self.followed) == 1 and any(
+                old.key == each.key and not old.has_stepped for old in gone
+            )
             each.former_phase = _phase_of(f"{self._found} {self._name or ''}")
 
     def begin_loop(self, pass_name: str | None, own_length: int | None, over_files: bool) -> None:
@@ -326,11 +332,15 @@ class Schedules:
         for each in self.followed if self._is_nameless else ():
             if not each.is_placed:
                 self._endings.declare(each.key)
-        for each, record in kept.items() if rolled_back else ():
-            if each.pace:  # The script's epochs do not go back.
-                each.rewind(record.position if record else 0)
+        if rolled_back:  # The script's epochs do not go back.
+            paced = {it: record.position if record else 0 for it, record in kept.items() if it.pace}
+            rewind(self.followed, paced)
         for each, record in _in_order(kept):
-            if progress:
+            if progress and rolled_back and record and self._predates_pace(each, record):
+                steps = math.floor(each.steps_in(progress.trained, self._workers))
+                foreseen = min(each.position_after(steps), record.position + each.pace)
+                each.advance_to(max(record.position, foreseen))
+            elif progress:
                 self._enter_pass(each, record, progress)
             elif self._is_nameless and self._is_later_stage and not each.has_stepped:
                 continue
@@ -351,6 +361,11 @@ class Schedules:
             each.keep_within_cycle()
         for each in self.followed:
             each.note_placed()
+
+    def _predates_pace(self, each: Followed, record: Record) -> bool:
+        """Such a record may lack a step, which this worker has seen since."""
+        is_of_pass = record.mark == self._mark and each.start > record.start
+        return bool(is_of_pass and each.pace and each.span and not record.pace)
 
     def _goes_on_in_epoch(self, each: Followed, record: Record) -> bool:
         """Batches that begin again after a restart take the schedule back to the epoch's start."""
