@@ -207,7 +207,7 @@ class PACELINE_API Step {
   void set_aside(Range items, const std::string& cause, uint64_t damaged = 0);
   // Puts up to `count` more of the pass's items on offer, for a step that accumulates batches.
   void extend(uint64_t count, Timeout timeout = {});
-  // Says that this step redoes a dropped one, so that the fleet waits for it however slow it is.
+  // Says that this step redoes a dropped one, so that the fleet waits longer for it.
   void mark_retry();
   // Says that this step's gradient has overflowed, and is not pushed. In lockstep, no table with a
   // learning rate then takes any worker's push of this clock.

@@ -178,6 +178,7 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
 
   RoundScale scale{.tables = ScaleTables(state, steps), .clock = ledger.TrainingClock()};
   scale.caps_shares = state.rules() >= kRulesWithCappedShares;
+  scale.sketches_counts = state.rules() < kRulesWithExactCounts;
   scale.skips_gradients = SkipsGradients(manifest);
   if (scale.skips_gradients) LeaveOutLearners(state, scale);
   if (total == 0) return scale;
