@@ -20,8 +20,16 @@ folder=$(realpath -m "$1")
 shift
 checkpoints=$folder/checkpoints
 run=$folder/run-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
-data=${PACELINE_SCRATCH:-${TMPDIR:-/tmp}}/paceline-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 nodes=$SLURM_JOB_NUM_NODES
+
+# Each run has a data folder of its own to delete, also under a `--data-dir`.
+scratch=${PACELINE_SCRATCH:-${TMPDIR:-/tmp}}
+more=${PACELINE_INIT:-}
+if [[ " $more" =~ (.*)\ --data-dir[\ =]+([^ ]+)(.*) ]]; then
+  scratch=${BASH_REMATCH[2]}
+  more=${BASH_REMATCH[1]}${BASH_REMATCH[3]}
+fi
+data=$scratch/paceline-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 
 # Two runs would save different models into one series.
 mkdir -p "$folder"
@@ -32,7 +40,7 @@ mkdir -p "$run"
 scontrol show hostnames "$SLURM_JOB_NODELIST" >"$run/hosts"
 declare -A options=([--shards]=$nodes [--replicas]=$((nodes < 3 ? 1 : 3)) [--data-dir]=$data
   [--first-port]=$((10000 + SLURM_JOB_ID % 100 * 200))) # Allocations may share a node.
-read -ra init <<<"${PACELINE_INIT:-}"
+read -ra init <<<"$more"
 for name in "${!options[@]}"; do
   [[ " ${init[*]} " == *" $name"[\ =]* ]] || init+=("$name" "${options[$name]}")
 done
@@ -53,7 +61,8 @@ if grep -qE '^durability = .memory' "$run/job/job.toml"; then durable=false; fi
 # shellcheck disable=SC2317
 serve() {
   local verdict=$1 data=$2 durable=$3 host='' word='' status=0
-  trap : TERM
+  trap : TERM INT
+  trap '' USR1 USR2 # `scancel --signal` sends the servers what is meant for the tasks.
   until [[ $word == keep || $word == delete ]]; do
     if [[ -z $host ]] || { $durable && ! kill -0 "$host" 2>/dev/null; }; then
       paceline host --name "$SLURMD_NODENAME" &
@@ -68,8 +77,9 @@ serve() {
   [[ $word == keep ]] || rm -rf "$data"
   return "$status"
 }
-srun --overlap --whole --no-kill --kill-on-bad-exit=0 --wait=0 --nodes="$nodes" --ntasks="$nodes" --ntasks-per-node=1 \
-  --output="$run/%N.log" bash -c "$(declare -f serve); serve \"\$@\"" serve "$verdict" "$data" "$durable" &
+# `scancel --full` signals this script's process group, which this `srun` must stay out of.
+setsid srun --overlap --whole --no-kill --kill-on-bad-exit=0 --wait=0 --nodes="$nodes" --ntasks="$nodes" \
+  --ntasks-per-node=1 --output="$run/%N.log" bash -c "$(declare -f serve); serve \"\$@\"" serve "$verdict" "$data" "$durable" &
 servers=$!
 
 rescue="To save it, run 'paceline host --job $run/job --name NODE' on each, then 'paceline checkpoint $checkpoints --keep 3 --job $run/job'"

@@ -49,7 +49,9 @@ void LogToStandardError(const std::string& name) {
 
 void BecomeNode(const std::string& name) {
   LogToStandardError(name);
-  PACELINE_CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
+  // Schedulers send a user's signals to every process of a job. Who wants one blocks it, and waits.
+  for (const int signal : {SIGPIPE, SIGUSR1, SIGUSR2})
+    PACELINE_CHECK(std::signal(signal, SIG_IGN) != SIG_ERR);
   const sigset_t signals = StopSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }

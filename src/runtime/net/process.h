@@ -15,7 +15,8 @@ void RequireOpenFiles(size_t needed);
 size_t OpenFileLimit();
 
 // For a node's main thread, before it starts any other: sends the log to standard error under the
-// node's name, ignores SIGPIPE, and holds SIGINT and SIGTERM back for WaitForStopSignal.
+// node's name, ignores SIGPIPE, SIGUSR1 and SIGUSR2, and holds SIGINT and SIGTERM back for
+// WaitForStopSignal.
 void BecomeNode(const std::string& name);
 void WaitForStopSignal();
 // False if none has come by the timeout.
