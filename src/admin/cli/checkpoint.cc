@@ -27,6 +27,7 @@ struct Options : ActionOptions {
 
 constexpr size_t kKeptByDefault = 3;
 constexpr Duration kBetweenLooks = 1s;
+constexpr Duration kLongestRetryGap = 60s;
 
 void Report(const Options& options, std::string_view verb, const Checkpoint& checkpoint,
             const UndoneFiles& undone = {}) {
@@ -84,14 +85,19 @@ bool SaveOnSchedule(const Options& options) {
   std::optional<Operator> connection;
   Version restored_at = LastRestore(options.job, connection);
   Time due = Time::clock::now();
+  Time retry_at = due;
+  Duration retry_gap = 0s;
   do {
     if (Time::clock::now() >= due) {
       save(keep);
       due = Time::clock::now() + FromSeconds(options.every);
     } else if (const Version latest = LastRestore(options.job, connection); latest > restored_at) {
-      restored_at = latest;
+      if (Time::clock::now() < retry_at) continue;
       // It removes none, since the operator may yet want to go back further.
-      save(std::numeric_limits<size_t>::max());
+      const bool saved = save(std::numeric_limits<size_t>::max());
+      if (saved) restored_at = latest;
+      retry_gap = saved ? 0s : std::clamp<Duration>(2 * retry_gap, kBetweenLooks, kLongestRetryGap);
+      retry_at = Time::clock::now() + retry_gap;
     }
   } while (!WaitForStopSignal(std::clamp<Duration>(due - Time::clock::now(), 0s, kBetweenLooks)));
   return !options.at_exit || save(keep);
