@@ -40,6 +40,8 @@ void Membership::OnView(const pb::View::Fleet& fleet) {
     cleared_stops_ = stops_at_begin_ = job_.ledger.stops();
   }
   company_.OnView(fleet);
+  // It may have gone on before it heard of its death, and must tell the next coordinator.
+  if (fleet.went_on()) died_in_.reset();
   const bool released = wave_.OnView(fleet);
   previews_.OnView(fleet, released && wave_.previews());
   if (fleet.size() > 0) fleet_.Note(fleet.size(), fleet.front());
@@ -73,6 +75,7 @@ void Membership::FollowRecord() {
   }
   if (record.state() != pb::WorkerRecord::LIVE) {
     state_ = leaving_ ? State::kLeft : State::kDead;
+    died_in_ = CurrentTask();
     return Settle(record.next_clock(), record.fate_unknown() ? Fate::kUnknown : Fate::kDropped);
   }
   const bool had_unsaved = !unsaved_.empty();
@@ -413,6 +416,7 @@ void Membership::FillBeat(pb::WorkerBeat& beat) const {
   beat.set_activity(Activity());
   beat.set_pass(pass_.name());
   if (!leaving_) company_.FillBeat(beat);
+  beat.set_went_on(state_ == State::kDead && died_in_ != CurrentTask());
   if (state_ == State::kJoining && job_.ledger.version() > 0) {
     beat.set_join_replacing(job_.ledger.worker().member());
     beat.set_leaving(leaving_);

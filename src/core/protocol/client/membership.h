@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "core/protocol/client/command_queue.h"
@@ -154,6 +155,8 @@ class Membership {
   void FollowRecord();
   bool MayPark() const;
   pb::WorkerBeat::Activity Activity() const;
+  using Task = std::pair<uint64_t, pb::WorkerBeat::Activity>;
+  Task CurrentTask() const { return {totals_.steps(), Activity()}; }
   void Settle(Clock saved_below, std::optional<StepFate::State> the_rest);
   void CountDrop();
   void Wait(pb::WorkerBeat::Wait wait);
@@ -185,6 +188,7 @@ class Membership {
   EarlyReady early_{job_};
   PassShare pass_;
   Company company_;
+  std::optional<Task> died_in_;  // Until a coordinator has seen it go on.
 
   StepKind kind_ = pb::WorkerBeat::SKIPPABLE;  // Of the last step begun.
   size_t steps_to_redo_ = 0;                   // Dropped lately, so the loop may be redoing them.

@@ -46,7 +46,7 @@ void Companies::NoteDeaths() {
     if (!beat.has_barrier() || !IsDead(ledger_.FindWorker(beat.name()))) continue;
     const Client::Task task{beat.totals().steps(), beat.activity()};
     Death death = deaths_.try_emplace(client->peer, Death{host_.Now(), task}).first->second;
-    death.went_on = death.went_on || task != death.task;
+    death.went_on = death.went_on || beat.went_on() || task != death.task;
     deaths[client->peer] = death;
   }
   deaths_ = std::move(deaths);
@@ -79,9 +79,12 @@ uint32_t Companies::SharersOf(const std::string& pass) const {
   return found == sharers_.end() ? 0 : found->second;
 }
 
-void Companies::FillView(const pb::WorkerBeat& beat, pb::View::Fleet& fleet) const {
+void Companies::FillView(const Client& client, pb::View::Fleet& fleet) const {
+  const pb::WorkerBeat& beat = client.beat.worker();
   if (!beat.pass().empty()) fleet.set_sharers(SharersOf(beat.pass()));
   if (!beat.has_barrier()) return;
+  const auto death = deaths_.find(client.peer);
+  fleet.set_went_on(death != deaths_.end() && death->second.went_on);
   const auto reached = reached_by_all_.find(beat.barrier().name());
   if (reached == reached_by_all_.end()) return;
   fleet.mutable_reached_by_all()->set_name(reached->first);

@@ -17,7 +17,7 @@ class Companies {
 
   // Every member must be in the roster.
   void Review();
-  void FillView(const pb::WorkerBeat& beat, pb::View::Fleet& fleet) const;
+  void FillView(const Client& client, pb::View::Fleet& fleet) const;
   // Such as "w3 to reach barrier 'epochs' 2"; empty if nobody waits at one.
   const std::string& waiting_for() const { return waiting_for_; }
 

@@ -302,7 +302,7 @@ void WorkerWatch::FillView(const Client& client, pb::View& view) const {
   view.set_pace_seconds(fleet_.pace_seconds());
   if (!client.beat.has_worker()) return;
   fleet_.FillView(*view.mutable_fleet());
-  companies_.FillView(client.beat.worker(), *view.mutable_fleet());
+  companies_.FillView(client, *view.mutable_fleet());
   view.mutable_fleet()->set_park(client.asked_to_park &&
                                  client.judged_as == client.beat.worker().member());
   if (!client.kept_out || clients_.WorkerOf(client) != nullptr) return;
