@@ -14,11 +14,9 @@ struct CanStopOptions : ActionOptions {
   bool wait = false;
 };
 
-// Workers' and operators' folders hold nothing about etcd.
-void RequireSightOfEtcd(const Job& job, const Report& report,
-                        const std::vector<std::string>& places) {
+void RequireSightOfEtcd(const Report& report, const std::vector<std::string>& places) {
   for (const std::string& place : places) {
-    if (!job.etcd.endpoints.empty() || std::ranges::count(report.nodes, place, &NodeSpec::name) > 0)
+    if (report.ShowsEtcd() || std::ranges::count(report.nodes, place, &NodeSpec::name) > 0)
       continue;
     throw InvalidArgument(fmt::format(
         "this folder cannot tell whether etcd needs {}. Use the job's own folder or a host's, or "
@@ -33,7 +31,7 @@ int CanStop(const CanStopOptions& options) {
   const auto harmless = [&] {
     const Report report = reporter.Take();
     const std::set<std::string> nodes = SelectNodes(report, options.places);
-    RequireSightOfEtcd(reporter.job(), report, options.places);
+    RequireSightOfEtcd(report, options.places);
     cost = CostOfStopping(report, nodes);
     return cost.empty();
   };

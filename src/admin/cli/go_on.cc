@@ -22,6 +22,8 @@ struct GoOnOptions : ActionOptions {
 };
 
 std::set<std::string> SilentNodes(const Report& report, const std::vector<std::string>& places) {
+  if (!report.ShowsEtcd())
+    throw InvalidArgument("this folder does not show etcd. Use the job's own folder or a host's");
   std::set<std::string> names = SelectNodes(report, places);
   int etcd_lead = 0;
   for (const NodeReport& node : report.nodes) {

@@ -50,7 +50,10 @@ int Move(const MoveOptions& options, bool one_replica) {
     if (spare.vacated() && FindAssigned(after, name) != nullptr) refilled.push_back(name);
   }
   if (options.json) {
-    PrintJson({{"vacated", vacated}, {"refilled", refilled}, {"staying", staying}});
+    PrintJson({{"vacated", vacated},
+               {"refilled", refilled},
+               {"staying", staying},
+               {"sees_etcd", report.ShowsEtcd()}});
     return 0;
   }
   fmt::print("No shard depends on {} now.\n", options.place);
@@ -59,6 +62,12 @@ int Move(const MoveOptions& options, bool one_replica) {
         "Still there: {}. Move coordinators and etcd's members before you retire it, and ask "
         "`paceline can-stop {}` first.\n",
         fmt::join(staying, ", "), options.place);
+  }
+  if (!one_replica && !report.ShowsEtcd()) {
+    fmt::print(
+        "This folder cannot tell whether etcd has a member there. Before you retire it, ask "
+        "`paceline can-stop {}` with the job's own folder or a host's.\n",
+        options.place);
   }
   for (const std::string& name : refilled) {
     fmt::print("{} was vacated earlier, but holds a slot again.\n", name);

@@ -1,6 +1,6 @@
 #include "admin/status/maintenance.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <map>
@@ -52,18 +52,28 @@ std::set<std::string> SelectNodes(const Report& report, const std::vector<std::s
 std::string CostOfStopping(const Report& report, const std::set<std::string>& nodes) {
   if (!report.status.active()) return "no coordinator is active";
   std::map<std::string, Group> groups;
+  std::vector<std::string> cut_off;
   for (const NodeReport& node : report.nodes) {
     Group& group = groups[GroupOf(node)];
     ++group.voters;
     group.touched = group.touched || nodes.contains(node.name);
-    group.left += node.state == NodeState::kOk && !nodes.contains(node.name) ? 1 : 0;
+    if (node.state != NodeState::kOk || nodes.contains(node.name)) continue;
+    if (node.cut_off) {
+      cut_off.push_back(node.name);
+    } else {
+      ++group.left;
+    }
   }
   groups.erase("");
   for (const auto& [name, group] : groups) {
     if (!group.touched) continue;
     if (name == "the job") {
-      if (group.left == 0) return "the job would have no coordinator";
-    } else if (2 * group.left <= group.voters) {
+      if (group.left > 0) continue;
+      if (cut_off.empty()) return "the job would have no coordinator";
+      return fmt::format("the job would have no coordinator but {}, cut off from etcd or a shard",
+                         fmt::join(cut_off, " and "));
+    }
+    if (2 * group.left <= group.voters) {
       return fmt::format("{} would lose its majority, with {} of {} left", name, group.left,
                          group.voters);
     }

@@ -101,6 +101,10 @@ std::string_view NameOf(NodeState state) {
   return kNames.at(static_cast<size_t>(state));
 }
 
+bool Report::ShowsEtcd() const {
+  return std::ranges::count(nodes, NodeKind::kEtcd, &NodeReport::kind) > 0;
+}
+
 std::optional<int64_t> Report::Bound() const {
   return BoundAt(status.schedule(), status.minimum());
 }
@@ -216,7 +220,10 @@ void Reporter::AskCoordinators(Report& report) {
   }
   for (const NodeSpec& spec : job_.coordinators) {
     NodeReport& node = report.nodes.emplace_back(NodeReport{spec, NodeKind::kCoordinator});
-    if (answers.contains(spec.name)) node.state = NodeState::kOk;
+    if (const auto answer = answers.find(spec.name); answer != answers.end()) {
+      node.state = NodeState::kOk;
+      node.cut_off = report.status.can_commit() && answer->second.cut_off();
+    }
     node.leader = report.status.active() && report.status.coordinator() == spec.name;
   }
 }

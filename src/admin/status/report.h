@@ -31,6 +31,7 @@ struct NodeReport : NodeSpec {
   std::optional<pid_t> pid;  // Known only in a local cluster.
   std::optional<Version> version;
   bool incoming = false;  // It is catching up to take a slot.
+  bool cut_off = false;   // It is a standby that could not take over.
 };
 
 // A job at one moment, from whichever of its nodes answer.
@@ -40,6 +41,8 @@ struct Report {
   std::vector<NodeReport> nodes;
   std::vector<std::string> expiring_certificates;  // A sentence each.
 
+  // Workers' and operators' folders hold nothing about etcd.
+  bool ShowsEtcd() const;
   // In force at the minimum clock.
   std::optional<int64_t> Bound() const;
   // The last change that some live worker has yet to reach.

@@ -164,12 +164,7 @@ void Coordinator::Tick() {
 }
 
 void Coordinator::SayFarewell() {
-  if (generation_ == 0) return;
-  Message message;
-  message.envelope.set_farewell(generation_);
-  for (const pb::Node& node : config_.coordinators) {
-    if (node.name() != config_.name) host_.Send(PeerOfNode(node.name()), message);
-  }
+  if (generation_ != 0) keeper_.SayFarewell();
 }
 
 void Coordinator::OnRecordChanged() {
@@ -232,9 +227,9 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
     status.set_waiting_for(recovery_->WaitingFor());
     status.set_lost(recovery_->JobIsLost());
   } else {
-    status.set_waiting_for(keeper_.Silence() > timing::kNoticeableRecordSilence
-                               ? "etcd does not answer"
-                               : "an active coordinator");
+    const bool lacks_etcd = keeper_.Silence() > timing::kNoticeableRecordSilence;
+    status.set_waiting_for(lacks_etcd ? "etcd does not answer" : "an active coordinator");
+    status.set_cut_off(lacks_etcd || roster_.CutOff());
   }
   return status;
 }

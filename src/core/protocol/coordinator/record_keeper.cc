@@ -7,6 +7,12 @@
 #include "core/protocol/wire/fleet_size.h"
 
 namespace paceline {
+namespace {
+
+// A process that has died can leave one write on its way.
+constexpr int kWritesOfTheLiving = 2;
+
+}  // namespace
 
 RecordKeeper::RecordKeeper(const CoordinatorConfig& config, CoordinatorHost& host,
                            std::function<void()> changed)
@@ -20,6 +26,7 @@ RecordKeeper::RecordKeeper(const CoordinatorConfig& config, CoordinatorHost& hos
 void RecordKeeper::Tick(const Standing& standing) {
   standing_ = standing;
   if (holding_) return WriteIfDue();
+  if (TwinLeads()) UnseatTwin();
   const bool eager =
       holder_lost_at_ || record_.holder() == config_.name || given_up_ == record_.generation();
   if (!busy_ &&
@@ -36,6 +43,33 @@ void RecordKeeper::OnDisconnect(Peer peer) {
 void RecordKeeper::OnFarewell(uint64_t generation) {
   given_up_ = generation;
   if (!holding_ && !busy_) Watch();
+}
+
+void RecordKeeper::SayFarewell() {
+  Message message;
+  message.envelope.set_farewell(record_.generation());
+  for (const pb::Node& node : config_.coordinators) {
+    if (node.name() != config_.name) host_.Send(PeerOfNode(node.name()), message);
+  }
+}
+
+// By this process's predecessor, or by its twin: a coordinator that moves runs twice for a while.
+bool RecordKeeper::HeldByNamesake() const {
+  return record_.holder() == config_.name && record_.holder_boot() != 0 &&
+         record_.holder_boot() != config_.boot;
+}
+
+bool RecordKeeper::TwinLeads() const {
+  return HeldByNamesake() && writes_seen_ == kWritesOfTheLiving;
+}
+
+// Neither twin knows which of them the job's folders point to, so another name had better lead.
+void RecordKeeper::UnseatTwin() {
+  if (twin_unseated_at_ > host_.Now() - timing::kTwinUnseatingGap) return;
+  twin_unseated_at_ = host_.Now();
+  host_.Log(fmt::format("another process leads under the name {}. Stop the one that has moved away",
+                        config_.name));
+  SayFarewell();
 }
 
 Duration RecordKeeper::Silence() const { return busy_ ? host_.Now() - answered_at_ : 0s; }
@@ -111,7 +145,9 @@ bool RecordKeeper::BetterPlaced() const {
 
 bool RecordKeeper::ShouldClaim(Time asked) const {
   if (given_up_ == record_.generation()) return true;
-  if (record_.holder() == config_.name) return asked >= unchanged_since_;
+  // No predecessor takes the record from this process, so a namesake that has is given its time.
+  const bool may_be_twin = TwinLeads() || (HeldByNamesake() && writes_done_ > 0);
+  if (record_.holder() == config_.name && !may_be_twin) return asked >= unchanged_since_;
   const Time turn = asked - rank_ * timing::kWaitForEachRank;
   if (better_placed_since_ && turn - *better_placed_since_ >= timing::kWaitWithCutOffHolder)
     return true;
@@ -131,8 +167,10 @@ void RecordKeeper::Learn(std::string value) {
         fmt::format("the commit record in etcd has format {}, and this release reads 1 to {}",
                     record_.format(), kFormat));
   }
+  if (value != value_) writes_seen_ = std::min(writes_seen_ + 1, kWritesOfTheLiving);
   value_ = std::move(value);
   if (record_.generation() != generation_before) {
+    writes_seen_ = 0;
     generation_since_ = host_.Now();
     given_up_.reset();
     if (record_.holder() == config_.name) ++vain_terms_;

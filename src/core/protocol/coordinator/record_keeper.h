@@ -40,6 +40,9 @@ class RecordKeeper {
   // Its holder has given this generation up, so there is no need to wait for its silence.
   void OnFarewell(uint64_t generation);
 
+  // Tells the other coordinators to take the record's generation over at once.
+  void SayFarewell();
+
   // The generation that this coordinator holds; 0 while it stands by.
   uint64_t generation() const { return holding_ ? record_.generation() : 0; }
   // The holder's stamps lie above this. Another history may use the same generation, but not them.
@@ -85,6 +88,9 @@ class RecordKeeper {
   void Learn(std::string value);
   void DiscountSlowRead(Duration took, bool answered);
   void NoteWriteGap();
+  bool HeldByNamesake() const;
+  bool TwinLeads() const;
+  void UnseatTwin();
   bool HolderIsHeard() const;
   bool BetterPlaced() const;
   bool ShouldClaim(Time asked) const;
@@ -112,7 +118,9 @@ class RecordKeeper {
   std::optional<Time> holder_lost_at_;
   std::optional<uint64_t> given_up_;
   std::optional<Time> better_placed_since_;
-  int vain_terms_ = 0;  // Its own, since the job last committed.
+  int vain_terms_ = 0;   // Its own, since the job last committed.
+  int writes_seen_ = 0;  // In this generation, counted as far as TwinLeads needs.
+  std::optional<Time> twin_unseated_at_;
 
   std::optional<Commitment> to_commit_;
   pb::SlotMap slot_map_;

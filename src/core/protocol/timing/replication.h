@@ -131,6 +131,8 @@ inline constexpr Duration kShortestTerm = 2s;
 // One that has committed nothing for this long yields to a standby that hears more replicas.
 inline constexpr Duration kStrandedAfter = 5s;
 inline constexpr Duration kWaitForEachVainTerm = 500ms;
+// A coordinator asks the others to take over from its twin. They may be cut off, and lose it again.
+inline constexpr Duration kTwinUnseatingGap = 5s;
 // In a longer gap between a holder's writes, another may have run the job and etcd been put back.
 inline constexpr Duration kLongestUnprovedGap = kLongestStall;
 
