@@ -49,7 +49,7 @@ class Handout:
         for reference, values in zip(self._tensors, self._read(), strict=True):
             if (tensor := reference()) is not None:
                 tensor.__class__ = Tensor
-                del vars(tensor)[_ATTRIBUTE]
+                vars(tensor).pop(_ATTRIBUTE, None)  # Two tables may have been given it.
                 tensor.data = values.to(tensor.device, tensor.dtype)
         self.is_stale = False
         if self._checksum is not None:
@@ -81,6 +81,11 @@ class HandedOut:
     def update(self) -> None:
         for handout in [it for it in self._all if it.tensors()]:
             handout.update()
+
+    def let_go(self) -> None:
+        """They keep the present values."""
+        self.update()
+        self._all = []
 
 
 def views_of(weight: Tensor) -> list[tuple[Tensor, int]]:

@@ -263,7 +263,23 @@ class StandIn(Weight):
             with unintercepted():
                 self.data = values.data
         else:
-            self._whole().copy_(values.detach())
+            self._rebind(values)
+
+    def _rebind(self, values: Tensor) -> None:
+        """As in PyTorch, the weight takes the memory of `values`, and its old memory stays."""
+        shared, whole = self.shared, self._whole()
+        if values.shape != whole.shape:
+            raise InvalidArgument(
+                f"{self} have the shape {tuple(whole.shape)}, not {tuple(values.shape)}. Resize an "
+                "embedding before making the optimizer"
+            )
+        given = values.detach()
+        if given.data_ptr() == whole.data_ptr() and given.stride() == whole.stride():
+            return
+        shared.handed_out.let_go()
+        shared.whole = given.to(whole).contiguous()
+        if shared.whole is given and type(values) is Tensor and not values.requires_grad:
+            shared.handed_out.add([values], lambda: [self._whole()], is_copy=False)
 
     def _detached(self) -> Tensor:
         if not self._can_be_whole():
