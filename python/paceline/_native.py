@@ -15,8 +15,10 @@ from ctypes import (
     c_uint64,
     c_void_p,
 )
+from functools import partial
 from importlib import resources
-from itertools import starmap
+from itertools import compress, starmap
+from operator import attrgetter
 
 from paceline import _errors
 
@@ -347,9 +349,12 @@ class Handle:
 
     def __init__(self, creator: str | None = None, *arguments: object) -> None:
         self._pointer = c_void_p()
-        # Kept here, since a module's names may be gone by the time that __del__ runs.
-        self._free, self._getpid = _functions["free"], os.getpid
-        self._owner = os.getpid()
+        # Kept here, since a module's names may be gone by the time that finalizers run.
+        self._getpid, self._owner = os.getpid, os.getpid()
+        self._unfreed = [self._pointer]  # Other finalizers of a garbage cycle may outlive it.
+        is_owner = map(self._owner.__eq__, iter(os.getpid, None))
+        owned = compress(iter(self._unfreed.pop, None), is_owner)
+        self._free = partial(next, map(_functions["free"], owned), None)
         if creator is not None:
             self.create(creator, *arguments)
 
@@ -362,7 +367,7 @@ class Handle:
 
     @property
     def inherited(self) -> bool:
-        return self._getpid() != self._owner
+        return self._getpid() != self._owner or not self._unfreed
 
     @property
     def pointer(self) -> c_void_p:
@@ -375,7 +380,6 @@ class Handle:
     def __reduce__(self) -> str:
         raise TypeError("a Paceline connection, and what it hands out, cannot be copied or pickled")
 
-    def __del__(self) -> None:
-        if not self.inherited:
-            self._free(self._pointer)
-            self._owner = 0  # Other finalizers of a garbage cycle may still reach it.
+    # Python ignores what a finalizer raises, and runs signal handlers within any Python code. This
+    # has none, so that Ctrl-C is never lost in it.
+    __del__ = property(attrgetter("_free"))

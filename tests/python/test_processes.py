@@ -1,4 +1,6 @@
+import _thread
 import multiprocessing
+import operator
 import signal
 import subprocess
 import time
@@ -150,3 +152,14 @@ def test_a_process_may_exit_while_daemon_threads_use_tls(up):
     for _ in range(20):
         with cluster.python("-c", EXIT_WHILE_READING) as process:
             assert process.wait(60) == 0
+
+
+def test_ctrl_c_is_not_lost_while_a_handle_is_freed(up):
+    observers = [paceline.observe(up().job)]
+    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            # No Python code runs between the two.
+            list(map(operator.methodcaller("__call__"), [_thread.interrupt_main, observers.clear]))
+    finally:
+        signal.signal(signal.SIGINT, handler)

@@ -3,7 +3,9 @@
 import contextlib
 import copy
 import shutil
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -221,3 +223,51 @@ def test_a_slow_call_of_an_attached_model_keeps_its_version(worker):
     pt.attach(served := Towers(), worker.job)
     served.rows.register_forward_pre_hook(lambda *_: idle())
     assert_close(served(IDS), expected)
+
+
+class Threaded(Towers):
+    between = staticmethod(lambda: None)
+
+    def forward(self, ids):
+        self.between()
+        return in_threads(lambda: self.top(self.rows(ids)))[0]
+
+
+@pytest.mark.parametrize("connect", [pt.attach, pt.follow])
+def test_parts_that_a_call_runs_in_other_threads_share_its_version(worker, connect):
+    def move_on():
+        train(model, optimizer)
+        if connect is pt.follow:
+            reader._good.follower.wait().close()
+
+    model = pt.convert(Towers())
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    expected = model(IDS)
+    reader = connect(served := Threaded(), worker.job)
+    served.between = move_on
+    for _ in range(2):
+        assert_close(served(IDS), expected)
+        expected = model(IDS)
+    with reader.snapshot():
+        move_on()
+        del served.between
+        assert_close(in_threads(*[lambda: served(IDS)] * 3), [expected] * 3)
+    assert_close(served(IDS), model(IDS))
+
+
+def test_a_call_that_outlasts_another_threads_block_keeps_its_version(worker):
+    has_begun, is_ending = threading.Event(), threading.Event()
+
+    def between():
+        has_begun.set()
+        is_ending.wait()
+        trainer.train(1)
+
+    trainer, model = Trainer(worker), Pair(between)
+    scorer = pt.attach(model, worker.job)
+    with ThreadPoolExecutor(1) as pool:
+        with scorer.snapshot():
+            call = pool.submit(model)
+            has_begun.wait()
+            is_ending.set()
+        assert call.result().tolist() == [0, 0]

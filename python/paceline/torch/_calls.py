@@ -24,6 +24,14 @@ class _Call:
     of: object
     frame: FrameType | None
     depth: int = 1
+    takes_guests: bool = False  # Of a block.
+    is_guest: bool = False
+
+    def may_await(self, module: nn.Module) -> bool:
+        """Whether it may have handed that module's call to another thread."""
+        if not isinstance(self.of, nn.Module):
+            return self.takes_guests
+        return self.of is not module and any(it is module for it in self.of.modules())
 
     def was_interrupted(self) -> bool:
         """After Ctrl-C, PyTorch runs no hook. Only a frame that has ended can be cleared."""
@@ -47,12 +55,12 @@ class _PartHook(Hook):
 class Calls:
     """`begin` runs under a lock before a thread's outermost call of a module or block.
 
-    It may call wait(). `end` runs there when no call is left.
+    It is told whether that call would be the only one, and returns False to wait for the others.
+    `end` runs under the lock when no call is left. A call that another one may be waiting for is
+    its guest, and shares its version without `begin`.
     """
 
-    def __init__(
-        self, begin: Callable[[object], None], end: Callable[[], None] = lambda: None
-    ) -> None:
+    def __init__(self, begin: Callable[[object, bool], bool], end: Callable[[], None]) -> None:
         self._begin, self._end = begin, end
         self._by_thread: dict[int, _Call] = {}
         self._changed = threading.Condition()
@@ -73,20 +81,36 @@ class Calls:
         finally:
             self._leave(self)
 
-    def is_inside(self) -> bool:
+    @contextmanager
+    def with_guests(self, awaits_them: bool) -> Iterator[None]:
+        """Within block(). Other threads' calls share its version meanwhile."""
+        call = self._by_thread[threading.get_ident()]
+        if call.of is not self or call.takes_guests:
+            yield
+            return
+        try:
+            with self._changed:
+                call.takes_guests = True
+                self._changed.notify_all()
+            yield
+        finally:
+            with self._changed:
+                call.takes_guests = False
+                while awaits_them and len(self._by_thread) > 1:
+                    self._wait()
+
+    def outermost(self) -> _Call | None:
+        """This thread's."""
         call = self._by_thread.get(threading.get_ident())
-        return call is not None and not call.was_interrupted()
+        return None if call is None or call.was_interrupted() else call
 
-    def has_open_block(self) -> bool:
-        return any(call.of is self for call in self._by_thread.values())
+    def _wait(self) -> None:
+        self._changed.wait(_SECONDS_BETWEEN_LOOKS)
+        self._drop_interrupted()
 
-    def wait(self) -> bool:
-        """False, at once, if no other thread is in a call."""
-        if self._by_thread:
-            self._changed.wait(_SECONDS_BETWEEN_LOOKS)
-            self._drop_interrupted()
-            return True
-        return False
+    def _is_guest(self, of: object) -> bool:
+        calls = self._by_thread.values()
+        return isinstance(of, nn.Module) and any(call.may_await(of) for call in calls)
 
     def _enter_module(self, module: nn.Module, *_: object) -> None:
         frame: FrameType | None = sys._getframe()
@@ -95,14 +119,14 @@ class Calls:
         self._enter(module, frame)
 
     def _enter(self, of: object, frame: FrameType | None) -> None:
-        if self.is_inside():
-            call = self._by_thread[threading.get_ident()]
+        if call := self.outermost():
             call.depth += call.of is of
             return
         with self._changed:
             self._drop_interrupted()
-            self._begin(of)
-            self._by_thread[threading.get_ident()] = _Call(of, frame)
+            while not ((is_guest := self._is_guest(of)) or self._begin(of, not self._by_thread)):
+                self._wait()
+            self._by_thread[threading.get_ident()] = _Call(of, frame, is_guest=is_guest)
         torch.clear_autocast_cache()  # Another thread may have loaded since this one's casts.
 
     def _leave(self, of: object, *_: object) -> None:
@@ -122,6 +146,7 @@ class Calls:
             del self._by_thread[thread]
         if threads and not self._by_thread:
             self._end()
+        if threads:
             self._changed.notify_all()
 
 

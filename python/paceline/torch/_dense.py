@@ -31,9 +31,8 @@ class Copies:
     def load(self, read: Mapping[Any, Floats], names: Collection[str]) -> None:
         tensors = self.tensors(names)
         values = shaped_like([read[name] for name in names], tensors)
-        with torch.no_grad():
-            for tensor, value in zip(tensors, values, strict=True):
-                tensor.copy_(value)
+        for tensor, value in zip(tensors, values, strict=True):
+            tensor.detach().copy_(value)  # An interrupt might leave no_grad() switched on.
         torch.clear_autocast_cache()  # It would go on giving casts of the old values.
         self._synced.update(zip(names, values, strict=True))
 

@@ -8,7 +8,8 @@ author thus spoil nothing.
 import itertools
 import json
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,7 @@ from paceline._errors import InvalidArgument
 from paceline._kept import Kept, Reader
 from paceline._packed import Keys
 from paceline.torch._encoding import encode, is_cast_of
+from paceline.torch._interrupts import to_the_end
 from paceline.torch._slots import Entry, Slot
 from paceline.torch._stored import TABLE
 from paceline.torch._transfer import Floats, on_host
@@ -64,17 +66,21 @@ class Entries:
         return len(self._here) < len(self.all)
 
     def keys(self) -> Keys:
-        """What tells of all changes. Their rows go to load()."""
+        """What tells of all changes. Their rows go to read()."""
         if not self.all:
             return self._first_keys[:0]
         return np.concatenate([self._first_keys, self.kept.keys(self._followed().values())])
 
     def fill(self, reader: Reader, overwrite: bool = True) -> None:
         if self.all:
-            self.load(reader, reader.read({TABLE: self.keys()})[TABLE], overwrite)
+            to_the_end(self.read(reader, reader.read({TABLE: self.keys()})[TABLE], overwrite))
 
-    def load(self, reader: Reader, rows: Floats, overwrite: bool, **options: Any) -> None:
-        """Takes what others have written, and only with `overwrite` in place of changes here."""
+    def read(
+        self, reader: Reader, rows: Floats, overwrite: bool, **options: Any
+    ) -> Callable[[], None]:
+        """Gives what loads others' writes, and only with `overwrite` in place of changes here."""
+        if not self.all:
+            return lambda: None
         self.was_read_in_step |= isinstance(reader, paceline.Step)
         # Equal lengths also mean that no other author is followed.
         is_as_before = self._first_rows is not None and np.array_equal(rows, self._first_rows)
@@ -82,13 +88,19 @@ class Entries:
         news = {name: value for name, value in news.items() if value != self.in_job.get(name)}
         if any(name in self.in_job and name in self.places for name in news):
             self.moved_at = time.monotonic()
-        self.in_job |= news
         names = news.keys() if overwrite else news.keys() | self._conceded
-        if names:
-            self._restore(names if overwrite else names - self._differing(names).keys())
+        changed_here = cache(lambda: {} if overwrite else self._differing(names))
+
+        def load() -> None:
+            self.in_job |= news
+            self._first_rows = rows[: len(self._first_keys)].copy()
+            if names:
+                self._restore(names - changed_here().keys())
+
+        return load
 
     def forget(self) -> None:
-        """The next load() reads everything again, and discards changes."""
+        """The next read() gets everything again, and discards changes."""
         self.in_job, self.places, self._room, self._here, self._first_rows = {}, {}, {}, {}, None
         self.ticket, self.is_doomed = None, False
         self._conceded.clear()
@@ -198,7 +210,6 @@ class Entries:
         found = self.kept.read(reader, followed.values(), at_hand, **options)
         # Were an author named after the version that was read, the next read has its record.
         news |= {name: found[record] for name, record in followed.items() if record in found}
-        self._first_rows = first_rows.copy()
         return news
 
     def _restore(self, names: Collection[str]) -> None:

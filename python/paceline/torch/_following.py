@@ -94,8 +94,8 @@ class Follower:
         self._stand_ins = inventory.stand_ins()
         self._weights: paceline.Model | None = None  # While any thread uses them.
         self._calls = Calls(self._begin_call, self._end_calls)
-        # A part with rows is refused outside a call.
-        parts = [it for it in parts_of(model) if StandIn not in map(type, it.parameters())]
+        parts = parts_of(model)
+        self._parts_with_rows = {id(it) for it in parts if StandIn in map(type, it.parameters())}
         self._hooks = self._calls.watch(model, parts)
         with self.snapshot():
             stored = self._in_use().tables()
@@ -125,7 +125,7 @@ class Follower:
 
         Another thread's block waits for this one to end, if there is a newer version.
         """
-        with self._calls.block():
+        with self._calls.block(), self._calls.with_guests(awaits_them=False):
             yield
 
     def close(self) -> None:
@@ -156,23 +156,22 @@ class Follower:
         self._in_use()
 
     def _in_use(self) -> paceline.Model:
-        if self._weights is None or not self._calls.is_inside():
+        call = self._calls.outermost()
+        is_apart = call is None or (id(call.of) in self._parts_with_rows and not call.is_guest)
+        if self._weights is None or is_apart:
             raise Error(
                 "only a call of the whole model reads one version by itself. Use its parts in "
                 "`with follower.snapshot():`"
             )
         return self._weights
 
-    def _begin_call(self, of: object) -> None:
-        # The parameters are overwritten in place, so the calls under way must end first.
-        while (latest := self._good.get()).serial != self._loaded:
-            if isinstance(of, nn.Module) and self._calls.has_open_block():
-                return  # The block may be waiting for this call.
-            if not self._calls.wait():
-                break
-        if latest.serial != self._loaded:
+    def _begin_call(self, _: object, is_alone: bool) -> bool:
+        if (latest := self._good.get()).serial != self._loaded:
+            if not is_alone:  # The parameters are overwritten in place.
+                return False
             self._load(latest)
         self._weights = self._weights or latest
+        return True
 
     def _end_calls(self) -> None:
         self._weights = None

@@ -5,6 +5,7 @@ are nearly always cut from the model's inputs, in the same way each time. A fore
 a lookup takes its rows only if it has the very same ids.
 """
 
+import threading
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import takewhile
@@ -49,6 +50,7 @@ class Forecast:
         self._ready: dict[int, list[tuple[Lookup, list[Tensor]]]] = {}  # By the weight's id.
         self._missed = False
         self._wrong_calls = 0
+        self._taking = threading.Lock()  # A model may run its parts in several threads.
 
     def __bool__(self) -> bool:
         return bool(self._learnt)
@@ -76,10 +78,12 @@ class Forecast:
             return None
         self._made.append(lookup)
         ready = self._ready.get(id(lookup.weight), [])
-        for at, (expected, rows) in enumerate(ready):
-            if _are_alike(expected, lookup) and (rows[0].requires_grad or not trained):
-                del ready[at]
-                return rows if trained == rows[0].requires_grad else [it.detach() for it in rows]
+        with self._taking:
+            for at, (expected, rows) in enumerate(ready):
+                if _are_alike(expected, lookup) and (rows[0].requires_grad or not trained):
+                    del ready[at]
+                    is_as_wanted = trained == rows[0].requires_grad
+                    return rows if is_as_wanted else [it.detach() for it in rows]
         self._missed = True
         return None
 

@@ -4,10 +4,12 @@ In PyTorch, step() changes the parameters at once. Waiting for that here would k
 loading its next batch meanwhile, and most loops do not look at them before the next step.
 """
 
+import sys
 from collections.abc import Callable, Sequence
+from types import FrameType
 from typing import Any
 
-from torch import Tensor
+from torch import Tensor, nn
 
 from paceline.torch._intercept import (
     SHAPE_QUERIES,
@@ -16,6 +18,7 @@ from paceline.torch._intercept import (
     uncompiled,
     unintercepted,
 )
+from paceline.torch._interrupts import to_the_end
 
 
 class Outdated:
@@ -30,6 +33,9 @@ class Outdated:
         return self._is_set
 
     def set(self) -> None:
+        to_the_end(self._set)
+
+    def _set(self) -> None:
         for parameter, _, trap in self._classes:
             parameter.__class__ = trap
         self._is_set = True
@@ -40,6 +46,14 @@ class Outdated:
         self._is_set = False
 
 
+def _is_being_wrapped(parameter: Tensor) -> bool:
+    """nn.Parameter(parameter) wants detach() to keep the class of what it took for a subclass."""
+    frame: FrameType | None = sys._getframe()
+    while frame is not None and frame.f_code is not nn.Parameter.__new__.__code__:
+        frame = frame.f_back
+    return frame is not None and frame.f_locals.get("data") is parameter
+
+
 def _trap(kind: type[Tensor], update: Callable[[], None]) -> type[Tensor]:
     @uncompiled
     def intercept(_: type, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -48,7 +62,8 @@ def _trap(kind: type[Tensor], update: Callable[[], None]) -> type[Tensor]:
             with unintercepted():
                 return function(*args, **kwargs or {})
         update()
-        return function(*args, **kwargs or {})
+        result = function(*args, **kwargs or {})
+        return kind(result) if name == "detach" and _is_being_wrapped(args[0]) else result
 
     def after_update(method: str) -> Callable[..., Any]:
         def call(parameter: Tensor, *arguments: Any) -> Any:

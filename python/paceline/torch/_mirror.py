@@ -15,6 +15,7 @@ from paceline.torch._dense import Buffers, Copies, Parameters
 from paceline.torch._entries import Entries
 from paceline.torch._forecast import Forecast
 from paceline.torch._intercept import Hook, refuse_tracing, unintercepted
+from paceline.torch._interrupts import to_the_end
 from paceline.torch._inventory import Inventory, unwrap
 from paceline.torch._lazy import Outdated
 from paceline.torch._link import relink
@@ -236,16 +237,17 @@ class Mirror:
     def rows(self, queries: Packed, to_compute: bool = True) -> paceline.Read:
         if self._is_in_step:
             return self._read_in_step(queries, self.previews and to_compute)
-        pin, version = self._pinned(), self._version
+        pin = self._pinned()
         try:
             return pin.read(queries)
         except paceline.SnapshotLost:
             if self._frozen or self._is_at_validated:
                 raise
-            read = self._repin(kept=False).read(queries)
-            if pin.is_in_call and self._version != version:  # The call has used the old one.
+            if not pin.is_in_call:
+                return self._repin(kept=False).read(queries)
+            if not pin.renew():  # Calls are using the old parameters, perhaps in other threads.
                 raise
-            return read
+            return pin.read(queries)
 
     def written_ids(self, tables: Iterable[str]) -> dict[str, Keys]:
         self.follow_once()
@@ -384,26 +386,32 @@ class Mirror:
             read = reader.read(queries, preview=preview, timeout=timeout)
         else:
             read = reader.read(queries, timeout=timeout)
-        self._outdated.clear()
-        for copies, names in wanted.items():
-            copies.load(read, names)
-        by_hand, self._by_hand = self._by_hand, {}
-        self.parameters.change(by_hand if keep_changes else {})
-        if self.entries.all:
-            overwrite = isinstance(reader, paceline.Step) and moving_only
-            self.entries.load(reader, read[TABLE][watches:], overwrite, timeout=timeout)
+        overwrite = isinstance(reader, paceline.Step) and moving_only
+        entry_rows = read[TABLE][watches:] if self.entries.all else np.empty(0, np.float32)
+        load_entries = self.entries.read(reader, entry_rows, overwrite, timeout=timeout)
+        by_hand = self._by_hand if keep_changes else {}
+
+        def show() -> None:
+            self._outdated.clear()
+            for copies, names in wanted.items():
+                copies.load(read, names)
+            self.parameters.change(by_hand)
+            self._by_hand = {}
+            load_entries()
+            for weight in self.stand_ins:
+                if not weight.is_edited():
+                    weight.forget_whole()
+            self._version = read.version
+            self.since = self.since if keep_changes else read.version
+            if read.previewed and isinstance(reader, paceline.Step):
+                self._preview.begin(partial(self._read_saved, reader))
+            else:
+                self._preview.end()
+
+        to_the_end(show)
         if watches and (self._edits_row is None or (read[TABLE][0] != self._edits_row).any()):
             self._load_untrained(reader, timeout)
             self._edits_row = read[TABLE][0].copy()
-        for weight in self.stand_ins:
-            if not weight.is_edited():
-                weight.forget_whole()
-        self._version = read.version
-        self.since = self.since if keep_changes else read.version
-        if read.previewed and isinstance(reader, paceline.Step):
-            self._preview.begin(partial(self._read_saved, reader))
-        else:
-            self._preview.end()
         return read
 
     def _load_untrained(
@@ -411,4 +419,5 @@ class Mirror:
     ) -> None:
         parameters, changed = self.parameters, self._changed(self.parameters, moving_only=False)
         names = [it for it in parameters.all if it not in parameters.moving and it not in changed]
-        parameters.load(reader.read(Packed.dense(names), timeout=timeout), names)
+        read = reader.read(Packed.dense(names), timeout=timeout)
+        to_the_end(partial(parameters.load, read, names))

@@ -18,7 +18,7 @@ class Pin:
     """One version of a job. Unless it is `kept`, it lets go when nobody has read it for a while."""
 
     def __init__(self, observer: paceline.Observer, kept: bool, timeout: float | None) -> None:
-        self._snapshot = observer._snapshot_of_worker(timeout)
+        self._observer, self._snapshot = observer, observer._snapshot_of_worker(timeout)
         self.averaged = False  # Whether reads give moving averages.
         self.is_in_call = False  # However long that takes, it is not idle.
         self._lock = threading.Lock()
@@ -40,6 +40,16 @@ class Pin:
     def keys(self, table: str) -> Keys:
         with self._reading():
             return self._snapshot.keys(table).view(np.int64)
+
+    def renew(self) -> bool:
+        """After SnapshotLost. False if the job has another version by now."""
+        with self._lock:
+            fresh = self._observer._snapshot_of_worker(None)
+            is_same = fresh.version == self._snapshot.version and not self._released.is_set()
+            if is_same:
+                self._snapshot, fresh = fresh, self._snapshot
+            fresh.close()
+            return is_same
 
     def release(self, if_idle_for: float = 0) -> None:
         with self._lock:

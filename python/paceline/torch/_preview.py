@@ -37,7 +37,7 @@ class Preview:
     def end(self) -> None:
         for parameter in self._shown.values():
             for method in _COPYING:
-                del vars(parameter)[method]
+                vars(parameter).pop(method, None)
         self._read, self._shown, self._saved = None, {}, {}
 
     def hide(self, module: nn.Module, state: Any, prefix: str, _: object) -> None:

@@ -30,14 +30,15 @@ class Scorer:
     @contextmanager
     def snapshot(self, timeout: float | None = None) -> Iterator[None]:
         """Keeps the model at one version until the block ends, which also spares reads."""
-        with self._calls.block(), self._mirror.frozen(timeout):
+        calls = self._calls
+        with calls.block(), self._mirror.frozen(timeout), calls.with_guests(awaits_them=True):
             yield
 
-    def _begin_call(self, of: object) -> None:
-        while self._calls.wait():  # Threads take turns, since a call may overwrite the parameters.
-            pass
-        if isinstance(of, nn.Module):
+    def _begin_call(self, of: object, is_alone: bool) -> bool:
+        """Threads take turns, since a call may overwrite the parameters."""
+        if is_alone and isinstance(of, nn.Module):
             self._mirror.follow()
+        return is_alone
 
 
 def attach(

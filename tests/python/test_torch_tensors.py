@@ -1,0 +1,129 @@
+"""The weights as tensors: their memory, and what an interrupt leaves in them."""
+
+import inspect
+import sys
+
+import pytest
+import torch
+from torch import nn
+from torch_support import IDS, assert_alike, lockstep_job, lone_worker, loop, sgd, train  # noqa: F401
+
+import paceline.torch as pt
+
+
+def tower():
+    return nn.Sequential(nn.Embedding(4, 2), nn.Linear(2, 1))
+
+
+def block(optimizer, name):
+    return getattr(optimizer, name)() if isinstance(optimizer, pt.Optimizer) else torch.no_grad()
+
+
+@pytest.mark.parametrize("name", ["editing", "paused"])
+@pytest.mark.parametrize("is_kept_early", [False, True])
+def test_weights_are_swapped_with_an_average_and_back(worker, name, is_kept_early):
+    def script(model, optimizer):
+        averages, scores = [it.data.clone() for it in model.parameters()], []
+        for _ in range(2):
+            early = [it.data for it in model.parameters() if is_kept_early]
+            train(model, optimizer)
+            with block(optimizer, name):
+                backups = early or [it.data for it in model.parameters()]
+                for parameter, average in zip(model.parameters(), averages, strict=True):
+                    parameter.data = average
+                scores.append(model(IDS).detach())
+                for parameter, backup in zip(model.parameters(), backups, strict=True):
+                    parameter.data = backup
+        train(model, optimizer)
+        return scores, averages, [it.clone() for it in backups]
+
+    assert_alike(worker, tower(), script)
+
+
+def test_a_table_shares_the_memory_that_it_was_last_given(worker):
+    def script(model, optimizer):
+        weight, given = model[0].weight, torch.ones(4, 2)
+        train(model, optimizer)
+        with block(optimizer, "editing"):
+            before = model.state_dict()["0.weight"]
+            weight.data = given
+            kept = weight.data
+            weight.data = weight.data
+            given.mul_(2)
+        train(model, optimizer)
+        return before.clone(), given.clone(), kept.clone()
+
+    assert_alike(worker, tower(), script)
+
+
+def test_a_table_keeps_its_shape(worker):
+    model = pt.convert(tower())
+    pt.Optimizer(sgd(model), model, worker)
+    with pytest.raises(ValueError, match="Resize"):
+        model[0].weight.data = torch.ones(1, 2)
+
+
+def test_a_new_parameter_is_made_from_one_that_was_just_stepped(worker):
+    def script(model, optimizer):
+        for _ in loop(optimizer, range(1)):
+            model(IDS).sum().backward()
+            optimizer.step()
+            made = nn.Parameter(model[1].weight).clone()
+        return made
+
+    assert_alike(worker, tower(), script)
+
+
+class Counters(nn.Module):
+    """Each of its numbers counts the job's steps."""
+
+    def __init__(self):
+        super().__init__()
+        self.weights = nn.ParameterList(torch.zeros(1) for _ in range(2))
+        self.register_buffer("calls", torch.zeros(1, dtype=torch.int64))
+
+    def forward(self):
+        self.calls += 1
+        return -sum(self.weights).sum()
+
+
+class Interrupter:
+    """Raises at one of the calls that the adapter makes to hand a version to the model."""
+
+    FILES = ("_mirror.py", "_dense.py", "_lazy.py", "_entries.py", "_preview.py")
+
+    def __init__(self, place, error):
+        self.left, self._error = place, error
+
+    def __call__(self, frame, *_):
+        code = frame.f_code
+        if code.co_filename.endswith(self.FILES) and not code.co_flags & inspect.CO_GENERATOR:
+            self.left -= 1
+            if self.left == 0:
+                raise self._error
+
+
+@pytest.mark.parametrize("error", [KeyboardInterrupt, SystemExit])
+def test_an_interrupt_leaves_one_whole_version(worker, error):
+    model, watched = Counters(), Counters()
+    optimizer = pt.Optimizer(sgd(model, lr=1), model, worker)
+    mirror = pt.attach(watched, worker.job)._mirror
+    for place in range(1, 1000):
+        for _ in optimizer.steps(range(1)):
+            optimizer.zero_grad()
+            model().backward()
+            optimizer.step()
+        interrupter, tracer = Interrupter(place, error), sys.gettrace()
+        sys.settrace(interrupter)
+        try:
+            mirror.update()
+        except error:
+            pass
+        finally:
+            sys.settrace(tracer)
+        assert len({it.item() for it in watched.state_dict().values()}) == 1
+        mirror.update()
+        assert {it.item() for it in watched.state_dict().values()} == {place}
+        if interrupter.left > 0:
+            break
+    assert 10 < place < 999
