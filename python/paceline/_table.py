@@ -3,6 +3,8 @@
 import ctypes
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import accumulate
+from operator import mul
 from typing import Any
 
 import numpy as np
@@ -99,7 +101,7 @@ class Arrays:
             raise InvalidArgument(f"table '{name}' is sparse, so it takes a pair (keys, values)")
         keys, values = _convert.keys(name, update[0]), _convert.values(name, update[1])
         # The library checks the count of values, but cannot see a transposed array.
-        if values.size and values.shape[-1:] != (dim,) and (dim, values.shape) != (1, keys.shape):
+        if values.size and not _fits(values.shape, keys.shape, dim):
             raise InvalidArgument(
                 f"table '{name}' has rows of width {dim}, so {keys.size} keys need values of shape "
                 f"{(*keys.shape, dim)}, not {values.shape}"
@@ -114,6 +116,14 @@ class Arrays:
 
     def to_c(self, table: int | None = None) -> _native.Rows:
         return _native.Rows(table, *self.places())
+
+
+def _fits(values: tuple[int, ...], keys: tuple[int, ...], dim: int) -> bool:
+    """Of shapes. Either may have axes of the other joined into one."""
+    if values[-1:] != (dim,):
+        return (dim, values) == (1, keys)
+    of_rows, of_keys = ({1, *accumulate(it, mul)} for it in (values[:-1], keys))
+    return max(of_rows) != max(of_keys) or of_rows <= of_keys or of_keys <= of_rows
 
 
 class Request:

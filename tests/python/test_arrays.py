@@ -27,6 +27,16 @@ def test_reads_report_their_mode_and_keep_the_keys_order_and_shape(up):
     assert observed["ads"].shape == (0, 2)
 
 
+def test_values_must_be_laid_out_as_their_keys(up):
+    with up().connect("w") as worker:
+        table, keys = worker.sparse("t", dim=4), np.arange(6).reshape(2, 3)
+        for shape in (2, 3, 4), (6, 4), (2, 3, 1, 4):
+            worker.begin().push({table: (keys, np.ones(shape))})
+            worker.begin().push({table: (keys.ravel(), np.ones(shape))})
+        with pytest.raises(ValueError, match=r"shape \(2, 3, 4\)"):
+            worker.begin().push({table: (keys, np.ones((3, 2, 4)))})
+
+
 def test_a_negative_id_is_the_same_64_bits(up):
     cluster = up()
     keys = [0, 2**32 + 2, 2**63, 2**64 - 1, -2]
