@@ -61,7 +61,7 @@ bool TryToBegin(Worker::State& worker, Session& session, const Pass* pass, Step:
     return true;
   }
   if (pass == nullptr) {
-    membership.LeavePass();
+    membership.pass().Interrupt();
   } else {
     membership.JoinPass(Describe(*pass), pass->batch,
                         pass->listing ? pass->listing->state().parts : nullptr);

@@ -42,6 +42,18 @@ def test_a_worker_that_repeats_its_own_pass_is_told(up, capfd):
     assert capfd.readouterr().err.count("finished earlier") == 1
 
 
+def test_a_worker_that_steps_between_a_passs_batches_is_not_late_for_it(up, capfd):
+    with up().connect("w") as worker:
+        for step, _ in worker.steps(paceline.Pass("p", 10, 4)):
+            step.push()
+            for _ in range(2):
+                worker.begin().push().wait()
+        assert not worker.came_late
+        assert "finished earlier" not in capfd.readouterr().err
+        assert not list(worker.steps(paceline.Pass("p", 10, 4)))
+        assert worker.came_late
+
+
 def test_a_fingerprint_covers_values_shapes_and_files(tmp_path):
     file = tmp_path / "data"
     marks = set()

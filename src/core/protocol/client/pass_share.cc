@@ -30,7 +30,9 @@ bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch,
   // A listing that was made anew after a rollback may well name the same parts.
   const bool relisted = listing != listing_ && ListingIsOutdated();
   if (choice == choice_ && batch == batch_ && !relisted) return false;
+  const bool resumes = pass.name() == interrupted_;
   Leave();
+  resumed_ = resumes;
   choice_ = std::move(choice);
   join_ = std::move(pass);
   if (join_.chunk() == 0) join_.set_chunk(batch);
@@ -43,8 +45,15 @@ bool PassShare::Choose(pb::Command::JoinPass pass, uint64_t batch,
   return true;
 }
 
+void PassShare::Interrupt() {
+  std::string interrupted = admitted_ ? name() : interrupted_;
+  Leave();
+  interrupted_ = std::move(interrupted);
+}
+
 void PassShare::Leave() {
   choice_.clear();
+  interrupted_.clear();
   join_.Clear();
   error_.clear();
   admitted_ = listing_wanted_ = false;
@@ -69,7 +78,7 @@ bool PassShare::Pursue(bool may_ask) {
       error_ = outcome->error();
       finished_at_ = outcome->pass_finished() ? outcome->version() : 0;
       new_parts_ += outcome->new_parts();
-      if (outcome->pass_finished() && !admitted_) finished_earlier_ = outcome;
+      if (outcome->pass_finished() && !admitted_ && !resumed_) finished_earlier_ = outcome;
       came_late_ = finished_earlier_.has_value();
       admitted_ = error_.empty();
     }

@@ -30,6 +30,8 @@ class PassShare {
               std::shared_ptr<const pb::Listing> listing);
   // Makes the following steps draw on no pass. The first of them gives back any items still held.
   void Leave();
+  // As Leave, for steps in the middle of a pass. The worker is not late for it when it comes back.
+  void Interrupt();
   // Takes the ledger's answer, and asks it if this incarnation has not yet. True if it asked.
   bool Pursue(bool may_ask);
 
@@ -102,6 +104,8 @@ class PassShare {
   Version listed_after_ = 0;  // The latest rollback when it was chosen.
   bool listing_wanted_ = false;
   bool came_late_ = false;
+  std::string interrupted_;  // A pass's name.
+  bool resumed_ = false;
   uint64_t new_parts_ = 0;
   std::optional<pb::Outcome> finished_earlier_;
   std::vector<pb::Range> offer_;
