@@ -16,6 +16,7 @@ _ATOMS = frozenset({int, float, bool, str, bytes, type(None)})
 # An object of another class may lead to the whole data set, or the whole program.
 _DEEPEST_OBJECT = 3
 _MOST_BYTES_OF_ATTRIBUTE = 2**28
+_MOST_MEMBERS_OF_ATTRIBUTE = 2**14
 
 
 class Spares:
@@ -27,6 +28,9 @@ class Spares:
     def __init__(self) -> None:
         self._before: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
         self._met: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+        # Containers have no weak references.
+        self._containers_before: dict[int, Any] = {}
+        self._containers: dict[int, Any] = {}
         self._copies: dict[int, Any] = {}
         self._arrays = 0
 
@@ -35,6 +39,7 @@ class Spares:
             return self._copied(batch, 0)
         finally:
             self._copies = {}
+            self._containers_before, self._containers = self._containers, {}
             if self._met or self._before:
                 self._before, self._met = self._met, weakref.WeakValueDictionary()
 
@@ -50,7 +55,11 @@ class Spares:
         return self._copies[id(value)]
 
     def _is_own(self, value: Any) -> bool:
-        with suppress(TypeError):  # Containers have no weak references.
+        if isinstance(value, dict | list | set | tuple):
+            self._containers[id(value)] = value
+            is_small = len(value) <= _MOST_MEMBERS_OF_ATTRIBUTE
+            return is_small and id(value) not in self._containers_before
+        with suppress(TypeError):  # It takes no weak reference.
             self._met[id(value)] = value
         is_large = isinstance(value, np.ndarray | _torch("Tensor")) and (
             _bytes_of(value) > _MOST_BYTES_OF_ATTRIBUTE

@@ -19,11 +19,17 @@ class Accumulation:
         self._began_by_clearing = False  # The gradient's first batch did.
         self._was_cleared = False  # In the batch in hand.
         self._had_backward = False  # Likewise. It is known only while `_batches` is not 0.
+        self._steps_before_loop = 0
+        self._rejections = 0  # Gradients that the script has cleared unstepped, in this loop.
+
+    def begin_loop(self) -> None:
+        self._steps_before_loop, self._rejections = self.steps, 0
 
     def begin_batch(self) -> None:
         self._was_cleared = self._had_backward = False
 
     def note_clearing(self) -> None:
+        self._rejections += self._batches > 0
         self._batches, self._was_cleared = 0, True
 
     def note_discard(self) -> None:
@@ -56,8 +62,14 @@ class Accumulation:
         finally:
             (self.steps, self._longest), self._batches = before, 0
 
+    def is_too_long(self) -> bool:
+        """The loop has made no step(), though it is past any length that the script steps on."""
+        return self.steps == self._steps_before_loop and self._batches > self._longest > 0
+
     def is_rejected(self) -> bool:
         """The script steps on as many batches as the gradient has, and has not on these."""
+        if self._rejections > 1 and self.steps == self._steps_before_loop:
+            return True
         if self._has_added:
             return self._began_by_clearing and self._batches == self._longest
         return self._began_by_clearing or self.steps > 1

@@ -237,6 +237,7 @@ class Looper:
         is_first = self._step_of() is not loop
         if is_first:
             self._looks_ahead = self._passed_first = self._is_upset = False
+            self._leftover.accumulation.begin_loop()
         elif self._looks_ahead and loop._has_repeated:
             raise _look_ahead.refusal()
         elif self._was_rolled_back() or (self._ticket and self._ticket._fate() == "dropped"):

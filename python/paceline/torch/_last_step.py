@@ -37,7 +37,9 @@ class LastStep:
         self._release, self._end_loop = release, end_loop
         self._rolled_back_at = worker.rolled_back_at
         self._stamps = leftover.stamps()
-        is_the_scripts = leftover.needs_script() or leftover.is_rejected()
+        is_the_scripts = (
+            leftover.needs_script() or leftover.is_rejected() or leftover.accumulation.is_too_long()
+        )
         self._own_step = None if is_the_scripts else leftover.own_step()
         self._hook = None
         if not isinstance(mirror.model, torch.jit.ScriptModule):  # That takes no hook.

@@ -20,9 +20,11 @@ def main(job, scratch, control):
     path = scratch / "clicks.csv"
     path.write_text("label,user\n" + "".join(f"{row % 2},u{row}\n" for row in range(ROWS)))
     command = ["paceline", "train", str(path), "--job", job, "--holdout", "0", "--batch", "50"]
-    first = subprocess.Popen([*command, "--step-time", "0.1"], stdout=subprocess.DEVNULL)
+    # Over a minute, so that it is interrupted in time on a busy machine too.
+    pace = [] if control else ["--step-time", "0.7"]
+    first = subprocess.Popen([*command, *pace], stdout=subprocess.DEVNULL)
     try:
-        while not control and paceline.status(job)["examples"] < ROWS // 3:
+        while not control and paceline.status(job)["examples"] < ROWS // 10:
             assert first.poll() is None
         if not control:
             first.send_signal(signal.SIGINT)

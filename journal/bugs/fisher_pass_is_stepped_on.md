@@ -1,0 +1,14 @@
+# A pass that only measured gradients was stepped on
+
+Found by an independent test of the fix for the rest of an accumulation, which caused it. After an epoch that accumulated, a pass that called
+`backward()` and never `step()` ended with a step of the worker's own.
+
+**Cause:** whether a gradient is the rest of an accumulation was judged by the script's earlier loops alone.
+
+**Fix:** a loop that has made no step, and has cleared two gradients, is not accumulating. Nor is a lone worker's whose gradient has
+more batches than the script has ever stepped on.
+
+**Left open:** a sum over a pass that others share, or in a script that has yet to step. A short share of a pass, in which
+`step()` is never due, makes the very same calls, and its items must be trained.
+
+**Tests:** `fisher_pass_is_stepped_on.py` and `summed_pass_is_stepped_on.py` in tests/bugs/11-accumulation.
