@@ -1,7 +1,7 @@
 """One scheduler, and where the job's data puts it."""
 
-import copy
 import math
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import torch
@@ -10,7 +10,7 @@ from torch import Tensor
 from paceline._step import PassProgress
 from paceline.torch import _schedule_records as records
 from paceline.torch._schedule_records import Mark, Record
-from paceline.torch._schedulers import Scheduler, Snapshot
+from paceline.torch._schedulers import Scheduler, Snapshot, kept_copy
 
 
 class Followed(Scheduler):
@@ -19,11 +19,16 @@ class Followed(Scheduler):
     def __init__(self, scheduler: Any, key: str, phase: int) -> None:
         super().__init__(scheduler)
         self.key, self.table, self.phase = key, records.table_for(key), phase
+        # Release 0.3.0 counted phases otherwise. Its record counts in these passes.
+        self.former_phase, self.marks = phase, set[Mark]()
         self._floats = Record(0, 0, 0, 0, 0).floats()
         self._tensor = torch.from_numpy(self._floats)
         self.pace = self.moved_at = self.base = self.start = self.span = 0
         self.at_begin: int | None = None  # Its position as the last step of this loop began.
         self._last_move: int | None = None
+        self._has_had_pace = False  # Since `base`.
+        self._needs_base = False  # It has only begun to move, in the middle of a pass.
+        self._left_at = 0  # Its position when the adapter last saw it between loops.
         self._is_whole_step = True
         self._before: Snapshot | None = None  # As the last step began, if it may be taken back.
         self._held = 0  # How far it is behind the script's own count.
@@ -33,6 +38,8 @@ class Followed(Scheduler):
         self._owes_step = False  # The job has one that was pushed before the pace was known.
         self.is_placed = False  # In this loop.
         self.has_stepped = False
+        self.is_held = False  # By another, whose steps may step it too.
+        self.lacks_predecessor = False  # A restart has skipped the one whose table it took over.
         self.announced: object = None  # What the job was last told exactly.
         self.origin = self._at_loop = self._here()
 
@@ -41,11 +48,17 @@ class Followed(Scheduler):
         """False if it explains a loop's rates otherwise than by the script's count of steps."""
         return not self.pace and (self.can_replay or not self.moved_at)
 
+    @property
+    def was_put_back(self) -> bool:
+        """By the script, which then means to begin it again."""
+        return self.position < self._left_at
+
     def record(self, position: int, mark: Mark, workers: int, finished: bool = False) -> Tensor:
         """The fields of a Record, until the next call."""
         rate = float(self.own.optimizer.param_groups[0]["lr"])
         own = self.phase, position, self.pace, self.moved_at, rate
-        self._floats[:] = *own, *mark, finished, self.base, self.start, self.span, workers
+        span = self.span if self.pace or self._last_move is None else 0
+        self._floats[:] = *own, *mark, finished, self.base, self.start, span, workers
         return self._tensor
 
     def note_push(self, batches: int, workers: int) -> None:
@@ -66,12 +79,15 @@ class Followed(Scheduler):
     def enter(self, base: int, start: int, span: int) -> None:
         self.base, self.start, self.span = base, start, span
         self._last_batches, self._is_usual_span = 0, False
+        self._has_had_pace, self._needs_base = self.pace > 0, False
 
     def observe(self, clock: int) -> None:
         if self.at_begin is None or not self._is_whole_step:
             return
         move = self.position - self.at_begin
-        self.pace = move if self.can_replay and self._last_move in (None, move) else 0
+        self.pace = max(move, 0) if self.can_replay and self._last_move in (None, move) else 0
+        self._needs_base = bool(self.pace and self._last_move and not self._has_had_pace)
+        self._has_had_pace = move >= 0 and (self._has_had_pace or self.pace > 0)
         self.moved_at = clock if move else self.moved_at
         self._last_move = move
         if self._owes_step:
@@ -86,11 +102,32 @@ class Followed(Scheduler):
         if is_first:
             self.pace, self.moved_at = record.pace, record.moved_at
         if not self.can_replay and is_first:
-            self.lower_rate_to(record.rate)
+            self.catch_up_with(record)
         elif self.can_replay and (is_first or self.pace):
+            if (
+                is_first
+                and self.lacks_predecessor
+                and self.position < record.position
+                and self.pace
+            ):
+                self.scale_to(record)
             lacks_step = by_own_count and record.is_of_first_step
             self.advance_to(record.position + self.pace * lacks_step)
             self._owes_step = lacks_step and not self.pace
+
+    def catch_up_with(self, record: Record) -> None:
+        """For a plateau, which can have lowered the rate only in steps that this one lacks."""
+        if record.position > self.position:
+            self.lower_rate_to(record.rate)
+            self.own.last_epoch = record.reached
+
+    def find_pace(self, record: Record) -> bool:
+        """True if the script must first show whether that record's step was the scheduler's too."""
+        is_in_doubt = record.is_of_first_step and self.position == record.position
+        if not (is_in_doubt and self.can_replay and not self.has_stepped):
+            return False
+        self._owes_step = False
+        return True
 
     def position_after(self, steps: int) -> int:
         return self.base + self.pace * steps
@@ -102,6 +139,9 @@ class Followed(Scheduler):
     def follow(self, progress: PassProgress, workers: int) -> None:
         """A lone worker's own count is right, whatever the sizes of its batches."""
         self._trained = progress.trained
+        if self._needs_base:
+            self.base, self.start = self.position, math.floor(progress.trained)
+            self._needs_base = False
         if workers == 1:
             return
         if self.pace and self.span:
@@ -118,7 +158,11 @@ class Followed(Scheduler):
         self.at_begin = self._before = self.announced = None
         self.is_placed = False
 
+    def end_loop(self) -> None:
+        self._left_at = self.position
+
     def note_placed(self) -> None:
+        self._left_at = 0
         if not self.is_placed:
             self._at_loop = self._here()
         self.at_begin, self.is_placed, self.has_stepped = self.position, True, True
@@ -126,12 +170,39 @@ class Followed(Scheduler):
     def begin_epoch(self) -> None:
         """No step goes on after a rollback to before this."""
         self.origin = self._at_loop = self._here()
+        self._left_at = max(self._left_at, self.position)
 
-    def rewind(self, position: int) -> None:
-        """To that position or before it, keeping what it can of the others' changes to the rate."""
-        _, snapshot = self._at_loop if self._at_loop[0] <= position else self.origin
-        self.restore(copy.deepcopy(snapshot))
-        self._held = 0
+    def scale_to(self, record: Record) -> None:
+        """Gives the rate what the scheduler before this one did to it, whose record is gone."""
+        self.advance_to(record.position - record.pace)
+        pushed, now = self.rates[0], kept_copy(self.snapshot())
+        self.advance_to(record.position)
+        change = abs(self.rates[0] - pushed)  # A blend of several steps' records is that far off.
+        self.restore(now)
+        if pushed and not math.isclose(record.rate, pushed, rel_tol=1e-3, abs_tol=change):
+            for group in self.own.optimizer.param_groups:
+                group["lr"] = group["lr"] * record.rate / pushed
 
     def _here(self) -> tuple[int, Snapshot]:
-        return self.position, copy.deepcopy(self.snapshot())
+        return self.position, kept_copy(self.snapshot())
+
+
+def rewind(followed: Sequence[Followed], positions: Mapping[Followed, int]) -> None:
+    """Takes some back to those positions or before. The rate keeps what the others have done."""
+    is_within_loop = all(each._at_loop[0] <= position for each, position in positions.items())
+    points = {each: each._at_loop if is_within_loop else each.origin for each in followed}
+    rates = [_rates_in(points[each][1]) for each in positions]
+    others = {
+        each: each.position
+        for each in sorted(followed, key=lambda it: it.moved_at)
+        if each not in positions and each.can_replay and _rates_in(points[each][1]) in rates
+    }
+    for each in (*others, *positions):
+        each.restore(kept_copy(points[each][1]))
+        each._held = each._left_at = 0
+    for each, position in others.items():
+        each.advance_to(position)
+
+
+def _rates_in(snapshot: Snapshot) -> list[float]:
+    return [float(group["lr"]) for group in snapshot[1]]

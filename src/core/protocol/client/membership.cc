@@ -40,6 +40,8 @@ void Membership::OnView(const pb::View::Fleet& fleet) {
     cleared_stops_ = stops_at_begin_ = job_.ledger.stops();
   }
   company_.OnView(fleet);
+  // It may have gone on before it heard of its death, and must tell the next coordinator.
+  if (fleet.went_on()) died_in_.reset();
   const bool released = wave_.OnView(fleet);
   previews_.OnView(fleet, released && wave_.previews());
   if (fleet.size() > 0) fleet_.Note(fleet.size(), fleet.front());
@@ -73,6 +75,7 @@ void Membership::FollowRecord() {
   }
   if (record.state() != pb::WorkerRecord::LIVE) {
     state_ = leaving_ ? State::kLeft : State::kDead;
+    died_in_ = CurrentTask();
     return Settle(record.next_clock(), record.fate_unknown() ? Fate::kUnknown : Fate::kDropped);
   }
   const bool had_unsaved = !unsaved_.empty();
@@ -110,6 +113,8 @@ void Membership::Settle(Clock saved_below, std::optional<Fate> the_rest) {
     const bool saved = oldest.step.clock() < saved_below;
     if (!saved && !the_rest) return;
     oldest.fate->state = saved ? Fate::kSaved : *the_rest;
+    oldest.fate->skipped =
+        oldest.step.next_clock() == saved_below && job_.ledger.worker().skipped();
     early_.OnSettled(saved);
     if (!saved) CountDrop();
     if (!saved && refusal_.empty()) refusal_ = neighbour_.Refusal(oldest.key());
@@ -273,6 +278,7 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   if (contents.read_progress) step.set_read_progress(*contents.read_progress);
   if (contents.lr_scale != 1) step.set_lr_scale(contents.lr_scale);
   step.set_clip_norm(contents.clip_norm);
+  step.set_overflowed(contents.overflowed);
   for (pb::Tuning& tuning : contents.tunings) *step.add_tunings() = std::move(tuning);
   if (contents.tables) step.set_tables(*std::move(contents.tables));
   if (step.bound() != kLockstep && fleet > 1) step.set_fleet(fleet);
@@ -413,6 +419,7 @@ void Membership::FillBeat(pb::WorkerBeat& beat) const {
   beat.set_activity(Activity());
   beat.set_pass(pass_.name());
   if (!leaving_) company_.FillBeat(beat);
+  beat.set_went_on(state_ == State::kDead && died_in_ != CurrentTask());
   if (state_ == State::kJoining && job_.ledger.version() > 0) {
     beat.set_join_replacing(job_.ledger.worker().member());
     beat.set_leaving(leaving_);
