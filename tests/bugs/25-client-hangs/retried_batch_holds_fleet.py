@@ -4,11 +4,12 @@ its first try.
 """
 
 import contextlib
+import os
 import threading
 
 import paceline
 
-from verdict import CONTROL, conclude
+from verdict import BROKEN, CONTROL, conclude
 
 
 def main(control):
@@ -29,14 +30,14 @@ def main(control):
                 step.push()
 
         threading.Thread(target=work, daemon=True).start()
-        while not hangs.is_set():
-            take_step(well)
         try:
+            while not hangs.is_set():
+                take_step(well)
             for _ in range(10):
                 take_step(well)
         except paceline.Unavailable as error:
-            print(f"expected: the other worker goes on; seen: {error}")
-            return 1
+            print(f"expected: the other worker goes on; seen: {error}", flush=True)
+            os._exit(BROKEN)  # Leaving the job would hang too.
     return 0
 
 
