@@ -118,6 +118,7 @@ class Looper:
         self._has_given_back = False
         self._last: LastStep | None = None
         self._early = EarlyStep()
+        self._steps_late = False  # In this loop, step() has come before a batch's backward().
         self._earlier_examples = 0  # In the step, before the batch in hand.
         mirror.add_hook(mirror.model.register_state_dict_pre_hook, lambda *_: _held.end(worker))
 
@@ -184,6 +185,7 @@ class Looper:
         loop = self._loop
         if isinstance(loop, PassLoop) and self._early.put_back(loop, self._tally.has_gradients):
             self.examples, self.batches = self._earlier_examples, max(self.batches - 1, 1)
+            self._steps_late = True
 
     def step_outside(self) -> paceline.Step | None:
         """For the rest of an accumulated gradient, or a second step on one batch."""
@@ -236,7 +238,7 @@ class Looper:
         """Returns whether it is its loop's first."""
         is_first = self._step_of() is not loop
         if is_first:
-            self._looks_ahead = self._passed_first = self._is_upset = False
+            self._looks_ahead = self._passed_first = self._is_upset = self._steps_late = False
             self._leftover.accumulation.begin_loop()
         elif self._looks_ahead and loop._has_repeated:
             raise _look_ahead.refusal()
@@ -345,7 +347,7 @@ class Looper:
                 return True
             if needs_script and not leftover.is_rejected():
                 return not loop._feed.await_more() or self._give_back(step)
-        if leftover.is_rejected():
+        if leftover.is_rejected(self._steps_late):
             if not (has_stepped or self._has_given_back):  # Its next batch will show that for sure.
                 self._give_back(step)
         elif needs_script and is_alone:  # A worker that has gone holds the others, or this is dead.

@@ -111,10 +111,13 @@ class Leftover:
             elif fate == "saved":
                 self._carried = None
 
-    def is_rejected(self) -> bool:
-        """Nobody steps on what is not finite, but a GradScaler must hear of it."""
+    def is_rejected(self, steps_late: bool = False) -> bool:
+        """Nobody steps on what is not finite, but a GradScaler must hear of it.
+
+        A script that `steps_late`, at the next batch's start, has rejected nothing by not stepping.
+        """
         tensors = (it for it in self._gradients().tensors() if it.layout == torch.strided)
-        return self.accumulation.is_rejected() or not (
+        return (self.accumulation.is_rejected() and not steps_late) or not (
             all(unwatched(it).isfinite().all() for it in tensors) or self._scalers()
         )
 
