@@ -90,6 +90,13 @@ TEST(Seeds, ThatOnceFailedKeepEveryPromise) {
   }
 }
 
+// Expected to fail, by a false death: see the README's known issues.
+TEST(Seeds, ThatStillFail) {
+  const auto failures = RunSeed(21476).failures;
+  EXPECT_THAT(failures, testing::Each(testing::HasSubstr("dead")));
+  if (!failures.empty()) GTEST_SKIP() << failures.front();
+}
+
 // Hash tables are salted by their addresses, so a run in another thread's heap would show any
 // reliance on their order.
 TEST(Seeds, ReplayExactly) {
