@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <map>
 
+#include "core/protocol/timing/staging.h"
 #include "sim/story.h"
 
 namespace paceline::sim {
@@ -67,6 +68,40 @@ TEST_F(Turns, AFullLinkCarriesAFewSlicesAtATimeAndBlamesNobody) {
   EXPECT_LT(slowest, 1s);  // With all workers sending at once, each would take over 3 s.
   EXPECT_GT(Saved() - before, 150);
   ExpectNobodyBlamed();
+}
+
+TEST_F(Turns, AnUploadSaysNothingOfItsPrimarysSpeed) {
+  Start(1);
+  Quiesce();
+  const uint64_t of_steps = job_->Primary(0).Report().intake_micros();
+  ASSERT_GT(of_steps, 0);
+  job_->admin().DeclareTable();
+  Await("the table", [&] { return job_->admin().idle(); });
+  EXPECT_EQ(job_->Primary(0).Report().intake_micros(), of_steps);
+}
+
+TEST_F(Turns, AnUploadsFirstSliceIsKeptHoweverLongItsLastTakes) {
+  plan_.shards = 2;
+  plan_.habits.step_time = 1s;
+  Start(1);
+  const Peer first = job_->Primary(0).peer();
+  int sent_to_first = 0;
+  bool is_slow = true;
+  job_->network().set_filter([&](const Process& from, const Process& to, const Message& message) {
+    const bool is_slice = from.peer() == job_->admin().peer() && message.envelope.has_stage() &&
+                          !message.payload.empty();
+    if (is_slice && to.peer() == first) ++sent_to_first;
+    return is_slice && is_slow && to.peer() != first ? Network::Verdict::kDrop
+                                                     : Network::Verdict::kPass;
+  });
+  job_->admin().DeclareTable();
+  RunFor(timing::kUploadLifetime + 10s);
+  ASSERT_FALSE(job_->admin().idle());
+  is_slow = false;
+  Await("the table", [&] { return job_->admin().idle(); });
+  Deliver();
+  EXPECT_EQ(sent_to_first, 1);
+  Observe();
 }
 
 TEST_F(Turns, StagedSlicesStayWithinMemory) {

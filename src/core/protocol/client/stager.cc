@@ -296,6 +296,10 @@ void Stager::Tick() {
 // Sends a probe if one is due. False if the part needs none.
 bool Stager::Probe(Item& item, uint32_t shard) {
   const Part& part = item.parts[shard];
+  if (IsSession(item.key.first) && part.state == Part::State::kStaged && !part.slice.empty() &&
+      host_.Now() - part.sent >= timing::kUploadRenewalGap) {
+    Send(item, shard, false);
+  }
   if (!part.open()) return false;
   // Many missing receipts point to an overload, which probes would feed, and not to a loss.
   const auto missing = item.has_large ? std::ranges::count_if(item.parts, &Part::open)

@@ -50,6 +50,7 @@ void PushTurns::OnArrival(const pb::Stage& stage) {
 
 void PushTurns::OnStage(Sender from, Message message) {
   const pb::Stage& stage = message.envelope.stage();
+  staging_area_.Renew(KeyOf(stage));
   // A settled step needs no bytes, and the coordinator ignores its Ready.
   if (staging_area_.Vouch(stage)) return Conclude(from.peer, stage, pb::Receipt::STAGED);
   if (staging_area_.PutsOff(stage)) return Conclude(from.peer, stage, pb::Receipt::LATER);
@@ -100,7 +101,9 @@ void PushTurns::OnAsk(Peer from, Message ask) {
   }
   const TurnRank rank = RankOf(stage.priority(), key);
   if (turn == nullptr || (turn->state == State::kWaiting && rank < turn->rank)) {
-    turn = &turns_.Add({key, rank, from, stage.bytes(), std::move(ask)});
+    // An upload comes to a few shards at a time from one client, so it times that client's link.
+    const bool timed = !IsSession(stage.source());
+    turn = &turns_.Add({key, rank, from, stage.bytes(), std::move(ask), timed});
   } else if (stage.attempt() > turn->request.envelope.stage().attempt()) {
     turn->request = std::move(ask);
   }

@@ -37,7 +37,7 @@ TurnQueue::Turn* TurnQueue::Next() {
 
 void TurnQueue::Grant(Turn& turn) {
   waiting_.erase(turn.rank);
-  if (holders_.empty()) busy_since_ = host_.Now();
+  if (turn.timed && timed_holders_++ == 0) busy_since_ = host_.Now();
   holders_.push_back(&turn);
   granted_.Add(turn.bytes);
   reserved_bytes_ += turn.bytes;
@@ -61,7 +61,7 @@ void TurnQueue::Finish(Turn& turn) {
 void TurnQueue::Vacate(Turn& turn, State next) {
   if (std::exchange(turn.state, next) != State::kGranted) return;
   std::erase(holders_, &turn);
-  if (holders_.empty()) busy_ += host_.Now() - busy_since_;
+  if (turn.timed && --timed_holders_ == 0) busy_ += host_.Now() - busy_since_;
   --granted_.transfers;
   granted_.bytes -= turn.bytes;
 }

@@ -33,6 +33,7 @@ class TurnQueue {
     Peer peer = 0;
     size_t bytes = 0;
     Message request;
+    bool timed = true;  // It counts for BusyTime.
 
     State state = State::kWaiting;
     Time moved;  // The last sign that the peer still wants it.
@@ -64,8 +65,10 @@ class TurnQueue {
 
   const std::map<TurnRank, Turn*>& waiting() const { return waiting_; }
   InFlight granted() const { return granted_; }
-  // For how long any turn has been granted, in all.
-  Duration BusyTime() const { return busy_ + (holders_.empty() ? 0s : host_.Now() - busy_since_); }
+  // For how long any timed turn has been granted, in all.
+  Duration BusyTime() const {
+    return busy_ + (timed_holders_ == 0 ? 0s : host_.Now() - busy_since_);
+  }
   // Of every turn that is past waiting.
   size_t reserved_bytes() const { return reserved_bytes_; }
 
@@ -81,6 +84,7 @@ class TurnQueue {
   std::map<TurnRank, Turn*> waiting_;
   std::vector<Turn*> holders_;  // The granted ones, in the order of their grants.
   InFlight granted_;
+  size_t timed_holders_ = 0;
   Duration busy_{};
   Time busy_since_;
   size_t reserved_bytes_ = 0;

@@ -33,6 +33,11 @@ bool StagingArea::Vouch(const pb::Stage& stage) const {
   return Holds(KeyOf(stage)) || IsSettled(KeyOf(stage)) || IsBeaten(DeclaredBy(stage));
 }
 
+void StagingArea::Renew(StagingKey key) {
+  if (const auto staged = staged_.find(key); staged != staged_.end())
+    staged->second.since = host_.Now();
+}
+
 bool StagingArea::PutsOff(const pb::Stage& stage) const {
   return ledger_.replacing() && DeclaredBy(stage).value_or(ArchiveTable()) != ArchiveTable();
 }

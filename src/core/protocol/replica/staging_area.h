@@ -36,6 +36,8 @@ class StagingArea {
   // Whether the slice is here already, or no longer needed.
   bool Vouch(const pb::Stage& stage) const;
   bool Holds(StagingKey key) const { return staged_.contains(key); }
+  // Its sender still wants it, so an upload's lifetime begins again.
+  void Renew(StagingKey key);
   // Throws InvalidArgument. The ledger must be as new as the sender's, and the slice still needed.
   void Check(Sender from, const pb::Stage& stage, const Payload& slice) const;
   // A declaration waits for a rollback to end, so it must not take the memory that this needs.

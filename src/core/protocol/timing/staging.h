@@ -31,6 +31,8 @@ inline constexpr Duration kSlownessLifetime = 5s;
 inline constexpr Duration kWatchAfter = kTurnHorizon;
 // An upload's client may have gone, and no ledger entry would ever say so.
 inline constexpr Duration kUploadLifetime = 120s;
+// While the rest of an upload is on its way, its client asks after the slices that are staged.
+inline constexpr Duration kUploadRenewalGap = kUploadLifetime / 4;
 // A write whose call timed out is kept this long for the call's repeat, and is then withdrawn.
 inline constexpr Duration kRepeatWindow = 60s;
 // Of a request from a client that has seen a newer version than the replica.
