@@ -140,6 +140,11 @@ struct Origin {
   uint64_t copy = 0;             // A hash that changes with any write. 0 stands for `contents`.
   std::string family = {};       // The place that a rotated log had. Empty stands for `place`.
   bool packed = false;           // It may be a compressed copy of another file of its family.
+  uint64_t sample = 0;           // A hash of some of its bytes, if its name rests on those alone.
+  // From a worker that has read them: hashes of all its bytes, and of a table's first rows. The job
+  // refuses a listing that lacks a `whole` it needs, and gives back only that of a lookalike.
+  uint64_t whole = 0;
+  uint64_t head = 0;
 };
 
 // Part of a growing pass, such as a file. The pass takes in each name once, and refuses it later

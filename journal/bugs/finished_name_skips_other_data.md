@@ -3,9 +3,24 @@
 **Found by** its authors, who had noted it as a limit. With as many items and no fingerprint, the loop trains nothing, and
 only says so.
 
-**Cause.** The job never sees the data. That request is the same, byte for byte, as a restarted worker's, whose loop must
-just end.
+**Cause.** A `Pass` hands out numbers, and the script looks them up in its own data. Paceline never sees that data.
 
-**Fix.** None: this is open. Requiring a fingerprint would stop every program that has none.
+**Fix.** None is possible while a restarted worker's loop must just end. Take the test's script, and change its second array to
+equal the first. That is a worker that connects again after its pass is finished, and its loop must end with no step and no
+error. Up to that end, both scripts make the same calls with the same arguments, since the array is first used inside the loop.
+So whatever the client and the job do to one, they do to the other: either both train, both are refused, or both end.
+
+Each way round it needs something that does not tell the two apart:
+
+| idea | why it fails |
+|---|---|
+| Refuse a name that this process has finished | A script that connects again after an error does that too, as do workers that are threads. A daily script is a new process |
+| Refuse once the pass has been finished for long | A job that is restored a week later runs through its finished epochs. Two data sets may be a second apart |
+| Hand out one batch again, and compare its push with the first | The push depends on weights and random numbers, so it differs for the same data. The script's other effects would happen twice |
+| Hash the script's arguments or variables | The data may be behind an unchanged path, and ranks and ports differ between workers of one pass |
+| Hash a `DataLoader`'s first item | Random transforms change it at each read, so restarts would be refused. A bare `Pass` has no dataset |
+| Require a fingerprint | It stops every program that has none, and a constant one has the same fault |
+
+What does tell them apart must come from the script: `fingerprint=`, or a `FilePass`, which reads the data itself.
 
 **Test.** `finished_name_skips_other_data.py` in tests/bugs.

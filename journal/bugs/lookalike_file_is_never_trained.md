@@ -3,10 +3,24 @@
 **Found by** its authors, who had noted it as a limit. It has the same size, the same first and last 16 KiB, and the same
 name or time.
 
-**Cause.** Those are all that the job knows of a file.
+**Cause.** Those were all that the job knew of a file.
 
-**Fix.** None: this is open. A hash of every byte has each worker read every file at each start, and a wider sample only
-moves the limit. What is left to try is a hash that the worker who trains a file reports, to be compared only when a
-lookalike comes.
+**Fix.** The worker that begins a file of over 32 KiB hashes all of it in a thread, and reports the hash in the listing that it
+sends when it runs out of work. When a listed file matches by only its name or only its time, the job refuses the listing and
+says which files to hash. The same hash makes it the same file, whose new name or time the job then remembers. Another hash
+makes it a new one. Marks and names are as they were.
 
-**Test.** `lookalike_file_is_never_trained.py` in tests/bugs.
+**Cost.** Each file is read once more as it is trained, also the columns that were not chosen, and once after each touch, rename
+or fresh download. A pass keeps 16 more bytes for each file, and drops the oldest of them before it would refuse a file.
+
+**Wrong guesses.** A hash in the name has every worker read every file at each start, and a wider sample only moves the limit.
+The hash of a damaged file would make its good copy new, so damage voids it. A growing log would be hashed again for each line, so
+only a file that is trained from its start is.
+
+**Still open.** A lookalike with both the name and the time. That is just what `mv` to another folder leaves. Only the inode and
+the time of change differ, and mounts of object stores invent those anew, so there every start would read every file. Nor can
+the job compare with a file that has no hash: an earlier release trained it, it is unfinished, or it or its worker went before the
+report. Nothing else ever saw those bytes.
+
+**Test.** `lookalike_file_is_never_trained.py` in tests/bugs, and tests/python/test_file_digests.py.
+`lookalike_with_the_same_time_is_never_trained.py` shows what is open.

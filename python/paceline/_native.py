@@ -135,6 +135,9 @@ class File(ctypes.Structure):
         ("copy", c_uint64),
         ("family", c_char_p),
         ("packed", ctypes.c_int),
+        ("sample", c_uint64),
+        ("whole", c_uint64),
+        ("head", c_uint64),
     )
 
 

@@ -41,6 +41,9 @@ Listing::Listing(const std::vector<Part>& parts) {
     origin.mutable_aliases()->Assign(part.origin.aliases.begin(), part.origin.aliases.end());
     origin.set_inode(part.origin.inode);
     origin.set_layout(part.origin.layout);
+    origin.set_sample(part.origin.sample);
+    origin.set_whole(part.origin.whole);
+    origin.set_head(part.origin.head);
     origin.set_copy(part.origin.copy != 0 ? part.origin.copy : part.origin.contents);
     if (part.origin.place.empty()) continue;
     origin.set_path(HashOf(part.origin.place));
@@ -116,7 +119,8 @@ Part Step::part_at(uint64_t item) const {
                            .at_place = Convert(origin.at_place()),
                            .at_inode = Convert(origin.at_inode()),
                            .kin = std::move(kin),
-                           .packed = origin.packed()}};
+                           .packed = origin.packed(),
+                           .whole = origin.whole()}};
   });
 }
 

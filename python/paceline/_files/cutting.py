@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
-from paceline._files.data_file import Unreachable, Unusable
+from paceline._files.data_file import DataFile, Unreachable, Unusable
 from paceline._files.listing import Listing
 from paceline._files.options import FilePass
 from paceline._files.pieces import Changed, Pieces, Stretch
@@ -35,6 +35,7 @@ class Cut:
     is_whole: bool = False
     needs_items: bool = True  # It ends only because the items do.
     faults: list[Fault] = field(default_factory=list)
+    begun: list[DataFile] = field(default_factory=list)  # It has their first items.
 
 
 class Cutter:
@@ -108,6 +109,8 @@ class Cutter:
             if stretch.examples_before(end, count) - first > room:
                 end = max(stretch.item_of(first + room, count), stretch.begin + (not slices))
             cut.items += end - stretch.begin
+            if stretch.begin == 0 < end and item == step._file_at(item).part.first:
+                cut.begun.append(stretch.source.file)
             if (last := stretch.examples_before(end, count)) > first:
                 slices.append(examples[first:last])
                 first_source, room = first_source or stretch.source, room - (last - first)

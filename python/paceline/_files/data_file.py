@@ -9,11 +9,13 @@ import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from threading import Event
 from typing import Any
 
 from paceline._files.options import FilePass
 
 _SAMPLE_BYTES = 16 << 10
+_HASHED_BYTES = 4 << 20
 
 
 class Unusable(Exception):
@@ -39,6 +41,25 @@ class DataFile(ABC):
         self.path, self.size, self._options = path, size, options
         self.mark = mark_of(path, size)
         self.layout = digest(b"%d" % size)  # What a damaged file shares with its good copy.
+
+    @property
+    def sample(self) -> int:
+        """Its mark, unless that covers every byte."""
+        return number(self.mark) if self.size > 2 * _SAMPLE_BYTES else 0
+
+    def whole(self, stop: Event | None = None) -> int:
+        """A hash of every byte, or 0 if it is stopped."""
+        hashed = hashlib.sha256()
+        with self.path.open("rb") as file:
+            for first in range(0, self.size, _HASHED_BYTES):
+                if stop is not None and stop.is_set():
+                    return 0
+                hashed.update(file.read(min(_HASHED_BYTES, self.size - first)))
+        return number(hashed.hexdigest())
+
+    def head(self, rows: int) -> int:
+        """A hash of how a table's first `rows` begin, however they are stored, or 0."""
+        return 0
 
     def is_unchanged(self) -> bool:
         try:

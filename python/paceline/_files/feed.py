@@ -1,5 +1,6 @@
 """Joins the pass with the files that are there, takes batches, and waits for more files."""
 
+import re
 import sys
 import time
 from contextlib import AbstractContextManager
@@ -8,7 +9,8 @@ from typing import Any, Protocol
 from paceline import _native
 from paceline._errors import InvalidArgument
 from paceline._files.cutting import Cut, Cutter
-from paceline._files.listing import QUIET_SECONDS, Listing, short
+from paceline._files.digests import Digests
+from paceline._files.listing import QUIET_SECONDS, Entry, Listing, short
 from paceline._files.options import FilePass
 from paceline._pass_loop import Begin, Feed, offer_at_least
 from paceline._step import Step
@@ -19,6 +21,7 @@ _POLL_SECONDS = 0.5
 _PIECES_A_CLAIM = 4
 _FAULTS_A_STEP = 64
 _CAUSE_LETTERS = 200
+_ASKED = re.compile(r"needs the whole hashes of the listed files ([\d,]+)$")
 
 
 class Member(Protocol):
@@ -41,6 +44,8 @@ class FileFeed(Feed):
         self._per_step = per_step
         self._listing = Listing(options)
         self._cutter = Cutter(self._listing, options)
+        self._digests = Digests(self._listing)
+        self._entries: list[Entry] = []  # Those of `_parts`.
         self._joined: set[tuple[bytes, int]] = set()
         self._described: tuple[_native.Pass, _native.PassOptions] | None = None
         self._parts: _native.Handle | None = None
@@ -57,11 +62,13 @@ class FileFeed(Feed):
             if self._has_lost_a_file:
                 self._describe()
             current = self._listed_after == self._worker.rolled_back_at
-            if current and self._described and (step := self._begin(begin, *self._described)):
+            if current and (step := self._begin(begin)):
                 self._has_stepped = True
                 return step
             # This worker may see what another has set aside. Joining again offers it.
             again, self._has_stepped = self._has_stepped, False
+            if not self._worker.stopped:
+                self._digests.wait()
             if not self._has_news() and not (again and self._joined) and not self._await_work():
                 self._explain_end()
                 return None
@@ -106,10 +113,11 @@ class FileFeed(Feed):
         return has_grown
 
     def begin_without_growing(self, begin: Begin) -> Step | None:
-        return self._begin(begin, *self._described) if self._described else None
+        return self._begin(begin)
 
     def close(self) -> None:
         self._cutter.close()
+        self._digests.close()
 
     def _hands_out(self, cut: Cut) -> bool:
         return cut.batch is not None and (cut.is_whole or not self._options.drop_last)
@@ -129,6 +137,8 @@ class FileFeed(Feed):
     def _use(self, step: Step, cut: Cut) -> None:
         step._take(cut.items)
         self._taken += cut.items
+        for file in cut.begun:
+            self._digests.start(file)
         for fault in cut.faults:
             cause = short(fault.cause[:_CAUSE_LETTERS])
             step._set_aside(fault.begin, fault.end, cause, fault.damaged)
@@ -142,20 +152,33 @@ class FileFeed(Feed):
             _log(f"pass '{self._options.name}' goes on without {file}, which {cause}")
         self._bad.setdefault(file, cause)
 
-    def _begin(self, begin: Begin, *described: Any) -> Step | None:
-        try:
-            return begin(*described)
-        except InvalidArgument as error:
-            if "is over another kind of file" in str(error) and not self._knows_kind:
-                self._listing.of_tables, self._knows_kind = str(error).endswith("Parquet"), True
-                self._joined, self._described, self._batch_items = set(), None, 0
-                return None
-            if "fingerprint differs" not in str(error):
-                raise
+    def _begin(self, begin: Begin) -> Step | None:
+        while self._described:
+            try:
+                step = begin(*self._described)
+            except InvalidArgument as error:
+                self._answer(error)
+            else:
+                self._digests.note_reported()
+                return step
+        return None
+
+    def _answer(self, refusal: InvalidArgument) -> None:
+        """Mends the listing, or raises."""
+        if asked := _ASKED.search(str(refusal)):
+            with self._worker.paused(self._timeout):
+                self._digests.make(self._entries[int(place)] for place in asked[1].split(","))
+            self._describe()
+        elif "is over another kind of file" in str(refusal) and not self._knows_kind:
+            self._listing.of_tables, self._knows_kind = str(refusal).endswith("Parquet"), True
+            self._joined, self._described, self._batch_items = set(), None, 0
+        elif "fingerprint differs" in str(refusal):
             raise InvalidArgument(
                 f"pass '{self._options.name}' was begun with another shuffle or header, and must "
                 "keep them: a new name trains all files again"
             ) from None
+        else:
+            raise refusal
 
     def _await_work(self) -> bool:
         """Waits for new files, or for a rollback that has undone the old ones."""
@@ -199,7 +222,9 @@ class FileFeed(Feed):
         step_items = self.step_items = self._per_step * self._batch_items
         claim = max(_PIECES_A_CLAIM * piece_items, step_items)
         mark = f"files {_FORMAT} {options.shuffle} {bool(options.header)}".encode()
+        self._digests.note_listed()
         self._parts = self._listing.to_c()
+        self._entries = [files[name][0] for name in self._listing.in_order()]
         self._described = (
             _native.Pass(options.name.encode(), 0, step_items, claim),
             _native.PassOptions(

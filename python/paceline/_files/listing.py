@@ -43,6 +43,9 @@ class Entry:
     is_doubtful: bool = False  # It has been found to look unfinished.
     links: list[str] = field(default_factory=list)  # Its base names.
     aliases: list[bytes] = field(default_factory=list)
+    whole: int = 0  # See digests.py.
+    head: int = 0
+    has_news: bool = False  # The next listing is to have those two.
 
     @property
     def copy(self) -> int:
@@ -101,12 +104,15 @@ class Listing:
             entry.unreachable_until = time.monotonic() + _SECONDS_TO_READ_AGAIN
         self.files = {name: each for name, each in self.files.items() if each[0] is not entry}
 
-    def to_c(self) -> _native.Handle:
+    def in_order(self) -> list[bytes]:
         names = list(self.files)
         if (seed := self._options.shuffle) is not None:
             names.sort(key=lambda name: hashlib.sha256(b"%d %s" % (seed, name)).digest())
+        return names
+
+    def to_c(self) -> _native.Handle:
         parts = []
-        for name in names:
+        for name in self.in_order():
             entry, file = self.files[name]
             aliases = (ctypes.c_char_p * len(entry.aliases))(*entry.aliases)
             part = _native.File(
@@ -114,6 +120,9 @@ class Listing:
             )
             part.place, part.inode = short(str(file.path)), entry.status.st_ino
             part.layout, part.copy = number(file.layout), entry.copy
+            part.sample = file.sample
+            if entry.has_news:
+                part.whole, part.head = entry.whole, entry.head
             if not file.is_table:
                 part.mark, part.family = number(file.mark), short(str(family_of(file.path)))
                 part.packed = isinstance(file, PackedText)
@@ -124,7 +133,7 @@ class Listing:
         """Of one size and time. They may be links, or a file that moved during the walk."""
         by_inode: dict[object, list[Entry]] = defaultdict(list)
         for each in alike:
-            if len(alike) > 1 and not _is_as_listed(each):
+            if len(alike) > 1 and not is_as_listed(each):
                 self._unsettled.append(each.found.path)
                 continue
             # Some mounts of object stores have no inodes to speak of, and no hard links.
@@ -175,7 +184,7 @@ class Listing:
                     return
                 entry.is_doubtful = entry.is_doubtful or not file.seems_whole()
             # Or its hash, its rows and its time may be those of different files.
-            if (has_stalled or not entry.is_doubtful) and _is_as_listed(entry):
+            if (has_stalled or not entry.is_doubtful) and is_as_listed(entry):
                 entry.file, entry.trouble = file, ""
         except FileNotFoundError:
             pass
@@ -232,7 +241,7 @@ def _stamp(status: os.stat_result) -> tuple[int, int, int, int]:
     return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
-def _is_as_listed(entry: Entry) -> bool:
+def is_as_listed(entry: Entry) -> bool:
     try:
         return _stamp(entry.found.path.stat()) == _stamp(entry.status)
     except OSError:

@@ -6,8 +6,10 @@ from pathlib import Path
 from typing import Any
 
 from paceline._errors import Error
-from paceline._files.data_file import DataFile, NotWhole, Unusable, digest
+from paceline._files.data_file import DataFile, NotWhole, Unusable, digest, number
 from paceline._files.options import FilePass
+
+_HEAD_ROWS = 256
 
 
 def _pyarrow() -> Any:
@@ -45,12 +47,14 @@ class Parquet(DataFile):
         self.types = {each.name: each.type for each in schema if each.name in self._chosen()}
         self._names = "" if len(self.types) == len(self._chosen()) else ", ".join(schema.names)
         self._constants: dict[str, Any] = {}
+        self._partition: list[tuple[str, str | None]] = []
 
     def complete(self, partition: dict[str, str | None], types: dict[str, Any]) -> None:
         """Adds the columns that its folders' names give, and nulls for those of other files."""
         absent = [name for name in self._chosen() if name not in self.types | partition]
         if unknown := [name for name in absent if name not in types or not self.types]:
             raise Unusable(f"has no column {unknown[0]!r}, only {self._names}")
+        self._partition = sorted(partition.items())
         values = partition | dict.fromkeys(absent)
         self._constants = {name: (value, types[name]) for name, value in values.items()}
 
@@ -74,6 +78,19 @@ class Parquet(DataFile):
         arrays = [*table.columns, *added.values()]
         table = pa.table(list(map(_cast, arrays, schema.types)), schema=schema)
         return table if columns is None else table.select(columns)
+
+    def head(self, rows: int) -> int:
+        pa, count = _pyarrow(), min(rows, _HEAD_ROWS)
+        values: list[Any] = []
+        with (
+            suppress(Exception),  # Not every value has a form in Python.
+            pa.parquet.ParquetFile(self.path, buffer_size=1 << 16, pre_buffer=False) as file,
+        ):
+            for batch in file.iter_batches(count, use_threads=False):
+                values += zip(*map(_values, batch.columns), strict=True)
+                if len(values) >= count:
+                    return number(digest(repr((self._partition, values[:count])).encode()))
+        return 0
 
     def _chosen(self) -> Sequence[str]:
         return self._options.columns or ()
@@ -108,6 +125,13 @@ def type_of_partition(values: set[str | None]) -> Any:
     with suppress(pa.ArrowInvalid):
         return pa.array(values, pa.string()).cast(pa.int32()).type
     return pa.string()
+
+
+def _values(column: Any) -> Any:
+    """Python's times have no nanoseconds, and what pyarrow gives instead depends on pandas."""
+    pa = _pyarrow()
+    is_time = pa.types.is_temporal(column.type) and column.type.bit_width == 64
+    return (column.view(pa.int64()) if is_time else column).to_pylist()
 
 
 def _cast(column: Any, kind: Any) -> Any:

@@ -44,6 +44,8 @@ class Overlap:
         kin = [(each.items, each.mark) for each in part.kin[: part.kin_count]]
         at_place, at_inode = ((each.items, each.mark) for each in (part.at_place, part.at_inode))
         stored = _stored(file, [*kin, at_place, at_inode])
+        if part.whole:  # It only looks like the file that had its mark.
+            stored.discard((part.part.items, part.mark))
         unpacked = _unpacked(file, kin)
         # Those that came after the latest at this path are its growth, or its successors.
         latest = {at_place, at_inode, *kin[kin.index(at_place) if at_place in kin else 0 :]}

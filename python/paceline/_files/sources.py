@@ -15,6 +15,8 @@ from paceline._files.text import PackedText, Text
 
 _SECONDS_BETWEEN_SEARCHES = 1.0  # While they fail, since a thousand files may be gone.
 _EDITED = "has changed since it was trained. Rename it to train all of it as a new file"
+_REPEATED = "begins with the rows of a trained file. Rename it to train all of it as a new file"
+_OTHER = "differs in the middle from the file that the pass took in"
 _UNLISTED = 2  # Stands for the copy of a file that is not among the pass's own.
 
 
@@ -63,8 +65,12 @@ class Sources:
         self._found.clear()
 
     def _find(self, part: _native.File) -> Source | None:
+        other = None
         for file, version in self._candidates(part):
             try:
+                if part.whole and self._whole_of(file) != part.whole:
+                    other = other or Source(part.part.name, file, version, _OTHER)
+                    continue
                 source = self._without_known_lines(Source(part.part.name, file, version), part)
                 if file.is_unchanged():
                     return source
@@ -73,7 +79,14 @@ class Sources:
                 self._listing.forget(file.path)
             except (OSError, Unusable):
                 self._listing.note_unreachable(file.path, "cannot be read")
-        return None
+        return other
+
+    def _whole_of(self, file: DataFile) -> int:
+        entry = self._listing.entries.get(file.path)
+        if entry is None or entry.file is not file:
+            return file.whole()
+        entry.whole = entry.whole or file.whole()
+        return entry.whole
 
     def _candidates(self, part: _native.File) -> Iterator[tuple[DataFile, int]]:
         name, files = part.part.name, self._listing.files
@@ -107,10 +120,14 @@ class Sources:
         yield from (each for path in near for each in relatives_of(path) if each not in entries)
 
     def _without_known_lines(self, source: Source, part: _native.File) -> Source:
-        if not isinstance(file := source.file, Text):
+        file = source.file
+        is_in_place = short(file.path.name).decode() == Path(file_name(source.name)).name
+        if not isinstance(file, Text):
+            heads = {(each.items, each.mark) for each in part.kin[: part.kin_count]}
+            if is_in_place and any(file.head(rows) == head for rows, head in heads):
+                return Source(source.name, file, source.copy, _REPEATED)
             return source
         overlap = Overlap(file, part, Path(file_name(source.name)))
-        is_in_place = short(file.path.name).decode() == file_name(source.name)
         if overlap.replaces and is_in_place and not self._lives_on(part.at_place, file.path):
             return Source(source.name, file, source.copy, _EDITED)
         if not (overlap.known_bytes or overlap.known_text):

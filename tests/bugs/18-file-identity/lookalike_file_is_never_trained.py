@@ -3,8 +3,6 @@ first is deleted before the second comes, the second passes for it, and is never
 --control the first is kept.
 """
 
-# Open: expected to fail.
-
 import os
 
 import paceline

@@ -40,6 +40,8 @@ void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
     brief.clear_contents();
     brief.clear_places();
     brief.clear_families();
+    brief.clear_wholes();
+    brief.clear_heads();
     brief.clear_table_files();
     brief.clear_text_files();
     WarnOfFilesSetAside(pass, status);

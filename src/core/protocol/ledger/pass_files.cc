@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "core/base/hash.h"
+#include "core/protocol/ledger/file_digests.h"
 #include "core/protocol/ledger/pass_parts.h"
 #include "core/protocol/ledger/rules.h"
 #include "paceline/errors.h"
@@ -111,6 +112,7 @@ const pb::Part* SetItemsAside(pb::PassRecord& pass, const pb::SetAside& aside,
     } else if (rules >= kRulesWithFileHistory) {
       // Text that was cut short may be whole in a listing that the pass has taken in meanwhile.
       if (part->origin().mark() != 0 && !HasTried(*part, aside.damaged())) AskForListing(pass);
+      if (!HasTried(*part, aside.damaged())) DistrustWholes(pass, part->origin().sample());
       NoteTried(*part, aside.damaged());
     }
   }

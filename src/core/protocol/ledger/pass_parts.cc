@@ -1,13 +1,15 @@
 #include "core/protocol/ledger/pass_parts.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <fmt/core.h>
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <set>
 
 #include "core/base/hash.h"
 #include "core/model/size_limits.h"
+#include "core/protocol/ledger/file_digests.h"
 #include "core/protocol/ledger/file_history.h"
 #include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/rules.h"
@@ -18,6 +20,7 @@ namespace {
 
 // Workers list a folder at different moments. An older listing only costs a round.
 constexpr int kListingsKept = 16;
+constexpr size_t kWholesAskedAtOnce = 4096;
 
 void CheckPart(const pb::Part& part) {
   if (part.name().empty() || part.name().size() > kMaxNameBytes ||
@@ -46,13 +49,14 @@ absl::flat_hash_map<uint64_t, uint64_t> ContentsByName(const pb::PassRecord& pas
 class Intake {
  public:
   Intake(pb::PassRecord& pass, FileHistory& history)
-      : pass_(pass), history_(history), known_(ContentsByName(pass)) {
+      : pass_(pass), history_(history), digests_(pass), known_(ContentsByName(pass)) {
     for (const uint64_t contents : pass.contents()) ++unmatched_[contents];
   }
 
   // Names go first, so that of two files with equal contents it is the newcomer that is new.
   // Returns how many were new.
   uint64_t Take(const pb::Listing& listing) {
+    const absl::flat_hash_set<const pb::Part*> lookalikes = FindLookalikes(listing);
     std::vector<const pb::Part*> strangers;
     std::vector<pb::Part> added;
     absl::flat_hash_map<std::string, const pb::Part*> listed;
@@ -60,10 +64,11 @@ class Intake {
       CheckPart(part);
       const auto [first, is_first] = listed.try_emplace(part.name(), &part);
       if (HashOfContents(*first->second) != HashOfContents(part)) RefuseChanged(part);
-      if (is_first && !MatchName(part)) strangers.push_back(&part);
+      if (is_first && (lookalikes.contains(&part) || !MatchName(part))) strangers.push_back(&part);
     }
     for (const pb::Part* part : strangers) {
-      if (MatchContents(*part)) {
+      const bool is_lookalike = lookalikes.contains(part);
+      if (!is_lookalike && MatchContents(*part)) {
         RememberName(pass_, *part);
         history_.NoteKnown(*part);
         continue;
@@ -71,10 +76,15 @@ class Intake {
       pb::Part& stranger = added.emplace_back(*part);
       stranger.clear_set_aside();
       stranger.clear_tried();
-      if (stranger.has_origin()) stranger.mutable_origin()->clear_aliases();
+      if (stranger.has_origin()) {
+        stranger.mutable_origin()->clear_aliases();
+        stranger.mutable_origin()->clear_head();
+        if (!is_lookalike) stranger.mutable_origin()->clear_whole();
+      }
       history_.NoteStranger(stranger);
     }
     added = history_.Admit(std::move(added));
+    digests_.Take(listing, added);
     for (pb::Part& part : added) Append(std::move(part));
     return added.size();
   }
@@ -88,12 +98,37 @@ class Intake {
                     part.name(), pass_.name()));
   }
 
+  // A file that is known by only its name, or only its time, may be another with the same sample.
+  // Throws InvalidArgument, with their places in the listing, if it must have more whole hashes.
+  absl::flat_hash_set<const pb::Part*> FindLookalikes(const pb::Listing& listing) const {
+    absl::flat_hash_set<const pb::Part*> lookalikes;
+    std::vector<int> wanted;
+    for (int at = 0; at < listing.parts_size() && wanted.size() < kWholesAskedAtOnce; ++at) {
+      const pb::Part& part = listing.parts(at);
+      const pb::Origin& origin = part.origin();
+      const bool has_name = known_.contains(HashOf(part.name())) || HasAlias(part);
+      if (has_name == unmatched_.contains(origin.contents()) || !digests_.CanTell(origin)) continue;
+      if (origin.whole() == 0) {
+        wanted.push_back(at);
+      } else if (!digests_.HasWhole(origin)) {
+        lookalikes.insert(&part);
+      }
+    }
+    if (wanted.empty()) return lookalikes;
+    throw InvalidArgument(fmt::format("pass '{}' needs the whole hashes of the listed files {}",
+                                      pass_.name(), fmt::join(wanted, ",")));
+  }
+
+  bool HasAlias(const pb::Part& part) const {
+    return std::ranges::any_of(part.origin().aliases(), [&](const std::string& alias) {
+      return known_.contains(HashOf(alias));
+    });
+  }
+
   bool MatchName(const pb::Part& part) {
     if (const auto known = known_.find(HashOf(part.name())); known != known_.end()) {
       if (known->second != HashOfContents(part)) RefuseChanged(part);
-    } else if (std::ranges::none_of(part.origin().aliases(), [&](const std::string& alias) {
-                 return known_.contains(HashOf(alias));
-               })) {
+    } else if (!HasAlias(part)) {
       return false;
     }
     if (!MatchContents(part) && part.has_origin()) pass_.add_contents(part.origin().contents());
@@ -121,6 +156,7 @@ class Intake {
 
   pb::PassRecord& pass_;
   FileHistory& history_;
+  FileDigests digests_;
   absl::flat_hash_map<uint64_t, uint64_t> known_;      // See ContentsByName.
   absl::flat_hash_map<uint64_t, uint64_t> unmatched_;  // How many files had these contents.
 };
@@ -149,6 +185,7 @@ uint64_t TakeIn(pb::PassRecord& pass, uint64_t listing_hash, const pb::Listing& 
   if (hashes.size() == kListingsKept) hashes.erase(hashes.begin());
   hashes.Add(listing_hash);
   const size_t limit = pass.contents().empty() ? kMaxPassBytes : kMaxFilePassBytes;
+  if (const size_t bytes = pass.ByteSizeLong(); bytes > limit) ForgetDigests(pass, bytes - limit);
   if (pass.ByteSizeLong() > limit) {
     throw InvalidArgument(fmt::format(
         "pass '{}' would have {} parts, whose list is over the limit of {} MB: give it fewer at a "

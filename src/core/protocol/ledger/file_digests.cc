@@ -1,0 +1,120 @@
+#include "core/protocol/ledger/file_digests.h"
+
+#include <algorithm>
+
+namespace paceline {
+namespace {
+
+// In place of a whole hash.
+constexpr uint64_t kAwaited = 0;
+constexpr uint64_t kNever = 1;
+
+enum HeadWord : uint8_t { kPath, kLayout, kRows, kHead, kHeadWords };
+constexpr int kHeadsKept = 4096;
+
+}  // namespace
+
+FileDigests::FileDigests(pb::PassRecord& pass) : pass_(pass) {
+  for (int at = 1; at < pass.wholes_size(); at += 2) wholes_[pass.wholes(at - 1)].push_back(at);
+  for (const pb::Part& part : pass.parts()) unfinished_.insert(part.origin().sample());
+}
+
+bool FileDigests::CanTell(const pb::Origin& origin) const {
+  const auto found = wholes_.find(origin.sample());
+  return found != wholes_.end() && !unfinished_.contains(origin.sample()) &&
+         std::ranges::all_of(found->second, [&](int at) { return pass_.wholes(at) > kNever; });
+}
+
+bool FileDigests::HasWhole(const pb::Origin& origin) const {
+  const auto found = wholes_.find(origin.sample());
+  return found != wholes_.end() && std::ranges::any_of(found->second, [&](int at) {
+           return pass_.wholes(at) == origin.whole();
+         });
+}
+
+void FileDigests::Take(const pb::Listing& listing, std::span<pb::Part> added) {
+  TakeWholes(listing, added);
+  TakeHeads(listing, added);
+  NameHeads(added);
+}
+
+void FileDigests::TakeWholes(const pb::Listing& listing, std::span<const pb::Part> added) {
+  absl::flat_hash_map<uint64_t, size_t> listed;
+  for (const pb::Part& part : listing.parts()) ++listed[part.origin().sample()];
+  for (const pb::Part& part : added) {
+    if (part.origin().sample() != 0) AddWhole(part.origin().sample(), part.origin().whole());
+  }
+  // A file that was taken in with no such record must not pass for a lookalike of a later one.
+  for (const pb::Part& part : added) {
+    const uint64_t sample = part.origin().sample();
+    while (sample != 0 && wholes_[sample].size() < listed[sample]) AddWhole(sample, kNever);
+  }
+  for (const pb::Part& part : listing.parts()) {
+    const pb::Origin& origin = part.origin();
+    const auto found = wholes_.find(origin.sample());
+    if (origin.whole() == 0 || found == wholes_.end() || HasWhole(origin)) continue;
+    const auto awaited =
+        std::ranges::find(found->second, kAwaited, [&](int at) { return pass_.wholes(at); });
+    if (awaited != found->second.end()) pass_.set_wholes(*awaited, origin.whole());
+  }
+}
+
+void FileDigests::TakeHeads(const pb::Listing& listing, std::span<const pb::Part> added) {
+  // After a rollback, a worker reports the head of a file that is new again.
+  absl::flat_hash_set<uint64_t> untrained;
+  for (const pb::Part& part : added) untrained.insert(part.origin().path());
+  auto& heads = *pass_.mutable_heads();
+  for (const pb::Part& part : listing.parts()) {
+    const pb::Origin& origin = part.origin();
+    if (origin.head() == 0 || untrained.contains(origin.path())) continue;
+    for (const uint64_t word : {origin.path(), origin.layout(), part.items(), origin.head()}) {
+      heads.Add(word);
+    }
+  }
+  heads.erase(heads.begin(), heads.end() - std::min(heads.size(), kHeadsKept * kHeadWords));
+}
+
+void FileDigests::NameHeads(std::span<pb::Part> added) const {
+  absl::flat_hash_map<uint64_t, int> latest;  // By path and by layout.
+  for (int at = 0; at + kHeadWords <= pass_.heads_size(); at += kHeadWords) {
+    latest[pass_.heads(at + kPath)] = at;
+    latest[pass_.heads(at + kLayout)] = at;
+  }
+  for (pb::Part& part : added) {
+    if (!part.has_origin() || part.origin().mark() != 0) continue;
+    for (const uint64_t key : {part.origin().path(), part.origin().layout()}) {
+      const auto found = latest.find(key);
+      if (key == 0 || found == latest.end()) continue;
+      pb::Extent& kin = *part.mutable_origin()->add_kin();
+      kin.set_items(pass_.heads(found->second + kRows));
+      kin.set_mark(pass_.heads(found->second + kHead));
+    }
+  }
+}
+
+void FileDigests::AddWhole(uint64_t sample, uint64_t whole) {
+  pass_.add_wholes(sample);
+  wholes_[sample].push_back(pass_.wholes_size());
+  pass_.add_wholes(whole);
+}
+
+void DistrustWholes(pb::PassRecord& pass, uint64_t sample) {
+  for (int at = 1; at < pass.wholes_size(); at += 2) {
+    if (pass.wholes(at - 1) == sample) pass.set_wholes(at, kNever);
+  }
+}
+
+void ForgetDigests(pb::PassRecord& pass, size_t bytes) {
+  auto& wholes = *pass.mutable_wholes();
+  const int words = 2 * static_cast<int>(bytes / (2 * sizeof(uint64_t)) + 1);
+  if (words > wholes.size()) pass.clear_heads();
+  const int forgotten = std::min(words, wholes.size());
+  absl::flat_hash_set<uint64_t> samples;
+  for (int at = 0; at < forgotten; at += 2) samples.insert(wholes[at]);
+  wholes.erase(wholes.begin(), wholes.begin() + forgotten);
+  for (int at = 1; at < wholes.size(); at += 2) {
+    if (samples.contains(wholes[at - 1])) wholes[at] = kNever;
+  }
+}
+
+}  // namespace paceline
