@@ -50,6 +50,7 @@ class Worker:
         self._catalog = Catalog("worker_table", self._handle)
         self._bookmark = Bookmark(self._handle)
         self._loads = Loads(self._handle)
+        self._was_abandoned = False  # An exception has ended its `with`.
         _connections.add(self._handle)
         chosen = ctypes.c_char_p()
         _native.call("worker_name", self._handle.pointer, ctypes.byref(chosen))
@@ -137,6 +138,7 @@ class Worker:
         It waits for this worker's pushes, then for its own commit, and works after close too.
         It is applied whole or not at all, and holds 1 GiB at most.
         """
+        _held.end(self)
         request = Request.of_updates(self._catalog, updates)
         seconds = _convert.seconds(timeout)
         _native.call("worker_assign", self._handle.pointer, *request.arguments, seconds)
@@ -363,6 +365,7 @@ class Worker:
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         if kind is not None:
+            self._was_abandoned = True
             _held.forget(self)
             _leave(self._handle, 1 if issubclass(kind, KeyboardInterrupt) else None)
         elif not self._handle.inherited:

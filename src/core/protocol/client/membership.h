@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "core/protocol/client/command_queue.h"
@@ -42,6 +43,7 @@ struct StepContents {
   uint64_t items_used = 0;            // From the front of the offer.
   std::vector<Payload> hints;         // The urgent part of each slice, if Membership::WantsHints.
   double clip_norm = 0;
+  bool overflowed = false;
 };
 
 // What became of a push. The state machine updates it in place.
@@ -51,6 +53,7 @@ struct StepFate {
   State state = State::kPending;  // kUnknown if the name was taken over twice, or forgotten.
   std::string refusal;       // If it was dropped because a shard refused it or an earlier step.
   bool rolled_back = false;  // It was dropped by a rollback, which would have undone it anyway.
+  bool skipped = false;      // It is saved, but a step of its round overflowed.
 };
 
 // One worker's place in the job: joining, the gate, its unsaved steps, parking, rejoining and
@@ -154,6 +157,8 @@ class Membership {
   void FollowRecord();
   bool MayPark() const;
   pb::WorkerBeat::Activity Activity() const;
+  using Task = std::pair<uint64_t, pb::WorkerBeat::Activity>;
+  Task CurrentTask() const { return {totals_.steps(), Activity()}; }
   void Settle(Clock saved_below, std::optional<StepFate::State> the_rest);
   void CountDrop();
   void Wait(pb::WorkerBeat::Wait wait);
@@ -185,6 +190,7 @@ class Membership {
   EarlyReady early_{job_};
   PassShare pass_;
   Company company_;
+  std::optional<Task> died_in_;  // Until a coordinator has seen it go on.
 
   StepKind kind_ = pb::WorkerBeat::SKIPPABLE;  // Of the last step begun.
   size_t steps_to_redo_ = 0;                   // Dropped lately, so the loop may be redoing them.
