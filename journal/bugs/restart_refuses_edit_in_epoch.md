@@ -7,7 +7,7 @@
 **Cause.** The same line of the script on the same weights counted as a repeat, whenever it had been run, unless by a worker of the same name.
 
 **Fix.** An edit is compared only with those of the same point of a run (`_repeats.py`): the same epoch, the same loop or clock, or the same stretch between loops. A worker
-knows its own edits by their ids, not by its name. In an epoch a restarted rank also finds an edit that had changed nothing, or whose line has moved.
+knows its own edits by their ids, not by its name. In an epoch a restarted rank also finds an edit that had changed nothing.
 Edits in every step no longer push the epoch's out of the list.
 
 **Test.** The script of this name, and `tests/python/test_torch_relaunches.py`.

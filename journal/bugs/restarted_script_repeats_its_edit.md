@@ -1,13 +1,13 @@
-# A restarted script made the edit before its loop again
+# Open: a restarted script makes the edit before its loop again
 
 **Found by** an independent test of the PyTorch adapter.
 
 **Cause.** When the block ends, nothing tells a restart from the next day's run of the same script.
 
-**Fix.** The name of the first pass or `epochs()` does. The job notes it beside the edit. A later launch keeps the same edit in its model until its own loop begins, and
-discards it if the name is the same. After a script that ended well, other ranks may count on the edit at once, so there it is written, and taken back if the name is the same.
-A pass over files keeps its name from day to day, so its end clears the note.
+**Tried.** A later launch kept such an edit in its model until its first pass or `epochs()` began, and discarded it if their name was the earlier launch's.
+That was undone, since it silently lost data with no fault: see [waiting_load_erases_peers_steps](waiting_load_erases_peers_steps.md).
+It also did nothing for batches with no name, or for a script that died before its loop.
 
-**Left.** See [unnamed_restart_repeats_its_edit](unnamed_restart_repeats_its_edit.md).
+**Rejected.** Taking every launch that did not close its worker for a crash would skip the edit of a daily script that never calls `close()`.
 
-**Test.** The script of this name, and `tests/python/test_torch_relaunches.py`.
+**Test.** The script of this name.

@@ -4,6 +4,7 @@ One thread drives the workers in turn, in async mode, so that the order of event
 """
 
 import copy
+import threading
 
 import pytest
 import torch
@@ -135,6 +136,41 @@ def test_an_edit_that_every_rank_makes_after_a_step_counts_once(job, ranks):
         for rank in ranks:
             rank.edit(halve)
     assert weights(job) == [3.5] * 4
+
+
+def test_in_lockstep_a_decay_after_each_step_counts_once(job):
+    def script(rank):
+        with rank.worker:
+            for _ in rank.optimizer.steps(range(3)):
+                together.wait(60)
+                rank.step()
+                rank.edit(halve)
+                together.wait(60)
+
+    paceline.set_mode("lockstep", job)
+    together, both = threading.Barrier(2), (Rank(job, 0), Rank(job, 1))
+    in_threads(*(lambda rank=rank: script(rank) for rank in both))
+    assert weights(job) == [2.75] * 4
+
+
+def test_a_scaling_counts_once_though_a_step_has_moved_a_zero(job, ranks):
+    def reset(model):
+        model.top[0] = model.rows.weight[0] = 0
+
+    ranks[0].edit(reset)
+    for rank in ranks:
+        rank.edit(halve)
+        rank.train()
+    assert weights(job) == [2, 6, 6, 6]
+
+
+def test_ranks_that_edit_most_of_a_table_in_other_places_each_write_theirs(job, ranks):
+    def fill(model, rows, value):
+        model.top[rows] = model.rows.weight[rows] = value
+
+    ranks[0].edit(lambda model: fill(model, slice(0, 3), 1))
+    ranks[1].edit(lambda model: fill(model, slice(1, 4), 2))
+    assert weights(job) == [1, 2, 2, 2]
 
 
 def test_an_edit_in_an_epoch_counts_once_for_all_ranks_and_restarts(job):

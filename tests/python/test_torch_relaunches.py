@@ -1,4 +1,4 @@
-"""A restarted script's edits and loads count once, and the next day's count again."""
+"""A restarted script's edits and loads count once in an epoch, and before that in each launch."""
 
 import contextlib
 
@@ -40,22 +40,23 @@ def add(model):
 
 @pytest.mark.parametrize("number", [0, None])
 @pytest.mark.parametrize("crashes", [False, True])
-@pytest.mark.parametrize("second_day", [1, 2])
-def test_edits_before_the_first_pass_count_once_for_each_name(job, number, crashes, second_day):
-    for day, dies in (1, crashes), (second_day, False), (second_day, False):
+def test_edits_before_the_first_pass_are_written_at_once_in_each_launch(job, number, crashes):
+    expected = 8
+    for day, dies in (1, crashes), (2, False), (3, False):
         with launch(job, number) as rank:
             rank.edit(halve)
             rank.edit(add)
+            expected = expected / 2 + 100
+            assert weights(job) == [expected] * 4
+            expected += 2 - dies
             train(rank, f"day {day}", dies)
-    expected = 106 if second_day == 1 else (106 - crashes) / 2 + 102
     assert weights(job) == [expected] * 4
 
 
 @pytest.mark.parametrize("order", [(0, 1), (1, 0)])
 @pytest.mark.parametrize("crashes", [False, True])
-@pytest.mark.parametrize("second_day", [1, 2])
-def test_ranks_that_all_edit_at_the_start_do_so_once_a_day(job, order, crashes, second_day):
-    for day, dies, numbers in (1, crashes, (0, 1)), (second_day, False, order):
+def test_ranks_that_all_edit_at_the_start_do_so_once_a_day(job, order, crashes):
+    for day, dies, numbers in (1, crashes, (0, 1)), (2, False, order):
         first, second = Rank(job, 0), Rank(job, 1)
         with contextlib.suppress(CrashError), first.worker, second.worker:
             both = [(first, second)[it] for it in numbers]
@@ -63,8 +64,7 @@ def test_ranks_that_all_edit_at_the_start_do_so_once_a_day(job, order, crashes, 
                 rank.edit(halve)
             for rank in both:
                 train(rank, f"day {day}", dies)
-    expected = 6 if second_day == 1 else (6 - crashes) / 2 + 2
-    assert weights(job) == [expected] * 4
+    assert weights(job) == [(6 - crashes) / 2 + 2] * 4
 
 
 def test_a_rank_that_starts_after_the_others_edit_does_not_repeat_it(job):
@@ -77,12 +77,34 @@ def test_a_rank_that_starts_after_the_others_edit_does_not_repeat_it(job):
     assert weights(job) == [6] * 4
 
 
-def test_a_restart_does_not_take_the_job_back_again(job):
-    for crashes in True, False:
+@pytest.mark.parametrize("number", [1, None])
+def test_a_lone_worker_does_not_take_an_earlier_launchs_edit_for_its_own(job, number):
+    for day, each in enumerate([0, number]):
+        with launch(job, each) as rank:
+            rank.edit(halve)
+            train(rank, f"day {day}")
+    assert weights(job) == [5] * 4
+
+
+def test_a_restart_that_loads_other_weights_in_its_epoch_writes_them(job):
+    for value, crashes in (2.0, True), (20.0, False):
         with launch(job, 0) as rank:
-            rank.edit(lambda _, rank=rank: rank.load(2.0))
-            train(rank, "day", crashes)
-    assert weights(job) == [4] * 4
+            for _ in rank.optimizer.epochs("run", 1):
+                rank.edit(lambda _, rank=rank, value=value: rank.load(value))
+                train(rank, "epoch", crashes)
+    assert weights(job) == [21] * 4
+
+
+def test_a_restarts_warm_start_from_other_weights_is_refused_in_its_epoch(job):
+    with launch(job, 0) as rank:
+        for _ in rank.optimizer.epochs("run", 1):
+            rank.load(2.0)
+            train(rank, "epoch", crashes=True)
+    with launch(job, 0) as rank:
+        for _ in rank.optimizer.epochs("run", 1):
+            with pytest.raises(ValueError, match="the job has trained"):
+                rank.load(20.0)
+    assert weights(job) == [3] * 4
 
 
 def test_a_script_with_no_loop_edits_each_time(job):

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from paceline._conditions import Atom
@@ -75,12 +76,6 @@ class Changes:
         buffers = {name: it.detach().clone() for name, it in self.buffers.items()}
         return Changes(self.mirror, buffers=buffers, entries=dict(self.entries))
 
-    def reverse(self) -> "Changes":
-        """What takes these back, once they are written."""
-        weights = [it._replace(old=it.new.copy(), new=it.old.copy()) for it in self.weights()]
-        entries = {name: self.mirror.entries.in_job[name] for name in self.entries}
-        return Changes(self.mirror, entries=entries, rows=weights)
-
     def leave_out(self, earlier: "Changes") -> None:
         self.entries = dict(self.entries.items() - earlier.entries.items())
         for name, tensor in earlier.buffers.items():
@@ -107,18 +102,22 @@ class Changes:
             require_readable(name, value)
 
     def footprints(self) -> dict[str, int]:
-        """For each table, a checksum of where it was changed, or 0 if it was in most places."""
+        """For each table, a checksum of where it was changed, or 0 if it was everywhere."""
         in_job = self.mirror.entries.in_job
-        found = {name: _footprint(in_job[name], it) for name, it in self.entries.items()}
-        counts = {name: it.row_count for it in self.mirror.stand_ins for name in it.tables.dims}
-        places: dict[str, list[Any]] = {}
+        found = {name: _of_entry(in_job[name], it) for name, it in self.entries.items()}
+        ids: dict[str, list[Keys]] = {}
         for it in self.weights():
-            own = np.flatnonzero(it.new != it.old) if it.ids is None else it.ids
-            places.setdefault(it.table, []).append(own)
-            counts.setdefault(it.table, it.new.size)
-        for table, parts in places.items():
-            is_most = 2 * sum(map(len, parts)) > (counts[table] or np.inf)
-            found[table] = 0 if is_most else checksum(parts)
+            if it.ids is None:
+                found[it.table] = _footprint(it.new != it.old, it.old != 0)
+            else:
+                ids.setdefault(it.table, []).append(it.ids)
+        found |= {table: checksum(parts) for table, parts in ids.items()}
+        for weight in self.mirror.stand_ins:
+            old, tables = weight.shared.whole_as_read, ids.keys() & weight.tables.dims.keys()
+            if old is not None and tables:
+                changed = np.zeros(len(old), np.bool_)
+                changed[np.concatenate(ids[min(tables)])] = True
+                found |= dict.fromkeys(tables, _footprint(changed, (old != 0).any(1).cpu().numpy()))
         return found
 
     def checksum(self) -> int:
@@ -156,15 +155,19 @@ class Changes:
         self.mirror.buffers.mark_synced(self.buffers)
 
 
-def _footprint(before: bytes, after: bytes) -> int:
-    """Of an entry."""
+def _footprint(changed: NDArray[np.bool_], nonzero: NDArray[np.bool_]) -> int:
+    """A scaling leaves the zeros as they are, and a step may since have moved them."""
+    is_scaling = np.array_equal(changed, nonzero) and 2 * changed.sum() > changed.size
+    return 0 if is_scaling or changed.all() else checksum([np.flatnonzero(changed)])
+
+
+def _of_entry(before: bytes, after: bytes) -> int:
     old, new = decode(before), decode(after)
     if not (isinstance(old, Tensor) and isinstance(new, Tensor)) or old.shape != new.shape:
         return 0
     if new.layout != torch.strided or new.dtype != old.dtype:
         return 0
-    places = np.flatnonzero((old != new).numpy())
-    return 0 if 2 * len(places) > new.numel() else checksum([places])
+    return _footprint((old != new).numpy(), (old != 0).numpy())
 
 
 def checksum(parts: Iterable[Any]) -> int:

@@ -2,8 +2,9 @@
 
 import json
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import asdict, dataclass, field
+from typing import Any
 
 import paceline
 from paceline._conditions import Atom
@@ -34,9 +35,12 @@ class Edit:
     checksum: int  # Of the values.
     footprints: dict[str, int]
     entries: list[str]  # Those of the footprints that are not of weights.
-    # Of an edit before the script's first pass or epochs(): their name, or "" if they have none.
-    run: str | None = None
-    is_over: bool = False  # That script has finished its last loop, and closed its worker.
+    min_clock: int = 0  # It began from every step below this one.
+
+    @staticmethod
+    def of(stored: Mapping[str, Any]) -> "Edit":
+        """A record may have other fields too."""
+        return Edit(**{key: it for key, it in stored.items() if key in Edit.__annotations__})
 
     @property
     def is_absolute(self) -> bool:
@@ -80,7 +84,7 @@ class EditLog:
         fields = json.loads(found[EDITS])
         if fields["format"] > _FORMAT:
             raise InvalidArgument("a later release of Paceline has edited this model: upgrade")
-        return EditLog(first.version, [Edit(**it) for it in fields["edits"]], fields["pieces_left"])
+        return EditLog(first.version, list(map(Edit.of, fields["edits"])), fields["pieces_left"])
 
     @staticmethod
     def read_when_quiet(observer: paceline.Observer, worker: str) -> "EditLog":
@@ -109,14 +113,8 @@ class EditLog:
         later, tables = self.edits[self.edits.index(edit) + 1 :], {*edit.footprints, *others}
         return [it for it in later if not tables.isdisjoint(it.footprints)]
 
-    def atom(self) -> Atom:
-        return self._atom(self.edits, self.pieces_left)
-
-    def atom_with(self, added: list[Edit], pieces_left: int) -> Atom:
-        return self._atom([*self.whole, *added], pieces_left)
-
-    @staticmethod
-    def _atom(edits: list[Edit], pieces_left: int) -> Atom:
+    def atom_with(self, edit: Edit, pieces_left: int) -> Atom:
+        edits = [*self.whole, edit]
         kept = _latest([it for it in edits if it.loop is not None], *_MOST_IN_LOOPS)
         kept |= _latest([it for it in edits if it.loop is None], *_MOST_ELSEWHERE)
         listed = [asdict(it) for it in edits if it.id in kept]

@@ -23,7 +23,6 @@ from paceline.torch._overwriter import Origin, Overwriter
 from paceline.torch._row_gradients import Part
 from paceline.torch._stand_in import StandIn
 
-_START = "the start"  # In place of a line, for the weights that a model was wrapped with.
 _LIBRARIES = ("contextlib", "paceline", "torch")
 # A step compares what it trains. The whole model is compared after 1, 2, 4... steps, up to this.
 _STEPS_BETWEEN_AUDITS = 256
@@ -54,8 +53,6 @@ class Edits:
         self._is_own_load = False
         self._is_lone_load = False  # Nothing else had changed the model in this pause.
         self._loads_in_pause: list[tuple[nn.Module, set[str]]] = []
-        self._run: str | None = None  # The name of the script's first pass or epochs().
-        self._is_over_files = self._has_finished = False  # Of the latest loop.
         self._is_in_run = False  # It has looped in an epoch, though perhaps with no batch left.
         # Without a step, buffers are saved only if the script has asked for the job's model or
         # looped. Its changes before a loop are not, since it may have been restarted.
@@ -77,7 +74,7 @@ class Edits:
         edits = EditLog.read(mirror.observer).ids
         mirror.show_newest()
         of_step = Changes(mirror) if mirror.step is None else Changes.of_state(mirror).copy()
-        origin = self._editing = Origin(_line_of_script(), mirror.since, edits)
+        origin = self._editing = Origin(_line_of_script(), mirror.since, edits, mirror.min_clock)
         try:
             yield
         finally:
@@ -111,32 +108,16 @@ class Edits:
         self._overwriter.epoch = epoch
 
     def refresh(self, timeout: float | None) -> None:
-        if self._overwriter.is_waiting:
-            self._mirror.update(timeout)
-        else:
-            self._mirror.refresh(timeout)
+        self._mirror.refresh(timeout)
         self._has_jobs_state, self._of_start = True, Changes(self._mirror)
 
-    def replace_start(self, state: Mapping[str, Any]) -> bool:
-        """Of an earlier launch. False if the job has trained on them or been edited since."""
-        mirror = self._mirror
-        if any(it.line != _START for it in EditLog.read(mirror.observer).edits):
-            return False
-        self._load_unseen(mirror.model, state)
-        origin = Origin(_START, mirror.since, loaded=_checksum_of(state))
-        if not (is_written := self._warm_start(Changes.of_all(mirror), origin)):
-            mirror.refresh()
-        return is_written
+    def before_epochs(self) -> None:
+        if self._mirror.ticket is None:
+            self._of_start = Changes.of_state(self._mirror).copy()
 
-    def before_epochs(self, name: str) -> None:
-        self._begin_run(f"epochs {name}")
-        self._note_start()
-
-    def before_loop(self, pass_name: str | None, over_files: bool) -> None:
-        self._begin_run("" if pass_name is None else f"pass {pass_name}")
-        self._is_over_files, self._has_finished = over_files, False
+    def before_loop(self) -> None:
         self._write_if_new()
-        self._note_start()
+        self.before_epochs()
         self._audit()
         self._overwriter.begin_loop()
         self._author.begin_loop()
@@ -160,16 +141,14 @@ class Edits:
         else:
             self._refuse(moving_only=writes == self._writes)
         self._writes = writes
+        self._overwriter.note_step(step.clock)
         return self._author.parts(step, thorough=is_due)
 
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._author.note_push(ticket)
 
-    def after_loop(self, finished: bool, timeout: float | None) -> None:
-        self._has_finished = finished
+    def after_loop(self, timeout: float | None) -> None:
         self._is_in_run |= self._overwriter.epoch is not None
-        if finished and self._is_over_files and self._overwriter.epoch is None:
-            self._overwriter.note_run("", False, timeout)  # New files come under the same name.
         self._overwriter.end_loop(self._steps > 0, timeout)
         self._has_jobs_state = True
         self._save_buffers(timeout, thorough=True)
@@ -181,11 +160,6 @@ class Edits:
         is_in_block = mirror.is_frozen or self._editing
         if mirror.released or (is_leaving and (self._has_refused or is_in_block)):
             return
-        if not self._editing:
-            self._end_waiting("")
-        if is_leaving and (self._has_finished or self._run is None):
-            run = "" if self._is_over_files and not self._is_in_run else self._run or ""
-            self._overwriter.note_run(run, True, timeout)
         if is_in_block:
             is_deferred = self._editing or self._loaded
             if self._edited() or (is_deferred and Changes.of_state(mirror)):
@@ -204,24 +178,6 @@ class Edits:
         self._refuse(moving_only=False)
         for weight in mirror.stand_ins if is_leaving else ():
             weight.shared.handed_out.update()  # The job may be gone when they are used.
-
-    def _begin_run(self, name: str) -> None:
-        if self._run is None:
-            self._end_waiting(name)
-            self._overwriter.take_back(name)
-            self._run = name
-        elif not self._is_over_files:
-            return
-        self._overwriter.note_run(self._run, is_over=False)
-
-    def _end_waiting(self, run: str) -> None:
-        if self._overwriter.is_waiting:
-            self._overwriter.end_waiting(Changes.of_all(self._mirror), run)
-            self._mirror.forget_rows()
-
-    def _note_start(self) -> None:
-        if self._mirror.ticket is None:
-            self._of_start = Changes.of_state(self._mirror).copy()
 
     def _write_if_new(self) -> None:
         if self._mirror.ticket is None and self._edited():
@@ -365,8 +321,7 @@ class Edits:
         changes = Changes.of_all(self._mirror)
         changes.leave_out(of_step)
         self._overwriter.overwrite(changes, origin)
-        if not self._overwriter.is_waiting:
-            self._mirror.forget_rows()
+        self._mirror.forget_rows()
 
     def _warm_start(self, changes: Changes, origin: Origin) -> bool:
         if changes and not self._overwriter.warm_start(changes, origin):

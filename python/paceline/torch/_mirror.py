@@ -64,6 +64,7 @@ class Mirror:
         self._averaged = False
         self._validated: Pin | None = None  # Kept for state_dict(), until training goes on.
         self._version = -1  # Of the parameters.
+        self.min_clock = 0  # They hold every step below it.
         self._edits_row: Floats | None = None  # It changes with each of the job's edits.
         self._hooks: list[Any] = []
         if follows_calls or self.stand_ins:
@@ -405,7 +406,7 @@ class Mirror:
             for weight in self.stand_ins:
                 if not weight.is_edited():
                     weight.forget_whole()
-            self._version = read.version
+            self._version, self.min_clock = read.version, read.min_clock
             self.since = self.since if keep_changes else read.version
             if read.previewed and isinstance(reader, paceline.Step):
                 self._preview.begin(partial(self._read_saved, reader))

@@ -140,7 +140,6 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror.previews = preview
         self._mirror.rolled_back_at = lambda: worker.rolled_back_at
         self._edits = Edits(self._mirror, worker, start.rank, job_had_trained)
-        start.replace_earlier(self._edits.replace_start)
         self._epochs: Epochs | None = None
         self._epoch_loops: weakref.WeakSet[EpochLoop] = weakref.WeakSet()
         self._expiry = Expiry(model, worker, self._groups)
@@ -219,7 +218,7 @@ class Optimizer(torch.optim.Optimizer):
             self.worker, self._observer, self._schedules, self._groups, name, state, timeout
         )
         self._skipped.lift()
-        self._edits.before_epochs(name)
+        self._edits.before_epochs()
         outer, self._epochs = self._epochs, epochs
         try:
             given = 0
@@ -336,7 +335,7 @@ class Optimizer(torch.optim.Optimizer):
         require_trainable(self._inventory)
         self._skipped.lift()
         self._follow_groups()
-        self._edits.before_loop(pass_name, over_files)
+        self._edits.before_loop()
         self._expiry.scan()
         self._groups.show_job_rates(self.worker.tables())
         self._schedules.begin_loop(pass_name, own_length, over_files)
@@ -359,7 +358,7 @@ class Optimizer(torch.optim.Optimizer):
             self._gradients.watch(self._clip_watch)
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
-        self._edits.after_loop(finished, timeout)
+        self._edits.after_loop(timeout)
         ends_early = not finished or self.worker.stopped
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)

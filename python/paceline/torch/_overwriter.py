@@ -2,8 +2,8 @@
 
 import logging
 import secrets
-from collections.abc import Callable, Collection
-from functools import partial
+from collections.abc import Collection
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -23,7 +23,7 @@ from paceline.torch._edit_log import Edit, EditLog
 from paceline.torch._entries import TOPIC as ENTRIES
 from paceline.torch._entries import record_of
 from paceline.torch._mirror import Mirror
-from paceline.torch._repeats import Repeat, Repeats
+from paceline.torch._repeats import Repeats
 from paceline.torch._stored import EDITS
 from paceline.torch._transfer import Floats
 
@@ -36,6 +36,7 @@ class Origin(NamedTuple):
     line: str
     since: int  # A later rollback has undone what it began from.
     edits: Collection[int] = ()  # Those that it began from.
+    min_clock: int = 0  # It began from every step below this one.
     loaded: int | None = None  # A checksum of what load_state_dict() was given.
 
 
@@ -48,10 +49,6 @@ class Overwriter:
         self.epoch: str | None = None
         self.in_loop = False
         self._loops = 0
-        self._waiting: list[tuple[Edit, Origin]] = []  # Their changes are only in the model.
-        self._ways_back: list[tuple[str | None, Changes]] = []  # Each for a run of that name.
-        self._latest = 0  # The id of what was last written.
-        self._has_edited_at_start = False
         self._repeats = Repeats(EditLog.read(mirror.observer), self._is_connected)
 
     def begin_loop(self) -> None:
@@ -69,109 +66,41 @@ class Overwriter:
             EditLog.read(self._mirror.observer, timeout) if has_stepped else None
         )
 
-    @property
-    def is_waiting(self) -> bool:
-        return bool(self._waiting)
+    def note_step(self, clock: int) -> None:
+        self._repeats.last_clock = clock
 
     def overwrite(self, changes: Changes, origin: Origin) -> None:
         """For an edit, or a load by a worker that has trained."""
-        edit = self._describe(changes, origin, is_warm_start=False)
-        self._has_edited_at_start |= edit.at_start and edit.epoch is None
-        earlier = None
-        if edit.at_start and not self._waiting:
-            earlier = self._repeats.forerunner(edit, EditLog.read(self._mirror.observer))
-        # After a script that has ended, other ranks may count on this edit before they loop.
-        has_ended = earlier and earlier.is_over and edit.has_maker_of(earlier)
-        is_awaited = has_ended and (self._worker.live_workers > 1 or self._ways_back)
-        if self._waiting or (earlier and not is_awaited):
-            self._waiting.append((edit, origin))
-            return
-        way_back = earlier and (earlier.run, changes.reverse())
-        self._overwrite(changes, [edit], origin, self._repeats.of)
-        if way_back and self._latest == edit.id:
-            self._ways_back.append(way_back)
-
-    def take_back(self, run: str) -> None:
-        """A script that had ended was launched again on the same data, and has edited again."""
-        while self._ways_back:
-            name, changes = self._ways_back.pop()
-            while name == run:
-                log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
-                edit = self._describe(changes, Origin("", 0, loaded=0), is_warm_start=False)
-                edit.footprints = {}  # For other ranks, the earlier launch's edit still holds.
-                conflict = self._write(changes, [edit], log, Condition(self._mirror.since), ())
-                if conflict in (Conflict.NONE, Conflict.ROLLED_BACK):
-                    self._mirror.refresh()
-                    break
-
-    def end_waiting(self, changes: Changes, run: str) -> None:
-        """The script's first pass or epochs() has that name. A restart's edits are discarded."""
-        (edits, origins), self._waiting = zip(*self._waiting, strict=True), []
-        if self._mirror.since != origins[0].since:
-            self.undo(may_raise=True)
-        self._overwrite(changes, list(edits), origins[0], partial(self._repeats.of_run, run=run))
-
-    def note_run(self, run: str, is_over: bool, timeout: float | None = None) -> None:
-        """Tells a later launch what has followed this script's first edits."""
-        while self._has_edited_at_start:
-            log = EditLog.read(self._mirror.observer, timeout)
-            own = self._repeats.own_at_start(log)
-            if all((it.run, it.is_over) == (run, is_over) for it in own):
-                return
-            for it in own:
-                it.run, it.is_over = run, is_over
-            condition = Condition(log.version, log.version, watched=[EDITS], written=[EDITS])
-            assign_if(self._worker, [log.atom()], condition, timeout)
-
-    def _overwrite(
-        self,
-        changes: Changes,
-        edits: list[Edit],
-        origin: Origin,
-        repeat_of: Callable[[Edit, EditLog], Repeat],
-    ) -> None:
-        is_partial = False
+        edit, is_partial = self._describe(changes, origin, is_warm_start=False), False
+        # For a late rank, or after a restart, the same lines may find something to change.
+        is_noted = not self.in_loop and (edit.is_load or edit.at_start or edit.epoch is not None)
         while True:
             log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
             try:
-                made = self._match(edits, log, repeat_of)
+                repeat = self._repeats.of(edit, log)
             except Error:
                 changes.discard()
                 raise
-            if made is not None:
-                changes.discard_in(made)
+            if repeat.ids:
+                self._repeats.note_matched(repeat)
+                changes.discard_in(repeat.tables)
                 if not changes:
-                    return changes.discard() if made else None
-                for it in edits:
-                    it.footprints = {
-                        key: at for key, at in it.footprints.items() if key not in made
-                    }
+                    return changes.discard() if repeat.tables else None
+                for table in repeat.tables:
+                    del edit.footprints[table]
                 is_partial = True
-            # For a late rank, or after a restart, the same lines may find something to change.
-            is_matched = edits[0].is_load or edits[0].at_start or self.epoch is not None
-            if not changes and (self.in_loop or not is_matched):
+            if not (changes or is_noted):
                 return None
             # Two differences from one base would add up, so there the later edit wins.
             contested = {
                 table for it in log.edits if it.id not in origin.edits for table in it.footprints
             }
-            merges = None if any(it.is_load for it in edits) else contested
-            conflict = self._write(changes, edits, log, Condition(origin.since), merges)
+            merges = None if edit.is_load else contested
+            conflict = self._write(changes, edit, log, Condition(origin.since), merges)
             if conflict == Conflict.ROLLED_BACK:
                 return self.undo(may_raise=not self.in_loop)
             if not conflict:
                 return self._mirror.update() if is_partial else None
-
-    def _match(
-        self, edits: list[Edit], log: EditLog, repeat_of: Callable[[Edit, EditLog], Repeat]
-    ) -> set[str] | None:
-        """The tables whose changes the job has, or None if it has none of these edits."""
-        made: set[str] | None = None
-        for edit in edits:
-            if (repeat := repeat_of(edit, log)).ids:
-                self._repeats.note_matched(repeat)
-                made = {*(made or ()), *repeat.tables}
-        return made
 
     def warm_start(self, changes: Changes, origin: Origin) -> bool:
         """False, with the changes still in the model, if they would erase a step."""
@@ -186,7 +115,7 @@ class Overwriter:
             if not untrained and not self._erases_no_step(changes):
                 return False
             condition = Condition(origin.since, untrained=untrained)
-            conflict = self._write(changes, [edit], log, condition, merges=None)
+            conflict = self._write(changes, edit, log, condition, merges=None)
             if conflict == Conflict.ROLLED_BACK:
                 self.undo(may_raise=True)
             if not conflict:
@@ -229,15 +158,24 @@ class Overwriter:
             checksum=changes.checksum() if origin.loaded is None else origin.loaded,
             footprints=changes.footprints(),
             entries=list(changes.entries),
+            min_clock=origin.min_clock,
         )
 
     def _is_connected(self, worker: str) -> bool:
         condition = Condition(self._mirror.since, absent=[worker])
-        return assign_if(self._worker, [], condition).conflict == Conflict.OCCUPIED
+        is_live = assign_if(self._worker, [], condition).conflict == Conflict.OCCUPIED
+        return is_live or worker in self._connected
+
+    @cached_property
+    def _connected(self) -> set[str]:
+        """Only the status lists parked workers."""
+        records = paceline.status(self._worker.job)["workers"]
+        return {it["name"] for it in records if it["state"] in ("live", "parked")}
 
     def _is_made(self, edit: Edit, log: EditLog, untrained: bool) -> bool:
         """A warm start is written again if that erases neither a step nor a peer's edit."""
-        if edit.epoch and not untrained and any(it.is_load and it.is_at(edit) for it in log.whole):
+        loads = (it for it in log.whole if it.is_load and it.checksum == edit.checksum)
+        if edit.epoch and not untrained and any(it.is_at(edit) for it in loads):
             return True
         same = [it for it in log.edits if self._is_same_start(edit, it)]
         if log.pieces_left or not same:
@@ -281,7 +219,7 @@ class Overwriter:
     def _write(
         self,
         changes: Changes,
-        edits: list[Edit],
+        edit: Edit,
         log: EditLog,
         condition: Condition,
         merges: Collection[str] | None,
@@ -295,22 +233,20 @@ class Overwriter:
         condition = condition._replace(watched=[EDITS], written=written)
         left = len(pieces)
         while left:
-            piece = [*pieces[-left], log.atom_with(edits[-1:] if left > 1 else edits, left - 1)]
+            piece = [*pieces[-left], log.atom_with(edit, left - 1)]
             conflict = self._send(piece, condition._replace(base=log.version), merges)
             if conflict and (left == len(pieces) or conflict == Conflict.ROLLED_BACK):
                 return conflict
             left -= not conflict
             log = EditLog.read(self._mirror.observer) if left else log
-            is_ousted = left and [it.id for it in log.edits[-1:]] != [edits[-1].id]
+            is_ousted = left and [it.id for it in log.edits[-1:]] != [edit.id]
             if conflict == Conflict.TRAINED or is_ousted:
                 raise Error(
                     "other workers went on while these weights of over 1 GiB were being written, "
                     "so the job has only part of them. Load them before making the optimizer, or "
                     "in `with optimizer.editing():`"
                 )
-        for edit in edits:
-            self._repeats.note_written(edit, log)
-        self._latest = edits[-1].id
+        self._repeats.note_written(edit, log)
         changes.note_written()
         self._mirror.forget_rows()
         self._mirror.note_write()

@@ -31,6 +31,7 @@ class Repeats:
         self._before_loop: set[int] = set()
         self._trained_on: set[int] = set()
         self._matched: set[int] = set()
+        self.last_clock = -1  # Of this worker's steps.
         self._turns: Counter[tuple[str | None, str]] = Counter()
 
     def begin_loop(self, log: EditLog) -> None:
@@ -69,28 +70,6 @@ class Repeats:
             return self._in_epoch(edit, others)
         return self._between_loops(edit, others)
 
-    def forerunner(self, edit: Edit, log: EditLog) -> Edit | None:
-        """An earlier launch's edit that this one repeats, if the script's run has the same name."""
-        if not edit.at_start or edit.epoch is not None:
-            return None
-        for it in self._at_start(edit, log)[-1:]:
-            is_undone = any(later.is_warm_start for later in log.over(it))
-            return it if it.run and not (is_undone or self._is_new(it)) else None
-        return None
-
-    def of_run(self, edit: Edit, log: EditLog, run: str) -> Repeat:
-        """For an edit that has waited for that name."""
-        others = self._at_start(edit, log)
-        for it in others:
-            if (run and it.run == run) or (it is others[-1] and self._is_open(edit, it)):
-                is_whole = edit.is_load or edit.has_maker_of(it)
-                return Repeat.whole(edit, it) if is_whole else _joined(edit, [it])
-        return Repeat()
-
-    def own_at_start(self, log: EditLog) -> list[Edit]:
-        own = (it for it in log.edits if it.id in self._matched and not it.is_warm_start)
-        return [it for it in own if it.at_start and it.epoch is None]
-
     def still_holds(self, edit: Edit, load: Edit, log: EditLog) -> bool:
         """Whether only other workers' edits, which this one has yet to come to, have followed."""
         later = log.over(load, edit.footprints)
@@ -100,29 +79,7 @@ class Repeats:
         """Whether it is by another worker of this launch."""
         if self._is_new(other):
             return True
-        if other.is_over or edit.has_maker_of(other):
-            return False
-        # A rank other than 0 is never alone. Were the edit an old one, its maker would renew it.
-        return bool(edit.rank and other.rank is not None) or self._is_connected(other.worker)
-
-    def _at_start(self, edit: Edit, log: EditLog) -> list[Edit]:
-        """What other workers, or earlier launches, have made of this edit before their loops."""
-        others = (it for it in log.whole if it.id not in self._matched and not it.is_warm_start)
-        return [
-            it
-            for it in others
-            if (it.at_start, it.epoch, it.is_load) == (True, None, edit.is_load)
-            and (
-                (it.is_at(edit) and (edit.is_load or edit.has_maker_of(it) or edit.is_like(it)))
-                or self._has_moved(edit, it)
-            )
-        ]
-
-    def _has_moved(self, edit: Edit, other: Edit) -> bool:
-        """A script may have been mended before its restart, which moves its lines."""
-        scripts = {it.line.rpartition(":")[0] for it in (edit, other)}
-        is_alike = other.footprints == edit.footprints and len(scripts) == 1
-        return is_alike and not self._is_new(other)
+        return not edit.has_maker_of(other) and self._is_connected(other.worker)
 
     def _is_new(self, other: Edit) -> bool:
         return other.id not in self._older
@@ -130,13 +87,11 @@ class Repeats:
     def _of_load(self, edit: Edit, others: list[Edit], log: EditLog) -> Repeat:
         """A load that is written twice does no harm but to the steps and edits in between."""
         others = [it for it in others if it.id not in self._trained_on and it.epoch == edit.epoch]
-        for it in others:
-            is_restart = edit.epoch is not None and not self._is_new(it)
-            is_same = it.checksum == edit.checksum
-            if is_restart and edit.loop is None and (is_same or it.is_at(edit)):
+        for it in (it for it in others if it.checksum == edit.checksum):
+            if edit.epoch is not None and edit.loop is None and not self._is_new(it):
                 is_repeat = edit.at_start or self.still_holds(edit, it, log)
             else:
-                is_alike = is_same and it.line == edit.line and self._is_open(edit, it)
+                is_alike = it.line == edit.line and self._is_open(edit, it)
                 is_repeat = is_alike and self.still_holds(edit, it, log)
             if is_repeat:
                 return Repeat.whole(edit, it)
@@ -149,19 +104,17 @@ class Repeats:
             is_this_step = edit.clock is not None and other.clock == edit.clock
             return other.id not in self._before_loop or is_this_loop or is_this_step
         if edit.at_start and other.at_start:
-            return self._is_new(other) or (not other.run and self.is_of_peer(edit, other))
+            return self.is_of_peer(edit, other)
         return other.id not in self._known
 
     def _in_loop(self, edit: Edit, others: list[Edit]) -> Repeat:
         others = [it for it in others if it.line == edit.line and self._is_open(edit, it)]
+        if edit.clock is None:  # It follows this worker's step, which a projection must cover.
+            others = [it for it in others if it.min_clock > self.last_clock]
         return _joined(edit, [it for it in others if edit.is_like(it)])
 
     def _in_epoch(self, edit: Edit, others: list[Edit]) -> Repeat:
-        alike = [
-            it
-            for it in others
-            if (it.line == edit.line and edit.is_like(it)) or self._has_moved(edit, it)
-        ]
+        alike = [it for it in others if it.line == edit.line and edit.is_like(it)]
         if own := [it for it in others if it.is_at(edit) and edit.has_maker_of(it)]:
             return Repeat.whole(edit, *own, *(it for it in alike if it.is_at(edit)))
         return _joined(edit, alike[:1])

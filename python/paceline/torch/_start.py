@@ -3,7 +3,6 @@
 import copy
 import logging
 import os
-import sys
 import time
 import zlib
 from collections.abc import Callable, Iterator, Mapping
@@ -14,7 +13,7 @@ from torch import Tensor, nn
 
 import paceline
 from paceline import _convert
-from paceline._conditions import Condition, assign_if, in_assignments
+from paceline._conditions import Condition, assign_if
 from paceline._errors import InvalidArgument, Unavailable
 from paceline._kept import Kept
 from paceline._packed import Packed
@@ -22,11 +21,10 @@ from paceline.torch._encoding import encode, require_readable
 from paceline.torch._entries import TOPIC as ENTRIES
 from paceline.torch._entries import record_of
 from paceline.torch._fit import Misfit, compare
-from paceline.torch._inventory import Converted, Inventory, take_inventory, unwrap
-from paceline.torch._link import keeper_of
+from paceline.torch._inventory import Converted, Inventory, take_inventory
 from paceline.torch._stand_in import MAX_WHOLE, StandIn
 from paceline.torch._stored import DESCRIPTION, TABLE, Description, Stored
-from paceline.torch._tables import WithoutRows, pieces
+from paceline.torch._tables import pieces
 from paceline.torch._transfer import shaped_like, to_host
 
 _SECONDS_FOR_RANK_0 = 1800.0  # As in torch.distributed.
@@ -69,41 +67,18 @@ class Start:
                 _log.warning("rank %d waits for rank 0's starting weights. See rank=", rank)
             time.sleep(min(0.02 + (now - began) / 10, 1))
         self._mark = _mark_of(self.inventory)
-        self._model = unwrap(model)
-        self._own: dict[str, Any] | None = None  # Starting weights, to replace the job's.
         self.skipped = self._misfit.report("the job")
 
     def finish(
         self, worker: paceline.Worker, declare: Callable[[Inventory], None], job_had_trained: bool
     ) -> None:
-        if self.rank == 0 and not job_had_trained:
-            self._own = self._state_of_relaunch()
         while not self._try_to_finish(worker, declare):
             self._read()
             self._misfit = self._judge()
         for table in (TABLE, *self.inventory.tables()):
             worker.table(table)  # A closed worker can still write to those that it knows.
-        if not self.rank and not job_had_trained and self._own is None:
+        if not self.rank and not job_had_trained:
             self._require_same_start()
-
-    def replace_earlier(self, replace: Callable[[Mapping[str, Any]], bool]) -> None:
-        """Once the model is connected. `replace` says whether the job has taken a state_dict()."""
-        own, self._own = self._own, None
-        if own is not None and not replace(own):
-            self._require_same_start()
-
-    def _state_of_relaunch(self) -> dict[str, Any] | None:
-        """Another script, or a launch that set more, may have set the job up for this one."""
-        first = self._stored.model.start if self._stored.model else []
-        if first[2:] != self._mark[2:] or self._mark[0] < first[0]:
-            return None
-        if self._misfit or keeper_of(self._model):
-            return None
-        state = self._model.state_dict(destination=WithoutRows())
-        own = {name: it for name, it in state.items() if not isinstance(it, StandIn)}
-        sizes = [(name, 4 * it.numel()) for name, it in own.items() if isinstance(it, Tensor)]
-        # Other ranks may already be training, and must not see part of them.
-        return copy.deepcopy(own) if len(in_assignments(sizes)) == 1 else None
 
     def _read(self) -> None:
         self._version = self._observer.read({}).version
@@ -192,7 +167,7 @@ class Start:
     def _require_same_start(self) -> None:
         """Workers that only drew other random weights have written to them equally often."""
         found = Kept(TABLE).read(self._observer, [DESCRIPTION])[DESCRIPTION]
-        (writes, checksum, _), first = self._mark, Description.decode(found).start
+        (writes, checksum), first = self._mark, Description.decode(found).start
         if checksum == first[1] or self._observer.read({}).min_clock:
             return
         if writes > first[0]:
@@ -238,13 +213,12 @@ def _take_dropped(stored: Stored) -> set[str]:
 
 
 def _mark_of(inventory: Inventory) -> list[int]:
-    """How often the weights were written to, and checksums of a sample and the script's name."""
+    """How often the weights were written to, and a checksum of a sample."""
     weights = [*inventory.parameters.values(), *(it.weight for it in inventory.converted.values())]
     weights = [each for each in weights if not isinstance(each, StandIn)]
     samples = to_host([each.detach().reshape(-1)[:1024] for each in weights])
     checksum = zlib.crc32(b"".join(each.tobytes() for each in samples))
-    script = zlib.crc32(os.fsencode(os.path.basename(sys.argv[0] if sys.argv else "")))
-    return [sum(each._version for each in weights), checksum, script]
+    return [sum(each._version for each in weights), checksum]
 
 
 def _new_rows(name: str, converted: Converted, first: int, init: Any) -> Iterator[tuple[Any, Any]]:

@@ -1,10 +1,15 @@
 """A script edits its weights before its loop, and is killed in the loop. Started again, it makes
-the edit a second time, on the trained weights. With --control it is not killed.
+the edit a second time, on the trained weights. With --early it is killed before the loop. With
+--control it is not killed.
 """
+
+# Open: expected to fail.
+# Variants: --early
 
 import contextlib
 import os
 import signal
+import sys
 
 import torch
 from torch import nn
@@ -25,6 +30,8 @@ def train(job, dies_at):
         optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
         with optimizer.editing(), torch.no_grad():
             model.weight += 100
+        if dies_at is not None and "--early" in sys.argv:
+            os.kill(os.getpid(), signal.SIGKILL)
         for (item,) in optimizer.steps(paceline.Pass("day", ITEMS, 1)):
             optimizer.zero_grad()
             (-model(torch.ones(1))).sum().backward()

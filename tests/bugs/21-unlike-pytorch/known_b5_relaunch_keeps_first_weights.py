@@ -2,6 +2,8 @@
 warning.
 """
 
+# Open: expected to fail.
+
 import torch
 from torch import nn
 

@@ -1,0 +1,5 @@
+# An edit was lost when its script ended without `close()`
+
+**Found by** an independent test of the PyTorch adapter. See [waiting_load_erases_peers_steps](waiting_load_erases_peers_steps.md).
+
+**Test.** The script of this name.
