@@ -361,7 +361,6 @@ paceline_result paceline_step_set_aside(paceline_step* step, uint64_t begin, uin
                                         const char* cause, uint64_t damaged);
 paceline_result paceline_step_extend(paceline_step* step, uint64_t items, double timeout);
 paceline_result paceline_step_mark_retry(paceline_step* step);
-paceline_result paceline_step_mark_overflow(paceline_step* step);
 paceline_result paceline_step_end_loop(paceline_step* step);
 paceline_result paceline_step_push(paceline_step* step, const paceline_rows* updates, size_t count,
                                    const paceline_push_options* options, paceline_ticket** ticket);
@@ -389,7 +388,6 @@ paceline_result paceline_read_all_values(const paceline_read* read, const paceli
 // Gives a paceline_ticket_status.
 paceline_result paceline_ticket_state(const paceline_ticket* ticket, bool peek, int* status);
 paceline_result paceline_ticket_settle(const paceline_ticket* ticket, double timeout);
-paceline_result paceline_ticket_skipped(const paceline_ticket* ticket, bool* skipped);
 paceline_result paceline_ticket_wait(const paceline_ticket* ticket, double timeout);
 
 #pragma GCC visibility pop

@@ -90,8 +90,6 @@ class PACELINE_API Ticket {
   void wait(Timeout timeout = {}) const;
   // The same, but it returns after a drop too, which does not count as seen.
   void settle(Timeout timeout = {}) const;
-  // Whether the step is saved without its gradients. See Step::mark_overflow.
-  bool skipped() const;
 
   struct State;
   explicit Ticket(std::shared_ptr<State> state) : state_(std::move(state)) {}
@@ -214,9 +212,6 @@ class PACELINE_API Step {
   void extend(uint64_t count, Timeout timeout = {});
   // Says that this step redoes a dropped one, so that the fleet waits longer for it.
   void mark_retry();
-  // Says that this step's gradient has overflowed, and is not pushed. In lockstep, no table with a
-  // learning rate then takes any worker's push of this clock.
-  void mark_overflow();
   // Says that the loop ends with this step. If it is not pushed yet, the worker may be parked all
   // the same, and a push after that is dropped. Destroying an unpushed step does this too.
   void end_loop();

@@ -1,15 +1,17 @@
-# One worker's overflow did not skip the step for all
+# One worker's overflow does not skip the step for all
 
-It was a known issue. The weight ended at -4 where DDP's is -3. The comparison with DDP overflowed all ranks at once, so it could
-not see that. It now draws the ranks.
+It was a known issue, and is open. The weight ends at -4 where DDP's is -3.
 
-**Cause:** an overflow was only an empty push, which told nobody.
+**Cause:** an overflow is only an empty push, which tells nobody.
 
-**Fix:** the step says that it overflowed. A lockstep round with such a step leaves out the tables that learn, does not age rows
-and does not move the running norm. Means, such as BatchNorm's, still count. The other workers wait for the commit in
-`scaler.step()` and tell their scalers, or their scales would stay higher than DDP's and overflow later. That wait costs the
-overlap of the commit with loading the next batch. Step hooks have run by then. A refusal was tried first, but an overflow is how
-a scaler ordinarily starts. An error in `step()` also left the scaler's `grad_scale` on the optimizer, which squared the next
-step's scale.
+**What was tried.** A refusal, but an overflow is how a scaler ordinarily starts. Then, in 1e49bc4, the step said that it had overflowed, its lockstep
+round left out every table that learns, and the other workers lowered their scales. That matched DDP, and an independent test broke it twice:
 
-**Tests:** `tests/bugs/21-unlike-pytorch/known_b6_overflow_drops_one_worker.py`, and `tests/python/test_torch_overflow.py`.
+- The round also left out the acknowledged steps of a worker that used no scaler, on a table of its own: 12 of 20 were applied.
+- A restarted worker's fresh scaler overflows several times, and lowered the others' scales for good. After four restarts their gradients were 0.
+
+Both are worse than the bug, so the fix was undone. Another try needs steps that opt in, and one scale for the fleet.
+
+**Kept from it:** an error in `step()` left the scaler's `grad_scale` on the optimizer, which squared the next step's scale.
+
+**Tests:** `known_b6_overflow_drops_one_worker.py`, `overflow_voids_others_saved_steps.py` and `restarts_shrink_peers_scale.py` in tests/bugs.

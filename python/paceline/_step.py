@@ -53,12 +53,6 @@ class Ticket:
         """For a step that is over, even if it was never pushed. A drop does not count as seen."""
         return self._state(peek=True) if self._handle else "dropped"
 
-    def _was_skipped(self) -> bool:
-        """Whether it is saved without its gradients, since a step of its clock overflowed."""
-        skipped = ctypes.c_bool()
-        _native.call("ticket_skipped", self._handle.pointer, ctypes.byref(skipped))
-        return skipped.value
-
     def _state(self, *, peek: bool) -> TicketState:
         status = ctypes.c_int()
         _native.call("ticket_state", self._handle.pointer, peek, ctypes.byref(status))
@@ -199,9 +193,6 @@ class Step:
 
     def _mark_retry(self) -> None:
         _native.call("step_mark_retry", self._handle.pointer)
-
-    def _mark_overflow(self) -> None:
-        _native.call("step_mark_overflow", self._handle.pointer)
 
     def _end_loop(self) -> None:
         if not self._handle.inherited:

@@ -142,8 +142,6 @@ void Step::mark_retry() {
   state_->With([](Membership& membership) { membership.MarkRetry(); });
 }
 
-void Step::mark_overflow() { state_->overflowed = true; }
-
 void Step::end_loop() {
   state_->worker->driver.With([&](Session& session) {
     if (state_->worker->turn == state_->turn) session.membership().EndLoop();
@@ -166,8 +164,7 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
                         .read_progress = step.read_progress,
                         .loss = options.loss,
                         .catch_up = step.options.catch_up,
-                        .items_used = step.taken.value_or(CountItems(step.offer)),
-                        .overflowed = step.overflowed};
+                        .items_used = step.taken.value_or(CountItems(step.offer))};
   try {
     ApplyTunings(worker.driver, step.step.clock, options, rows, contents);
     Split(rows, worker.driver, worker.towers, contents);
@@ -205,10 +202,6 @@ Ticket::Status Ticket::state() const {
   const Status status = peek();
   if (status == Status::kDropped) state_->pushed->drop_seen = true;
   return status;
-}
-
-bool Ticket::skipped() const {
-  return state_->worker->driver.With([&](Session&) { return state_->pushed->fate->skipped; });
 }
 
 void Ticket::settle(Timeout timeout) const {

@@ -107,7 +107,6 @@ struct Step::State {
   std::optional<Shuffle> shuffle;
   std::optional<uint64_t> taken;  // None if take() was never called: then the whole offer counts.
   std::optional<double> read_progress;
-  bool overflowed = false;
 };
 
 }  // namespace paceline

@@ -10,7 +10,7 @@ from collections.abc import (
     MutableMapping,
     Sequence,
 )
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from typing import Any
 
@@ -40,7 +40,7 @@ from paceline.torch._leftover import Leftover
 from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
 from paceline.torch._row_gradients import Part
-from paceline.torch._scaler import report_overflow, unscaled_after_error
+from paceline.torch._scaler import unscaled_after_error
 from paceline.torch._schedules import Schedules
 from paceline.torch._skipped import Skipped
 from paceline.torch._start import Start, rank_of, require_same_model
@@ -407,7 +407,7 @@ class Optimizer(torch.optim.Optimizer):
         step, tally, buffers = self._mirror.step, self._tally, self._mirror.buffers
         assert step is not None
         exact = self._edits.before_push(step)
-        is_scaled, in_lockstep = hasattr(self, "found_inf"), step.bound == 0
+        is_scaled = hasattr(self, "found_inf")
         overflowed = bool(getattr(self, "found_inf", False))
         examples = tally.examples or self._looper.examples or 1
         factor = examples if self._reduction == "mean" else 1
@@ -417,10 +417,8 @@ class Optimizer(torch.optim.Optimizer):
         if parts:
             parts += self._expiry.keep_alive()
             means = changed | self._schedules.records(self._looper.batches)
-        elif not (overflowed and in_lockstep):
+        else:
             examples = 1  # The least weight, for the buffers that forward() has changed anyway.
-        if overflowed:
-            step._mark_overflow()
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
         if not (parts or changed or exact):
             ticket = step.push(cursor=cursor)
@@ -443,11 +441,6 @@ class Optimizer(torch.optim.Optimizer):
         self._gradients.note_push()
         self._mirror.note_push(ticket)
         tally.clear()
-        if is_scaled and in_lockstep and not overflowed and self.worker.live_workers > 1:
-            with suppress(Unavailable):  # The loop's next wait says so, and can be tried again.
-                self._mirror.await_push(self._mirror.timeout)
-            if ticket._was_skipped():
-                report_overflow(self)
 
     def _follow_groups(self) -> None:
         if list(map(id, self.param_groups)) != list(map(id, self._listed)):

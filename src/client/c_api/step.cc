@@ -112,10 +112,6 @@ paceline_result paceline_step_mark_retry(paceline_step* step) {
   return Guard([&] { step->object.mark_retry(); });
 }
 
-paceline_result paceline_step_mark_overflow(paceline_step* step) {
-  return Guard([&] { step->object.mark_overflow(); });
-}
-
 paceline_result paceline_step_end_loop(paceline_step* step) {
   return Guard([&] { step->object.end_loop(); });
 }
@@ -151,10 +147,6 @@ paceline_result paceline_ticket_state(const paceline_ticket* ticket, bool peek, 
 
 paceline_result paceline_ticket_settle(const paceline_ticket* ticket, double timeout) {
   return Guard([&] { ticket->object.settle(Seconds(timeout)); });
-}
-
-paceline_result paceline_ticket_skipped(const paceline_ticket* ticket, bool* skipped) {
-  return Guard([&] { *skipped = ticket->object.skipped(); });
 }
 
 paceline_result paceline_ticket_wait(const paceline_ticket* ticket, double timeout) {

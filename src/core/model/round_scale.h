@@ -29,7 +29,6 @@ struct RoundScale {
   // A table's share is at most its `clocks`, and a row's one clock. Not in rounds of release 0.3.0.
   bool caps_shares = false;
   bool sketches_counts = false;  // As up to release 0.3.0, once very many keys await admission.
-  bool skips_gradients = false;  // Only the tables that do not learn take their part of the delta.
 };
 
 }  // namespace paceline

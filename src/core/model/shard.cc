@@ -5,7 +5,6 @@
 #include "core/model/age_damping.h"
 #include "core/model/averaged_dense_table.h"
 #include "core/model/block_layout.h"
-#include "core/model/optimizer.h"
 #include "core/model/section_shape.h"
 #include "core/model/sparse_table.h"
 #include "core/model/vectorize.h"
@@ -133,12 +132,8 @@ Chores Shard::Apply(const Payload& delta, const RoundScale& scale) {
     size_t bytes = 0;
     uint64_t fingerprint = 0;
   };
-  Sections sections = DecodeSlice(delta);
-  const auto is_skipped = [&](const Section& section) {
-    const Entry& entry = EntryFor(section, SectionUse::kGradient);
-    return scale.skips_gradients && Learns(entry.table->spec().optimizer());
-  };
-  sections.erase(std::remove_if(sections.begin(), sections.end(), is_skipped), sections.end());
+  const Sections sections = DecodeSlice(delta);
+  for (const Section& section : sections) EntryFor(section, SectionUse::kGradient);
   absl::InlinedVector<Job, 4> jobs;
   for (const Section& section : sections) {
     if (jobs.empty() || jobs.back().entry->table->id() != section.table) {

@@ -2,6 +2,8 @@
 for all.
 """
 
+# Open: expected to fail.
+
 import torch
 from torch import nn
 

@@ -113,8 +113,6 @@ void Membership::Settle(Clock saved_below, std::optional<Fate> the_rest) {
     const bool saved = oldest.step.clock() < saved_below;
     if (!saved && !the_rest) return;
     oldest.fate->state = saved ? Fate::kSaved : *the_rest;
-    oldest.fate->skipped =
-        oldest.step.next_clock() == saved_below && job_.ledger.worker().skipped();
     early_.OnSettled(saved);
     if (!saved) CountDrop();
     if (!saved && refusal_.empty()) refusal_ = neighbour_.Refusal(oldest.key());
@@ -278,7 +276,6 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   if (contents.read_progress) step.set_read_progress(*contents.read_progress);
   if (contents.lr_scale != 1) step.set_lr_scale(contents.lr_scale);
   step.set_clip_norm(contents.clip_norm);
-  step.set_overflowed(contents.overflowed);
   for (pb::Tuning& tuning : contents.tunings) *step.add_tunings() = std::move(tuning);
   if (contents.tables) step.set_tables(*std::move(contents.tables));
   if (step.bound() != kLockstep && fleet > 1) step.set_fleet(fleet);

@@ -43,7 +43,6 @@ struct StepContents {
   uint64_t items_used = 0;            // From the front of the offer.
   std::vector<Payload> hints;         // The urgent part of each slice, if Membership::WantsHints.
   double clip_norm = 0;
-  bool overflowed = false;
 };
 
 // What became of a push. The state machine updates it in place.
@@ -53,7 +52,6 @@ struct StepFate {
   State state = State::kPending;  // kUnknown if the name was taken over twice, or forgotten.
   std::string refusal;       // If it was dropped because a shard refused it or an earlier step.
   bool rolled_back = false;  // It was dropped by a rollback, which would have undone it anyway.
-  bool skipped = false;      // It is saved, but a step of its round overflowed.
 };
 
 // One worker's place in the job: joining, the gate, its unsaved steps, parking, rejoining and

@@ -85,11 +85,12 @@ void Session::OnView(Peer from, Message message) {
   if (!seen_.Admit(view)) return;
   // Whatever any coordinator reports as committed is true, but only the newest is worth talking to.
   bool answer = false;
+  bool renews = false;
   if (view.generation() >= generation_ || !IsRecent(viewed_)) {
     answer = std::exchange(generation_, view.generation()) != generation_ || !viewed_;
     viewed_ = host_.Now();
     unconfirmed_ = view.unconfirmed();
-    if (!unconfirmed_ && !view.ledger().replacing()) leased_ = viewed_;
+    renews = !unconfirmed_ && view.has_ledger() && !view.ledger().replacing();
     if (!view.relayed()) {
       active_ = from;
       heard_ = host_.Now() - view.heard_millis_ago() * 1ms;
@@ -110,7 +111,15 @@ void Session::OnView(Peer from, Message message) {
     view.clear_ledger();
     view.clear_outcomes();
   }
-  if (TakeIn(std::move(view)) || answer) Beat();
+  const Version version = view.ledger().version();
+  const uint64_t after_beat = view.after_beat();
+  answer = TakeIn(std::move(view)) || answer;
+  const auto beat = recent_beats_.find(after_beat);
+  // A view may have waited in a socket for any time, and its ledger may yet wait for a lookup.
+  if (renews && beat != recent_beats_.end() && job_.ledger.version() >= version) {
+    leased_ = std::max(leased_.value_or(beat->second), beat->second);
+  }
+  if (answer) Beat();
 }
 
 bool Session::TakeIn(pb::View view) {
@@ -213,6 +222,11 @@ void Session::Beat() {
   Message message;
   pb::ClientBeat& beat = *message.envelope.mutable_client_beat();
   beat.set_sequence(++beats_);
+  const Time now = host_.Now();
+  recent_beats_.emplace_hint(recent_beats_.end(), beats_, now);
+  while (recent_beats_.begin()->second < now - kViewLease) {
+    recent_beats_.erase(recent_beats_.begin());
+  }
   beat.set_seen_version(job_.ledger.version());
   beat.set_placement_epoch(job_.placement.epoch());
   beat.set_catalog_version(tables_.version());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -123,6 +124,7 @@ class Session {
   std::optional<Time> heard_;   // When that one last heard this client.
   std::optional<Time> viewed_;  // Also by way of a standby.
   std::optional<Time> leased_;
+  std::map<uint64_t, Time> recent_beats_;  // When each was sent, for those within a lease.
   bool unconfirmed_ = false;
   bool searching_ = false;  // The last beat went to every coordinator.
   Time beaten_;

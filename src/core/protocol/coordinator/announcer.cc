@@ -94,6 +94,7 @@ void Announcer::SendView(Client& client) {
   if (client.beat.placement_epoch() < director_.placement().epoch()) {
     message.payload = {director_.placement().After(client.beat.placement_epoch())};
   }
+  view.set_after_beat(client.beat.sequence());
   view.set_unconfirmed(keeper_.Silence() > timing::kRecordSilence);
   if (client.via != 0) host_.Send(client.via, WrapForRelay({client.peer}, message));
   if (!client.heard_directly) return;

@@ -109,11 +109,11 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   RoundEffect effect;
   if (!manifest.steps().empty()) {
     ApplySteps(manifest);
-    if (!SkipsGradients(manifest)) CountTraining(manifest);
+    CountTraining(manifest);
     effect.scale = WeighRound(*this, manifest);
     state_.set_progress(state_.progress() + effect.scale->share);
-    if (Clips(manifest)) *state_.mutable_squares() = squares;
-    if (Clips(manifest) && !effect.scale->skips_gradients) {
+    if (Clips(manifest)) {
+      *state_.mutable_squares() = squares;
       effect.scale->clip = ClipRound(*state_.mutable_clipping(), manifest, squares, *effect.scale);
     }
   }
@@ -134,14 +134,12 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
 }
 
 void Ledger::ApplySteps(const pb::Manifest& manifest) {
-  const bool skipped = SkipsGradients(manifest);
   for (const pb::Step& step : manifest.steps()) {
     pb::WorkerRecord& worker = Live(step.member());
     // This is what makes it exactly once.
     Insist(step.clock() == worker.next_clock(), "a step is at its worker's next clock");
     worker.set_next_clock(step.next_clock());
     worker.set_has_pushed(true);
-    worker.set_skipped(skipped);
     MarkActive(worker, state_);
     // An empty step leaves the worker's part in a clock's weight as it was.
     const uint64_t weight = WeightOf(step, state_.shards());
@@ -220,7 +218,6 @@ void Ledger::Depart(const pb::Departure& departure) {
   worker.set_state(StateAfter(departure));
   worker.clear_active_progress();
   worker.clear_active_millis();
-  worker.clear_skipped();
   if (!UnderFirstRules()) worker.set_gone_version(version());
   MarkSlow(*worker.mutable_share(), departure.slow_items(), departure.lost_retries());
   LeavePass(worker);

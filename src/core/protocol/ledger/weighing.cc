@@ -99,13 +99,6 @@ std::map<TableId, TableScale> ScaleTables(const pb::LedgerState& state,
   return by_id;
 }
 
-void LeaveOutLearners(const pb::LedgerState& state, RoundScale& scale) {
-  for (const pb::TableRecord& table : state.tables()) {
-    if (IsDropped(table) || !Learns(table.spec().optimizer())) continue;
-    scale.tables.erase(TableIdOf(table.spec().name()));
-  }
-}
-
 // It counts for as long as a parked worker would. Time alone would take a slow fleet for idle.
 bool IsIdle(const pb::WorkerRecord& worker, const pb::LedgerState& state) {
   constexpr double kClocksMissed = 4;
@@ -137,12 +130,6 @@ double WeightOfClock(const Ledger& ledger, double fleet) {
 uint64_t WeightOf(const pb::Step& step, uint32_t shards) {
   if (step.examples() > 0) return step.examples();
   return TouchesAny(step.untouched(), shards) ? 1 : 0;
-}
-
-bool SkipsGradients(const pb::Manifest& manifest) {
-  return std::ranges::any_of(manifest.steps(), [](const pb::Step& step) {
-    return step.overflowed() && step.bound() == kLockstep;
-  });
 }
 
 void MarkActive(pb::WorkerRecord& worker, const pb::LedgerState& state) {
@@ -179,8 +166,6 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
   RoundScale scale{.tables = ScaleTables(state, steps), .clock = ledger.TrainingClock()};
   scale.caps_shares = state.rules() >= kRulesWithCappedShares;
   scale.sketches_counts = state.rules() < kRulesWithExactCounts;
-  scale.skips_gradients = SkipsGradients(manifest);
-  if (scale.skips_gradients) LeaveOutLearners(state, scale);
   if (total == 0) return scale;
   const bool lockstep = manifest.steps(0).bound() == kLockstep;
   const double clock_weight = lockstep ? total : WeightOfClock(ledger, live + absent / total);

@@ -9,9 +9,6 @@ namespace paceline {
 // Its examples. A push that gives none counts as one, and an empty push as none.
 uint64_t WeightOf(const pb::Step& step, uint32_t shards);
 
-// As under DDP, one worker's overflow skips the step for all. Only lockstep has such a step.
-bool SkipsGradients(const pb::Manifest& manifest);
-
 // Call for a worker's join and for each of its steps. One that idles counts in no clock's weight.
 void MarkActive(pb::WorkerRecord& worker, const pb::LedgerState& state);
 
