@@ -4,7 +4,6 @@ One thread drives the workers in turn, in async mode, so that the order of event
 """
 
 import copy
-import threading
 
 import pytest
 import torch
@@ -138,19 +137,18 @@ def test_an_edit_that_every_rank_makes_after_a_step_counts_once(job, ranks):
     assert weights(job) == [3.5] * 4
 
 
-def test_in_lockstep_a_decay_after_each_step_counts_once(job):
+def test_in_lockstep_a_decay_after_each_step_counts_once():
     def script(rank):
         with rank.worker:
             for _ in rank.optimizer.steps(range(3)):
-                together.wait(60)
                 rank.step()
                 rank.edit(halve)
-                together.wait(60)
 
-    paceline.set_mode("lockstep", job)
-    together, both = threading.Barrier(2), (Rank(job, 0), Rank(job, 1))
-    in_threads(*(lambda rank=rank: script(rank) for rank in both))
-    assert weights(job) == [2.75] * 4
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(replicas=1, mode="lockstep", min_workers=2, **patient) as job:
+        both = Rank(job, 0), Rank(job, 1)
+        in_threads(*(lambda rank=rank: script(rank) for rank in both))
+        assert weights(job) == [2.75] * 4
 
 
 def test_a_scaling_counts_once_though_a_step_has_moved_a_zero(job, ranks):

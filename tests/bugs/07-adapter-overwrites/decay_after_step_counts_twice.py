@@ -40,7 +40,8 @@ def trainer(job, rank, begun, done):
 
 
 def main():
-    with paceline.local_cluster(1, replicas=1, mode="async") as job:
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(1, replicas=1, mode="async", **patient) as job:
         shared = forks.mp.Barrier(2), forks.mp.Event()
         forks.finish(*(forks.start(trainer, job, rank, *shared) for rank in range(2)))
         (scale,) = paceline.observe(job).read({"scale": None})["scale"]

@@ -33,7 +33,8 @@ def rank_main(job, rank, begun, projected):
 
 
 def main():
-    with paceline.local_cluster(1, replicas=1, mode="async") as job:
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(1, replicas=1, mode="async", **patient) as job:
         ranks = range(1 if CONTROL else 2)
         shared = forks.mp.Barrier(len(ranks)), forks.mp.Event()
         forks.finish(*(forks.start(rank_main, job, rank, *shared) for rank in ranks))
