@@ -272,7 +272,7 @@ TEST_P(ShortPass, DoesNotLeaveItsLastItemsWithACutWorkerAtTheGate) {
   Observe();
 }
 
-INSTANTIATE_TEST_SUITE_P(SizesAndTimes, ShortPass, testing::Range(0, 24));
+INSTANTIATE_TEST_SUITE_P(SizesAndTimes, ShortPass, testing::Range(0, 160));
 
 using CutLink = WorkerStory;
 
