@@ -8,10 +8,15 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import psutil
 import pytest
 from numpy.testing import assert_array_equal
 
 import paceline
+
+
+def has_stopped(pid):
+    return psutil.Process(pid).status() == psutil.STATUS_STOPPED
 
 
 @contextlib.contextmanager
@@ -20,6 +25,9 @@ def stalled(cluster):
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     try:
+        # A process's other threads work on until the one that takes the signal has been scheduled.
+        while not all(map(has_stopped, pids)):
+            time.sleep(0.001)
         yield
     finally:
         for pid in pids:
