@@ -42,11 +42,11 @@ def hashed(monkeypatch):
     return names
 
 
-@pytest.mark.parametrize("shares", ["name", "time"])
+@pytest.mark.parametrize("shares", ["name", "time", "both"])
 def test_a_lookalike_of_a_deleted_file_is_trained(up, tmp_path, shares):
     cluster, folder, marks = up(), tmp_path / "data", set()
     for day in 1, 2, 3:
-        path = folder / str(day) / ("a.csv" if shares == "name" else f"{'xyz'[day - 1]}.csv")
+        path = folder / str(day) / (f"{'xyz'[day - 1]}.csv" if shares == "time" else "a.csv")
         ids = write(path, day, day if shares == "name" else 0)
         marks.add(mark_of(path, path.stat().st_size))
         assert trained(cluster, "p", folder, BATCH) == ids
@@ -111,7 +111,7 @@ def test_habits_train_nothing_twice_and_cost_one_read(up, tmp_path, hashed, kind
     assert (reads(), reads()) == (1, 0)
     (folder / "done").mkdir()
     path = path.rename(folder / "done" / path.name)
-    assert reads() == 0
+    assert (reads(), reads()) == (1, 0)
     path.unlink()
     write(path, 1, 3)
     assert (reads(), reads()) == (1, 0)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/protocol/ledger/rules.h"
+
 namespace paceline {
 namespace {
 
@@ -12,9 +14,14 @@ constexpr uint64_t kNever = 1;
 enum HeadWord : uint8_t { kPath, kLayout, kRows, kHead, kHeadWords };
 constexpr int kHeadsKept = 4096;
 
+uint64_t SightingOf(const pb::Origin& origin) { return origin.path() ^ origin.contents(); }
+
 }  // namespace
 
-FileDigests::FileDigests(pb::PassRecord& pass) : pass_(pass) {
+FileDigests::FileDigests(pb::PassRecord& pass, uint32_t rules)
+    : pass_(pass),
+      keeps_sightings_(rules >= kRulesWithSightings),
+      sightings_(pass.sightings().begin(), pass.sightings().end()) {
   for (int at = 1; at < pass.wholes_size(); at += 2) wholes_[pass.wholes(at - 1)].push_back(at);
   for (const pb::Part& part : pass.parts()) unfinished_.insert(part.origin().sample());
 }
@@ -32,10 +39,23 @@ bool FileDigests::HasWhole(const pb::Origin& origin) const {
          });
 }
 
+bool FileDigests::HasSeen(const pb::Origin& origin) const {
+  return !keeps_sightings_ || sightings_.contains(SightingOf(origin));
+}
+
 void FileDigests::Take(const pb::Listing& listing, std::span<pb::Part> added) {
   TakeWholes(listing, added);
   TakeHeads(listing, added);
   NameHeads(added);
+  TakeSightings(listing);
+}
+
+void FileDigests::TakeSightings(const pb::Listing& listing) {
+  for (const pb::Part& part : listing.parts()) {
+    if (part.origin().sample() == 0 || HasSeen(part.origin())) continue;
+    sightings_.insert(SightingOf(part.origin()));
+    pass_.add_sightings(SightingOf(part.origin()));
+  }
 }
 
 void FileDigests::TakeWholes(const pb::Listing& listing, std::span<const pb::Part> added) {
@@ -107,7 +127,10 @@ void DistrustWholes(pb::PassRecord& pass, uint64_t sample) {
 void ForgetDigests(pb::PassRecord& pass, size_t bytes) {
   auto& wholes = *pass.mutable_wholes();
   const int words = 2 * static_cast<int>(bytes / (2 * sizeof(uint64_t)) + 1);
-  if (words > wholes.size()) pass.clear_heads();
+  if (words > wholes.size()) {
+    pass.clear_heads();
+    pass.clear_sightings();
+  }
   const int forgotten = std::min(words, wholes.size());
   absl::flat_hash_set<uint64_t> samples;
   for (int at = 0; at < forgotten; at += 2) samples.insert(wholes[at]);

@@ -14,21 +14,26 @@ namespace paceline {
 
 class FileDigests {
  public:
-  explicit FileDigests(pb::PassRecord& pass);
+  FileDigests(pb::PassRecord& pass, uint32_t rules);
 
   // Whether the pass has finished all files with this sample, and has their whole hashes.
   bool CanTell(const pb::Origin& origin) const;
   bool HasWhole(const pb::Origin& origin) const;
+  // Whether a file with this sample and time has been listed at this path.
+  bool HasSeen(const pb::Origin& origin) const;
   // Notes the new parts, and what the listing reports. A table gets the heads it may begin with.
   void Take(const pb::Listing& listing, std::span<pb::Part> added);
 
  private:
   void TakeWholes(const pb::Listing& listing, std::span<const pb::Part> added);
   void TakeHeads(const pb::Listing& listing, std::span<const pb::Part> added);
+  void TakeSightings(const pb::Listing& listing);
   void NameHeads(std::span<pb::Part> added) const;
   void AddWhole(uint64_t sample, uint64_t whole);
 
   pb::PassRecord& pass_;
+  const bool keeps_sightings_;
+  absl::flat_hash_set<uint64_t> sightings_;
   absl::flat_hash_map<uint64_t, std::vector<int>> wholes_;  // Their places, by sample.
   absl::flat_hash_set<uint64_t> unfinished_;                // Samples.
 };

@@ -48,8 +48,8 @@ absl::flat_hash_map<uint64_t, uint64_t> ContentsByName(const pb::PassRecord& pas
 // Tells a listing's new parts from those that the pass has, and appends them.
 class Intake {
  public:
-  Intake(pb::PassRecord& pass, FileHistory& history)
-      : pass_(pass), history_(history), digests_(pass), known_(ContentsByName(pass)) {
+  Intake(pb::PassRecord& pass, FileHistory& history, uint32_t rules)
+      : pass_(pass), history_(history), digests_(pass, rules), known_(ContentsByName(pass)) {
     for (const uint64_t contents : pass.contents()) ++unmatched_[contents];
   }
 
@@ -98,7 +98,7 @@ class Intake {
                     part.name(), pass_.name()));
   }
 
-  // A file that is known by only its name, or only its time, may be another with the same sample.
+  // A known file with a new name, time or path may be another with the same sample.
   // Throws InvalidArgument, with their places in the listing, if it must have more whole hashes.
   absl::flat_hash_set<const pb::Part*> FindLookalikes(const pb::Listing& listing) const {
     absl::flat_hash_set<const pb::Part*> lookalikes;
@@ -107,7 +107,9 @@ class Intake {
       const pb::Part& part = listing.parts(at);
       const pb::Origin& origin = part.origin();
       const bool has_name = known_.contains(HashOf(part.name())) || HasAlias(part);
-      if (has_name == unmatched_.contains(origin.contents()) || !digests_.CanTell(origin)) continue;
+      const bool has_time = unmatched_.contains(origin.contents());
+      const bool is_as_it_was = has_name && has_time && digests_.HasSeen(origin);
+      if (!(has_name || has_time) || is_as_it_was || !digests_.CanTell(origin)) continue;
       if (origin.whole() == 0) {
         wanted.push_back(at);
       } else if (!digests_.HasWhole(origin)) {
@@ -172,7 +174,7 @@ uint64_t TakeIn(pb::PassRecord& pass, uint64_t listing_hash, const pb::Listing& 
   const uint64_t items_before = pass.items();
   const std::unique_ptr<FileHistory> history =
       rules < kRulesWithFileHistory ? FormerHistoryOf(pass) : HistoryOf(pass, listing);
-  Intake intake(pass, *history);
+  Intake intake(pass, *history, rules);
   const uint64_t new_parts = intake.Take(listing);
   if (pass.items() > items_before) {
     pb::Range& range = *pass.add_unclaimed();

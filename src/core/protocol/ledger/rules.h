@@ -26,6 +26,8 @@ constexpr uint32_t kRulesWithExactCounts = 4;
 constexpr uint32_t kRulesWithKeptOverwrites = 4;
 // The slot map lists the servers that were drained.
 constexpr uint32_t kRulesWithReleases = 4;
-constexpr uint32_t kRules = 4;
+// A file that is known by its name and its time is hashed if it lies at another path.
+constexpr uint32_t kRulesWithSightings = 5;
+constexpr uint32_t kRules = 5;
 
 }  // namespace paceline
