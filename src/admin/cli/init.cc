@@ -5,6 +5,7 @@
 #include "admin/cli/command.h"
 #include "admin/cli/output.h"
 #include "admin/cli/start_options.h"
+#include "core/base/wall_clock.h"
 #include "runtime/config/certify.h"
 #include "runtime/config/files.h"
 #include "runtime/config/naming.h"
@@ -33,6 +34,7 @@ Job MakeJob(InitOptions options) {
           .credentials = {.job_id = NewJobId(RandomId()),
                           .secret = NewSecret(),
                           .trusted_network = options.trusted_network},
+          .created_at = UnixMillisNow() / 1000,
           .etcd = {.endpoints = options.etcd},
           .etcd_on_hosts = options.etcd.empty()};
   if (exists(job.file) || exists(job.secret_file)) {

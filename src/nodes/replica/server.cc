@@ -49,7 +49,7 @@ NetworkOptions NetworkOptionsFor(const Job& job, const ServerSpec& spec) {
 
 pb::PromiseReply::Founding FoundingOf(const Job& job) {
   if (IsMarkedAsFounded(job)) return pb::PromiseReply::FOUNDED;
-  return CanKeepFoundingMark(job) ? pb::PromiseReply::UNFOUNDED : pb::PromiseReply::UNKNOWN;
+  return MayFoundItself(job) ? pb::PromiseReply::UNFOUNDED : pb::PromiseReply::UNKNOWN;
 }
 
 sigset_t ServerSignals() {

@@ -5,15 +5,21 @@
 
 #include <algorithm>
 
+#include "core/base/wall_clock.h"
 #include "runtime/config/files.h"
 
 namespace paceline {
 namespace {
 
 constexpr std::string_view kFirstLine = "paceline founded 1\n";
+constexpr int64_t kFreshSeconds = 3600;
 
 std::filesystem::path MarkOf(const Job& job) {
   return std::filesystem::path(job.file).replace_extension(".founded");
+}
+
+bool CanKeepFoundingMark(const Job& job) {
+  return access(job.file.parent_path().c_str(), W_OK) == 0;
 }
 
 }  // namespace
@@ -27,8 +33,11 @@ bool IsMarkedAsFounded(const Job& job) {
   return id == job.credentials.job_id || std::ranges::count(job.former_ids, id) > 0;
 }
 
-bool CanKeepFoundingMark(const Job& job) {
-  return access(job.file.parent_path().c_str(), W_OK) == 0;
+bool MayFoundItself(const Job& job) {
+  const int64_t now = UnixMillisNow() / 1000;
+  const bool is_fresh =
+      job.created_at > now - kFreshSeconds && job.created_at < now + kFreshSeconds;
+  return CanKeepFoundingMark(job) && (is_fresh || job.IsLocal());
 }
 
 void MarkAsFounded(const Job& job) {

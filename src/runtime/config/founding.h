@@ -7,8 +7,9 @@
 namespace paceline {
 
 bool IsMarkedAsFounded(const Job& job);
-// If not, the lack of a mark proves nothing.
-bool CanKeepFoundingMark(const Job& job);
+// Whether the lack of a mark shows that the job is new. A folder that cannot keep one shows
+// nothing, and an old one may have been put back from a copy, such as a machine's image.
+bool MayFoundItself(const Job& job);
 // Does nothing in a folder that cannot keep it.
 void MarkAsFounded(const Job& job);
 // For a caller that will come again, and that a full disk must not stop.

@@ -1,6 +1,7 @@
-"""O15 (C16): every machine loses its disk, and its writable job folder goes back to a copy from
-before the first start. No client outlives that. The machines are then just as on the first day, and
-the job starts empty under its old id. With --control the hosts keep their folders."""
+"""O15 (C16): within an hour of `init`, every machine loses its disk, and its writable job folder
+goes back to a copy from before the first start. No client outlives that. The machines are then just
+as at that start, and the job begins empty under its old id. With --control they keep their folders.
+"""
 
 # Open: expected to fail.
 
