@@ -161,7 +161,7 @@ typedef struct {
   uint64_t layout, copy;
   const char* family;  // Null for none.
   int packed;
-  uint64_t sample, whole, head;
+  uint64_t sample, whole, head, opening;
 } paceline_file;
 
 typedef struct {

@@ -145,6 +145,7 @@ struct Origin {
   // refuses a listing that lacks a `whole` it needs, and gives back only that of a lookalike.
   uint64_t whole = 0;
   uint64_t head = 0;
+  uint64_t opening = 0;  // A hash of how text begins, which its longer and packed forms share.
 };
 
 // Part of a growing pass, such as a file. The pass takes in each name once, and refuses it later

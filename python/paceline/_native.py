@@ -140,6 +140,7 @@ class File(ctypes.Structure):
         ("sample", c_uint64),
         ("whole", c_uint64),
         ("head", c_uint64),
+        ("opening", c_uint64),
     )
 
 

@@ -51,6 +51,7 @@ Listing::Listing(const std::vector<Part>& parts) {
     origin.set_mark(part.origin.mark);
     origin.set_family(part.origin.family.empty() ? origin.path() : HashOf(part.origin.family));
     origin.set_packed(part.origin.packed);
+    origin.set_opening(part.origin.opening);
   }
   state_ = std::make_shared<const State>(State{listing, HashOf(listing->SerializeAsString()) | 1});
 }
@@ -120,7 +121,8 @@ Part Step::part_at(uint64_t item) const {
                            .at_inode = Convert(origin.at_inode()),
                            .kin = std::move(kin),
                            .packed = origin.packed(),
-                           .whole = origin.whole()}};
+                           .whole = origin.whole(),
+                           .opening = origin.opening()}};
   });
 }
 

@@ -29,6 +29,10 @@ def cases():
             yield pytest.param(script, flags, id="".join([script.stem, *flags]))
 
 
+def has_loop_devices():
+    return subprocess.run(["/usr/sbin/losetup", "--find"], capture_output=True).returncode == 0
+
+
 def run(script, flags, scratch):
     namespaces, setup = ["--pid", "--mount-proc", "--uts", "--kill-child"], ""
     if "\n# Uses the network" not in script.read_text():
@@ -52,6 +56,8 @@ def run(script, flags, scratch):
 
 @pytest.mark.parametrize(("script", "flags"), list(cases()))
 def test_bug(script, flags, scratch, request):
+    if "\n# Uses loop devices" in script.read_text() and not has_loop_devices():
+        pytest.skip("this machine has no loop devices")
     if request.config.getoption("control"):
         flags = [*flags, "--control"]
     elif "\n# Open:" in script.read_text():

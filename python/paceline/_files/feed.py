@@ -234,6 +234,11 @@ class FileFeed(Feed):
 
     def _explain_end(self) -> None:
         options, files = self._options, self._listing.files.values()
+        for path, entry in self._listing.entries.items():
+            if entry.growth.is_a_log and (entry.file is None or entry.is_cut):
+                _log(
+                    f"pass '{options.name}' leaves the last lines of {path}, which is still growing"
+                )
         if self._worker.stopped or self._has_trained:
             return
         good = sum(str(file.path) not in self._bad for _, file in files)

@@ -14,10 +14,9 @@ from paceline import _native
 from paceline._files.data_file import Unusable, mark_of, marks_of_stream, number
 from paceline._files.formats import open_file
 from paceline._files.options import FilePass
-from paceline._files.text import PackedText, PlainText, Text
+from paceline._files.text import SHORTEST_PROOF, PackedText, PlainText, Text
 
 _SUFFIXES = re.compile(r"(?<=.)([.-]\d[\d_.T-]*|\.old)?(\.(gz|bz2|xz))?$")
-_SHORTEST_PROOF = 64  # Two logs may well begin with the same few bytes.
 
 
 def family_of(path: Path) -> Path:
@@ -53,7 +52,7 @@ class Overlap:
         is_twin = at_inode != at_place and at_inode[0] == part.part.items
         trusted = latest if family_of(name) == name else {*latest, *kin}
         trusted = trusted - {at_inode} if is_twin else trusted
-        proof = _SHORTEST_PROOF * file.items_per_byte
+        proof = SHORTEST_PROOF * file.items_per_byte
         sizes = [each[0] for each in stored if each in trusted or each[0] >= proof]
         # Compressed text is no copy of its numbered kin, though it may be one of a plain file.
         if isinstance(file, PackedText) and not stored & {at_place, at_inode}:

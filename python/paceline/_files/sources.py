@@ -115,6 +115,10 @@ class Sources:
                 near += [] if entry.trouble else [path]
             elif family_of(path).name == family and (family == name or _is_packed(entry)):
                 related += [] if entry.trouble else [path]
+            elif (
+                part.opening and isinstance(entry.file, Text) and entry.file.opening == part.opening
+            ):
+                related.append(path)
         yield from near
         yield from related
         yield from (each for path in near for each in relatives_of(path) if each not in entries)

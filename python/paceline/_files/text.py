@@ -7,11 +7,11 @@ import zlib
 from abc import abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
-from paceline._files.data_file import DataFile, Unusable
+from paceline._files.data_file import DataFile, Unusable, digest, number
 from paceline._files.options import FilePass
 
 _TEXT_PIECE_BYTES = 4 << 20
@@ -22,6 +22,9 @@ _LARGEST_UNPACKED_PIECE = 256 << 20
 _BYTES_A_LINE_COSTS = 32
 _UNPACK_BYTES = 1 << 20
 _SHORTEST_STREAM = 20  # So many zeros after a stream may be another that was never written.
+_OPENING_READ_BYTES = 4 << 10
+_LONGEST_OPENING = 1 << 20
+SHORTEST_PROOF = 64  # Two logs may well begin with the same few bytes.
 
 UNPACKERS: dict[bytes, Callable[[], Any]] = {
     b"\x1f\x8b": partial(zlib.decompressobj, wbits=31),
@@ -33,6 +36,25 @@ UNPACKERS: dict[bytes, Callable[[], Any]] = {
 class Text(DataFile):
     items_per_byte = 1
     known_bytes = 0  # Their lines belong to a shorter version of the file, and are left out.
+
+    @cached_property
+    def opening(self) -> int:
+        """A hash of its first line, which may be a header, and of what comes next. Or 0."""
+        start = b""
+        with suppress(OSError, Unusable):
+            for block in self._first_blocks():
+                start += block
+                end = start.find(b"\n", 0, _LONGEST_OPENING) + 1
+                if end and len(start) >= end + SHORTEST_PROOF:
+                    return number(digest(start[: end + SHORTEST_PROOF]))
+                if not end and len(start) >= _LONGEST_OPENING:
+                    break
+        return 0
+
+    def _first_blocks(self) -> Iterator[bytes]:
+        with self.path.open("rb") as file:
+            for first in range(0, self.size, _OPENING_READ_BYTES):
+                yield file.read(min(_OPENING_READ_BYTES, self.size - first))
 
     def read(self, piece: int) -> list[str]:
         data, starts_file = self._whole_lines(piece)
@@ -157,6 +179,11 @@ class PackedText(Text):
                 last = block or last
             return last.endswith(b"\n")
         return False
+
+    def _first_blocks(self) -> Iterator[bytes]:
+        streams = _Streams(self._unpacker)
+        for packed in super()._first_blocks():
+            yield from streams.feed(packed)
 
     def release(self) -> None:
         self._stream, self._next_piece = iter(()), len(self.sizes)

@@ -15,12 +15,27 @@
 #include "admin/local_cluster/rescue.h"
 #include "admin/process/pid_file.h"
 #include "core/base/program_names.h"
+#include "runtime/config/certify.h"
 #include "runtime/config/files.h"
 #include "runtime/config/founding.h"
 #include "runtime/config/home.h"
+#include "runtime/storage/file.h"
 
 namespace paceline {
 namespace {
+
+// The folder may have been moved or copied just now, and its data is of no use without these.
+void SyncJobFiles(const Job& job) {
+  std::vector<std::filesystem::path> files{job.file, job.secret_file};
+  for (const auto& tls : {job.credentials.tls, job.etcd.tls}) {
+    if (tls) std::ranges::copy(tls->All(), std::back_inserter(files));
+  }
+  if (job.etcd.tls) std::ranges::copy(EtcdMemberTls(job).All(), std::back_inserter(files));
+  for (const std::filesystem::path& file : files) {
+    if (!file.empty()) File(file, O_RDONLY).SyncData();
+  }
+  File::SyncFolder(job.file.parent_path());
+}
 
 namespace fs = std::filesystem;
 
@@ -125,6 +140,7 @@ void LocalCluster::Up(Duration timeout) {
   std::vector<const LocalNode*> started;
   {
     const FolderLock lock(path());
+    SyncJobFiles(job_);
     EtcdStarter etcd(*this);
     for (const EtcdMemberSpec* member : etcd.Start(job_.etcd_members))
       started.push_back(&node(member->name));

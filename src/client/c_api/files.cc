@@ -24,7 +24,8 @@ paceline_result paceline_listing_of_files(const paceline_file* files, size_t cou
                                   .packed = file.packed != 0,
                                   .sample = file.sample,
                                   .whole = file.whole,
-                                  .head = file.head}});
+                                  .head = file.head,
+                                  .opening = file.opening}});
     }
     *listing = new paceline_listing(pl::Listing(parts));
   });
@@ -39,6 +40,7 @@ paceline_result paceline_step_file_at(paceline_step* step, uint64_t item, paceli
   file->inode = origin.inode;
   file->mark = origin.mark;
   file->whole = origin.whole;
+  file->opening = origin.opening;
   file->packed = origin.packed ? 1 : 0;
   file->at_place = {origin.at_place.items, origin.at_place.mark};
   file->at_inode = {origin.at_inode.items, origin.at_inode.mark};

@@ -152,6 +152,13 @@ void File::SyncFolder(const fs::path& folder) {
   if (fsync(file.descriptor_) != 0) file.Fail("sync");
 }
 
+void File::SyncFolderAndFiles(const fs::path& folder) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (entry.is_regular_file()) File(entry.path(), O_RDONLY).SyncData();
+  }
+  SyncFolder(folder);
+}
+
 void File::Fail(std::string_view action) const {
   const std::string cause = std::generic_category().message(errno);
   throw Error(fmt::format("cannot {} {}: {}", action, path_.string(), cause));

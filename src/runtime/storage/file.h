@@ -47,6 +47,8 @@ class File {
   void ClaimAsDraftOf(const std::filesystem::path& destination) const;
 
   static void SyncFolder(const std::filesystem::path& folder);
+  // With the files that lie in it. Whoever copied them there may not have synced them.
+  static void SyncFolderAndFiles(const std::filesystem::path& folder);
 
  private:
   [[noreturn]] void Fail(std::string_view action) const;

@@ -45,6 +45,7 @@ FolderDisk::FolderDisk(const fs::path& folder, std::string_view job_id, ShardInd
   const std::optional<FileHeader> found = CheckOwner(identity, owners);
   CheckOwner(SnapshotFile(), owners);
   for (const fs::path& segment : log_.SegmentFiles()) CheckOwner(segment, owners);
+  File::SyncFolderAndFiles(folder);  // The replica will vouch for all that it reads.
   // From here on, earlier releases and former owners refuse the folder.
   if (!found || found->owner != owner_ || found->version != kStorageFormat.version) {
     PieceWriter(identity, {.kind = "identity", .owner = owner_}).Finish();

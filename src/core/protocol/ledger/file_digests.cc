@@ -130,6 +130,7 @@ void ForgetDigests(pb::PassRecord& pass, size_t bytes) {
   if (words > wholes.size()) {
     pass.clear_heads();
     pass.clear_sightings();
+    pass.clear_openings();
   }
   const int forgotten = std::min(words, wholes.size());
   absl::flat_hash_set<uint64_t> samples;

@@ -178,15 +178,16 @@ class History final : public FileHistory {
     for (const pb::Part& part : listing_.parts()) {
       const pb::Origin& origin = part.origin();
       if (!IsText(part)) continue;
-      for (const uint64_t key : {origin.path(), origin.inode(), origin.family()}) {
+      for (const uint64_t key :
+           {origin.path(), origin.inode(), origin.family(), origin.opening()}) {
         if (key != 0) holders[key] += origin.copy();
       }
       if (origin.packed()) packed[origin.family()] += origin.copy();
     }
     for (pb::Part* part : aside_) {
       const pb::Origin& origin = part->origin();
-      const uint64_t state =
-          holders[origin.path()] + holders[origin.inode()] + packed[origin.family()];
+      const uint64_t state = holders[origin.path()] + holders[origin.inode()] +
+                             holders[origin.opening()] + packed[origin.family()];
       if (!IsText(*part) || !part->has_set_aside() || state == 0) continue;
       const bool is_back = part->set_aside().damaged() == 0 &&
                            (revived_.contains(origin.path()) || revived_.contains(origin.inode()));

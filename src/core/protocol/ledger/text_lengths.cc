@@ -21,10 +21,13 @@ constexpr uint64_t Left(uint64_t path) { return (path & ~uint64_t{0xffffff}) | 0
 }  // namespace
 
 TextLengths::TextLengths(const pb::PassRecord& pass, const pb::Listing& listing) {
-  for (int at = 0; (at + 1) * kPlaceWords <= pass.places_size(); ++at) {
+  const int count = pass.places_size() / kPlaceWords;
+  const int first_opening = count - pass.openings_size();
+  for (int at = 0; at < count; ++at) {
     const auto word = [&](PlaceWord which) { return pass.places(at * kPlaceWords + which); };
     const uint64_t family = at < pass.families_size() ? pass.families(at) : kUnknownFamily;
-    lengths_.push_back({word(kPath), word(kInode), word(kItems), word(kMark), family});
+    const uint64_t opening = at < first_opening ? 0 : pass.openings(at - first_opening);
+    lengths_.push_back({word(kPath), word(kInode), word(kItems), word(kMark), family, opening});
     Enter(at);
   }
   for (const pb::Part& part : listing.parts()) {
@@ -41,9 +44,7 @@ void TextLengths::NoteKnown(const pb::Part& part) {
     for (const size_t at : alike->second) {
       const Length& length = lengths_[at];
       if (length.mark != origin.mark()) continue;
-      const auto there = listed_marks_.find(length.path);
-      const bool has_left = there == listed_marks_.end() || there->second != length.mark;
-      if (length.path == origin.path() || has_left) own = at;
+      if (length.path == origin.path() || HasLeft(length)) own = at;
       if (length.path == origin.path()) break;
     }
   }
@@ -53,7 +54,8 @@ void TextLengths::NoteKnown(const pb::Part& part) {
   }
   Length& length = lengths_[*own];
   if (length.path != origin.path()) FreePath(*own);
-  length = {origin.path(), origin.inode(), length.items, length.mark, origin.family()};
+  length = {origin.path(), origin.inode(),  length.items,
+            length.mark,   origin.family(), origin.opening()};
   Enter(*own);
 }
 
@@ -65,7 +67,12 @@ void TextLengths::Add(pb::Part& part) {
   };
   const std::vector<size_t> at_path = AtPath(origin.path());
   const std::vector<size_t> at_inode = AtInode(origin.inode());
-  if (!at_path.empty()) fill(at_path.back(), *origin.mutable_at_place());
+  const std::vector<size_t> alike = WithOpening(origin.opening());
+  // One that begins as another file did, and not as the last one here, is no edit of the latter.
+  const bool has_come_here =
+      !at_path.empty() && lengths_[at_path.back()].opening != origin.opening() &&
+      std::ranges::any_of(alike, [&](size_t at) { return lengths_[at].path != origin.path(); });
+  if (!at_path.empty() && !has_come_here) fill(at_path.back(), *origin.mutable_at_place());
   if (!at_inode.empty()) fill(at_inode.back(), *origin.mutable_at_inode());
   std::set<size_t> kin;
   for (const uint64_t path : {origin.path(), origin.family(), Left(origin.family())}) {
@@ -80,6 +87,12 @@ void TextLengths::Add(pb::Part& part) {
   }
   if (origin.packed()) {
     for (const size_t at : InFamily(kUnknownFamily)) kin.insert(at);
+  }
+  // Whatever its name, it may be what became of a file that has gone. A mere twin is a new file.
+  for (const size_t at : alike) {
+    if (HasLeft(lengths_[at]) && (origin.packed() || lengths_[at].items < part.items())) {
+      kin.insert(at);
+    }
   }
   for (const size_t at : kin) fill(at, *origin.add_kin());
 
@@ -114,18 +127,21 @@ void TextLengths::Mend(const pb::Origin& damaged, uint64_t mark) {
 void TextLengths::Save(pb::PassRecord& pass) const {
   pass.clear_places();
   pass.clear_families();
+  pass.clear_openings();
   for (const Length& length : lengths_) {
     if (length.mark == 0) continue;
     for (const uint64_t word : {length.path, length.inode, length.items, length.mark}) {
       pass.add_places(word);
     }
     pass.add_families(length.family);
+    if (length.opening != 0 || !pass.openings().empty()) pass.add_openings(length.opening);
   }
 }
 
 void TextLengths::Append(const pb::Part& part) {
   const pb::Origin& origin = part.origin();
-  lengths_.push_back({origin.path(), origin.inode(), part.items(), origin.mark(), origin.family()});
+  lengths_.push_back({origin.path(), origin.inode(), part.items(), origin.mark(), origin.family(),
+                      origin.opening()});
   Enter(lengths_.size() - 1);
 }
 
@@ -138,6 +154,12 @@ void TextLengths::Enter(size_t at) {
   enter(inodes_[lengths_[at].inode]);
   enter(families_[lengths_[at].family]);
   enter(marks_[lengths_[at].mark]);
+  enter(openings_[lengths_[at].opening]);
+}
+
+bool TextLengths::HasLeft(const Length& length) const {
+  const auto there = listed_marks_.find(length.path);
+  return there == listed_marks_.end() || there->second != length.mark;
 }
 
 std::vector<size_t> TextLengths::Latest(const Index& index, uint64_t Length::*field,

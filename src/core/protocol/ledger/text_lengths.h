@@ -27,7 +27,7 @@ class TextLengths {
 
  private:
   struct Length {
-    uint64_t path, inode, items, mark, family;  // A forgotten one has no mark.
+    uint64_t path, inode, items, mark, family, opening;  // A forgotten one has no mark.
   };
   // Its entries are never taken out, so they may be out of date.
   using Index = absl::flat_hash_map<uint64_t, std::vector<size_t>>;
@@ -43,10 +43,15 @@ class TextLengths {
   std::vector<size_t> InFamily(uint64_t family) const {
     return Latest(families_, &Length::family, family);
   }
+  std::vector<size_t> WithOpening(uint64_t opening) const {
+    return Latest(openings_, &Length::opening, opening);
+  }
+  // Whether the listing lacks it where it was.
+  bool HasLeft(const Length& length) const;
   void FreePath(size_t at);
 
   std::vector<Length> lengths_;
-  Index paths_, inodes_, families_, marks_;
+  Index paths_, inodes_, families_, marks_, openings_;
   absl::flat_hash_map<uint64_t, uint64_t> listed_marks_;  // By path.
   absl::flat_hash_map<uint64_t, uint64_t> listed_paths_;  // By inode.
 };
