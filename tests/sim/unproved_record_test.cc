@@ -174,6 +174,28 @@ TEST_F(UnprovedRecord, AProvedOneNeedsNoReplicaThatNeverStopped) {
   ExpectAllIsThere();
 }
 
+TEST_F(UnprovedRecord, OneThatAReplicaHasPassedIsBehindWhateverEtcdSays) {
+  plan_.limits.min_log_bytes = 1;  // Only a snapshot shows that a round was committed.
+  Start(2);
+  const Backup oldest = TakeBackup();
+  RunFor(5s);
+  Quiesce();
+  const Backup older = TakeBackup();
+  LetWorkersGoOn();
+  AwaitProgress();
+  for (Process* server : job_->Servers()) server->CutPower();
+  RunFor(10ms);
+  job_->etcd().RestoreUnnoticed(oldest.record);
+  ReplicaProcess& good = job_->replicas().back();
+  for (ReplicaProcess& replica : job_->replicas()) {
+    if (&replica != &good) replica.disk().contents() = older.disks.at(&replica);
+  }
+  StartAllBut(&good);
+  ExpectToAwait(good);
+  good.Start();
+  ExpectAllIsThere();
+}
+
 // The parameter says whether the coordinators' job file lists the spare.
 class OnlyCopyOnASpare : public UnprovedRecord, public testing::WithParamInterface<bool> {};
 

@@ -86,6 +86,10 @@ void Etcd::RollBack(size_t writes) {
 
 void Etcd::Restore(const std::string& value) {
   BeginLife();
+  RestoreUnnoticed(value);
+}
+
+void Etcd::RestoreUnnoticed(const std::string& value) {
   values_.push_back(value);
   on_change_(record());
 }

@@ -50,6 +50,8 @@ class Etcd {
   const std::string& value() const { return values_.back(); }
   // As when a member that holds this is elected.
   void Restore(const std::string& value);
+  // As when every member is put back with its memory, so that the record still looks proved.
+  void RestoreUnnoticed(const std::string& value);
 
   // For scripts: decides each request's fate. A held request times out, and runs at ReleaseHeld.
   void set_filter(Filter filter) { filter_ = std::move(filter); }

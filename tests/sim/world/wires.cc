@@ -127,6 +127,7 @@ void Wires::Land(Process& from, Process& to, size_t bytes, size_t urgent, size_t
 
 void Wires::TimeOut(Process& from, Process& to) {
   world_.Count("retransmission timeout");
+  world_.Trace(from.name(), "loses a packet to {}", to.name());
   const int doublings = Between(from, to).timeouts++;
   if (doublings > kMostDoublings) {
     world_.Trace(from.name(), "gives up its connection to {}", to.name());
