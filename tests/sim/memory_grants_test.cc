@@ -1,5 +1,7 @@
 // Primaries whose memory is full of parts of steps.
 #include <algorithm>
+#include <map>
+#include <tuple>
 
 #include "sim/worker_story.h"
 
@@ -64,6 +66,54 @@ TEST_F(MemoryGrants, PassOverAWorkerThatFreezesWithOne) {
   Deliver();
   ExpectStepsEverySecond(5);
   EXPECT_EQ(deaths(), 0);
+}
+
+TEST_F(MemoryGrants, ReachAWorkerThatWaitsForEachTicketAsOftenAsTheOthers) {
+  plan_.shards = 1;
+  plan_.bound = kAsync;
+  plan_.turn_free_bytes = Plan().turn_free_bytes;
+  plan_.habits.read_percent = 0;
+  plan_.settings.set_window(8);
+  Start(6);
+  worker(0).habits().wait_percent = 100;
+  job_->network().set_bandwidth(job_->Primary(0), {.bytes_per_second = 10'000});
+  RunFor(10s);
+  const uint64_t own = worker(0).saved();
+  const uint64_t others = SavedByOthers();
+  RunFor(20s);
+  EXPECT_GT(worker(0).saved() - own, (SavedByOthers() - others) / 5 / 2);
+}
+
+// Rounds of others' steps go by while it is sent again, and each drops the sum that it is not in.
+TEST_F(MemoryGrants, LoseNoSliceTwiceWithItsSum) {
+  plan_.bound = kAsync;
+  plan_.turn_free_bytes = Plan().turn_free_bytes;
+  plan_.habits.read_percent = 0;
+  plan_.settings.set_window(2);
+  Start(6);
+  job_->network().set_bandwidth({.bytes_per_second = 10'000});
+  using Slice = std::tuple<const Process*, uint64_t, int64_t>;
+  std::map<Slice, bool> is_staged;
+  std::map<Slice, int> losses;
+  int most_losses = 0;
+  job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
+    const pb::Receipt& receipt = message.envelope.receipt();
+    if (receipt.source() == 0) return Network::Verdict::kPass;
+    const Slice slice{&from, receipt.source(), receipt.index()};
+    const bool staged = receipt.result() == pb::Receipt::STAGED;
+    if (std::exchange(is_staged[slice], staged) && !staged) {
+      most_losses = std::max(most_losses, ++losses[slice]);
+    }
+    return Network::Verdict::kPass;
+  });
+  for (uint32_t takeovers = 0; takeovers < 20; ++takeovers) {
+    Process& holder = job_->ActiveCoordinator();
+    holder.Kill();
+    holder.Start();
+    RunFor(3s);
+  }
+  Deliver();
+  EXPECT_EQ(most_losses, 1);
 }
 
 class MemoryGrantsInGroups : public MemoryGrants, public testing::WithParamInterface<int64_t> {};

@@ -191,6 +191,17 @@ TEST_F(Dropping, AStepThatLeavesTheTableAloneIsSaved) {
   EXPECT_EQ(worker(0).dropped() + worker(1).dropped(), 0);
 }
 
+// Every primary lets its slice go, and only the first to say so is heard in each round.
+TEST_F(Dropping, AStepOnManyShardsIsStagedAgainOnAllAtOnce) {
+  plan_.shards = 24;
+  HoldOneStep();
+  job_->admin().DeclareTable();
+  Await("the table", [&] { return job_->admin().idle(); });
+  DropAndGoOn("table1");
+  EXPECT_EQ(worker(0).dropped() + worker(1).dropped(), 0);
+  EXPECT_LE(world_.counted("round abandoned"), 2);
+}
+
 TEST_F(Dropping, AAggregatorSumsNoStepFromBeforeItWithOneFromAfter) {
   plan_.bound = kLockstep;
   plan_.habits.host_group = 1;

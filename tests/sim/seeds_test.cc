@@ -85,16 +85,10 @@ TEST(Seeds, KeepEveryPromiseAndReachEveryRarePath) {
 // Each has failed on some build. A change to the protocol gives a seed another run, so their causes
 // have stories too.
 TEST(Seeds, ThatOnceFailedKeepEveryPromise) {
-  for (const uint64_t seed : {20473, 22236, 37064, 41691, 56948, 191613}) {
+  for (const uint64_t seed : {20473, 21476, 22236, 37064, 41691, 56948, 110304, 113142, 125494,
+                              146214, 157685, 168255, 191613}) {
     EXPECT_THAT(RunSeed(seed).failures, IsEmpty());
   }
-}
-
-// Expected to fail, by a false death: see the README's known issues.
-TEST(Seeds, ThatStillFail) {
-  const auto failures = RunSeed(21476).failures;
-  EXPECT_THAT(failures, testing::Each(testing::HasSubstr("dead")));
-  if (!failures.empty()) GTEST_SKIP() << failures.front();
 }
 
 // Hash tables are salted by their addresses, so a run in another thread's heap would show any

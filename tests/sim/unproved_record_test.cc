@@ -183,6 +183,7 @@ TEST_F(UnprovedRecord, OneThatAReplicaHasPassedIsBehindWhateverEtcdSays) {
   const Backup older = TakeBackup();
   LetWorkersGoOn();
   AwaitProgress();
+  Quiesce();
   for (Process* server : job_->Servers()) server->CutPower();
   RunFor(10ms);
   job_->etcd().RestoreUnnoticed(oldest.record);
@@ -191,6 +192,7 @@ TEST_F(UnprovedRecord, OneThatAReplicaHasPassedIsBehindWhateverEtcdSays) {
     if (&replica != &good) replica.disk().contents() = older.disks.at(&replica);
   }
   StartAllBut(&good);
+  LetWorkersGoOn();
   ExpectToAwait(good);
   good.Start();
   ExpectAllIsThere();

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "core/base/check.h"
+#include "core/protocol/inquiry.h"
 #include "core/protocol/wire/fleet_size.h"
 
 namespace paceline {
@@ -58,6 +59,9 @@ bool Session::OnMessage(Sender from, Message message) {
       return true;
     case pb::Envelope::kPreview:
       return membership_ && membership_->previews().OnMessage(from.peer, std::move(message));
+    case pb::Envelope::kInquiry:
+      AnswerInquiry(host_, from.peer, message.envelope.inquiry());
+      return false;
     case pb::Envelope::kOffer:
       aggregator().sums.OnOffer(from.peer, std::move(message));
       return false;

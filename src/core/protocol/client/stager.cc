@@ -1,8 +1,11 @@
 #include "core/protocol/client/stager.h"
 
 #include <algorithm>
+#include <limits>
+#include <ranges>
 
 #include "core/model/slice_format.h"
+#include "core/protocol/ledger/schedule.h"
 #include "core/protocol/timing/staging.h"
 #include "core/protocol/wire/packed_keys.h"
 
@@ -62,6 +65,23 @@ void Stager::RankAfterOtherSums(Item& sum) const {
   }
 }
 
+// In async workers take turns: a step joins the queues only once the one before it is staged.
+// Otherwise a worker that waits for each ticket would wait behind everybody else's whole window.
+pb::Priority Stager::PriorityInQueues(const Item& item) const {
+  pb::Priority priority = item.priority;
+  if (IsSession(item.key.first) || priority.granted() ||
+      BoundAt(job_.ledger.schedule(), ClockOf(item.key)) != kAsync) {
+    return priority;
+  }
+  const bool is_next = std::ranges::none_of(std::views::values(items_), [&](const Item& other) {
+    return !IsSession(other.key.first) && other.unstaged > 0 && other.refusal.empty() &&
+           other.rank() < item.rank();
+  });
+  priority.set_version(is_next ? std::max(priority.version(), staged_at_)
+                               : std::numeric_limits<Version>::max());
+  return priority;
+}
+
 void Stager::Remove(Key key) {
   const auto node = items_.extract(key);
   if (node.empty() || node.mapped().unstaged == 0) return;
@@ -118,7 +138,7 @@ void Stager::Send(Item& item, uint32_t shard, bool with_slice) {
   stage.set_seen_version(item.seen_version);
   stage.set_attempt(++attempts_);
   stage.set_bytes(part.bytes);
-  *stage.mutable_priority() = item.priority;
+  *stage.mutable_priority() = PriorityInQueues(item);
   if (item.declares) *stage.mutable_declares() = *item.declares;
   if (with_slice) {
     message.payload = part.slice;
@@ -231,6 +251,7 @@ bool Stager::OnStaged(Item& item, Part& part) {
   const bool was_sent = std::exchange(part.state, Part::State::kStaged) == Part::State::kSent;
   part.lacks_memory = false;
   --item.unstaged;
+  if (item.unstaged == 0) staged_at_ = job_.ledger.version();
   if (IsLarge(part)) {
     if (was_sent) window_.OnFinished(std::max(part.crowd, open_bytes_), host_.Now() - part.opened);
     FillWindow();
@@ -328,7 +349,7 @@ const Stager::Item* Stager::FirstWithoutMemory() const {
 void Stager::FillBeat(pb::ClientBeat& beat) const {
   if (const Item* first = FirstWithoutMemory()) {
     beat.mutable_memory()->set_item(first->number);
-    *beat.mutable_memory()->mutable_priority() = first->priority;
+    *beat.mutable_memory()->mutable_priority() = PriorityInQueues(*first);
     beat.mutable_memory()->set_share(first->share);
   }
   for (const auto& [key, item] : items_) {

@@ -93,6 +93,7 @@ class Stager {
 
   bool IsLarge(const Part& part) const { return part.bytes > job_.turn_free_bytes; }
   void RankAfterOtherSums(Item& sum) const;
+  pb::Priority PriorityInQueues(const Item& item) const;
   void FillWindow();
   void Send(Item& item, uint32_t shard, bool with_slice);
   void SendRelease(Peer to, Key key);
@@ -111,6 +112,7 @@ class Stager {
   std::map<Key, Item> items_;
   uint64_t last_item_ = 0;
   uint64_t attempts_ = 0;
+  Version staged_at_ = 0;  // When a step last became whole.
 };
 
 }  // namespace paceline

@@ -29,6 +29,7 @@ Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat, Peer via) {
   if (beat.worker().pass() != client.beat.worker().pass()) client.in_pass_since = host_.Now();
   client.beat = std::move(beat);
   client.heard = host_.Now();
+  client.seen_sending.reset();
   client.hung_up = false;
   Recount(client);
   return &client;
@@ -65,6 +66,10 @@ void ClientRoster::Check(Peer from, const pb::ClientBeat& beat) const {
     }
     previous = &step;
   }
+}
+
+void ClientRoster::OnSeenSending(Peer peer) {
+  if (Client* client = Find(peer)) client->seen_sending = host_.Now();
 }
 
 void ClientRoster::OnDisconnect(Peer peer) {

@@ -27,8 +27,9 @@ struct Client {
   Role role = Role::kWorker;
   pb::ClientBeat beat;  // The latest.
   Time heard;
-  Time in_pass_since;   // Its first beat that named its present pass.
-  Time had_ready_step;  // When it last had one that waited for its round.
+  std::optional<Time> seen_sending;  // By another, while it was silent here.
+  Time in_pass_since;                // Its first beat that named its present pass.
+  Time had_ready_step;               // When it last had one that waited for its round.
   bool hung_up = false;
   bool refused = false;
   std::optional<Time> heard_directly;
@@ -111,6 +112,7 @@ class ClientRoster {
 
   // Null if the beat is out of date. Throws InvalidArgument for a step that the ledger forbids.
   Client* OnBeat(Sender from, pb::ClientBeat beat, Peer via = 0);
+  void OnSeenSending(Peer peer);
   void OnDisconnect(Peer peer);
   void DropSilent();
   // That member or session would have every round abandoned. It is not heard any more, and so is

@@ -85,7 +85,7 @@ void Complaints::Tally(const Client& client, std::vector<Loss>& losses) {
       shards_[shard].unreached[slot] += entry.slots() >> slot & 1U;
     }
     const bool names_primary = (entry.slots() >> primaries_.Likely(shard) & 1U) != 0;
-    if (!names_primary || !client.complains_since) continue;
+    if (!names_primary || !client.complains_since || IsCrowdedOut(client, shard)) continue;
     // A worker that has stalled since its last beat may have its answer by now.
     const Duration lasted = client.heard - *client.complains_since;
     Loss& loss = losses[shard];
@@ -98,10 +98,18 @@ void Complaints::Tally(const Client& client, std::vector<Loss>& losses) {
 bool Complaints::IsCutOff(const Client& client) const {
   // It has had the time to ask the shard's other replicas twice.
   constexpr Duration kTimeToAskAround = timing::kReplicaPing + timing::kRetransmission;
-  const auto could_help = [this](uint32_t shard) { return primaries_.CouldDoBetter(shard); };
+  const auto could_help = [&](uint32_t shard) {
+    return primaries_.CouldDoBetter(shard) || IsCrowdedOut(client, shard);
+  };
   return some_are_well_ && client.complains_since &&
          host_.Now() - client.complained_anew > Stretched(kTimeToAskAround) &&
          std::ranges::none_of(client.beat.silent_shards(), could_help);
+}
+
+// The primary's answers may be waiting for room on a link that it fills itself.
+bool Complaints::IsCrowdedOut(const Client& client, uint32_t shard) const {
+  return replicas_.CrowdsItsLink(replicas_.slot({shard, primaries_.Likely(shard)})) &&
+         client.complains_since > host_.Now() - timing::kLongestCrowding;
 }
 
 // A full queue drops packets, and TCP then keeps a sound connection silent for a while.

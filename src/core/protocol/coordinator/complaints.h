@@ -41,6 +41,7 @@ class Complaints {
   };
 
   void Tally(const Client& client, std::vector<Loss>& losses);
+  bool IsCrowdedOut(const Client& client, uint32_t shard) const;
   Duration Stretched(Duration patience) const;
   const pb::Node& PrimaryOf(uint32_t shard) const;
 

@@ -33,6 +33,11 @@ void Coordinator::OnMessage(Sender from, Message message) {
     OnClientBeat(from, std::move(message));
   } else if (envelope.has_status_request()) {
     OnStatusRequest(from, envelope.status_request());
+  } else if (envelope.has_sending()) {
+    for (const Peer peer : envelope.sending().peers()) {
+      roster_.OnSeenSending(peer);
+      if (sequencer_) sequencer_->OnSeenSending(peer);
+    }
   } else if (from.role == Role::kNode) {
     OnNodeMessage(from.peer, message);
   } else {

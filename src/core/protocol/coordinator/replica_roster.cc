@@ -210,11 +210,16 @@ void ReplicaRoster::TakeTestimony(const Slot& witness, uint32_t shard) {
   }
 }
 
+void ReplicaRoster::OnSeenSending(Peer peer) {
+  if (const auto at = Find(peer)) slots_[at->shard][at->index].seen_sending = host_.Now();
+}
+
 void ReplicaRoster::OnDisconnect(Peer peer) {
   if (const auto at = Find(peer)) {
     Slot& slot = slots_[at->shard][at->index];
     // A connection that had stalled may have been given up, with both ends alive.
-    const bool had_stalled = !IsRecent(slot.heard_directly) && IsRecent(slot.sighted);
+    const bool had_stalled =
+        !IsRecent(slot.heard_directly) && (IsRecent(slot.sighted) || CrowdsItsLink(slot));
     if (!had_stalled) slot.heard = slot.heard_directly = std::nullopt;
   }
   if (IsSession(peer)) return;
@@ -264,12 +269,20 @@ bool ReplicaRoster::IsRecent(std::optional<Time> heard, Duration grace) const {
 
 // One that follows a deposed coordinator does not take itself for deaf, and may still be.
 bool ReplicaRoster::Reachable(const Slot& slot) const {
-  // A replica without peers has no round trips that would show a full link.
-  const Duration grace = voters() == 1 ? timing::kFullQueueGrace
-                                       : timing::GraceFor(slot.beat.round_trip_micros() * 1us);
+  const Duration grace = MayHaveFullLink(slot) ? timing::kFullQueueGrace : 0s;
   return IsRecent(slot.heard, grace) ||
+         (CrowdsItsLink(slot) && slot.heard > host_.Now() - timing::kLongestCrowding) ||
          (IsRecent(slot.sighted, grace) && slot.heard > host_.Now() - timing::kLongestStall &&
           slot.beat.promised() >= generation_);
+}
+
+// A replica without peers has no round trips that would show a full link.
+bool ReplicaRoster::MayHaveFullLink(const Slot& slot) const {
+  return voters() == 1 || timing::GraceFor(slot.beat.round_trip_micros() * 1us) > 0s;
+}
+
+bool ReplicaRoster::CrowdsItsLink(const Slot& slot) const {
+  return slot.seen_sending > host_.Now() - timing::kCrowdingAftermath;
 }
 
 bool ReplicaRoster::HasMajority(uint32_t shard) const {

@@ -41,8 +41,9 @@ class ReplicaRoster {
     pb::ReplicaBeat beat;       // The latest.
     std::optional<Time> heard;  // None once its connection broke.
     std::optional<Time> heard_directly;
-    std::optional<Time> sighted;     // When a peer last heard from it.
-    bool limit_is_outdated = false;  // A peer's memory has been changed since its last beat.
+    std::optional<Time> sighted;       // When a peer last heard from it.
+    std::optional<Time> seen_sending;  // By anybody, while it was silent or complained of.
+    bool limit_is_outdated = false;    // A peer's memory has been changed since its last beat.
   };
   // A server without a slot.
   struct Spare : Slot {
@@ -61,6 +62,7 @@ class ReplicaRoster {
   void OnHello(Peer from, const pb::Node& node);
   // None if the beat is out of date, or from a node without a slot.
   std::optional<Position> OnBeat(Peer from, pb::ReplicaBeat beat);
+  void OnSeenSending(Peer peer);
   void OnDisconnect(Peer peer);
   // Greets the replicas. They beat only to coordinators that they hear, so a beat proves both ways.
   void Tick(bool active);
@@ -92,6 +94,9 @@ class ReplicaRoster {
   std::optional<Time> holder_heard() const { return holder_heard_; }
   // One connection can stall on a full link, so a peer's word counts too, for a while.
   bool Reachable(const Slot& slot) const;
+  bool MayHaveFullLink(const Slot& slot) const;
+  // Whether its own transfers may be what keeps its other connections silent.
+  bool CrowdsItsLink(const Slot& slot) const;
   bool Serving(const Slot& slot) const { return slot.beat.caught_up() && Reachable(slot); }
 
   template <typename Predicate>

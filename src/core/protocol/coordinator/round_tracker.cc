@@ -111,13 +111,17 @@ std::vector<RoundTracker::Straggler> RoundTracker::Stragglers() const {
 std::optional<std::string_view> RoundTracker::WhyStraggling(uint32_t index, int patience) const {
   const Shard& shard = shards_[index];
   if (shard.prepared || !primaries_.of(index)) return std::nullopt;
+  // Its word, or its delta, may be waiting for room on a link that it fills itself.
+  const Duration stalled = shard.summed ? host_.Now() - shard.moved_at : Age();
+  if (roster_.CrowdsItsLink(PrimaryOf(index)) && stalled < timing::kLongestCrowding) {
+    return std::nullopt;
+  }
   if (!shard.summed) {
     if (Age() <= (timing::kSlownessMargin + 4 * usual_round_) * patience) return std::nullopt;
     return "is slow";
   }
   if (roster_.Majority(index, std::bind_front(&RoundTracker::HasRound, this))) return std::nullopt;
-  if (host_.Now() - shard.moved_at > StallLimit(index) * patience)
-    return "cannot reach its backups";
+  if (stalled > StallLimit(index) * patience) return "cannot reach its backups";
   return std::nullopt;
 }
 

@@ -35,6 +35,7 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
       releases_(config, roster, keeper, event_log_, inheritance.given_up),
       clients_(host, tip_),
       watch_(host, tip_, clients_, roster, director_.primaries()),
+      inquirer_(host, tip_, clients_, roster, director_.primaries()),
       quorum_(host, tip_, clients_, keeper.generation()),
       announcer_(host, keeper, director_, tip_, clients_, watch_, quorum_),
       steps_committed_at_(host.Now()),
@@ -112,6 +113,7 @@ void Sequencer::ReviewWorkers() {
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
     director_.OnReach(shard, watch_.complaints().reach(shard));
   }
+  inquirer_.Review(watch_.complaints());
   clients_.DropSilent();
   quorum_.Review();
   announcer_.set_waiting_for(WaitingFor());

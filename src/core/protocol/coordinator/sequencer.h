@@ -6,6 +6,7 @@
 #include "core/protocol/coordinator/announcer.h"
 #include "core/protocol/coordinator/client_roster.h"
 #include "core/protocol/coordinator/freshness_gauge.h"
+#include "core/protocol/coordinator/inquirer.h"
 #include "core/protocol/coordinator/manifest_trial.h"
 #include "core/protocol/coordinator/quorum.h"
 #include "core/protocol/coordinator/release_watch.h"
@@ -27,6 +28,7 @@ class Sequencer {
 
   void OnClientBeat(Sender from, pb::ClientBeat beat, Peer via = 0);
   void OnReplicaBeat(ReplicaRoster::Position at);
+  void OnSeenSending(Peer peer) { clients_.OnSeenSending(peer); }
   void OnRecordChanged();
   void OnSlotsChanged() { director_.OnSlotsChanged(); }
   std::string OnMove(const pb::MoveRequest& request);
@@ -84,6 +86,7 @@ class Sequencer {
   ReleaseWatch releases_;
   ClientRoster clients_;
   WorkerWatch watch_;
+  Inquirer inquirer_;
   Quorum quorum_;
   FreshnessGauge freshness_;
   absl::flat_hash_map<TableId, double> last_rates_;  // With the steps' schedules.

@@ -49,8 +49,20 @@ void ShardDirector::OnBeat(Position at) {
     shard.applied = std::max(shard.applied, beat.applied_version());
   }
   if (primaries_.of(at.shard) == at.index && !round_.OnPrimaryBeat(at.shard, beat))
-    RenewTerm(at.shard);
+    OnSliceMissing(at.shard);
   CountVotes(at.shard);
+}
+
+// Any primary that has not summed the round may lack a slice too, and the first report closes the
+// round. Found one at a time, they would cost a round each, and take the sender for a liar.
+void ShardDirector::OnSliceMissing(uint32_t reporter) {
+  std::vector<uint32_t> lacking;
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    if (shard == reporter || (primaries_.of(shard) && round_.SummedRound(shard) == 0)) {
+      lacking.push_back(shard);
+    }
+  }
+  for (const uint32_t shard : lacking) RenewTerm(shard);
 }
 
 void ShardDirector::OnSlotsChanged() {

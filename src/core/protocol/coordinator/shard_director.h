@@ -89,6 +89,7 @@ class ShardDirector {
   void Name(const std::optional<Primaries::Change>& change);
   // A new term makes the workers offer again what the primary lacks or has refused.
   void RenewTerm(uint32_t shard) { Name(Primaries::Change{shard, primaries_.of(shard)}); }
+  void OnSliceMissing(uint32_t reporter);
   void ReplaceStragglers();
   void HandOverBetweenRounds();
 

@@ -295,6 +295,9 @@ std::string WorkerWatch::JudgeSilence(const Client& client, Time listened_until)
   if (grace > 0s && client.beat.transferring() && client.beat.worker().staging()) {
     grace += 4 * timing::kRetransmission;
   }
+  if (client.seen_sending > listened_until - timing::kCrowdingAftermath) {
+    grace = timing::kLongestCrowding;
+  }
   const double excused = client.hung_up ? 0 : ToSeconds(fleet_.allowance() + grace);
   if (silence <= timeout * ToSeconds(ForFleet(1s, ledger_.live().size())) + excused) return "";
   return fmt::format("silent for {:.1f} s", silence);

@@ -7,6 +7,7 @@
 #include "core/base/check.h"
 #include "core/model/bf16.h"
 #include "core/model/slice.h"
+#include "core/protocol/inquiry.h"
 #include "core/protocol/ledger/lineage.h"
 #include "core/protocol/replica/round_memory.h"
 #include "core/protocol/wire/seal.h"
@@ -115,6 +116,8 @@ void Replica::OnNodeMessage(Peer from, Message message) {
       return OnRelay(from, std::move(message));
     case pb::Envelope::kPulse:
       return OnPulse(from, envelope.pulse());
+    case pb::Envelope::kInquiry:
+      return AnswerInquiry(host_, from, envelope.inquiry());
     case pb::Envelope::kAssignment:  // A late answer to its offer, from when it was a spare.
       return;
     case pb::Envelope::kPromiseRequest:

@@ -128,7 +128,11 @@ void StagingArea::ForgetSum() {
 }
 
 void StagingArea::DropLost() {
-  DropIf([&](Key key, const Staged& staged) { return staged.slice.empty() && !sum_.Holds(key); });
+  DropIf([&](Key key, const Staged& staged) {
+    const bool is_lost = staged.slice.empty() && !sum_.Holds(key);
+    if (is_lost) lost_.insert(key);
+    return is_lost;
+  });
 }
 
 bool StagingArea::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
@@ -203,6 +207,7 @@ void StagingArea::DropSettled() {
     return reshaped || IsSettled(key) || IsBeaten(staged.declares) ||
            (IsSession(key.first) && staged.since < expired);
   });
+  std::erase_if(lost_, [this](Key key) { return IsSettled(key); });
 }
 
 void StagingArea::DropIf(const std::function<bool(Key, const Staged&)>& which) {
@@ -239,7 +244,9 @@ void StagingArea::Fold(size_t most_bytes) {
   if (folding_) return;
   std::vector<Key> keys;
   for (const auto& [key, staged] : staged_) {
-    if (!staged.slice.empty() && sum_.Holds(key)) keys.push_back(key);
+    // Or else it could be lost again in each round that goes by while another slice is sent again.
+    const bool is_kept = lost_.contains(key) && !ledger_.InLockstep();
+    if (!staged.slice.empty() && sum_.Holds(key) && !is_kept) keys.push_back(key);
   }
   if (keys.empty()) return;
   folding_ = true;

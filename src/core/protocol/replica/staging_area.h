@@ -59,7 +59,7 @@ class StagingArea {
   // nothing to fold then.
   bool SumUnnamed(size_t bytes);
   // Soon keeps summed steps only in their sum, unless that has more than `most_bytes`. They are
-  // lost if the next round does not hold them all.
+  // lost if the next round does not hold them all. Outside lockstep none is lost so twice.
   void Fold(size_t most_bytes);
   // Then the next round may hold any part of the last one's steps.
   bool RoundsFail() const { return retried_ > ledger_.round(); }
@@ -101,6 +101,7 @@ class StagingArea {
 
   RunningSum sum_;
   bool folding_ = false;
+  std::set<Key> lost_;       // With their sum, and not yet settled.
   RoundId last_summed_ = 0;  // With steps.
   RoundId last_sealed_ = 0;  // Or asked for.
   RoundId retried_ = 0;      // The last that took the place of an abandoned one.

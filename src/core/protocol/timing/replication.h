@@ -26,6 +26,14 @@ constexpr Duration StretchedBy(Duration round_trip, Duration patience) {
 }
 inline constexpr Duration kRoundTripHalfLife = 4s;
 
+// After this silence, others are asked whether the bytes of a worker or a replica still reach them.
+inline constexpr Duration kInquiryAfter = 250ms;
+inline constexpr Duration kInquiryGap = 100ms;
+// Once its link has room again, a connection may take this long to try again.
+inline constexpr Duration kCrowdingAftermath = kConnectionUnanswered;
+// Transfers excuse no longer a silence than this, since a link may be cut as well as full.
+inline constexpr Duration kLongestCrowding = 2 * kLongestStall;
+
 // ---- Replicas and the coordinator
 
 // Beats and pulses leave at every second tick, even if ticks come a little early.
