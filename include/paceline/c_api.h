@@ -136,6 +136,14 @@ typedef struct {
   bool drop_last;                   // Every step offers a whole batch, and the rest is skipped.
 } paceline_pass_options;
 
+// See LossScale in paceline.h.
+typedef struct {
+  double scale;
+  uint64_t good_steps;
+  bool overflowed;
+  int64_t clock;
+} paceline_loss_scale;
+
 typedef struct {
   const char* name;
   uint64_t items;
@@ -243,6 +251,8 @@ paceline_result paceline_worker_barrier(paceline_worker* worker, const char* nam
                                         double timeout);
 paceline_result paceline_worker_leave_barrier(paceline_worker* worker);
 paceline_result paceline_worker_came_late(const paceline_worker* worker, bool* came_late);
+paceline_result paceline_worker_finished_examples(const paceline_worker* worker,
+                                                  uint64_t* examples);
 paceline_result paceline_worker_stop_job(paceline_worker* worker, double timeout);
 paceline_result paceline_worker_stopped(const paceline_worker* worker, bool* stopped);
 paceline_result paceline_worker_clear_stop(paceline_worker* worker);
@@ -349,6 +359,8 @@ paceline_result paceline_step_items(paceline_step* step, const paceline_range** 
 paceline_result paceline_step_take(paceline_step* step, uint64_t items,
                                    const paceline_range** ranges, size_t* count);
 paceline_result paceline_step_put_back(paceline_step* step, uint64_t items);
+paceline_result paceline_step_count_examples(paceline_step* step, uint64_t taken,
+                                             uint64_t of_batch);
 paceline_result paceline_step_upcoming(paceline_step* step, uint64_t items,
                                        const paceline_range** ranges, size_t* count);
 // The part's texts last until the step's next call.
@@ -356,11 +368,15 @@ paceline_result paceline_step_part_at(paceline_step* step, uint64_t item, paceli
 // See PassProgress in paceline.h.
 paceline_result paceline_step_pass_progress(const paceline_step* step, double* trained,
                                             double* total, uint32_t* workers);
+paceline_result paceline_step_pass_size(const paceline_step* step, double* size);
 paceline_result paceline_step_file_at(paceline_step* step, uint64_t item, paceline_file* file);
 paceline_result paceline_step_set_aside(paceline_step* step, uint64_t begin, uint64_t end,
                                         const char* cause, uint64_t damaged);
 paceline_result paceline_step_extend(paceline_step* step, uint64_t items, double timeout);
 paceline_result paceline_step_mark_retry(paceline_step* step);
+paceline_result paceline_step_set_loss_scale(paceline_step* step, const paceline_loss_scale* own);
+paceline_result paceline_step_fleet_loss_scale(const paceline_step* step, bool* found,
+                                               paceline_loss_scale* fleet);
 paceline_result paceline_step_end_loop(paceline_step* step);
 paceline_result paceline_step_push(paceline_step* step, const paceline_rows* updates, size_t count,
                                    const paceline_push_options* options, paceline_ticket** ticket);
@@ -388,6 +404,8 @@ paceline_result paceline_read_all_values(const paceline_read* read, const paceli
 // Gives a paceline_ticket_status.
 paceline_result paceline_ticket_state(const paceline_ticket* ticket, bool peek, int* status);
 paceline_result paceline_ticket_settle(const paceline_ticket* ticket, double timeout);
+paceline_result paceline_ticket_fleet_loss_scale(const paceline_ticket* ticket, double timeout,
+                                                 bool* found, paceline_loss_scale* fleet);
 paceline_result paceline_ticket_wait(const paceline_ticket* ticket, double timeout);
 
 #pragma GCC visibility pop

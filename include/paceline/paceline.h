@@ -79,6 +79,16 @@ class PACELINE_API Read {
   std::shared_ptr<const State> state_;
 };
 
+// For mixed precision. In lockstep, the steps that give one are skipped together if any overflows:
+// they are saved, but no table that learns takes their gradients. The fleet's is the least of a
+// clock's, and has overflowed only if a step at that scale has.
+struct LossScale {
+  double scale = 1;
+  uint64_t good_steps = 0;  // Before this one, since the scale last changed.
+  bool overflowed = false;  // Then the step must push no gradient.
+  int64_t clock = 0;        // Only from the job.
+};
+
 // The fate of one push.
 class PACELINE_API Ticket {
  public:
@@ -90,6 +100,8 @@ class PACELINE_API Ticket {
   void wait(Timeout timeout = {}) const;
   // The same, but it returns after a drop too, which does not count as seen.
   void settle(Timeout timeout = {}) const;
+  // Waits for the step's round. None if the step was dropped, or the fleet has gone on since.
+  std::optional<LossScale> fleet_loss_scale(Timeout timeout = {}) const;
 
   struct State;
   explicit Ticket(std::shared_ptr<State> state) : state_(std::move(state)) {}
@@ -159,9 +171,10 @@ struct Part {
 
 // How far a pass had come when a step began, in batches. A schedule can follow it.
 struct PassProgress {
-  double trained = 0;  // What is saved, and this worker's steps that are not yet.
-  double total = 0;
+  double trained = 0;    // What is saved, and this worker's steps that are not yet.
+  double total = 0;      // After Step::count_examples, what is left of it is an estimate.
   uint32_t workers = 0;  // That are connected and draw on the pass.
+  double size = 0;       // Its items over Pass::batch.
 };
 
 // All the parts that a worker sees. The new ones are appended to the pass, in this order.
@@ -199,6 +212,9 @@ class PACELINE_API Step {
   std::vector<Range> take(uint64_t count);
   // The last `count` of those taken stay queued after all.
   void put_back(uint64_t count);
+  // Where items are not examples, such as bytes of text: how many examples the step has taken in
+  // all, and how many make a whole step. The pass's progress then follows those.
+  void count_examples(uint64_t taken, uint64_t of_batch);
   // Up to `count` of the items that this worker holds after those taken, to load them ahead. Later
   // steps offer them in this order, unless the worker lags or dies.
   std::vector<Range> upcoming(uint64_t count) const;
@@ -212,6 +228,9 @@ class PACELINE_API Step {
   void extend(uint64_t count, Timeout timeout = {});
   // Says that this step redoes a dropped one, so that the fleet waits longer for it.
   void mark_retry();
+  void set_loss_scale(const LossScale& own);
+  // That of the latest clock which had one. None outside lockstep, or once all who had it are gone.
+  std::optional<LossScale> fleet_loss_scale() const;
   // Says that the loop ends with this step. If it is not pushed yet, the worker may be parked all
   // the same, and a push after that is dropped. Destroying an unpushed step does this too.
   void end_loop();
@@ -357,6 +376,8 @@ class PACELINE_API Worker {
   void leave_barrier();
   // Whether the pass that it last asked for had been finished before it asked.
   bool came_late() const;
+  // Once next() has found a pass done: all that its steps gave to Step::count_examples. Else 0.
+  uint64_t finished_examples() const;
   // Ends the loops of all workers that are connected now, this one included.
   void stop_job(Timeout timeout = {});
   // True from any worker's stop_job() until this one's clear_stop().

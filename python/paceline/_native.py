@@ -107,6 +107,15 @@ class PassOptions(ctypes.Structure):
     )
 
 
+class LossScale(ctypes.Structure):
+    _fields_ = (
+        ("scale", c_double),
+        ("good_steps", c_uint64),
+        ("overflowed", c_bool),
+        ("clock", ctypes.c_int64),
+    )
+
+
 class Part(ctypes.Structure):
     _fields_ = (
         ("name", c_char_p),
@@ -212,6 +221,7 @@ _PARAMETERS = {
     "worker_barrier": (_P, c_char_p, c_uint64, c_double),
     "worker_leave_barrier": (_P,),
     "worker_came_late": (_P, _P),
+    "worker_finished_examples": (_P, _P),
     "worker_stop_job": (_P, c_double),
     "worker_stopped": (_P, _P),
     "worker_clear_stop": (_P,),
@@ -261,6 +271,8 @@ _PARAMETERS = {
     "step_take": (_P, c_uint64, _P, _P),
     "step_put_back": (_P, c_uint64),
     "step_upcoming": (_P, c_uint64, _P, _P),
+    "step_count_examples": (_P, c_uint64, c_uint64),
+    "step_pass_size": (_P, _P),
     "step_pass_progress": (_P, _P, _P, _P),
     "step_items": (_P, _P, _P),
     "step_file_at": (_P, c_uint64, _P),
@@ -268,6 +280,8 @@ _PARAMETERS = {
     "listing_of_files": (_P, c_size_t, _P),
     "step_extend": (_P, c_uint64, c_double),
     "step_mark_retry": (_P,),
+    "step_set_loss_scale": (_P, _P),
+    "step_fleet_loss_scale": (_P, _P, _P),
     "step_end_loop": (_P,),
     "step_push_tuned": (_P, _P, c_size_t, _P, _P, c_size_t, _P),
     "loan_create": (_P,),
@@ -277,6 +291,7 @@ _PARAMETERS = {
     "read_all_values": (_P, _P, c_size_t, _P),
     "ticket_state": (_P, c_bool, _P),
     "ticket_settle": (_P, c_double),
+    "ticket_fleet_loss_scale": (_P, c_double, _P, _P),
     "ticket_wait": (_P, c_double),
     "free": (_P,),
     "set_interrupt_check": (_InterruptCheck,),

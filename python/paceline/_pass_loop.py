@@ -22,7 +22,8 @@ Begin = Callable[[_native.Pass, _native.PassOptions], Step | None]
 class Feed(ABC):
     """Joins a pass, and turns its items into batches."""
 
-    step_items: int  # In which Step.pass_progress counts.
+    step_items: int  # In which Step.pass_progress counts what is left.
+    step_examples = 0  # If items are not examples, it counts what is trained in these.
 
     @abstractmethod
     def next_step(self, begin: Begin) -> Step | None: ...
@@ -97,6 +98,7 @@ class PassLoop(Loop[Any]):
         self._feed, self._prefetch, self._taken = feed, prefetch, 0
         self._begin = begin
         self._in_hand: list[Items] = []  # The ranges of the batch that was taken last.
+        self._examples_in_hand = 0
 
     def __next__(self) -> tuple[Step, Any]:
         for step in self._steps:
@@ -121,6 +123,7 @@ class PassLoop(Loop[Any]):
         step = self._steps.open_step()
         if not step._has_set_aside:
             step._put_back(sum(end - begin for begin, end in self._items_in_hand()))
+            step._count_examples(self.examples - self._examples_in_hand, self._feed.step_examples)
         return not step._has_set_aside
 
     def _has_all_the_rest(self) -> bool:
@@ -145,7 +148,10 @@ class PassLoop(Loop[Any]):
             raise
         self._taken += 1
         self._in_hand = list(step._taken)
-        self.examples += 0 if batch is None else self._feed.examples_in(batch)
+        self._examples_in_hand = 0 if batch is None else self._feed.examples_in(batch)
+        self.examples += self._examples_in_hand
+        if self._feed.step_examples:
+            step._count_examples(self.examples, self._feed.step_examples)
         return batch
 
     def _another_batch(self, step: Step) -> Any:

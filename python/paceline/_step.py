@@ -23,7 +23,7 @@ class PassProgress(NamedTuple):
     """How far a pass had come when a step began, in whole steps of one worker."""
 
     trained: float  # What is saved, and this worker's steps that are not yet.
-    total: float
+    total: float  # Over text files, what is left of it is estimated from bytes.
     workers: int  # That are connected and draw on the pass.
 
 
@@ -75,6 +75,7 @@ class Step:
         self._was_interrupted = False  # Its latest wait has failed, or its `for` was left.
         self._taken: list[NDArray[np.int64]] = []
         self._has_set_aside = False
+        self._whole_examples = 0  # Of a whole step, if its pass counts them besides its items.
         self._after_read: Callable[[], None] | None = None
 
     @property
@@ -204,6 +205,16 @@ class Step:
 
     def _put_back(self, items: int) -> None:
         _native.call("step_put_back", self._handle.pointer, items)
+
+    def _count_examples(self, taken: int, whole: int) -> None:
+        self._whole_examples = whole
+        _native.call("step_count_examples", self._handle.pointer, taken, whole)
+
+    def _pass_size(self) -> float:
+        """Unlike the total of its progress, it changes only as the pass grows."""
+        size = ctypes.c_double()
+        _native.call("step_pass_size", self._handle.pointer, ctypes.byref(size))
+        return size.value
 
     def _upcoming(self, limit: int) -> NDArray[np.int64]:
         return self._ranges("step_upcoming", limit)

@@ -288,6 +288,12 @@ class Worker:
         _native.call("worker_came_late", self._handle.pointer, ctypes.byref(answer))
         return answer.value
 
+    def _finished_examples(self) -> int:
+        """Of the pass over files that its latest loop has seen end. 0 if that is not known."""
+        examples = ctypes.c_uint64()
+        _native.call("worker_finished_examples", self._handle.pointer, ctypes.byref(examples))
+        return examples.value
+
     def stop_job(self, timeout: float | None = None) -> None:
         """Ends the loops of all workers that are connected now, this one included."""
         _held.end(self)

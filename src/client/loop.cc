@@ -69,6 +69,7 @@ bool TryToBegin(Worker::State& worker, Session& session, const Pass* pass, Step:
     if (const std::string notice = share.TakeNotice(); !notice.empty()) worker.driver.Log(notice);
     if (!share.error().empty()) throw InvalidArgument(share.error());
     if (share.Done()) {
+      worker.finished_examples = share.FinalExamples();
       const bool again = std::exchange(worker.finished_pass, pass->name) == pass->name;
       const std::optional<pb::Outcome>& earlier = share.finished_earlier();
       if (earlier && (again || !earlier->pass_verified()))
@@ -82,6 +83,7 @@ bool TryToBegin(Worker::State& worker, Session& session, const Pass* pass, Step:
   if (!begun) return false;
   worker.latest = step.step = *begun;
   worker.open = true;
+  if (pass != nullptr) worker.finished_examples = 0;
   step.turn = ++worker.turn;
   step.in_pass = pass != nullptr;
   if (step.in_pass && pass->shuffle) step.shuffle.emplace(pass->items, *pass->shuffle);
@@ -189,11 +191,18 @@ bool Worker::came_late() const {
       [](Session& session) { return session.membership().pass().came_late(); });
 }
 
+uint64_t Worker::finished_examples() const {
+  return state_->driver.With([&](Session&) { return state_->finished_examples; });
+}
+
 PassProgress Step::pass_progress() const {
   if (!state_->in_pass) throw InvalidArgument("only a step of a pass knows its progress");
-  return state_->With([](const Membership& membership) {
-    return PassProgress{membership.pass().trained_batches(), membership.pass().all_batches(),
-                        membership.company().sharers()};
+  return state_->With([&](const Membership& membership) {
+    const PassShare& share = membership.pass();
+    const double trained = share.TrainedBatches(state_->examples.of_batch);
+    const bool counts = state_->examples.of_batch > 0;
+    return PassProgress{trained, counts ? trained + share.batches_left() : share.all_batches(),
+                        membership.company().sharers(), share.all_batches()};
   });
 }
 

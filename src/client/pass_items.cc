@@ -76,6 +76,10 @@ void Step::put_back(uint64_t count) {
   state_->taken = taken - count;
 }
 
+void Step::count_examples(uint64_t taken, uint64_t of_batch) {
+  state_->examples = {.taken = taken, .of_batch = of_batch};
+}
+
 void Step::extend(uint64_t count, Timeout timeout) {
   State& step = *state_;
   Worker::State& worker = *step.worker;

@@ -75,6 +75,18 @@ void CheckTablesStand(const Session& session, const OpenStep& step,
   }
 }
 
+void AwaitFate(Worker::State& worker, const StepFate& fate, Timeout timeout) {
+  worker.AwaitCommit(fmt::format("for the step at clock {} to be saved", fate.step.clock),
+                     DeadlineAfter(timeout),
+                     [&] { return fate.state != StepFate::State::kPending; });
+}
+
+std::optional<LossScale> LossScaleIn(const pb::LedgerView& view) {
+  if (!view.has_loss_scale()) return std::nullopt;
+  const pb::LossScale& fleet = view.loss_scale();
+  return LossScale{fleet.scale(), fleet.good_steps(), fleet.overflowed(), fleet.clock()};
+}
+
 }  // namespace
 
 Step::State::~State() {
@@ -142,6 +154,21 @@ void Step::mark_retry() {
   state_->With([](Membership& membership) { membership.MarkRetry(); });
 }
 
+void Step::set_loss_scale(const LossScale& own) {
+  if (!(own.scale >= 0)) {
+    throw InvalidArgument(fmt::format("a loss scale must be 0 or more, not {}", own.scale));
+  }
+  pb::LossScale& scale = state_->loss_scale.emplace();
+  scale.set_scale(own.scale);
+  scale.set_good_steps(own.good_steps);
+  scale.set_overflowed(own.overflowed);
+}
+
+std::optional<LossScale> Step::fleet_loss_scale() const {
+  if (state_->step.bound != kLockstep) return std::nullopt;
+  return state_->worker->driver.With([](Session& session) { return LossScaleIn(session.view()); });
+}
+
 void Step::end_loop() {
   state_->worker->driver.With([&](Session& session) {
     if (state_->worker->turn == state_->turn) session.membership().EndLoop();
@@ -164,7 +191,9 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
                         .read_progress = step.read_progress,
                         .loss = options.loss,
                         .catch_up = step.options.catch_up,
-                        .items_used = step.taken.value_or(CountItems(step.offer))};
+                        .items_used = step.taken.value_or(CountItems(step.offer)),
+                        .in_items = step.examples,
+                        .loss_scale = step.loss_scale};
   try {
     ApplyTunings(worker.driver, step.step.clock, options, rows, contents);
     Split(rows, worker.driver, worker.towers, contents);
@@ -204,12 +233,20 @@ Ticket::Status Ticket::state() const {
   return status;
 }
 
+std::optional<LossScale> Ticket::fleet_loss_scale(Timeout timeout) const {
+  const StepFate& fate = *state_->pushed->fate;
+  AwaitFate(*state_->worker, fate, timeout);
+  return state_->worker->driver.With([&](Session& session) {
+    const bool is_its_own = fate.state == StepFate::State::kSaved &&
+                            session.view().loss_scale().clock() == fate.step.clock;
+    return is_its_own ? LossScaleIn(session.view()) : std::nullopt;
+  });
+}
+
 void Ticket::settle(Timeout timeout) const {
   Worker::State& worker = *state_->worker;
   const StepFate& fate = *state_->pushed->fate;
-  worker.AwaitCommit(fmt::format("for the step at clock {} to be saved", fate.step.clock),
-                     DeadlineAfter(timeout),
-                     [&] { return fate.state != StepFate::State::kPending; });
+  AwaitFate(worker, fate, timeout);
   worker.driver.With([&](Session& session) {
     if (fate.state == StepFate::State::kSaved) return;
     if (fate.state == StepFate::State::kUnknown) {

@@ -67,6 +67,7 @@ struct Worker::State {
   std::deque<std::shared_ptr<Pushed>> pending;
   std::vector<std::shared_ptr<Pushed>> dropped;
   std::string finished_pass;  // The last whose end it has seen.
+  uint64_t finished_examples = 0;
   int pauses = 0;
   bool closing = false;
   bool told_replaced = false;
@@ -107,6 +108,8 @@ struct Step::State {
   std::optional<Shuffle> shuffle;
   std::optional<uint64_t> taken;  // None if take() was never called: then the whole offer counts.
   std::optional<double> read_progress;
+  PassShare::Examples examples;
+  std::optional<pb::LossScale> loss_scale;
 };
 
 }  // namespace paceline

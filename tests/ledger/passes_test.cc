@@ -33,6 +33,27 @@ TEST_F(Passes, ADeadWorkersShareReturnsFromItsLastSavedItem) {
   EXPECT_EQ(Worker("b").share(0).begin(), 3);
 }
 
+TEST_F(Passes, ExamplesAreCountedFromAnEstimateOfWhatWasSavedWithout) {
+  Begin(3, {"a"});
+  JoinPass("a", 100);
+  const auto use = [&](uint64_t items) -> pb::PassUse& {
+    pb::PassUse& made = *Step("a").mutable_pass();
+    made.set_used(items);
+    made.set_batch(4);
+    return made;
+  };
+  use(6);
+  Commit();
+  EXPECT_FALSE(pass().has_examples());
+  for (const uint64_t expected : {3 + 5, 3 + 5 + 5}) {
+    pb::PassUse& counted = use(1);
+    counted.set_examples(5);
+    counted.set_batch_examples(2);
+    Commit();
+    EXPECT_EQ(pass().examples(), expected);
+  }
+}
+
 TEST_F(Passes, ChunksShrinkAsTheQueueEmpties) {
   Begin(3, {"a", "b"});
   JoinPass("a", 44);

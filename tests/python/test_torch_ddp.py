@@ -66,6 +66,7 @@ class Plan:
         self.unscales, self.halves, self.pauses = sometimes(), sometimes(), sometimes(0.5)
         self.restart_at = draw.randrange(1, TOTAL)
         self.moves_overnight = sometimes(0.5)
+        self.overflowing = draw.sample(range(self.ranks), draw.choice([1, 1, self.ranks]))
 
 
 class Model(nn.Module):
@@ -141,7 +142,8 @@ class Script:
             optimizer.zero_grad()
         ids, targets = batch_of(plan, day, self.rank, index)
         loss = mse_loss(self.call(ids), targets) / plan.accumulate
-        self.backward(self.scaler.scale(loss * (torch.inf if step == plan.overflow_at else 1)))
+        overflows = step == plan.overflow_at and self.rank in plan.overflowing
+        self.backward(self.scaler.scale(loss * (torch.inf if overflows else 1)))
         if part + 1 < plan.accumulate:
             return
         if plan.halves:

@@ -1,4 +1,4 @@
-"""Under a GradScaler, an overflow skips the step, as under DDP."""
+"""Under a GradScaler, one worker's overflow skips the step for all, as under DDP."""
 
 import pytest
 import torch
@@ -11,7 +11,7 @@ import paceline.torch as pt
 
 STEPS = 7
 IDS = torch.randint(6, (STEPS, 2, 5), generator=torch.Generator().manual_seed(0))
-OVERFLOWS = {0, 2, 3, STEPS - 1}  # On every rank. For one rank alone, see the known issues.
+OVERFLOWS = {0: {1}, 2: {0}, 3: {0, 1}, STEPS - 1: {1}}  # The ranks, by step.
 
 
 def new_parts():
@@ -25,7 +25,7 @@ def train(model, optimizers, ranks, before_step):
     scaler, scales = torch.amp.GradScaler("cpu", growth_interval=2), []
     for step in loop(optimizers[0], range(STEPS)):
         model.zero_grad()
-        factor = torch.inf if step in OVERFLOWS else 1
+        factor = torch.inf if OVERFLOWS.get(step, set()) & set(ranks) else 1
         scaler.scale(factor * model(IDS[step, ranks]).square().mean()).backward()
         before_step(scaler, optimizers, list(model.parameters()))
         for optimizer in optimizers:

@@ -41,7 +41,7 @@ class FileFeed(Feed):
         self, options: FilePass, worker: Member, per_step: int, timeout: float | None
     ) -> None:
         self._options, self._worker, self._timeout = options, worker, timeout
-        self._per_step = per_step
+        self._per_step, self.step_examples = per_step, per_step * options.batch
         self._listing = Listing(options)
         self._cutter = Cutter(self._listing, options)
         self._digests = Digests(self._listing)

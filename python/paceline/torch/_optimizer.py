@@ -10,7 +10,7 @@ from collections.abc import (
     MutableMapping,
     Sequence,
 )
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -40,7 +40,7 @@ from paceline.torch._leftover import Leftover
 from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
 from paceline.torch._row_gradients import Part
-from paceline.torch._scaler import unscaled_after_error
+from paceline.torch._scaler import FleetOverflowed, Scaler, unscaled_after_error
 from paceline.torch._schedules import Schedules
 from paceline.torch._skipped import Skipped
 from paceline.torch._start import Start, rank_of, require_same_model
@@ -113,7 +113,7 @@ class Optimizer(torch.optim.Optimizer):
         if clip_value is not None and not _convert.real("clip_value", clip_value) > 0:
             raise InvalidArgument(f"clip_value must be positive or None, not {clip_value}")
         self.clip_norm, self._clip_watch = clip_norm, ClipWatch()
-        self._inner = inner
+        self._inner, self._scaler = inner, Scaler()
         self._groups = Groups(inner, age_aware, clip_value or 0.0, summed_accumulator)
         self._observer = paceline.observe(worker.job)
         # A worker that has yet to step holds the clock at 0, while the others may train.
@@ -249,7 +249,7 @@ class Optimizer(torch.optim.Optimizer):
     def step(self, closure: Callable[[], Any] | None = None, *, cursor: bytes | None = None) -> Any:
         """Pushes the gradients and ends the step."""
         self._require_usable()
-        with unscaled_after_error(self), self._looper.stepping():
+        with unscaled_after_error(self), self._looper.stepping(), suppress(FleetOverflowed):
             if getattr(self, "found_inf", False):  # PyTorch would call neither step() nor hooks.
                 return self._step(cursor, closure)
             if (scale := getattr(self, "grad_scale", None)) is not None:
@@ -350,6 +350,7 @@ class Optimizer(torch.optim.Optimizer):
         self._edits.before_step()
         self._skipped.accept()
         self._gradients.clear_pushed()
+        self._scaler.begin_step(step, self._leftover.has_values)
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
         self._schedules.begin_step(step, rolled_back_at, timeout)
         self.clock = step.clock
@@ -409,6 +410,7 @@ class Optimizer(torch.optim.Optimizer):
         exact = self._edits.before_push(step)
         is_scaled = hasattr(self, "found_inf")
         overflowed = bool(getattr(self, "found_inf", False))
+        skips_together = self._scaler.before_push(step, self)
         examples = tally.examples or self._looper.examples or 1
         factor = examples if self._reduction == "mean" else 1
         skipped = overflowed or (tally.counted and not tally.examples)
@@ -417,7 +419,7 @@ class Optimizer(torch.optim.Optimizer):
         if parts:
             parts += self._expiry.keep_alive()
             means = changed | self._schedules.records(self._looper.batches)
-        else:
+        elif not (overflowed and skips_together):
             examples = 1  # The least weight, for the buffers that forward() has changed anyway.
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
         if not (parts or changed or exact):
@@ -441,6 +443,7 @@ class Optimizer(torch.optim.Optimizer):
         self._gradients.note_push()
         self._mirror.note_push(ticket)
         tally.clear()
+        self._scaler.after_push(ticket, self, self.worker.live_workers <= 1, self._mirror.timeout)
 
     def _follow_groups(self) -> None:
         if list(map(id, self.param_groups)) != list(map(id, self._listed)):

@@ -100,6 +100,7 @@ class Schedules:
         self._mark, self._in_pass = NO_PASS, False
         self._earlier: set[Mark] = set()
         self._progress: PassProgress | None = None
+        self._pass_size, self._step_examples = 0.0, 0
         self._own_rates: OwnRates | None = None
         # The step in hand only shows how a scheduler moves. Its batches are handed out again.
         self.is_trial = self._allows_trial = False
@@ -226,13 +227,13 @@ class Schedules:
                 and each.pace
                 and each.span
             ):
-                steps = math.ceil(each.steps_in(self._progress.total, self._workers))
+                steps = math.ceil(each.steps_in(self._length_of(self._progress), self._workers))
                 each.advance_to(each.position_after(steps))
         for each in self.followed:
             each.end_loop()
         placed = [each for each in self.followed if each.at_begin is not None]
         if self._is_nameless and not (finished and self._in_pass):
-            total = self._progress.total if self._progress else 0
+            total = self._pass_size if self._progress else 0
             self._endings.expect([each.key for each in placed], total, self._since)
         while placed:
             version = observer.read({}, timeout=timeout).version
@@ -247,6 +248,11 @@ class Schedules:
                 assign_if(self._worker, news, condition, timeout).conflict != Conflict.WRITTEN
             ):
                 return
+
+    def _length_of(self, progress: PassProgress) -> float:
+        """Of a pass that has ended. Only then is that of text files known."""
+        examples = self._worker._finished_examples() if self._step_examples else 0
+        return examples / self._step_examples if examples else progress.total
 
     def _follow(self, scheduler: Any, phase: int) -> Followed:
         keys = (f"{type(scheduler).__name__}.{number}" for number in itertools.count())
@@ -324,6 +330,9 @@ class Schedules:
                 records.declare(self._worker, each.key)  # The checkpoint may lack it.
                 each.begin_loop()
         progress = self._progress = step.pass_progress() if self._in_pass else None
+        if progress and self._is_nameless:
+            self._pass_size = step._pass_size()
+        self._step_examples = step._whole_examples
         kept = {
             each: self._read(step, each)
             for each in self.followed
@@ -377,7 +386,7 @@ class Schedules:
     def _enter_pass(self, each: Followed, record: Record | None, progress: PassProgress) -> None:
         is_under_way = record is not None and record.mark == self._mark and not record.finished
         if record and is_under_way:
-            self._refuse_if_ended(each, record, progress.total)
+            self._refuse_if_ended(each, record, self._pass_size)
             own = each.position
             self._workers = self._told_workers or max(self._workers, record.workers)
             each.go_on_from(record, self._workers == 1)

@@ -35,6 +35,11 @@ void Lend(const std::vector<pl::Range>& items, paceline_step& step, const paceli
   *count = step.ranges.size();
 }
 
+bool Give(const std::optional<pl::LossScale>& found, paceline_loss_scale* out) {
+  if (found) *out = {found->scale, found->good_steps, found->overflowed, found->clock};
+  return found.has_value();
+}
+
 }  // namespace
 
 paceline_result paceline_step_info(const paceline_step* step, int64_t* clock, int64_t* bound) {
@@ -82,6 +87,11 @@ paceline_result paceline_step_put_back(paceline_step* step, uint64_t items) {
   return Guard([&] { step->object.put_back(items); });
 }
 
+paceline_result paceline_step_count_examples(paceline_step* step, uint64_t taken,
+                                             uint64_t of_batch) {
+  return Guard([&] { step->object.count_examples(taken, of_batch); });
+}
+
 paceline_result paceline_step_upcoming(paceline_step* step, uint64_t items,
                                        const paceline_range** ranges, size_t* count) {
   return Guard([&] { Lend(step->object.upcoming(items), *step, ranges, count); });
@@ -104,12 +114,27 @@ paceline_result paceline_step_pass_progress(const paceline_step* step, double* t
   });
 }
 
+paceline_result paceline_step_pass_size(const paceline_step* step, double* size) {
+  return Guard([&] { *size = step->object.pass_progress().size; });
+}
+
 paceline_result paceline_step_extend(paceline_step* step, uint64_t items, double timeout) {
   return Guard([&] { step->object.extend(items, Seconds(timeout)); });
 }
 
 paceline_result paceline_step_mark_retry(paceline_step* step) {
   return Guard([&] { step->object.mark_retry(); });
+}
+
+paceline_result paceline_step_set_loss_scale(paceline_step* step, const paceline_loss_scale* own) {
+  return Guard([&] {
+    step->object.set_loss_scale({own->scale, own->good_steps, own->overflowed});
+  });
+}
+
+paceline_result paceline_step_fleet_loss_scale(const paceline_step* step, bool* found,
+                                               paceline_loss_scale* fleet) {
+  return Guard([&] { *found = Give(step->object.fleet_loss_scale(), fleet); });
 }
 
 paceline_result paceline_step_end_loop(paceline_step* step) {
@@ -147,6 +172,11 @@ paceline_result paceline_ticket_state(const paceline_ticket* ticket, bool peek, 
 
 paceline_result paceline_ticket_settle(const paceline_ticket* ticket, double timeout) {
   return Guard([&] { ticket->object.settle(Seconds(timeout)); });
+}
+
+paceline_result paceline_ticket_fleet_loss_scale(const paceline_ticket* ticket, double timeout,
+                                                 bool* found, paceline_loss_scale* fleet) {
+  return Guard([&] { *found = Give(ticket->object.fleet_loss_scale(Seconds(timeout)), fleet); });
 }
 
 paceline_result paceline_ticket_wait(const paceline_ticket* ticket, double timeout) {

@@ -134,6 +134,11 @@ paceline_result paceline_worker_came_late(const paceline_worker* worker, bool* c
   return Guard([&] { *came_late = worker->object.came_late(); });
 }
 
+paceline_result paceline_worker_finished_examples(const paceline_worker* worker,
+                                                  uint64_t* examples) {
+  return Guard([&] { *examples = worker->object.finished_examples(); });
+}
+
 paceline_result paceline_worker_stop_job(paceline_worker* worker, double timeout) {
   return Guard([&] { worker->object.stop_job(Seconds(timeout)); });
 }

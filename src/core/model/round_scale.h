@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "core/model/table_spec.h"
 
@@ -28,7 +29,8 @@ struct RoundScale {
   double clip = 1;  // The factor on every gradient that keeps the fleet's norm within its limit.
   // A table's share is at most its `clocks`, and a row's one clock. Not in rounds of release 0.3.0.
   bool caps_shares = false;
-  bool sketches_counts = false;  // As up to release 0.3.0, once very many keys await admission.
+  bool sketches_counts = false;    // As up to release 0.3.0, once very many keys await admission.
+  std::set<TableId> skipped = {};  // Their part of the delta is left out, after an overflow.
 };
 
 }  // namespace paceline

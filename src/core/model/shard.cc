@@ -136,6 +136,7 @@ Chores Shard::Apply(const Payload& delta, const RoundScale& scale) {
   for (const Section& section : sections) EntryFor(section, SectionUse::kGradient);
   absl::InlinedVector<Job, 4> jobs;
   for (const Section& section : sections) {
+    if (scale.skipped.contains(section.table)) continue;
     if (jobs.empty() || jobs.back().entry->table->id() != section.table) {
       Entry& entry = tables_.at(section.table);
       jobs.push_back({&entry, ShareOf(entry, scale), {&section, 0}});

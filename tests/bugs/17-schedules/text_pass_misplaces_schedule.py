@@ -3,8 +3,6 @@ batch / workers steps. With no fault, the schedule silently follows bytes at one
 and ends far from its end.
 """
 
-# Open: expected to fail.
-
 import os
 from pathlib import Path
 

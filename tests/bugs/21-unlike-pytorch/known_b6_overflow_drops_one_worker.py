@@ -2,8 +2,6 @@
 for all.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

@@ -276,6 +276,9 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   if (contents.read_progress) step.set_read_progress(*contents.read_progress);
   if (contents.lr_scale != 1) step.set_lr_scale(contents.lr_scale);
   step.set_clip_norm(contents.clip_norm);
+  if (contents.loss_scale && step.bound() == kLockstep) {
+    *step.mutable_loss_scale() = *std::move(contents.loss_scale);
+  }
   for (pb::Tuning& tuning : contents.tunings) *step.add_tunings() = std::move(tuning);
   if (contents.tables) step.set_tables(*std::move(contents.tables));
   if (step.bound() != kLockstep && fleet > 1) step.set_fleet(fleet);
@@ -285,6 +288,7 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   wave_.OnPush(totals_.steps(), bounded);
   // In waves, a round may come a step later than the worker would like.
   pass_.FillStep(step, contents.items_used, unsaved_.size() + (wave_.follows() ? 1 : 0), lags);
+  pass_.CountExamples(step, contents.in_items);
   previews_.OnPush(step, std::move(contents.hints), wave_.previews() && wave_.IsInWave());
   unsaved_.push_back({std::move(step), fate});
   early_.OnPush(contents.slices, host_.Now());
@@ -392,6 +396,7 @@ PassShare::Unsaved Membership::UnsavedInPass() const {
   PassShare::Unsaved total{.steps = unsaved_.size()};
   for (const Unsaved& unsaved : unsaved_) {
     total.items_used += unsaved.step.pass().used();
+    total.examples += unsaved.step.pass().examples();
     total.releases = total.releases || unsaved.step.pass().release();
   }
   return total;

@@ -43,6 +43,8 @@ struct StepContents {
   uint64_t items_used = 0;            // From the front of the offer.
   std::vector<Payload> hints;         // The urgent part of each slice, if Membership::WantsHints.
   double clip_norm = 0;
+  PassShare::Examples in_items = {};
+  std::optional<pb::LossScale> loss_scale = {};
 };
 
 // What became of a push. The state machine updates it in place.

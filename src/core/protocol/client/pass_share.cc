@@ -77,6 +77,7 @@ bool PassShare::Pursue(bool may_ask) {
     } else if (asked) {
       error_ = outcome->error();
       finished_at_ = outcome->pass_finished() ? outcome->version() : 0;
+      finished_examples_ = outcome->pass_examples();
       new_parts_ += outcome->new_parts();
       if (outcome->pass_finished() && !admitted_ && !resumed_) finished_earlier_ = outcome;
       came_late_ = finished_earlier_.has_value();
@@ -135,8 +136,23 @@ void PassShare::Offer(uint64_t items, const Unsaved& unsaved) {
   offer_ = PeekItems(share, unsaved.items_used, items);
   held_ = PeekItems(share, unsaved.items_used, UINT64_MAX);
   parts_ = job_.ledger.parts();
-  trained_ = job_.ledger.pass_saved() + unsaved.items_used;
+  saved_ = job_.ledger.pass_saved();
+  saved_examples_.reset();
+  if (job_.ledger.has_pass_examples()) saved_examples_ = job_.ledger.pass_examples();
+  unsaved_ = unsaved;
   items_ = job_.ledger.pass_saved() + job_.ledger.pass_unsaved();
+}
+
+double PassShare::TrainedBatches(uint64_t batch_examples) const {
+  if (batch_examples == 0) return InBatches(saved_ + unsaved_.items_used);
+  const auto counted = static_cast<double>(saved_examples_.value_or(0) + unsaved_.examples);
+  return (saved_examples_ ? 0 : InBatches(saved_)) + counted / static_cast<double>(batch_examples);
+}
+
+uint64_t PassShare::FinalExamples() const {
+  if (ListingIsOutdated()) return 0;
+  return finished_at_ > job_.ledger.rolled_back_at() ? finished_examples_
+                                                     : job_.ledger.pass_examples();
 }
 
 bool PassShare::AwaitsExtension() {
@@ -194,6 +210,12 @@ void PassShare::FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_ste
   const bool declines = listing_ != nullptr && items_used == 0 && !offer_.empty();
   use.set_release(((lagging || hoards) && items_used > 0 && unclaimed == 0) ||
                   (declines && unclaimed == 0));
+}
+
+void PassShare::CountExamples(pb::Step& step, Examples examples) const {
+  if (!Joined()) return;
+  step.mutable_pass()->set_examples(examples.taken);
+  step.mutable_pass()->set_batch_examples(examples.of_batch);
 }
 
 }  // namespace paceline

@@ -17,7 +17,13 @@ class PassShare {
   struct Unsaved {
     size_t steps = 0;
     uint64_t items_used = 0;
+    uint64_t examples = 0;
     bool releases = false;
+  };
+  // Of a step whose items are not examples. Otherwise both are 0.
+  struct Examples {
+    uint64_t taken = 0;
+    uint64_t of_batch = 0;
   };
 
   // `member` is the worker's latest incarnation.
@@ -64,8 +70,12 @@ class PassShare {
   bool TryExtendOffer(uint64_t items, const Unsaved& unsaved, bool may_ask);
   uint64_t OfferedItems() const;
   // In batches, as of the offer: what the fleet has trained, with this worker's unsaved steps.
-  double trained_batches() const { return InBatches(trained_); }
+  double TrainedBatches(uint64_t batch_examples) const;
+  // These two are estimates if items are not examples.
+  double batches_left() const { return InBatches(items_ - saved_ - unsaved_.items_used); }
   double all_batches() const { return InBatches(items_); }
+  // Once it is done: all that its steps have counted.
+  uint64_t FinalExamples() const;
   // Of the open step's items.
   void SetAside(pb::SetAside aside) { set_aside_.push_back(std::move(aside)); }
   // That of a step on the offer; none outside a pass.
@@ -74,6 +84,7 @@ class PassShare {
   double PartOfBatch(uint64_t items_used) const;
   // Writes into the step what it used, wants and gives back.
   void FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_steps, bool lagging) const;
+  void CountExamples(pb::Step& step, Examples examples) const;
 
  private:
   double InBatches(uint64_t items) const {
@@ -92,7 +103,9 @@ class PassShare {
   pb::Command::JoinPass join_;
   uint64_t batch_ = 0;
   uint64_t ahead_ = 0;
-  uint64_t trained_ = 0;
+  uint64_t saved_ = 0;  // These four are as of the offer.
+  std::optional<uint64_t> saved_examples_;
+  Unsaved unsaved_;
   uint64_t items_ = 0;
   uint64_t command_ = 0;    // Set while the ledger is being asked.
   uint64_t extension_ = 0;  // Likewise, for more items.
@@ -100,6 +113,7 @@ class PassShare {
   std::string notice_;
   bool admitted_ = false;    // In this incarnation or an earlier one.
   Version finished_at_ = 0;  // Set if it was when this incarnation asked.
+  uint64_t finished_examples_ = 0;
   std::shared_ptr<const pb::Listing> listing_;
   Version listed_after_ = 0;  // The latest rollback when it was chosen.
   bool listing_wanted_ = false;

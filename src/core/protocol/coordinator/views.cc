@@ -37,6 +37,7 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
     }
   }
   if (!beat.has_worker()) return;
+  if (state.has_loss_scale()) *view.mutable_loss_scale() = state.loss_scale();
   const pb::WorkerRecord* worker = ledger.FindWorker(beat.worker().name());
   if (worker == nullptr)
     return view.set_forgotten_since(ledger.ForgottenSince(beat.worker().name()));
@@ -50,6 +51,7 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   view.set_pass_unclaimed(pass == nullptr ? 1 : CountItems(pass->unclaimed()));
   if (pass == nullptr) return;
   view.set_pass_saved(pass->saved());
+  if (pass->has_examples()) view.set_pass_examples(pass->examples());
   *view.mutable_parts() = PartsOf(*pass, worker->share());
 }
 

@@ -68,6 +68,7 @@ double ClipRound(pb::Clipping& past, const pb::Manifest& manifest, const pb::Squ
   if (squared_norm == 0 || scale.share == 0) return 1;
   const double norm = NormOfClock(past, squared_norm, scale.share);
   const double factor = ClipFactor(past, manifest, norm);
+  if (!scale.skipped.empty()) return factor;
   Remember(past, squared_norm, scale.share);
   FollowNorm(past, norm * factor, scale.share);
   return factor;

@@ -11,6 +11,7 @@
 #include "core/protocol/ledger/clipping.h"
 #include "core/protocol/ledger/fault.h"
 #include "core/protocol/ledger/lineage.h"
+#include "core/protocol/ledger/loss_scaling.h"
 #include "core/protocol/ledger/pass_queue.h"
 #include "core/protocol/ledger/pins.h"
 #include "core/protocol/ledger/settings.h"
@@ -109,8 +110,12 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   RoundEffect effect;
   if (!manifest.steps().empty()) {
     ApplySteps(manifest);
-    CountTraining(manifest);
+    NoteScales(state_, manifest);
+    std::set<TableId> skipped = SkippedTables(state_, manifest);
+    CountTraining(manifest, !skipped.empty());
     effect.scale = WeighRound(*this, manifest);
+    for (const TableId id : skipped) effect.scale->tables.erase(id);
+    effect.scale->skipped = std::move(skipped);
     state_.set_progress(state_.progress() + effect.scale->share);
     if (Clips(manifest)) {
       *state_.mutable_squares() = squares;
@@ -140,6 +145,7 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
     Insist(step.clock() == worker.next_clock(), "a step is at its worker's next clock");
     worker.set_next_clock(step.next_clock());
     worker.set_has_pushed(true);
+    if (step.has_loss_scale()) worker.set_scales_loss(true);
     MarkActive(worker, state_);
     // An empty step leaves the worker's part in a clock's weight as it was.
     const uint64_t weight = WeightOf(step, state_.shards());
@@ -152,12 +158,13 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
   }
 }
 
-void Ledger::CountTraining(const pb::Manifest& manifest) {
+void Ledger::CountTraining(const pb::Manifest& manifest, bool skips_scaled) {
   if (UnderFirstRules()) {
     return state_.set_highest_trained_clock(state_.highest_clock());
   }
   std::set<Clock> trained;
   for (const pb::Step& step : manifest.steps()) {
+    if (skips_scaled && step.has_loss_scale()) continue;
     if (WeightOf(step, state_.shards()) > 0) trained.insert(step.clock());
   }
   if (state_.rules() < kRulesWithExactAges) return CountTrainingAsBefore(trained);
@@ -221,6 +228,7 @@ void Ledger::Depart(const pb::Departure& departure) {
   if (!UnderFirstRules()) worker.set_gone_version(version());
   MarkSlow(*worker.mutable_share(), departure.slow_items(), departure.lost_retries());
   LeavePass(worker);
+  if (HasGone(worker)) ForgetScaler(state_, worker);
   if (!HasGone(worker)) {
     parked_.insert(std::ranges::lower_bound(parked_, id, {}, &Member::id), member);
   } else if (!departure.death().empty()) {
@@ -254,6 +262,7 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
     if (worker.state() == pb::WorkerRecord::DEAD && !worker.rolled_back()) {
       Note("rejoin", join.name() + " rejoined");
     }
+    if (worker.session() != join.session()) ForgetScaler(state_, worker);
     worker.clear_rolled_back();
     worker.clear_pass_sequence();
     worker.set_previous_member(worker.member());
@@ -348,6 +357,9 @@ std::string Ledger::StepError(const pb::Step& step) const {
     return "its scale is not a finite, positive number";
   }
   if (!IsClipNorm(step.clip_norm())) return "its clip_norm is out of range";
+  if (step.has_loss_scale() && (step.bound() != kLockstep || !(step.loss_scale().scale() >= 0))) {
+    return "its loss scale is negative, or outside lockstep";
+  }
   return TuningsError(step);
 }
 

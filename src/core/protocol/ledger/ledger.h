@@ -129,7 +129,7 @@ class Ledger {
  private:
   bool UnderFirstRules() const { return state_.rules() == kFirstRules; }
   void ApplySteps(const pb::Manifest& manifest);
-  void CountTraining(const pb::Manifest& manifest);
+  void CountTraining(const pb::Manifest& manifest, bool skips_scaled);
   void CountTrainingAsBefore(const std::set<Clock>& trained);
   void ApplyJoins(const pb::Manifest& manifest);
   int AddWorker(pb::WorkerRecord worker);

@@ -45,6 +45,16 @@ bool DeclinesShare(const pb::PassUse& use) {
   return use.release() && use.used() == 0 && use.batch() > 0;
 }
 
+// Release 0.4.0 counted none, so what it saved is estimated, as its schedules did.
+void CountExamples(pb::PassRecord& pass, const pb::PassUse& use) {
+  if (use.batch_examples() == 0 || use.batch() == 0) return;
+  if (!pass.has_examples()) {
+    pass.set_examples(pass.saved() / use.batch() * use.batch_examples() +
+                      pass.saved() % use.batch() * use.batch_examples() / use.batch());
+  }
+  pass.set_examples(pass.examples() + use.examples());
+}
+
 pb::PassRecord NewPass(const pb::Command::JoinPass& join) {
   pb::PassRecord pass;
   pass.set_name(join.name());
@@ -91,6 +101,7 @@ std::optional<pb::Outcome> Ledger::TurnAway(const pb::Command::JoinPass& join) c
   } else if (pass != nullptr && IsFinished(*pass)) {
     outcome.set_pass_finished(true);
     outcome.set_pass_finished_unix_millis(pass->finished_unix_millis());
+    outcome.set_pass_examples(pass->examples());
     outcome.set_pass_verified(Grows(*pass) ||
                               (!join.fingerprint().empty() && !pass->fingerprint().empty()));
   } else {
@@ -195,6 +206,7 @@ void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
     Note("pass", fmt::format("{} set aside {} of pass '{}': {}", worker.name(),
                              FileNameOf(part->name()), pass->name(), aside.cause()));
   }
+  CountExamples(*pass, use);
   SaveItems(*pass, *worker.mutable_share(), use.used());
   if (!was_finished) NoteIfFinished(*pass);
   if (DeclinesShare(use)) {

@@ -158,7 +158,9 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
     worker.clear_share();
     worker.clear_cursor();
     worker.clear_trained_below();
+    worker.clear_scales_loss();
   }
+  state_.clear_loss_scale();
   IndexWorkers();
   for (int number = 0; number < state_.tables_size(); ++number) {
     if (!IsDropped(state_.tables(number))) Drop(number);

@@ -34,18 +34,6 @@ Likeness LikenessOf(const pb::Step& step) {
   return likeness;
 }
 
-template <typename Visit>
-void ForEachPushedTable(const pb::LedgerState& state, const pb::Step& step, const Visit& visit) {
-  const auto count = static_cast<uint32_t>(state.tables_size());
-  const auto visit_known = [&](uint32_t number) {
-    if (number >= count) return;
-    const pb::TableRecord& table = state.tables(static_cast<int>(number));
-    if (!IsDropped(table)) visit(number, table);
-  };
-  if (step.has_tables()) return ForEachTable(step.tables(), visit_known);
-  for (uint32_t number = 0; number < count; ++number) visit_known(number);
-}
-
 // By table number. The first tuning that names a table counts.
 std::vector<const pb::Tuning*> TuningsOf(const pb::Step& step, size_t tables) {
   const pb::Tuning* of_the_rest = &pb::Tuning::default_instance();

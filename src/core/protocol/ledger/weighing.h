@@ -2,12 +2,26 @@
 #pragma once
 
 #include "core/model/round_scale.h"
+#include "core/model/table_set.h"
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/tables.h"
 
 namespace paceline {
 
 // Its examples. A push that gives none counts as one, and an empty push as none.
 uint64_t WeightOf(const pb::Step& step, uint32_t shards);
+
+template <typename Visit>
+void ForEachPushedTable(const pb::LedgerState& state, const pb::Step& step, const Visit& visit) {
+  const auto count = static_cast<uint32_t>(state.tables_size());
+  const auto visit_known = [&](uint32_t number) {
+    if (number >= count) return;
+    const pb::TableRecord& table = state.tables(static_cast<int>(number));
+    if (!IsDropped(table)) visit(number, table);
+  };
+  if (step.has_tables()) return ForEachTable(step.tables(), visit_known);
+  for (uint32_t number = 0; number < count; ++number) visit_known(number);
+}
 
 // Call for a worker's join and for each of its steps. One that idles counts in no clock's weight.
 void MarkActive(pb::WorkerRecord& worker, const pb::LedgerState& state);

@@ -1,0 +1,50 @@
+#include "core/protocol/ledger/loss_scaling.h"
+
+#include <algorithm>
+
+#include "core/model/optimizer.h"
+#include "core/protocol/ledger/weighing.h"
+
+namespace paceline {
+
+std::set<TableId> SkippedTables(const pb::LedgerState& state, const pb::Manifest& manifest) {
+  const auto overflowed = [](const pb::Step& step) { return step.loss_scale().overflowed(); };
+  if (std::ranges::none_of(manifest.steps(), overflowed)) return {};
+  std::set<TableId> scaled;
+  std::set<TableId> plain;
+  for (const pb::Step& step : manifest.steps()) {
+    if (WeightOf(step, state.shards()) == 0) continue;
+    ForEachPushedTable(state, step, [&](uint32_t, const pb::TableRecord& table) {
+      if (!Learns(table.spec().optimizer())) return;
+      (step.has_loss_scale() ? scaled : plain).insert(TableIdOf(table.spec().name()));
+    });
+  }
+  if (std::ranges::any_of(plain, [&](TableId id) { return scaled.contains(id); })) return {};
+  return scaled;
+}
+
+// The least scale counts, and only its own overflow lowers it. Otherwise each newcomer's search for
+// its level would take the others down with it.
+void NoteScales(pb::LedgerState& state, const pb::Manifest& manifest) {
+  if (manifest.steps(0).bound() != kLockstep) return state.clear_loss_scale();
+  const auto rank = [](const pb::LossScale& each) {
+    return std::pair(each.scale(), !each.overflowed());
+  };
+  const pb::LossScale* least = nullptr;
+  for (const pb::Step& step : manifest.steps()) {
+    if (!step.has_loss_scale()) continue;
+    if (least == nullptr || rank(step.loss_scale()) < rank(*least)) least = &step.loss_scale();
+  }
+  if (least == nullptr) return;
+  *state.mutable_loss_scale() = *least;
+  state.mutable_loss_scale()->set_clock(manifest.steps(0).clock());
+}
+
+void ForgetScaler(pb::LedgerState& state, pb::WorkerRecord& worker) {
+  if (!worker.scales_loss()) return;
+  worker.clear_scales_loss();
+  if (std::ranges::none_of(state.workers(), &pb::WorkerRecord::scales_loss))
+    state.clear_loss_scale();
+}
+
+}  // namespace paceline

@@ -1,0 +1,21 @@
+// Workers in lockstep that scale their losses skip a step together and keep one scale, as DDP's do.
+#pragma once
+
+#include <set>
+
+#include "core/model/table_spec.h"
+#include "core/protocol/wire/ledger.pb.h"
+
+namespace paceline {
+
+// The tables that take none of this round's gradients. Only a step under a scaler has agreed to
+// that, so there are none if any other step trains one of them.
+std::set<TableId> SkippedTables(const pb::LedgerState& state, const pb::Manifest& manifest);
+
+// Call for each round that has steps.
+void NoteScales(pb::LedgerState& state, const pb::Manifest& manifest);
+
+// The fleet's scale ends with the last worker that has it, so a new run starts from its own.
+void ForgetScaler(pb::LedgerState& state, pb::WorkerRecord& worker);
+
+}  // namespace paceline

@@ -1,0 +1,85 @@
+#include <gmock/gmock.h>
+
+#include "core/model/table_set.h"
+#include "ledger/rounds.h"
+
+namespace paceline {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class LossScaling : public LedgerTest {
+ protected:
+  void SetUp() override {
+    Begin(kLockstep, {"a", "b", "c"});
+    for (const char* name : {"model", "own"}) {
+      pb::TableSpec& spec = *Command().mutable_declare();
+      spec.set_name(name);
+      spec.set_dim(1);
+      spec.mutable_optimizer()->set_kind(pb::Optimizer::SGD);
+      spec.mutable_optimizer()->set_lr(1);
+    }
+    Commit();
+  }
+
+  pb::Step& Train(const std::string& name, uint32_t table) {
+    pb::Step& step = Step(name);
+    step.set_examples(1);
+    AddTable(*step.mutable_tables(), table);
+    return step;
+  }
+
+  void Scaled(const std::string& name, double scale, bool overflowed) {
+    pb::LossScale& own = *(overflowed ? Step(name) : Train(name, 0)).mutable_loss_scale();
+    own.set_scale(scale);
+    own.set_overflowed(overflowed);
+  }
+
+  RoundScale Weigh() { return Commit().scale.value_or(RoundScale{}); }
+};
+
+TEST_F(LossScaling, AnOverflowSkipsOnlyWhatStepsUnderAScalerTrain) {
+  Scaled("a", 8, true);
+  Scaled("b", 8, false);
+  Train("c", 1);
+  const RoundScale scale = Weigh();
+  EXPECT_THAT(scale.skipped, ElementsAre(TableIdOf("model")));
+  EXPECT_THAT(scale.tables, ElementsAre(testing::Key(TableIdOf("own"))));
+  EXPECT_TRUE(state().loss_scale().overflowed());
+}
+
+TEST_F(LossScaling, AStepWithNoScalerIsNeverSkipped) {
+  Scaled("a", 8, true);
+  Scaled("b", 8, false);
+  Train("c", 0);
+  EXPECT_THAT(Weigh().skipped, IsEmpty());
+}
+
+TEST_F(LossScaling, AnOverflowAtAHigherScaleDoesNotLowerTheFleets) {
+  Scaled("a", 1024, true);
+  Scaled("b", 8, false);
+  Step("c");
+  EXPECT_THAT(Weigh().skipped, ElementsAre(TableIdOf("model")));
+  EXPECT_EQ(state().loss_scale().scale(), 8);
+  EXPECT_FALSE(state().loss_scale().overflowed());
+  EXPECT_FALSE(ledger_.trained());
+}
+
+TEST_F(LossScaling, TheScaleEndsWithTheLastWorkerThatHadIt) {
+  Scaled("a", 8, false);
+  Scaled("b", 8, false);
+  Step("c");
+  Commit();
+  Depart("a", "silent");
+  Depart("b");
+  next_.mutable_departures(1)->set_parks(true);
+  Commit();
+  EXPECT_TRUE(state().has_loss_scale());
+  Join("b");
+  Commit();
+  EXPECT_FALSE(state().has_loss_scale());
+}
+
+}  // namespace
+}  // namespace paceline
