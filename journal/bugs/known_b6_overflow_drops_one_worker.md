@@ -1,17 +1,19 @@
-# One worker's overflow does not skip the step for all
+# One worker's overflow did not skip the step for all
 
-It was a known issue, and is open. The weight ends at -4 where DDP's is -3.
+It was a known issue. The weight ended at -4 where DDP's is -3.
 
-**Cause:** an overflow is only an empty push, which tells nobody.
+**Cause:** an overflow was only an empty push, which told nobody.
 
-**What was tried.** A refusal, but an overflow is how a scaler ordinarily starts. Then, in 1e49bc4, the step said that it had overflowed, its lockstep
-round left out every table that learns, and the other workers lowered their scales. That matched DDP, and an independent test broke it twice:
+**Fix:** in lockstep, a step under a scaler carries its scale and whether it overflowed. If one has, the round leaves out the tables
+that those steps train, unless a step with no scaler trains one too. The ledger keeps the round's least scale, and only an overflow at
+that scale lowers it. A worker that is new or has missed a round takes it before its first loss is scaled. It ends with the last worker
+that has it: a run whose scale has collapsed must not pass that on. A scheduler that the script does not step after an overflow leaves
+that step's batches out of its count.
 
-- The round also left out the acknowledged steps of a worker that used no scaler, on a table of its own: 12 of 20 were applied.
-- A restarted worker's fresh scaler overflows several times, and lowered the others' scales for good. After four restarts their gradients were 0.
+**Wrong guesses.** A refusal, but an overflow is how a scaler ordinarily starts. Then 1e49bc4 skipped every table and lowered every scale. An independent
+test broke it twice: it voided the saved steps of a worker with no scaler, and each restarted worker's search for its level lowered the others' scales for good.
 
-Both are worse than the bug, so the fix was undone. Another try needs steps that opt in, and one scale for the fleet.
+**Cost:** in lockstep with several workers, `scaler.step()` waits for the round. Outside lockstep workers share no step, so each still skips its own.
 
-**Kept from it:** an error in `step()` left the scaler's `grad_scale` on the optimizer, which squared the next step's scale.
-
-**Tests:** `known_b6_overflow_drops_one_worker.py`, `overflow_voids_others_saved_steps.py` and `restarts_shrink_peers_scale.py` in tests/bugs.
+**Tests:** `known_b6_overflow_drops_one_worker.py`, `overflow_voids_others_saved_steps.py` and `restarts_shrink_peers_scale.py` in tests/bugs,
+`tests/python/test_torch_overflow.py`, `test_torch_ddp.py`, and `tests/ledger/loss_scaling_test.cc`.

@@ -1,10 +1,9 @@
-# A rate from the script's own count of steps drifts
+# A rate from the script's own count of steps drifted
 
-It was a known issue. When a worker leaves near the end of a pass, the others take more steps than DDP's, and their rates run on.
-**It is open.**
+It was a known issue. When a worker left near the end of a pass, the others took more steps than DDP's, and their rates ran on.
 
-**Cause:** the adapter cannot move such a rate. It refuses it only once the worker is 10 steps and 5% of the pass off.
+**Cause:** the adapter cannot move such a rate. It refused it only once the worker was 10 steps and 5% of the pass off.
 
-**Not fixed:** under a bound, workers are always some steps apart, so a tighter limit would refuse ordinary hand-written warm-ups.
+**Fix:** in lockstep, once a worker has gone, it is refused as soon as it is one step off. [Under a bound](own_count_drifts_under_a_bound.md) the limit stays.
 
 **Tests:** `tests/bugs/17-schedules/own_count_of_steps_drifts.py`.

@@ -1,11 +1,11 @@
-# A kill as a decay begins leaves it a step late
+# A kill as a decay began left it a step late
 
-Found while fixing [rollback_undoes_finished_warm_up](rollback_undoes_finished_warm_up.md). **It is open.**
+Found while fixing [rollback_undoes_finished_warm_up](rollback_undoes_finished_warm_up.md).
 
-**Cause:** a step's record is pushed before the script steps its scheduler. One that has stood still has a pace only after two
-moves, so the records of those two steps lack one.
+**Cause:** a step's record is pushed before the script steps its schedulers, so it foretells their moves. When the script did otherwise,
+the record stayed wrong until the next step was saved. A scheduler that is stepped every third batch had the same gap.
 
-**Not fixed:** the trial step that mends a [schedule's first step](kill_at_first_step_lags_schedule.md) cannot tell a move that
-the record lacks from one that is only now due, as for a scheduler that is stepped every third batch.
+**Fix:** as the next step begins, a record that has proved wrong is assigned anew. That costs a commit, and is left out beside other workers under a
+bound. A kill before that moment [still lags](kill_at_change_of_scheduler_lags.md).
 
-**Tests:** `tests/bugs/17-schedules/restart_as_decay_begins_lags.py`.
+**Tests:** `tests/bugs/17-schedules/restart_as_decay_begins_lags.py`, and `tests/python/test_torch_interrupted_schedules.py`.

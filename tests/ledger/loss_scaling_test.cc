@@ -30,8 +30,14 @@ class LossScaling : public LedgerTest {
     return step;
   }
 
+  pb::Step& Idle(const std::string& name) {
+    pb::Step& step = Step(name);
+    step.set_untouched("\3");
+    return step;
+  }
+
   void Scaled(const std::string& name, double scale, bool overflowed) {
-    pb::LossScale& own = *(overflowed ? Step(name) : Train(name, 0)).mutable_loss_scale();
+    pb::LossScale& own = *(overflowed ? Idle(name) : Train(name, 0)).mutable_loss_scale();
     own.set_scale(scale);
     own.set_overflowed(overflowed);
   }
@@ -59,7 +65,7 @@ TEST_F(LossScaling, AStepWithNoScalerIsNeverSkipped) {
 TEST_F(LossScaling, AnOverflowAtAHigherScaleDoesNotLowerTheFleets) {
   Scaled("a", 1024, true);
   Scaled("b", 8, false);
-  Step("c");
+  Idle("c");
   EXPECT_THAT(Weigh().skipped, ElementsAre(TableIdOf("model")));
   EXPECT_EQ(state().loss_scale().scale(), 8);
   EXPECT_FALSE(state().loss_scale().overflowed());
@@ -69,7 +75,7 @@ TEST_F(LossScaling, AnOverflowAtAHigherScaleDoesNotLowerTheFleets) {
 TEST_F(LossScaling, TheScaleEndsWithTheLastWorkerThatHadIt) {
   Scaled("a", 8, false);
   Scaled("b", 8, false);
-  Step("c");
+  Idle("c");
   Commit();
   Depart("a", "silent");
   Depart("b");

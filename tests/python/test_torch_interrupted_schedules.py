@@ -138,6 +138,41 @@ def test_a_kill_at_a_schedules_first_step_changes_no_weight(job, count, by_epoch
     assert launch(is_killed=False) == pytest.approx((-3 if by_epoch else -1.75, 1 - 0.9**3))
 
 
+@pytest.mark.parametrize("habit", ["warm-up, then decay", "every third"])
+def test_a_kill_in_any_batch_keeps_what_the_script_did_to_its_schedulers(job, restart_job, habit):
+    def run(worker, rates, kill_at=None):
+        model = nn.Linear(1, 1)
+        optimizer, batches = sgd(model, 1), [[item] for item in range(TOTAL)]
+        if worker:
+            optimizer = pt.Optimizer(optimizer, model, worker)
+            batches = optimizer.steps(paceline.Pass("day", TOTAL, 1))
+        warm_up = lr_scheduler.LinearLR(optimizer, 0.1, total_iters=20)
+        decay = lr_scheduler.ExponentialLR(optimizer, 0.9)
+        for [item] in batches:
+            if item == kill_at:
+                raise KilledError
+            rates[int(item)] = optimizer.param_groups[0]["lr"]
+            optimizer.zero_grad()
+            model.weight.sum().backward()
+            optimizer.step()
+            if habit != "every third":
+                (warm_up if warm_up.last_epoch < 3 else decay).step()
+            elif item % 3 == 2:
+                decay.step()
+
+    run(None, expected := {})
+    for kill_at in range(TOTAL):
+        restart_job()
+        rates = {}
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Schedules, "end_loop", lambda *_: None)
+            with pytest.raises(KilledError), paceline.connect(job) as worker:
+                run(worker, rates, kill_at)
+        with paceline.connect(job) as worker:
+            run(worker, rates)
+        assert rates == pytest.approx(expected), kill_at
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("outer", ["epochs", "range"])
 def test_a_rollback_to_any_point_of_the_pass(job, restart_job, outer, restarts, tmp_path):

@@ -1,12 +1,18 @@
 """Under a GradScaler, one worker's overflow skips the step for all, as under DDP."""
 
+import subprocess
+import sys
+from pathlib import Path
+
 import pytest
 import torch
 from torch import nn
 from torch.nn.utils import clip_grad_norm_
+from torch.optim.lr_scheduler import ExponentialLR
 from torch.testing import assert_close
 from torch_support import in_threads, lockstep_job, lone_worker, loop, sgd  # noqa: F401
 
+import paceline
 import paceline.torch as pt
 
 STEPS = 7
@@ -68,6 +74,65 @@ def test_every_rank_has_the_weights_and_the_scale_of_ddp(up, clips):
     model, _ = new_parts()
     pt.attach(model, cluster.job)
     assert_close(model.state_dict(), expected[1])
+
+
+@pytest.mark.parametrize("stepped", ["always", "unless skipped", "in a hook"])
+@pytest.mark.parametrize("shared", [False, True])
+def test_a_scheduler_counts_a_skipped_step_only_if_the_script_does(job, shared, stepped):
+    def run(worker, ranks):
+        model, rates = nn.Linear(1, 1), []
+        optimizer, batches = sgd(model, 1), range(STEPS)
+        if worker:
+            optimizer = pt.Optimizer(optimizer, model, worker, workers=2)
+            batches = paceline.Pass("day", 2 * STEPS, 1) if shared else batches
+        scaler, schedule = torch.amp.GradScaler("cpu"), ExponentialLR(optimizer, 0.5)
+        if stepped == "in a hook":
+            optimizer.register_step_post_hook(lambda *_: schedule.step())
+        for step, _ in enumerate(loop(optimizer, batches)):
+            rates.append(optimizer.param_groups[0]["lr"])
+            optimizer.zero_grad()
+            factor, before = (
+                torch.inf if OVERFLOWS.get(step, set()) & ranks else 1,
+                scaler.get_scale(),
+            )
+            scaler.scale(factor * model.weight.sum()).backward()
+            scaler.step(optimizer)
+            scaler.update()
+            if stepped == "always" or (stepped != "in a hook" and scaler.get_scale() >= before):
+                schedule.step()
+        return rates, schedule.last_epoch
+
+    with paceline.connect(job) as one, paceline.connect(job) as other:
+        seen = in_threads(lambda: run(one, {0}), lambda: run(other, {1}))
+    assert seen == [run(None, {0, 1})] * 2
+
+
+def train_in_float16(job, steps, after_step=lambda step, optimizer: None):
+    """A new scaler's first step overflows."""
+    model, scaler = nn.Linear(1, 1, bias=False), torch.amp.GradScaler("cpu")
+    nn.init.zeros_(model.weight)
+    with paceline.connect(job) as worker:
+        optimizer = pt.Optimizer(sgd(model, 1), model, worker)
+        for step in optimizer.steps(range(steps)):
+            optimizer.zero_grad()
+            scaler.scale(model.weight.half().sum().float()).backward()
+            scaler.step(optimizer)
+            scaler.update()
+            after_step(step, optimizer)
+    return model.weight.item()
+
+
+def test_a_newcomer_goes_on_from_the_others_scale_and_a_new_run_does_not(job):
+    def let_a_newcomer_train(step, optimizer):
+        if step == 1:
+            script = f"from test_torch_overflow import *; train_in_float16({str(job)!r}, 2)"
+            with optimizer.paused():
+                subprocess.run(
+                    [sys.executable, "-c", script], cwd=Path(__file__).parent, check=True
+                )
+
+    assert train_in_float16(job, 3, let_a_newcomer_train) == -4
+    assert train_in_float16(job, 2) == -5
 
 
 def test_a_step_that_raised_leaves_no_scale_behind(worker):

@@ -20,6 +20,7 @@ from torch_support import IDS, Table, in_threads, lockstep_job, lone_worker, sgd
 
 import paceline
 import paceline.torch as pt
+from paceline.torch._schedule_records import Record
 
 
 def start(worker, lr=1.0, **options):
@@ -254,6 +255,29 @@ def test_a_later_schedule_goes_on_from_the_record_of_release_0_3(job):
         record[0] = 1 + zlib.crc32(b"2 ") % 2**16
         worker.assign({table: record})
     assert run(2) == [0.25, 0.125]
+
+
+def test_a_list_that_release_0_3_left_takes_the_schedule_back_to_the_epochs_start(job):
+    def run():
+        with paceline.connect(job) as worker:
+            model, optimizer = start(worker)
+            schedule, seen = lr_scheduler.ExponentialLR(optimizer, 0.5), []
+            for _ in optimizer.epochs("day", 1):
+                for _ in islice(optimizer.steps([0] * 9), 3):
+                    seen.append(optimizer.param_groups[0]["lr"])
+                    optimizer.zero_grad()
+                    model.weight.sum().backward()
+                    optimizer.step()
+                    schedule.step()
+                break
+            return seen
+
+    run()
+    with paceline.connect(job) as worker:
+        table = worker.table("paceline.schedule.v2.ExponentialLR.0")
+        record = Record(*paceline.observe(job).read({table.name: None})[table.name])
+        worker.assign({table: record._replace(start=0).floats()})
+    assert run() == [1, 0.5, 0.25]
 
 
 def test_a_schedule_goes_on_after_passes_of_one_step(job):

@@ -6,6 +6,7 @@ from torch import nn
 from torch.nn.functional import normalize
 from torch_support import assert_alike, lockstep_job, lone_worker, loop, sgd  # noqa: F401
 
+import paceline
 import paceline.torch as pt
 
 BATCHES = [torch.tensor([0, 4, 5, 4]), torch.tensor([6, 7, 8])]
@@ -72,6 +73,7 @@ REFUSED = {
     "a row's norm": lambda it, _: it.weight.grad.norm(dim=1)[1],
     "a mask by place": lambda it, _: it.weight.grad.mul_(torch.arange(3.0)[:, None]),
     "a product by place": lambda it, _: it.weight.grad.copy_(it.weight.grad * torch.eye(3)),
+    "a turned mean": lambda it, _: it.weight.grad.t().mean(1),
     "other rows": lambda it, ids: second_task(it, ids + 1),
 }
 
@@ -79,6 +81,51 @@ REFUSED = {
 @pytest.mark.parametrize("edit", ALIKE)
 def test_what_treats_each_row_by_itself_is_as_in_pytorch(worker, edit):
     assert_alike(worker, nn.Embedding(10, 3), script_of(edit))
+
+
+STATISTICS = [
+    lambda it: it.mean(),
+    lambda it: it.data.std(),
+    lambda it: torch.var(it, dim=0)[1],
+    lambda it: it.var(False),
+    lambda it: it.mean(0).sum(),
+    lambda it: it.mean(1).mean(),
+    lambda it: it.sum(0).mean(),
+    lambda it: it.detach().view(-1).abs().median(),
+    lambda it: it.abs().quantile(0.9),
+    lambda it: (it == 0).float().mean(),
+    lambda it: it.clone().add_(1).exp().mean(),
+    lambda it: it.norm(dim=1).min(),
+    lambda it: it.abs().max(dim=0).indices.sum(),
+    lambda it: torch.max(it, it * 2).mean(),
+    lambda it: it.t().mean(),
+    lambda it: it.histc(3, -9, 9)[1],
+]
+
+
+def test_a_statistic_counts_the_rows_that_were_not_looked_up(worker):
+    def script(model, optimizer):
+        seen = []
+        for ids in loop(optimizer, [*BATCHES, torch.tensor([2])]):
+            optimizer.zero_grad()
+            model(ids).square().sum().backward()
+            seen.append([float(statistic(model.weight.grad)) for statistic in STATISTICS])
+            optimizer.step()
+        return seen
+
+    assert_alike(worker, nn.Embedding(10, 3), script)
+
+
+def test_a_vast_table_has_a_mean_and_extremes_but_no_median(worker):
+    model = pt.convert(nn.Embedding(10**9, 2, device="meta"), init=paceline.Normal(1))
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    for ids in optimizer.steps([torch.tensor([7])]):
+        model(ids).sum().backward()
+        gradient = model.weight.grad
+        assert [gradient.mean() * 10**9, gradient.min(), gradient.max()] == pytest.approx([1, 0, 1])
+        with pytest.raises(ValueError, match="only the rows that were looked up"):
+            gradient.median()
+        optimizer.step()
 
 
 @pytest.mark.parametrize("edit", REFUSED)

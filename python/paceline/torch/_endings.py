@@ -1,7 +1,7 @@
 """Tells a launch that ended from one that crashed, where the data does not.
 
-A worker that closes, or whose process ends, with no exception copies each scheduler's record. While
-the record equals that copy, nobody has trained since.
+A worker that closes, or whose process ends, with no exception and no signal to stop copies each
+scheduler's record. While the record equals that copy, nobody has trained since.
 """
 
 import atexit
@@ -15,6 +15,7 @@ import paceline
 from paceline import _unsaved
 from paceline._conditions import Condition, assign_if
 from paceline._errors import Error
+from paceline.torch import _preemption
 from paceline.torch import _schedule_records as records
 from paceline.torch._schedule_records import Record
 
@@ -44,7 +45,7 @@ class Endings:
             return
         keys, copies = self._keys, []
         self.expect((), self._total, self._since)
-        if sys.exc_info()[1] is not None:  # As in a `finally`.
+        if sys.exc_info()[1] is not None or _preemption.has_happened():  # The first in a `finally`.
             return
         for key in keys if self.worker.rolled_back_at == self._since else ():
             if record := records.read(self._observer, key, (), timeout):

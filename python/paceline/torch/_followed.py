@@ -36,11 +36,15 @@ class Followed(Scheduler):
         self._is_usual_span = False  # It has been seen twice.
         self._trained = 0.0  # Of the pass, as the last step began.
         self._owes_step = False  # The job has one that was pushed before the pace was known.
-        self.is_placed = False  # In this loop.
+        self._follows_data = False  # In this loop.
+        self.is_placed = False  # Likewise.
         self.has_stepped = False
         self.is_held = False  # By another, whose steps may step it too.
         self.lacks_predecessor = False  # A restart has skipped the one whose table it took over.
         self.announced: object = None  # What the job was last told exactly.
+        self.recorded: int | None = None  # The position that the job expects after the last step.
+        self.is_misrecorded = False  # The script has put it elsewhere, which a restart must know.
+        self.overflowed = 0  # The fleet's batches in the last step, if a GradScaler skipped it.
         self.origin = self._at_loop = self._here()
 
     @property
@@ -82,7 +86,8 @@ class Followed(Scheduler):
         self._has_had_pace, self._needs_base = self.pace > 0, False
 
     def observe(self, clock: int) -> None:
-        if self.at_begin is None or not self._is_whole_step:
+        self.is_misrecorded = self.can_replay and self.recorded not in (None, self.position)
+        if self.skips_overflow() or self.at_begin is None or not self._is_whole_step:
             return
         move = self.position - self.at_begin
         self.pace = max(move, 0) if self.can_replay and self._last_move in (None, move) else 0
@@ -96,6 +101,17 @@ class Followed(Scheduler):
         if not self.pace:  # As when a script stops stepping a warm-up.
             self.advance_to(self.position + self._held)
             self._held = 0
+
+    def skips_overflow(self) -> bool:
+        """Whether it stood still for a step that overflowed. Those batches then do not count."""
+        batches, self.overflowed = self.overflowed, 0
+        if not batches or self.position != self.at_begin:
+            return False
+        self.start += batches * self._follows_data
+        return True
+
+    def note_announced(self, fields: object) -> None:
+        self.announced, self.recorded, self.is_misrecorded = fields, self.at_begin, False
 
     def go_on_from(self, record: Record, by_own_count: bool) -> None:
         is_first = not self.has_stepped
@@ -138,7 +154,7 @@ class Followed(Scheduler):
 
     def follow(self, progress: PassProgress, workers: int) -> None:
         """A lone worker's own count is right, whatever the sizes of its batches."""
-        self._trained = progress.trained
+        self._trained, self._follows_data = progress.trained, True
         if self._needs_base:
             self.base, self.start = self.position, math.floor(progress.trained)
             self._needs_base = False
@@ -155,8 +171,8 @@ class Followed(Scheduler):
         self._before = self.snapshot() if may_move else None
 
     def begin_loop(self) -> None:
-        self.at_begin = self._before = self.announced = None
-        self.is_placed = False
+        self.at_begin = self._before = self.announced = self.recorded = None
+        self.is_placed = self.is_misrecorded = self._follows_data = False
 
     def end_loop(self) -> None:
         self._left_at = self.position
@@ -164,7 +180,7 @@ class Followed(Scheduler):
     def note_placed(self) -> None:
         self._left_at = 0
         if not self.is_placed:
-            self._at_loop = self._here()
+            self._at_loop, self.recorded = self._here(), self.position
         self.at_begin, self.is_placed, self.has_stepped = self.position, True, True
 
     def begin_epoch(self) -> None:

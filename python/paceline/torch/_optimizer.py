@@ -443,7 +443,12 @@ class Optimizer(torch.optim.Optimizer):
         self._gradients.note_push()
         self._mirror.note_push(ticket)
         tally.clear()
-        self._scaler.after_push(ticket, self, self.worker.live_workers <= 1, self._mirror.timeout)
+        is_alone = self.worker.live_workers <= 1
+        if overflowed and (skips_together or is_alone):
+            self._schedules.note_overflow(self._looper.batches)
+        if self._scaler.after_push(ticket, self, is_alone, self._mirror.timeout):
+            self._schedules.note_overflow(self._looper.batches)
+            raise FleetOverflowed
 
     def _follow_groups(self) -> None:
         if list(map(id, self.param_groups)) != list(map(id, self._listed)):

@@ -34,6 +34,8 @@ class OwnRates:
             self._workers = max(self._workers, progress.workers)
         due = (progress.trained - self._since) / self._workers
         allowed = max(_LEAST_STEPS * batches, _SHARE_OF_PASS * progress.total / self._workers)
+        if step.bound == 0 and progress.workers < self._workers:  # Each step now takes it further.
+            allowed = batches * (1 - 0.5 / self._workers)
         has_lasted = self._batches >= max(_LEAST_STEPS, 2 * self._interval) * batches
         if self._workers > 1 and has_lasted and abs(self._batches - due) > allowed:
             raise InvalidArgument(

@@ -1,7 +1,7 @@
 """Tensors with a row for each id that was looked up, where PyTorch's have one for every id.
 
 Whatever treats each row by itself gives PyTorch's result. Whatever goes by a row's place does not,
-and is refused.
+and is refused. A statistic across the rows counts the others too.
 """
 
 from typing import Any, NoReturn
@@ -11,6 +11,7 @@ from torch import Tensor
 
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
+from paceline.torch._absent_rows import STATISTICS, AbsentRows, spans_rows, with_absent_rows
 from paceline.torch._clipping import Uses, Watched, is_in_place, verb_of
 from paceline.torch._intercept import (
     SHAPE_QUERIES,
@@ -25,6 +26,7 @@ _BY_PLACE = frozenset(
     | {"roll", "select", "split", "take", "tensor_split", "tril", "triu", "unbind", "unfold"}
 )
 _TURNING = frozenset({"T", "mT", "movedim", "permute", "swapaxes", "swapdims", "t", "transpose"})
+_SUMS = frozenset({"nansum", "sum"})
 _ALL = slice(None)
 
 
@@ -33,6 +35,7 @@ class Placed(Watched):
 
     ids: Packed
     has_rows: bool  # It is a matrix of them, and not flat or turned.
+    absent: AbsentRows | None = None  # None if it has every row, or its table has no last one.
 
     @classmethod
     @uncompiled
@@ -51,10 +54,38 @@ class Placed(Watched):
         result = super().__torch_function__(function, types, args, kwargs)
         results = result if "foreach" in name and isinstance(result, tuple | list) else [result]
         with unintercepted():
+            if "foreach" not in name and _is_across_rows(verb, args, options):
+                if verb in _SUMS or args[0].absent is None:
+                    return result
+                return with_absent_rows(function, verb, args, kwargs or {}, result)
             for source, each in zip(sources, results, strict=False):
                 if source is not None and type(each) in (Tensor, Watched):
                     _place(each, source, source.has_rows and verb not in _TURNING)
+                if source is not None and type(each) is Placed:
+                    each.absent = _absent_after(function, args, options, source)
+            if verb == "setitem" and type(args[0]) is Placed and args[0].absent:
+                args[0].absent = args[0].absent._replace(row=None)
         return result
+
+
+def _is_across_rows(verb: str, args: Any, options: dict[str, Any]) -> bool:
+    reduces = (verb in STATISTICS or verb in _SUMS) and args and isinstance(args[0], Placed)
+    return bool(reduces) and spans_rows(verb, args[0], args[1:], options)
+
+
+def _absent_after(
+    function: Any, args: Any, options: dict[str, Any], source: Placed
+) -> AbsentRows | None:
+    def stand_in(each: Any) -> Any:
+        return each.absent if isinstance(each, Placed) else each
+
+    name = name_of(function)
+    if source.absent is None:
+        return None
+    if "foreach" in name or name.startswith("rand"):
+        return source.absent._replace(row=None)
+    options = {key: stand_in(each) for key, each in options.items()}
+    return source.absent.after(function, list(map(stand_in, args)), options)
 
 
 def _calls(arguments: list[Any], is_foreach: bool) -> list[list[Any]]:

@@ -2,6 +2,7 @@
 
 import weakref
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,6 +10,7 @@ import torch
 from torch import Tensor
 
 from paceline._packed import Keys, Packed
+from paceline.torch._absent_rows import AbsentRows
 from paceline.torch._clipping import Uses
 from paceline.torch._placed import Placed
 
@@ -23,12 +25,12 @@ class Part(NamedTuple):
 class RowGradients:
     """Collects what backward passes leave, for the tables of one stand-in."""
 
-    def __init__(self, dims: Mapping[str, int]) -> None:
+    def __init__(self, dims: Mapping[str, int], count: int | None) -> None:
         self.parts: list[Part] = []
         self.pushed = False
         self.uses = Uses()
         self.before_add: Callable[[], None] | None = None
-        self._dims = dims
+        self._dims, self.count = dims, count
         self._joined: Tensor | None = None
 
     def __bool__(self) -> bool:
@@ -108,6 +110,9 @@ class _Joined(Placed):
         joined = values.as_subclass(_Joined)
         joined._owner, joined.uses, joined.ids = owner, owner.uses, ids
         joined.has_rows, owner.uses.gradient = values.dim() == 2, weakref.ref(joined)
+        if owner.count is not None and owner.count > len(values):
+            zeros = partial(values.new_zeros, 1, values.shape[1])
+            joined.absent = AbsentRows(len(values), owner.count - len(values), zeros)
         return joined
 
     @property

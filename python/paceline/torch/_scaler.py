@@ -16,7 +16,7 @@ from paceline._errors import Unavailable
 from paceline._loss_scale import LossScale
 
 
-class FleetOverflowed(Exception):  # noqa: N818
+class FleetOverflowed(Exception):
     """Leaves step() past its hooks, which DDP would not call."""
 
 
@@ -56,21 +56,21 @@ class Scaler:
 
     def after_push(
         self, ticket: paceline.Ticket, optimizer: Any, is_alone: bool, timeout: float | None
-    ) -> None:
-        """Raises FleetOverflowed if another worker has."""
+    ) -> bool:
+        """Returns whether only others have overflowed, which the scaler then knows too."""
         if (own := self._declared) is None:
-            return
+            return False
         fleet = own if is_alone else None
         with suppress(Unavailable):  # The loop's next wait says so, and can be tried again.
             fleet = fleet or _loss_scale.after(ticket, timeout)
         if fleet is None:
-            return
+            return False
         if (fleet.scale, fleet.good_steps) == (own.scale, own.good_steps):
             self._heard = fleet.clock
         if fleet.overflowed and not own.overflowed:
             for found in self._scaler()._found_inf_per_device(optimizer).values():
                 found.fill_(1)
-            raise FleetOverflowed
+        return fleet.overflowed and not own.overflowed
 
 
 @contextmanager

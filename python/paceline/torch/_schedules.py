@@ -17,6 +17,7 @@ from paceline import _convert
 from paceline._conditions import Condition, Conflict, assign_if
 from paceline._errors import InvalidArgument
 from paceline._step import PassProgress
+from paceline.torch import _preemption
 from paceline.torch import _schedule_records as records
 from paceline.torch._endings import Endings
 from paceline.torch._followed import Followed, rewind
@@ -189,6 +190,10 @@ class Schedules:
         if self.followed:
             _have_scheduled.add(self._worker)
             self._place(step, rolled_back)
+            if is_exact and any(each.is_misrecorded for each in self.followed):
+                self._announce(self.followed)
+            if self._is_nameless:
+                _preemption.watch()
         if self._own_rates is not None and all(each.may_count for each in self.followed):
             rate = float(self.groups[0]["lr"])
             self._own_rates.check(step, rate, self._batches)
@@ -201,10 +206,17 @@ class Schedules:
             each.note_push(batches, self._workers)
         if self._workers > 1 or self._worker.live_workers > 1:
             self._announce(placed)
+        for each in placed:
+            each.recorded = (each.at_begin or 0) + each.pace
         return {
             each.table: each.record((each.at_begin or 0) + each.pace, self._mark, self._workers)
             for each in placed
         }
+
+    def note_overflow(self, batches: int) -> None:
+        """The step in hand is skipped for all, so the script may not step its schedulers."""
+        for each in self.followed:
+            each.overflowed = batches * self._workers
 
     def end_trial(self, batches: int) -> None:
         self.is_trial, self._batches = False, 0
@@ -219,6 +231,7 @@ class Schedules:
         for each, record in _in_order({it: self._read(observer, it, timeout) for it in skipped}):
             self._go_past_pass(each, record)
         for each in self.followed:
+            each.skips_overflow()
             if (
                 each not in skipped
                 and finished
@@ -279,14 +292,14 @@ class Schedules:
         }
         news = []
         for each, now in fields.items():
-            if now != each.announced:
+            if now != each.announced or each.is_misrecorded:
                 values = each.record(each.at_begin or 0, self._mark, self._workers).tolist()
                 news.append((each.table, Record(*values)._replace(span=now[3]).floats()))
         if news:
             condition = Condition(self._since, live=True, written=_TOPICS)
             if not assign_if(self._worker, news, condition, self._timeout).conflict:
                 for each, now in fields.items():
-                    each.announced = now
+                    each.note_announced(now)
 
     def _end_of(self, each: Followed, kept: Record | None, finished: bool) -> Floats | None:
         """What to write in place of the job's record, if anything."""
@@ -379,7 +392,8 @@ class Schedules:
     def _goes_on_in_epoch(self, each: Followed, record: Record) -> bool:
         """Batches that begin again after a restart take the schedule back to the epoch's start."""
         length = self._own_length
-        is_repeated = length is not None and length % 2**16 == record.start
+        # Release 0.3.0 recorded no length.
+        is_repeated = length is not None and record.start in (length % 2**16, 0)
         is_restart = not each.has_stepped and record.mark == self._mark
         return self._is_of_this_script(record) and not (is_restart and is_repeated)
 

@@ -44,7 +44,7 @@ class Shared:
 
     def __init__(self, tables: Tables, was_whole: bool) -> None:
         self.tables, self.was_whole = tables, was_whole
-        self.gradients = RowGradients(tables.dims)
+        self.gradients = RowGradients(tables.dims, tables.count)
         self.whole: Tensor | None = None  # A converted table, read whole. The user may change it.
         self.whole_as_read: Tensor | None = None
         self.handed_out = HandedOut()

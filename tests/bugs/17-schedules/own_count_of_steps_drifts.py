@@ -2,8 +2,6 @@
 end of the pass, the other takes more steps than under DDP, and its rate is silently off.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

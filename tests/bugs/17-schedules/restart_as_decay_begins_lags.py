@@ -2,8 +2,6 @@
 step silently runs the decay one step late from then on.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 

@@ -1,0 +1,10 @@
+# Outside lockstep, a rate from the script's own count of steps drifts
+
+It is what is left of [own_count_of_steps_drifts](own_count_of_steps_drifts.md). **It is open.**
+
+**Cause:** the adapter cannot move such a rate, and refuses it only once the worker is 10 steps and 5% of the pass off.
+
+**Not fixed:** with no fault, workers under a bound are some steps apart, and so are those that trim. A tighter limit would refuse ordinary
+hand-written warm-ups. Putting an earlier rate in place of the script's would be a guess at its formula.
+
+**Tests:** `tests/bugs/17-schedules/own_count_drifts_under_a_bound.py`.

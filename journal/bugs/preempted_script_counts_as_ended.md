@@ -1,0 +1,12 @@
+# A preempted script counted as ended
+
+Found while fixing [known_b4_day_two_inherits_schedule](known_b4_day_two_inherits_schedule.md). A script with batches of its own that left through its
+handler of `SIGTERM` was refused when it was started again.
+
+**Cause:** `sys.exit`, or `break` and `close()`, look like the end of a day's run.
+
+**Fix:** `sys.exit` shows nothing, since scripts end with it too. The signal does. While a schedule has nothing else to tell a restart by, the adapter
+wraps the script's handlers. After `SIGTERM`, or a handler that exits, the launch counts as crashed, as it does with no handler. A script that
+polls for its preemption still needs `schedule=`.
+
+**Tests:** `tests/bugs/17-schedules/preempted_script_counts_as_ended.py`.

@@ -1,0 +1,103 @@
+"""The rows that a table's gradient lacks. They count in PyTorch's means and extremes."""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple, NoReturn
+
+import torch
+from torch import Tensor
+
+from paceline._errors import InvalidArgument
+from paceline._packed import Packed
+
+_MOST_WEIGHTS = 2**24
+_EXTREMES = frozenset({"amax", "amin", "aminmax", "max", "min"})
+_QUANTILES = frozenset({"nanquantile", "quantile"})
+STATISTICS = frozenset(
+    {"histc", "mean", "median", "nanmean", "nanmedian", "std", "std_mean", "var", "var_mean"}
+    | _EXTREMES
+    | _QUANTILES
+)
+
+
+class AbsentRows(NamedTuple):
+    """They are all alike, so one stands for them. It is computed only for a statistic."""
+
+    present: int
+    missing: int
+    row: Callable[[], Tensor] | None  # None if it cannot be known.
+
+    def after(self, function: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> "AbsentRows":
+        """Those of a call's result. Its arguments have AbsentRows in place of their tensors."""
+
+        def value_of(each: Any) -> Any:
+            return each.computed().clone() if isinstance(each, AbsentRows) else each
+
+        def row() -> Tensor:
+            options = {name: value_of(each) for name, each in kwargs.items() if name != "out"}
+            result: Tensor = function(*map(value_of, args), **options)
+            return result
+
+        return self._replace(row=row)
+
+    def computed(self) -> Tensor:
+        try:
+            return _refuse() if self.row is None else self.row()
+        except (RuntimeError, IndexError):  # As for a reshape to the rows' own size.
+            _refuse()
+
+
+def spans_rows(verb: str, placed: Any, rest: Sequence[Any], kwargs: Mapping[str, Any]) -> bool:
+    """Whether a reduction may go across the rows."""
+    if verb in _EXTREMES and any(isinstance(it, Tensor) for it in (*rest, kwargs.get("other"))):
+        return False
+    dims = _dims_of(verb, rest, kwargs)
+    return not (dims and placed.has_rows) or 0 in dims or -placed.dim() in dims
+
+
+def with_absent_rows(
+    function: Any, verb: str, args: Sequence[Any], kwargs: Mapping[str, Any], result: Any
+) -> Any:
+    """A statistic across the rows of args[0], whose `result` has left out the absent ones."""
+    placed, *rest = args
+    absent: AbsentRows = placed.absent
+    if not placed.has_rows and placed.dim() > 1 and _dims_of(verb, rest, kwargs):
+        _refuse()
+    values, row = placed.detach(), absent.computed()
+    if row.numel() * absent.present != values.numel():
+        _refuse()
+    total = absent.present + absent.missing
+    if verb == "mean" and "out" not in kwargs:
+        return result * (absent.present / total) + function(row, *rest, **kwargs) * (
+            absent.missing / total
+        )
+    is_large = total * row.numel() > _MOST_WEIGHTS
+    gives_places = verb in ("max", "min") and bool(_dims_of(verb, rest, kwargs))
+    if verb in _EXTREMES and not gives_places:
+        whole = torch.cat([values, row] if placed.has_rows else [values.flatten(), row.flatten()])
+    elif is_large:
+        _refuse()
+    elif placed.has_rows:
+        whole = _spread(values, placed.ids, row, total)
+    else:
+        whole = torch.cat([values.flatten(), row.flatten().repeat(absent.missing)])
+    return function(whole, *rest, **kwargs)
+
+
+def _spread(values: Tensor, ids: Packed, row: Tensor, total: int) -> Tensor:
+    whole = row.expand(total, *row.shape[1:]).clone()
+    whole[torch.from_numpy(ids.keys).to(values.device)] = values[: len(ids.keys)]
+    return whole
+
+
+def _dims_of(verb: str, rest: Sequence[Any], kwargs: Mapping[str, Any]) -> list[int]:
+    in_place = () if verb == "histc" else rest[verb in _QUANTILES :][:1]
+    given = kwargs.get("dim", kwargs.get("axis", next(iter(in_place), None)))
+    return [it for it in (given if isinstance(given, Sequence) else [given]) if type(it) is int]
+
+
+def _refuse() -> NoReturn:
+    raise InvalidArgument(
+        "a table's .grad holds only the rows that were looked up, and this statistic would count "
+        "the others too. Use its norm() or mean(), or `parameter.grad.detach().cpu().numpy()` "
+        "for the statistic of those rows alone"
+    )
