@@ -69,7 +69,7 @@ TEST_F(LossScaling, AnOverflowAtAHigherScaleDoesNotLowerTheFleets) {
   EXPECT_THAT(Weigh().skipped, ElementsAre(TableIdOf("model")));
   EXPECT_EQ(state().loss_scale().scale(), 8);
   EXPECT_FALSE(state().loss_scale().overflowed());
-  EXPECT_FALSE(ledger_.trained());
+  EXPECT_EQ(state().highest_trained_clock(), -1);
 }
 
 TEST_F(LossScaling, TheScaleEndsWithTheLastWorkerThatHadIt) {
