@@ -1,5 +1,7 @@
 """The loop that Optimizer.steps gives."""
 
+import gc
+import logging
 import weakref
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import AbstractContextManager, nullcontext, suppress
@@ -8,9 +10,9 @@ from typing import Any
 
 import paceline
 from paceline import _held
-from paceline._errors import Error, InvalidArgument, PushRefused, Unavailable
+from paceline._errors import Error, InvalidArgument, PushRefused, StepDropped, Unavailable
 from paceline._pass_loop import PassLoop
-from paceline.torch import _look_ahead
+from paceline.torch import _kept_losses, _look_ahead
 from paceline.torch._distributed import watch_collectives
 from paceline.torch._early_step import EarlyStep
 from paceline.torch._last_step import LastStep
@@ -118,6 +120,10 @@ class Looper:
         self._has_given_back = False
         self._last: LastStep | None = None
         self._early = EarlyStep()
+        self._losses = leftover.losses
+        self._pass_name: str | None = None
+        self._began_pass = False  # Nothing of it had been trained before the loop.
+        self._unclaimed: paceline.Step | None = None  # See _hold.
         self._steps_late = False  # In this loop, step() has come before a batch's backward().
         self._earlier_examples = 0  # In the step, before the batch in hand.
         mirror.add_hook(mirror.model.register_state_dict_pre_hook, lambda *_: _held.end(worker))
@@ -127,9 +133,12 @@ class Looper:
     ) -> Iterator[Any]:
         if self._loop is not None:
             self._leave(self._loop)
-        if self._owes and (self._is_shared or self._step_of() is loop):
-            self._discard()  # Its items have gone back.
-        self._loop, self.examples = loop, 0
+        self._save_unclaimed(timeout)
+        has_gone_back = self._owes and (self._is_shared or self._step_of() is loop)
+        if has_gone_back or self._losses.was_refused:
+            self._discard()
+        self._losses.begin_loop()
+        self._loop, self._pass_name, self.examples = loop, pass_name, 0
         # The garbage collector clears this before it frees the connection and ends the loop.
         mirror = weakref.ref(self._mirror)
         refuse_collectives = watch_collectives(pass_name)
@@ -145,6 +154,8 @@ class Looper:
                     del batch  # FirstBatch counts who has it.
                     if is_first:
                         self._first = _look_ahead.FirstBatch(in_hand)
+                        if loop.shared and _is_last_round(step):  # No later batch will show it.
+                            self._first.watch_calls(self._mirror.model)
                     if (yield from self._until_stepped(in_hand, loop, is_first)):
                         is_held = self._run_out(step, loop)
                 self._leave_step()
@@ -177,6 +188,7 @@ class Looper:
 
     def stepping(self) -> AbstractContextManager[None]:
         """The script's step() is made in this context."""
+        self._losses.require_none_refused()
         self._judge_first(is_stepping=True)
         self._leftover.note_step(in_loop=self._mirror.step is not None)
         return nullcontext() if self._last is None else self._last.by_script()
@@ -194,6 +206,12 @@ class Looper:
             return self._last.step
         if self._loop is not None and self._early.has_put_back:
             return self._step_on_put_back(self._loop)
+        if self._loop is not None and self._loop.shared and self._leftover.has_values():
+            raise InvalidArgument(
+                "step() was called twice for one batch of a pass. The first saves the batch as "
+                "trained, so a restart would never make the second. Add the losses and step once, "
+                "or loop over batches of your own, and give the last step() of each its cursor"
+            )
         if self._passed_first and self._loop is None and not (owes or self._leftover.is_taken()):
             raise _look_ahead.refusal()
         if owes and self._is_shared:  # Only the step that holds its items may have it.
@@ -240,6 +258,7 @@ class Looper:
         if is_first:
             self._looks_ahead = self._passed_first = self._is_upset = self._steps_late = False
             self._leftover.accumulation.begin_loop()
+            self._began_pass = loop.shared and not step.pass_progress().trained
         elif self._looks_ahead and loop._has_repeated:
             raise _look_ahead.refusal()
         elif self._was_rolled_back() or (self._ticket and self._ticket._fate() == "dropped"):
@@ -255,12 +274,13 @@ class Looper:
         self._ticket, self._owes, self._left, self.batches = step._ticket, False, None, 1
         self._begin(step, timeout)
         self._leftover.begin_step(step, is_first)
+        self._losses.begin_step()
         return is_first
 
     def _until_stepped(
         self, in_hand: list[Any], loop: paceline.Loop[Any], is_first: bool
     ) -> Generator[Any, None, bool]:
-        """Returns whether the batches ran out in the middle of an accumulation.
+        """Returns whether the batches ran out in the middle of an accumulation, or may have.
 
         `in_hand` has the step's first batch, unless the script has had that already.
         """
@@ -272,22 +292,30 @@ class Looper:
                 self._leftover.accumulation.begin_batch()
                 self._early.begin_batch(opens_step=self.batches == 1, in_first_step=is_first)
                 self._before = self._leftover.stamps() if loop.shared else []
+                self._losses.begin_batch()
                 yield in_hand.pop()
+                self._losses.require_none_refused()
                 self._early.end_batch(was_pushed=self._mirror.step is None)
             if (step := self._mirror.step) is not None and step._was_interrupted:
                 self._forget_first()
                 return step.ticket is None and self._give_back(step)  # A read of this batch failed.
-            if self._keeps_unused(loop) or (is_back and not self._is_accumulating()):
+            is_idle = step is not None and step.ticket is None and not self._is_accumulating()
+            if is_idle:
+                self._losses.mark()
+            if self._keeps_unused(loop) or (is_back and is_idle):
                 unused, self.examples = loop.examples, 0
             elif self._is_accumulating():
                 self._leftover.note_unstepped()
+            elif is_idle and loop.shared and self._losses.holds_step():
+                unused, self.examples, self.batches = loop.examples, 0, self.batches - 1
             else:
                 return False
             try:
                 in_hand.append(loop.extend())
             except StopIteration:
                 self._judge_first(is_stepping=False)
-                return self._is_accumulating()
+                self.batches = max(self.batches, 1)
+                return self._is_accumulating() or self._losses.count() > 0
             self.batches += 1
 
     def _keeps_unused(self, loop: paceline.Loop[Any]) -> bool:
@@ -336,24 +364,42 @@ class Looper:
             return False
         if worker.live_workers == 0 or self._was_rolled_back():  # The step is dropped.
             return self._give_back(step)
-        if not leftover.has_values():
+        if not (has_values := leftover.has_values()):
             self._discard()
-            return False
+            if not self._losses.count():
+                return False
         is_alone = step.pass_progress().workers <= 1
+        has_the_rest = is_alone and loop._has_all_the_rest()
+        may_wait = has_the_rest and worker.live_workers <= 1 and not loop._feed.may_grow()
+        if not has_values:
+            return may_wait or self._refuse_kept_losses()
         has_stepped, needs_script = leftover.accumulation.steps > 0, leftover.needs_script()
-        if is_alone and loop._has_all_the_rest():
-            is_awaited = worker.live_workers > 1 or loop._feed.may_grow()
-            if not (is_awaited or (self._is_upset and has_stepped)):
-                return True
-            if needs_script and not leftover.is_rejected():
-                return not loop._feed.await_more() or self._give_back(step)
+        if may_wait and not (self._is_upset and has_stepped):
+            return True
+        if has_the_rest and needs_script and not leftover.is_rejected():
+            return not loop._feed.await_more() or self._give_back(step)
         if leftover.is_rejected(self._steps_late):
             if not (has_stepped or self._has_given_back):  # Its next batch will show that for sure.
                 self._give_back(step)
         elif needs_script and is_alone:  # A worker that has gone holds the others, or this is dead.
             self._give_back(step)
+        elif leftover.accumulation.is_too_long() and not is_alone:
+            self._discard()
+            raise InvalidArgument(
+                "the loop over a shared pass has made no step(), and has added up the gradients of "
+                "more batches than the script has ever stepped on. To train on them, call step() "
+                "in the loop. Only to look at them, loop over batches of your own"
+            )
         else:
             leftover.own_step()()
+        return False
+
+    def _refuse_kept_losses(self) -> bool:
+        """A loop's variable has one batch's graph. A script that has more may yet sum them."""
+        if self._losses.count() > 1:
+            gc.collect()
+        if self._losses.count() > 1:
+            raise _kept_losses.refusal()
         return False
 
     def _give_back(self, step: paceline.Step) -> bool:
@@ -363,9 +409,23 @@ class Looper:
         return False
 
     def _hold(self, step: paceline.Step, loop: PassLoop, timeout: float | None) -> None:
+        """A script that has had a whole pass and has never stepped may only be measuring.
+
+        If it goes on, its gradient is not stepped on, and its items stay unsaved, as at a `break`.
+        """
+
         def end(has_gradient: bool) -> None:
             self._last, self._owes, self._left = None, has_gradient, None
 
+        def leave_unclaimed() -> None:
+            self._left = self._unclaimed = step
+            self._is_shared = True
+            logging.getLogger("paceline").warning(
+                "the script has made no step() on pass '%s', which is not trained", self._pass_name
+            )
+            self._end(False, timeout)
+
+        may_measure = self._began_pass and not self._leftover.accumulation.steps
         self._last = LastStep(
             self._worker,
             self._mirror,
@@ -375,7 +435,16 @@ class Looper:
             timeout,
             end,
             partial(self._end, True, timeout),
+            leave_unclaimed if may_measure else None,
         )
+
+    def _save_unclaimed(self, timeout: float | None) -> None:
+        """As in PyTorch, its gradient goes on into the next loop, so its items must not return."""
+        if (step := self._unclaimed) is not None and step is self._left:
+            with suppress(InvalidArgument, StepDropped):  # The worker has gone on without it.
+                (step.ticket or step.push()).wait(timeout)
+                self._is_shared = False
+        self._unclaimed = None
 
     def _in_parts(self, parts: Iterable[Any]) -> Iterator[Any]:
         yield self._counted(parts)
@@ -423,3 +492,9 @@ class Looper:
         self._loop = None
         loop.close()
         return True
+
+
+def _is_last_round(step: paceline.Step) -> bool:
+    """Whether its pass has no more than a batch left for each worker."""
+    progress = step.pass_progress()
+    return progress.total - progress.trained <= max(progress.workers, 1)

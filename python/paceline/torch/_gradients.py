@@ -72,6 +72,9 @@ class Gradients:
         self._pushed: list[tuple[Tensor, Tensor, int]] = []
         self._cleared: list[Tensor] = []
 
+    def weights(self) -> list[Tensor]:
+        return [*self._dense.values(), *self._trained]
+
     def tensors(self) -> list[Tensor]:
         rows = [part.values for it in self._trained for part in it.shared.gradients.parts]
         return [*self._of_parameters().values(), *rows]

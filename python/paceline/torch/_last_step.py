@@ -18,7 +18,8 @@ class LastStep:
     """It has the pass's last items, and their gradient is in the model for the script's step().
 
     If the script goes on to something else, it is ended here. Then `release` is called with
-    whether a gradient is left, and `end_loop` once the pass is saved.
+    whether a gradient is left, and `end_loop` once the pass is saved. With `leave_unclaimed`,
+    a gradient that the script has not touched is left as it is, and the pass is not saved.
     """
 
     def __init__(
@@ -31,6 +32,7 @@ class LastStep:
         timeout: float | None,
         release: Callable[[bool], None],
         end_loop: Callable[[], None],
+        leave_unclaimed: Callable[[], None] | None,
     ) -> None:
         self._worker, self._leftover, self._loop = worker, leftover, loop
         self._step, self._timeout = step, timeout
@@ -40,7 +42,10 @@ class LastStep:
         is_the_scripts = (
             leftover.needs_script() or leftover.is_rejected() or leftover.accumulation.is_too_long()
         )
-        self._own_step = None if is_the_scripts else leftover.own_step()
+        self._own_step = None
+        if leftover.has_values() and not is_the_scripts:
+            self._own_step = leftover.own_step()
+        self._leave_unclaimed = leave_unclaimed
         self._hook = None
         if not isinstance(mirror.model, torch.jit.ScriptModule):  # That takes no hook.
             # A call that autograd records may be for one more loss.
@@ -68,8 +73,15 @@ class LastStep:
         self._finish()
 
     def _end(self) -> None:
+        if self._leftover.losses.was_refused:
+            self._leave()
+            return
         if self._own_step is None or self._leftover.stamps() != self._stamps or not self.step:
             self._finish()
+            return
+        if self._leave_unclaimed is not None:
+            self._let_go()
+            self._leave_unclaimed()
             return
         try:
             self._own_step()

@@ -14,6 +14,7 @@ from paceline._errors import InvalidArgument
 from paceline.torch._accumulation import Accumulation
 from paceline.torch._clipping import unwatched
 from paceline.torch._gradients import GradientEdits, Gradients, is_nonzero
+from paceline.torch._kept_losses import KeptLosses
 from paceline.torch._schedulers import options_of, set_options
 from paceline.torch._tally import Tally
 
@@ -38,6 +39,7 @@ class Leftover:
         self, optimizer: torch.optim.Optimizer, gradients: Callable[[], Gradients], tally: Tally
     ) -> None:
         self.accumulation = Accumulation(self.has_values)
+        self.losses = KeptLosses(lambda: gradients().weights())
         self._was_scaled: bool | None = None  # The latest step(), by a GradScaler.
         self._was_edited = False  # Some gradient, between a backward pass and step().
         self._edits = GradientEdits(self.accumulation.before_backward)

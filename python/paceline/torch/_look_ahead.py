@@ -48,11 +48,15 @@ class FirstBatch:
 
     def go_past(self, model: nn.Module) -> bool:
         """Notes one more unused batch. False if that is enough to judge by."""
-        if not self.passed:  # Autograd does not see a call under no_grad().
-            hook = Hook(self._note_call)
-            self._hooks = [each.register_forward_pre_hook(hook) for each in _modules_of(model)]
+        self.watch_calls(model)
         self.passed += 1
         return self.passed < _MOST_BATCHES
+
+    def watch_calls(self, model: nn.Module) -> None:
+        """Autograd does not see a call under no_grad()."""
+        if not self._hooks:
+            hook = Hook(self._note_call)
+            self._hooks = [each.register_forward_pre_hook(hook) for each in _modules_of(model)]
 
     def close(self) -> None:
         while self._hooks:

@@ -1,13 +1,12 @@
 """A loop over a pass calls step() twice for each batch. The first saves the batch's items, so if
 the worker is killed before the second, that one is never made. With --control it is killed after
-the second.
+the second. Such a loop must be refused at its first batch, or else lose nothing.
 """
-
-# Open: expected to fail.
 
 import contextlib
 import os
 import signal
+import sys
 
 import torch
 from torch import nn
@@ -18,7 +17,7 @@ import paceline.torch as pt
 from forks import finish, start
 from verdict import conclude, on_cluster
 
-ITEMS = 4
+ITEMS, REFUSED = 4, 3
 
 
 def train(job, dies_at):
@@ -30,7 +29,11 @@ def train(job, dies_at):
             for turn in range(2):
                 optimizer.zero_grad()
                 (-model(torch.eye(ITEMS)[int(item)])).sum().backward()
-                optimizer.step()
+                try:
+                    optimizer.step()
+                except paceline.InvalidArgument as error:
+                    print("refused:", error)
+                    sys.exit(REFUSED if (item, turn) == (0, 1) else 1)
                 if (item, turn) == dies_at:
                     with contextlib.suppress(paceline.StepDropped):
                         optimizer.ticket.wait()
@@ -40,6 +43,8 @@ def train(job, dies_at):
 def main(job, _, control):
     first = start(train, job, (1, 1 if control else 0))
     first.join()
+    if first.exitcode == REFUSED:
+        return False
     assert first.exitcode == -signal.SIGKILL
     finish(start(train, job, None))
     counts = paceline.observe(job).read({"weight": None})["weight"].ravel().tolist()

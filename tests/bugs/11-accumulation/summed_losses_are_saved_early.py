@@ -1,8 +1,7 @@
 """A script sums the losses of three batches before one backward(). The first two are saved before
-they have a gradient, so a worker that is stopped in between never trains them.
+they have a gradient, so a worker that is stopped in between never trains them. A script that is
+refused does as it is told, and calls backward() for each batch.
 """
-
-# Open: expected to fail.
 
 import torch
 from torch import nn
@@ -15,7 +14,7 @@ from verdict import CONTROL, conclude, on_cluster
 ITEMS = 6
 
 
-def train(job, stop_at):
+def train(job, stop_at, sums=not CONTROL):
     model = pt.convert(nn.Sequential(nn.Embedding.from_pretrained(torch.zeros(ITEMS, 1), False)))
     with paceline.connect(job) as worker:
         optimizer = pt.Optimizer(
@@ -26,7 +25,7 @@ def train(job, stop_at):
             if index == stop_at:
                 return
             losses.append(model(torch.as_tensor(items)).sum())
-            if CONTROL or index % 3 == 2:
+            if not sums or index % 3 == 2:
                 sum(losses).backward()
                 losses.clear()
             if index % 3 == 2:
@@ -36,10 +35,14 @@ def train(job, stop_at):
 
 def main(job, *_):
     train(job, stop_at=2)
-    train(job, stop_at=None)
+    try:
+        train(job, stop_at=None)
+    except paceline.InvalidArgument as error:
+        print("refused:", error)
+        train(job, stop_at=None, sums=False)
     rows = paceline.observe(job).read({"0.weight": range(ITEMS)})["0.weight"].ravel()
     print(f"each item moves its row: {rows.tolist()}")
-    return not rows.all()
+    return rows.tolist() != [-1] * ITEMS
 
 
 if __name__ == "__main__":

@@ -3,8 +3,6 @@ worker takes the sum for the rest of an accumulation, and steps on it. With --co
 clears the gradient after its loop.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

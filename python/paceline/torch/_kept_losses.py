@@ -1,0 +1,125 @@
+"""The graphs that outlive a batch which has left no gradient."""
+
+import gc
+import weakref
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
+from itertools import chain, compress, tee
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from paceline._errors import InvalidArgument
+from paceline.torch._intercept import unintercepted
+from paceline.torch._look_ahead import recorded_by_autograd
+
+_MOST_LET_GO = 8  # Batches that one step takes while the script lets each one's graph go.
+
+
+def refusal() -> InvalidArgument:
+    return InvalidArgument(
+        "the script has kept a batch's loss, or another result with a graph, for a later "
+        "backward(). A batch is saved or repeated with its gradient, so call backward() in each "
+        "batch, and step() in every k-th: the gradients add up alike. Keep what you only log or "
+        "carry over as `it.detach()`, and score under torch.no_grad()"
+    )
+
+
+class KeptLosses:
+    """Such a batch may be skipped, or its loss may be summed with later ones.
+
+    Only the graph tells: it is either freed, or reached by a backward pass, which is refused.
+    """
+
+    def __init__(self, weights: Callable[[], Iterable[Tensor]]) -> None:
+        self.was_refused = False
+        self._weights = weights
+        self._first = 0  # Autograd's number for the first node of the batch in hand.
+        self._marks: list[weakref.ref[_Mark]] = []  # Of the step's batches.
+        self._born: Tensor | None = None  # With the batch in hand, once the loop has searched.
+
+    def begin_loop(self) -> None:
+        self.was_refused, self._born = False, None
+
+    def begin_step(self) -> None:
+        self._marks = []
+
+    def begin_batch(self) -> None:
+        self._first = recorded_by_autograd()
+        if self._born is not None:
+            self._born = torch.empty(0)
+
+    def mark(self) -> None:
+        """The batch in hand has ended with no gradient."""
+        numbers = range(self._first, recorded_by_autograd())
+        if not numbers:
+            return
+        mark, weights = _Mark(self), set(map(id, self._weights()))
+        for node in _nodes_of(self._new_tensors(), numbers):
+            if _leads_to(weights, node, numbers):
+                node.register_prehook(mark)
+        self._marks.append(weakref.ref(mark))
+
+    def count(self) -> int:
+        """The step's batches whose graphs the script still has."""
+        return sum(each() is not None for each in self._marks)
+
+    def holds_step(self) -> bool:
+        """A loop's variable has the latest graph, so a pass that only scores would be one step."""
+        marks = self._marks if len(self._marks) <= _MOST_LET_GO else self._marks[:-1]
+        return any(each() is not None for each in marks)
+
+    def require_none_refused(self) -> None:
+        if self.was_refused:
+            raise refusal()
+
+    def _new_tensors(self) -> list[Tensor]:
+        """Searching all objects is slow, and the young ones do if one as old as the batch is."""
+        young = [] if self._born is None else _young_tensors()
+        if any(each is self._born for each in young):
+            return young
+        self._born = torch.empty(0)
+        return [it for it in gc.get_referrers(*_kinds_of(Tensor)) if issubclass(type(it), Tensor)]
+
+
+class _Mark:
+    """A hook, which lives as long as any node that has it."""
+
+    def __init__(self, losses: KeptLosses) -> None:
+        self._losses = weakref.ref(losses)
+
+    def __call__(self, _: object) -> None:
+        if (losses := self._losses()) is not None:
+            losses.was_refused = True
+        raise refusal()
+
+
+def _young_tensors() -> list[Tensor]:
+    """It runs no Python code meanwhile, since other threads' unfinished tuples must not be held."""
+    objects, same = tee(chain.from_iterable(map(gc.get_objects, (0, 1))))
+    return list(compress(objects, map(partial(type.__subclasscheck__, Tensor), map(type, same))))
+
+
+def _kinds_of(kind: type) -> list[type]:
+    return [kind, *chain.from_iterable(map(_kinds_of, type.__subclasses__(kind)))]
+
+
+def _nodes_of(tensors: list[Tensor], numbers: range) -> list[Any]:
+    """A view gets a new node whenever its base is written to, so the base stands for it."""
+    with unintercepted():
+        nodes: list[Any] = [(it if it._base is None else it._base).grad_fn for it in tensors]
+    return [it for it in nodes if it is not None and it._sequence_nr() in numbers]
+
+
+def _leads_to(weights: Collection[int], node: Any, numbers: range) -> bool:
+    """Other models and other threads have graphs too."""
+    waiting, seen = [node], {node}
+    while waiting:
+        for each, _ in waiting.pop().next_functions:
+            if id(getattr(each, "variable", None)) in weights:
+                return True
+            if each is not None and each not in seen and each._sequence_nr() in numbers:
+                seen.add(each)
+                waiting.append(each)
+    return False

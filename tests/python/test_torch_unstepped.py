@@ -1,0 +1,261 @@
+"""Batches with no step() of their own, or with two, are saved exactly with their gradients.
+
+Each item has a weight and a row, which each of its trainings lowers by 1.
+"""
+
+import contextlib
+import gc
+
+import pytest
+import torch
+from torch import nn
+from torch_support import lockstep_job, lone_worker, pretended_peer, sgd  # noqa: F401
+
+import paceline
+import paceline.torch as pt
+
+ITEMS = 12
+
+
+class Model(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.weights = nn.Parameter(torch.zeros(ITEMS))
+        self.rows = nn.Embedding.from_pretrained(torch.zeros(ITEMS, 1), freeze=False)
+
+    def forward(self, ids):
+        ids = torch.as_tensor(ids)
+        return (self.weights[ids] + self.rows(ids)[:, 0]).sum()
+
+
+def connected(worker):
+    model = pt.convert(Model())
+    return model, pt.Optimizer(sgd(model, lr=1), model, worker, reduction="sum")
+
+
+def day(name="day", batch=1):
+    return paceline.Pass(name, ITEMS, batch)
+
+
+def train(model, optimizer, name="day"):
+    for ids in optimizer.steps(day(name)):
+        optimizer.zero_grad()
+        model(ids).backward()
+        optimizer.step()
+
+
+def times_trained(worker):
+    worker.close()
+    read = paceline.observe(worker.job).read({"weights": None, "rows.weight": range(ITEMS)})
+    assert read["weights"].tolist() == read["rows.weight"].ravel().tolist()
+    return (-read["weights"]).tolist()
+
+
+def saved(worker):
+    return {each["name"]: each["saved"] for each in paceline.status(worker.job)["passes"]}
+
+
+def in_a_list(model, optimizer, batches):
+    losses = []
+    for ids in batches:
+        losses.append(model(ids))
+        if len(losses) == 3:
+            sum(losses).backward()
+            optimizer.step()
+
+
+def in_an_old_tensor(model, optimizer, batches):
+    total = torch.zeros(())
+    gc.collect()
+    for index, ids in enumerate(batches):
+        total += model.rows(torch.as_tensor(ids)).sum()
+        if index == 10:
+            total.backward()
+            optimizer.step()
+
+
+def with_a_compiled_model(model, optimizer, batches):
+    in_a_list(torch.compile(model, backend="aot_eager"), optimizer, map(torch.as_tensor, batches))
+
+
+def after_the_loop(model, optimizer, batches):
+    sum([model(ids) for ids in batches]).backward()
+    optimizer.step()
+
+
+def going_on_after_errors(model, optimizer, batches):
+    losses = []
+    for ids in batches:
+        losses.append(model(ids))
+        if len(losses) == 2:
+            with contextlib.suppress(paceline.InvalidArgument):
+                sum(losses).backward()
+            with contextlib.suppress(paceline.InvalidArgument):
+                optimizer.step()
+
+
+SUMS = [in_a_list, in_an_old_tensor, with_a_compiled_model, after_the_loop, going_on_after_errors]
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("summing", SUMS)
+def test_summed_losses_are_refused_before_any_is_saved(worker, request, summing, is_shared):
+    if is_shared:
+        request.getfixturevalue("peer")
+    model, optimizer = connected(worker)
+    with pytest.raises(paceline.InvalidArgument, match=r"backward\(\) in each batch"):
+        summing(model, optimizer, optimizer.steps(day()))
+    train(model, optimizer)
+    assert times_trained(worker) == [1] * ITEMS
+
+
+def test_summed_losses_of_the_scripts_own_batches_are_refused(worker):
+    model, optimizer = connected(worker)
+    with pytest.raises(paceline.InvalidArgument, match=r"backward\(\) in each batch"):
+        in_a_list(model, optimizer, optimizer.steps(torch.arange(ITEMS)[:, None]))
+    assert times_trained(worker) == [0] * ITEMS
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("skipped", [{0}, {3, 4}, {10, 11}, set(range(1, 11))])
+def test_a_batch_may_be_skipped_after_its_loss(worker, request, skipped, is_shared):
+    if is_shared:
+        request.getfixturevalue("peer")
+    model, optimizer = connected(worker)
+    other, view = nn.Linear(1, 1), model.weights[:]
+    total = other.bias.sum()
+    for (item,) in optimizer.steps(day()):
+        optimizer.zero_grad()
+        loss = model([item]) + 0 * view.sum()
+        total = total + other.bias.sum()
+        if item not in skipped:
+            loss.backward()
+            optimizer.step()
+    total.backward()
+    assert times_trained(worker) == [item not in skipped for item in range(ITEMS)]
+    assert saved(worker) == {"day": ITEMS}
+
+
+def test_a_skipped_batch_adds_no_weight_to_the_next(worker, monkeypatch):
+    weights, push = [], paceline.Step.push
+
+    def spy(step, *updates, **options):
+        weights.append(options["examples"])
+        return push(step, *updates, **options)
+
+    monkeypatch.setattr(paceline.Step, "push", spy)
+    model, optimizer = connected(worker)
+    for index, ids in enumerate(optimizer.steps(day(batch=3))):
+        optimizer.zero_grad()
+        loss = model(ids)
+        if index % 2:
+            loss.backward()
+            optimizer.step()
+    assert weights == [3, 3]
+
+
+@pytest.mark.usefixtures("peer")
+def test_scoring_with_graphs_does_not_make_one_step_of_a_pass(worker):
+    model, optimizer = connected(worker)
+    clocks = set()
+    for ids in optimizer.steps(day()):
+        loss = model(ids)
+        clocks.add(optimizer.clock)
+    assert loss.requires_grad
+    assert len(clocks) > 1
+    assert saved(worker) == {"day": ITEMS}
+
+
+def test_a_second_step_on_a_batch_of_a_pass_is_refused(worker):
+    model, optimizer = connected(worker)
+    loop = iter(optimizer.steps(day()))
+    ids = next(loop)
+    model(ids).backward()
+    optimizer.step()
+    for set_to_none in (True, False):  # With no gradient there is nothing to lose.
+        optimizer.zero_grad(set_to_none)
+        optimizer.step()
+    model(ids).backward()
+    with pytest.raises(paceline.InvalidArgument, match="twice for one batch"):
+        optimizer.step()
+    loop.close()
+    train(model, optimizer)
+    assert times_trained(worker) == [1] * ITEMS
+
+
+def add_up(model, optimizer, name="sum"):
+    for ids in optimizer.steps(day(name)):
+        model(ids).backward()
+
+
+def validate(model, optimizer):
+    with optimizer.paused(), torch.no_grad():
+        model([0])
+
+
+def test_a_sum_over_a_pass_is_neither_trained_nor_saved(worker, caplog):
+    model, optimizer = connected(worker)
+    add_up(model, optimizer)
+    validate(model, optimizer)
+    assert model.weights.grad.tolist() == [1] * ITEMS
+    assert times_trained(worker) == [0] * ITEMS
+    assert saved(worker) == {"sum": 0}
+    assert "no step() on pass 'sum'" in caplog.text
+
+
+@pytest.mark.parametrize("validates", [False, True])
+@pytest.mark.parametrize("then", ["steps", "trains", "accumulates"])
+def test_a_sum_over_a_pass_stays_the_scripts(worker, then, validates):
+    model, optimizer = connected(worker)
+    for _ in optimizer.epochs("measuring", 1) if validates else [0]:
+        add_up(model, optimizer)
+        if validates:
+            validate(model, optimizer)
+    if then == "trains":
+        train(model, optimizer)
+    else:
+        if then == "accumulates":
+            add_up(model, optimizer, "more")
+        optimizer.step()
+    assert times_trained(worker) == [1 + (then == "accumulates")] * ITEMS
+    assert set(saved(worker).values()) == {ITEMS}
+
+
+def test_a_restarted_script_that_never_comes_to_step_trains_the_rest(worker):
+    model, optimizer = connected(worker)
+    for ids in optimizer.steps(day("sum")):
+        model(ids).backward()
+        optimizer.step()
+        break
+    add_up(*connected(worker))
+    assert times_trained(worker) == [1] * ITEMS
+
+
+@pytest.mark.usefixtures("peer")
+def test_a_sum_over_a_shared_pass_is_refused_once_the_script_has_stepped(worker):
+    model, optimizer = connected(worker)
+    train(model, optimizer)
+    optimizer.zero_grad()
+    with pytest.raises(paceline.InvalidArgument, match="Only to look at them"):
+        add_up(model, optimizer)
+    assert times_trained(worker) == [1] * ITEMS
+    assert saved(worker)["sum"] == 0
+
+
+@pytest.mark.parametrize("batch", [ITEMS, ITEMS // 2])
+def test_a_step_may_follow_a_short_pass_that_only_scores(worker, batch):
+    model, optimizer = connected(worker)
+    for ids in optimizer.steps(day(batch=batch)):
+        with torch.no_grad():
+            model(ids)
+    model(range(ITEMS)).backward()
+    optimizer.step()
+    assert times_trained(worker) == [1] * ITEMS
+
+
+def test_the_only_batch_of_a_pass_may_not_be_trained_after_its_loop(worker):
+    model, optimizer = connected(worker)
+    (ids,) = optimizer.steps(day(batch=ITEMS))
+    model(ids).backward()
+    with pytest.raises(paceline.InvalidArgument, match="fetch ahead"):
+        optimizer.step()
