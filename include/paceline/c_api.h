@@ -241,6 +241,8 @@ paceline_result paceline_worker_pause(paceline_worker* worker, double timeout);
 paceline_result paceline_worker_resume(paceline_worker* worker);
 paceline_result paceline_worker_barrier(paceline_worker* worker, const char* name, uint64_t number,
                                         double timeout);
+paceline_result paceline_worker_reach_barrier(paceline_worker* worker, const char* name,
+                                              uint64_t number);
 paceline_result paceline_worker_leave_barrier(paceline_worker* worker);
 paceline_result paceline_worker_came_late(const paceline_worker* worker, bool* came_late);
 paceline_result paceline_worker_stop_job(paceline_worker* worker, double timeout);

@@ -354,6 +354,8 @@ class PACELINE_API Worker {
   // a higher one. So 0 only makes this worker one of them. It stays one until it names another
   // barrier, leaves this one, closes or dies.
   void barrier(std::string_view name, uint64_t number, Timeout timeout = {});
+  // Comes to `number` without waiting for the others.
+  void reach_barrier(std::string_view name, uint64_t number);
   void leave_barrier();
   // Whether the pass that it last asked for had been finished before it asked.
   bool came_late() const;

@@ -8,6 +8,6 @@
 
 **Fix.** An edit notes the job's minimum clock in the version that it began from. One that follows `step()` is a repeat only if that is above the step's clock.
 
-**Cost.** See [decay_after_step_counts_twice](decay_after_step_counts_twice.md).
+**Cost.** A decay then counted twice: see [decay_after_step_counts_twice](decay_after_step_counts_twice.md).
 
 **Test.** The script of this name.

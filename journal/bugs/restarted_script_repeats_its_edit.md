@@ -1,13 +1,17 @@
-# Open: a restarted script makes the edit before its loop again
+# A restarted script made the edit before its loop again
 
 **Found by** an independent test of the PyTorch adapter.
 
 **Cause.** When the block ends, nothing tells a restart from the next day's run of the same script.
 
-**Tried.** A later launch kept such an edit in its model until its first pass or `epochs()` began, and discarded it if their name was the earlier launch's.
-That was undone, since it silently lost data with no fault: see [waiting_load_erases_peers_steps](waiting_load_erases_peers_steps.md).
-It also did nothing for batches with no name, or for a script that died before its loop.
+**Fix.** Before such an edit, a launch lists it in a record of its rank. It empties the record when it closes its worker, or exits with no exception.
+A later launch is refused an edit that is still listed, before anything changes. The error gives three ways on: leave the block out, name the edit
+by an epoch of its own, or write `editing(repeatable=True)`. A load of other weights is written as before, and so is any load on a job that holds no step.
 
-**Rejected.** Taking every launch that did not close its worker for a crash would skip the edit of a daily script that never calls `close()`.
+**Cost.** The next day's run after a crash is refused too. So is one after a script that always ends by a signal or `os._exit`.
+A script that catches a signal, leaves its loop and closes has ended, so its next launch edits again, as it would in PyTorch.
 
-**Test.** The script of this name.
+**Wrong guesses.** A later launch kept the edit in its model until a loop's name told which it was. That silently lost data with no fault:
+see [waiting_load_erases_peers_steps](waiting_load_erases_peers_steps.md). Skipping the edit after a crash would lose the next day's, or one whose values were mended.
+
+**Test.** The script of this name, which follows the error's advice, and `tests/python/test_torch_relaunches.py`.

@@ -210,6 +210,7 @@ _PARAMETERS = {
     "worker_pause": (_P, c_double),
     "worker_resume": (_P,),
     "worker_barrier": (_P, c_char_p, c_uint64, c_double),
+    "worker_reach_barrier": (_P, c_char_p, c_uint64),
     "worker_leave_barrier": (_P,),
     "worker_came_late": (_P, _P),
     "worker_stop_job": (_P, c_double),

@@ -50,6 +50,7 @@ class Worker:
         self._catalog = Catalog("worker_table", self._handle)
         self._bookmark = Bookmark(self._handle)
         self._loads = Loads(self._handle)
+        self._barrier: str | None = None  # The one that it has named.
         self._was_abandoned = False  # An exception has ended its `with`.
         _connections.add(self._handle)
         chosen = ctypes.c_char_p()
@@ -275,9 +276,16 @@ class Worker:
         """
         place = _convert.text("a barrier's name", name), _convert.count("number", number)
         _held.end(self)
+        self._barrier = name
         _native.call("worker_barrier", self._handle.pointer, *place, _convert.seconds(timeout))
 
+    def _reach_barrier(self, number: int) -> None:
+        """Comes to that number of its barrier, and goes on at once."""
+        assert self._barrier is not None
+        _native.call("worker_reach_barrier", self._handle.pointer, self._barrier.encode(), number)
+
     def leave_barrier(self) -> None:
+        self._barrier = None
         if not self._handle.inherited:
             _native.call("worker_leave_barrier", self._handle.pointer)
 

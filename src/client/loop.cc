@@ -180,6 +180,12 @@ void Worker::barrier(std::string_view name, uint64_t number, Timeout timeout) {
   });
 }
 
+void Worker::reach_barrier(std::string_view name, uint64_t number) {
+  CheckName("a barrier", name);
+  state_->driver.With(
+      [&](Session& session) { session.membership().Reach(std::string(name), number); });
+}
+
 void Worker::leave_barrier() {
   state_->driver.With([](Session& session) { session.membership().Reach("", 0); });
 }

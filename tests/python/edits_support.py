@@ -38,8 +38,8 @@ class Rank:
         self.model().backward()
         self.optimizer.step()
 
-    def edit(self, change):
-        with self.optimizer.editing(), torch.no_grad():
+    def edit(self, change, **options):
+        with self.optimizer.editing(**options), torch.no_grad():
             change(self.model)
 
     def load(self, value):

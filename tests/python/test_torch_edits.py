@@ -4,6 +4,7 @@ One thread drives the workers in turn, in async mode, so that the order of event
 """
 
 import copy
+import threading
 
 import pytest
 import torch
@@ -134,6 +135,55 @@ def test_an_edit_that_every_rank_makes_after_a_step_counts_once(job, ranks):
             rank.optimizer.ticket.wait()
         for rank in ranks:
             rank.edit(halve)
+    assert weights(job) == [3.5] * 4
+
+
+def edit_after_each_step(ranks, change, **options):
+    """The second rank's step comes after the first one's edit."""
+    for _ in zip(*(rank.optimizer.steps(range(1)) for rank in ranks), strict=True):
+        for rank in ranks:
+            rank.step()
+            rank.edit(lambda model: (change(model.top), change(model.rows.weight)), **options)
+
+
+@pytest.mark.parametrize(
+    ("project", "weight"),
+    [
+        (lambda it: it.clamp_(0, 3), 3),
+        (lambda it: it.zero_(), 0),
+        (lambda it: it.div_(it.norm()), 0.5),
+        (lambda it: it.div_(it.sum()), 0.25),
+    ],
+)
+def test_a_projection_after_a_step_covers_a_later_ranks(job, ranks, project, weight):
+    edit_after_each_step(ranks, project)
+    assert weights(job) == [weight] * 4
+
+
+def test_a_decay_after_a_step_that_would_count_twice_is_refused(job, ranks):
+    with pytest.raises(ValueError, match=r"before step\(\)"):
+        edit_after_each_step(ranks, lambda it: it.mul_(0.5))
+    assert ranks[1].model.top.tolist() == weights(job) == [5.5] * 4
+
+
+def test_a_repeatable_edit_is_always_written(job, ranks):
+    edit_after_each_step(ranks, lambda it: it.mul_(0.5), repeatable=True)
+    assert weights(job) == [2.75] * 4
+
+
+def test_an_edit_after_an_epochs_loop_lets_the_others_wait_elsewhere(job, ranks):
+    together = threading.Barrier(2, timeout=60)
+
+    def script(rank):
+        for _ in rank.optimizer.epochs("run", 1):
+            together.wait()
+            for _ in range(2):
+                rank.train()
+                if rank is ranks[0]:
+                    rank.edit(halve)
+                together.wait()
+
+    in_threads(*(lambda rank=rank: script(rank) for rank in ranks))
     assert weights(job) == [3.5] * 4
 
 

@@ -14,6 +14,7 @@ from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
 from paceline._packed import Keys
 from paceline.torch._encoding import decode, require_readable
+from paceline.torch._landing import Landing
 from paceline.torch._mirror import Mirror
 from paceline.torch._tables import pieces
 from paceline.torch._transfer import Floats, to_host
@@ -120,6 +121,25 @@ class Changes:
                 found |= dict.fromkeys(tables, _footprint(changed, (old != 0).any(1).cpu().numpy()))
         return found
 
+    def landings(self) -> dict[str, Landing]:
+        by_table: dict[str, list[Change]] = {}
+        for it in self.weights():
+            by_table.setdefault(it.table, []).append(it)
+        for name, value in self.entries.items():
+            if pair := _comparable(self.mirror.entries.in_job[name], value):
+                old, new = to_host(pair)
+                by_table[name] = [Change(name, None, old, new, pair[1].dtype)]
+        found = {}
+        for table, parts in by_table.items():
+            old = np.concatenate([it.old.ravel() for it in parts])
+            new = np.concatenate([it.new.ravel() for it in parts])
+            changed, dtype = old != new, parts[0].dtype
+            eps = torch.finfo(dtype).eps if dtype.is_floating_point else 0
+            places = _footprint(changed, old != 0)
+            if landing := Landing.of(places, old[changed], new[changed], eps):
+                found[table] = landing
+        return found
+
     def checksum(self) -> int:
         weights = (it for each in self.weights() for it in (each.ids, each.new) if it is not None)
         return checksum(weights) ^ checksum(it for _, it in sorted(self.entries.items()))
@@ -162,12 +182,17 @@ def _footprint(changed: NDArray[np.bool_], nonzero: NDArray[np.bool_]) -> int:
 
 
 def _of_entry(before: bytes, after: bytes) -> int:
+    if (pair := _comparable(before, after)) is None:
+        return 0
+    old, new = pair
+    return _footprint((old != new).numpy(), (old != 0).numpy())
+
+
+def _comparable(before: bytes, after: bytes) -> tuple[Tensor, Tensor] | None:
     old, new = decode(before), decode(after)
     if not (isinstance(old, Tensor) and isinstance(new, Tensor)) or old.shape != new.shape:
-        return 0
-    if new.layout != torch.strided or new.dtype != old.dtype:
-        return 0
-    return _footprint((old != new).numpy(), (old != 0).numpy())
+        return None
+    return (old, new) if new.layout == torch.strided and new.dtype == old.dtype else None
 
 
 def checksum(parts: Iterable[Any]) -> int:

@@ -10,6 +10,7 @@ import paceline
 from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
 from paceline._kept import Kept
+from paceline.torch._landing import Landing
 from paceline.torch._stored import EDITS, TABLE
 
 _FORMAT = 1
@@ -36,11 +37,20 @@ class Edit:
     footprints: dict[str, int]
     entries: list[str]  # Those of the footprints that are not of weights.
     min_clock: int = 0  # It began from every step below this one.
+    last_clock: int = -1  # Of the worker's steps.
+    landings: dict[str, Landing] = field(default_factory=dict)
 
     @staticmethod
     def of(stored: Mapping[str, Any]) -> "Edit":
         """A record may have other fields too."""
-        return Edit(**{key: it for key, it in stored.items() if key in Edit.__annotations__})
+        edit = Edit(**{key: it for key, it in stored.items() if key in Edit.__annotations__})
+        edit.landings = {table: Landing(*it) for table, it in edit.landings.items()}
+        return edit
+
+    @property
+    def is_before_all(self) -> bool:
+        """Whether it is in editing(), where a restarted script comes by again."""
+        return self.at_start and self.epoch is None and not self.is_warm_start
 
     @property
     def is_absolute(self) -> bool:
@@ -62,6 +72,10 @@ class Edit:
         places = {it for it in self.footprints.items() if it[0] not in self.entries}
         places = places or set(self.footprints.items())
         return not places or not places.isdisjoint(other.footprints.items())
+
+    def lands_as(self, other: "Edit", table: str) -> bool:
+        own, its = self.landings.get(table), other.landings.get(table)
+        return own is not None and its is not None and own.is_where(its)
 
 
 @dataclass

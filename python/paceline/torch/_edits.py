@@ -3,7 +3,7 @@
 import copy
 import os
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
@@ -66,10 +66,12 @@ class Edits:
         _unsaved.watch(self)
 
     @contextmanager
-    def editing(self) -> Iterator[None]:
+    def editing(self, is_repeatable: bool, await_others: Callable[[], None]) -> Iterator[None]:
         if self._editing:
             yield
             return
+        if not self._overwriter.in_loop:
+            await_others()
         mirror = self._mirror
         edits = EditLog.read(mirror.observer).ids
         mirror.show_newest()
@@ -79,7 +81,8 @@ class Edits:
             yield
         finally:
             loaded, self._editing, self._loaded = self._loaded, None, None
-        self._overwrite(origin._replace(loaded=loaded and loaded.loaded), of_step)
+        origin = origin._replace(loaded=loaded and loaded.loaded, is_repeatable=is_repeatable)
+        self._overwrite(origin, of_step)
 
     @contextmanager
     def frozen(self, timeout: float | None, averaged: bool) -> Iterator[None]:
@@ -147,9 +150,9 @@ class Edits:
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._author.note_push(ticket)
 
-    def after_loop(self, timeout: float | None) -> None:
+    def after_loop(self, has_finished_pass: bool, timeout: float | None) -> None:
         self._is_in_run |= self._overwriter.epoch is not None
-        self._overwriter.end_loop(self._steps > 0, timeout)
+        self._overwriter.end_loop(self._steps > 0, has_finished_pass, timeout)
         self._has_jobs_state = True
         self._save_buffers(timeout, thorough=True)
         self._audit()

@@ -20,6 +20,7 @@ from paceline.torch._schedules import Schedules
 from paceline.torch._wrapped import RemoteState
 
 _TABLE = "paceline.epochs.v1"  # Its name has the version of its format.
+_PLACES = 1000  # The barrier's numbers for each epoch: its start, and then the ends of its loops.
 _log = logging.getLogger("paceline")
 
 Result = TypeVar("Result")
@@ -136,7 +137,8 @@ class Epochs:
         self._worker, self._observer, self._schedules = worker, observer, schedules
         self._name, self._state, self._timeout = name, state, timeout
         self._kept, self._keys = Kept(_TABLE), list(state)
-        self._epoch = 0
+        self._epoch = self._loops = 0
+        self._may_be_early = False  # Others may have yet to end the loop that this worker has.
         self._is_behind = False  # The others have finished this worker's epoch without it.
         self._since = 0  # Rollbacks up to this version have left the epoch as it was.
         self._declared_at: int | None = None
@@ -169,6 +171,18 @@ class Epochs:
             self._load(finished, self._read_entries(), of_script)
         return self._is_behind
 
+    def end_loop(self, has_finished_pass: bool) -> None:
+        """Tells the others, without waiting for them. Its steps must have been saved."""
+        self._loops, self._may_be_early = min(self._loops + 1, _PLACES - 1), not has_finished_pass
+        if self._worker._barrier == self._name:  # Else the script is using one of its own.
+            self._worker._reach_barrier(self._epoch * _PLACES + self._loops)
+
+    def await_loops(self) -> None:
+        """As under DDP, an edit after a loop begins from all the workers' steps in it."""
+        if self._may_be_early and self._worker._barrier == self._name:
+            self._worker.barrier(self._name, self._epoch * _PLACES + self._loops, self._timeout)
+            self._may_be_early = False
+
     def _remaining(self, count: int) -> Iterator[int | Unavailable]:
         if self._worker.stopped:
             _log.warning("'%s' trains nothing after a stop. See worker.clear_stop()", self._name)
@@ -187,8 +201,9 @@ class Epochs:
             yield from self._barrier(epoch + 1)
             epoch = yield from _patiently(partial(self._begin, epoch + 1))
 
-    def _barrier(self, number: int) -> Iterator[Unavailable]:
-        return _patiently(partial(self._worker.barrier, self._name, number, self._timeout))
+    def _barrier(self, epoch: int) -> Iterator[Unavailable]:
+        self._loops, self._may_be_early = 0, False
+        return _patiently(partial(self._worker.barrier, self._name, epoch * _PLACES, self._timeout))
 
     def _begin(self, earliest: int) -> int:
         """Loads the state of that epoch, or of a later one that the job has come to."""

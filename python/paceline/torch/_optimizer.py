@@ -129,7 +129,7 @@ class Optimizer(torch.optim.Optimizer):
         super().__init__([it for each in inner for it in each.param_groups], inner[0].defaults)
         self.worker = worker
         self.clock = 0  # Of the latest step.
-        self._reduction, self._has_looped = reduction, False
+        self._reduction, self._has_looped, self._is_in_pass = reduction, False, False
         self._rolled_back_at = worker.rolled_back_at
         self._declarer = Declarer(worker, reduction, bf16, average, self._groups.rule_of)
         start.finish(worker, self._declarer.declare, job_had_trained)
@@ -296,11 +296,15 @@ class Optimizer(torch.optim.Optimizer):
             yield
         self._keep_up_with_epochs()
 
-    def editing(self) -> AbstractContextManager[None]:
-        """What the block changes in the weights and buffers is written to the job when it ends."""
+    def editing(self, *, repeatable: bool = False) -> AbstractContextManager[None]:
+        """What the block changes in the weights and buffers is written to the job when it ends.
+
+        An edit counts once for all ranks, unless it is `repeatable`, as a projection is.
+        """
         _held.end(self.worker)
         self._skipped.refuse()
-        return self._edits.editing()
+        await_others = self._epochs.await_loops if self._epochs else lambda: None
+        return self._edits.editing(bool(repeatable), await_others)
 
     def stop_job(self, timeout: float | None = None) -> None:
         """Ends every worker's loops, as for early stopping. See Worker.stop_job."""
@@ -322,6 +326,7 @@ class Optimizer(torch.optim.Optimizer):
         self._prepare_loop(
             name, None if has_place else _length_of(batches), isinstance(batches, paceline.FilePass)
         )
+        self._is_in_pass = loop.shared
         with self._edits.looping():
             yield from self._looper.run(loop, name, in_parts, timeout)
         self._keep_up_with_epochs()
@@ -358,11 +363,15 @@ class Optimizer(torch.optim.Optimizer):
             self._gradients.watch(self._clip_watch)
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
-        self._edits.after_loop(timeout)
         ends_early = not finished or self.worker.stopped
+        has_finished_pass = self._is_in_pass and not ends_early
+        self._edits.after_loop(has_finished_pass, timeout)
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
         self._schedules.end_loop(finished, timeout)
+        if self._epochs is not None:
+            self._mirror.await_push(timeout)
+            self._epochs.end_loop(has_finished_pass)
 
     def _step(self, cursor: bytes | None, closure: Callable[[], Any] | None) -> Any:
         with torch.enable_grad():

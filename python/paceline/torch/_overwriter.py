@@ -17,13 +17,14 @@ from paceline._conditions import (
     bytes_of,
     in_assignments,
 )
-from paceline._errors import Error, RolledBack
+from paceline._errors import Error, InvalidArgument, RolledBack
 from paceline.torch._changes import Change, Changes
 from paceline.torch._edit_log import Edit, EditLog
 from paceline.torch._entries import TOPIC as ENTRIES
 from paceline.torch._entries import record_of
+from paceline.torch._launches import Launch
 from paceline.torch._mirror import Mirror
-from paceline.torch._repeats import Repeats
+from paceline.torch._repeats import Repeat, Repeats
 from paceline.torch._stored import EDITS
 from paceline.torch._transfer import Floats
 
@@ -38,6 +39,7 @@ class Origin(NamedTuple):
     edits: Collection[int] = ()  # Those that it began from.
     min_clock: int = 0  # It began from every step below this one.
     loaded: int | None = None  # A checksum of what load_state_dict() was given.
+    is_repeatable: bool = False
 
 
 class Overwriter:
@@ -49,7 +51,10 @@ class Overwriter:
         self.epoch: str | None = None
         self.in_loop = False
         self._loops = 0
-        self._repeats = Repeats(EditLog.read(mirror.observer), self._is_connected)
+        log = EditLog.read(mirror.observer)
+        self._repeats = Repeats(log, self._is_connected)
+        self._launch = Launch(worker, mirror.observer, rank)
+        self._follows_edits = any(it.is_before_all for it in log.edits)
 
     def begin_loop(self) -> None:
         log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
@@ -61,10 +66,11 @@ class Overwriter:
         self._loops += 1
         self._repeats.begin_loop(log)
 
-    def end_loop(self, has_stepped: bool, timeout: float | None) -> None:
-        self._repeats.end_loop(
-            EditLog.read(self._mirror.observer, timeout) if has_stepped else None
-        )
+    def end_loop(self, has_stepped: bool, has_finished_pass: bool, timeout: float | None) -> None:
+        if self._follows_edits:
+            self._launch.take_over()
+        log = EditLog.read(self._mirror.observer, timeout) if has_stepped else None
+        self._repeats.end_loop(log, has_finished_pass)
 
     def note_step(self, clock: int) -> None:
         self._repeats.last_clock = clock
@@ -77,7 +83,7 @@ class Overwriter:
         while True:
             log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
             try:
-                repeat = self._repeats.of(edit, log)
+                repeat = Repeat() if origin.is_repeatable else self._repeat_of(edit, log)
             except Error:
                 changes.discard()
                 raise
@@ -88,6 +94,7 @@ class Overwriter:
                     return changes.discard() if repeat.tables else None
                 for table in repeat.tables:
                     del edit.footprints[table]
+                    edit.landings.pop(table, None)
                 is_partial = True
             if not (changes or is_noted):
                 return None
@@ -140,9 +147,29 @@ class Overwriter:
             raise RolledBack(f"{text}. The model now has the job's values: make them again")
         _log.warning("%s, which are undone with the rest", text)
 
+    def _repeat_of(self, edit: Edit, log: EditLog) -> Repeat:
+        repeat = self._repeats.of(edit, log)
+        if not edit.is_before_all:
+            return repeat
+        is_warm_start = edit.is_load and not self._job_had_trained
+        if edit.footprints.keys() - repeat.tables and not is_warm_start:
+            for earlier in self._repeats.earlier_tries(edit, log):
+                if self._launch.was_cut_off(earlier):
+                    raise InvalidArgument(
+                        f"an earlier launch changed the weights at {earlier.line}, and never got "
+                        "to worker.close(). If this is its restart, leave the block out this "
+                        "time. To make it once for each run, put it in `for _ in optimizer.epochs("
+                        "name_of_this_edit, 1):`. To make it in every launch, write "
+                        "editing(repeatable=True)"
+                    )
+        self._launch.add({edit.id, *repeat.ids}, self._mirror.since)
+        return repeat
+
     def _describe(self, changes: Changes, origin: Origin, is_warm_start: bool) -> Edit:
         changes.require_readable()
         step = self._mirror.step
+        is_relative = origin.loaded is None and not is_warm_start
+        follows_steps = step is None and (self.in_loop or (self._loops and self.epoch))
         return Edit(
             id=secrets.randbits(48),
             worker=self._worker.name,
@@ -159,6 +186,8 @@ class Overwriter:
             footprints=changes.footprints(),
             entries=list(changes.entries),
             min_clock=origin.min_clock,
+            last_clock=self._repeats.last_clock,
+            landings=changes.landings() if is_relative and follows_steps else {},
         )
 
     def _is_connected(self, worker: str) -> bool:

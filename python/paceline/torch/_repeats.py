@@ -31,6 +31,7 @@ class Repeats:
         self._before_loop: set[int] = set()
         self._trained_on: set[int] = set()
         self._matched: set[int] = set()
+        self._has_finished_pass = False  # Then every step had been saved before any loop ended.
         self.last_clock = -1  # Of this worker's steps.
         self._turns: Counter[tuple[str | None, str]] = Counter()
 
@@ -38,7 +39,8 @@ class Repeats:
         self._before_loop = log.ids
         self._matched &= log.ids
 
-    def end_loop(self, trained_on: EditLog | None) -> None:
+    def end_loop(self, trained_on: EditLog | None, has_finished_pass: bool) -> None:
+        self._has_finished_pass = has_finished_pass
         self._known |= self._before_loop
         if trained_on is not None:
             self._trained_on = trained_on.ids
@@ -69,6 +71,15 @@ class Repeats:
         if edit.epoch is not None:
             return self._in_epoch(edit, others)
         return self._between_loops(edit, others)
+
+    def earlier_tries(self, edit: Edit, log: EditLog) -> list[Edit]:
+        """The edits of earlier launches that a restart would be making again with this one."""
+        others = [it for it in log.whole if it.is_before_all and it.id not in self._matched]
+        if edit.is_load:
+            others = [it for it in others if it.is_load and it.checksum == edit.checksum]
+        else:  # The script may have been mended since, which moves its lines.
+            others = [it for it in others if not it.is_load and _may_be_one(edit, it)]
+        return [it for it in others if not self.is_of_peer(edit, it)]
 
     def still_holds(self, edit: Edit, load: Edit, log: EditLog) -> bool:
         """Whether only other workers' edits, which this one has yet to come to, have followed."""
@@ -109,15 +120,34 @@ class Repeats:
 
     def _in_loop(self, edit: Edit, others: list[Edit]) -> Repeat:
         others = [it for it in others if it.line == edit.line and self._is_open(edit, it)]
-        if edit.clock is None:  # It follows this worker's step, which a projection must cover.
-            others = [it for it in others if it.min_clock > self.last_clock]
-        return _joined(edit, [it for it in others if edit.is_like(it)])
+        others = [it for it in others if edit.is_like(it)]
+        if edit.clock is not None:
+            return _joined(edit, others)
+        # It follows this worker's step, which a projection must cover.
+        repeat = _joined(edit, [it for it in others if it.min_clock > self.last_clock])
+        early = [it for it in others if it.last_clock >= self.last_clock >= it.min_clock]
+        for table in edit.landings.keys() - repeat.tables:
+            same = [it for it in early if _moves_same_weights(edit, it, table)]
+            if same and not any(edit.lands_as(it, table) for it in same):
+                raise InvalidArgument(
+                    f"worker '{same[-1].worker}' changed {table} at {edit.line} before this "
+                    "worker's step was saved. A decay would now count twice: make it before "
+                    "step(), or on one rank. For a projection, write editing(repeatable=True)"
+                )
+        return repeat
 
     def _in_epoch(self, edit: Edit, others: list[Edit]) -> Repeat:
         alike = [it for it in others if it.line == edit.line and edit.is_like(it)]
         if own := [it for it in others if it.is_at(edit) and edit.has_maker_of(it)]:
-            return Repeat.whole(edit, *own, *(it for it in alike if it.is_at(edit)))
-        return _joined(edit, alike[:1])
+            repeat = Repeat.whole(edit, *own, *(it for it in alike if it.is_at(edit)))
+        else:
+            repeat = _joined(edit, alike[:1])
+        # A worker that was restarted, or was not waited for, has taken steps since a projection.
+        made = [it for it in others if it.id in repeat.ids]
+        if self._has_finished_pass or not repeat.ids <= self._trained_on:
+            return repeat
+        due = {table for table in repeat.tables for it in made if edit.lands_as(it, table)}
+        return repeat._replace(tables=repeat.tables - due)
 
     def _between_loops(self, edit: Edit, others: list[Edit]) -> Repeat:
         alike = [it for it in others if it.line == edit.line and edit.is_like(it)]
@@ -136,6 +166,18 @@ class Repeats:
                 "rank, or in an epoch of optimizer.epochs()"
             )
         return repeat
+
+
+def _may_be_one(edit: Edit, other: Edit) -> bool:
+    is_in_same_file = edit.line.rpartition(":")[0] == other.line.rpartition(":")[0]
+    has_same_table = not edit.footprints.keys().isdisjoint(other.footprints)
+    return edit.line == other.line or (is_in_same_file and has_same_table)
+
+
+def _moves_same_weights(edit: Edit, other: Edit, table: str) -> bool:
+    if table not in other.landings or edit.footprints[table] != other.footprints.get(table):
+        return False
+    return edit.landings[table].places == other.landings[table].places
 
 
 def _joined(edit: Edit, others: list[Edit]) -> Repeat:

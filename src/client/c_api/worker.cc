@@ -126,6 +126,11 @@ paceline_result paceline_worker_barrier(paceline_worker* worker, const char* nam
   return Guard([&] { worker->object.barrier(name, number, Seconds(timeout)); });
 }
 
+paceline_result paceline_worker_reach_barrier(paceline_worker* worker, const char* name,
+                                              uint64_t number) {
+  return Guard([&] { worker->object.reach_barrier(name, number); });
+}
+
 paceline_result paceline_worker_leave_barrier(paceline_worker* worker) {
   return Guard([&] { worker->object.leave_barrier(); });
 }

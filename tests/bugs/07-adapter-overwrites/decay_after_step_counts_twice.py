@@ -1,9 +1,8 @@
 """Outside lockstep, two ranks each take a step and then halve a weight in editing(). The slower
 one's step comes after the other's edit, so its own is written too, as a projection would have to
-be. Under DDP the weight is halved once. With --control they halve it before the step.
+be. Under DDP the weight is halved once. With --control they halve it before the step, as a refusal
+advises.
 """
-
-# Open: expected to fail.
 
 import torch
 from torch import nn
@@ -34,8 +33,12 @@ def trainer(job, rank, begun, done):
             optimizer.zero_grad()
             model(torch.ones(1)).sum().backward()
             optimizer.step()
-            if not CONTROL:
-                decay()
+            try:
+                if not CONTROL:
+                    decay()
+            except paceline.InvalidArgument as error:
+                if rank == 0 or "before step()" not in str(error):
+                    raise
             done.set()
 
 

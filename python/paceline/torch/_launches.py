@@ -1,0 +1,84 @@
+"""Keeps, for each rank, the edits before the first loop of a launch that has not ended.
+
+A script that comes to such an edit may be that launch's restart, or the next day's run.
+"""
+
+import atexit
+import json
+import multiprocessing.util
+import sys
+from collections.abc import Collection
+from contextlib import suppress
+
+import paceline
+from paceline import _unsaved
+from paceline._conditions import Condition
+from paceline._errors import Error
+from paceline._kept import Kept
+from paceline.torch._edit_log import Edit
+from paceline.torch._stored import TABLE
+
+_SECONDS_AT_EXIT = 3.0
+_MOST_EDITS = 128
+_awaiting_end: list["Launch"] = []  # The script itself may have let go of them.
+
+
+class Launch:
+    def __init__(
+        self, worker: paceline.Worker, observer: paceline.Observer, rank: int | None
+    ) -> None:
+        self.worker, self._observer, self._rank = worker, observer, rank
+        self._own: set[int] = set()
+        _unsaved.watch(self)
+
+    def add(self, ids: Collection[int], since: int) -> None:
+        """It must come before the edit, so that no crash leaves one unlisted."""
+        self._write([*self._read(self._rank), *ids][-_MOST_EDITS:], since, None)
+        self._own.update(ids)
+        self.take_over()
+
+    def take_over(self) -> None:
+        """When this launch ends, so have its rank's earlier ones."""
+        if self not in _awaiting_end:
+            _awaiting_end[:] = [*(it for it in _awaiting_end if it._is_running()), self]
+            # A process that multiprocessing has forked skips atexit.
+            multiprocessing.util.Finalize(None, _end_all, exitpriority=0)
+
+    def was_cut_off(self, edit: Edit) -> bool:
+        if any(edit.id in it._own and it._is_running() for it in _awaiting_end):
+            return False
+        return any(edit.id in self._read(rank) for rank in {self._rank, edit.rank})
+
+    def settle(self, is_leaving: bool, timeout: float | None) -> None:
+        if not is_leaving or self not in _awaiting_end:
+            return
+        _awaiting_end.remove(self)
+        error = sys.exc_info()[1]  # As in a `finally`.
+        has_failed = error is not None and (not isinstance(error, SystemExit) or error.code)
+        if not has_failed and self._is_running():
+            version = self._observer.read({}, timeout=timeout).version
+            if TABLE in self._observer.tables(timeout=timeout):
+                self._write([], version, timeout)
+
+    def _is_running(self) -> bool:
+        return not (self.worker._handle.inherited or self.worker._was_abandoned)
+
+    def _read(self, rank: int | None) -> list[int]:
+        found = Kept(TABLE).read(self._observer, [_record_of(rank)])
+        return list(json.loads(found.get(_record_of(rank), b"[]")))
+
+    def _write(self, ids: list[int], since: int, timeout: float | None) -> None:
+        record = {_record_of(self._rank): json.dumps(ids).encode()}
+        Kept(TABLE).write(self.worker, record, Condition(since), timeout)
+
+
+@atexit.register
+def _end_all() -> None:
+    is_crash = hasattr(sys, "last_value")  # An exception that nobody caught.
+    for launch in () if is_crash else list(_awaiting_end):
+        with suppress(Error):
+            launch.settle(True, _SECONDS_AT_EXIT)
+
+
+def _record_of(rank: int | None) -> str:
+    return f"open edits of rank {rank}"
