@@ -1,9 +1,12 @@
-# Open: with no ranks, a late warm start through `.data` is lost
+# With no ranks, a late warm start through `.data` was lost
 
 **Found by** the developers.
 
-**Cause.** Workers with no ranks may each draw random weights, so differing from the first is no error. A load is told by the weights' version counters, which `.data` bypasses.
+**Cause.** Workers with no ranks may each draw random weights, so differing from the first is no error. A load was told by the weights' version counters, which `.data` bypasses.
 
-**Tried.** Such a model has the same counters as one that was only drawn, so nothing in it tells the two apart. Refusing all that differ would stop every unseeded fleet without ranks.
+**Fix.** The first worker records the mean and the mean square of a sample of each weight. A later one is refused if its own are ten standard errors away.
+In a weight of under 32 values, only a constant whole number shows. If the first worker has gone, the later one's weights [replace its](known_b5_relaunch_keeps_first_weights.md).
 
-**Test.** The script of this name.
+**What is left.** See [warm_start_like_a_draw_is_lost](warm_start_like_a_draw_is_lost.md).
+
+**Test.** The script of this name, and `tests/python/test_torch_first_weights.py`.

@@ -4,7 +4,6 @@
 
 **Cause.** Rank 0 replaced an untrained job's weights if the adapter's list of edits was empty. `Worker.assign` leaves nothing in that list.
 
-**Fix.** That fix is undone. The servers can say only whether any table has changed since a version. The adapter's own records are in a table,
-so that does not prove the weights untouched since their declaration.
+**Fix.** That fix was undone. Its successor compares each table with a checksum of its starting values.
 
 **Test.** The script of this name.

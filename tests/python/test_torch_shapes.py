@@ -174,13 +174,6 @@ def test_the_starting_weights_are_rank_0s(job, told_by, monkeypatch):
         assert_close(state, expected)
 
 
-def test_rank_0_is_told_when_an_earlier_launchs_weights_stay(worker, caplog):
-    trained(worker, make(), 0, rank=0)
-    assert not caplog.text
-    trained(worker, make(), 0, rank=0)
-    assert "an earlier launch's starting weights" in caplog.text
-
-
 def test_without_ranks_a_warm_start_that_comes_second_is_refused(job):
     with paceline.connect(job) as first, paceline.connect(job) as second:
         trained(first, make(), 0)

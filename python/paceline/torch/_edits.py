@@ -37,9 +37,15 @@ class Edits:
     """
 
     def __init__(
-        self, mirror: Mirror, worker: paceline.Worker, rank: int | None, job_had_trained: bool
+        self,
+        mirror: Mirror,
+        worker: paceline.Worker,
+        rank: int | None,
+        job_had_trained: bool,
+        doubt: str | None,
     ) -> None:
         self._mirror, self.worker = mirror, worker
+        self._doubt = doubt  # Of whose starting weights are meant, until the script shows it.
         self._author = Author(mirror, worker, rank)
         self._overwriter = Overwriter(mirror, worker, rank, job_had_trained)
         self._outline, self._steps = outline(mirror.model), 0
@@ -112,6 +118,7 @@ class Edits:
 
     def refresh(self, timeout: float | None) -> None:
         self._mirror.refresh(timeout)
+        self._doubt = None
         self._has_jobs_state, self._of_start = True, Changes(self._mirror)
 
     def before_epochs(self) -> None:
@@ -119,6 +126,8 @@ class Edits:
             self._of_start = Changes.of_state(self._mirror).copy()
 
     def before_loop(self) -> None:
+        if self._doubt:
+            raise InvalidArgument(self._doubt)
         self._write_if_new()
         self.before_epochs()
         self._audit()
@@ -256,7 +265,7 @@ class Edits:
         if mirror.is_frozen and not self._editing:
             self._is_lone_load = not (self._loads_in_pause or Changes.of_all(mirror))
             self._loads_in_pause.append((module, set(state)))
-        self._loading = module
+        self._loading, self._doubt = module, None
         # A load writes what differs from the model, which must therefore be the job's newest.
         if self._may_overwrite() and not (mirror.is_frozen or self._editing):
             mirror.show_newest()

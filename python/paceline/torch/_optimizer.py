@@ -132,14 +132,14 @@ class Optimizer(torch.optim.Optimizer):
         self._reduction, self._has_looped, self._is_in_pass = reduction, False, False
         self._rolled_back_at = worker.rolled_back_at
         self._declarer = Declarer(worker, reduction, bf16, average, self._groups.rule_of)
-        start.finish(worker, self._declarer.declare, job_had_trained)
+        doubt = start.finish(worker, self._declarer.declare, job_had_trained)
         views = self._inventory.views()
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         for name, found in views.items():
             self._inventory.converted[name].stand_in(name).keep_up_to_date(found)
         self._mirror.previews = preview
         self._mirror.rolled_back_at = lambda: worker.rolled_back_at
-        self._edits = Edits(self._mirror, worker, start.rank, job_had_trained)
+        self._edits = Edits(self._mirror, worker, start.rank, job_had_trained, doubt)
         self._epochs: Epochs | None = None
         self._epoch_loops: weakref.WeakSet[EpochLoop] = weakref.WeakSet()
         self._expiry = Expiry(model, worker, self._groups)

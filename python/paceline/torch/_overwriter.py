@@ -3,7 +3,6 @@
 import logging
 import secrets
 from collections.abc import Collection
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -25,6 +24,7 @@ from paceline.torch._entries import record_of
 from paceline.torch._launches import Launch
 from paceline.torch._mirror import Mirror
 from paceline.torch._repeats import Repeat, Repeats
+from paceline.torch._roll import Roll
 from paceline.torch._stored import EDITS
 from paceline.torch._transfer import Floats
 
@@ -52,7 +52,7 @@ class Overwriter:
         self.in_loop = False
         self._loops = 0
         log = EditLog.read(mirror.observer)
-        self._repeats = Repeats(log, self._is_connected)
+        self._repeats = Repeats(log, Roll(worker, mirror.observer).has)
         self._launch = Launch(worker, mirror.observer, rank)
         self._follows_edits = any(it.is_before_all for it in log.edits)
 
@@ -189,17 +189,6 @@ class Overwriter:
             last_clock=self._repeats.last_clock,
             landings=changes.landings() if is_relative and follows_steps else {},
         )
-
-    def _is_connected(self, worker: str) -> bool:
-        condition = Condition(self._mirror.since, absent=[worker])
-        is_live = assign_if(self._worker, [], condition).conflict == Conflict.OCCUPIED
-        return is_live or worker in self._connected
-
-    @cached_property
-    def _connected(self) -> set[str]:
-        """Only the status lists parked workers."""
-        records = paceline.status(self._worker.job)["workers"]
-        return {it["name"] for it in records if it["state"] in ("live", "parked")}
 
     def _is_made(self, edit: Edit, log: EditLog, untrained: bool) -> bool:
         """A warm start is written again if that erases neither a step nor a peer's edit."""

@@ -20,6 +20,7 @@ from paceline._packed import Packed
 from paceline.torch._encoding import encode, require_readable
 from paceline.torch._entries import TOPIC as ENTRIES
 from paceline.torch._entries import record_of
+from paceline.torch._first_weights import FirstWeights
 from paceline.torch._fit import Misfit, compare
 from paceline.torch._inventory import Converted, Inventory, take_inventory
 from paceline.torch._stand_in import MAX_WHOLE, StandIn
@@ -52,40 +53,48 @@ class Start:
         rank: int | None,
     ) -> None:
         self._observer, self._strict, self.rank = observer, strict, rank
-        began = noted = time.monotonic()
+        self._began = self._noted = time.monotonic()
         while True:
             self._read()
             self.inventory = take_inventory(model, self._stored, names)
             self._misfit = self._judge()
             if not rank or self._is_ready():
                 break
-            now = time.monotonic()
-            if now - began > _SECONDS_FOR_RANK_0:
-                raise Unavailable(f"rank {rank} gave up waiting for rank 0 to start this model")
-            if now - noted > _SECONDS_BETWEEN_NOTES:
-                noted = now
-                _log.warning("rank %d waits for rank 0's starting weights. See rank=", rank)
-            time.sleep(min(0.02 + (now - began) / 10, 1))
+            self._wait()
         self._mark = _mark_of(self.inventory)
         self.skipped = self._misfit.report("the job")
 
     def finish(
         self, worker: paceline.Worker, declare: Callable[[Inventory], None], job_had_trained: bool
-    ) -> None:
-        while not self._try_to_finish(worker, declare):
+    ) -> str | None:
+        """Gives why the script must say which starting weights it means, if it must."""
+        writes, checksum = self._mark
+        first = FirstWeights(self.inventory, worker, self._observer, self.rank, writes)
+        while not self._try_to_finish(worker, declare, None if job_had_trained else first):
             self._read()
             self._misfit = self._judge()
         for table in (TABLE, *self.inventory.tables()):
             worker.table(table)  # A closed worker can still write to those that it knows.
-        if not self.rank and not job_had_trained:
-            self._require_same_start()
+        if job_had_trained:
+            return None
+        if self.rank:
+            first.join(self._wait)
+            return None
+        found = Kept(TABLE).read(self._observer, [DESCRIPTION])[DESCRIPTION]
+        earlier_writes, earlier_checksum = Description.decode(found).start
+        return first.offer(earlier_writes, checksum == earlier_checksum)
 
     def _read(self) -> None:
         self._version = self._observer.read({}).version
         self._stored = Stored.in_job(self._observer)
         self._dropped = _take_dropped(self._stored)
 
-    def _try_to_finish(self, worker: paceline.Worker, declare: Callable[[Inventory], None]) -> bool:
+    def _try_to_finish(
+        self,
+        worker: paceline.Worker,
+        declare: Callable[[Inventory], None],
+        first_weights: FirstWeights | None,
+    ) -> bool:
         """The description comes last, since other workers train once they see it.
 
         So every write is refused if another worker has described the model meanwhile.
@@ -97,6 +106,7 @@ class Start:
         description = inventory.describe()
         description.entries |= {it: stored.entries[it] for it in description.entries.keys() - new}
         description.start = stored.model.start if stored.model else self._mark
+        records |= first_weights.record() if first_weights and not stored.model else {}
         records[DESCRIPTION] = description.encode()
         as_read = Condition(self._version, self._version, watched=[DESCRIPTION])
         topics = [DESCRIPTION, ENTRIES]
@@ -164,23 +174,14 @@ class Start:
         require_readable(name, data := encode(value))
         return data
 
-    def _require_same_start(self) -> None:
-        """Workers that only drew other random weights have written to them equally often."""
-        found = Kept(TABLE).read(self._observer, [DESCRIPTION])[DESCRIPTION]
-        (writes, checksum), first = self._mark, Description.decode(found).start
-        if checksum == first[1] or self._observer.read({}).min_clock:
-            return
-        if writes > first[0]:
-            raise InvalidArgument(
-                "this worker has loaded or set starting weights, but the job has begun with "
-                "another's. Start a new job, and give each worker its rank=, as torchrun does: "
-                "those of rank 0 then count"
-            )
-        if self.rank == 0:  # Its own may be meant, or a script before it has set the job up.
-            _log.warning(
-                "the job keeps an earlier launch's starting weights. To replace them, start a new "
-                "job, or call load_state_dict() after making the optimizer"
-            )
+    def _wait(self) -> None:
+        now = time.monotonic()
+        if now - self._began > _SECONDS_FOR_RANK_0:
+            raise Unavailable(f"rank {self.rank} gave up waiting for rank 0 to start this model")
+        if now - self._noted > _SECONDS_BETWEEN_NOTES:
+            self._noted = now
+            _log.warning("rank %d waits for rank 0's starting weights. See rank=", self.rank)
+        time.sleep(min(0.02 + (now - self._began) / 10, 1))
 
 
 def require_same_model(

@@ -2,8 +2,6 @@
 warning.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

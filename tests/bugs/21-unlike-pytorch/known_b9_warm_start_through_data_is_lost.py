@@ -2,8 +2,6 @@
 silently keeps the first's random weights. The control loads it with load_state_dict().
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

@@ -1,0 +1,227 @@
+"""Decides whose starting weights count, while the job holds no step.
+
+They are those of the latest launch's rank 0, or of its first worker. A launch replaces an earlier
+one's only where their values prove that nothing has been written since, and no worker holds them.
+"""
+
+import json
+import os
+import secrets
+import sys
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import asdict, dataclass, replace
+from functools import cached_property
+
+import numpy as np
+from torch import Tensor
+
+import paceline
+from paceline._conditions import Atom, Condition, Conflict, assign_if
+from paceline._errors import InvalidArgument
+from paceline._kept import Kept
+from paceline.torch._changes import checksum
+from paceline.torch._draws import Sample
+from paceline.torch._encoding import encode
+from paceline.torch._entries import TOPIC as ENTRIES
+from paceline.torch._entries import record_of, value_of
+from paceline.torch._inventory import Inventory
+from paceline.torch._roll import Roll
+from paceline.torch._stand_in import StandIn
+from paceline.torch._stored import TABLE
+from paceline.torch._tables import pieces
+from paceline.torch._transfer import Floats, to_host
+
+_RECORD = "first weights"
+_TOO_LATE = (
+    "this worker has loaded or set starting weights, but the job has begun with another's. Start "
+    "a new job, and give each worker its rank=, as torchrun does: those of rank 0 then count"
+)
+_IN_DOUBT = (
+    "the job has an earlier launch's starting weights, which may have been meant for this one. To "
+    "train on them, call optimizer.refresh() first. To replace them, call load_state_dict() after "
+    "making the optimizer, or start a new job"
+)
+
+
+@dataclass
+class _Record:
+    launch: int
+    worker: str
+    rank: int | None
+    script: str
+    command: int  # A checksum, since arguments may be secret.
+    writes: int
+    checksums: dict[str, int]
+    samples: dict[str, Sample]
+
+    def with_weights_of(self, other: "_Record") -> "_Record":
+        return replace(other, launch=self.launch, worker=self.worker, rank=self.rank)
+
+    def encode(self) -> bytes:
+        return json.dumps(asdict(self)).encode()
+
+
+class FirstWeights:
+    def __init__(
+        self,
+        inventory: Inventory,
+        worker: paceline.Worker,
+        observer: paceline.Observer,
+        rank: int | None,
+        writes: int,
+    ) -> None:
+        self._inventory, self._worker, self._observer = inventory, worker, observer
+        self._rank, self._writes = rank, writes
+        self._kept = Kept(TABLE)
+
+    def record(self) -> dict[str, bytes]:
+        """For the worker that describes a new job's model."""
+        return {_RECORD: self._own.encode(), _of_holder(self._worker.name): b"yes"}
+
+    def join(self, wait: Callable[[], None]) -> None:
+        """For a rank that brings none. If it has been here before, a new rank 0 may be coming."""
+        if (first := self._read()) is None:
+            return
+        of_rank, launch = f"launch of rank {self._rank}", b"%d" % first.launch
+        has_been_here = self._kept.read(self._observer, [of_rank]).get(of_rank) == launch
+        if has_been_here and not self._roll().has(first.worker):
+            self._write({_of_holder(self._worker.name): b""})
+            while self._read_bytes() == first.encode() and self._is_untrained():
+                wait()
+            first = self._read() or first
+        self._write({of_rank: b"%d" % first.launch, _of_holder(self._worker.name): b"yes"})
+
+    def offer(self, earlier_writes: int, is_same_sample: bool) -> str | None:
+        """Gives why the script must say which weights it means, if it must.
+
+        The arguments are from the description, for a job that release 0.4.0 or older has started.
+        """
+        while True:
+            version = self._observer.read({}).version
+            if (first := self._read()) is None:
+                is_meant = self._rank == 0 or self._writes > earlier_writes
+                return _IN_DOUBT if is_meant and not is_same_sample else None
+            if first.launch == self._own.launch or not self._is_untrained():
+                return None
+            if self._is_held(first):
+                self._follow(first)
+                return None
+            names, doubt = self._to_replace(first)
+            own = self._own
+            record = own.with_weights_of(own if names else first)
+            record.checksums = own.checksums | first.checksums
+            record.checksums |= {name: own.checksums[name] for name in names}
+            atoms = [atom for name in names for atom in self._atoms(name)]
+            atoms += [self._kept.atom(_RECORD, record.encode())]
+            atoms += [self._kept.atom(_of_holder(own.worker), b"yes")]
+            as_read = Condition(version, version, untrained=True, unchanged=True, written=[ENTRIES])
+            conflict = assign_if(self._worker, atoms, as_read).conflict
+            if conflict in (Conflict.NONE, Conflict.TRAINED):
+                return doubt
+
+    def _follow(self, first: _Record) -> None:
+        """Workers that only drew other random weights have written to them equally often."""
+        if self._differing(first) and self._is_set_anew(first) and self._writes >= first.writes:
+            raise InvalidArgument(_TOO_LATE)
+        records = {_of_holder(self._worker.name): b"yes"}
+        if self._rank == 0:
+            records[_RECORD] = self._own.with_weights_of(first).encode()
+        self._write(records)
+
+    def _to_replace(self, first: _Record) -> tuple[list[str], str | None]:
+        own, differing = self._own, self._differing(first)
+        if not differing:
+            return [], None
+        is_same_script, is_set_anew = own.script == first.script, self._is_set_anew(first)
+        is_relaunch = own.command == first.command and own.writes >= first.writes
+        untouched = [it for it in differing if self._checksum_in_job(it) == first.checksums[it]]
+        if (is_relaunch and untouched == differing) or (is_same_script and not is_set_anew):
+            return untouched, None
+        if not (untouched or own.writes > first.writes):
+            return [], None
+        is_meant = self._rank == 0 or own.writes + is_same_script > first.writes
+        return [], _IN_DOUBT if is_meant else None
+
+    def _differing(self, first: _Record) -> list[str]:
+        own = self._own.checksums
+        return [name for name in own if first.checksums.get(name, own[name]) != own[name]]
+
+    def _is_set_anew(self, first: _Record) -> bool:
+        own, shared = self._own.samples, self._own.samples.keys() & first.samples.keys()
+        is_unlike = any(own[name].is_unlike(first.samples[name]) for name in shared)
+        return is_unlike or self._writes != first.writes
+
+    def _is_held(self, first: _Record) -> bool:
+        """Whether another worker may be computing on them. An earlier rank 0 is on its way out."""
+        roll, name = self._roll(), self._worker.name
+        is_successor = first.worker == name or self._rank == first.rank == 0
+        if not is_successor and roll.has(first.worker):
+            return True
+        others = map(_of_holder, roll.names - {name, first.worker})
+        return any(self._kept.read(self._observer, others).values())
+
+    def _is_untrained(self) -> bool:
+        condition = Condition(self._observer.read({}).version, untrained=True)
+        return assign_if(self._worker, [], condition).conflict != Conflict.TRAINED
+
+    def _roll(self) -> Roll:
+        return Roll(self._worker, self._observer)
+
+    @cached_property
+    def _tensors(self) -> dict[str, Tensor]:
+        inventory = self._inventory
+        tensors = inventory.parameters | {name: it.get() for name, it in inventory.buffers.items()}
+        tensors |= {name: it.weight for name, it in inventory.converted.items()}
+        return {name: it.detach() for name, it in tensors.items() if not isinstance(it, StandIn)}
+
+    @cached_property
+    def _own(self) -> _Record:
+        entries = self._inventory.entries
+        checksums = {name: checksum([encode(it.get())]) for name, it in entries.items()}
+        checksums |= {name: checksum(it for _, it in self._parts(name)) for name in self._tensors}
+        return _Record(
+            launch=secrets.randbits(48),
+            worker=self._worker.name,
+            rank=self._rank,
+            script=os.path.basename("".join(sys.argv[:1])),
+            command=checksum([json.dumps(sys.argv).encode()]),
+            writes=self._writes,
+            checksums=checksums,
+            samples={name: Sample.of(it) for name, it in self._tensors.items()},
+        )
+
+    def _parts(self, name: str) -> Iterator[tuple[np.ndarray | None, Floats]]:
+        """A dense table, or pieces of a sparse one with their ids."""
+        tensor = self._tensors[name]
+        if name not in self._inventory.converted:
+            yield None, to_host([tensor])[0].reshape(-1)
+            return
+        for piece in pieces(*tensor.shape):
+            yield np.arange(piece.start, piece.stop), to_host([tensor[piece]])[0]
+
+    def _atoms(self, name: str) -> list[Atom]:
+        if entry := self._inventory.entries.get(name):
+            return [self._kept.atom(record_of(name), encode(entry.get()))]
+        return [(name, it if ids is None else (ids, it)) for ids, it in self._parts(name)]
+
+    def _checksum_in_job(self, name: str) -> int:
+        if name in self._inventory.entries:
+            return checksum([value_of(self._observer, name)])
+        return checksum(self._observer.read({name: ids})[name] for ids, _ in self._parts(name))
+
+    def _read_bytes(self) -> bytes | None:
+        return self._kept.read(self._observer, [_RECORD]).get(_RECORD)
+
+    def _read(self) -> _Record | None:
+        if (data := self._read_bytes()) is None:
+            return None
+        record = _Record(**json.loads(data))
+        record.samples = {name: Sample(*it) for name, it in record.samples.items()}
+        return record
+
+    def _write(self, records: Mapping[str, bytes]) -> None:
+        self._kept.write(self._worker, records, Condition(self._observer.read({}).version))
+
+
+def _of_holder(worker: str) -> str:
+    return f"first weights are held by {worker}"

@@ -1,0 +1,22 @@
+"""Which workers are connected to a job."""
+
+from functools import cached_property
+
+import paceline
+from paceline._conditions import Condition, Conflict, assign_if
+
+
+class Roll:
+    def __init__(self, worker: paceline.Worker, observer: paceline.Observer) -> None:
+        self._worker, self._observer = worker, observer
+
+    def has(self, name: str) -> bool:
+        condition = Condition(self._observer.read({}).version, absent=[name])
+        is_live = assign_if(self._worker, [], condition).conflict == Conflict.OCCUPIED
+        return is_live or name in self.names
+
+    @cached_property
+    def names(self) -> set[str]:
+        """As of the first call. Only the status lists parked workers."""
+        records = paceline.status(self._worker.job)["workers"]
+        return {it["name"] for it in records if it["state"] in ("live", "parked")}

@@ -1,0 +1,123 @@
+"""Whose starting weights count, on a job that holds no step."""
+
+import copy
+import sys
+import threading
+
+import pytest
+import torch
+from torch import nn
+from torch.testing import assert_close
+from torch_support import in_threads, sgd, train
+
+import paceline
+import paceline.torch as pt
+from paceline.torch import _start
+
+
+@pytest.fixture
+def job():
+    with paceline.local_cluster(2, replicas=1, spares=0, mode="async", durability="memory") as job:
+        yield job
+
+
+def drawn():
+    model = nn.Sequential(nn.Embedding(40, 2), nn.BatchNorm1d(2), nn.Linear(2, 1))
+    model[1].running_mean.normal_()
+    model.register_buffer("multiplier", torch.randint(2**40, ()))
+    return pt.convert(model)
+
+
+def loaded():
+    (model := drawn()).load_state_dict(drawn().state_dict())
+    return model
+
+
+def set_through_data():
+    (model := drawn())[0].weight.data.add_(5)
+    return model
+
+
+def state_of(model):
+    return copy.deepcopy(model.state_dict())
+
+
+def launch(job, model, rank=0):
+    """It ends before its first step. Gives the model's own state, and the one that it got."""
+    own = state_of(model)
+    with paceline.connect(job) as worker:
+        train(model, pt.Optimizer(sgd(model), model, worker, rank=rank), steps=0)
+        return own, state_of(model)
+
+
+@pytest.mark.parametrize("rank", [0, None])
+def test_a_relaunch_starts_from_its_own_weights(job, rank):
+    for make in drawn, drawn, set_through_data, drawn, loaded, loaded:
+        assert_close(*launch(job, make(), rank))
+
+
+def test_a_relaunch_with_other_arguments_starts_from_its_own_draw(job, monkeypatch):
+    launch(job, drawn())
+    monkeypatch.setattr(sys, "argv", [*sys.argv, "--batch=32"])
+    assert_close(*launch(job, drawn()))
+
+
+def test_a_relaunch_keeps_what_was_assigned_since(job):
+    launch(job, drawn())
+    with paceline.connect(job) as worker:
+        worker.assign({"0.weight": ([1], [[7.0, 7.0]])})
+    own, got = launch(job, drawn())
+    assert got["0.weight"][1].tolist() == [7, 7]
+    assert_close(got["2.weight"], own["2.weight"])
+
+
+@pytest.mark.parametrize("keeps", [False, True])
+@pytest.mark.parametrize(
+    ("make", "command"), [(loaded, None), (set_through_data, ["setup.py"]), (drawn, ["setup.py"])]
+)
+def test_rank_0_must_say_whether_it_means_a_setups_weights(job, monkeypatch, make, command, keeps):
+    with monkeypatch.context() as patch:
+        patch.setattr(sys, "argv", command or sys.argv)
+        first, _ = launch(job, make())
+    own = state_of(model := drawn())
+    with paceline.connect(job) as worker:
+        optimizer = pt.Optimizer(sgd(model), model, worker, rank=0)
+        with pytest.raises(ValueError, match="an earlier launch's starting weights"):
+            train(model, optimizer)
+        optimizer.refresh() if keeps else model.load_state_dict(own)
+        train(model, optimizer, steps=0)
+        assert_close(state_of(model), first if keeps else own)
+
+
+def test_a_worker_with_no_rank_trains_on_a_setups_warm_start(job):
+    first, _ = launch(job, loaded(), None)
+    assert_close(launch(job, drawn(), None)[1], first)
+
+
+@pytest.mark.parametrize("ranks", [(0, 1), (None, None)])
+def test_a_restart_leaves_the_weights_that_another_worker_holds(job, ranks):
+    first = state_of(model := drawn())
+    with paceline.connect(job) as other:
+        with paceline.connect(job) as worker:
+            pt.Optimizer(sgd(model), model, worker, rank=ranks[0])
+            pt.Optimizer(sgd(model := drawn()), model, other, rank=ranks[1])
+        assert_close(launch(job, drawn(), ranks[0])[1], first)
+
+
+def test_a_relaunchs_other_ranks_wait_for_its_rank_0(job, monkeypatch):
+    for rank in 0, 1:
+        launch(job, drawn(), rank)
+    waits, wait = threading.Event(), _start.Start._wait
+    monkeypatch.setattr(_start.Start, "_wait", lambda it: (waits.set(), wait(it)))
+    (_, got), (own, _) = in_threads(
+        lambda: launch(job, drawn(), 1), lambda: waits.wait(60) and launch(job, drawn())
+    )
+    assert_close(got, own)
+
+
+def test_without_ranks_weights_that_are_no_other_draw_are_refused_when_they_come_second(job):
+    with paceline.connect(job) as first:
+        pt.Optimizer(sgd(model := drawn()), model, first)
+        launch(job, drawn(), None)
+        with pytest.raises(ValueError, match="rank="):
+            launch(job, set_through_data(), None)
