@@ -3,7 +3,7 @@
 import copy
 import os
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
@@ -37,9 +37,15 @@ class Edits:
     """
 
     def __init__(
-        self, mirror: Mirror, worker: paceline.Worker, rank: int | None, job_had_trained: bool
+        self,
+        mirror: Mirror,
+        worker: paceline.Worker,
+        rank: int | None,
+        job_had_trained: bool,
+        doubt: str | None,
     ) -> None:
         self._mirror, self.worker = mirror, worker
+        self._doubt = doubt  # Of whose starting weights are meant, until the script shows it.
         self._author = Author(mirror, worker, rank)
         self._overwriter = Overwriter(mirror, worker, rank, job_had_trained)
         self._outline, self._steps = outline(mirror.model), 0
@@ -66,10 +72,12 @@ class Edits:
         _unsaved.watch(self)
 
     @contextmanager
-    def editing(self) -> Iterator[None]:
+    def editing(self, is_repeatable: bool, await_others: Callable[[], None]) -> Iterator[None]:
         if self._editing:
             yield
             return
+        if not self._overwriter.in_loop:
+            await_others()
         mirror = self._mirror
         edits = EditLog.read(mirror.observer).ids
         mirror.show_newest()
@@ -79,7 +87,8 @@ class Edits:
             yield
         finally:
             loaded, self._editing, self._loaded = self._loaded, None, None
-        self._overwrite(origin._replace(loaded=loaded and loaded.loaded), of_step)
+        origin = origin._replace(loaded=loaded and loaded.loaded, is_repeatable=is_repeatable)
+        self._overwrite(origin, of_step)
 
     @contextmanager
     def frozen(self, timeout: float | None, averaged: bool) -> Iterator[None]:
@@ -109,6 +118,7 @@ class Edits:
 
     def refresh(self, timeout: float | None) -> None:
         self._mirror.refresh(timeout)
+        self._doubt = None
         self._has_jobs_state, self._of_start = True, Changes(self._mirror)
 
     def before_epochs(self) -> None:
@@ -116,6 +126,8 @@ class Edits:
             self._of_start = Changes.of_state(self._mirror).copy()
 
     def before_loop(self) -> None:
+        if self._doubt:
+            raise InvalidArgument(self._doubt)
         self._write_if_new()
         self.before_epochs()
         self._audit()
@@ -147,9 +159,9 @@ class Edits:
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._author.note_push(ticket)
 
-    def after_loop(self, timeout: float | None) -> None:
+    def after_loop(self, has_finished_pass: bool, timeout: float | None) -> None:
         self._is_in_run |= self._overwriter.epoch is not None
-        self._overwriter.end_loop(self._steps > 0, timeout)
+        self._overwriter.end_loop(self._steps > 0, has_finished_pass, timeout)
         self._has_jobs_state = True
         self._save_buffers(timeout, thorough=True)
         self._audit()
@@ -253,7 +265,7 @@ class Edits:
         if mirror.is_frozen and not self._editing:
             self._is_lone_load = not (self._loads_in_pause or Changes.of_all(mirror))
             self._loads_in_pause.append((module, set(state)))
-        self._loading = module
+        self._loading, self._doubt = module, None
         # A load writes what differs from the model, which must therefore be the job's newest.
         if self._may_overwrite() and not (mirror.is_frozen or self._editing):
             mirror.show_newest()
