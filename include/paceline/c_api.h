@@ -374,6 +374,7 @@ paceline_result paceline_step_pass_size(const paceline_step* step, double* size)
 paceline_result paceline_step_file_at(paceline_step* step, uint64_t item, paceline_file* file);
 paceline_result paceline_step_set_aside(paceline_step* step, uint64_t begin, uint64_t end,
                                         const char* cause, uint64_t damaged);
+paceline_result paceline_step_report_hashes(paceline_step* step, const paceline_file* file);
 paceline_result paceline_step_extend(paceline_step* step, uint64_t items, double timeout);
 paceline_result paceline_step_mark_retry(paceline_step* step);
 paceline_result paceline_step_set_loss_scale(paceline_step* step, const paceline_loss_scale* own);

@@ -225,6 +225,8 @@ class PACELINE_API Step {
   // Says that these taken items of one part cannot be trained. The job names the part, and hands
   // them out again once a listing has it, unless its `Origin::copy` is `damaged`.
   void set_aside(Range items, const std::string& cause, uint64_t damaged = 0);
+  // Saves with this step the `whole` and `head` of a file that this worker has begun.
+  void report_hashes(const Part& part);
   // Puts up to `count` more of the pass's items on offer, for a step that accumulates batches.
   void extend(uint64_t count, Timeout timeout = {});
   // Says that this step redoes a dropped one, so that the fleet waits longer for it.

@@ -279,6 +279,7 @@ _PARAMETERS = {
     "step_items": (_P, _P, _P),
     "step_file_at": (_P, c_uint64, _P),
     "step_set_aside": (_P, c_uint64, c_uint64, c_char_p, c_uint64),
+    "step_report_hashes": (_P, _P),
     "listing_of_files": (_P, c_size_t, _P),
     "step_extend": (_P, c_uint64, c_double),
     "step_mark_retry": (_P,),

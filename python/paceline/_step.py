@@ -240,6 +240,9 @@ class Step:
         self._has_set_aside = True
         _native.call("step_set_aside", self._handle.pointer, begin, end, cause, damaged)
 
+    def _report_hashes(self, file: _native.File) -> None:
+        _native.call("step_report_hashes", self._handle.pointer, ctypes.byref(file))
+
     def __repr__(self) -> str:
         return f"<Step at clock {self.clock}, {self.mode}>"
 

@@ -130,6 +130,18 @@ Part Step::part_at(uint64_t item) const {
   });
 }
 
+void Step::report_hashes(const Part& part) {
+  pb::Part hashed;
+  hashed.set_items(part.items);
+  pb::Origin& origin = *hashed.mutable_origin();
+  origin.set_path(HashOf(part.origin.place));
+  origin.set_layout(part.origin.layout);
+  origin.set_sample(part.origin.sample);
+  origin.set_whole(part.origin.whole);
+  origin.set_head(part.origin.head);
+  state_->With([&](Membership& membership) { membership.pass().ReportHashes(std::move(hashed)); });
+}
+
 void Step::set_aside(Range items, const std::string& cause, uint64_t damaged) {
   CheckName("a cause", cause);
   const Part part = part_at(items.begin);

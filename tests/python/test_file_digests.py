@@ -2,7 +2,7 @@
 
 import os
 import shutil
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pyarrow as pa
@@ -12,6 +12,7 @@ from data_files import batches, trained, warnings, write_table
 
 import paceline
 from paceline._files.data_file import DataFile, mark_of
+from paceline._files.digests import Digests
 
 ROWS = 20_000
 BATCH = 5_000
@@ -131,6 +132,24 @@ def test_workers_with_copies_of_their_own_train_each_row_once(up, tmp_path, mode
             found = pool.map(lambda place: trained(cluster, "p", place, BATCH), places)
         assert sorted(id for each in found for id in each) == sorted(ids)
     assert not warnings(cluster)
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+def test_hashes_outlast_a_worker_that_leaves_early(up, tmp_path, monkeypatch, kind):
+    def start_and_finish(digests, file, start=Digests.start):
+        start(digests, file)
+        wait([hashes for *_, hashes in digests._started])
+
+    monkeypatch.setattr(Digests, "start", start_and_finish)
+    cluster, path = up(), tmp_path / "data" / f"a.{kind}"
+    ids = write(path, 1, 1)
+    with cluster.connect("early") as worker:
+        step, _ = next(worker.steps(paceline.FilePass("p", path.parent, BATCH)))
+        step.push().wait()
+    assert 0 < len(trained(cluster, "p", path.parent, BATCH)) < len(ids)
+    write(path, 2, 2)
+    with pytest.raises(ValueError, match=r"has changed since|begins with the rows"):
+        trained(cluster, "p", path.parent, BATCH)
 
 
 def test_a_growing_log_is_hashed_only_once(up, tmp_path, hashed):

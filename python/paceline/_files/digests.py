@@ -1,16 +1,19 @@
 """Hashes each file once, as it is trained, so that the job can tell later files from it.
 
 A file's whole hash tells it from one with the same mark, and a table's head shows in a file that
-repeats its rows. They reach the job in one listing. Later ones are again those of other workers.
+repeats its rows. They reach the job with the next step, and in one listing in case that is dropped.
+Later listings are again those of other workers.
 """
 
+from collections import deque
 from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from threading import Event
 
 from paceline._files.data_file import DataFile
-from paceline._files.listing import Entry, Listing, describe, is_as_listed
+from paceline._files.listing import Entry, Listing, describe, is_as_listed, part_of
+from paceline._step import Step
 
 
 class Digests:
@@ -18,7 +21,7 @@ class Digests:
         self._listing = listing
         self._thread: ThreadPoolExecutor | None = None
         self._stop = Event()
-        self._started: list[tuple[Entry, Future[tuple[int, int]]]] = []
+        self._started: deque[tuple[Entry, DataFile, Future[tuple[int, int]]]] = deque()
         self._listed: list[Entry] = []
 
     def start(self, file: DataFile) -> None:
@@ -26,13 +29,23 @@ class Digests:
         entry = self._listing.entries.get(file.path)
         if entry and entry.file is file and (file.sample or file.is_table):
             self._thread = self._thread or ThreadPoolExecutor(1, "paceline-digests")
-            self._started.append((entry, self._thread.submit(_hash, entry, file, self._stop)))
+            self._started.append((entry, file, self._thread.submit(_hash, entry, file, self._stop)))
+
+    def report(self, step: Step) -> None:
+        """Those that are ready. The worker may not live to list its files again."""
+        while self._started and self._started[0][2].done():
+            entry, file = self._finish_first()
+            step._report_hashes(part_of(b"", entry, file))
 
     def wait(self) -> None:
-        for entry, hashes in self._started:
-            entry.whole, entry.head = hashes.result()
-            entry.has_news = True
-        self._started = []
+        while self._started:
+            self._finish_first()
+
+    def _finish_first(self) -> tuple[Entry, DataFile]:
+        entry, file, hashes = self._started.popleft()
+        entry.whole, entry.head = hashes.result()
+        entry.has_news = True
+        return entry, file
 
     def make(self, entries: Iterable[Entry]) -> None:
         """For the job, which has asked. A file that fails leaves the listing."""
@@ -58,7 +71,7 @@ class Digests:
         self._stop.set()
         if self._thread is not None:
             self._thread.shutdown(cancel_futures=True)
-        self._thread, self._stop, self._started = None, Event(), []
+        self._thread, self._stop, self._started = None, Event(), deque()
 
 
 def _hash(entry: Entry, file: DataFile, stop: Event) -> tuple[int, int]:

@@ -139,6 +139,7 @@ class FileFeed(Feed):
         self._taken += cut.items
         for file in cut.begun:
             self._digests.start(file)
+        self._digests.report(step)
         for fault in cut.faults:
             cause = short(fault.cause[:_CAUSE_LETTERS])
             step._set_aside(fault.begin, fault.end, cause, fault.damaged)

@@ -117,23 +117,7 @@ class Listing:
         return names
 
     def to_c(self) -> _native.Handle:
-        parts = []
-        for name in self.in_order():
-            entry, file = self.files[name]
-            aliases = (ctypes.c_char_p * len(entry.aliases))(*entry.aliases)
-            part = _native.File(
-                _native.Part(name, sum(file.sizes)), entry.contents, aliases, len(aliases)
-            )
-            part.place, part.inode = short(str(file.path)), entry.status.st_ino
-            part.layout, part.copy = number(file.layout), entry.copy
-            part.sample = file.sample
-            if entry.has_news:
-                part.whole, part.head = entry.whole, entry.head
-            if isinstance(file, Text):
-                part.mark, part.family = number(file.mark), short(str(family_of(file.path)))
-                part.packed = isinstance(file, PackedText)
-                part.opening = file.opening
-            parts.append(part)
+        parts = [part_of(name, *self.files[name]) for name in self.in_order()]
         return _native.Handle("listing_of_files", (_native.File * len(parts))(*parts), len(parts))
 
     def _tell_apart(self, alike: list[Entry]) -> list[Entry]:
@@ -252,6 +236,21 @@ class Listing:
                 copies[stem := short(text) + f"#{file.mark}".encode()] += 1
                 names.append(stem + b"#%d" % copies[stem])
             self.files[names[0]], entry.aliases = (entry, file), names[1:]
+
+
+def part_of(name: bytes, entry: Entry, file: DataFile) -> _native.File:
+    aliases = (ctypes.c_char_p * len(entry.aliases))(*entry.aliases)
+    part = _native.File(_native.Part(name, sum(file.sizes)), entry.contents, aliases, len(aliases))
+    part.place, part.inode = short(str(file.path)), entry.status.st_ino
+    part.layout, part.copy = number(file.layout), entry.copy
+    part.sample = file.sample
+    if entry.has_news:
+        part.whole, part.head = entry.whole, entry.head
+    if isinstance(file, Text):
+        part.mark, part.family = number(file.mark), short(str(family_of(file.path)))
+        part.packed = isinstance(file, PackedText)
+        part.opening = file.opening
+    return part
 
 
 def _stamp(status: os.stat_result) -> tuple[int, int, int, int]:

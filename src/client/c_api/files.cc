@@ -4,29 +4,35 @@
 namespace pl = paceline;
 using pl::c_api::Guard;
 
+namespace {
+
+pl::Part PartOf(const paceline_file& file) {
+  const auto text = [](const char* given) { return given == nullptr ? "" : given; };
+  return {.name = file.part.name,
+          .items = file.part.items,
+          .fingerprint = text(file.part.fingerprint),
+          .origin = {.contents = file.contents,
+                     .aliases = {file.aliases, file.aliases + file.alias_count},
+                     .place = text(file.place),
+                     .inode = file.inode,
+                     .mark = file.mark,
+                     .layout = file.layout,
+                     .copy = file.copy,
+                     .family = text(file.family),
+                     .packed = file.packed != 0,
+                     .sample = file.sample,
+                     .whole = file.whole,
+                     .head = file.head,
+                     .opening = file.opening}};
+}
+
+}  // namespace
+
 paceline_result paceline_listing_of_files(const paceline_file* files, size_t count,
                                           paceline_listing** listing) {
   return Guard([&] {
-    const auto text = [](const char* given) { return given == nullptr ? "" : given; };
     std::vector<pl::Part> parts;
-    for (const paceline_file& file : std::span(files, count)) {
-      parts.push_back({.name = file.part.name,
-                       .items = file.part.items,
-                       .fingerprint = text(file.part.fingerprint),
-                       .origin = {.contents = file.contents,
-                                  .aliases = {file.aliases, file.aliases + file.alias_count},
-                                  .place = text(file.place),
-                                  .inode = file.inode,
-                                  .mark = file.mark,
-                                  .layout = file.layout,
-                                  .copy = file.copy,
-                                  .family = text(file.family),
-                                  .packed = file.packed != 0,
-                                  .sample = file.sample,
-                                  .whole = file.whole,
-                                  .head = file.head,
-                                  .opening = file.opening}});
-    }
+    for (const paceline_file& file : std::span(files, count)) parts.push_back(PartOf(file));
     *listing = new paceline_listing(pl::Listing(parts));
   });
 }
@@ -54,4 +60,8 @@ paceline_result paceline_step_file_at(paceline_step* step, uint64_t item, paceli
 paceline_result paceline_step_set_aside(paceline_step* step, uint64_t begin, uint64_t end,
                                         const char* cause, uint64_t damaged) {
   return Guard([&] { step->object.set_aside({begin, end}, cause, damaged); });
+}
+
+paceline_result paceline_step_report_hashes(paceline_step* step, const paceline_file* file) {
+  return Guard([&] { step->object.report_hashes(PartOf(*file)); });
 }

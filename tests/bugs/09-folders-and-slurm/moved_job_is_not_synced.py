@@ -51,7 +51,9 @@ def main():
             os.kill(node, signal.SIGKILL)
     time.sleep(3)
     sh("umount disk && mount -o loop image disk")
-    up = subprocess.run("paceline up --job disk/job --timeout 30".split(), capture_output=True)
+    up = subprocess.run(
+        ["paceline", "up", "--job", "disk/job", "--timeout", "30"], capture_output=True
+    )
     if up.returncode != 0:
         print("after the power cut:", up.stderr.decode())
         return True

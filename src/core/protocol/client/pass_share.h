@@ -78,6 +78,7 @@ class PassShare {
   uint64_t FinalExamples() const;
   // Of the open step's items.
   void SetAside(pb::SetAside aside) { set_aside_.push_back(std::move(aside)); }
+  void ReportHashes(pb::Part part) { hashed_.push_back(std::move(part)); }
   // That of a step on the offer; none outside a pass.
   std::optional<pb::WorkerBeat::StepKind> StepKind() const;
   // How much of a whole batch that is; 1 outside a pass.
@@ -125,6 +126,7 @@ class PassShare {
   std::vector<pb::Range> offer_;
   std::vector<pb::Range> held_;
   std::vector<pb::SetAside> set_aside_;
+  std::vector<pb::Part> hashed_;
   google::protobuf::RepeatedPtrField<pb::Part> parts_;
 };
 

@@ -16,6 +16,23 @@ constexpr int kHeadsKept = 4096;
 
 uint64_t SightingOf(const pb::Origin& origin) { return origin.path() ^ origin.contents(); }
 
+bool HasHead(const pb::PassRecord& pass, const pb::Origin& origin) {
+  for (int at = pass.heads_size() - kHeadWords; at >= 0; at -= kHeadWords) {
+    if (pass.heads(at + kPath) != origin.path()) continue;
+    return pass.heads(at + kLayout) == origin.layout() && pass.heads(at + kHead) == origin.head();
+  }
+  return false;
+}
+
+void AddHead(pb::PassRecord& pass, const pb::Part& part) {
+  const pb::Origin& origin = part.origin();
+  auto& heads = *pass.mutable_heads();
+  for (const uint64_t word : {origin.path(), origin.layout(), part.items(), origin.head()}) {
+    heads.Add(word);
+  }
+  heads.erase(heads.begin(), heads.end() - std::min(heads.size(), kHeadsKept * kHeadWords));
+}
+
 }  // namespace
 
 FileDigests::FileDigests(pb::PassRecord& pass, uint32_t rules)
@@ -83,15 +100,11 @@ void FileDigests::TakeHeads(const pb::Listing& listing, std::span<const pb::Part
   // After a rollback, a worker reports the head of a file that is new again.
   absl::flat_hash_set<uint64_t> untrained;
   for (const pb::Part& part : added) untrained.insert(part.origin().path());
-  auto& heads = *pass_.mutable_heads();
   for (const pb::Part& part : listing.parts()) {
     const pb::Origin& origin = part.origin();
     if (origin.head() == 0 || untrained.contains(origin.path())) continue;
-    for (const uint64_t word : {origin.path(), origin.layout(), part.items(), origin.head()}) {
-      heads.Add(word);
-    }
+    if (!keeps_sightings_ || !HasHead(pass_, origin)) AddHead(pass_, part);
   }
-  heads.erase(heads.begin(), heads.end() - std::min(heads.size(), kHeadsKept * kHeadWords));
 }
 
 void FileDigests::NameHeads(std::span<pb::Part> added) const {
@@ -116,6 +129,18 @@ void FileDigests::AddWhole(uint64_t sample, uint64_t whole) {
   pass_.add_wholes(sample);
   wholes_[sample].push_back(pass_.wholes_size());
   pass_.add_wholes(whole);
+}
+
+void NoteDigests(pb::PassRecord& pass, const pb::Part& part) {
+  const pb::Origin& origin = part.origin();
+  if (origin.head() != 0 && !HasHead(pass, origin)) AddHead(pass, part);
+  int awaited = 0;
+  for (int at = 1; at < pass.wholes_size(); at += 2) {
+    if (pass.wholes(at - 1) != origin.sample()) continue;
+    if (pass.wholes(at) == origin.whole()) return;
+    if (pass.wholes(at) == kAwaited && awaited == 0) awaited = at;
+  }
+  if (awaited != 0) pass.set_wholes(awaited, origin.whole());
 }
 
 void DistrustWholes(pb::PassRecord& pass, uint64_t sample) {

@@ -1,5 +1,5 @@
-// The hashes that workers make of the files they train, and report in their next listing. They tell
-// a file from one that only looks like it, and a new table from one that was written again.
+// The hashes that workers make of the files they train, and report in a step and a listing. They
+// tell a file from one that only looks like it, and a new table from one that was written again.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -38,6 +38,8 @@ class FileDigests {
   absl::flat_hash_set<uint64_t> unfinished_;                // Samples.
 };
 
+// Takes the hashes that a step reports.
+void NoteDigests(pb::PassRecord& pass, const pb::Part& part);
 // The hash of a damaged file would make its good copy a new file.
 void DistrustWholes(pb::PassRecord& pass, uint64_t sample);
 // Frees that many bytes if it can, so that digests never cost a pass the room for a file.

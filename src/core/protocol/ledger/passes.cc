@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "core/model/size_limits.h"
+#include "core/protocol/ledger/file_digests.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/pass_parts.h"
@@ -206,6 +207,7 @@ void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
     Note("pass", fmt::format("{} set aside {} of pass '{}': {}", worker.name(),
                              FileNameOf(part->name()), pass->name(), aside.cause()));
   }
+  for (const pb::Part& part : use.hashed()) NoteDigests(*pass, part);
   CountExamples(*pass, use);
   SaveItems(*pass, *worker.mutable_share(), use.used());
   if (!was_finished) NoteIfFinished(*pass);
