@@ -59,6 +59,7 @@ def work(job, record, ending, life):
             time.sleep(0.05)
             record("push", step=step, clock=optimizer.clock, items=items.tolist())
             optimizer.step()
+            optimizer.zero_grad()
             pending[step] = optimizer.ticket
             for pushed, ticket in list(pending.items()):
                 if (state := ticket.state) != "pending":

@@ -106,6 +106,7 @@ def test_the_pytorch_adapter_asks_for_previews_unless_told_not_to(up, monkeypatc
             for batch in optimizer.steps([torch.ones(1)] * 3):
                 model(batch).backward()
                 optimizer.step()
+                optimizer.zero_grad()
         assert any(asked) != bool(options)
 
 
@@ -144,6 +145,7 @@ def test_a_preview_does_not_leave_its_step(up, monkeypatch, way):
             elif way == "step":
                 loss.backward()
                 optimizer.step()
+                optimizer.zero_grad()
                 assert model.weight.item() < 10
             break
         assert model.weight.item() < 10

@@ -93,6 +93,7 @@ def test_a_collections_own_optimizer_follows_the_schedule(worker):
     for _ in optimizer.steps(range(3)):
         model[0](IDS[:1]).sum().backward()
         optimizer.step()
+        optimizer.zero_grad()
         schedule.step()
     assert model[0](IDS[:1]).item() == -1.75
 
@@ -105,6 +106,7 @@ def test_a_saved_state_takes_back_even_rows_that_it_never_had(worker):
     for _ in optimizer.steps(range(2)):
         model(ids).sum().backward()
         optimizer.step()
+        optimizer.zero_grad()
     assert not torch.allclose(model(ids), expected)
     model.load_state_dict(best)
     fresh, scorer = (nn.Sequential(Table(), nn.Linear(4, 1)) for _ in range(2))

@@ -211,6 +211,7 @@ def test_the_model_saved_after_a_pause_is_the_one_that_was_validated(job, then):
         for _ in optimizer.steps(range(2)):
             model(IDS).sum().backward()
             optimizer.step()
+            optimizer.zero_grad()
             with optimizer.paused():
                 validated = copy.deepcopy(model.state_dict())
                 train(*other)

@@ -19,6 +19,7 @@ def train(model, optimizer, ids, steps):
     for _ in optimizer.steps(range(steps)):
         model(torch.tensor(ids)).sum().backward()
         optimizer.step()
+        optimizer.zero_grad()
 
 
 @pytest.mark.parametrize(

@@ -155,6 +155,7 @@ def test_a_change_that_the_servers_would_not_see_is_refused(worker, habit, cause
         for _ in optimizer.steps(range(2)):
             model(torch.ones(2)).backward()
             optimizer.step()
+            optimizer.zero_grad()
             habit(model, optimizer)
 
     model = nn.Linear(2, 1)

@@ -28,6 +28,7 @@ def rank_of_two(job, store, rank):
             for _ in optimizer.steps(batches):
                 model(data).sum().backward()
                 optimizer.step()
+                optimizer.zero_grad()
                 if logs:
                     dist.all_reduce(torch.ones(1), group=group)
 

@@ -35,6 +35,7 @@ def moves(model, optimizer, batches, after_step=lambda: None):
         before = model.weight.item()
         model.weight.sum().backward()
         optimizer.step()
+        optimizer.zero_grad()
         after_step()
         seen.append(pytest.approx(before - model.weight.item(), abs=1e-5))
     return seen
@@ -52,6 +53,7 @@ def test_a_restarted_script_goes_on_at_the_jobs_rate(job, by_epoch):
                     seen.append(optimizer.param_groups[0]["lr"])
                     model.weight.sum().backward()
                     optimizer.step()
+                    optimizer.zero_grad()
                     if len(seen) == crash_after:
                         return seen
                     if not by_epoch:
@@ -122,6 +124,7 @@ def test_a_restart_keeps_the_rate_of_a_schedule_beside_a_plateau(job, in_epochs,
                         return optimizer.param_groups[0]["lr"]
                     model.weight.sum().backward()
                     optimizer.step()
+                    optimizer.zero_grad()
                     decay.step()
                 plateau.step(1.0)
         return None
@@ -157,6 +160,7 @@ def launch(job, folder, day, data, ending="break", **options):
             seen.append(optimizer.param_groups[0]["lr"])
             model.weight.sum().backward()
             optimizer.step()
+            optimizer.zero_grad()
             schedule.step()
             if len(seen) == 2 and data != "finished":
                 break
@@ -220,6 +224,7 @@ def test_a_rank_that_restarts_slowly_goes_on_where_the_others_do(job):
                     seen.append(optimizer.param_groups[0]["lr"])
                     model.weight.sum().backward()
                     optimizer.step()
+                    optimizer.zero_grad()
                     step()
                     has_pushed.set()
                 break
@@ -244,6 +249,7 @@ def test_a_later_schedule_goes_on_from_the_record_of_release_0_3(job):
                 seen.append(optimizer.param_groups[0]["lr"])
                 model.weight.sum().backward()
                 optimizer.step()
+                optimizer.zero_grad()
                 second.step()
             return seen
 
@@ -272,6 +278,7 @@ def test_a_schedule_keeps_to_the_data_when_the_accumulation_changes(worker):
         model.weight.sum().backward()
         if index < 20 or index % 2:
             optimizer.step()
+            optimizer.zero_grad()
             schedule.step()
     assert schedule.last_epoch == pytest.approx(20 / 2 + 40 / 4, abs=1)
 
@@ -284,6 +291,7 @@ def test_a_decay_follows_the_data_beside_each_days_warm_up(worker):
         for _ in optimizer.steps(paceline.Pass(f"day {day}", 20, 1)):
             model.weight.sum().backward()
             optimizer.step()
+            optimizer.zero_grad()
             decay.step()
             warm_up.step()
     assert decay.last_epoch == pytest.approx(30, abs=2)
@@ -347,6 +355,7 @@ def test_a_rollback_takes_the_schedule_back(worker, tmp_path, shared):
     for _ in optimizer.steps(paceline.Pass("epoch", 6, 1) if shared else range(6)):
         model.weight.sum().backward()
         optimizer.step()
+        optimizer.zero_grad()
         after_step()
     assert worker.rolled_back_at
     assert model.weight.item() == -sum(0.5**step for step in range(6))
@@ -365,6 +374,7 @@ def rates_in(model, optimizer, schedule, batches, every=1, seconds=0.0):
         if (index + 1) % every == 0:
             seen.append((batch[0], optimizer.param_groups[0]["lr"]))
             optimizer.step()
+            optimizer.zero_grad()
             schedule.step()
     return seen
 
@@ -425,6 +435,7 @@ def test_a_rate_from_a_workers_own_count_is_refused_once_that_is_off(job, mode, 
                 model.weight.sum().backward()
                 time.sleep(seconds)
                 optimizer.step()
+                optimizer.zero_grad()
                 if schedule and count % every == 0:
                     schedule.step()
 
@@ -470,6 +481,7 @@ def test_another_day_starts_its_own_schedule_and_a_restart_does_not(job, tmp_pat
                 seen.append(optimizer.param_groups[0]["lr"])
                 model.weight.sum().backward()
                 optimizer.step()
+                optimizer.zero_grad()
                 schedule.step()
                 if crashes and len(seen) == 2:
                     break
@@ -589,6 +601,7 @@ def test_rows_with_their_own_optimizer_warm_up_with_their_group(worker):
     for _ in optimizer.steps(range(4)):
         rows(IDS[:1]).sum().backward()
         optimizer.step()
+        optimizer.zero_grad()
         schedule.step()
         seen.append(rows(IDS[:1]).item())
     assert seen == [0, -1, -3, -5]

@@ -42,6 +42,7 @@ class Trainer:
         for _ in self.optimizer.steps(range(steps)):
             (-self.model().sum()).backward()
             self.optimizer.step()
+            self.optimizer.zero_grad()
 
 
 @pytest.fixture
@@ -97,6 +98,7 @@ def test_a_loop_may_pause(worker, before_step):
             assert model().tolist() == [index] * 2
         (-model().sum()).backward()
         optimizer.step()
+        optimizer.zero_grad()
         with contextlib.nullcontext() if before_step else optimizer.paused():
             assert model().tolist() == [index + 1] * 2
 

@@ -225,6 +225,7 @@ def test_a_parameter_that_something_else_moves_is_refused(worker, before, first_
 
     def loop():
         for index in optimizer.steps(range(10)):
+            optimizer.zero_grad()
             model(IDS).sum().backward()
             if not before:
                 optimizer.step()

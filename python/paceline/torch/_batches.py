@@ -102,6 +102,7 @@ class Looper:
     ) -> None:
         self.examples = 0  # Of the latest step, if a pass knows them. They weigh a plain backward.
         self.batches = 1  # In the latest step. A set of micro-batches is one.
+        self.in_parts = False  # The latest loop has micro-batches.
         self._worker, self._mirror, self._tally, self._leftover = worker, mirror, tally, leftover
         self._begin, self._end = begin, end
         self._loop: paceline.Loop[Any] | None = None
@@ -138,7 +139,7 @@ class Looper:
         if has_gone_back or self._losses.was_refused:
             self._discard()
         self._losses.begin_loop()
-        self._loop, self._pass_name, self.examples = loop, pass_name, 0
+        self._loop, self._pass_name, self.in_parts, self.examples = loop, pass_name, in_parts, 0
         # The garbage collector clears this before it frees the connection and ends the loop.
         mirror = weakref.ref(self._mirror)
         refuse_collectives = watch_collectives(pass_name)

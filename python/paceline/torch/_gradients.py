@@ -6,9 +6,11 @@ from typing import cast
 import torch
 from torch import Tensor
 
+from paceline._errors import InvalidArgument
 from paceline._packed import Packed
 from paceline.torch._clipping import ClipWatch, unwatched
 from paceline.torch._intercept import own_hook, unintercepted
+from paceline.torch._placeholder import Placeholder
 from paceline.torch._row_gradients import Part
 from paceline.torch._stand_in import StandIn
 from paceline.torch._transfer import joined_on_host
@@ -66,8 +68,13 @@ def _stamp_of(parameter: Tensor) -> tuple[int, int] | None:
 
 class Gradients:
     def __init__(
-        self, dense: Mapping[str, Tensor], trained: Sequence[StandIn], others: Sequence[StandIn]
+        self,
+        dense: Mapping[str, Tensor],
+        trained: Sequence[StandIn],
+        others: Sequence[StandIn],
+        placeholder: Placeholder,
     ) -> None:
+        self._placeholder = placeholder
         self._dense, self._trained, self._others = dense, trained, others
         self._pushed: list[tuple[Tensor, Tensor, int]] = []
         self._cleared: list[Tensor] = []
@@ -123,28 +130,45 @@ class Gradients:
 
     def note_push(self) -> None:
         """They stay until the next step, for scripts that log them."""
+        self._placeholder.remove()
         with unintercepted():
             present = [(each, each.grad) for each in self._dense.values()]
         self._pushed = [(each, grad, grad._version) for each, grad in present if grad is not None]
         for weight in (*self._trained, *self._others):
             weight.shared.gradients.pushed = True
 
-    def clear_pushed(self) -> None:
+    def clear_pushed(self, expects_clearing: bool) -> None:
         """What the script has zeroed or added to since stays."""
         with unintercepted():
-            self._cleared = [
-                parameter
+            left = [
+                (parameter, gradient)
                 for parameter, gradient, version in self._pushed
                 if parameter.grad is gradient and gradient._version == version
             ]
+            self._cleared, self._pushed = [parameter for parameter, _ in left], []
             for parameter in self._cleared:
                 parameter.grad = None
-        self._pushed = []
-        for weight in (*self._trained, *self._others):
-            if weight.shared.gradients.pushed:
-                weight.shared.gradients.clear()
+            for parameter, gradient in sorted(left, key=lambda it: it[1].numel()):
+                can_hold = parameter.requires_grad and gradient.layout == torch.strided
+                if expects_clearing and can_hold and is_nonzero(gradient):
+                    self._placeholder.put_in(parameter, gradient)
+                    expects_clearing = False
+        for weight in self._trained:
+            weight.shared.gradients.clear_pushed(expects_clearing)
+        for weight in self._others:
+            weight.shared.gradients.clear_pushed(expects_clearing=False)
+
+    def require_cleared(self) -> None:
+        rows = (weight.shared.gradients for weight in self._trained)
+        if self._placeholder.was_added_to() or any(it.is_uncleared and it.parts for it in rows):
+            raise InvalidArgument(
+                "the script has not cleared its gradients since the last step(), so PyTorch would "
+                "step on those again, which the servers do not. Call optimizer.zero_grad() after "
+                "each step(), or before the next backward()"
+            )
 
     def zero(self, set_to_none: bool) -> None:
+        self._placeholder.remove()
         with unintercepted():
             # A zero gradient, unlike none, lets momentum and weight decay go on.
             for parameter in () if set_to_none else self._cleared:
@@ -159,5 +183,7 @@ class Gradients:
             weight.shared.gradients.clear()
 
     def _of_parameters(self) -> dict[str, Tensor]:
+        is_empty = self._placeholder.is_empty
         with unintercepted():
-            return {name: it.grad for name, it in self._dense.items() if it.grad is not None}
+            present = ((name, it.grad) for name, it in self._dense.items())
+            return {name: it for name, it in present if it is not None and not is_empty(it)}

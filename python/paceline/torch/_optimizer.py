@@ -39,6 +39,7 @@ from paceline.torch._intercept import uncompiled
 from paceline.torch._leftover import Leftover
 from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
+from paceline.torch._placeholder import Placeholder
 from paceline.torch._row_gradients import Part
 from paceline.torch._scaler import unscaled_after_error
 from paceline.torch._schedules import Schedules
@@ -152,6 +153,7 @@ class Optimizer(torch.optim.Optimizer):
         self._looper = Looper(
             worker, self._mirror, self._tally, self._leftover, self._begin, self._end_loop
         )
+        self._placeholder = Placeholder()
         self._bind()
         self._groups.show_job_rates(worker.tables())
         self._remote_state = RemoteState(self._has_remote_state)
@@ -349,7 +351,7 @@ class Optimizer(torch.optim.Optimizer):
             self._edits.after_rollback(timeout)
         self._edits.before_step()
         self._skipped.accept()
-        self._gradients.clear_pushed()
+        self._gradients.clear_pushed(expects_clearing=not self._looper.in_parts)
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
         self._schedules.begin_step(step, rolled_back_at, timeout)
         self.clock = step.clock
@@ -368,6 +370,8 @@ class Optimizer(torch.optim.Optimizer):
         with torch.enable_grad():
             result = None if closure is None else closure()
         self._follow_groups()
+        if not self._tally.counted:  # Optimizer.backward has always begun afresh after a step.
+            self._gradients.require_cleared()
         is_in_loop = self._mirror.step is not None
         if not is_in_loop and not self._begin_outside_loop():
             return result
@@ -475,6 +479,7 @@ class Optimizer(torch.optim.Optimizer):
             dense,
             trained=[weight for weight in mirror.stand_ins if groups.has(weight)],
             others=[weight for weight in mirror.stand_ins if not groups.has(weight)],
+            placeholder=self._placeholder,
         )
 
     def _require_usable(self) -> None:

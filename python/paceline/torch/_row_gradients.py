@@ -26,6 +26,7 @@ class RowGradients:
     def __init__(self, dims: Mapping[str, int]) -> None:
         self.parts: list[Part] = []
         self.pushed = False
+        self.is_uncleared = False  # By the script, since a push whose rows are gone from here.
         self.uses = Uses()
         self.before_add: Callable[[], None] | None = None
         self._dims = dims
@@ -46,8 +47,8 @@ class RowGradients:
                 return
             tables, keys, gradients = zip(*used, strict=True)
             ids = Packed.of(tables, keys)
-        if self.pushed:
-            self.clear()
+        self.clear_pushed(expects_clearing=True)
+        self.is_uncleared = self.is_uncleared and not self._was_zeroed()
         self.uses.end_loan()
         if self.before_add is not None:
             self.before_add()
@@ -56,7 +57,18 @@ class RowGradients:
 
     def clear(self) -> None:
         self.parts, self._joined, self.pushed = [], None, False
+        self.is_uncleared = False
         self.uses.clear()
+
+    def clear_pushed(self, expects_clearing: bool) -> None:
+        if self.pushed:
+            parts = self.parts if expects_clearing else []
+            self.clear()
+            if uncleared := next((it for it in parts if it.values.any()), None):
+                # Most ways of clearing do nothing unless .grad is a tensor.
+                with torch.inference_mode(False):
+                    zeros = uncleared.values.new_zeros(1, max(self._dims.values()))
+                    self._joined, self.is_uncleared = _Joined.of(zeros, Packed(), self), True
 
     def joined(self) -> Tensor | None:
         """In one tensor, which a clip or a GradScaler changes in place. Its norm is PyTorch's."""
@@ -77,6 +89,11 @@ class RowGradients:
             values = flat if len(flat) else flat.new_zeros(width)
             self._joined = _Joined.of(values if others else values.view(-1, width), ids, self)
         return self._joined
+
+    def _was_zeroed(self) -> bool:
+        """In place, as by mul_(0)."""
+        is_changed = self._joined is not None and self._joined._version > 0
+        return is_changed and not any(part.values.any() for part in self.parts)
 
 
 def _flat(matrices: Sequence[Tensor]) -> Tensor:

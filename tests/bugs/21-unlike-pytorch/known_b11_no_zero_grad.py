@@ -2,8 +2,6 @@
 gives no error.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 
