@@ -259,3 +259,67 @@ def test_the_only_batch_of_a_pass_may_not_be_trained_after_its_loop(worker):
     model(ids).backward()
     with pytest.raises(paceline.InvalidArgument, match="fetch ahead"):
         optimizer.step()
+
+
+@pytest.mark.parametrize("skipped", [0, 1, 4])
+@pytest.mark.parametrize("set_to_none", [False, True])
+def test_a_step_at_the_top_saves_no_batch_early_after_a_skip(worker, skipped, set_to_none):
+    model, optimizer = connected(worker)
+    for (item,) in optimizer.steps(day()):
+        if item == skipped == 0:
+            continue
+        optimizer.step()
+        optimizer.zero_grad(set_to_none)
+        if item == 8:
+            break
+        if item != skipped:
+            model([item]).backward()
+    train(model, optimizer)
+    assert times_trained(worker) == [item != skipped for item in range(ITEMS)]
+
+
+def score_in_steps(model, optimizer):
+    for item in optimizer.steps(range(2)):
+        with torch.no_grad():
+            model([item])
+
+
+@pytest.mark.parametrize("source", [day(), [[item] for item in range(ITEMS)]])
+@pytest.mark.parametrize("place", [2, 4])
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_loop_within_an_accumulation_trains_nothing_twice(worker, source, place, is_first):
+    model, optimizer = connected(worker)
+
+    def accumulate():
+        for index, ids in enumerate(optimizer.steps(source)):
+            if index == place and is_first:
+                score_in_steps(model, optimizer)
+            model(ids).backward()
+            if index % 3 == 2:
+                optimizer.step()
+                optimizer.zero_grad()
+            if index == place and not is_first:
+                score_in_steps(model, optimizer)
+        optimizer.step()
+
+    if is_first and place == 2:
+        with pytest.raises(paceline.InvalidArgument, match="between a batch and its step"):
+            accumulate()
+        assert times_trained(worker) == [0] * ITEMS
+    else:
+        accumulate()
+        assert times_trained(worker) == [1] * ITEMS
+
+
+def test_a_batch_that_was_only_looked_at_does_not_hinder_a_last_step(worker):
+    model, optimizer = connected(worker)
+    batches = optimizer.steps(range(ITEMS))
+    kept = iter(batches)
+    next(kept)
+    for item in batches:
+        model([item]).backward()
+        if item % 5 == 4:
+            optimizer.step()
+            optimizer.zero_grad()
+    optimizer.step()
+    assert times_trained(worker) == [1] * ITEMS

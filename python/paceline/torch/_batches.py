@@ -125,7 +125,10 @@ class Looper:
         self._pass_name: str | None = None
         self._began_pass = False  # Nothing of it had been trained before the loop.
         self._unclaimed: paceline.Step | None = None  # See _hold.
+        # Loops whose unpushed batches went back as another began, with the script's steps by then.
+        self._displaced: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
         self._steps_late = False  # In this loop, step() has come before a batch's backward().
+        self._is_first = False  # The latest step, of its loop.
         self._earlier_examples = 0  # In the step, before the batch in hand.
         mirror.add_hook(mirror.model.register_state_dict_pre_hook, lambda *_: _held.end(worker))
 
@@ -133,19 +136,24 @@ class Looper:
         self, loop: paceline.Loop[Any], pass_name: str | None, in_parts: bool, timeout: float | None
     ) -> Iterator[Any]:
         if self._loop is not None:
+            if self._mirror.step is not None:
+                self._displaced[self._loop] = self._leftover.accumulation.steps
             self._leave(self._loop)
         self._save_unclaimed(timeout)
         has_gone_back = self._owes and (self._is_shared or self._step_of() is loop)
         if has_gone_back or self._losses.was_refused:
             self._discard()
         self._losses.begin_loop()
-        self._loop, self._pass_name, self.in_parts, self.examples = loop, pass_name, in_parts, 0
+        self._loop, self.examples = loop, 0
         # The garbage collector clears this before it frees the connection and ends the loop.
         mirror = weakref.ref(self._mirror)
         refuse_collectives = watch_collectives(pass_name)
         is_held = False
         try:
             for step, batch in loop:
+                self._pass_name, self.in_parts = pass_name, in_parts
+                if self._displaced.pop(loop, None) is not None:
+                    self._discard()
                 is_back = self._is_back(loop)
                 is_first = self._begin_step(step, loop, timeout)
                 if in_parts:
@@ -157,7 +165,7 @@ class Looper:
                         self._first = _look_ahead.FirstBatch(in_hand)
                         if loop.shared and _is_last_round(step):  # No later batch will show it.
                             self._first.watch_calls(self._mirror.model)
-                    if (yield from self._until_stepped(in_hand, loop, is_first)):
+                    if (yield from self._until_stepped(in_hand, loop)):
                         is_held = self._run_out(step, loop)
                 self._leave_step()
                 refuse_collectives()
@@ -172,6 +180,7 @@ class Looper:
             raise
         finally:
             self._leave(loop)
+            self._displaced.pop(loop, None)
         self._is_shared = False  # The pass has recorded the items of any gradient that is left.
         if is_held:
             assert isinstance(loop, PassLoop)
@@ -195,10 +204,10 @@ class Looper:
         return nullcontext() if self._last is None else self._last.by_script()
 
     def before_push(self) -> None:
-        loop = self._loop
-        if isinstance(loop, PassLoop) and self._early.put_back(loop, self._tally.has_gradients):
+        loop, has_values = self._loop, self._leftover.has_values
+        if isinstance(loop, PassLoop) and self._early.put_back(loop, has_values):
             self.examples, self.batches = self._earlier_examples, max(self.batches - 1, 1)
-            self._steps_late = True
+            self._steps_late |= self._is_first or has_values()
 
     def step_outside(self) -> paceline.Step | None:
         """For the rest of an accumulated gradient, or a second step on one batch."""
@@ -212,6 +221,13 @@ class Looper:
                 "step() was called twice for one batch of a pass. The first saves the batch as "
                 "trained, so a restart would never make the second. Add the losses and step once, "
                 "or loop over batches of your own, and give the last step() of each its cursor"
+            )
+        if self._loop is None and self._may_be_displaced(owes):
+            raise InvalidArgument(
+                "another loop over steps() has run between a batch and its step(), so that batch "
+                "has gone back, and would be trained twice. Validate over the loader itself, in "
+                "`with optimizer.paused():`, or after step(). If you have only looked at a batch, "
+                "close() its iterator"
             )
         if self._passed_first and self._loop is None and not (owes or self._leftover.is_taken()):
             raise _look_ahead.refusal()
@@ -230,6 +246,12 @@ class Looper:
             self._discard()
             return None
         return step
+
+    def _may_be_displaced(self, owes: bool) -> bool:
+        """The gradient may be of such a loop's batch, unless it is the rest of a later loop."""
+        steps = self._leftover.accumulation.steps
+        is_rest = self._leftover.is_taken() or (owes and self._is_shared)
+        return not is_rest and any(not owes or it == steps for it in self._displaced.values())
 
     def _step_on_put_back(self, loop: paceline.Loop[Any]) -> paceline.Step | None:
         step, _ = next(loop, (None, None))
@@ -255,7 +277,7 @@ class Looper:
         self, step: paceline.Step, loop: paceline.Loop[Any], timeout: float | None
     ) -> bool:
         """Returns whether it is its loop's first."""
-        is_first = self._step_of() is not loop
+        is_first = self._is_first = self._step_of() is not loop
         if is_first:
             self._looks_ahead = self._passed_first = self._is_upset = self._steps_late = False
             self._leftover.accumulation.begin_loop()
@@ -279,7 +301,7 @@ class Looper:
         return is_first
 
     def _until_stepped(
-        self, in_hand: list[Any], loop: paceline.Loop[Any], is_first: bool
+        self, in_hand: list[Any], loop: paceline.Loop[Any]
     ) -> Generator[Any, None, bool]:
         """Returns whether the batches ran out in the middle of an accumulation, or may have.
 
@@ -291,7 +313,7 @@ class Looper:
             if not (is_back := not in_hand):
                 self._tally.begin_batch(in_hand[0])
                 self._leftover.accumulation.begin_batch()
-                self._early.begin_batch(opens_step=self.batches == 1, in_first_step=is_first)
+                self._early.begin_batch(opens_step=self.batches == 1)
                 self._before = self._leftover.stamps() if loop.shared else []
                 self._losses.begin_batch()
                 yield in_hand.pop()

@@ -11,7 +11,6 @@ class EarlyStep:
 
     def __init__(self) -> None:
         self._recorded: int | None = None  # As the batch in hand was handed out.
-        self._opens_loop = False
         self._follows_use = False  # Of autograd, by the batch before, in the same step.
         self._items: list[list[int]] | None = None
 
@@ -19,9 +18,8 @@ class EarlyStep:
     def has_put_back(self) -> bool:
         return self._items is not None
 
-    def begin_batch(self, opens_step: bool, in_first_step: bool) -> None:
+    def begin_batch(self, opens_step: bool) -> None:
         self._recorded = recorded_by_autograd()
-        self._opens_loop = opens_step and in_first_step
         self._follows_use &= not opens_step
 
     def end_batch(self, was_pushed: bool) -> None:
@@ -30,14 +28,14 @@ class EarlyStep:
         if not was_pushed:
             self._items = None
 
-    def put_back(self, loop: PassLoop, has_gradients: Callable[[], bool]) -> bool:
+    def put_back(self, loop: PassLoop, has_gradient: Callable[[], bool]) -> bool:
         """Before a push. Returns whether it has left the batch in hand out of that.
 
         A script may make its gradients without autograd, whose silence alone says nothing.
         """
         if self.has_put_back or self._recorded != recorded_by_autograd():
             return False
-        if (self._follows_use or (self._opens_loop and not has_gradients())) and loop._put_back():
+        if (self._follows_use or not has_gradient()) and loop._put_back():
             self._items = loop._items_in_hand()
         return self.has_put_back
 

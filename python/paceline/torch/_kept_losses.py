@@ -4,7 +4,7 @@ import gc
 import weakref
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
-from itertools import chain, compress, tee
+from itertools import chain, compress
 from typing import Any
 
 import torch
@@ -96,9 +96,12 @@ class _Mark:
 
 
 def _young_tensors() -> list[Tensor]:
-    """It runs no Python code meanwhile, since other threads' unfinished tuples must not be held."""
-    objects, same = tee(chain.from_iterable(map(gc.get_objects, (0, 1))))
-    return list(compress(objects, map(partial(type.__subclasscheck__, Tensor), map(type, same))))
+    """One call of list() does it all, since a thread cannot finish a tuple that another holds."""
+    objects: list[Any] = []
+    fill = filter(None, map(objects.extend, map(gc.get_objects, (0, 1))))
+    are_tensors = map(partial(type.__subclasscheck__, Tensor), map(type, objects))
+    let_go: Iterable[Any] = iter(objects.clear, None)
+    return list(chain(fill, compress(objects, are_tensors), let_go))
 
 
 def _kinds_of(kind: type) -> list[type]:
