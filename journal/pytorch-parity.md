@@ -45,5 +45,5 @@ DeepCTR's default L2 penalty reads each table whole in every step, which is righ
 
 ## What still differs
 
-A loop that never clears its gradients does not add them up across steps. The first release's docs told users to leave
-`zero_grad` out, and nobody wants PyTorch's result there.
+A loop with `optimizer.backward` that never clears its gradients does not add them up across steps. The first release's docs told users to leave
+`zero_grad` out, and nobody wants PyTorch's result there. With a plain `backward()` [it is refused](bugs/known_b11_no_zero_grad.md).

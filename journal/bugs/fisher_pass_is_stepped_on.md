@@ -8,7 +8,6 @@ Found by an independent test of the fix for the rest of an accumulation, which c
 **Fix:** a loop that has made no step, and has cleared two gradients, is not accumulating. Nor is a lone worker's whose gradient has
 more batches than the script has ever stepped on.
 
-**Left open:** a sum over a pass that others share, or in a script that has yet to step. A short share of a pass, in which
-`step()` is never due, makes the very same calls, and its items must be trained.
+For a shared pass, or a script that has yet to step, see [summed_pass_is_stepped_on](summed_pass_is_stepped_on.md).
 
-**Tests:** `fisher_pass_is_stepped_on.py` and `summed_pass_is_stepped_on.py` in tests/bugs/11-accumulation.
+**Test:** `tests/bugs/11-accumulation/fisher_pass_is_stepped_on.py`.

@@ -1,11 +1,13 @@
-# A kill between two steps on one batch loses the second (open)
+# A kill between two steps on one batch lost the second
 
 Found by a review of the fix for [accumulation_drops_items](accumulation_drops_items.md).
 
 **Cause:** the first step saves the batch's items, and nothing records that another is to follow.
 
-**Why it is open:** a restarted script can only begin at a batch, so it makes both steps or neither. Putting the items back at the first step, as for
-[step_before_backward_saves_items_early](step_before_backward_saves_items_early.md), would apply that one twice. Saving both at once is impossible, since the second
-gradient is computed on the first step's result. A refusal would stop loops that 0.3.0 runs, and that are exact unless a worker dies.
+**Fix:** in a pass, the second `step()` is refused. So such a loop stops at its first batch, which has had its first step. No manual has shown one.
+Over batches of the script's own it runs as before, since the script says with which step its cursor is saved.
 
-**Test:** `tests/bugs/11-accumulation/kill_between_two_steps_loses_second.py`, which is expected to fail.
+**Considered:** putting the items back at the first step, which a restart would then apply twice. Holding the first step until the loop moves on, but the second
+gradient is computed on its result, which only the servers can make.
+
+**Tests:** `tests/bugs/11-accumulation/kill_between_two_steps_loses_second.py`, and `tests/python/test_torch_unstepped.py`.

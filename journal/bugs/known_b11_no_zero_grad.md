@@ -1,10 +1,15 @@
-# A loop with no `zero_grad()` does not add gradients up across steps (open)
+# A loop with no `zero_grad()` did not add gradients up across steps
 
 Known from [the comparison with PyTorch](../pytorch-parity.md).
 
-**Cause:** the loop clears the gradients that were pushed.
+**Cause:** the loop clears the gradients that were pushed, whether or not the script does.
 
-**Why it is open:** every release's manual says that it does, and 0.3.0's listing for `micro_batches` has no `zero_grad()`. PyTorch's result would silently
-ruin each script that follows it, and a refusal would stop them all, to help only one that wants every step to repeat all earlier gradients.
+**Fix:** `step()` refuses a gradient that the script has not cleared since the last. `model.zero_grad()` does nothing where `.grad` is `None`, so the loop leaves one
+placeholder: negative zeros in the smallest parameter, or a row of zeros in a table. A backward pass that finds it untouched shows that nothing was cleared.
+Loops with `optimizer.backward` or `micro_batches`, which PyTorch lacks and which the manuals showed without `zero_grad()`, run as before.
 
-**Test:** `tests/bugs/21-unlike-pytorch/known_b11_no_zero_grad.py`, which is expected to fail.
+**Considered:** giving PyTorch's result, which would silently ruin each script that relied on the clearing.
+
+**Cost:** such a script with a plain `backward()` now stops at its second step, and needs one more line.
+
+**Tests:** `tests/bugs/21-unlike-pytorch/known_b11_no_zero_grad.py`, and `tests/python/test_torch_clearing.py`.

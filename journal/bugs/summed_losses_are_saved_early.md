@@ -1,11 +1,20 @@
-# Summing the losses of several batches saves their items early
+# Summing the losses of several batches saved their items early
 
-Open. A lead of an independent test of the PyTorch adapter.
+A lead of an independent test of the PyTorch adapter. A worker that died before the one `backward()` lost the gradient of saved items.
 
-**Cause:** a batch that leaves no gradient ends its step, as a skipped one must. Its items are saved, and the next step loads the parameters again.
-If the loss needs those, `backward()` raises autograd's error about an in-place change. If not, the result is PyTorch's, but a worker that dies first loses the gradient of saved items.
+**Cause:** a batch that left no gradient ended its step, as if it had been skipped.
 
-**Why it stays:** when the batch ends, a loss that will be summed looks like one that was rejected or only logged: each has a graph and no gradient. Keeping all such steps open would weigh skipped batches,
-and make one step of a scoring pass. An error in the late `backward()` would come after the items are saved.
+**Fix:** when such a batch ends, the adapter finds the graphs that it has left, and puts a hook on them. While one lives, a pass keeps the step open and gives it the next batch.
+A skipped batch's graph is freed, and it adds no weight. A backward pass that reaches one is refused, and the step's items go back.
 
-**Test:** `tests/bugs/11-accumulation/summed_losses_are_saved_early.py`.
+**Considered:** training the sum. A worker whose share ends in mid-sum has no gradient to step on, and one whose step is dropped cannot take the losses out of the script's list.
+Hooks on the modules would miss direct uses of a weight, and break compiled graphs.
+
+**Wrong guess:** filtering the collector's objects through `itertools.tee`. They included the `tee`, and that cycle kept every graph alive.
+
+**Cost:** a loop's first such batch searches all of Python's objects, in about 0.1 s. Later ones search the young, in under 1 ms.
+
+**Left:** a sum's first batch is still saved before the refusal if it is a worker's whole last step of a shared pass, or follows a multiple of 8 batches whose graphs were let go.
+So are whole sets of `micro_batches`, since their step takes no further batch.
+
+**Tests:** `tests/bugs/11-accumulation/summed_losses_are_saved_early.py`, and `tests/python/test_torch_unstepped.py`.

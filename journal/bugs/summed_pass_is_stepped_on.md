@@ -1,3 +1,15 @@
-# A sum over a pass is stepped on
+# A sum over a pass was stepped on
 
-Open. See [the account of its cause](fisher_pass_is_stepped_on.md).
+Found with [fisher_pass_is_stepped_on](fisher_pass_is_stepped_on.md). A script added up its gradients over a pass only to look at them, and the worker stepped on the sum.
+
+**Cause:** in a script that had yet to step, any gradient that was left counted as the rest of an accumulation.
+
+**Fix:** a lone worker that has had a whole pass has seen what PyTorch would show it. If it has never stepped, the worker does not either, and does not save the pass.
+The step stays unpushed, as after a `break`, for a later `step()`. Another loop takes the gradient over, and saves the items.
+A shared pass is refused if its loop makes no step, and adds up more batches than the script has ever stepped on.
+
+**Cost:** a script whose first pass is shorter than one accumulation, and that has no last `step()`, trains nothing of it, as in PyTorch. The worker says so.
+
+**Left open:** [a shared pass in a script that has yet to step](sum_over_shared_pass_is_stepped_on.md).
+
+**Tests:** `tests/bugs/11-accumulation/summed_pass_is_stepped_on.py`, and `tests/python/test_torch_unstepped.py`.

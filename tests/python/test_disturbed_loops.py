@@ -227,6 +227,7 @@ def test_a_step_after_a_break_saves_items_only_with_their_gradient(worker, adds_
         if index == 1:
             break
     optimizer.step()
+    optimizer.zero_grad()
     assert sum(times_trained(model)) == 2 * BATCH * adds_gradient
     accumulating_over_a_pass(model, optimizer, lambda: None)
     assert times_trained(model) == [1] * ITEMS

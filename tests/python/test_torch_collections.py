@@ -42,6 +42,7 @@ def test_bags_take_the_options_of_embedding_bag(worker, mode, keyed):
     jagged = {name: Jagged(*bag) for name, bag in (inputs | {"other": inputs["a"]}).items()}
     optimizer, reference = pt.Optimizer(sgd(bags), bags, worker), sgd(plain)
     for _ in optimizer.steps(range(3)):
+        optimizer.zero_grad()
         reference.zero_grad()
         ours = bags(KeyedJagged(jagged) if keyed else inputs)
         theirs = {name: plain(*bag) for name, bag in inputs.items()}
@@ -104,9 +105,9 @@ def test_a_saved_state_takes_back_even_rows_that_it_never_had(worker):
     train(model, optimizer)
     best, twin, expected = copy.deepcopy(model.state_dict()), copy.deepcopy(model), model(ids)
     for _ in optimizer.steps(range(2)):
+        optimizer.zero_grad()
         model(ids).sum().backward()
         optimizer.step()
-        optimizer.zero_grad()
     assert not torch.allclose(model(ids), expected)
     model.load_state_dict(best)
     fresh, scorer = (nn.Sequential(Table(), nn.Linear(4, 1)) for _ in range(2))

@@ -174,6 +174,7 @@ def test_a_table_on_the_meta_device_may_be_larger_than_any_worker(worker, tmp_pa
         model[0].weight.square()
     best, expected = copy.deepcopy(model.state_dict()), model(ids)
     for _ in optimizer.steps([0]):
+        optimizer.zero_grad()
         model(ids).sum().backward()
         optimizer.step()
     model.load_state_dict(best)

@@ -48,6 +48,7 @@ def assert_trains_alike(
         reference.zero_grad()
         step(theirs, reference, index)
     for index in optimizer.steps(range(4)):
+        optimizer.zero_grad()
         step(ours, optimizer, index)
     assert_close(ours[0](torch.arange(4)), rows.weight, atol=atol, rtol=0)
     assert_close(ours[1].state_dict(), top.state_dict(), atol=atol, rtol=0)

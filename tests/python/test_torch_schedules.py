@@ -194,6 +194,7 @@ def main(worker):
     for _ in optimizer.steps(range(2)):
         model.weight.sum().backward()
         optimizer.step()
+        optimizer.zero_grad()
         schedule.step()
 
 worker = paceline.connect(sys.argv[1])

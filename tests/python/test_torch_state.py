@@ -348,6 +348,7 @@ def test_launches_share_one_record_unless_its_last_author_may_still_push(job):
     with paceline.connect(job) as first, paceline.connect(job) as second:
         model, optimizer = launch(first)
         for _ in optimizer.steps(range(1)):
+            optimizer.zero_grad()
             model(torch.rand(2, 1)).sum().backward()
             launch(second)
             optimizer.step()

@@ -132,6 +132,7 @@ def test_resetting_the_servers_state_is_refused(worker, reset, of_inner):
 
     def run():
         for ids in optimizer.steps(BATCHES):
+            optimizer.zero_grad()
             plain(model, optimizer)(ids)
             RESETS[reset](inner if of_inner else optimizer, model[1].weight)
 

@@ -470,7 +470,10 @@ class Looper:
         self._unclaimed = None
 
     def _in_parts(self, parts: Iterable[Any]) -> Iterator[Any]:
+        self._losses.begin_batch()
         yield self._counted(parts)
+        if self._mirror.step is not None and not self._is_accumulating():
+            self._losses.mark()
         if self._is_accumulating():
             raise InvalidArgument(
                 "with micro_batches, call step() or zero_grad() after each set of parts. To "

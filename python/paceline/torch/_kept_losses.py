@@ -98,7 +98,7 @@ class _Mark:
 def _young_tensors() -> list[Tensor]:
     """One call of list() does it all, since a thread cannot finish a tuple that another holds."""
     objects: list[Any] = []
-    fill = filter(None, map(objects.extend, map(gc.get_objects, (0, 1))))
+    fill: Iterable[Any] = filter(None, map(objects.extend, map(gc.get_objects, (0, 1))))
     are_tensors = map(partial(type.__subclasscheck__, Tensor), map(type, objects))
     let_go: Iterable[Any] = iter(objects.clear, None)
     return list(chain(fill, compress(objects, are_tensors), let_go))
