@@ -42,6 +42,7 @@ def test_bags_take_the_options_of_embedding_bag(worker, mode, keyed):
     jagged = {name: Jagged(*bag) for name, bag in (inputs | {"other": inputs["a"]}).items()}
     optimizer, reference = pt.Optimizer(sgd(bags), bags, worker), sgd(plain)
     for _ in optimizer.steps(range(3)):
+        optimizer.zero_grad()
         reference.zero_grad()
         ours = bags(KeyedJagged(jagged) if keyed else inputs)
         theirs = {name: plain(*bag) for name, bag in inputs.items()}
@@ -93,6 +94,7 @@ def test_a_collections_own_optimizer_follows_the_schedule(worker):
     for _ in optimizer.steps(range(3)):
         model[0](IDS[:1]).sum().backward()
         optimizer.step()
+        optimizer.zero_grad()
         schedule.step()
     assert model[0](IDS[:1]).item() == -1.75
 
@@ -103,6 +105,7 @@ def test_a_saved_state_takes_back_even_rows_that_it_never_had(worker):
     train(model, optimizer)
     best, twin, expected = copy.deepcopy(model.state_dict()), copy.deepcopy(model), model(ids)
     for _ in optimizer.steps(range(2)):
+        optimizer.zero_grad()
         model(ids).sum().backward()
         optimizer.step()
     assert not torch.allclose(model(ids), expected)

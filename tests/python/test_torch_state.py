@@ -225,6 +225,7 @@ def test_a_parameter_that_something_else_moves_is_refused(worker, before, first_
 
     def loop():
         for index in optimizer.steps(range(10)):
+            optimizer.zero_grad()
             model(IDS).sum().backward()
             if not before:
                 optimizer.step()
@@ -347,6 +348,7 @@ def test_launches_share_one_record_unless_its_last_author_may_still_push(job):
     with paceline.connect(job) as first, paceline.connect(job) as second:
         model, optimizer = launch(first)
         for _ in optimizer.steps(range(1)):
+            optimizer.zero_grad()
             model(torch.rand(2, 1)).sum().backward()
             launch(second)
             optimizer.step()
