@@ -1,12 +1,18 @@
-# `torch.tensor(weight)` gives old values, or no rows
+# `torch.tensor(weight)` gave old values, or no rows
 
-Open. Found by an independent test of the PyTorch adapter.
+Found by an independent test of the PyTorch adapter.
 
 **Cause:** the adapter brings a weight up to date in `__torch_function__`. `torch.tensor`, `as_tensor`, `asarray`, `new_tensor` and `torch.Tensor(x)` copy their data without calling it.
 
-**Tried:** a subclass that logs every attribute and call shows that none of them runs any of its code before it has the data. `__torch_dispatch__` cannot be switched on for an existing tensor.
-PyTorch's switches that make a storage raise either free it or cannot be undone. A `TorchFunctionMode` or a replaced `torch.tensor` would change every other tensor's calls in the process.
+**Fix:** they all go through the dispatcher. A weight whose values are elsewhere carries the bit of a lazy negation, the only dispatch key that can be switched
+on and off for an existing tensor of real numbers. Our kernels for that key fetch the values, and clear the bit. Other tensors never reach them, unless they really are
+negated, and then the call is passed on.
 
-`nn.Parameter(weight)` just after `step()` raised an error about `detach()`. That is fixed for parameters other than tables.
+**Cost:** several more private names of PyTorch, and a few microseconds for each parameter in a step. `tensor.data = other` runs a Python function, since it would copy the bit.
 
-**Test:** `tests/bugs/21-unlike-pytorch/torch_tensor_of_weight_is_stale_or_empty.py`.
+**Wrong guesses:** a kernel of ours for `detach` broke compiled autograd. `__torch_dispatch__` cannot be switched on for an existing tensor, and the bit of a conjugate only for complex ones. PyTorch's switches that make
+a storage raise either free it or cannot be undone. A `TorchFunctionMode` or a replaced `torch.tensor` would change every other tensor's calls in the process.
+
+**What is left:** a NumPy view or a slice of a table that the script keeps does not follow the training.
+
+**Test:** `tests/bugs/21-unlike-pytorch/torch_tensor_of_weight_is_stale_or_empty.py`, and `tests/python/test_torch_tensors.py`.

@@ -127,3 +127,78 @@ def test_an_interrupt_leaves_one_whole_version(worker, error):
         if interrupter.left > 0:
             break
     assert 10 < place < 999
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    "copy_of",
+    [
+        torch.tensor,
+        torch.Tensor,
+        torch.zeros(1).new_tensor,
+        lambda it: torch.as_tensor(it, dtype=torch.float64),
+        lambda it: torch.asarray(it, copy=True, requires_grad=False),
+    ],
+)
+@pytest.mark.parametrize("name", ["0.weight", "1.weight", "kept"])
+def test_functions_that_take_a_tensor_as_data_get_its_newest_values(worker, copy_of, name):
+    def script(model, optimizer):
+        tensors, copies = dict(model.named_parameters(), kept=model[0].state_dict()["weight"]), []
+        for _ in loop(optimizer, range(2)):
+            optimizer.zero_grad()
+            model(IDS).square().mean().backward()
+            optimizer.step()
+            with torch.no_grad():
+                copies.append(copy_of(tensors[name]).numpy(force=True).copy())
+        return copies
+
+    assert_alike(worker, tower(), script)
+
+
+def test_a_table_as_data_that_would_carry_a_gradient_is_refused(worker):
+    pt.Optimizer(sgd(model := pt.convert(tower())), model, worker)
+    with pytest.raises(ValueError, match="detach"):
+        torch.as_tensor(model[0].weight, dtype=torch.float64)
+
+
+@pytest.mark.parametrize("for_each_example", [False, True])
+def test_torch_func_gets_the_weights_after_a_step(worker, for_each_example):
+    def script(model, optimizer):
+        def loss(weights, inputs):
+            return torch.func.functional_call(model, weights, inputs).square().sum()
+
+        gradient, seen = torch.func.grad(loss), []
+        if for_each_example:
+            gradient = torch.func.vmap(gradient, (None, 0))
+        for _ in loop(optimizer, range(2)):
+            optimizer.zero_grad()
+            model(torch.ones(2)).square().mean().backward()
+            optimizer.step()
+            seen.append(gradient(dict(model.named_parameters()), torch.eye(2)))
+        return seen
+
+    assert_alike(worker, nn.Sequential(nn.Linear(2, 2)), script)
+
+
+def test_tensors_that_really_are_negated_stay_so(worker):
+    pt.Optimizer(sgd(model := pt.convert(tower())), model, worker)
+    negated = torch.tensor([1 + 2j, 3 + 4j]).conj().imag
+    assert negated.is_neg()
+    assert (
+        (negated[1:] + 1).tolist() == torch.zeros(1).copy_(negated.clone()[1:] + 1).tolist() == [-3]
+    )
+
+
+@pytest.mark.parametrize("as_data", [False, True])
+def test_a_tensor_that_takes_a_weights_memory_after_a_step_has_its_values(worker, as_data):
+    def script(model, optimizer):
+        for _ in loop(optimizer, range(1)):
+            optimizer.zero_grad()
+            model(IDS).square().mean().backward()
+            optimizer.step()
+            other = torch.zeros(1) if as_data else torch.autograd.Variable(model[1].bias)
+            if as_data:
+                other.data = model[1].bias
+        return other + 0
+
+    assert_alike(worker, tower(), script)

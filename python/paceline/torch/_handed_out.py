@@ -15,6 +15,7 @@ import torch
 from torch import Tensor
 
 from paceline.torch._intercept import is_metadata, name_of, substitute, uncompiled, unintercepted
+from paceline.torch._tripwire import arm, disarm
 
 Read = Callable[[], Sequence[Tensor]]
 _ATTRIBUTE = "_paceline_handout"
@@ -42,12 +43,14 @@ class Handout:
         for tensor in self.tensors():
             vars(tensor)[_ATTRIBUTE] = self
             tensor.__class__ = _Stale
+            arm(tensor)
 
     def update(self) -> None:
         if not self.is_stale:
             return
         for reference, values in zip(self._tensors, self._read(), strict=True):
             if (tensor := reference()) is not None:
+                disarm(tensor)
                 tensor.__class__ = Tensor
                 vars(tensor).pop(_ATTRIBUTE, None)  # Two tables may have been given it.
                 tensor.data = values.to(tensor.device, tensor.dtype)
@@ -120,6 +123,9 @@ class _Stale(Tensor):
                 return function(*args, **kwargs or {})
         substitute((args, kwargs), _updated)
         return function(*args, **kwargs or {})
+
+    def _values_when_tripped(self, _: str) -> Tensor:
+        return _updated(self)
 
     def __deepcopy__(self, memo: Any) -> Any:
         return copy.deepcopy(_updated(self), memo)

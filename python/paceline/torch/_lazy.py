@@ -19,6 +19,7 @@ from paceline.torch._intercept import (
     unintercepted,
 )
 from paceline.torch._interrupts import to_the_end
+from paceline.torch._tripwire import arm, disarm
 
 
 class Outdated:
@@ -27,20 +28,28 @@ class Outdated:
     def __init__(self, parameters: Sequence[Tensor], update: Callable[[], None]) -> None:
         traps = {kind: _trap(kind, update) for kind in set(map(type, parameters))}
         self._classes = [(each, type(each), traps[type(each)]) for each in parameters]
+        self._armed: Sequence[Tensor] = ()
         self._is_set = False
 
     def __bool__(self) -> bool:
         return self._is_set
 
-    def set(self) -> None:
+    def set(self, moving: Sequence[Tensor]) -> None:
+        """Only those will have other values."""
+        self._armed = list({id(it): it for it in (*self._armed, *moving)}.values())
         to_the_end(self._set)
 
     def _set(self) -> None:
         for parameter, _, trap in self._classes:
             parameter.__class__ = trap
         self._is_set = True
+        for parameter in self._armed:
+            arm(parameter)
 
     def clear(self) -> None:
+        for parameter in self._armed:
+            disarm(parameter)
+        self._armed = ()
         for parameter, own, _ in self._classes if self._is_set else ():
             parameter.__class__ = own
         self._is_set = False
@@ -72,6 +81,11 @@ def _trap(kind: type[Tensor], update: Callable[[], None]) -> type[Tensor]:
 
         return call
 
+    def when_tripped(parameter: Tensor, _: str) -> Tensor:
+        update()
+        return parameter
+
     # These two would make a parameter of the trap's class.
     copying = {method: after_update(method) for method in ("__deepcopy__", "__reduce_ex__")}
-    return type(kind.__name__, (kind,), {"__torch_function__": classmethod(intercept), **copying})
+    uses = {"__torch_function__": classmethod(intercept), "_values_when_tripped": when_tripped}
+    return type(kind.__name__, (kind,), {**uses, **copying})

@@ -128,7 +128,7 @@ class Mirror:
         if self._preview and not self._outdated:
             changed = self._changed(self.parameters, moving_only=True)
             self._by_hand = self.parameters.differences(changed)
-            self._outdated.set()
+            self._outdated.set(self.parameters.tensors(self.parameters.moving))
         self._preview.end()
 
     def note_push(self, ticket: paceline.Ticket) -> None:
@@ -140,7 +140,7 @@ class Mirror:
         if self.parameters.have_aliases():
             self.update(self._timeout)
         else:
-            self._outdated.set()
+            self._outdated.set(self.parameters.tensors(self.parameters.moving))
 
     def note_write(self) -> None:
         """A snapshot from before it would undo the write here."""

@@ -27,6 +27,7 @@ from paceline.torch._pooling import pooled, shaped, with_gradient_by_frequency
 from paceline.torch._row_gradients import RowGradients
 from paceline.torch._tables import EditedRows, Tables
 from paceline.torch._transfer import Floats, to_host
+from paceline.torch._tripwire import arm, disarm
 
 # The most weights of a table that is read whole: in each step, and if no worker ever held it.
 MAX_WHOLE_IN_LOSS = 2**24
@@ -36,6 +37,7 @@ _CASTS = frozenset({"bfloat16", "cpu", "cuda", "double", "empty_like", "float", 
 _LAYOUT_QUERIES = frozenset(
     {"data_ptr", "is_conj", "is_inference", "is_neg", "storage_offset", "stride", "untyped_storage"}
 )
+_TAKING_DATA = frozenset({"alias", "clone", "detach"})
 _STATE_MAKERS = frozenset({"full_like", "zeros_like"})  # Adagrad makes its state at once.
 
 
@@ -67,6 +69,7 @@ class StandIn(Weight):
         weight.__class__ = StandIn
         assert isinstance(weight, StandIn)
         weight.shared = Shared(tables, was_whole)
+        arm(weight)
         return weight
 
     def give_back(self) -> Tensor:
@@ -75,6 +78,7 @@ class StandIn(Weight):
         with unintercepted():
             self.data = self.new_empty(self._shape())
         del self.shared
+        disarm(weight)
         weight.__class__ = nn.Parameter
         return weight
 
@@ -171,7 +175,7 @@ class StandIn(Weight):
         if self._can_be_whole():
             return nn.Parameter, (self._whole().to(self.device, self.dtype), self.requires_grad)
         with unintercepted():
-            return _rebuild, (self.detach(), self.requires_grad, self.tables)
+            return _rebuild, (self.new_empty(0), self.requires_grad, self.tables)
 
     @classmethod
     @uncompiled
@@ -199,6 +203,16 @@ class StandIn(Weight):
                 return result
         args, kwargs = substitute((args, kwargs), _values_of)
         return function(*args, **kwargs)
+
+    def _values_when_tripped(self, operator: str) -> Tensor:
+        if operator not in _TAKING_DATA:
+            return self
+        if operator != "detach" and self.requires_grad and torch.is_grad_enabled():
+            raise InvalidArgument(
+                f"{self} would get no gradient through that call. Use weight.to(...) or "
+                "weight.clone(), or give it weight.detach()"
+            )
+        return self._whole().to(self.device, self.dtype, copy=True)
 
     def _apply_as_first(self, name: str, function: Any, args: Any, kwargs: Any) -> Any:
         """What needs no whole table, or must not be given a differentiable one."""
@@ -262,6 +276,7 @@ class StandIn(Weight):
         if isinstance(values, StandIn) and values.shared is self.shared:
             with unintercepted():
                 self.data = values.data
+            arm(self)
         else:
             self._rebind(values)
 

@@ -3,8 +3,6 @@ they silently give a parameter's old values, for a table an empty tensor, and fo
 state_dict() those from before the training.
 """
 
-# Open: expected to fail.
-
 import warnings
 
 import torch
