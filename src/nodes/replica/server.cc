@@ -153,7 +153,8 @@ void SetAside(const std::filesystem::path& folder, Version version) {
   MakePrivateFolder(aside);
   for (const std::filesystem::path& file : files) {
     const std::string name = file.filename();
-    if (!name.starts_with(kPrefix) && name != "lost+found") Rename(file, aside / name);
+    const bool stays = name.starts_with(kPrefix) || name == "lost+found" || name == kSpareShardFile;
+    if (!stays) Rename(file, aside / name);
   }
   spdlog::error(
       "the job has gone on without steps that this replica held, up to version {}. Its "

@@ -10,6 +10,7 @@
 #include "runtime/metrics/monitor.h"
 #include "runtime/net/network.h"
 #include "runtime/net/process.h"
+#include "runtime/storage/folder_disk.h"
 
 namespace paceline {
 namespace {
@@ -21,7 +22,7 @@ std::string Describe(const std::string& job_id, uint32_t shard) {
   return fmt::format("format 1: shard {} of job {}\n", shard, job_id);
 }
 
-// None if the file is missing or damaged. A coordinator then names the same shard again.
+// None if the file is missing or damaged.
 std::optional<uint32_t> Recall(const Job& job, const std::filesystem::path& file) {
   if (!exists(file)) return std::nullopt;
   const std::string text = ReadFile(file);
@@ -65,10 +66,14 @@ std::optional<uint32_t> Offer(const Job& job, const ServerSpec& spec) {
 }  // namespace
 
 std::optional<uint32_t> AwaitShard(const Job& job, const ServerSpec& spec) {
-  const std::filesystem::path file = spec.data_dir / "shard";
+  const std::filesystem::path file = spec.data_dir / kSpareShardFile;
   if (const auto shard = Recall(job, file)) return shard;
+  // A recovery takes a spare that offers itself to hold nothing.
+  std::vector<std::string> job_ids = job.former_ids;
+  job_ids.insert(job_ids.begin(), job.credentials.job_id);
+  auto shard = FolderDisk::ShardIn(spec.data_dir, job.ShardCount(), job_ids);
   MakePrivateFolder(spec.data_dir);
-  const auto shard = Offer(job, spec);
+  if (!shard) shard = Offer(job, spec);
   if (shard) WritePrivateFile(file, Describe(job.credentials.job_id, *shard));
   return shard;
 }

@@ -90,6 +90,8 @@ Health ProbeReplica(const pb::ReplicaBeat& report, Metrics& metrics) {
   metrics.Counter("link_busy_seconds", "Time in which data waited for its link",
                   totals.link_seconds());
   metrics.Counter("reads", "Reads that it has answered", totals.reads());
+  if (report.stall() == pb::ReplicaBeat::DISK) return {false, "its disk does not answer"};
+  if (report.stall() == pb::ReplicaBeat::PEERS) return {false, "no peer sends it the rounds"};
   return {report.caught_up(), report.caught_up() ? "caught up" : "catching up"};
 }
 

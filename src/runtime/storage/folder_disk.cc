@@ -12,6 +12,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kIdentityName = "identity";
+
 std::string OwnerName(std::string_view job_id, ShardIndex shard) {
   return fmt::format("shard {} of {} in job {}", shard.index, shard.count, job_id);
 }
@@ -41,7 +43,7 @@ FolderDisk::FolderDisk(const fs::path& folder, std::string_view job_id, ShardInd
   for (const std::string& id : former_ids) owners.push_back(OwnerName(id, shard));
   // Every file names its owner, so a damaged identity file neither stops the replica nor opens the
   // folder to another job.
-  const fs::path identity = folder / "identity";
+  const fs::path identity = folder / kIdentityName;
   const std::optional<FileHeader> found = CheckOwner(identity, owners);
   CheckOwner(SnapshotFile(), owners);
   for (const fs::path& segment : log_.SegmentFiles()) CheckOwner(segment, owners);
@@ -49,6 +51,28 @@ FolderDisk::FolderDisk(const fs::path& folder, std::string_view job_id, ShardInd
   if (!found || found->owner != owner_ || found->version != kStorageFormat.version) {
     PieceWriter(identity, {.kind = "identity", .owner = owner_}).Finish();
   }
+}
+
+std::optional<uint32_t> FolderDisk::ShardIn(const fs::path& folder, uint32_t shards,
+                                            const std::vector<std::string>& job_ids) {
+  if (!fs::exists(folder)) return std::nullopt;
+  const File opened = OpenFolder(folder);
+  std::vector<fs::path> files = Log(opened, "", kSegmentBytes).SegmentFiles();
+  files.insert(files.begin(), {folder / kIdentityName, folder / kSnapshotName});
+  for (const fs::path& file : files) {
+    const auto header = fs::exists(file) ? RecordReader(file).ReadHeader() : std::nullopt;
+    if (!header) continue;
+    for (uint32_t shard = 0; shard < shards; ++shard) {
+      const auto owns = [&](const std::string& id) {
+        return header->owner == OwnerName(id, {shard, shards});
+      };
+      if (std::ranges::any_of(job_ids, owns)) return shard;
+    }
+    throw Error(
+        fmt::format("{} belongs to {}, but this is a spare of job {}. Give it an empty folder",
+                    file.string(), header->owner, job_ids.at(0)));
+  }
+  return std::nullopt;
 }
 
 void FolderDisk::WriteSnapshot(const ShardImage& image) {

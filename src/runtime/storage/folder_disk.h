@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,6 +24,11 @@ class FolderDisk final : public Disk {
   FolderDisk(const std::filesystem::path& folder, std::string_view job_id, ShardIndex shard,
              uint64_t segment_bytes = kSegmentBytes,
              const std::vector<std::string>& former_ids = {});
+
+  // The shard that the folder's files name, or none if it has no readable one. Changes nothing.
+  // Throws Error if they belong to none of those jobs, of which the first is the caller's.
+  static std::optional<uint32_t> ShardIn(const std::filesystem::path& folder, uint32_t shards,
+                                         const std::vector<std::string>& job_ids);
 
   // It follows the folder through renames.
   std::filesystem::path path() const { return folder_.CurrentPath(); }

@@ -12,7 +12,7 @@ pb::Status::Replica Describe(const ReplicaRoster& roster, const ReplicaRoster::S
   *replica.mutable_node() = slot.node;
   replica.set_boot(slot.beat.boot());
   replica.set_reachable(roster.Reachable(slot));
-  replica.set_caught_up(roster.Serving(slot));
+  replica.set_caught_up(roster.Serving(slot) && !slot.stalls());
   replica.set_applied_version(slot.beat.applied_version());
   *replica.mutable_totals() = slot.beat.totals();
   return replica;

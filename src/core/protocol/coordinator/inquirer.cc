@@ -60,7 +60,8 @@ void Inquirer::AddClients(std::set<Peer>& witnesses) const {
     for (const auto& client : clients_.all()) {
       if (witnesses.size() == enough) return;
       const bool is_busy = client->beat.transferring() || client->beat.reading();
-      if (is_busy == busy && clients_.IsPresent(*client)) witnesses.insert(client->peer);
+      const bool is_connected = client->heard_directly && clients_.IsPresent(*client);
+      if (is_busy == busy && is_connected) witnesses.insert(client->peer);
     }
   }
 }

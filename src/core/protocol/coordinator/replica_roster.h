@@ -44,6 +44,8 @@ class ReplicaRoster {
     std::optional<Time> sighted;       // When a peer last heard from it.
     std::optional<Time> seen_sending;  // By anybody, while it was silent or complained of.
     bool limit_is_outdated = false;    // A peer's memory has been changed since its last beat.
+
+    bool stalls() const { return beat.stall() != pb::ReplicaBeat::NO_STALL; }
   };
   // A server without a slot.
   struct Spare : Slot {

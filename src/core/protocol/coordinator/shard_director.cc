@@ -256,6 +256,14 @@ std::vector<std::string> ShardDirector::Warnings() const {
   for (const Shard& shard : shards_) {
     if (!shard.dispute.empty()) warnings.push_back(shard.dispute);
   }
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    for (const ReplicaRoster::Slot& slot : roster_.slots(shard)) {
+      if (!slot.stalls() || !roster_.Reachable(slot)) continue;
+      const bool by_disk = slot.beat.stall() == pb::ReplicaBeat::DISK;
+      warnings.push_back(fmt::format("{} logs no rounds, since {}", slot.node.name(),
+                                     by_disk ? "its disk does not answer" : "no peer sends them"));
+    }
+  }
   if (std::string slow = speeds_.Describe(); !slow.empty()) warnings.push_back(std::move(slow));
   return warnings;
 }

@@ -83,7 +83,8 @@ std::string SlotPlanner::Plan(Position at, const pb::MoveRequest& request,
   const auto decisive = [&](size_t others, size_t now) {
     return others > now && IsDecisive(others);
   };
-  if (roster_.Serving(holder) && (decisive(same_host, host_now) || decisive(same_zone, zone_now))) {
+  if (roster_.Serving(holder) && !holder.stalls() &&
+      (decisive(same_host, host_now) || decisive(same_zone, zone_now))) {
     return fmt::format("{} in place of {} would put the majority of shard {} in one {}",
                        spare->node.name(), name, at.shard, same_host > host_now ? "host" : "zone");
   }
@@ -111,6 +112,7 @@ const SlotPlanner::Spare* SlotPlanner::BestSpare(Position at, const pb::MoveRequ
     const bool allowed = request.to().empty()
                              ? std::ranges::find(request.vacate(), name) == request.vacate().end()
                              : name == request.to();
+    if (spare.beat.stall() == pb::ReplicaBeat::DISK) continue;
     if (!allowed || !roster_.Reachable(spare) || !IsFreeFor(plan, spare, at.shard)) continue;
     if (best == nullptr || cost(spare) < cost(*best)) best = &spare;
   }
@@ -219,12 +221,12 @@ void SlotPlanner::Replace(Duration patience) {
     for (uint32_t index = 0; index < roster_.slots(shard).size(); ++index) {
       const ReplicaRoster::Slot& slot = roster_.slot({shard, index});
       const bool votes = index < roster_.voters();
-      if (votes && roster_.Serving(slot)) continue;
+      if (votes && roster_.Serving(slot) && !slot.stalls()) continue;
       Trouble& trouble = troubles[slot.peer] = troubles_[slot.peer];
       Watch(slot, patience, trouble);
       const bool fails = !votes && trouble.boots > kMostBootsOfNewcomer;
-      const bool stays_away =
-          !roster_.Reachable(slot) && host_.Now() - *trouble.away_since >= patience;
+      const bool is_away = !roster_.Reachable(slot) || slot.stalls();
+      const bool stays_away = is_away && host_.Now() - *trouble.away_since >= patience;
       if (!fails && !stays_away) continue;
       Assignments plan = keeper_.assignments();
       if (votes) {
@@ -245,7 +247,7 @@ void SlotPlanner::Replace(Duration patience) {
 // One that keeps dying is back for moments only, which must not start its time again.
 void SlotPlanner::Watch(const ReplicaRoster::Slot& slot, Duration patience,
                         Trouble& trouble) const {
-  if (!roster_.Reachable(slot)) {
+  if (!roster_.Reachable(slot) || slot.stalls()) {
     trouble.last_away = host_.Now();
     if (!trouble.away_since) trouble.away_since = host_.Now();
     return;

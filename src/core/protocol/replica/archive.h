@@ -55,6 +55,8 @@ class Archive {
   bool snapshotting() const { return snapshotting_; }
   size_t queued_bytes() const { return queued_bytes_; }
   size_t logged_bytes() const { return logged_bytes_; }
+  // For how long the write that is under way has taken.
+  Duration WriteAge() const { return queued_bytes_ == 0 ? 0s : host_.Now() - busy_since_; }
   Duration busy_time() const { return busy_time_; }
 
  private:

@@ -268,6 +268,7 @@ void Replica::Commit(RoundId id) {
   if (rebuilder_.running()) return;
   const std::vector<RoundPtr> rounds = tree_.Commit(tree_.Holds(committed_) ? committed_ : id);
   if (rounds.empty()) return;
+  starved_since_.reset();
   for (const RoundPtr& round : rounds) {
     RoundEffect effect = ApplyTo(ledger_, *round);
     archive_.OnCommitted();

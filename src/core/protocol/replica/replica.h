@@ -108,6 +108,7 @@ class Replica {
   bool IsStale(RoundId id) const;
   bool IsPrimary() const;
   bool CaughtUp() const;
+  pb::ReplicaBeat::Stall Stall() const;
 
   const ReplicaConfig config_;
   ReplicaHost& host_;
@@ -134,6 +135,7 @@ class Replica {
   RoundSummary received_;
   RoundSummary logged_;
   Time ticked_;
+  std::optional<Time> starved_since_;  // It lacks a committed round, and nothing is arriving.
   Duration link_time_{};
 
   Ledger ledger_;  // At the tree's root. The served tables follow a little behind.

@@ -63,6 +63,11 @@ void Replica::WatchPeers() {
   dispatcher_.YieldToDeltas(watch_.in_transit());
   const Duration tick = std::min(host_.Now() - std::exchange(ticked_, host_.Now()), 2 * kTick);
   if (watch_.in_transit() || staging_area_.WaitsForLink()) link_time_ += tick;
+  if (committed_ <= tree_.root() || watch_.in_transit() || rebuilder_.running()) {
+    starved_since_.reset();
+  } else if (!starved_since_) {
+    starved_since_ = host_.Now();
+  }
 }
 
 void Replica::MeetPeers() {
@@ -145,7 +150,7 @@ void Replica::OnStatusRequest(Peer from, const pb::StatusRequest& request) {
   *self.mutable_node() = config_.node;
   self.set_shard(config_.shard.index);
   self.set_reachable(true);
-  self.set_caught_up(CaughtUp());
+  self.set_caught_up(CaughtUp() && Stall() == pb::ReplicaBeat::NO_STALL);
   self.set_applied_version(served_.summary().version);
   if (request.table_sizes())
     return served_.SendWithSizes(from, std::move(message), ledger_.catalog());
@@ -169,6 +174,13 @@ bool Replica::CaughtUp() const {
   return floor_ && served_.summary().version >= *floor_ && !distrusts_tables_ && !far_behind_;
 }
 
+// It stays caught up, or a shard whose disks are all this slow would abandon every round.
+pb::ReplicaBeat::Stall Replica::Stall() const {
+  if (archive_.WriteAge() > timing::kNoticeableStall) return pb::ReplicaBeat::DISK;
+  const bool starves = starved_since_ && host_.Now() - *starved_since_ > timing::kNoticeableStall;
+  return starves ? pb::ReplicaBeat::PEERS : pb::ReplicaBeat::NO_STALL;
+}
+
 // Reaching the floor is not enough: if the record was old, the round that the coordinator inherited
 // lies above it, and may have been acknowledged.
 bool Replica::IsWitness() const {
@@ -189,6 +201,7 @@ pb::ReplicaBeat Replica::Report() const {
   beat.set_highest_stamp(std::max(highest_seen_, directive_.stamp()));
   beat.set_objects_to(objects_to_);
   beat.set_caught_up(CaughtUp());
+  beat.set_stall(Stall());
   beat.set_applied_version(served.version);
   beat.set_state_digest(served.digest);
   if (CaughtUp() && !IsStale(logged_.id)) {

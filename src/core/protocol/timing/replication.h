@@ -105,6 +105,8 @@ inline constexpr Duration kRefusalWait = 500ms;
 inline constexpr Duration kRefusalWaitWithLender = 2 * kLongestStall;
 static_assert(kRefusalWait > 2 * kFetchSilence);
 inline constexpr Duration kImagePieceSilence = 250ms;  // It doubles with each retry.
+// A replica that cannot log a round for this long counts for no operator, and a spare may fill in.
+inline constexpr Duration kNoticeableStall = 10s;
 // An image that nobody asks for is let go.
 inline constexpr Duration kIdleImageLifetime = 60s;
 // Rounds are kept for a peer until it has been silent for this long.
