@@ -51,6 +51,7 @@ Rows aged only in clocks that trained, and a full shard refuses every step with 
 would turn `expire_after` into a hint. So refused steps age rows as if they had trained. Two guards keep that from costing rows for nothing. The primary says
 whether expiry could make the room at all. And a clock passes only when one worker is refused twice, so a fleet of 800 ages rows no faster than one worker.
 Nor need it [keep its name](bugs/full_shard_ignores_new_names.md).
+They first moved the clock of all tables, and [now cost only one its rows](bugs/refused_steps_expire_another_table.md).
 
 ## Changing an expiry
 

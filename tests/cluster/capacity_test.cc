@@ -180,6 +180,26 @@ TEST_F(ExpiringCapacity, RefusedStepsAgeAFullShardsRowsUntilThereIsRoom) {
   EXPECT_EQ(ValueInBatch(batch - 1), 1);
 }
 
+TEST_F(ExpiringCapacity, ABurstLosesItsOldestRowsAndNotAllOfThem) {
+  Worker worker = connect(job(), "w", 60s);
+  const Table table = worker.sparse("ads", kDim, {.expire_after = 300});
+  uint64_t batch = 0;
+  while (Saves(worker, table, batch)) ASSERT_LT(++batch, 40);
+  for (int refused = 1; !Saves(worker, table, batch);) ASSERT_LT(++refused, 302);
+  EXPECT_EQ(ValueInBatch(0), 0);
+  EXPECT_EQ(ValueInBatch(batch / 2), 1);
+}
+
+TEST_F(ExpiringCapacity, ASmallTableLosesNoRowsEvenToStepsThatBringItMore) {
+  Worker worker = connect(job(), "w", 60s);
+  const Table large = worker.sparse("large", kDim, {.expire_after = 10'000});
+  const Table small = worker.sparse("ads", kDim, {.expire_after = 40});
+  ASSERT_TRUE(Saves(worker, small, 0));
+  for (uint64_t batch = 0; Saves(worker, large, batch);) ASSERT_LT(++batch, 40);
+  for (int i = 0; i < 45; ++i) EXPECT_FALSE(Saves(worker, small, 1));
+  EXPECT_EQ(ValueInBatch(0), 1);
+}
+
 TEST_F(ExpiringCapacity, RowsDoNotAgeIfThatCannotMakeRoom) {
   Worker worker = connect(job(), "w", 60s);
   const Table lasting = worker.sparse("lasting", kDim);

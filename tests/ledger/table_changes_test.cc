@@ -135,6 +135,7 @@ class FullShard : public LedgerTest, public testing::WithParamInterface<uint32_t
 using FullShardOfNewcomers = LedgerTest;
 
 TEST_F(FullShardOfNewcomers, AgesRowsAlikeIfWorkersReturnUnderNewNames) {
+  rules_ = kRulesWithExactAges;
   Begin(kAsync, {"a0", "b0", "c0"});
   const Clock before = ledger_.TrainingClock();
   for (int step = 0; step < 10; ++step) {
@@ -149,7 +150,8 @@ TEST_F(FullShardOfNewcomers, AgesRowsAlikeIfWorkersReturnUnderNewNames) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Rules, FullShard, testing::Values(kRulesWithLateClocks, kRules));
+INSTANTIATE_TEST_SUITE_P(EarlierRules, FullShard,
+                         testing::Values(kRulesWithLateClocks, kRulesWithExactAges));
 
 TEST_P(FullShard, AgesRowsByOneClockForEachStepOfTheWholeFleet) {
   rules_ = GetParam();

@@ -49,6 +49,35 @@ TEST(Expiry, BoundsTheMemoryOfATableWhoseKeysNeverRepeat) {
   EXPECT_LT(model.shard(0).bytes(), full / 2);
 }
 
+TEST(Expiry, AnEvictionIsAlikeOnEveryReplicaAndLeavesPinnedVersionsWhole) {
+  const auto spec = Expiring(40);
+  const Keys all = KeysBelow(60);
+  std::array replicas = {ShardedModel(1, {spec}), ShardedModel(1, {spec})};
+  for (ShardedModel& model : replicas) {
+    for (const uint64_t key : all) {
+      model.Push({{&spec, Keys{key}, Floats{1}}});
+      model.Commit({.share = 1, .clock = static_cast<int64_t>(key)});
+    }
+    if (&model == &replicas[1]) model.Load(model.Freeze());
+    const Floats before = model.Read(spec, all);
+    Shard& shard = model.shards().front();
+    shard.Pin(1);
+    for (const int64_t below : {10, 30, 25, 31}) shard.Evict(TableIdOf("t"), below);
+    shard.Pin(2);
+    Floats expected(31, 0);
+    expected.resize(all.size(), 1);
+    EXPECT_EQ(model.Read(spec, all), expected);
+    EXPECT_EQ(model.rows(), 29);
+    EXPECT_EQ(model.Read(spec, all, 1), before);
+
+    pb::ListQuery changes;
+    changes.add_tables()->set_id(TableIdOf("t"));
+    changes.set_since(1);
+    EXPECT_EQ(shard.List(changes, 2).page.begun_size(), 1);
+  }
+  EXPECT_EQ(replicas[0].digests(), replicas[1].digests());
+}
+
 TEST(Expiry, IsOffByDefault) {
   const auto spec = Expiring(0);
   ShardedModel model(1, {spec});

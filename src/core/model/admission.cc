@@ -19,6 +19,13 @@ void Admission::AdvanceTo(int64_t clock) {
   }
 }
 
+void Admission::Evict(int64_t below, int64_t clock) {
+  AdvanceTo(clock);
+  auto& [young, old] = by_age_;
+  if (below >= generation_ * (expire_after_ + 1)) old = KeyCounts(header_.table, shard_);
+  if (below >= clock) young = KeyCounts(header_.table, shard_);
+}
+
 bool Admission::Admit(uint64_t key, uint32_t steps, uint32_t min_count, int64_t clock) {
   AdvanceTo(clock);
   auto& [young, old] = by_age_;

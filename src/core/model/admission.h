@@ -23,6 +23,8 @@ class Admission {
 
   // Frees the counts that are too old.
   void AdvanceTo(int64_t clock);
+  // Frees those too that were made before `below`, and all of them if that is the present.
+  void Evict(int64_t below, int64_t clock);
 
   // A section's plane is the age of its generation.
   void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const;

@@ -49,6 +49,9 @@ class Lifetime {
     ++changes_;
   }
 
+  // Rows have gone that their stamps would call alive.
+  void NoteEviction() { ++changes_; }
+
  private:
   static constexpr int64_t kLongAgo = std::numeric_limits<int64_t>::min() / 4;
 

@@ -94,6 +94,13 @@ void Shard::Alter(const pb::TableSpec& spec) {
   digest_ = Mix(Mix(digest_ - id) + id);  // Stored logs expect that of a drop and a declaration.
 }
 
+void Shard::Evict(TableId table, int64_t below) {
+  Entry& entry = tables_.at(table);
+  const auto preserve = [&](uint64_t key) { BeforeChange(entry, {&key, 1}); };
+  digest_ = Mix(digest_ + static_cast<SparseTable&>(*entry.table).Evict(below, clock_, preserve));
+  AfterChange(entry);
+}
+
 const Shard::Entry& Shard::EntryFor(const SectionHeader& section, SectionUse use) const {
   const auto found = tables_.find(section.table);
   if (found == tables_.end()) RefuseUnknownTable(section.table);
@@ -308,21 +315,28 @@ size_t Shard::pinned_bytes() const {
 
 bool Shard::IsBf16(TableId table) const { return tables_.at(table).table->spec().bf16(); }
 
-size_t Shard::GrowthFrom(const Payload& slice) const {
-  size_t bytes = 0;
+Growth Shard::GrowthFrom(const Payload& slice) const {
+  Growth growth;
+  const Entry* largest = nullptr;  // Of those that would grow.
   for (const Section& section : DecodeSlice(slice)) {
     if (section.kind != SectionKind::kSparse) continue;
-    const auto table = tables_.find(section.table);
-    bytes +=
-        table == tables_.end() ? section.bytes() : table->second.table->GrowthFrom(section.keys);
+    const auto found = tables_.find(section.table);
+    if (found == tables_.end()) {
+      growth.bytes += section.bytes();
+      continue;
+    }
+    const Entry& entry = found->second;
+    const size_t bytes = entry.table->GrowthFrom(section.keys);
+    growth.bytes += bytes;
+    if (bytes > 0 && (largest == nullptr || entry.bytes > largest->bytes)) largest = &entry;
   }
-  return bytes;
-}
-
-size_t Shard::ExpiringBytes() const {
-  size_t bytes = 0;
-  for (const auto& [clock, table] : sweeps_) bytes += tables_.at(table).table->expiring_bytes();
-  return bytes;
+  if (largest == nullptr || largest->table->spec().expire_after() == 0) return growth;
+  for (const auto& [id, entry] : tables_) {
+    if (entry.bytes > largest->bytes && entry.table->spec().dim() != 0) return growth;
+  }
+  growth.expiring_table = largest->table->id();
+  growth.expiring_bytes = largest->table->expiring_bytes();
+  return growth;
 }
 
 size_t Shard::RowsOf(TableId table) const {

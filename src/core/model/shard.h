@@ -25,6 +25,14 @@ struct ShardImage {
   std::function<Payload(size_t)> piece;
 };
 
+// What a slice asks of a shard's memory.
+struct Growth {
+  size_t bytes = 0;  // Of new rows, roughly.
+  // Set if the shard's largest sparse table has an expiry, and the slice has new rows for it.
+  TableId expiring_table = 0;
+  size_t expiring_bytes = 0;  // What would be freed if all its rows expired.
+};
+
 // One shard's part of every table. Const calls may overlap each other, but not the rest.
 class Shard {
  public:
@@ -43,6 +51,8 @@ class Shard {
   // Changes a table's `expire_after`, `min_count` or `clip`. A new expiry starts again for every
   // row.
   void Alter(const pb::TableSpec& spec);
+  // Frees the rows of a table with an expiry that were last pushed to before a clock.
+  void Evict(TableId table, int64_t below);
   // Takes a Summer's delta, in every round that has steps, even if this shard's delta is empty.
   // Runs the optimizers, with bit-identical results on any CPU and with any number of threads.
   Chores Apply(const Payload& delta, const RoundScale& scale);
@@ -63,10 +73,8 @@ class Shard {
   ListedRows List(const pb::ListQuery& query, uint64_t version) const;
   bool IsBf16(TableId table) const;
 
-  // About how many bytes of new rows a checked slice would add.
-  size_t GrowthFrom(const Payload& slice) const;
-  // What would be freed if every row expired that can.
-  size_t ExpiringBytes() const;
+  // The slice must have been checked.
+  Growth GrowthFrom(const Payload& slice) const;
 
   // Keeps the present weights for reads, unless this version is pinned already.
   void Pin(uint64_t version);

@@ -80,6 +80,34 @@ void SparseTable::ChangeExpiry(const pb::TableSpec& spec, ShardIndex shard, int6
   admission_.Merge(std::exchange(admission_, Admission(spec, shard)), clock);
 }
 
+uint64_t SparseTable::Evict(int64_t below, int64_t clock,
+                            const std::function<void(uint64_t key)>& before_erasing) {
+  admission_.Evict(below, clock);
+  if (oldest_push_ && *oldest_push_ >= below) return 0;
+  const Expiry expired = lifetime_.At(clock);
+  int64_t oldest = clock;
+  uint64_t fingerprint = 0;
+  bool any_alive = false;
+  for (Slot slot = rows_.size(); slot-- > 0;) {
+    const float* row = rows_.Row(slot);
+    if (!expired.Covers(row)) {
+      const int64_t pushed_at = clock - SinceStamp(expired.StampIn(row), clock);
+      if (pushed_at >= below) {
+        oldest = std::min(oldest, pushed_at);
+        continue;
+      }
+      fingerprint += Mix(rows_.Key(slot) ^ id());
+      any_alive = true;
+    }
+    before_erasing(rows_.Key(slot));
+    rows_.Erase(slot);
+  }
+  oldest_push_ = oldest;
+  next_to_sweep_ = std::min<Slot>(next_to_sweep_, rows_.size());
+  if (any_alive) lifetime_.NoteEviction();
+  return fingerprint;
+}
+
 uint64_t SparseTable::Apply(std::span<const Section> delta, const TableUpdate& update,
                             const Parallel& parallel) {
   absl::InlinedVector<const Section*, 4> sums;
@@ -179,6 +207,7 @@ uint64_t SparseTable::Assign(const Section& section, int64_t clock) {
     admission_.Merge(section, clock);
     return Fingerprint(section.values, section.keys.front() ^ id());
   }
+  oldest_push_.reset();  // Rows may bring their stamps.
   const Expiry expired = lifetime_.At(clock);
   std::vector<Slot> slots(section.rows);
   // In batches, so that a key is added while its part of the index is still in the cache.
@@ -216,11 +245,6 @@ std::optional<int64_t> SparseTable::SweepInterval() const {
   if (SweepPeriod() == 0 || (rows() == 0 && admission_.bytes() == 0)) return std::nullopt;
   const auto batches = static_cast<int64_t>((rows() + kBatchRows - 1) / kBatchRows);
   return std::max<int64_t>(SweepPeriod() / std::max<int64_t>(batches, 1), 1);
-}
-
-size_t SparseTable::expiring_bytes() const {
-  if (!SweepInterval()) return 0;
-  return rows_.page_bytes() + (spec().expire_after() > 0 ? admission_.bytes() : 0);
 }
 
 void SparseTable::Sweep(int64_t clock, int64_t passed,

@@ -20,6 +20,10 @@ class SparseTable final : public StoredTable {
   // All that is alive at `clock` counts as pushed then. Only a table's first expiry visits rows.
   void ChangeExpiry(const pb::TableSpec& spec, ShardIndex shard, int64_t clock,
                     const Parallel& parallel);
+  // Frees every row that has expired, or was last pushed to before `below`, and the counts that are
+  // as old. Returns a fingerprint.
+  uint64_t Evict(int64_t below, int64_t clock,
+                 const std::function<void(uint64_t key)>& before_erasing);
   uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
                  const Parallel& parallel) override;
   uint64_t Assign(const Section& section, int64_t clock) override;
@@ -37,7 +41,7 @@ class SparseTable final : public StoredTable {
   size_t rows() const override { return rows_.size(); }
   void SketchLargeCounts() override { admission_.SketchLargeCounts(); }
   size_t bytes() const override { return rows_.bytes() + admission_.bytes(); }
-  size_t expiring_bytes() const override;
+  size_t expiring_bytes() const override { return rows_.page_bytes() + admission_.bytes(); }
   uint64_t expiry_changes() const override { return lifetime_.changes(); }
 
   // Gives each key's row, or null if it has none. Takes kBatchRows keys at most.
@@ -61,6 +65,7 @@ class SparseTable final : public StoredTable {
   RowMap rows_;
   Admission admission_;
   Slot next_to_sweep_ = 0;
+  std::optional<int64_t> oldest_push_;  // No row's last is earlier. It spares evictions a search.
   // Rows that died under an earlier expiry are swept at its pace.
   int64_t former_period_ = 0;
   int64_t former_period_until_ = 0;

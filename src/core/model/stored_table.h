@@ -43,7 +43,7 @@ class TableReader {
     FillAnswer(keys, clock, values);
   }
   virtual size_t bytes() const = 0;
-  // Each of these changes the age of every row.
+  // After each of these, stamps that were listed before no longer tell which rows are alive.
   virtual uint64_t expiry_changes() const { return 0; }
 };
 

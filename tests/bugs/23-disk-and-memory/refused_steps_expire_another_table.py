@@ -4,8 +4,6 @@ all its rows, even those that every step pushes to, though nothing was trained. 
 worker stops at the first refusal.
 """
 
-# Open: expected to fail.
-
 import re
 import subprocess
 import tempfile

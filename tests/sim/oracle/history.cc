@@ -80,32 +80,41 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
   for (const double gradient : sum.contains(kWeights) ? sum.at(kWeights) : Cells{}) {
     squares.set_of_sums(squares.of_sums() + gradient * gradient);
   }
-  std::vector<MemberId> crowded_out;
+  std::map<std::string, MemberId> crowded_out;  // The newest member, by table.
   for (const pb::Departure& departure : manifest.departures()) {
-    const pb::WorkerRecord* worker = ledger_.FindLive(departure.member());
-    if (departure.crowded_out() && worker != nullptr) crowded_out.push_back(worker->member());
+    const auto table = ledger_.catalog().find(departure.crowded_table());
+    if (table == ledger_.catalog().end() || ledger_.FindLive(departure.member()) == nullptr)
+      continue;
+    MemberId& newest = crowded_out[table->second.name()];
+    newest = std::max(newest, departure.member());
   }
   const RoundEffect effect = ledger_.Apply(manifest, squares);
   state.model.CountTraining(trained);
-  if (!crowded_out.empty() && !effect.cleared) {
-    AgeWhileFull(crowded_out, state.model);
-    if (examples == 0) state.model.Apply({}, 0);
+  if (examples > 0) {
+    const double clip = state.model.Clip(squares.of_sums(), effect.scale.value().share, clip_norms);
+    if (clip < 1) world_.Count("round clipped");
+    state.model.Apply(sum, rate_by_examples / examples, clip);
   }
-  if (examples == 0) return;
-  const double clip = state.model.Clip(squares.of_sums(), effect.scale.value().share, clip_norms);
-  if (clip < 1) world_.Count("round clipped");
-  state.model.Apply(sum, rate_by_examples / examples, clip);
+  EvictWhileFull(crowded_out, effect, state.model);
 }
 
-// Only one clock may pass, and only for a worker that joined after another was crowded out in it.
-void History::AgeWhileFull(const std::vector<MemberId>& crowded_out, ReferenceModel& model) {
-  const auto first = last_member_when_crowded_.find(model.now());
-  const bool again =
-      first != last_member_when_crowded_.end() && std::ranges::max(crowded_out) > first->second;
-  Require(ledger_.TrainingClock() <= model.now() + (again ? 1 : 0),
-          "a full shard aged its rows from clock {} to {}", model.now(), ledger_.TrainingClock());
-  model.AgeTo(ledger_.TrainingClock());
-  last_member_when_crowded_.try_emplace(model.now(), last_member_);
+// A table loses rows only for a worker that asked for room in it, and that joined after another was
+// refused.
+void History::EvictWhileFull(const std::map<std::string, MemberId>& crowded_out,
+                             const RoundEffect& effect, ReferenceModel& model) {
+  size_t evicted = 0;
+  for (const auto& [table, member] : crowded_out) {
+    MemberId& last_member =
+        last_member_when_crowded_.try_emplace(table, last_member_).first->second;
+    const auto below = effect.evicted.find(TableIdOf(table));
+    if (below == effect.evicted.end()) continue;
+    Require(member > std::exchange(last_member, last_member_),
+            "one step of the fleet aged {} twice", table);
+    Require(model.Evict(table, below->second), "a full shard took young rows from {}", table);
+    ++evicted;
+  }
+  Require(evicted == effect.evicted.size(),
+          "a table lost rows to steps that asked for no room in it");
 }
 
 void History::SaveStep(const pb::Step& step, PushedStep& pushed, State& state) {

@@ -85,7 +85,8 @@ class History {
   void Park(MemberId member);
   // Applies the round to the ledger too.
   void SaveSteps(const pb::Manifest& manifest, State& state);
-  void AgeWhileFull(const std::vector<MemberId>& crowded_out, ReferenceModel& model);
+  void EvictWhileFull(const std::map<std::string, MemberId>& crowded_out, const RoundEffect& effect,
+                      ReferenceModel& model);
   void SaveStep(const pb::Step& step, PushedStep& pushed, State& state);
   void FollowMembers(State& state);
   void CheckLockstep(const pb::Manifest& manifest, const State& before, const State& after);
@@ -104,7 +105,8 @@ class History {
   std::map<Version, Checkpoint> checkpoints_;
   std::map<Version, Version> rollbacks_;  // When each began, and to which version it went.
   std::map<std::string, Version> dropped_at_;
-  std::map<Clock, MemberId> last_member_when_crowded_;  // By the clock that ages rows.
+  // By table: the last member when a refusal for its rows first came, or last cost it any.
+  std::map<std::string, MemberId> last_member_when_crowded_;
   std::map<Clock, int64_t> bounds_;
   std::map<Clock, double> rates_;  // Of kWeights.
   std::set<MemberId> parked_;

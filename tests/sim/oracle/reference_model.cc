@@ -16,7 +16,9 @@ void ReferenceModel::Declare(const pb::TableSpec& spec, const Cells& initial) {
 
 void ReferenceModel::SetExpiry(const std::string& name, int64_t expire_after) {
   Table& table = tables_.at(name);
-  if (std::exchange(table.expire_after, expire_after) != expire_after) table.pushed_at.fill(now());
+  if (std::exchange(table.expire_after, expire_after) == expire_after) return;
+  table.pushed_at.fill(now());
+  table.refusals.fill(0);
 }
 
 void ReferenceModel::Apply(const Rows& sum, double rate, double clip) {
@@ -24,7 +26,10 @@ void ReferenceModel::Apply(const Rows& sum, double rate, double clip) {
     Table& table = tables_.at(name);
     for (size_t cell = 0; cell < kCells; ++cell) {
       const double gradient = gradients[cell] * (name == kWeights ? clip : 1);
-      if (gradient != 0) table.pushed_at[cell] = now();
+      if (gradient != 0) {
+        table.pushed_at[cell] = now();
+        table.refusals[cell] = 0;
+      }
       if (table.optimizer == pb::Optimizer::ADD) {
         table.values[cell] += gradient;
       } else if (table.optimizer == pb::Optimizer::SGD) {
@@ -65,6 +70,20 @@ void ReferenceModel::CountTraining(const std::set<int64_t>& clocks) {
   for (const int64_t clock : clocks) {
     if (trained_.insert(clock).second) ++trained_clocks_;
   }
+}
+
+bool ReferenceModel::Evict(const std::string& name, int64_t below) {
+  Table& table = tables_.at(name);
+  for (size_t cell = 0; cell < kCells; ++cell) {
+    const int64_t refusals = ++table.refusals[cell];
+    if (table.pushed_at[cell].value_or(below) >= below) continue;
+    const int64_t age = now() - table.pushed_at[cell].value_or(below);
+    if (age == 0 || age + refusals <= table.expire_after) return false;
+    table.values[cell] = table.squares[cell] = 0;
+    table.pushed_at[cell].reset();
+    ++expired_rows_;
+  }
+  return true;
 }
 
 void ReferenceModel::Expire(Table& table) {

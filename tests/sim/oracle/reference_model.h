@@ -24,8 +24,9 @@ class ReferenceModel {
   double Clip(double squares, double share, const std::set<double>& limits);
   // Call before Apply with the clocks of the round's steps that are not empty. Only they age rows.
   void CountTraining(const std::set<int64_t>& clocks);
-  // Likewise, if a full shard has let clocks pass.
-  void AgeTo(int64_t clock) { trained_clocks_ = std::max(trained_clocks_, clock + 1); }
+  // Counts a refused step against every row of the table, and removes those last pushed to before
+  // `below`. False if one of them is not old enough for that.
+  bool Evict(const std::string& name, int64_t below);
   // The first clock of training counts as 0, like the time before it.
   int64_t now() const { return std::max<int64_t>(trained_clocks_ - 1, 0); }
   size_t expired_rows() const { return expired_rows_; }
@@ -43,6 +44,7 @@ class ReferenceModel {
     std::array<double, kCells> squares{};
     int64_t expire_after = 0;
     std::array<std::optional<int64_t>, kCells> pushed_at{};
+    std::array<int64_t, kCells> refusals{};  // Since then.
   };
 
   void Expire(Table& table);

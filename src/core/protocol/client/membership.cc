@@ -427,7 +427,7 @@ void Membership::FillBeat(pb::WorkerBeat& beat) const {
   // An earlier primary may have taken a refused step, so only leaving can settle it.
   beat.set_leaving(unsaved_.empty() ? leaving_
                                     : !neighbour_.Refusal(unsaved_.front().key()).empty());
-  beat.set_crowded_out(!unsaved_.empty() && neighbour_.CrowdedOut(unsaved_.front().key()));
+  if (!unsaved_.empty()) beat.set_crowded_table(neighbour_.CrowdedTable(unsaved_.front().key()));
   beat.set_wait(leaving_ || (paused_ && !unsaved_.empty()) ? pb::WorkerBeat::COMMIT : wait_);
   beat.set_step_kind(loop_ended_ ? pb::WorkerBeat::SKIPPABLE : kind_);
   if (paused_at_) beat.set_paused_at(*paused_at_);

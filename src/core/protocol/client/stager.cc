@@ -205,7 +205,7 @@ bool Stager::TakeReceipt(Peer from, const pb::Receipt& receipt) {
       return false;
     case pb::Receipt::INVALID:
       item.refusal = receipt.error();
-      item.crowded_out = receipt.crowded_out();
+      item.crowded_table = receipt.crowded_table();
       FillWindow();
       return true;
     default:

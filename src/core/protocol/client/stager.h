@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "core/model/table_spec.h"
 #include "core/protocol/client/job_view.h"
 #include "core/protocol/client/primary_watch.h"
 #include "core/protocol/flow/flow_window.h"
@@ -29,7 +30,7 @@ class Stager {
   bool Staged(Key key) const { return items_.at(key).unstaged == 0; }
   // Why a primary refused a slice; empty if none did.
   const std::string& Refusal(Key key) const { return items_.at(key).refusal; }
-  bool CrowdedOut(Key key) const { return items_.at(key).crowded_out; }
+  TableId CrowdedTable(Key key) const { return items_.at(key).crowded_table; }
 
   // True if it completed or refused an item, or if a primary has just run out of memory or ended
   // its silence.
@@ -81,7 +82,7 @@ class Stager {
     bool has_large = false;
     float share = 0;  // Of the room that primaries keep, once one has lacked memory for it.
     std::string refusal;
-    bool crowded_out = false;
+    TableId crowded_table = 0;
 
     TurnRank rank() const { return RankOf(priority, key); }
   };

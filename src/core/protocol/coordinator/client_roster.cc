@@ -118,7 +118,7 @@ std::optional<pb::Departure> ClientRoster::DepartureOf(const Client& client,
   if (record == nullptr || record->session() != client.peer) return std::nullopt;
   pb::Departure departure;
   departure.set_member(member);
-  departure.set_crowded_out(leaves && worker.crowded_out());
+  if (leaves) departure.set_crowded_table(worker.crowded_table());
   if (leaves) return departure;
   if (dies) {
     departure.set_death(client.death);

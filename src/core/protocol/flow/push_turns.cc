@@ -33,9 +33,9 @@ PushTurns::PushTurns(const ReplicaConfig& config, ReplicaHost& host, const Ledge
 }
 
 void PushTurns::Answer(Peer to, const pb::Stage& stage, pb::Receipt::Result result,
-                       const std::string& error, bool crowded_out) {
+                       const std::string& error, TableId crowded_table) {
   Message message = ReceiptFor(stage, result, error);
-  message.envelope.mutable_receipt()->set_crowded_out(crowded_out);
+  message.envelope.mutable_receipt()->set_crowded_table(crowded_table);
   if (result == pb::Receipt::FULL) message.envelope.mutable_receipt()->set_kept_bytes(KeptBytes());
   host_.Send(to, std::move(message));
 }
@@ -122,7 +122,7 @@ void PushTurns::OnSlice(Sender from, Message message) {
   const pb::Stage& stage = message.envelope.stage();
   RowReservations::Claim claim{KeyOf(stage), message.payload, DeclaredBy(stage), LimitFor(stage)};
   claim.verdict = [this, from, message = std::move(message)](RowReservations::Verdict verdict) {
-    const bool fits = verdict == RowReservations::Verdict::kFits;
+    const bool fits = verdict.fits;
     const pb::Stage& stage = message.envelope.stage();
     if (staging_area_.Vouch(stage) || (fits && staging_area_.Add(stage, message.payload))) {
       if (!staging_area_.Holds(KeyOf(stage))) rows_.ReleaseAt(KeyOf(stage), 0);
@@ -130,17 +130,25 @@ void PushTurns::OnSlice(Sender from, Message message) {
     }
     rows_.ReleaseAt(KeyOf(stage), 0);
     if (fits) return Conclude(from.peer, stage, pb::Receipt::LATER);
-    Conclude(from.peer, stage, pb::Receipt::INVALID,
-             "a push with new rows was refused: " +
-                 DescribeFill(shard_, served_.summary().bytes, directive_.capacity()),
-             verdict == RowReservations::Verdict::kCrowdedOut);
+    Conclude(from.peer, stage, pb::Receipt::INVALID, DescribeRefusal(verdict.crowded_table),
+             verdict.crowded_table);
   };
   rows_.Reserve(std::move(claim));
 }
 
+std::string PushTurns::DescribeRefusal(TableId crowded_table) const {
+  std::string text =
+      fmt::format("a push with new rows was refused: {}. It needs a higher limit, or fewer rows",
+                  DescribeFill(shard_, served_.summary().bytes, directive_.capacity()));
+  const auto table = ledger_.catalog().find(crowded_table);
+  if (table == ledger_.catalog().end()) return text;
+  return fmt::format("{}. Refused steps age the rows of table '{}', but for its latest clock's",
+                     text, table->second.name());
+}
+
 void PushTurns::Conclude(Peer from, const pb::Stage& stage, pb::Receipt::Result result,
-                         const std::string& error, bool crowded_out) {
-  Answer(from, stage, result, error, crowded_out);
+                         const std::string& error, TableId crowded_table) {
+  Answer(from, stage, result, error, crowded_table);
   turns_.Drop(KeyOf(stage));
   GrantTurns();
 }

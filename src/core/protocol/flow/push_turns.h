@@ -21,7 +21,7 @@ class PushTurns {
   void OnRelease(Peer from, const pb::Stage& stage);
   // Answers, and ends any turn.
   void Conclude(Peer from, const pb::Stage& stage, pb::Receipt::Result result,
-                const std::string& error = "", bool crowded_out = false);
+                const std::string& error = "", TableId crowded_table = 0);
   // Call when the ledger or the served tables have moved on.
   void OnProgress();
   void Tick();
@@ -33,10 +33,11 @@ class PushTurns {
   using Turn = TurnQueue::Turn;
 
   void Answer(Peer to, const pb::Stage& stage, pb::Receipt::Result result,
-              const std::string& error = "", bool crowded_out = false);
+              const std::string& error = "", TableId crowded_table = 0);
   bool HasRoomForRound(const pb::Stage& stage) const;
   void OnAsk(Peer from, Message ask);
   void OnSlice(Sender from, Message message);
+  std::string DescribeRefusal(TableId crowded_table) const;
   uint64_t LimitFor(const pb::Stage& stage) const;
   size_t HeldBytes() const;
   size_t KeptBytes() const;

@@ -70,10 +70,10 @@ void RowReservations::Reserve(Claim claim) {
   if (!claim.declares && Fits(own_bytes_ + 2 * most, claim.limit)) return Accept(claim, most);
   if (most == 0) return Accept(claim, 0);
   const Payload slice = claim.slice;
-  served_.MeasureGrowth(slice, [this, claim = std::move(claim)](size_t growth) {
-    if (IsBeingDeclared(claim.declares)) growth = 0;
-    if (Fits(growth, claim.limit)) return Accept(claim, growth);
-    if (served_.summary().bytes + growth > claim.limit) return Refuse(claim, growth);
+  served_.MeasureGrowth(slice, [this, claim = std::move(claim)](Growth growth) {
+    if (IsBeingDeclared(claim.declares)) growth = {};
+    if (Fits(growth.bytes, claim.limit)) return Accept(claim, growth.bytes);
+    if (served_.summary().bytes + growth.bytes > claim.limit) return Refuse(claim, growth);
     contested_.push_back(claim);
     contested_.back().own_growth = growth;
     if (contested_.size() == 1) MeasureJointly();
@@ -87,13 +87,12 @@ void RowReservations::Accept(const Claim& claim, size_t bytes) {
     reservation = {claim.declares ? Payload() : claim.slice, claim.declares, bytes};
     reservation.serial = ++serial_;
   }
-  claim.verdict(Verdict::kFits);
+  claim.verdict({.fits = true});
 }
 
-void RowReservations::Refuse(const Claim& claim, size_t growth) const {
-  const size_t expiring = served_.expiring_bytes();
-  const bool helps = expiring > 0 && served_.summary().bytes + growth <= claim.limit + expiring;
-  claim.verdict(helps ? Verdict::kCrowdedOut : Verdict::kTooLarge);
+void RowReservations::Refuse(const Claim& claim, const Growth& growth) const {
+  const bool helps = served_.summary().bytes + growth.bytes <= claim.limit + growth.expiring_bytes;
+  claim.verdict({.crowded_table = helps ? growth.expiring_table : 0});
 }
 
 // Workers often bring the same new rows, and most reservations are only upper bounds.
@@ -102,8 +101,8 @@ void RowReservations::MeasureJointly() {
   if (!contested_.front().declares) slices.push_back(contested_.front().slice);
   for (const auto& [key, reservation] : reservations_) slices.push_back(reservation.slice);
   const auto keys = std::make_shared<Payload>();
-  auto done = [this, serial = serial_, before = served_.summary().bytes](size_t growth) {
-    OnJointGrowth(growth, serial, before);
+  auto done = [this, serial = serial_, before = served_.summary().bytes](Growth growth) {
+    OnJointGrowth(growth.bytes, serial, before);
   };
   host_.Run(
       Lane::kSum, [keys, slices = std::move(slices)] { *keys = KeysOf(slices, Repeats::kDrop); },
@@ -123,7 +122,7 @@ void RowReservations::OnJointGrowth(size_t growth, uint64_t last_serial,
   }
   joint_bytes_ = growth;
   const Claim claim = contested_.front();
-  const size_t apart = claim.declares ? claim.own_growth : 0;
+  const size_t apart = claim.declares ? claim.own_growth.bytes : 0;
   const bool fits = served_.summary().bytes + joint_bytes_ + own_bytes_ + apart <= claim.limit;
   // What was applied or admitted meanwhile may be counted twice, so that refuses nobody.
   if (fits || table_bytes_before + growth + declared + apart > claim.limit) {

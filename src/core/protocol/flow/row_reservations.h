@@ -14,15 +14,17 @@ namespace paceline {
 // slices that race cannot pass a shard's limit together.
 class RowReservations {
  public:
-  // A slice is crowded out if it would fit once enough rows had expired.
-  enum class Verdict : uint8_t { kFits, kCrowdedOut, kTooLarge };
+  struct Verdict {
+    bool fits = false;
+    TableId crowded_table = 0;  // If it would fit once enough rows of this one had expired.
+  };
   struct Claim {
     StagingKey key;
     Payload slice;
     std::optional<TableId> declares;
     uint64_t limit = 0;
     std::function<void(Verdict)> verdict;
-    size_t own_growth = 0;  // Once it is measured.
+    Growth own_growth;  // Once it is measured.
   };
 
   RowReservations(ReplicaHost& host, ServedShard& served) : host_(host), served_(served) {}
@@ -48,7 +50,7 @@ class RowReservations {
   bool Fits(size_t growth, uint64_t limit) const;
   bool IsBeingDeclared(std::optional<TableId> table) const;
   void Accept(const Claim& claim, size_t bytes);
-  void Refuse(const Claim& claim, size_t growth) const;
+  void Refuse(const Claim& claim, const Growth& growth) const;
   void MeasureJointly();
   void OnJointGrowth(size_t growth, uint64_t last_serial, size_t table_bytes_before);
 

@@ -117,7 +117,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
       effect.scale->clip = ClipRound(*state_.mutable_clipping(), manifest, squares, *effect.scale);
     }
   }
-  AgeRowsWhileFull(manifest, effect);
+  EvictWhileFull(manifest, effect);
   for (const pb::Departure& departure : manifest.departures()) Depart(departure);
   ApplyJoins(manifest);
   ApplyCommands(manifest, effect);

@@ -49,8 +49,9 @@ inline bool RunsDuringRestore(const pb::Command& command) {
 
 // What a committed round asks of a shard's tables, in this order.
 struct RoundEffect {
-  std::optional<RoundScale> scale;  // Set if the round holds steps, or moves the clock.
-  std::optional<Clock> cleared;     // Every table goes, and rows age from this clock on.
+  std::optional<RoundScale> scale;   // Set if the round holds steps, or moves the clock.
+  std::map<TableId, Clock> evicted;  // Rows go that were last pushed to before this clock.
+  std::optional<Clock> cleared;      // Every table goes, and rows age from this clock on.
   std::optional<TableId> dropped;
   std::optional<pb::TableSpec> altered;
   std::vector<pb::TableSpec> declared;
@@ -91,7 +92,7 @@ class Ledger {
   // Whether the minimum is a lockstep clock. Then it is the only clock that anyone may begin.
   bool InLockstep() const { return BoundAt(state_.schedule(), state_.minimum()) == kLockstep; }
 
-  // Counts only the clocks in which somebody trained, or was crowded out. Rows age by it.
+  // Counts only the clocks in which somebody trained. Rows age by it.
   Clock TrainingClock() const { return state_.highest_trained_clock() - state_.idle_clocks(); }
 
   std::span<const Member> live() const { return live_; }      // In order of id.
@@ -173,7 +174,10 @@ class Ledger {
   void Drop(int number);
   pb::TableSpec Alter(const pb::TableChange& change);
   void AdoptShape(const pb::TableSpec& spec);
-  void AgeRowsWhileFull(const pb::Manifest& manifest, RoundEffect& effect);
+
+  // In crowding.cc.
+  void EvictWhileFull(const pb::Manifest& manifest, RoundEffect& effect);
+  void AgeAllRowsAsBefore(const pb::Manifest& manifest, RoundEffect& effect);
 
   // In passes.cc.
   const pb::PassRecord* PassOf(const pb::Command::JoinPass& join) const;

@@ -26,6 +26,9 @@ constexpr uint32_t kRulesWithExactCounts = 4;
 constexpr uint32_t kRulesWithKeptOverwrites = 4;
 // The slot map lists the servers that were drained.
 constexpr uint32_t kRulesWithReleases = 4;
-constexpr uint32_t kRules = 4;
+// Refused steps leave the clock alone, and cost only the table that fills the shard its oldest
+// rows.
+constexpr uint32_t kRulesWithEviction = 5;
+constexpr uint32_t kRules = 5;
 
 }  // namespace paceline

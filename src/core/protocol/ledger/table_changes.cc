@@ -28,6 +28,7 @@ void ChangeOptions(const pb::TableChange& change, pb::TableRecord& table) {
   former.set_expire_after(table.spec().expire_after());
   former.set_min_count(table.spec().min_count());
   former.set_clip(table.spec().optimizer().clip());
+  if (spec.expire_after() != table.spec().expire_after()) table.clear_crowding();
   *table.mutable_spec() = std::move(spec);
 }
 

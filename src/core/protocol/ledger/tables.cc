@@ -160,7 +160,9 @@ void Ledger::Reserve(uint64_t bytes, std::string_view what) {
 }
 
 void Ledger::AddTable(pb::TableRecord table) {
-  table.clear_loaded_version();  // A checkpoint's is of another history.
+  // A checkpoint's are of another history.
+  table.clear_loaded_version();
+  table.clear_crowding();
   if (!UnderFirstRules()) {
     table.set_declared_version(version());
     table.set_changed_version(version());
@@ -202,34 +204,6 @@ pb::TableSpec Ledger::Alter(const pb::TableChange& change) {
   IndexTable(number);
   state_.set_reshaped_at(version());
   return state_.tables(number).spec();
-}
-
-// A full shard refuses the very steps that would age its rows. A worker that is crowded out leaves
-// and joins again, perhaps under another name. So a clock passes whenever one is crowded out that
-// joined after the first was at this clock: once in each step of the fleet, whatever its size.
-void Ledger::AgeRowsWhileFull(const pb::Manifest& manifest, RoundEffect& effect) {
-  const Clock before = TrainingClock();
-  for (const pb::Departure& departure : manifest.departures()) {
-    if (!departure.crowded_out() || FindLive(departure.member()) == nullptr) continue;
-    if (state_.rules() >= kRulesWithExactAges) {
-      if (state_.has_crowding() && state_.crowding().clock() == TrainingClock()) {
-        if (departure.member() <= state_.crowding().last_member()) continue;
-        state_.set_idle_clocks(state_.idle_clocks() - 1);
-      }
-      state_.mutable_crowding()->set_clock(TrainingClock());
-      state_.mutable_crowding()->set_last_member(state_.last_member());
-      continue;
-    }
-    pb::WorkerRecord& worker = Live(departure.member());
-    if (worker.has_crowded_out_at() && worker.crowded_out_at() == TrainingClock()) {
-      state_.set_idle_clocks(state_.idle_clocks() - 1);
-    }
-    worker.set_crowded_out_at(TrainingClock());
-  }
-  if (TrainingClock() == before) return;
-  if (!effect.scale) effect.scale.emplace();
-  effect.scale->clock = TrainingClock();
-  NoteTablesChanged(*state_.mutable_pins(), version());
 }
 
 void Ledger::IndexTable(uint32_t number) {

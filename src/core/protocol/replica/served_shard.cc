@@ -61,6 +61,7 @@ void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger
   const size_t bytes = SizeOf(round->parts);
   Change(ledger, bytes, [this, round = std::move(round), effect = std::move(effect)] {
     if (effect.scale) chores_ = shard_->Apply(round->Delta(), *effect.scale);
+    for (const auto& [table, below] : effect.evicted) shard_->Evict(table, below);
     if (effect.cleared) {
       shard_->Clear();
       shard_->Apply({}, {.clock = *effect.cleared});
@@ -174,17 +175,12 @@ void ServedShard::SendWithSizes(Peer to, Message message, const Catalog& catalog
       nullptr);
 }
 
-void ServedShard::MeasureGrowth(Payload slice, std::function<void(size_t)> done) {
-  const auto bytes = std::make_shared<std::pair<size_t, size_t>>();
+void ServedShard::MeasureGrowth(Payload slice, std::function<void(Growth)> done) {
+  const auto growth = std::make_shared<Growth>();
   run_(
       Lane::kRead,
-      [this, bytes, slice = std::move(slice)] {
-        *bytes = {shard_->GrowthFrom(slice), shard_->ExpiringBytes()};
-      },
-      [this, bytes, done = std::move(done)] {
-        expiring_bytes_ = bytes->second;
-        done(bytes->first);
-      });
+      [this, growth, slice = std::move(slice)] { *growth = shard_->GrowthFrom(slice); },
+      [growth, done = std::move(done)] { done(*growth); });
 }
 
 Message ServedShard::Answer(const Message& request) const {

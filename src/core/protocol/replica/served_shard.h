@@ -62,9 +62,7 @@ class ServedShard {
   void Read(Peer from, Message request);
   // Adds each table's size to the message's status.
   void SendWithSizes(Peer to, Message message, const Catalog& catalog);
-  void MeasureGrowth(Payload slice, std::function<void(size_t)> done);
-  // What expiry could free, as of the latest MeasureGrowth.
-  size_t expiring_bytes() const { return expiring_bytes_; }
+  void MeasureGrowth(Payload slice, std::function<void(Growth)> done);
   void Refuse(Peer from, const pb::ReadRequest& request);
 
   const Summary& summary() const { return summary_; }
@@ -97,7 +95,6 @@ class ServedShard {
   std::function<void()> changed_;
   Summary summary_;
   size_t queued_bytes_ = 0;
-  size_t expiring_bytes_ = 0;
   uint64_t reads_ = 0;
   size_t most_bytes_ = SIZE_MAX;  // Of tables and pins together.
 

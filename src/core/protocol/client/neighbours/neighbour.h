@@ -38,7 +38,7 @@ class Neighbour {
   Peer AggregatorFor(const std::vector<Payload>& slices) const;
   bool Staged(Key key) const;
   std::string Refusal(Key key) const;
-  bool CrowdedOut(Key key) const { return !offers_.Holds(key) && stager_.CrowdedOut(key); }
+  TableId CrowdedTable(Key key) const { return offers_.Holds(key) ? 0 : stager_.CrowdedTable(key); }
   // Null unless the step is staged as part of a sum.
   const pb::Group* GroupOf(Key key) const { return offers_.GroupOf(key); }
   // Whether a step or a copy is with an aggregator that is making progress.
