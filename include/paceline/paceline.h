@@ -331,7 +331,8 @@ class PACELINE_API Worker {
   // Overwrites weights once this worker's pushes are settled, and keeps the optimizer's state. It
   // works after close() too. It is applied whole or not at all, and holds 1 GiB at most.
   void assign(const std::vector<Update>& updates, Timeout timeout = {});
-  // The same, unless the servers find that the condition no longer holds.
+  // The same, unless the servers find that the condition no longer holds. It may be of any size
+  // that they can hold beside the tables.
   Assigned assign_if(const std::vector<Update>& updates, const Condition& condition,
                      Timeout timeout = {});
   // Whether the job held any step when this worker connected.

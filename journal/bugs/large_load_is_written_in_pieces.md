@@ -1,9 +1,20 @@
-# Open: a load or an edit of over 1 GiB is not whole
+# A load or an edit of over 1 GiB was not whole
 
 **Found by** the developers.
 
-**Cause.** An assignment holds 1 GiB, so more takes several versions. New loops wait for the last piece, but a running loop, an export or a follower can see part of it.
+**Cause.** An assignment held 1 GiB, so the adapter wrote more in several. New loops waited for the last, but a running loop, an export, a checkpoint or a follower
+could see part of it, and a kill left half.
 
-**Tried.** The adapter alone cannot hide the pieces: the servers would have to stage several assignments and commit them together. Refusing would break programs that work with one worker.
+**Fix.** A conditional assignment may be of any size. The client claims the right to send pieces, and each takes a round, in which the shards put it by, unseen.
+The round of the last applies them all, if the condition still holds. Snapshots and rebuilds carry held pieces, and checkpoints leave them out. They are discarded
+if their sender dies or is silent for two minutes, or a table is dropped or changed. One session sends at a time, so ranks with the same weights upload them once.
 
-**Test.** `test_no_version_has_part_of_a_large_load` in `tests/python/test_torch_edits.py`, which is expected to fail.
+| Considered | Why not |
+|---|---|
+| Refuse it | A trained job with a large table could never load its best weights again |
+| One round for all of it | A shard's part may pass any limit on a message, and the job would stand still while it travels |
+| Hide the tables, as a load of starting rows does | After a kill the old weights are gone, and the new ones are not there |
+
+**Cost.** The servers need room for the values beside the tables, and refuse the whole if they lack it. Reads wait while it is applied. The worker joins a table's rows into one array.
+
+**Tests.** `test_no_version_has_part_of_a_large_load` in `tests/python/test_torch_edits.py`, at the real size; `LargeAssignment.*` and `Pieces.*`.

@@ -3,7 +3,7 @@
 import ctypes
 from collections.abc import Collection, Iterable
 from enum import IntEnum
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -14,8 +14,6 @@ from paceline._worker import Worker
 
 # A table, with its values or some of its (keys, rows). They are always assigned together.
 Atom = tuple[str, Any]
-_Item = TypeVar("_Item")
-_MOST_BYTES = 2**30 - 2**20  # Of one assignment, less room for a small record.
 
 
 class Condition(NamedTuple):
@@ -50,7 +48,7 @@ class Assigned(NamedTuple):
 def assign_if(
     worker: Worker, atoms: Iterable[Atom], condition: Condition, timeout: float | None = None
 ) -> Assigned:
-    """As Worker.assign, unless there is a conflict."""
+    """As Worker.assign, but of any size, unless there is a conflict."""
     try:
         return _assign_if(worker, joined(atoms), condition, timeout)
     except InvalidArgument:
@@ -88,23 +86,6 @@ def joined(atoms: Iterable[Atom]) -> dict[str, Any]:
         table: parts[0] if len(parts) == 1 else tuple(map(np.concatenate, zip(*parts, strict=True)))
         for table, parts in by_table.items()
     }
-
-
-def bytes_of(atom: Atom) -> int:
-    return sum(it.nbytes for it in (atom[1] if isinstance(atom[1], tuple) else [atom[1]]))
-
-
-def in_assignments(sized: Iterable[tuple[_Item, int]]) -> list[list[_Item]]:
-    """Groups items, given with their bytes, into as few assignments as keep their order."""
-    groups: list[list[_Item]] = [[]]
-    used = 0
-    for item, size in sized:
-        if used and used + size > _MOST_BYTES:
-            groups.append([])
-            used = 0
-        groups[-1].append(item)
-        used += size
-    return groups
 
 
 def _names(names: Collection[str]) -> _native.Names:

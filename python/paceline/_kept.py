@@ -15,14 +15,7 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from paceline._conditions import (
-    Assigned,
-    Atom,
-    Condition,
-    assign_if,
-    bytes_of,
-    in_assignments,
-)
+from paceline._conditions import Assigned, Atom, Condition, assign_if
 from paceline._errors import Error, InvalidArgument
 from paceline._packed import Keys
 from paceline._worker import Worker
@@ -65,17 +58,12 @@ class Kept:
         timeout: float | None = None,
         room: Mapping[str, int] | None = None,
     ) -> Assigned:
-        """Each record is written whole, in order, and as many together as one assignment takes.
+        """The records are written together.
 
         `room` gives records zeros after their end, for change() to make a value of that length.
         """
         atoms = (self.atom(name, it, (room or {}).get(name, 0)) for name, it in values.items())
-        for piece in in_assignments((it, bytes_of(it)) for it in atoms):
-            assigned = assign_if(worker, piece, condition, timeout)
-            if assigned.conflict:
-                break
-            condition = condition._replace(base=assigned.version)
-        return assigned
+        return assign_if(worker, atoms, condition, timeout)
 
     def atom(self, name: str, value: bytes, room: int = 0) -> Atom:
         words = _words_of(name, value, room)

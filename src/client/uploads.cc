@@ -15,9 +15,16 @@ namespace {
 constexpr Duration kLoaderPatience = 10s;
 constexpr uint32_t kMostDoublings = 10;
 
-std::vector<TableRows> CutIntoPieces(const TableRows& rows) {
+// An assignment starts again if the servers discard its pieces, as they do when a table is changed.
+constexpr int kAttemptsInPieces = 4;
+constexpr Duration kFirstWaitForTurn = 50ms;
+constexpr Duration kLongestWaitForTurn = 2s;
+
+std::vector<TableRows> CutIntoPieces(const TableRows& rows,
+                                     size_t piece_bytes = kUploadPieceBytes) {
   const size_t dim = rows.spec->dim();
-  const size_t most = kUploadPieceBytes / (sizeof(uint64_t) + dim * sizeof(float));
+  if (dim == 0) return {rows};
+  const size_t most = std::max<size_t>(piece_bytes / (sizeof(uint64_t) + dim * sizeof(float)), 1);
   std::vector<TableRows> pieces;
   for (size_t first = 0; first < rows.keys.size(); first += most) {
     const size_t count = std::min(most, rows.keys.size() - first);
@@ -25,6 +32,66 @@ std::vector<TableRows> CutIntoPieces(const TableRows& rows) {
                       rows.values.subspan(first * dim, count * dim)});
   }
   return pieces;
+}
+
+using Piece = std::vector<TableRows>;
+
+std::vector<Piece> PiecesOf(std::span<const TableRows> tables, size_t piece_bytes) {
+  std::vector<Piece> pieces;
+  size_t used = 0;
+  for (const TableRows& table : tables) {
+    for (const TableRows& rows : CutIntoPieces(table, piece_bytes)) {
+      if (pieces.empty() || used + BytesOf(rows) > piece_bytes ||
+          pieces.back().back().spec == rows.spec) {
+        pieces.emplace_back();
+        used = 0;
+      }
+      pieces.back().push_back(rows);
+      used += BytesOf(rows);
+    }
+  }
+  return pieces;
+}
+
+pb::Outcome ClaimPieces(Driver& driver, pb::Command command, Deadline deadline) {
+  constexpr std::string_view kWhat = "for another worker's large assignment to end";
+  command.mutable_piece();
+  for (Duration wait = kFirstWaitForTurn;; wait = std::min(2 * wait, kLongestWaitForTurn)) {
+    pb::Outcome outcome = driver.Run("to assign values", command, deadline);
+    if (outcome.conflict() != pb::Condition::BUSY) return outcome;
+    const Time until = std::chrono::steady_clock::now() + wait;
+    driver.Await(kWhat, deadline,
+                 [&](const Session&) { return std::chrono::steady_clock::now() >= until; });
+  }
+}
+
+// Tells the servers that no more will come.
+void WithdrawPieces(Driver& driver, Deadline deadline) {
+  pb::Command command;
+  command.mutable_assign();
+  command.mutable_piece()->set_last(true);
+  driver.Run("to withdraw an assignment", std::move(command), deadline);
+}
+
+pb::Outcome SendPieces(Driver& driver, std::span<const Piece> pieces, pb::Command command,
+                       Deadline deadline) {
+  pb::Outcome outcome = ClaimPieces(driver, command, deadline);
+  for (size_t i = 0; i < pieces.size() && outcome.conflict() == pb::Condition::NONE; ++i) {
+    command.mutable_piece()->set_index(i + 1);
+    command.mutable_piece()->set_last(i + 1 == pieces.size());
+    try {
+      outcome = driver.Run("to assign values", command, deadline,
+                           SplitUpload(pieces[i], driver.config().shards));
+    } catch (const InvalidArgument&) {
+      WithdrawPieces(driver, deadline);
+      throw;
+    } catch (const Unavailable& error) {
+      if (!command.piece().last()) throw;
+      // Unavailable invites a repeat, which the servers could not tell from a new assignment.
+      throw Error(fmt::format("{}. Look at its effect before you repeat it", error.what()));
+    }
+  }
+  return outcome;
 }
 
 }  // namespace
@@ -58,16 +125,29 @@ pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadli
   size_t bytes = 0;
   for (const TableRows& table : tables) bytes += BytesOf(table);
   if (bytes == 0 && !command.has_condition()) return {};
+  command.mutable_assign();
   if (bytes > kMaxStepBytes) {
+    if (command.has_condition()) return AssignInPieces(driver, tables, deadline, command);
     throw InvalidArgument(
         fmt::format("an assignment is applied whole, so it holds {} GiB at most, and this one has "
                     "{} bytes: assign its tables or rows in several calls",
                     kMaxStepBytes >> 30, bytes));
   }
-  command.mutable_assign();
   if (bytes == 0) return driver.Run("to assign values", std::move(command), deadline);
   return driver.Run("to assign values", std::move(command), deadline,
                     SplitUpload(tables, driver.config().shards));
+}
+
+pb::Outcome AssignInPieces(Driver& driver, std::span<const TableRows> tables, Deadline deadline,
+                           const pb::Command& command, size_t piece_bytes) {
+  const std::vector<Piece> pieces = PiecesOf(tables, piece_bytes);
+  for (int attempt = 0; attempt < kAttemptsInPieces; ++attempt) {
+    pb::Outcome outcome = SendPieces(driver, pieces, command, deadline);
+    if (outcome.conflict() != pb::Condition::LAPSED) return outcome;
+  }
+  throw Unavailable(
+      "nothing was assigned: each attempt was cut short by a change to the tables, or by a piece "
+      "that took over two minutes");
 }
 
 TableLoad::TableLoad(Driver& driver, pb::TableSpec spec, Deadline deadline)

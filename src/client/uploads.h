@@ -15,9 +15,14 @@ size_t BytesOf(const TableRows& rows);
 // Throws InvalidArgument for a wrong length, or a value that is not finite.
 void CheckUpload(const TableRows& rows);
 
-// In one command, so that it is applied whole or not at all.
+// It is applied whole or not at all. Only with a condition may it hold more than one command does.
 pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline deadline,
                        pb::Command command = {});
+
+// The same in several commands, each of about `piece_bytes` or one dense table. It waits for any
+// other session's. The rows must have been checked.
+pb::Outcome AssignInPieces(Driver& driver, std::span<const TableRows> tables, Deadline deadline,
+                           const pb::Command& command, size_t piece_bytes = kUploadPieceBytes);
 
 // One worker's turn at filling a new sparse table. The ledger takes pieces from one session at a
 // time, and only until the table is whole, so no piece can land on trained rows.

@@ -4,7 +4,11 @@ One thread drives the workers in turn, in async mode, so that the order of event
 """
 
 import copy
+import json
+from concurrent.futures import ThreadPoolExecutor, wait
+from dataclasses import asdict
 
+import numpy as np
 import pytest
 import torch
 from edits_support import Model, Rank, halve, weights
@@ -14,8 +18,9 @@ from torch_support import in_threads, sgd
 
 import paceline
 import paceline.torch as pt
-from paceline import _conditions
+from paceline._kept import Kept
 from paceline.torch import _edit_log, _overwriter
+from paceline.torch._stored import EDITS, TABLE
 
 
 @pytest.fixture
@@ -260,23 +265,12 @@ def test_an_edit_in_a_step_leaves_the_steps_buffers_to_it(up):
         assert rank.model.count == 2
 
 
-def test_weights_beyond_one_assignment_hold_others_back_until_they_are_whole(
-    job, ranks, monkeypatch
-):
+def test_a_load_that_an_earlier_release_left_half_written_holds_loops_back(job, ranks):
     first, second = ranks
-    monkeypatch.setattr(_conditions, "_MOST_BYTES", 16)
-    monkeypatch.setattr(_edit_log, "_SECONDS_FOR_A_PIECE", 0)
-    send, pieces = _overwriter.Overwriter._send, []
-
-    def send_one(*arguments):
-        pieces.append(arguments)
-        if len(pieces) == 2:
-            raise KeyboardInterrupt
-        return send(*arguments)
-
-    monkeypatch.setattr(_overwriter.Overwriter, "_send", send_one)
-    with pytest.raises(KeyboardInterrupt):
-        first.load(2.0)
+    first.load(5.0)
+    edits = [asdict(it) for it in _edit_log.EditLog.read(paceline.observe(job)).edits]
+    half = json.dumps({"format": 1, "edits": edits, "pieces_left": 1}).encode()
+    first.worker.assign(dict([Kept(TABLE).atom(EDITS, half)]))
     with pytest.raises(paceline.Error, match="only part of the job's weights"):
         second.train()
     first.load(2.0)
@@ -453,17 +447,27 @@ def test_ranks_that_share_part_of_an_edit_each_write_the_rest(job, ranks):
     assert (weights(job), ranks[1].model.frozen.item()) == ([0, 0, 8, 8], 4)
 
 
-@pytest.mark.xfail(strict=True, reason="more than one assignment holds is written in pieces")
-def test_no_version_has_part_of_a_large_load(job, ranks, monkeypatch):
-    monkeypatch.setattr(_conditions, "_MOST_BYTES", 16)
-    send, seen = _overwriter.Overwriter._send, []
+def test_no_version_has_part_of_a_large_load(job):
+    rows, dim = 2**12 + 2**7, 2**14  # Four such tables are just over 1 GiB.
+    model = pt.convert(nn.ModuleList(nn.Embedding(rows, dim, device="meta") for _ in range(4)))
+    for table in model:
+        nn.init.zeros_(table.weight)
+    names = [name for name, _ in model.named_parameters()]
+    loaded = dict.fromkeys(names, torch.full((1, 1), 2.0).expand(rows, dim))
+    with paceline.connect(job) as worker, paceline.observe(job) as observer:
+        optimizer = pt.Optimizer(sgd(model, 1), model, worker)
 
-    def send_and_look(*arguments):
-        conflict = send(*arguments)
-        read = paceline.observe(job).read({"top": None, "rows.weight": [0]})
-        seen.append(read["top"][0] - read["rows.weight"].item())
-        return conflict
+        def look():
+            with observer.snapshot() as snapshot:
+                read = snapshot.read({name: [0, rows - 1] for name in names})
+            return frozenset(np.unique(list(read.values())).tolist())
 
-    monkeypatch.setattr(_overwriter.Overwriter, "_send", send_and_look)
-    ranks[0].load(2.0)
-    assert not any(seen)
+        seen = {look()}
+        with ThreadPoolExecutor(1) as pool:
+            load = pool.submit(model.load_state_dict, loaded)
+            while not wait([load], timeout=0.02).done:
+                seen.add(look())
+            load.result()
+        assert seen | {look()} == {frozenset([0]), frozenset([2])}
+        for _ in optimizer.steps(range(1)):
+            assert model[3](torch.tensor([5])).unique().tolist() == [2]

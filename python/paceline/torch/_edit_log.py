@@ -1,7 +1,6 @@
 """The job's list of its latest edits, by which a worker knows that another has made its edit."""
 
 import json
-import time
 from collections.abc import Iterable, Mapping
 from dataclasses import asdict, dataclass, field
 from typing import Any
@@ -16,7 +15,6 @@ _FORMAT = 1
 # Of edits and of their footprints. Those of every step must not push out one of the epoch.
 _MOST_IN_LOOPS = 32, 1024
 _MOST_ELSEWHERE = 128, 4096
-_SECONDS_FOR_A_PIECE = 120.0
 
 
 @dataclass
@@ -68,7 +66,7 @@ class Edit:
 class EditLog:
     version: int  # It was read at this one, or later.
     edits: list[Edit] = field(default_factory=list)
-    pieces_left: int = 0  # Of the last edit, if it is too large for one assignment.
+    pieces_left: int = 0  # Of the last edit, if release 0.4.0 left it half written.
 
     @staticmethod
     def read(observer: paceline.Observer, timeout: float | None = None) -> "EditLog":
@@ -86,19 +84,6 @@ class EditLog:
             raise InvalidArgument("a later release of Paceline has edited this model: upgrade")
         return EditLog(first.version, list(map(Edit.of, fields["edits"])), fields["pieces_left"])
 
-    @staticmethod
-    def read_when_quiet(observer: paceline.Observer, worker: str) -> "EditLog":
-        """Waits for as long as another worker goes on with the pieces of an edit."""
-        log, moved_at = EditLog.read(observer), time.monotonic()
-        while log.pieces_left and log.edits[-1].worker != worker:
-            if time.monotonic() - moved_at > _SECONDS_FOR_A_PIECE:
-                break
-            time.sleep(0.1)
-            before, log = log, EditLog.read(observer)
-            if (log.edits, log.pieces_left) != (before.edits, before.pieces_left):
-                moved_at = time.monotonic()
-        return log
-
     @property
     def ids(self) -> set[int]:
         return {it.id for it in self.edits}
@@ -113,12 +98,12 @@ class EditLog:
         later, tables = self.edits[self.edits.index(edit) + 1 :], {*edit.footprints, *others}
         return [it for it in later if not tables.isdisjoint(it.footprints)]
 
-    def atom_with(self, edit: Edit, pieces_left: int) -> Atom:
+    def atom_with(self, edit: Edit) -> Atom:
         edits = [*self.whole, edit]
         kept = _latest([it for it in edits if it.loop is not None], *_MOST_IN_LOOPS)
         kept |= _latest([it for it in edits if it.loop is None], *_MOST_ELSEWHERE)
         listed = [asdict(it) for it in edits if it.id in kept]
-        fields = {"format": _FORMAT, "edits": listed, "pieces_left": pieces_left}
+        fields = {"format": _FORMAT, "edits": listed, "pieces_left": 0}
         return Kept(TABLE).atom(EDITS, json.dumps(fields).encode())
 
 

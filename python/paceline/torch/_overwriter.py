@@ -9,14 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 import paceline
-from paceline._conditions import (
-    Atom,
-    Condition,
-    Conflict,
-    assign_if,
-    bytes_of,
-    in_assignments,
-)
+from paceline._conditions import Atom, Condition, Conflict, assign_if
 from paceline._errors import Error, RolledBack
 from paceline.torch._changes import Change, Changes
 from paceline.torch._edit_log import Edit, EditLog
@@ -28,6 +21,7 @@ from paceline.torch._stored import EDITS
 from paceline.torch._transfer import Floats
 
 _log = logging.getLogger("paceline")
+_MOST_READ_BYTES = 2**30
 
 
 class Origin(NamedTuple):
@@ -52,7 +46,7 @@ class Overwriter:
         self._repeats = Repeats(EditLog.read(mirror.observer), self._is_connected)
 
     def begin_loop(self) -> None:
-        log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
+        log = EditLog.read(self._mirror.observer)
         if log.pieces_left:
             raise Error(
                 f"worker '{log.edits[-1].worker}' has overwritten only part of the job's weights. "
@@ -75,7 +69,7 @@ class Overwriter:
         # For a late rank, or after a restart, the same lines may find something to change.
         is_noted = not self.in_loop and (edit.is_load or edit.at_start or edit.epoch is not None)
         while True:
-            log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
+            log = EditLog.read(self._mirror.observer)
             try:
                 repeat = self._repeats.of(edit, log)
             except Error:
@@ -106,7 +100,7 @@ class Overwriter:
         """False, with the changes still in the model, if they would erase a step."""
         edit, untrained = self._describe(changes, origin, is_warm_start=True), True
         while True:
-            log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
+            log = EditLog.read(self._mirror.observer)
             if self._is_made(edit, log, untrained):
                 if self._job_had_trained:
                     _log.warning("the job began with these weights, and goes on from its own")
@@ -127,9 +121,8 @@ class Overwriter:
         changes.require_readable()
         atoms = [it.atom(it.new) for it in changes.weights()] + self._records(changes)
         condition = Condition(self._mirror.since, written=[ENTRIES] * bool(changes.entries))
-        for piece in in_assignments((it, bytes_of(it)) for it in atoms):
-            if assign_if(self._worker, piece, condition, timeout).conflict:
-                return self.undo(may_raise, timeout)
+        if assign_if(self._worker, atoms, condition, timeout).conflict:
+            return self.undo(may_raise, timeout)
         return changes.note_written()
 
     def undo(self, may_raise: bool, timeout: float | None = None) -> None:
@@ -225,27 +218,11 @@ class Overwriter:
         merges: Collection[str] | None,
     ) -> Conflict:
         """Unless `merges` is None, steps since the read are kept, but in those tables' changes."""
-        sized: list[tuple[Change | Atom, int]]
-        sized = [(it, bytes_of(it.atom(it.new))) for it in changes.weights()]
-        sized += [(it, bytes_of(it)) for it in self._records(changes)]
-        pieces = in_assignments(sized)
+        records = [*self._records(changes), log.atom_with(edit)]
         written = [EDITS, *[ENTRIES] * bool(changes.entries)]
-        condition = condition._replace(watched=[EDITS], written=written)
-        left = len(pieces)
-        while left:
-            piece = [*pieces[-left], log.atom_with(edit, left - 1)]
-            conflict = self._send(piece, condition._replace(base=log.version), merges)
-            if conflict and (left == len(pieces) or conflict == Conflict.ROLLED_BACK):
-                return conflict
-            left -= not conflict
-            log = EditLog.read(self._mirror.observer) if left else log
-            is_ousted = left and [it.id for it in log.edits[-1:]] != [edit.id]
-            if conflict == Conflict.TRAINED or is_ousted:
-                raise Error(
-                    "other workers went on while these weights of over 1 GiB were being written, "
-                    "so the job has only part of them. Load them before making the optimizer, or "
-                    "in `with optimizer.editing():`"
-                )
+        condition = condition._replace(base=log.version, watched=[EDITS], written=written)
+        if conflict := self._send(changes.weights(), records, condition, merges):
+            return conflict
         self._repeats.note_written(edit, log)
         changes.note_written()
         self._mirror.forget_rows()
@@ -253,10 +230,12 @@ class Overwriter:
         return Conflict.NONE
 
     def _send(
-        self, piece: list[Change | Atom], condition: Condition, merges: Collection[str] | None
+        self,
+        weights: list[Change],
+        records: list[Atom],
+        condition: Condition,
+        merges: Collection[str] | None,
     ) -> Conflict:
-        weights = [it for it in piece if isinstance(it, Change)]
-        records = [it for it in piece if not isinstance(it, Change)]
         if merges is None or not weights:
             atoms = [it.atom(it.new) for it in weights]
             return assign_if(self._worker, atoms + records, condition).conflict
@@ -278,7 +257,10 @@ class Overwriter:
 
 
 def _read(observer: paceline.Observer, weights: list[Change]) -> list[Floats]:
-    dense = observer.read({it.table: None for it in weights if it.ids is None})
+    together = {it.table: None for it in weights if it.ids is None}
+    is_large = sum(it.new.nbytes for it in weights if it.ids is None) > _MOST_READ_BYTES
+    reads = [{table: None} for table in together] if is_large else [together]
+    dense = {table: values for it in reads for table, values in observer.read(it).items()}
     return [
         dense[it.table] if it.ids is None else observer.read({it.table: it.ids})[it.table]
         for it in weights

@@ -13,6 +13,7 @@
 #include "core/base/hash.h"
 #include "core/base/task_pool.h"
 #include "core/base/wall_clock.h"
+#include "core/model/image.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/timing/replication.h"
 #include "runtime/config/job.h"
@@ -93,7 +94,7 @@ class ShardCopy {
   }
 
   void CopyOnePiece(Operator& job) {
-    file_->Append(Fetch(job));
+    if (const Payload piece = Fetch(job); !DecodeHeldPiece(piece)) file_->Append(piece);
     if (next_piece_ < pieces_) return;
     Release(job, source_, version_);
     checksum_ = std::exchange(file_, nullptr)->Finish();

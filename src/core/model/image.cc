@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::string_view kMagic = "PLI";
 constexpr char kVersion = 1;
+constexpr std::string_view kHeldMagic = "PLHELD01";
 
 }  // namespace
 
@@ -31,6 +32,16 @@ std::optional<pb::ImageHead> DecodeImageHead(const Payload& piece) {
     throw InvalidArgument("the head of an image is malformed");
   }
   return head;
+}
+
+Payload EncodeHeldPiece(Payload slice) {
+  slice.insert(slice.begin(), Bytes::CopyOf(kHeldMagic));
+  return slice;
+}
+
+std::optional<Payload> DecodeHeldPiece(const Payload& piece) {
+  if (piece.empty() || piece.front().text() != kHeldMagic) return std::nullopt;
+  return Payload(piece.begin() + 1, piece.end());
 }
 
 }  // namespace paceline

@@ -268,6 +268,19 @@ void Shard::Amend(const Payload& slice, const std::set<TableId>& added) {
   }
 }
 
+void Shard::Hold(const Payload& slice) {
+  if (slice.empty()) return;
+  held_.slices.push_back(slice);
+  held_.bytes += SizeOf(slice);
+  held_.growth += GrowthFrom(slice).bytes;
+}
+
+// An image cuts the slices into their sections. Amend takes one at a time, so the digest is alike.
+void Shard::AssignHeld(const std::set<TableId>& added) {
+  for (Payload& slice : held_.slices) Amend(std::exchange(slice, {}), added);
+  DiscardHeld();
+}
+
 // Empty unless the section holds weights alone.
 std::vector<float> Shard::WeightsUnder(const Section& upload) const {
   const StoredTable& table = *EntryFor(upload, SectionUse::kUpload).table;

@@ -62,6 +62,13 @@ class Shard {
   void Assign(const Section& section);
   // The same, but for the weights of these tables it adds to what they are. No optimizer runs.
   void Amend(const Payload& slice, const std::set<TableId>& added);
+  // Puts such a slice by. Only images show it, until it is assigned with all the others.
+  void Hold(const Payload& slice);
+  void AssignHeld(const std::set<TableId>& added);
+  void DiscardHeld() { held_ = {}; }
+  size_t held_bytes() const { return held_.bytes; }
+  // About how many bytes of new rows they will add.
+  size_t held_growth() const { return held_.growth; }
 
   // Ends an Alter or Assign of a round up to release 0.3.0.
   void SketchLargeCounts();
@@ -109,6 +116,12 @@ class Shard {
     size_t bytes = 0;
   };
 
+  struct Held {
+    std::vector<Payload> slices;
+    size_t bytes = 0;
+    size_t growth = 0;
+  };
+
   const Entry& EntryFor(const SectionHeader& section, SectionUse use) const;
   // Null if the pin has no such table.
   const StoredTable* FindPinned(const PinnedShard& pin, TableId table) const;
@@ -131,6 +144,7 @@ class Shard {
   std::set<std::pair<int64_t, TableId>> sweeps_;
   std::set<TableId> averaged_;
   std::map<uint64_t, PinnedShard> pins_;
+  Held held_;
   size_t tables_added_ = 0;
   int64_t clock_ = 0;
   uint64_t digest_ = 0;

@@ -39,10 +39,17 @@ ShardImage Shard::Freeze() const {
   for (const TableId id : averaged_) tables_.at(id).table->average().AppendTime(times);
   if (!times.empty()) pieces->emplace_back([piece = LayOutSlice(times)] { return piece; });
   for (const auto& [id, entry] : tables_) entry.table->Freeze(clock_, *pieces);
+  for (const Payload& slice : held_.slices) {
+    const auto owner = std::make_shared<const Payload>(slice);
+    for (const Section& section : DecodeSlice(*owner)) {
+      pieces->emplace_back([owner, section] { return EncodeHeldPiece(CopyOf(section)); });
+    }
+  }
   return {pieces->size(), [pieces](size_t i) { return pieces->at(i)(); }};
 }
 
 void Shard::Load(const Payload& piece) {
+  if (const std::optional<Payload> held = DecodeHeldPiece(piece)) return Hold(*held);
   const std::optional<pb::ImageHead> head = DecodeImageHead(piece);
   if (!head) {
     Overwrite(DecodeSlice(piece));

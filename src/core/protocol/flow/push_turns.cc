@@ -81,6 +81,16 @@ bool PushTurns::HasRoomForRound(const pb::Stage& stage) const {
          tables + 5 * stage.bytes() / 2 <= 2 * directive_.capacity().memory();
 }
 
+// Held pieces go into snapshots, and one that is being written keeps a copy of what they overwrite.
+bool PushTurns::HasRoomToHold(const pb::Stage& stage) const {
+  if (stage.source() != ledger_.state().held().session()) return true;
+  const pb::Capacity& capacity = directive_.capacity();
+  const uint64_t tables = served_.summary().bytes;
+  const uint64_t held = served_.summary().held_bytes + stage.bytes();
+  return (!capacity.has_memory() || tables + 2 * held <= 2 * capacity.memory()) &&
+         (!capacity.has_disk() || tables + held <= WithHeadroom(capacity.disk()));
+}
+
 void PushTurns::OnAsk(Peer from, Message ask) {
   const pb::Stage stage = ask.envelope.stage();
   const StagingKey key = KeyOf(stage);
@@ -98,6 +108,15 @@ void PushTurns::OnAsk(Peer from, Message ask) {
                                 "whole, and the shard's memory cannot hold it beside the tables. "
                                 "Assign the rows in several calls, or use more memory or shards",
                                 stage.bytes() >> 20, shard_));
+  }
+  if (turn == nullptr && !staging_area_.Holds(key) && !HasRoomToHold(stage)) {
+    return Conclude(
+        from, stage, pb::Receipt::INVALID,
+        fmt::format("an assignment was refused, and changed nothing: it is applied whole, "
+                    "and shard {} cannot hold {} MB of it beside the tables. Give the "
+                    "values when the tables are declared, or in several calls, or use "
+                    "more memory, disk or shards",
+                    shard_, (served_.summary().held_bytes + stage.bytes()) >> 20));
   }
   const TurnRank rank = RankOf(stage.priority(), key);
   if (turn == nullptr || (turn->state == State::kWaiting && rank < turn->rank)) {

@@ -34,6 +34,7 @@ class PushTurns {
 
   void Answer(Peer to, const pb::Stage& stage, pb::Receipt::Result result,
               const std::string& error = "", TableId crowded_table = 0);
+  bool HasRoomToHold(const pb::Stage& stage) const;
   bool HasRoomForRound(const pb::Stage& stage) const;
   void OnAsk(Peer from, Message ask);
   void OnSlice(Sender from, Message message);

@@ -116,6 +116,7 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
       state_.set_stops(state_.stops() + 1);
       return note("stop", "stopped the workers' loops");
     default:
+      if (command.has_piece() && !TakePiece(command, position, outcome, effect)) return;
       if (ChangeTables(command, outcome, effect) && command.has_upload()) {
         effect.uploads.push_back(position);
         for (const TableId table : command.condition().added())

@@ -128,6 +128,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   if (UnderFirstRules()) return effect;
   NoteTablesChangedBy(effect);
   ExpirePins(*state_.mutable_pins(), unix_millis_);
+  DiscardLapsedPieces(effect);
   Forget(manifest, effect);
   UpdateDigest(manifest);
   return effect;

@@ -57,8 +57,11 @@ struct RoundEffect {
   std::vector<pb::TableSpec> declared;
   std::vector<pb::TableSpec> emptied;
   std::optional<std::vector<ArchiveEntry>> archived;  // For WriteArchive.
-  std::vector<size_t> uploads;                        // The commands whose uploads count.
-  std::map<size_t, std::set<TableId>> added;          // By command: tables that it adds to.
+  std::vector<size_t> held;                           // The commands whose uploads are put by.
+  std::optional<size_t> last_piece;           // What is held counts as part of this one's upload.
+  std::vector<size_t> uploads;                // The commands whose uploads count.
+  std::map<size_t, std::set<TableId>> added;  // By command: tables that it adds to.
+  bool discards_held = false;
   bool checkpoint = false;
   bool sketches_counts = false;  // As in RoundScale, after the rest.
 };
@@ -160,6 +163,13 @@ class Ledger {
   // In conditions.cc.
   bool AssignIf(const pb::Condition& condition, pb::Outcome& outcome, const RoundEffect& effect);
   pb::Condition::Conflict ConflictWith(const pb::Condition& condition) const;
+
+  // In pieces.cc.
+  bool TakePiece(const pb::Command& command, size_t position, pb::Outcome& outcome,
+                 RoundEffect& effect);
+  void ClaimPieces(const pb::Command& command, RoundEffect& effect);
+  void DiscardPieces(RoundEffect& effect);
+  void DiscardLapsedPieces(RoundEffect& effect);
 
   // In tables.cc.
   bool Declare(const pb::TableSpec& spec);

@@ -145,8 +145,9 @@ void Archive::Restart() {
 
 void Archive::TrimLog(Version needed_after, const pb::Capacity& capacity) {
   if (!covered_) return;
-  const bool full = capacity.has_disk() && logged_bytes_ - logged_at_drop_ >
-                                               LogCapacity(served_.summary().bytes, capacity);
+  const bool full =
+      capacity.has_disk() &&
+      logged_bytes_ - logged_at_drop_ > LogCapacity(served_.summary().image_bytes(), capacity);
   if (needed_after >= covered_->version || full || LacksRoom(capacity)) DropCovered();
 }
 
@@ -160,7 +161,7 @@ void Archive::DropCovered() {
 void Archive::SnapshotIfDue(const pb::Capacity& capacity) {
   // A snapshot adds to the disk's writes, so it is put off while the log fits and replays quickly.
   constexpr size_t kQuicklyReplayed = size_t{1} << 30;
-  const size_t tables = served_.summary().bytes;
+  const size_t tables = served_.summary().image_bytes();
   size_t limit = std::max(config_.min_log_bytes, 3 * tables);
   const size_t logged = logged_bytes_ - logged_at_snapshot_;
   if (capacity.has_disk()) {
@@ -178,7 +179,7 @@ void Archive::SnapshotIfDue(const pb::Capacity& capacity) {
 // Beside two snapshots.
 size_t Archive::RoomForLog(const pb::Capacity& capacity) const {
   if (!capacity.has_disk()) return SIZE_MAX;
-  return LogCapacity(served_.summary().bytes, capacity) + served_.summary().bytes;
+  return LogCapacity(served_.summary().image_bytes(), capacity) + served_.summary().image_bytes();
 }
 
 bool Archive::LacksRoom(const pb::Capacity& capacity) const {

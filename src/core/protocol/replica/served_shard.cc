@@ -23,6 +23,18 @@ Image MakeImage(uint32_t index, pb::LedgerState ledger, const Shard& shard) {
   return {version, {tables.pieces + 1, piece}};
 }
 
+void WriteUploads(const Round& round, const RoundEffect& effect, Shard& shard) {
+  for (const size_t command : effect.held) shard.Hold(round.Upload(command));
+  for (const size_t command : effect.uploads) {
+    const Payload upload = round.Upload(command);
+    const auto added = effect.added.find(command);
+    const bool adds = added != effect.added.end();
+    if (effect.last_piece == command) shard.AssignHeld(adds ? added->second : std::set<TableId>());
+    adds ? shard.Amend(upload, added->second) : shard.Assign(upload);
+  }
+  if (effect.discards_held) shard.DiscardHeld();
+}
+
 pb::Pin WithoutHolds(const pb::Pin& held) {
   pb::Pin pin;
   pin.set_version(held.version());
@@ -74,11 +86,7 @@ void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger
       shard_->Declare(spec);
     }
     WriteArchive(effect.archived, index_, *shard_);
-    for (const size_t command : effect.uploads) {
-      const Payload upload = round->Upload(command);
-      const auto added = effect.added.find(command);
-      added == effect.added.end() ? shard_->Assign(upload) : shard_->Amend(upload, added->second);
-    }
+    WriteUploads(*round, effect, *shard_);
     if (effect.sketches_counts) shard_->SketchLargeCounts();
   });
 }
@@ -111,7 +119,8 @@ void ServedShard::Change(const Ledger& ledger, size_t bytes, std::function<void(
         clocks_ = std::move(clocks);
         FollowPins(most_bytes);
         *summary = {clocks_.version, shard_->digest() ^ clocks_.ledger_digest,
-                    shard_->rows() - shard_->RowsOf(ArchiveTable()), shard_->bytes()};
+                    shard_->rows() - shard_->RowsOf(ArchiveTable()),
+                    shard_->bytes() + shard_->held_growth(), shard_->held_bytes()};
       },
       [this, summary, chores, bytes] {
         for (auto& chore : *chores) run_(Lane::kChores, std::move(chore), [] {});

@@ -42,7 +42,10 @@ class ServedShard {
     Version version = 0;
     uint64_t digest = 0;
     size_t rows = 0;
-    size_t bytes = 0;
+    size_t bytes = 0;       // With the new rows of the pieces that are held.
+    size_t held_bytes = 0;  // Of those pieces.
+
+    size_t image_bytes() const { return bytes + held_bytes; }
   };
   using Run = std::function<void(Lane, std::function<void()>, std::function<void()>)>;
 
