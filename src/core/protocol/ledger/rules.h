@@ -29,6 +29,8 @@ constexpr uint32_t kRulesWithReleases = 4;
 // Refused steps leave the clock alone, and cost only the table that fills the shard its oldest
 // rows.
 constexpr uint32_t kRulesWithEviction = 5;
+// A file that is known by its name and its time is hashed if it lies at another path.
+constexpr uint32_t kRulesWithSightings = 5;
 constexpr uint32_t kRules = 5;
 
 }  // namespace paceline
