@@ -122,7 +122,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
       effect.scale->clip = ClipRound(*state_.mutable_clipping(), manifest, squares, *effect.scale);
     }
   }
-  AgeRowsWhileFull(manifest, effect);
+  EvictWhileFull(manifest, effect);
   for (const pb::Departure& departure : manifest.departures()) Depart(departure);
   ApplyJoins(manifest);
   ApplyCommands(manifest, effect);
@@ -133,6 +133,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   if (UnderFirstRules()) return effect;
   NoteTablesChangedBy(effect);
   ExpirePins(*state_.mutable_pins(), unix_millis_);
+  DiscardLapsedPieces(effect);
   Forget(manifest, effect);
   UpdateDigest(manifest);
   return effect;
