@@ -60,7 +60,12 @@ void Checkpoint::Hold() {
 
 void Checkpoint::RemoveUnlessHeld(const fs::path& folder, const std::function<bool()>& is_needed) {
   const File index(folder / kIndexName, O_RDWR);
-  if (index.ExcludeHolders() && !is_needed()) fs::remove_all(folder);
+  if (!index.ExcludeHolders() || is_needed()) return;
+  // What a kill leaves is then a draft, and not half a checkpoint.
+  const fs::path draft = folder.string() + ".partial";
+  fs::remove_all(draft);
+  Rename(folder, draft);
+  fs::remove_all(draft);
 }
 
 ShardFiles Checkpoint::FilesOf(uint32_t shard) const {

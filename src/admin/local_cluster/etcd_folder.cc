@@ -12,6 +12,19 @@ namespace paceline {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+// A file with several names may be locked by the etcd of the folder that this one was copied from.
+bool IsLocked(const fs::path& file) {
+  try {
+    return hard_link_count(file) == 1 && File(file, O_RDONLY).IsMarkedByAnother();
+  } catch (const std::exception&) {
+    return false;  // Etcd would not keep what cannot be opened.
+  }
+}
+
+}  // namespace
+
 RecordFloor EtcdFolder::Read() {
   const StoredStanding stored = Claim();
   const MemberFiles files = ReadMemberFiles(path_, job_id_);
@@ -23,8 +36,20 @@ RecordFloor EtcdFolder::Read() {
   return stored.job_id == job_id_ ? stored.floor : RecordFloor();
 }
 
+void EtcdFolder::RequireIdle() const {
+  std::error_code no_log;
+  for (const fs::path& file : fs::directory_iterator(path_ / "member" / "wal", no_log)) {
+    if (file.extension() != ".wal" || !IsLocked(file)) continue;
+    throw InvalidArgument(fmt::format(
+        "an etcd that was not started from here still runs in {}. End its process: `pgrep -af "
+        "paceline-etcd` lists it, unless it is in another container",
+        path_.string()));
+  }
+}
+
 void EtcdFolder::Clear(const RecordFloor& floor) {
   Claim();
+  RequireIdle();
   WritePrivateFile(path_ / kStandingFile, ToString(StoredStanding{job_id_, floor}));
   const fs::path files = path_ / "member";
   if (!exists(files)) return;

@@ -24,6 +24,8 @@ class EtcdFolder {
   StoredStanding Claim();
   // The last commit record that it holds. The member may be running.
   RecordFloor Read();
+  // Throws InvalidArgument if an etcd has its log open, whoever started it.
+  void RequireIdle() const;
   // Stores `floor` in place of etcd's files, which must have been read. They are set aside instead
   // of deleted if they hold more than could be read. The member must not be running.
   void Clear(const RecordFloor& floor);

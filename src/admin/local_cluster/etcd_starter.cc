@@ -29,6 +29,7 @@ auto LocalCluster::EtcdStarter::Start(std::span<const EtcdMemberSpec> wanted) ->
   Members missing;
   for (const EtcdMemberSpec& member : wanted) {
     const std::optional<Process> process = cluster_.Find(member.name);
+    if (!process) EtcdFolder(job_, member).RequireIdle();
     if (!process || (!process->Paused() && exists(cluster_.RunFile(member.name, kLeftOut))))
       missing.push_back(&member);
   }

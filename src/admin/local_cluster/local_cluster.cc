@@ -13,6 +13,7 @@
 #include "admin/local_cluster/limits.h"
 #include "admin/local_cluster/local_job.h"
 #include "admin/local_cluster/rescue.h"
+#include "admin/local_cluster/saving.h"
 #include "admin/process/pid_file.h"
 #include "core/base/program_names.h"
 #include "runtime/config/certify.h"
@@ -39,9 +40,12 @@ void SyncJobFiles(const Job& job) {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kMovedWhileRunning =
-    "was moved to another file system while its job ran, and lacks any steps that were saved after "
-    "its files were copied";
+std::string MovedWhileRunning(const Job& job) {
+  return fmt::format("was moved to another file system while its job ran, and lacks {}",
+                     job.durability == Durability::kMemory
+                         ? "all the steps that are only in its replicas' memory"
+                         : "any steps that were saved after its files were copied");
+}
 
 // Keeps two commands from making one job, or starting one node, twice.
 struct FolderLock : File {
@@ -49,16 +53,19 @@ struct FolderLock : File {
 };
 
 // Returns why data may be lost, or nothing.
-std::string EndLeftBehind(const Job& job, bool force) {
+std::string EndLeftBehind(const Job& job, const DownOptions& options) {
   std::vector<Process> processes = LeftBehind(job);
+  if (processes.empty()) return "";
+  const bool in_memory = job.durability == Durability::kMemory;
   std::string loss;
   try {
-    if (!processes.empty()) RescueDeletedFiles(job);
+    in_memory ? RescueMemory(job, options.save_timeout) : RescueDeletedFiles(job);
   } catch (const std::exception& failure) {
-    loss = fmt::format("it {}, and {}", kMovedWhileRunning, failure.what());
-    if (!force) {
-      throw Error(fmt::format("{} is not down: {}. `paceline down --force` gives those steps up",
-                              job.file.parent_path().string(), loss));
+    loss = fmt::format("it {}, and {}", MovedWhileRunning(job), failure.what());
+    if (!options.force) {
+      throw Error(fmt::format("{} is not down: {}. `paceline down --force` gives those steps up{}",
+                              job.file.parent_path().string(), loss,
+                              in_memory ? ", and may leave only the job's checkpoints" : ""));
     }
   }
   StopProcesses(processes, SIGKILL);
@@ -140,6 +147,7 @@ void LocalCluster::Up(Duration timeout) {
   std::vector<const LocalNode*> started;
   {
     const FolderLock lock(path());
+    RequireInSight(job_);
     SyncJobFiles(job_);
     EtcdStarter etcd(*this);
     for (const EtcdMemberSpec* member : etcd.Start(job_.etcd_members))
@@ -173,7 +181,7 @@ void LocalCluster::RequireNoneLeftBehind() const {
   throw InvalidArgument(
       fmt::format("{0} {1}. `paceline down --job {0}` fetches those from the job's old nodes and "
                   "stops them, and `paceline up` then starts it here",
-                  path(), kMovedWhileRunning));
+                  path(), MovedWhileRunning(job_)));
 }
 
 void LocalCluster::StartSupervisor() {
@@ -213,7 +221,8 @@ void LocalCluster::StartCompanion(std::string_view name, std::vector<std::string
 std::string LocalCluster::Down(const DownOptions& options) {
   // With the lock held, the supervisor starts no node.
   const FolderLock lock(path());
-  std::string lost_in_move = EndLeftBehind(job_, options.force);
+  RequireInSight(job_);
+  std::string lost_in_move = EndLeftBehind(job_, options);
 
   std::vector<std::string> checkpoint_command;
   if (auto checkpointer = Find(kCheckpointer)) {
@@ -255,8 +264,23 @@ std::string LocalCluster::Down(const DownOptions& options) {
         path()));
   }
   if (!lost_in_move.empty()) return lost_in_move;
-  if (loss.empty()) remove(UnsavedMark());
+  if (loss.empty()) remove(UnsavedMark(job_));
   return loss;
+}
+
+std::string LocalCluster::SaveEveryShard(Duration timeout) const {
+  std::map<std::string, Process> servers;
+  for (const std::string& name : Running(NodeKind::kServer)) {
+    if (const std::optional<Process> server = Find(name)) servers.emplace(name, *server);
+  }
+  const Saves saves = SaveServers(std::move(servers), timeout);
+  saves.RequireNoFailure();
+  return saves.WhatIsMissing(job_);
+}
+
+void LocalCluster::Save(std::string_view name, Duration timeout) const {
+  if (const std::optional<Process> server = Find(name))
+    SaveServers({{std::string(name), *server}}, timeout).RequireNoFailure();
 }
 
 std::vector<std::string> LocalCluster::Running(NodeKind kind) const {
@@ -338,7 +362,7 @@ bool LocalCluster::StartUnlessRunning(const LocalNode& node) {
   MakePrivateFolder(node.data_dir);
   const bool holds_unsaved =
       node.kind == NodeKind::kServer && job_.durability == Durability::kMemory;
-  if (holds_unsaved && !exists(UnsavedMark())) WritePrivateFile(UnsavedMark(), "");
+  if (holds_unsaved && !exists(UnsavedMark(job_))) WritePrivateFile(UnsavedMark(job_), "");
   const char* command = node.kind == NodeKind::kServer ? "server" : "coordinator";
   Spawn(node, {.arguments = {PacelineProgram(kNodeProgram), command, "--job", job_.file, "--name",
                              node.name}});

@@ -9,7 +9,6 @@
 #include "admin/process/process.h"
 #include "runtime/config/job.h"
 #include "runtime/config/placement.h"
-#include "runtime/config/save_report.h"
 
 namespace paceline {
 
@@ -118,8 +117,6 @@ class LocalCluster {
 
   LocalCluster(Job job, LaunchOptions options);
   std::filesystem::path RunFile(std::string_view name, std::string_view extension) const;
-  // Exists from when a server without a log starts until Down has saved every shard.
-  std::filesystem::path UnsavedMark() const { return RunFile("_unsaved", ""); }
   void RequireDataIfFounded() const;
   void RequireNoneLeftBehind() const;
   void Spawn(const LocalNode& node, Launch launch);
@@ -128,15 +125,13 @@ class LocalCluster {
   // local_cluster_copy.cc
   void ClaimFolder();
   void SeparateFromOriginal();
-  // local_cluster_save.cc
-  std::string SaveEveryShard(Duration timeout) const;
-  std::vector<SaveReport> SaveServers(const std::vector<std::string>& names,
-                                      Duration timeout) const;
 
   void MakeFolders() const;
   // False if it was running. Not for an etcd member.
   bool StartUnlessRunning(const LocalNode& node);
   std::vector<std::string> Running(NodeKind kind) const;
+  // Returns what could not be saved because no replica holds it.
+  std::string SaveEveryShard(Duration timeout) const;
   void StopAll(NodeKind kind, int signal);
   void WaitUntilUp(const std::vector<const LocalNode*>& started, Duration timeout) const;
   bool EtcdSettled(const std::vector<const LocalNode*>& started) const;

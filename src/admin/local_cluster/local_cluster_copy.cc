@@ -7,6 +7,7 @@
 #include "admin/local_cluster/etcd_member.h"
 #include "admin/local_cluster/local_cluster.h"
 #include "admin/local_cluster/local_job.h"
+#include "admin/local_cluster/saving.h"
 #include "admin/process/pid_file.h"
 #include "runtime/config/files.h"
 #include "runtime/config/home.h"
@@ -30,6 +31,7 @@ void BreakHardLinks(const fs::path& folder) {
 }  // namespace
 
 void LocalCluster::ClaimFolder() {
+  RequireInSight(job_);
   if (IsRunningFromItsFolder(job_)) return RecordHome(job_);
   const bool has_processes = std::ranges::any_of(
       nodes_, [&](const LocalNode& node) { return Find(node.name).has_value(); });
@@ -60,7 +62,7 @@ void LocalCluster::ClaimFolder() {
 }
 
 void LocalCluster::SeparateFromOriginal() {
-  if (exists(UnsavedMark())) {
+  if (exists(UnsavedMark(job_))) {
     throw InvalidArgument(fmt::format(
         "{0} was copied while its job's data was only in memory. Copy it after `paceline down`, or "
         "restore {0}/checkpoints into a new job",

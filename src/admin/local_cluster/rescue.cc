@@ -1,5 +1,6 @@
 #include "admin/local_cluster/rescue.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <fmt/ranges.h>
@@ -7,6 +8,7 @@
 #include <csignal>
 #include <map>
 
+#include "admin/local_cluster/saving.h"
 #include "admin/process/pid_file.h"
 #include "admin/process/poll.h"
 #include "core/base/wall_clock.h"
@@ -43,10 +45,14 @@ std::optional<OpenFiles> OpenFilesIn(const fs::path& data_dir, const Process& pr
   return files;
 }
 
-void CopyToDraft(const OpenFiles& files, const fs::path& data_dir) {
+void MakeDraft(const fs::path& data_dir) {
   MakePrivateFolder(data_dir);
   remove_all(data_dir / kDraft);
   MakePrivateFolder(data_dir / kDraft);
+}
+
+void CopyToDraft(const OpenFiles& files, const fs::path& data_dir) {
+  MakeDraft(data_dir);
   for (const auto& [name, link] : files) {
     copy_file(link, data_dir / kDraft / name);
     File(data_dir / kDraft / name, O_RDONLY).SyncData();
@@ -70,7 +76,6 @@ void AdoptDraft(const fs::path& data_dir) {
 }  // namespace
 
 void RescueDeletedFiles(const Job& job) {
-  if (job.durability == Durability::kMemory) throw Error("its replicas keep no log");
   std::map<fs::path, OpenFiles> found;
   std::vector<std::string> lost;
   for (const ServerSpec& server : job.servers) {
@@ -99,6 +104,43 @@ void RescueDeletedFiles(const Job& job) {
     throw;
   }
   for (const auto& [data_dir, files] : found) AdoptDraft(data_dir);
+}
+
+void RescueMemory(const Job& job, Duration timeout) {
+  std::vector<Process> coordinators;
+  absl::Cleanup resume = [&] {
+    for (const Process& coordinator : coordinators) coordinator.Signal(SIGCONT);
+  };
+  // Rounds end first, so that the servers all save one version.
+  for (const NodeSpec& spec : job.coordinators) {
+    std::optional<Process> process = FindLeftBehind(job, spec.name);
+    if (!process) continue;
+    coordinators.emplace_back(*process).Signal(SIGSTOP);
+    if (!PollUntil([&] { return process->Paused() || !process->Running(); }, 60s))
+      throw Error(spec.name + " does not pause");
+  }
+  std::map<std::string, Process> servers;
+  std::map<std::string, fs::path> drafted;
+  for (const ServerSpec& server : job.servers) {
+    const std::optional<Process> process = FindLeftBehind(job, server.name);
+    if (!process || !ReadSaveReport(process->pid())) continue;
+    servers.emplace(server.name, *process);
+    if (RelativeIfBelow(server.data_dir, job.file.parent_path()).is_absolute()) continue;
+    MakeDraft(server.data_dir);
+    if (!DirectNextSave(process->pid(), absolute(server.data_dir) / kDraft))
+      throw Error(server.name + " is of an earlier release, which saves only in its own folder");
+    drafted[server.name] = server.data_dir;
+  }
+  const Saves saves = SaveServers(std::move(servers), timeout);
+  for (const auto& [name, data_dir] : drafted) {
+    std::error_code still_written;
+    if (saves.done.contains(name)) AdoptDraft(data_dir);
+    remove_all(data_dir / kDraft, still_written);
+  }
+  saves.RequireNoFailure();
+  if (const std::string missing = saves.WhatIsMissing(job); !missing.empty()) throw Error(missing);
+  remove(UnsavedMark(job));
+  std::move(resume).Cancel();
 }
 
 }  // namespace paceline

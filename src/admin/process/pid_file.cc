@@ -1,12 +1,14 @@
 #include "admin/process/pid_file.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <csignal>
 #include <fstream>
 
 #include "runtime/config/files.h"
+#include "runtime/config/home.h"
 
 namespace paceline {
 namespace {
@@ -69,6 +71,24 @@ std::vector<std::string> NamesWithPidFiles(const Job& job) {
   }
   std::ranges::sort(names);
   return names;
+}
+
+bool RunsOutOfSight(const Job& job) {
+  const auto runs = [&](const std::string& name) {
+    return ReadPidFile(PidFile(job, name)).has_value();
+  };
+  // In this order, since a process that has ended holds no mark.
+  return std::ranges::none_of(NamesWithPidFiles(job), runs) && IsRunningFromItsFolder(job);
+}
+
+void RequireInSight(const Job& job) {
+  if (!RunsOutOfSight(job)) return;
+  throw InvalidArgument(fmt::format(
+      "a node still runs from {}, and no pid file there names a process that can be seen from "
+      "here. "
+      "If the job was started in another container, run this command there. Otherwise end its "
+      "processes: `pgrep -af 'paceline-(node|etcd)'` lists them",
+      job.file.parent_path().string()));
 }
 
 std::vector<Process> LeftBehind(const Job& job) {

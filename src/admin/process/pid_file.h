@@ -23,6 +23,11 @@ std::optional<Process> ReadPidFile(const std::filesystem::path& file);
 
 // Every name that has a pid file, also those that the job file no longer has.
 std::vector<std::string> NamesWithPidFiles(const Job& job);
+// Whether nodes run from the job's folder, though no pid file names a process that we can see: they
+// are in another container, or the files are gone.
+bool RunsOutOfSight(const Job& job);
+// Throws InvalidArgument if so.
+void RequireInSight(const Job& job);
 // The processes that still run in a deleted folder, of which this one is a copy. That is what `mv`
 // leaves when it takes a running job to another file system.
 std::vector<Process> LeftBehind(const Job& job);

@@ -199,6 +199,8 @@ Report Reporter::Take() {
   AddServers(report);
   AddEtcd(job_, etcd, report);
   NameAwaitedHosts(job_, report);
+  if (job_.IsLocal() && RoleOf(job_.credentials.secret) == Role::kNode && RunsOutOfSight(job_))
+    return report;
   for (NodeReport& node : report.nodes) AddProcess(node);
   const std::filesystem::path checkpointer = PidFile(job_, kCheckpointer);
   if (report.status.active() && exists(checkpointer) && !ReadPidFile(checkpointer)) {

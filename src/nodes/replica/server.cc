@@ -62,12 +62,13 @@ sigset_t ServerSignals() {
 }  // namespace
 
 Server::Server(const Job& job, const ServerSpec& spec)
-    : folder_(spec.data_dir, job.credentials.job_id, ShardOf(job, spec), FolderDisk::kSegmentBytes,
-              job.former_ids),
+    : job_id_(job.credentials.job_id),
+      shard_(ShardOf(job, spec)),
+      folder_(spec.data_dir, job_id_, shard_, FolderDisk::kSegmentBytes, job.former_ids),
       host_(NetworkOptionsFor(job, spec), Threads(job.resources.compute_threads, job, spec)) {
   ReplicaConfig config{.node = spec.ToProto(),
                        .boot = RandomId(),
-                       .shard = ShardOf(job, spec),
+                       .shard = shard_,
                        .coordinators = job.CoordinatorNodes(),
                        .parallel = host_.parallel(),
                        .founding = FoundingOf(job)};
@@ -80,7 +81,7 @@ Server::Server(const Job& job, const ServerSpec& spec)
     disk = &held_disk_.emplace(folder_, job.file, OpenFileLimit() / 4);
   }
   host_.TakeTurn([&] { replica_ = std::make_unique<Replica>(std::move(config), host_, *disk); });
-  if (exit_disk_) save_reporter_.emplace(ShardOf(job, spec).index);
+  if (exit_disk_) save_reporter_.emplace(shard_.index);
   SetCapacity(CapacityGauge(job, spec).Measure());
   monitor_.emplace(job, spec, host_.network(),
                    [this](Metrics& metrics) { return ProbeReplica(Report(), metrics); });
@@ -102,9 +103,17 @@ bool Server::Diverged() {
 
 std::string Server::Save() {
   if (!exit_disk_) return "";
-  save_reporter_->Begin();
+  std::optional<FolderDisk> elsewhere;
+  if (const std::filesystem::path destination = save_reporter_->Begin(); !destination.empty()) {
+    try {
+      elsewhere.emplace(destination, job_id_, shard_);
+    } catch (const std::exception& failure) {
+      save_reporter_->End(failure.what(), {});
+      return failure.what();
+    }
+  }
   std::promise<void> saved;
-  exit_disk_->BeginSave();
+  exit_disk_->BeginSave(elsewhere ? &*elsewhere : nullptr);
   pb::ReplicaBeat held;
   host_.TakeTurn([&] {
     held = replica_->Report();

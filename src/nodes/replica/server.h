@@ -36,6 +36,8 @@ class Server {
  private:
   void OnMessage(Sender from, Message message);
 
+  const std::string job_id_;
+  const ShardIndex shard_;
   FolderDisk folder_;
   std::optional<ExitDisk> exit_disk_;
   std::optional<HeldDisk> held_disk_;

@@ -7,6 +7,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <climits>
 #include <filesystem>
 #include <sstream>
 
@@ -19,20 +20,45 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kName = "paceline-save-report";
+constexpr const char* kDestinationName = "paceline-save-destination";
+
+int MakeFileInMemory(const char* name) {
+  const int descriptor = memfd_create(name, MFD_CLOEXEC);
+  if (descriptor < 0) ThrowErrno("cannot make a file in memory");
+  return descriptor;
+}
+
+std::optional<fs::path> FindFileInMemory(pid_t process, const char* name) {
+  for (const fs::path& link : fs::directory_iterator(fmt::format("/proc/{}/fd", process))) {
+    std::error_code closed;
+    if (fs::read_symlink(link, closed).string() == fmt::format("/memfd:{} (deleted)", name))
+      return link;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
 SaveReporter::SaveReporter(uint32_t shard)
-    : descriptor_(memfd_create(kName, MFD_CLOEXEC)), report_{.shard = shard} {
-  if (descriptor_ < 0) ThrowErrno("cannot make a file in memory");
+    : descriptor_(MakeFileInMemory(kName)),
+      destination_(MakeFileInMemory(kDestinationName)),
+      report_{.shard = shard} {
   Publish();
 }
 
-SaveReporter::~SaveReporter() { close(descriptor_); }
+SaveReporter::~SaveReporter() {
+  close(descriptor_);
+  close(destination_);
+}
 
-void SaveReporter::Begin() {
+fs::path SaveReporter::Begin() {
+  std::string folder(PATH_MAX, '\0');
+  const ssize_t size = pread(destination_, folder.data(), folder.size(), 0);
+  if (size < 0 || ftruncate(destination_, 0) != 0) ThrowErrno("cannot read a file in memory");
+  folder.resize(size);
   ++report_.begun;
   Publish();
+  return folder;
 }
 
 void SaveReporter::End(std::string failure, const SavedState& state) {
@@ -55,20 +81,22 @@ void SaveReporter::Publish() const {
 }
 
 std::optional<SaveReport> ReadSaveReport(pid_t server) {
-  for (const fs::path& link : fs::directory_iterator(fmt::format("/proc/{}/fd", server))) {
-    std::error_code closed;
-    if (fs::read_symlink(link, closed).string() != fmt::format("/memfd:{} (deleted)", kName))
-      continue;
-    const File file(link, O_RDONLY);
-    file.Lock();
-    std::istringstream text(ReadFile(link));
-    SaveReport report;
-    if (!(text >> report.shard >> report.begun >> report.ended)) return std::nullopt;
-    std::getline(text >> std::ws, report.failure, '\0');
-    text >> report.state.caught_up >> report.state.applied_version >> report.state.logged_round;
-    return report;
-  }
-  return std::nullopt;
+  const std::optional<fs::path> link = FindFileInMemory(server, kName);
+  if (!link) return std::nullopt;
+  const File file(*link, O_RDONLY);
+  file.Lock();
+  std::istringstream text(ReadFile(*link));
+  SaveReport report;
+  if (!(text >> report.shard >> report.begun >> report.ended)) return std::nullopt;
+  std::getline(text >> std::ws, report.failure, '\0');
+  text >> report.state.caught_up >> report.state.applied_version >> report.state.logged_round;
+  return report;
+}
+
+bool DirectNextSave(pid_t server, const fs::path& folder) {
+  const std::optional<fs::path> link = FindFileInMemory(server, kDestinationName);
+  if (link) File(*link, O_WRONLY | O_TRUNC).Write(0, std::as_bytes(std::span(folder.native())));
+  return link.has_value();
 }
 
 }  // namespace paceline

@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <string>
 
@@ -36,17 +37,21 @@ class SaveReporter {
   SaveReporter(const SaveReporter&) = delete;
   SaveReporter& operator=(const SaveReporter&) = delete;
 
-  void Begin();
+  // Returns the folder that this save was directed to, or else an empty path.
+  std::filesystem::path Begin();
   void End(std::string failure, const SavedState& state);
 
  private:
   void Publish() const;
 
   const int descriptor_;
+  const int destination_;
   SaveReport report_;
 };
 
 // None if the process has nothing to save: it has a log, is still loading, or is an idle spare.
 std::optional<SaveReport> ReadSaveReport(pid_t server);
+// Has the server's next save go to this empty folder, in place of its own. False if it cannot.
+bool DirectNextSave(pid_t server, const std::filesystem::path& folder);
 
 }  // namespace paceline

@@ -2,13 +2,15 @@
 
 namespace paceline {
 
-void ExitDisk::BeginSave() {
+void ExitDisk::BeginSave(Disk* elsewhere) {
   const std::scoped_lock lock(mutex_);
   try {
-    // Cuts off what the last try left, and makes the log writable again.
-    if (!failure_.empty()) disk_.ReadLog([](const Payload&) {});
+    Disk& disk = elsewhere != nullptr ? *elsewhere : disk_;
+    // Cuts off what the last try left, and makes the log writable.
+    if (!failure_.empty() || elsewhere != nullptr) disk.ReadLog([](const Payload&) {});
     failure_.clear();
-    saving_ = current_ = true;
+    saving_to_ = &disk;
+    current_ = elsewhere == nullptr;
   } catch (const std::exception& error) {
     failure_ = error.what();
   }
@@ -16,7 +18,7 @@ void ExitDisk::BeginSave() {
 
 std::string ExitDisk::EndSave() {
   const std::scoped_lock lock(mutex_);
-  saving_ = false;
+  saving_to_ = nullptr;
   return failure_;
 }
 
@@ -26,24 +28,24 @@ bool ExitDisk::IsCurrent() const {
 }
 
 void ExitDisk::Append(Version version, const Payload& record) {
-  WriteIfSaving([&] { disk_.Append(version, record); });
+  WriteIfSaving([&](Disk& disk) { disk.Append(version, record); });
 }
 
 void ExitDisk::DropThrough(Version version) {
-  WriteIfSaving([&] { disk_.DropThrough(version); });
+  WriteIfSaving([&](Disk& disk) { disk.DropThrough(version); });
 }
 
 void ExitDisk::WriteSnapshot(const ShardImage& image) {
-  WriteIfSaving([&] { disk_.WriteSnapshot(image); });
+  WriteIfSaving([&](Disk& disk) { disk.WriteSnapshot(image); });
 }
 
-void ExitDisk::WriteIfSaving(const std::function<void()>& write) {
+void ExitDisk::WriteIfSaving(const std::function<void(Disk&)>& write) {
   const std::scoped_lock lock(mutex_);
   try {
-    if (saving_) return write();
+    if (saving_to_ != nullptr) return write(*saving_to_);
   } catch (const std::exception& error) {
     failure_ = error.what();
-    saving_ = false;
+    saving_to_ = nullptr;
   }
   current_ = false;
 }

@@ -15,7 +15,8 @@ class ExitDisk final : public Disk {
   explicit ExitDisk(Disk& disk) : disk_(disk) {}
 
   // A write that fails ends the save and not the process, whose memory may be the only copy.
-  void BeginSave();
+  // With `elsewhere`, which must be empty and last until EndSave, this save goes there.
+  void BeginSave(Disk* elsewhere = nullptr);
   // Why the save failed; empty if it did not.
   std::string EndSave();
   // Whether the last save succeeded, and nothing has been left unwritten since.
@@ -30,11 +31,11 @@ class ExitDisk final : public Disk {
   }
 
  private:
-  void WriteIfSaving(const std::function<void()>& write);
+  void WriteIfSaving(const std::function<void(Disk&)>& write);
 
   Disk& disk_;
   mutable std::mutex mutex_;  // Also held while writing, so that no write outlasts its save.
-  bool saving_ = false;
+  Disk* saving_to_ = nullptr;
   bool current_ = false;
   std::string failure_;
 };

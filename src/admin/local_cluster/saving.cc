@@ -1,11 +1,11 @@
-// The part of LocalCluster that has servers without a log save what they hold.
+#include "admin/local_cluster/saving.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 
-#include "admin/local_cluster/local_cluster.h"
 #include "admin/process/poll.h"
+#include "runtime/etcd/client.h"
 #include "runtime/etcd/record_keys.h"
 
 namespace paceline {
@@ -39,27 +39,26 @@ bool HoldLastRound(const std::vector<SavedState>& replicas, int64_t voters,
 
 }  // namespace
 
-// Returns the reports of those that had something to save.
-std::vector<SaveReport> LocalCluster::SaveServers(const std::vector<std::string>& names,
-                                                  Duration timeout) const {
+std::filesystem::path UnsavedMark(const Job& job) {
+  return job.file.parent_path() / "run" / "_unsaved";
+}
+
+Saves SaveServers(std::map<std::string, Process> servers, Duration timeout) {
   const auto report_of = [&](const std::string& name) {
-    const std::optional<pid_t> pid = Pid(name);
-    return pid ? ReadSaveReport(*pid) : std::nullopt;
+    Process& server = servers.at(name);
+    return server.Running() ? ReadSaveReport(server.pid()) : std::nullopt;
   };
   std::map<std::string, uint64_t> begun_before;
-  for (const std::string& name : names) {
+  for (const auto& [name, server] : servers) {
     const std::optional<SaveReport> report = report_of(name);
     if (!report) continue;
     begun_before[name] = report->begun;
-    if (const std::optional<Process> server = Find(name)) {
-      server->Signal(kSaveSignal);
-      server->Signal(SIGCONT);
-    }
+    server.Signal(kSaveSignal);
+    server.Signal(SIGCONT);
   }
 
   const Time deadline = Time::clock::now() + timeout;
-  std::vector<SaveReport> reports;
-  std::vector<std::string> failures;
+  Saves saves;
   for (const auto& entry : begun_before) {
     std::optional<SaveReport> report;
     const auto has_ended = [&] {
@@ -71,28 +70,30 @@ std::vector<SaveReport> LocalCluster::SaveServers(const std::vector<std::string>
       failure = report ? report->failure : "its process ended";
     }
     if (report && failure.empty()) {
-      reports.push_back(*report);
+      saves.done[entry.first] = *report;
     } else {
-      failures.push_back(fmt::format("{} could not save what it holds: {}", entry.first, failure));
+      saves.failures.push_back(
+          fmt::format("{} could not save what it holds: {}", entry.first, failure));
     }
   }
-  if (failures.empty()) return reports;
+  return saves;
+}
+
+void Saves::RequireNoFailure() const {
+  if (failures.empty()) return;
   if (failures.size() == 1) throw Error(failures[0]);
   throw Error(fmt::format("{} (and {} more could not)", failures[0], failures.size() - 1));
 }
 
-// Returns what could not be saved because no replica holds it.
-std::string LocalCluster::SaveEveryShard(Duration timeout) const {
+std::string Saves::WhatIsMissing(const Job& job) const {
+  if (!exists(UnsavedMark(job))) return "";
   std::map<uint32_t, std::vector<SavedState>> saved;
-  for (const SaveReport& report : SaveServers(Running(NodeKind::kServer), timeout)) {
-    saved[report.shard].push_back(report.state);
-  }
-  if (!exists(UnsavedMark())) return "";
-  const auto shards = job_.ShardNodes();
+  for (const auto& [name, report] : done) saved[report.shard].push_back(report.state);
+  const auto shards = job.ShardNodes();
   for (uint32_t shard = 0; shard < shards.size(); ++shard) {
     if (!saved.contains(shard)) return fmt::format("no replica of shard {} was running", shard);
   }
-  const std::optional<pb::CommitRecord> record = ReadRecord(job_);
+  const std::optional<pb::CommitRecord> record = ReadRecord(job);
   for (const auto& [shard, replicas] : saved) {
     if (HoldLastRound(replicas, std::ssize(shards.at(shard)), record)) continue;
     return record ? fmt::format("no running replica of shard {} held the last version, {}", shard,
@@ -101,10 +102,6 @@ std::string LocalCluster::SaveEveryShard(Duration timeout) const {
                                 shard);
   }
   return "";
-}
-
-void LocalCluster::Save(std::string_view name, Duration timeout) const {
-  SaveServers({std::string(name)}, timeout);
 }
 
 }  // namespace paceline
