@@ -222,6 +222,23 @@ TEST_F(MovedFolder, DownFetchesTheSegmentsSnapshotsAndSlotsThatCameAfterTheCopy)
   EXPECT_EQ(Sum(moved()), 2);
 }
 
+TEST_F(MovedFolder, DownHasAJobInMemorySaveInTheNewFolder) {
+  Must(job(), {"up", "--shards", "1", "--spares", "2", "--durability", "memory"});
+  Add(job(), 1);
+  Must(job(), {"down"});
+  Must(job(), {"up", "--checkpoint-every", "0"});
+  auto nodes = Move([&] {
+    Must(job(), {"move", "shard0-a"});
+    Add(job(), 1);
+  });
+  EXPECT_THAT(Run(moved(), {"down"}).output, HasSubstr("Its data is kept"));
+  for (auto& [name, process] : nodes) EXPECT_FALSE(process.Running()) << name;
+  Must(moved(), {"up"});
+  LocalCluster::Open(moved(), {.owned = false}).Kill("shard0-b");
+  Add(moved(), 1);
+  EXPECT_EQ(Sum(moved()), 3);
+}
+
 TEST_F(Folder, DownStopsAServerThatTheJobFileHasLostAndNamesOneThatItCannotFind) {
   Must(job(), {"up", "--shards", "1", "--spares", "1"});
   const LocalCluster nodes = LocalCluster::Open(job(), {.owned = false});

@@ -29,7 +29,8 @@ int CanStop(const CanStopOptions& options) {
   Reporter reporter(options.job, Role::kWorker);
   std::string cost;
   const auto harmless = [&] {
-    const Report report = reporter.Take();
+    Report report = reporter.Take();
+    AddLinksOfEtcd(reporter.job(), report);
     const std::set<std::string> nodes = SelectNodes(report, options.places);
     RequireSightOfEtcd(report, options.places);
     cost = CostOfStopping(report, nodes);

@@ -94,6 +94,10 @@ void EtcdKeeper::Tend(const Job& job) {
                     [this] { ordered_to_go_on_ = true; });
   }
   const auto survey = SurveyStandings(job);
+  unheard_.clear();
+  for (size_t i = 0; i < survey.size(); ++i) {
+    if (!survey[i]) unheard_.push_back(i);
+  }
   const Time now = Time::clock::now();
   if (!has_spoken_ && !warden_.HasNews(survey)) has_spoken_ = true;
   if (!has_spoken_ && now - began_ > kLongestTurn && !std::exchange(has_warned_, true)) {
@@ -206,6 +210,7 @@ std::string EtcdKeeper::WhyItWaits(const Job& job, EtcdWarden::Survey survey) co
 void EtcdKeeper::Publish() {
   const std::scoped_lock lock(mutex_);
   published_ = warden_.standing();
+  published_.unheard = unheard_;
   if (published_.led) published_.floor.slot_map.clear();  // Nobody needs it, and it may be large.
   published_at_ = Time::clock::now();
 }

@@ -58,6 +58,7 @@ class EtcdKeeper {
   bool leads_ = false;
   bool has_warned_ = false;
   LinkWatch links_;
+  std::vector<size_t> unheard_;
   RestartPace pace_;
   std::string last_said_;
   std::optional<StandingServer> server_;

@@ -48,16 +48,23 @@ std::string ToAnswer(const EtcdStanding& standing) {
   const json fields = {{"roster", standing.roster},     {"run", standing.run},
                        {"founding", standing.founding}, {"founders", standing.founders},
                        {"led", standing.led},           {"unbroken", standing.unbroken},
-                       {"ticket", standing.ticket},     {"floor", ToJson(standing.floor)}};
+                       {"ticket", standing.ticket},     {"floor", ToJson(standing.floor)},
+                       {"unheard", standing.unheard}};
   return fields.dump();
 }
 
 std::optional<EtcdStanding> ParseAnswer(const std::string& text) {
   try {
     const json fields = json::parse(text);
-    return EtcdStanding{fields.at("roster"),   fields.at("run"),           fields.at("founding"),
-                        fields.at("founders"), fields.at("led"),           fields.at("unbroken"),
-                        fields.at("ticket"),   FloorIn(fields.at("floor"))};
+    return EtcdStanding{fields.at("roster"),
+                        fields.at("run"),
+                        fields.at("founding"),
+                        fields.at("founders"),
+                        fields.at("led"),
+                        fields.at("unbroken"),
+                        fields.at("ticket"),
+                        FloorIn(fields.at("floor")),
+                        fields.value("unheard", std::vector<size_t>())};
   } catch (const json::exception&) {
     return std::nullopt;
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "admin/process/poll.h"
 #include "runtime/net/address.h"
@@ -11,16 +12,58 @@
 namespace paceline {
 namespace {
 
+constexpr const char* kCoordinators = "the job";
+
 struct Group {
   size_t voters = 0;
-  size_t left = 0;
+  std::vector<const NodeReport*> left;
   bool touched = false;
+
+  bool HasMajorityFor(const NodeReport& node) const {
+    const auto is_reached = [&](const NodeReport* other) {
+      return !node.cut_from.contains(other->name) && !other->cut_from.contains(node.name);
+    };
+    return std::cmp_greater(2 * std::ranges::count_if(left, is_reached), voters);
+  }
 };
+using Groups = std::map<std::string, Group>;
 
 std::string GroupOf(const NodeReport& node) {
   if (node.kind == NodeKind::kEtcd) return "etcd";
-  if (node.kind == NodeKind::kCoordinator) return "the job";
+  if (node.kind == NodeKind::kCoordinator) return kCoordinators;
   return node.shard && !node.incoming ? fmt::format("shard {}", *node.shard) : "";
+}
+
+std::string NamesOf(const std::vector<const NodeReport*>& nodes) {
+  std::vector<std::string> names(nodes.size());
+  std::ranges::transform(nodes, names.begin(), &NodeReport::name);
+  return fmt::to_string(fmt::join(names, " and "));
+}
+
+std::string CostToMajority(const std::string& name, const Group& group) {
+  if (2 * group.left.size() <= group.voters) {
+    return fmt::format("{} would lose its majority, with {} of {} left", name, group.left.size(),
+                       group.voters);
+  }
+  const auto could_lead = [&](const NodeReport* node) { return group.HasMajorityFor(*node); };
+  if (std::ranges::any_of(group.left, could_lead)) return "";
+  return fmt::format("{} would lose its majority, since {} do not reach each other", name,
+                     NamesOf(group.left));
+}
+
+std::string CostToCoordinators(const Groups& groups) {
+  const Group& coordinators = groups.at(kCoordinators);
+  const auto could_lead = [&](const NodeReport* node) {
+    const auto is_reached = [&](const Groups::value_type& entry) {
+      const auto& [name, group] = entry;
+      return name == kCoordinators || !group.touched || group.HasMajorityFor(*node);
+    };
+    return !node->cut_off && std::ranges::all_of(groups, is_reached);
+  };
+  if (std::ranges::any_of(coordinators.left, could_lead)) return "";
+  if (coordinators.left.empty()) return "the job would have no coordinator";
+  return fmt::format("the job would have no coordinator but {}, cut off from etcd or a shard",
+                     NamesOf(coordinators.left));
 }
 
 }  // namespace
@@ -51,33 +94,19 @@ std::set<std::string> SelectNodes(const Report& report, const std::vector<std::s
 
 std::string CostOfStopping(const Report& report, const std::set<std::string>& nodes) {
   if (!report.status.active()) return "no coordinator is active";
-  std::map<std::string, Group> groups;
-  std::vector<std::string> cut_off;
+  Groups groups;
   for (const NodeReport& node : report.nodes) {
     Group& group = groups[GroupOf(node)];
     ++group.voters;
     group.touched = group.touched || nodes.contains(node.name);
-    if (node.state != NodeState::kOk || nodes.contains(node.name)) continue;
-    if (node.cut_off) {
-      cut_off.push_back(node.name);
-    } else {
-      ++group.left;
-    }
+    if (node.state == NodeState::kOk && !nodes.contains(node.name)) group.left.push_back(&node);
   }
   groups.erase("");
   for (const auto& [name, group] : groups) {
-    if (!group.touched) continue;
-    if (name == "the job") {
-      if (group.left > 0) continue;
-      if (cut_off.empty()) return "the job would have no coordinator";
-      return fmt::format("the job would have no coordinator but {}, cut off from etcd or a shard",
-                         fmt::join(cut_off, " and "));
-    }
-    if (2 * group.left <= group.voters) {
-      return fmt::format("{} would lose its majority, with {} of {} left", name, group.left,
-                         group.voters);
-    }
+    if (!group.touched || name == kCoordinators) continue;
+    if (std::string cost = CostToMajority(name, group); !cost.empty()) return cost;
   }
+  if (std::string cost = CostToCoordinators(groups); !cost.empty()) return cost;
   if (report.status.can_commit()) return "";
   return "the job has stopped already, and waits for " + report.status.waiting_for();
 }

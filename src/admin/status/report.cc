@@ -10,6 +10,7 @@
 
 #include "admin/process/pid_file.h"
 #include "admin/standing/standing_exchange.h"
+#include "core/base/host_name.h"
 #include "core/protocol/ledger/schedule.h"
 #include "core/protocol/wire/capacity.h"
 #include "core/protocol/wire/laggard.h"
@@ -39,6 +40,14 @@ NodeState StateOf(const std::optional<EtcdHealth>& health, uint64_t cluster) {
   return health->alarmed ? NodeState::kAlarm : NodeState::kOk;
 }
 
+// An etcd that the user runs has no zones in the job file, but may share hosts with nodes that do.
+std::string ZoneAt(const std::string& address, const std::vector<NodeReport>& nodes) {
+  const auto neighbour = std::ranges::find_if(nodes, [&](const NodeReport& node) {
+    return !node.zone.empty() && OnOneHost(node.address, address);
+  });
+  return neighbour == nodes.end() ? "" : neighbour->zone;
+}
+
 void AddEtcd(const Job& job, std::span<std::future<std::optional<EtcdHealth>>> answers,
              Report& report) {
   uint64_t cluster = 0;  // That of the first member to answer.
@@ -47,6 +56,7 @@ void AddEtcd(const Job& job, std::span<std::future<std::optional<EtcdHealth>>> a
     if (health && cluster == 0) cluster = health->cluster;
     const std::string& url = job.etcd.endpoints[i];
     NodeSpec spec{.name = fmt::format("etcd{}", i), .address = url.substr(url.rfind('/') + 1)};
+    spec.zone = ZoneAt(spec.address, report.nodes);
     if (i < job.etcd_members.size()) spec = static_cast<const NodeSpec&>(job.etcd_members[i]);
     NodeReport& node = report.nodes.emplace_back(NodeReport{spec, NodeKind::kEtcd});
     node.leader = health && health->is_leader;
@@ -179,6 +189,20 @@ std::vector<std::string> Report::OtherWarnings() const {
   return warnings;
 }
 
+void AddLinksOfEtcd(const Job& job, Report& report) {
+  if (!job.etcd_on_hosts) return;
+  const auto survey = SurveyStandings(job);
+  for (size_t i = 0; i < survey.size(); ++i) {
+    const auto node = std::ranges::find(report.nodes, job.etcd_members[i].name, &NodeSpec::name);
+    if (!survey[i] || node == report.nodes.end()) continue;
+    for (const size_t other : survey[i]->unheard) {
+      // A host that answers nobody tells nothing about links.
+      if (other != i && other < survey.size() && survey[other])
+        node->cut_from.insert(job.etcd_members[other].name);
+    }
+  }
+}
+
 Reporter::Reporter(const std::string& job, Role role)
     : job_(LoadJob(job)), connection_(job, role), certificates_(job_) {
   if (RoleOf(job_.credentials.secret) != Role::kNode) {  // Its job file does not say where data is.
@@ -225,6 +249,9 @@ void Reporter::AskCoordinators(Report& report) {
     if (const auto answer = answers.find(spec.name); answer != answers.end()) {
       node.state = NodeState::kOk;
       node.cut_off = report.status.can_commit() && answer->second.cut_off();
+      for (const pb::Status::Replica& replica : answer->second.replicas()) {
+        if (replica.cut_from_coordinator()) node.cut_from.insert(replica.node().name());
+      }
     }
     node.leader = report.status.active() && report.status.coordinator() == spec.name;
   }
@@ -260,6 +287,7 @@ void Reporter::AddServers(Report& report) const {
       node.state = replica.caught_up() || !shard ? NodeState::kOk : NodeState::kCatchingUp;
       if (shard) node.version = replica.applied_version();
     }
+    node.cut_from = {replica.cut_from().begin(), replica.cut_from().end()};
     node.incoming = replica.incoming();
     if (node.incoming && node.state == NodeState::kOk) node.state = NodeState::kCatchingUp;
     report.nodes.push_back(std::move(node));

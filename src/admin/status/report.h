@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,6 +33,9 @@ struct NodeReport : NodeSpec {
   std::optional<Version> version;
   bool incoming = false;  // It is catching up to take a slot.
   bool cut_off = false;   // It is a standby that could not take over.
+  // The other replicas of its shard, or members of etcd, that it does not reach. For a coordinator,
+  // the replicas that it does not reach by itself.
+  std::set<std::string> cut_from;
 };
 
 // A job at one moment, from whichever of its nodes answer.
@@ -61,6 +65,9 @@ struct Report {
   // Live workers whose steps take much longer than the fleet's, slowest first.
   std::vector<const pb::Status::Worker*> Laggards() const;
 };
+
+// Asks the hosts of the bundled etcd which of each other they reach. That may take two seconds.
+void AddLinksOfEtcd(const Job& job, Report& report);
 
 class Reporter {
  public:

@@ -8,6 +8,17 @@
 #include "core/model/sharding.h"
 
 namespace paceline {
+namespace {
+
+// Without the unused part of its last page. A push is judged without it too, so equal tables that
+// all begin a page in one round may take a shard well past its limit.
+uint64_t FilledBytes(uint64_t rows, uint32_t width) {
+  constexpr uint64_t kManyRows = uint64_t{1} << 24;
+  return static_cast<uint64_t>(static_cast<double>(RowMap::BytesFor(kManyRows, width)) / kManyRows *
+                               static_cast<double>(rows));
+}
+
+}  // namespace
 
 void Footprint::Add(const Section& section) {
   if (section.kind == SectionKind::kDense || section.kind == SectionKind::kBlockState)
@@ -36,7 +47,7 @@ uint64_t Footprint::OnFullestShard() const {
     for (uint32_t shard = 0; shard < shards_; ++shard) {
       bytes[shard] += keys.sketched_shards.contains(shard)
                           ? CountSketch::kBytes
-                          : RowMap::BytesFor(keys.by_shard[shard], keys.width);
+                          : FilledBytes(keys.by_shard[shard], keys.width);
     }
   }
   return std::ranges::max(bytes);

@@ -20,7 +20,8 @@ RowPages::RowPages(uint32_t width)
 
 size_t RowPages::BytesFor(size_t rows, uint32_t width) {
   const RowPages pages(width);
-  if (rows < pages.page_rows_) return pages.PageBytes(std::bit_ceil(rows));
+  if (rows < pages.page_rows_)
+    return pages.PageBytes(std::min<size_t>(std::bit_ceil(rows), pages.page_rows_));
   return (rows + pages.page_rows_ - 1) / pages.page_rows_ * pages.PageBytes(pages.page_rows_);
 }
 

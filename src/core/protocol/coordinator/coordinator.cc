@@ -12,6 +12,7 @@ pb::Status::Replica Describe(const ReplicaRoster& roster, const ReplicaRoster::S
   *replica.mutable_node() = slot.node;
   replica.set_boot(slot.beat.boot());
   replica.set_reachable(roster.Reachable(slot));
+  replica.set_cut_from_coordinator(!roster.HearsDirectly(slot));
   replica.set_caught_up(roster.Serving(slot) && !slot.stalls());
   replica.set_applied_version(slot.beat.applied_version());
   *replica.mutable_totals() = slot.beat.totals();
@@ -219,6 +220,10 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
           Describe(roster_, roster_.slot({shard, index}));
       replica.set_shard(shard);
       replica.set_incoming(index == roster_.voters());
+      for (const ReplicaRoster::Slot& peer : roster_.slots(shard)) {
+        if (roster_.AreCut(roster_.slot({shard, index}), peer))
+          replica.add_cut_from(peer.node.name());
+      }
     }
   }
   for (const auto& [name, spare] : roster_.spares())

@@ -302,6 +302,19 @@ bool ReplicaRoster::CutOff() const {
   return false;
 }
 
+bool ReplicaRoster::HearsDirectly(const Slot& slot) const {
+  return slot.heard_directly > host_.Now() - timing::kLongestStall;
+}
+
+bool ReplicaRoster::AreCut(const Slot& one, const Slot& other) const {
+  const auto hears = [](const Slot& witness, const Slot& peer) {
+    return std::ranges::count(witness.beat.peers(), peer.peer, &pb::ReplicaBeat::Sighting::peer) >
+           0;
+  };
+  return &one != &other && Reachable(one) && Reachable(other) && !hears(one, other) &&
+         !hears(other, one);
+}
+
 Duration ReplicaRoster::LongestRoundTrip() const {
   uint32_t micros = 0;
   for (const std::vector<Slot>& shard : slots_) {

@@ -116,6 +116,9 @@ class ReplicaRoster {
   bool HasMajority(uint32_t shard) const;
   // Whether no majority of some shard is reachable, caught up or not.
   bool CutOff() const;
+  bool HearsDirectly(const Slot& slot) const;
+  // Whether two servers of one shard answer, but neither hears the other.
+  bool AreCut(const Slot& one, const Slot& other) const;
   // Whether a replica is heard that does not hear the holder of the record, or the spare that
   // the holder awaits.
   bool HearsOneCutFromHolder(Peer awaited) const;

@@ -23,6 +23,7 @@ struct EtcdStanding {
   // Offers to found a new cluster. It is random, and good for one start.
   uint64_t ticket = 0;
   RecordFloor floor;
+  std::vector<size_t> unheard;  // The members whose hosts did not answer this one, for `can-stop`.
 
   bool operator==(const EtcdStanding&) const = default;
 };
