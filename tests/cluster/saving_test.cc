@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "cluster/cli_test.h"
+#include "runtime/config/save_report.h"
 
 namespace paceline {
 namespace {
