@@ -26,7 +26,7 @@ def cli(line):
 
 def main(folder):
     os.chdir(folder)
-    memory, steps = (80, 38) if "--second-page" in sys.argv else (64, 32)
+    memory, steps = (86, 38) if "--second-page" in sys.argv else (64, 32)
     verdict.need(cli("up --replicas 1") == 0 and cli("down") == 0, "the job does not start")
     file = Path("job/job.toml")
     file.write_text(file.read_text().replace("memory_mb = 0", f"memory_mb = {memory}"))
