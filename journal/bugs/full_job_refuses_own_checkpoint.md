@@ -8,4 +8,4 @@
 
 **Cost.** A restore may pass the limit by one page of 64 kB for each table, as training may.
 
-**Test.** `tests/bugs/23-disk-and-memory/full_job_refuses_own_checkpoint.py`.
+**Test.** `tests/bugs/23-disk-and-memory/full_job_refuses_own_checkpoint.py`. Its `--second-page` shows the second cause: at `memory_mb = 86`, 0.4.0 says that the checkpoint needs 49 MB of 43. At 80 the shard refuses pushes before any table begins a second page, and the checkpoint is restored, so that limit does not show it.
