@@ -192,7 +192,10 @@ class FileFeed(Feed):
             while not self._worker.stopped and (unfinished or time.monotonic() < give_up):
                 if unfinished and time.monotonic() > tell:
                     tell = float("inf")
-                    _log(f"waiting for {unfinished[0]}, which is unreadable or still being written")
+                    _log(
+                        f"waiting for {unfinished[0]}, which is unreadable or still being written. "
+                        "If it is a log that never rests, give the pass only the rotated files"
+                    )
                 time.sleep(_POLL_SECONDS)
                 if self._has_news():
                     return True
@@ -235,11 +238,6 @@ class FileFeed(Feed):
 
     def _explain_end(self) -> None:
         options, files = self._options, self._listing.files.values()
-        for path, entry in self._listing.entries.items():
-            if entry.growth.is_a_log and (entry.file is None or entry.is_cut):
-                _log(
-                    f"pass '{options.name}' leaves the last lines of {path}, which is still growing"
-                )
         if self._worker.stopped or self._has_trained:
             return
         good = sum(str(file.path) not in self._bad for _, file in files)

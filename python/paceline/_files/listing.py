@@ -14,11 +14,10 @@ from paceline import _native
 from paceline._files.data_file import DataFile, NotWhole, Unusable, digest, number
 from paceline._files.finding import Found, find_files
 from paceline._files.formats import open_file
-from paceline._files.growth import Growth
 from paceline._files.options import FilePass
 from paceline._files.parquet import Parquet, type_of_partition
 from paceline._files.rotation import family_of
-from paceline._files.text import PackedText, PlainText, Text
+from paceline._files.text import PackedText, Text
 
 # Text does not show whether it is whole, so it must have been left alone for so long.
 QUIET_SECONDS = 1.0
@@ -47,11 +46,6 @@ class Entry:
     whole: int = 0  # See digests.py.
     head: int = 0
     has_news: bool = False  # The next listing is to have those two.
-    growth: Growth = field(default_factory=Growth)
-
-    @property
-    def is_cut(self) -> bool:
-        return self.file is not None and self.file.size < self.status.st_size
 
     @property
     def copy(self) -> int:
@@ -152,16 +146,8 @@ class Listing:
 
     def _recall(self, entry: Entry) -> Entry:
         earlier = self.entries.get(entry.found.path)
-        if earlier is None:
+        if earlier is None or _stamp(earlier.status) != _stamp(entry.status):
             return entry
-        if _stamp(earlier.status) != _stamp(entry.status):
-            was, now = earlier.status, entry.status
-            has_rested = earlier.file is not None and not earlier.growth.was_cut
-            if was.st_ino == now.st_ino and was.st_size <= now.st_size and not has_rested:
-                entry.growth = earlier.growth
-            return entry
-        if earlier.is_cut:
-            earlier.file = None  # It may have come to rest.
         earlier.order = entry.order
         return earlier
 
@@ -180,8 +166,6 @@ class Listing:
             file = open_file(path, status.st_size, self._options)
             if not has_stalled:
                 if quiet < QUIET_SECONDS and not file.is_table:
-                    if isinstance(file, PlainText) and (size := entry.growth.look_at(file)):
-                        entry.file, entry.trouble = PlainText(path, size, self._options), ""
                     return
                 entry.is_doubtful = entry.is_doubtful or not file.seems_whole()
             # Or its hash, its rows and its time may be those of different files.
@@ -268,9 +252,7 @@ def _is_unfinished(entry: Entry) -> bool:
     is_empty_for_good = not entry.status.st_size and (
         time.time() - entry.quiet_since >= _STALL_SECONDS
     )
-    if entry.growth.is_a_log:
-        return False
-    return entry.is_cut or not (entry.file or entry.trouble or is_empty_for_good)
+    return not (entry.file or entry.trouble or is_empty_for_good)
 
 
 def describe(error: Exception) -> str:

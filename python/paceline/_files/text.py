@@ -110,7 +110,9 @@ class PlainText(Text):
         with self.path.open("rb") as file:
             if begin > 0:
                 file.seek(begin - 1)
-                _check_line(len(file.readline(_LONGEST_LINE)))
+                _check_line(len(skipped := file.readline(_LONGEST_LINE)))
+                if begin < end and b"\0" in skipped[1:]:  # They may stand for lines of this piece.
+                    raise Unusable("is neither Parquet nor UTF-8 text")
             data = file.read(max(end - file.tell(), 0))
             if data and not data.endswith(b"\n"):
                 _check_line(len(rest := file.readline(_LONGEST_LINE)))

@@ -3,6 +3,8 @@ over its folder never ends: it waits for a second's rest that a busy log does no
 With --control a line comes every 3 s.
 """
 
+# Open: expected to fail.
+
 import threading
 import time
 
@@ -10,7 +12,7 @@ import paceline
 
 from verdict import conclude, on_cluster
 
-PATIENCE = 90
+PATIENCE = 20
 
 
 def main(job, scratch, control):

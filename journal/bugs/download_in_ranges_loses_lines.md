@@ -1,0 +1,3 @@
+# A download in ranges lost lines
+
+A fix that has been undone caused this. See [busy_log_is_never_trained.md](busy_log_is_never_trained.md).

@@ -1,0 +1,3 @@
+# The hash of a part stood for the whole file
+
+A fix that has been undone caused this. See [busy_log_is_never_trained.md](busy_log_is_never_trained.md).
