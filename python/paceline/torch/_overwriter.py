@@ -21,7 +21,6 @@ from paceline.torch._stored import EDITS
 from paceline.torch._transfer import Floats
 
 _log = logging.getLogger("paceline")
-_MOST_READ_BYTES = 2**30
 
 
 class Origin(NamedTuple):
@@ -257,10 +256,7 @@ class Overwriter:
 
 
 def _read(observer: paceline.Observer, weights: list[Change]) -> list[Floats]:
-    together = {it.table: None for it in weights if it.ids is None}
-    is_large = sum(it.new.nbytes for it in weights if it.ids is None) > _MOST_READ_BYTES
-    reads = [{table: None} for table in together] if is_large else [together]
-    dense = {table: values for it in reads for table, values in observer.read(it).items()}
+    dense = observer.read({it.table: None for it in weights if it.ids is None})
     return [
         dense[it.table] if it.ids is None else observer.read({it.table: it.ids})[it.table]
         for it in weights
