@@ -35,4 +35,4 @@ The fleet can stay in that phase. It hides no wrong answer or hang, and is uncha
 
 ## Not reproduced
 
-old-B24: the mend is in place in `Merge`, in `src/client/tower_reads.cc`, and each path of `ServeWithPreview` that falls back goes through it. The simulator does not run that file, and no test provokes it yet.
+old-B24: the mend is in place in `Merge`, in `src/client/tower_reads.cc`, and each path of `ServeWithPreview` that falls back goes through it. The simulator does not run that file. [A unit test](leads_about_shards_and_followers.md) now covers `Merge`.

@@ -17,6 +17,14 @@ bool HasValues(const Read::State& read) {
   return std::ranges::any_of(read.values, [](const auto& table) { return !table.second.empty(); });
 }
 
+// A read's sparse rows are its own copy.
+std::span<float> RowsIn(const Read::State& read, const TableKeys& table) {
+  const std::span<const float> rows = read.values.at(IdOf(table)).As<float>();
+  return {const_cast<float*>(rows.data()), rows.size()};
+}
+
+}  // namespace
+
 Read::State Merge(Read::State later, Read::State earlier) {
   std::optional<Freshness> freshness = later.freshness;
   if (HasValues(earlier) || earlier.previewed) Include(freshness, earlier.freshness);
@@ -26,14 +34,6 @@ Read::State Merge(Read::State later, Read::State earlier) {
   later.shared.merge(earlier.shared);
   return later;
 }
-
-// A read's sparse rows are its own copy.
-std::span<float> RowsIn(const Read::State& read, const TableKeys& table) {
-  const std::span<const float> rows = read.values.at(IdOf(table)).As<float>();
-  return {const_cast<float*>(rows.data()), rows.size()};
-}
-
-}  // namespace
 
 Read::State TowerReads::Serve(std::span<const TableKeys> tables, const OpenStep& step,
                               const ReadOptions& options, Deadline deadline) {
