@@ -41,7 +41,7 @@ class FileFeed(Feed):
         self, options: FilePass, worker: Member, per_step: int, timeout: float | None
     ) -> None:
         self._options, self._worker, self._timeout = options, worker, timeout
-        self._per_step = per_step
+        self._per_step, self.step_examples = per_step, per_step * options.batch
         self._listing = Listing(options)
         self._cutter = Cutter(self._listing, options)
         self._digests = Digests(self._listing)
@@ -139,6 +139,7 @@ class FileFeed(Feed):
         self._taken += cut.items
         for file in cut.begun:
             self._digests.start(file)
+        self._digests.report(step)
         for fault in cut.faults:
             cause = short(fault.cause[:_CAUSE_LETTERS])
             step._set_aside(fault.begin, fault.end, cause, fault.damaged)
@@ -234,6 +235,11 @@ class FileFeed(Feed):
 
     def _explain_end(self) -> None:
         options, files = self._options, self._listing.files.values()
+        for path, entry in self._listing.entries.items():
+            if entry.growth.is_a_log and (entry.file is None or entry.is_cut):
+                _log(
+                    f"pass '{options.name}' leaves the last lines of {path}, which is still growing"
+                )
         if self._worker.stopped or self._has_trained:
             return
         good = sum(str(file.path) not in self._bad for _, file in files)

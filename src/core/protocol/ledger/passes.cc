@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "core/model/size_limits.h"
+#include "core/protocol/ledger/file_digests.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/pass_parts.h"
@@ -43,6 +44,16 @@ bool MayBringParts(const pb::Command::JoinPass& join, const pb::PassRecord* pass
 // A worker that leaves the pass names no batch, and a laggard has used some items.
 bool DeclinesShare(const pb::PassUse& use) {
   return use.release() && use.used() == 0 && use.batch() > 0;
+}
+
+// Release 0.4.0 counted none, so what it saved is estimated, as its schedules did.
+void CountExamples(pb::PassRecord& pass, const pb::PassUse& use) {
+  if (use.batch_examples() == 0 || use.batch() == 0) return;
+  if (!pass.has_examples()) {
+    pass.set_examples(pass.saved() / use.batch() * use.batch_examples() +
+                      pass.saved() % use.batch() * use.batch_examples() / use.batch());
+  }
+  pass.set_examples(pass.examples() + use.examples());
 }
 
 pb::PassRecord NewPass(const pb::Command::JoinPass& join) {
@@ -91,6 +102,7 @@ std::optional<pb::Outcome> Ledger::TurnAway(const pb::Command::JoinPass& join) c
   } else if (pass != nullptr && IsFinished(*pass)) {
     outcome.set_pass_finished(true);
     outcome.set_pass_finished_unix_millis(pass->finished_unix_millis());
+    outcome.set_pass_examples(pass->examples());
     outcome.set_pass_verified(Grows(*pass) ||
                               (!join.fingerprint().empty() && !pass->fingerprint().empty()));
   } else {
@@ -195,6 +207,8 @@ void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
     Note("pass", fmt::format("{} set aside {} of pass '{}': {}", worker.name(),
                              FileNameOf(part->name()), pass->name(), aside.cause()));
   }
+  for (const pb::Part& part : use.hashed()) NoteDigests(*pass, part);
+  CountExamples(*pass, use);
   SaveItems(*pass, *worker.mutable_share(), use.used());
   if (!was_finished) NoteIfFinished(*pass);
   if (DeclinesShare(use)) {
