@@ -7,4 +7,4 @@
 **Fix.** A refused worker always leaves and joins again. So a clock passes when a member is refused that joined after the first refusal at that clock. The rate is as before.
 The simulator's oracle checks that rule in place of the old one.
 
-**Tests.** `Crowding.*`, and `FullShardOfNewcomers.AgesRowsAlikeIfWorkersReturnUnderNewNames` for rules 4.
+**Tests.** `RefusedSteps.*`, and `FullShardOfNewcomers.AgesRowsAlikeIfWorkersReturnUnderNewNames` for rules 4.

@@ -22,5 +22,5 @@ The latest clock's rows never go, and those that stay are no older for it. Earli
 **Cost.** A shard stays full if its largest sparse table has no expiry, gets no new rows, or holds only rows of the latest clock, as just after a load or a new `expire_after`.
 Ageing would have emptied a table there. An eviction reads every row's stamp, and followers then fetch that table whole.
 
-**Tests.** The script of this name, `Crowding.*`, `ExpiringCapacity.*` and `Expiry.AnEvictionIsAlikeOnEveryReplicaAndLeavesPinnedVersionsWhole`.
+**Tests.** The script of this name, `RefusedSteps.*`, `ExpiringCapacity.*` and `Expiry.AnEvictionIsAlikeOnEveryReplicaAndLeavesPinnedVersionsWhole`.
 The simulator's oracle checks each evicted row's age by its own count.

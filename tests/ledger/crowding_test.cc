@@ -8,9 +8,9 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-class Crowding : public LedgerTest {
+class RefusedSteps : public LedgerTest {
  protected:
-  Crowding() {
+  RefusedSteps() {
     Begin(kAsync, {"a", "b", "c"});
     for (const char* name : {"items", "users"}) {
       pb::TableSpec& spec = *Command().mutable_declare();
@@ -53,14 +53,14 @@ class Crowding : public LedgerTest {
   std::vector<std::string> fleet_ = {"a", "b", "c"};
 };
 
-TEST_F(Crowding, EachLostStepOfTheFleetCostsOneTableOneClockOfRowsButNeverTheLatest) {
+TEST_F(RefusedSteps, EachLostStepOfTheFleetCostsOneTableOneClockOfRowsButNeverTheLatest) {
   EXPECT_THAT(Refuse(1), IsEmpty());
   EXPECT_THAT(Refuse(2), ElementsAre(7, 8));
   EXPECT_THAT(Refuse(20), ElementsAre(9, 10));
   EXPECT_EQ(ledger_.TrainingClock(), 10);
 }
 
-TEST_F(Crowding, RefusalsCountOnlyAgainstRowsFromBeforeThem) {
+TEST_F(RefusedSteps, RefusalsCountOnlyAgainstRowsFromBeforeThem) {
   EXPECT_THAT(Refuse(3), ElementsAre(7, 8));
   Train(1);
   ledger_ = Ledger(state());
@@ -68,7 +68,7 @@ TEST_F(Crowding, RefusalsCountOnlyAgainstRowsFromBeforeThem) {
   EXPECT_THAT(Refuse(20), ElementsAre(8, 9, 10, 11));
 }
 
-TEST_F(Crowding, ANewExpiryStartsTheCountAgain) {
+TEST_F(RefusedSteps, ANewExpiryStartsTheCountAgain) {
   EXPECT_THAT(Refuse(3), ElementsAre(7, 8));
   pb::TableChange& change = *Command().mutable_alter();
   change.set_name("items");
@@ -77,7 +77,7 @@ TEST_F(Crowding, ANewExpiryStartsTheCountAgain) {
   EXPECT_THAT(Refuse(2), ElementsAre(-89));
 }
 
-TEST_F(Crowding, ATableThatWasDroppedMeanwhileIsIgnored) {
+TEST_F(RefusedSteps, ATableThatWasDroppedMeanwhileIsIgnored) {
   Command().set_drop("items");
   Commit();
   EXPECT_THAT(Refuse(3), IsEmpty());
