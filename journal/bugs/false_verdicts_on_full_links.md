@@ -24,4 +24,4 @@ Its changes to how slow machines are timed, and to quorums, are matters of pace 
 **A story failed after these.** A successor reported a rebuild that its predecessor had reported, since the whole of it fitted between two beats to a standby.
 It now takes a first beat that says "caught up" as old news. `LaggingBackup.RebuildsOnceItsRoundsOutgrowMemoryAndSaysSo` shows it.
 
-**Still open.** At f286fe4, seed 21476 declares a healthy worker dead after 0.8 s of silence, in a run that harms only servers and links. It was not traced further.
+Seed 21476 still failed after these. [Its cause](false_verdicts_on_crowded_links.md) has its own account.

@@ -6,5 +6,8 @@
 
 **Fix.** It tries 160, of which 13 fail without the rule.
 
-A second mutant was proposed and left out, since nothing catches it: that a record still vouches when a replica's round is another than its own
-(`roll_call.cc`). Whether that check is redundant, or only untested, is not known.
+A second reader compared the two versions. The body and its limits are the same, and the first 24 cases are the old ones, so the new test is at least as strict.
+
+A second mutant went uncaught: that a record still vouches when a replica has passed it (`roll_call.cc`). That check was untested, and is not redundant. It is the only guard when etcd is
+put back without a restart, as with its machines' memory, and it works only if a replica's snapshot or log shows a later commit.
+`UnprovedRecord.OneThatAReplicaHasPassedIsBehindWhateverEtcdSays` loses steps without it.

@@ -4,7 +4,7 @@ By someone who wrote none of them, from each commit's diff.
 
 | Row | Test | Verdict |
 |---|---|---|
-| old-F3 | The preview story's pace, 0.75 to 0.7 | No committed version had 0.75. The story gives each wave of 400 ms a wait of 50 ms by design. Kept |
+| old-F3 | The preview story's pace, 0.75 to 0.7 | No committed version had 0.75. The story gives each wave of 400 ms a wait of 50 ms by design. It measures 0.77 to 0.80 all the same, so the limit is now 0.75 |
 | old-F3 | The mutant of the primary's hint deadline | A commit settles the missing hint and ends the same wait, so the mutant breaks no promise. Not restored |
 | old-F3 | The hint test of db29620 | Stricter from the third step on. The first two assert the new behaviour exactly |
 | old-F4 | 120 s more for slices | Only where an uploader may have died, and it is the product's own `kUploadLifetime`. In such runs, a slice that leaks for less than that goes unseen |

@@ -124,7 +124,7 @@ TEST_F(Previewing, DoesNotWaitForASlowShardButTakesTheOthersRows) {
   StartWithSlowUploads();
   is_lost_ = [this](const Process& from, auto&, auto&) { return &from == &job_->Primary(1); };
   EXPECT_GT(InNextTurns("hot rows read without a tower"), 150);
-  EXPECT_GT(pace_, 0.7);  // Each wave still gives it the least wait, of 50 ms.
+  EXPECT_GT(pace_, 0.75);  // Each wave still gives it the least wait, of 50 ms.
   Finish();
 }
 
