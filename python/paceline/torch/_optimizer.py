@@ -10,7 +10,7 @@ from collections.abc import (
     MutableMapping,
     Sequence,
 )
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -39,8 +39,9 @@ from paceline.torch._intercept import uncompiled
 from paceline.torch._leftover import Leftover
 from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
+from paceline.torch._placeholder import Placeholder
 from paceline.torch._row_gradients import Part
-from paceline.torch._scaler import unscaled_after_error
+from paceline.torch._scaler import FleetOverflowed, Scaler, unscaled_after_error
 from paceline.torch._schedules import Schedules
 from paceline.torch._skipped import Skipped
 from paceline.torch._start import Start, rank_of, require_same_model
@@ -113,7 +114,7 @@ class Optimizer(torch.optim.Optimizer):
         if clip_value is not None and not _convert.real("clip_value", clip_value) > 0:
             raise InvalidArgument(f"clip_value must be positive or None, not {clip_value}")
         self.clip_norm, self._clip_watch = clip_norm, ClipWatch()
-        self._inner = inner
+        self._inner, self._scaler = inner, Scaler()
         self._groups = Groups(inner, age_aware, clip_value or 0.0, summed_accumulator)
         self._observer = paceline.observe(worker.job)
         # A worker that has yet to step holds the clock at 0, while the others may train.
@@ -129,17 +130,17 @@ class Optimizer(torch.optim.Optimizer):
         super().__init__([it for each in inner for it in each.param_groups], inner[0].defaults)
         self.worker = worker
         self.clock = 0  # Of the latest step.
-        self._reduction, self._has_looped = reduction, False
+        self._reduction, self._has_looped, self._is_in_pass = reduction, False, False
         self._rolled_back_at = worker.rolled_back_at
         self._declarer = Declarer(worker, reduction, bf16, average, self._groups.rule_of)
-        start.finish(worker, self._declarer.declare, job_had_trained)
+        doubt = start.finish(worker, self._declarer.declare, job_had_trained)
         views = self._inventory.views()
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         for name, found in views.items():
             self._inventory.converted[name].stand_in(name).keep_up_to_date(found)
         self._mirror.previews = preview
         self._mirror.rolled_back_at = lambda: worker.rolled_back_at
-        self._edits = Edits(self._mirror, worker, start.rank, job_had_trained)
+        self._edits = Edits(self._mirror, worker, start.rank, job_had_trained, doubt)
         self._epochs: Epochs | None = None
         self._epoch_loops: weakref.WeakSet[EpochLoop] = weakref.WeakSet()
         self._expiry = Expiry(model, worker, self._groups)
@@ -152,6 +153,7 @@ class Optimizer(torch.optim.Optimizer):
         self._looper = Looper(
             worker, self._mirror, self._tally, self._leftover, self._begin, self._end_loop
         )
+        self._placeholder = Placeholder()
         self._bind()
         self._groups.show_job_rates(worker.tables())
         self._remote_state = RemoteState(self._has_remote_state)
@@ -249,7 +251,7 @@ class Optimizer(torch.optim.Optimizer):
     def step(self, closure: Callable[[], Any] | None = None, *, cursor: bytes | None = None) -> Any:
         """Pushes the gradients and ends the step."""
         self._require_usable()
-        with unscaled_after_error(self), self._looper.stepping():
+        with unscaled_after_error(self), self._looper.stepping(), suppress(FleetOverflowed):
             if getattr(self, "found_inf", False):  # PyTorch would call neither step() nor hooks.
                 return self._step(cursor, closure)
             if (scale := getattr(self, "grad_scale", None)) is not None:
@@ -296,11 +298,15 @@ class Optimizer(torch.optim.Optimizer):
             yield
         self._keep_up_with_epochs()
 
-    def editing(self) -> AbstractContextManager[None]:
-        """What the block changes in the weights and buffers is written to the job when it ends."""
+    def editing(self, *, repeatable: bool = False) -> AbstractContextManager[None]:
+        """What the block changes in the weights and buffers is written to the job when it ends.
+
+        An edit counts once for all ranks, unless it is `repeatable`, as a projection is.
+        """
         _held.end(self.worker)
         self._skipped.refuse()
-        return self._edits.editing()
+        await_others = self._epochs.await_loops if self._epochs else lambda: None
+        return self._edits.editing(bool(repeatable), await_others)
 
     def stop_job(self, timeout: float | None = None) -> None:
         """Ends every worker's loops, as for early stopping. See Worker.stop_job."""
@@ -322,6 +328,7 @@ class Optimizer(torch.optim.Optimizer):
         self._prepare_loop(
             name, None if has_place else _length_of(batches), isinstance(batches, paceline.FilePass)
         )
+        self._is_in_pass = loop.shared
         with self._edits.looping():
             yield from self._looper.run(loop, name, in_parts, timeout)
         self._keep_up_with_epochs()
@@ -349,7 +356,8 @@ class Optimizer(torch.optim.Optimizer):
             self._edits.after_rollback(timeout)
         self._edits.before_step()
         self._skipped.accept()
-        self._gradients.clear_pushed()
+        self._gradients.clear_pushed(expects_clearing=not self._looper.in_parts)
+        self._scaler.begin_step(step, self._leftover.has_values)
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
         self._schedules.begin_step(step, rolled_back_at, timeout)
         self.clock = step.clock
@@ -358,16 +366,22 @@ class Optimizer(torch.optim.Optimizer):
             self._gradients.watch(self._clip_watch)
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
-        self._edits.after_loop(timeout)
         ends_early = not finished or self.worker.stopped
+        has_finished_pass = self._is_in_pass and not ends_early
+        self._edits.after_loop(has_finished_pass, timeout)
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
         self._schedules.end_loop(finished, timeout)
+        if self._epochs is not None:
+            self._mirror.await_push(timeout)
+            self._epochs.end_loop(has_finished_pass)
 
     def _step(self, cursor: bytes | None, closure: Callable[[], Any] | None) -> Any:
         with torch.enable_grad():
             result = None if closure is None else closure()
         self._follow_groups()
+        if not self._tally.counted:  # Optimizer.backward has always begun afresh after a step.
+            self._gradients.require_cleared()
         is_in_loop = self._mirror.step is not None
         if not is_in_loop and not self._begin_outside_loop():
             return result
@@ -409,6 +423,7 @@ class Optimizer(torch.optim.Optimizer):
         exact = self._edits.before_push(step)
         is_scaled = hasattr(self, "found_inf")
         overflowed = bool(getattr(self, "found_inf", False))
+        skips_together = self._scaler.before_push(step, self)
         examples = tally.examples or self._looper.examples or 1
         factor = examples if self._reduction == "mean" else 1
         skipped = overflowed or (tally.counted and not tally.examples)
@@ -417,7 +432,7 @@ class Optimizer(torch.optim.Optimizer):
         if parts:
             parts += self._expiry.keep_alive()
             means = changed | self._schedules.records(self._looper.batches)
-        else:
+        elif not (overflowed and skips_together):
             examples = 1  # The least weight, for the buffers that forward() has changed anyway.
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
         if not (parts or changed or exact):
@@ -441,6 +456,12 @@ class Optimizer(torch.optim.Optimizer):
         self._gradients.note_push()
         self._mirror.note_push(ticket)
         tally.clear()
+        is_alone = self.worker.live_workers <= 1
+        if overflowed and (skips_together or is_alone):
+            self._schedules.note_overflow(self._looper.batches)
+        if self._scaler.after_push(ticket, self, is_alone, self._mirror.timeout):
+            self._schedules.note_overflow(self._looper.batches)
+            raise FleetOverflowed
 
     def _follow_groups(self) -> None:
         if list(map(id, self.param_groups)) != list(map(id, self._listed)):
@@ -475,6 +496,7 @@ class Optimizer(torch.optim.Optimizer):
             dense,
             trained=[weight for weight in mirror.stand_ins if groups.has(weight)],
             others=[weight for weight in mirror.stand_ins if not groups.has(weight)],
+            placeholder=self._placeholder,
         )
 
     def _require_usable(self) -> None:

@@ -126,12 +126,22 @@ paceline_result paceline_worker_barrier(paceline_worker* worker, const char* nam
   return Guard([&] { worker->object.barrier(name, number, Seconds(timeout)); });
 }
 
+paceline_result paceline_worker_reach_barrier(paceline_worker* worker, const char* name,
+                                              uint64_t number) {
+  return Guard([&] { worker->object.reach_barrier(name, number); });
+}
+
 paceline_result paceline_worker_leave_barrier(paceline_worker* worker) {
   return Guard([&] { worker->object.leave_barrier(); });
 }
 
 paceline_result paceline_worker_came_late(const paceline_worker* worker, bool* came_late) {
   return Guard([&] { *came_late = worker->object.came_late(); });
+}
+
+paceline_result paceline_worker_finished_examples(const paceline_worker* worker,
+                                                  uint64_t* examples) {
+  return Guard([&] { *examples = worker->object.finished_examples(); });
 }
 
 paceline_result paceline_worker_stop_job(paceline_worker* worker, double timeout) {

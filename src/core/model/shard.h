@@ -25,6 +25,14 @@ struct ShardImage {
   std::function<Payload(size_t)> piece;
 };
 
+// What a slice asks of a shard's memory.
+struct Growth {
+  size_t bytes = 0;  // Of new rows, roughly.
+  // Set if the shard's largest sparse table has an expiry, and the slice has new rows for it.
+  TableId expiring_table = 0;
+  size_t expiring_bytes = 0;  // What would be freed if all its rows expired.
+};
+
 // One shard's part of every table. Const calls may overlap each other, but not the rest.
 class Shard {
  public:
@@ -43,6 +51,8 @@ class Shard {
   // Changes a table's `expire_after`, `min_count` or `clip`. A new expiry starts again for every
   // row.
   void Alter(const pb::TableSpec& spec);
+  // Frees the rows of a table with an expiry that were last pushed to before a clock.
+  void Evict(TableId table, int64_t below);
   // Takes a Summer's delta, in every round that has steps, even if this shard's delta is empty.
   // Runs the optimizers, with bit-identical results on any CPU and with any number of threads.
   Chores Apply(const Payload& delta, const RoundScale& scale);
@@ -52,6 +62,13 @@ class Shard {
   void Assign(const Section& section);
   // The same, but for the weights of these tables it adds to what they are. No optimizer runs.
   void Amend(const Payload& slice, const std::set<TableId>& added);
+  // Puts such a slice by. Only images show it, until it is assigned with all the others.
+  void Hold(const Payload& slice);
+  void AssignHeld(const std::set<TableId>& added);
+  void DiscardHeld() { held_ = {}; }
+  size_t held_bytes() const { return held_.bytes; }
+  // About how many bytes of new rows they will add.
+  size_t held_growth() const { return held_.growth; }
 
   // Ends an Alter or Assign of a round up to release 0.3.0.
   void SketchLargeCounts();
@@ -63,10 +80,8 @@ class Shard {
   ListedRows List(const pb::ListQuery& query, uint64_t version) const;
   bool IsBf16(TableId table) const;
 
-  // About how many bytes of new rows a checked slice would add.
-  size_t GrowthFrom(const Payload& slice) const;
-  // What would be freed if every row expired that can.
-  size_t ExpiringBytes() const;
+  // The slice must have been checked.
+  Growth GrowthFrom(const Payload& slice) const;
 
   // Keeps the present weights for reads, unless this version is pinned already.
   void Pin(uint64_t version);
@@ -101,6 +116,12 @@ class Shard {
     size_t bytes = 0;
   };
 
+  struct Held {
+    std::vector<Payload> slices;
+    size_t bytes = 0;
+    size_t growth = 0;
+  };
+
   const Entry& EntryFor(const SectionHeader& section, SectionUse use) const;
   // Null if the pin has no such table.
   const StoredTable* FindPinned(const PinnedShard& pin, TableId table) const;
@@ -123,6 +144,7 @@ class Shard {
   std::set<std::pair<int64_t, TableId>> sweeps_;
   std::set<TableId> averaged_;
   std::map<uint64_t, PinnedShard> pins_;
+  Held held_;
   size_t tables_added_ = 0;
   int64_t clock_ = 0;
   uint64_t digest_ = 0;

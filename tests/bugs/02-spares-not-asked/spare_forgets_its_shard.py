@@ -15,9 +15,10 @@ import time
 from pathlib import Path
 
 import numpy as np
-import verdict
 
 import paceline
+
+import verdict
 
 DAMAGED = "--damaged" in sys.argv
 SPARE = Path("job/data/spare0")

@@ -276,6 +276,9 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   if (contents.read_progress) step.set_read_progress(*contents.read_progress);
   if (contents.lr_scale != 1) step.set_lr_scale(contents.lr_scale);
   step.set_clip_norm(contents.clip_norm);
+  if (contents.loss_scale && step.bound() == kLockstep) {
+    *step.mutable_loss_scale() = *std::move(contents.loss_scale);
+  }
   for (pb::Tuning& tuning : contents.tunings) *step.add_tunings() = std::move(tuning);
   if (contents.tables) step.set_tables(*std::move(contents.tables));
   if (step.bound() != kLockstep && fleet > 1) step.set_fleet(fleet);
@@ -285,6 +288,7 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   wave_.OnPush(totals_.steps(), bounded);
   // In waves, a round may come a step later than the worker would like.
   pass_.FillStep(step, contents.items_used, unsaved_.size() + (wave_.follows() ? 1 : 0), lags);
+  pass_.CountExamples(step, contents.in_items);
   previews_.OnPush(step, std::move(contents.hints), wave_.previews() && wave_.IsInWave());
   unsaved_.push_back({std::move(step), fate});
   early_.OnPush(contents.slices, host_.Now());
@@ -392,6 +396,7 @@ PassShare::Unsaved Membership::UnsavedInPass() const {
   PassShare::Unsaved total{.steps = unsaved_.size()};
   for (const Unsaved& unsaved : unsaved_) {
     total.items_used += unsaved.step.pass().used();
+    total.examples += unsaved.step.pass().examples();
     total.releases = total.releases || unsaved.step.pass().release();
   }
   return total;
@@ -427,7 +432,7 @@ void Membership::FillBeat(pb::WorkerBeat& beat) const {
   // An earlier primary may have taken a refused step, so only leaving can settle it.
   beat.set_leaving(unsaved_.empty() ? leaving_
                                     : !neighbour_.Refusal(unsaved_.front().key()).empty());
-  beat.set_crowded_out(!unsaved_.empty() && neighbour_.CrowdedOut(unsaved_.front().key()));
+  if (!unsaved_.empty()) beat.set_crowded_table(neighbour_.CrowdedTable(unsaved_.front().key()));
   beat.set_wait(leaving_ || (paused_ && !unsaved_.empty()) ? pb::WorkerBeat::COMMIT : wait_);
   beat.set_step_kind(loop_ended_ ? pb::WorkerBeat::SKIPPABLE : kind_);
   if (paused_at_) beat.set_paused_at(*paused_at_);

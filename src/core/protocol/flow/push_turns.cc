@@ -33,9 +33,9 @@ PushTurns::PushTurns(const ReplicaConfig& config, ReplicaHost& host, const Ledge
 }
 
 void PushTurns::Answer(Peer to, const pb::Stage& stage, pb::Receipt::Result result,
-                       const std::string& error, bool crowded_out) {
+                       const std::string& error, TableId crowded_table) {
   Message message = ReceiptFor(stage, result, error);
-  message.envelope.mutable_receipt()->set_crowded_out(crowded_out);
+  message.envelope.mutable_receipt()->set_crowded_table(crowded_table);
   if (result == pb::Receipt::FULL) message.envelope.mutable_receipt()->set_kept_bytes(KeptBytes());
   host_.Send(to, std::move(message));
 }
@@ -81,6 +81,16 @@ bool PushTurns::HasRoomForRound(const pb::Stage& stage) const {
          tables + 5 * stage.bytes() / 2 <= 2 * directive_.capacity().memory();
 }
 
+// Held pieces go into snapshots, and one that is being written keeps a copy of what they overwrite.
+bool PushTurns::HasRoomToHold(const pb::Stage& stage) const {
+  if (stage.source() != ledger_.state().held().session()) return true;
+  const pb::Capacity& capacity = directive_.capacity();
+  const uint64_t tables = served_.summary().bytes;
+  const uint64_t held = served_.summary().held_bytes + stage.bytes();
+  return (!capacity.has_memory() || tables + 2 * held <= 2 * capacity.memory()) &&
+         (!capacity.has_disk() || tables + held <= WithHeadroom(capacity.disk()));
+}
+
 void PushTurns::OnAsk(Peer from, Message ask) {
   const pb::Stage stage = ask.envelope.stage();
   const StagingKey key = KeyOf(stage);
@@ -98,6 +108,15 @@ void PushTurns::OnAsk(Peer from, Message ask) {
                                 "whole, and the shard's memory cannot hold it beside the tables. "
                                 "Assign the rows in several calls, or use more memory or shards",
                                 stage.bytes() >> 20, shard_));
+  }
+  if (turn == nullptr && !staging_area_.Holds(key) && !HasRoomToHold(stage)) {
+    return Conclude(
+        from, stage, pb::Receipt::INVALID,
+        fmt::format("an assignment was refused, and changed nothing: it is applied whole, "
+                    "and shard {} cannot hold {} MB of it beside the tables. Give the "
+                    "values when the tables are declared, or in several calls, or use "
+                    "more memory, disk or shards",
+                    shard_, (served_.summary().held_bytes + stage.bytes()) >> 20));
   }
   const TurnRank rank = RankOf(stage.priority(), key);
   if (turn == nullptr || (turn->state == State::kWaiting && rank < turn->rank)) {
@@ -122,7 +141,7 @@ void PushTurns::OnSlice(Sender from, Message message) {
   const pb::Stage& stage = message.envelope.stage();
   RowReservations::Claim claim{KeyOf(stage), message.payload, DeclaredBy(stage), LimitFor(stage)};
   claim.verdict = [this, from, message = std::move(message)](RowReservations::Verdict verdict) {
-    const bool fits = verdict == RowReservations::Verdict::kFits;
+    const bool fits = verdict.fits;
     const pb::Stage& stage = message.envelope.stage();
     if (staging_area_.Vouch(stage) || (fits && staging_area_.Add(stage, message.payload))) {
       if (!staging_area_.Holds(KeyOf(stage))) rows_.ReleaseAt(KeyOf(stage), 0);
@@ -130,17 +149,25 @@ void PushTurns::OnSlice(Sender from, Message message) {
     }
     rows_.ReleaseAt(KeyOf(stage), 0);
     if (fits) return Conclude(from.peer, stage, pb::Receipt::LATER);
-    Conclude(from.peer, stage, pb::Receipt::INVALID,
-             "a push with new rows was refused: " +
-                 DescribeFill(shard_, served_.summary().bytes, directive_.capacity()),
-             verdict == RowReservations::Verdict::kCrowdedOut);
+    Conclude(from.peer, stage, pb::Receipt::INVALID, DescribeRefusal(verdict.crowded_table),
+             verdict.crowded_table);
   };
   rows_.Reserve(std::move(claim));
 }
 
+std::string PushTurns::DescribeRefusal(TableId crowded_table) const {
+  std::string text =
+      fmt::format("a push with new rows was refused: {}. It needs a higher limit, or fewer rows",
+                  DescribeFill(shard_, served_.summary().bytes, directive_.capacity()));
+  const auto table = ledger_.catalog().find(crowded_table);
+  if (table == ledger_.catalog().end()) return text;
+  return fmt::format("{}. Refused steps age the rows of table '{}', but for its latest clock's",
+                     text, table->second.name());
+}
+
 void PushTurns::Conclude(Peer from, const pb::Stage& stage, pb::Receipt::Result result,
-                         const std::string& error, bool crowded_out) {
-  Answer(from, stage, result, error, crowded_out);
+                         const std::string& error, TableId crowded_table) {
+  Answer(from, stage, result, error, crowded_table);
   turns_.Drop(KeyOf(stage));
   GrantTurns();
 }
