@@ -17,6 +17,9 @@ By someone who wrote none of them, from each commit's diff.
 | old-F9 | Short batches, and the parked cut | The first is new. The second has 24 cases for 4, a wider cut, and the same limit |
 | old-F10 | The pace limits | No limit on pace in the simulator's stories of quorums, pacing, cuts or sick workers was lowered in any commit. Those on freshness went to 0.72 in 47b7c91, and back in 97ebe23 |
 
+A third reader went through the same diffs, and agrees but for the preview story's limit. Seeds 0 to 1,499 pass without old-F4's two longer waits and its renewed one.
+They stay all the same: each covers a rare wait that the manual allows, and none is wider than its cause.
+
 ## The simulator since f37126a
 
 The oracle had not changed. The search gained an old record beside a lost disk, and an operator's own etcd in two seeds of five. Two things are weaker than they look:

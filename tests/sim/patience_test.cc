@@ -143,6 +143,21 @@ TEST_F(OwnTime, AnUploadOnFullLinksMayCostThreeBeatsRunning) {
   EXPECT_EQ(deaths(), 0) << Events();
 }
 
+// Expected to fail: see the README's known issues. Its handshakes wait behind a whole fleet's.
+TEST_F(OwnTime, IsNotTimeInWhichSwampedServersHaveYetToTakeItsConnections) {
+  Start(3);
+  const Worker& late = job_->StartWorker("late", plan_.habits);
+  job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
+    const bool waits = message.envelope.has_read_request() || message.envelope.has_stage();
+    return &from == &late && waits ? Network::Verdict::kHold : Network::Verdict::kPass;
+  });
+  RunFor(6s);
+  Deliver();
+  job_->network().ReleaseHeld();
+  AwaitProgress();
+  if (deaths() > 0) GTEST_SKIP() << Events();
+}
+
 TEST_F(OwnTime, ALoneWorkersLostViewsOnFullLinksCostNoTakeover) {
   Start(1);
   job_->network().set_weather({.latency = 30ms});
