@@ -9,6 +9,7 @@
 #include <cmath>
 #include <filesystem>
 
+#include "apps/train/files/continuity.h"
 #include "apps/train/files/data_file.h"
 #include "apps/train/progress_bar.h"
 #include "core/base/hash.h"
@@ -86,7 +87,7 @@ uint64_t WordAt(const Spool& spool, uint64_t index) {
 
 }  // namespace
 
-FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& options,
+FileLog::FileLog(std::span<const std::string> paths, ColumnOptions options,
                  const HeldOut& held_out) {
   if (!(held_out.last >= 0) || (held_out.last > 1 && held_out.last != std::floor(held_out.last))) {
     throw InvalidArgument(
@@ -95,7 +96,8 @@ FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& option
   Labels labels(options.positive, options.known_labels);
   as_if_unnamed_ = !options.were_named && labels.Repeats();
   AppendWord(offsets_, 0);
-  reading_.layout = Read(paths, options, labels);
+  Read(paths, options, labels);
+  reading_.data = options.earlier;
   const uint64_t read = size_;
   const uint64_t digest = digest_;
   Read(held_out.files, options, labels);
@@ -117,13 +119,11 @@ FileLog::FileLog(std::span<const std::string> paths, const ColumnOptions& option
   if (classes_swapped_) digest_ = ~digest_;
 }
 
-TableLayout FileLog::Read(std::span<const std::string> paths, const ColumnOptions& options,
-                          Labels& labels) {
+void FileLog::Read(std::span<const std::string> paths, ColumnOptions& options, Labels& labels) {
   uint64_t all_bytes = 1;
   for (const std::string& path : paths) all_bytes += KnownSize(path);
   ProgressBar bar;
   uint64_t earlier_bytes = 0;
-  TableLayout layout;
   const RowSink sink = [&](const ParsedRow& row, uint64_t bytes_read) {
     Append(row, as_if_unnamed_ && labels.Reverses());
     if (size_ % kRowsPerProgressUpdate != 0) return;
@@ -134,14 +134,14 @@ TableLayout FileLog::Read(std::span<const std::string> paths, const ColumnOption
   const uint64_t size_before = size_;
   for (const std::string& path : paths) {
     try {
-      layout = ReadDataFile(path, options, labels, sink);
+      const TableLayout layout = ReadDataFile(path, options, labels, sink);
+      if (!options.scoring) NoteFile(layout, options.earlier);
     } catch (const NoExamples& error) {
       if (&path == &paths.back() && size_ == size_before) throw;
       spdlog::warn("{}", error.what());
     }
     earlier_bytes += KnownSize(path);
   }
-  return layout;
 }
 
 void FileLog::Append(const ParsedRow& row, bool reversed) {

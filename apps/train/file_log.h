@@ -21,8 +21,7 @@ struct HeldOut {
 class FileLog final : public ClickLog {
  public:
   // Shows a progress bar.
-  FileLog(std::span<const std::string> paths, const ColumnOptions& options,
-          const HeldOut& held_out = {});
+  FileLog(std::span<const std::string> paths, ColumnOptions options, const HeldOut& held_out = {});
 
   uint64_t training_size() const override { return training_size_; }
   Range held_out() const override { return {training_size(), size_}; }
@@ -31,8 +30,7 @@ class FileLog final : public ClickLog {
   Reading reading() const override { return reading_; }
 
  private:
-  TableLayout Read(std::span<const std::string> paths, const ColumnOptions& options,
-                   Labels& labels);
+  void Read(std::span<const std::string> paths, ColumnOptions& options, Labels& labels);
   void Append(const ParsedRow& row, bool reversed);
 
   Spool records_;

@@ -24,16 +24,11 @@ bool HasTable(const std::vector<TableInfo>& tables, const std::string& name) {
                              [&](const TableInfo& info) { return info.table.name == name; });
 }
 
-bool IsUsual(const KnownLabel& label) {
-  return label.clicked ? label.text == "1" : label.text == "0" || label.text == "-1";
-}
-
 }  // namespace
 
 void SaveReading(Worker& worker, const TrainOptions& options, const Reading& reading) {
-  const TableLayout& layout = reading.layout;
-  const bool usual = reading.positive.empty() && std::ranges::all_of(reading.labels, IsUsual);
-  if (usual && layout.columns.empty() &&
+  const TableLayout& layout = reading.data.layout;
+  if (layout.columns.empty() && !reading.data.has_indices &&
       !HasTable(worker.tables(options.timeout), options.ColumnTable()))
     return;
   nlohmann::json record{{"format", kFormat},
@@ -42,12 +37,15 @@ void SaveReading(Worker& worker, const TrainOptions& options, const Reading& rea
                         {"decimal_mark", layout.decimal_mark},
                         {"has_header", layout.has_header},
                         {"has_line_ends", layout.has_line_ends},
+                        {"has_indices", reading.data.has_indices},
                         {"positive", reading.positive},
                         {"labels", nlohmann::json::array()}};
   for (const auto& [text, clicked] : reading.labels) record["labels"].push_back({text, clicked});
   for (const Column& column : layout.columns) {
     record["columns"].push_back({column.name, column.kind, column.comma_lists});
   }
+  for (const Column& column : reading.data.absent)
+    record["absent"].push_back({column.name, column.kind});
   const std::vector<uint8_t> bytes = nlohmann::json::to_msgpack(record);
   const std::vector<uint64_t> keys = KeysFor(bytes.size());
   std::vector<float> values(keys.size() * kRowBytes);
@@ -79,7 +77,11 @@ Reading LoadReading(Observer& observer, const TrainOptions& options) {
     layout.columns.push_back(
         {.name = column.at(0), .kind = column.at(1), .comma_lists = column.at(2)});
   }
-  Reading reading{.layout = std::move(layout), .positive = record.value("positive", "")};
+  Reading reading{
+      .data = {.layout = std::move(layout), .has_indices = record.value("has_indices", false)},
+      .positive = record.value("positive", "")};
+  for (const nlohmann::json& column : record.value("absent", nlohmann::json::array()))
+    reading.data.absent.push_back({.name = column.at(0), .kind = column.at(1)});
   for (const nlohmann::json& label : record.value("labels", nlohmann::json::array()))
     reading.labels.push_back({label.at(0), label.at(1)});
   return reading;

@@ -7,7 +7,7 @@
 namespace paceline {
 
 void SaveReading(Worker& worker, const TrainOptions& options, const Reading& reading);
-// Empty if the model has been trained only on index:value data with the usual labels.
+// Empty if the model has been trained only on the built-in log, or by a release that kept none.
 Reading LoadReading(Observer& observer, const TrainOptions& options);
 
 }  // namespace paceline

@@ -32,9 +32,10 @@ void Predict(std::span<const std::string> paths, ColumnOptions columns, const Tr
   const Table tower = observer.table(options.TowerTable(), options.timeout);
   columns.scoring = true;
   Reading reading = LoadReading(observer, options);
-  columns.trained = std::move(reading.layout);
+  columns.trained = std::move(reading.data.layout);
+  columns.earlier.has_indices = reading.data.has_indices;
   columns.known_labels = std::move(reading.labels);
-  const FileLog log(paths, columns);
+  const FileLog log(paths, std::move(columns));
   const Snapshot snapshot = observer.snapshot({.timeout = options.timeout});
   const auto [begin, end] = log.held_out();
   Batch batch;

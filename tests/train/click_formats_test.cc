@@ -23,11 +23,25 @@ class ClickFormatsTest : public DataFileTest {
   // The features of each row of `text`, for a model that was trained on `trained`.
   std::vector<std::vector<Feature>> Scored(std::string_view trained, std::string_view text,
                                            const ColumnOptions& options = {}) const {
-    const ColumnOptions scoring{
-        .scoring = true, .trained = FileLog(std::vector{Write(trained)}, options).reading().layout};
+    const Reading reading = FileLog(std::vector{Write(trained)}, options).reading();
+    const ColumnOptions scoring{.scoring = true,
+                                .trained = reading.data.layout,
+                                .known_labels = reading.labels,
+                                .earlier = {.has_indices = reading.data.has_indices}};
     std::vector<std::vector<Feature>> rows;
     for (const Example& example : Parse(text, scoring)) rows.push_back(example.second);
     return rows;
+  }
+
+  // The digest of the last of some days' files. Only the first day has `options`.
+  uint64_t LastDay(std::initializer_list<std::string> days, ColumnOptions options = {}) const {
+    uint64_t digest = 0;
+    for (const std::string& text : days) {
+      const FileLog log(std::vector{Write(text)}, options, {.last = 0});
+      options = {.earlier = log.reading().data};
+      digest = log.digest();
+    }
+    return digest;
   }
 };
 
@@ -171,6 +185,52 @@ TEST_F(ClickFormatsTest, AFirstRowThatLooksLikeATitleIsScored) {
   }
   EXPECT_EQ(Scored("1,a,7\n0,b,8\n", ",\na,7\n").size(), 2);
   EXPECT_EQ(Scored("click,a,n\n1,a,7\n0,b,8\n", ",\na,n\na,7\n").size(), 1);
+}
+
+TEST_F(ClickFormatsTest, ALineThatIsNoRowIsNotScored) {
+  const std::string named = "click,a,b\n1,x,y\n0,z,w\n";
+  const std::string bare = "1,x,y\n0,z,w\n";
+  EXPECT_EQ(Scored(named, named + "# one, two, three\n").size(), 2);
+  EXPECT_EQ(Scored(named, named + "pending,a,w\npending,-,-\n?,x,y\n").size(), 5);
+  EXPECT_EQ(Scored(named, "a,b,click\n# 1,y,0\n").size(), 1);
+  for (const std::string& text : {named + "click,b,a\n", named + "-----,-,-\n",
+                                  std::string("a,b\nx,y\nb,a\n"), std::string("a,b\n# x, y\n")}) {
+    EXPECT_THROW(Scored(named, text), InvalidArgument) << text;
+  }
+  for (const std::string header : {"click,a,b\n", "sold,a,b\n"})
+    EXPECT_THROW(Scored(bare, header + bare), InvalidArgument) << header;
+  EXPECT_THROW(Scored("1 3:1\n0 4:1\n", named), InvalidArgument);
+}
+
+TEST_F(ClickFormatsTest, ALaterFileHasTheNamesAndKindsOfTheOnesBefore) {
+  const std::string rows = "1,7,2\n0,8,3\n";
+  const std::string table = "click,a,w\n" + rows;
+  const ColumnOptions options{.weight = {"w"}, .category = {"a"}};
+  EXPECT_EQ(LastDay({table, rows}), LastDay({table}));
+  EXPECT_EQ(LastDay({table, rows}, options), LastDay({table}, options));
+  EXPECT_EQ(LastDay({table, "a,click\n7,1\n8,0\n", table}, options), LastDay({table}, options));
+  EXPECT_EQ(FileLog(std::vector{Write(table), Write(rows, "rest")}, {}).digest(),
+            FileLog(std::vector{Write(table + rows)}, {}).digest());
+  const EarlierData earlier = FileLog(std::vector{Write(table)}, {.ignore = {"w"}}).reading().data;
+  EXPECT_EQ(LastDay({table}, {.keep = {"w"}, .earlier = earlier}), LastDay({table}));
+}
+
+TEST_F(ClickFormatsTest, AFileThatWouldTrainOtherWeightsIsRefused) {
+  const std::string table = "click,a,b\n1,x,y\n0,z,w\n";
+  const std::string bare = "1,x,y\n0,z,w\n";
+  const std::string indices = "1 3:1\n0 4:1\n";
+  for (const auto& [first, second] :
+       std::vector<std::pair<std::string, std::string>>{{bare, table},
+                                                        {table, "1,x\n0,z\n"},
+                                                        {bare, "x,y,1\nz,w,0\n"},
+                                                        {table, indices},
+                                                        {indices, table}}) {
+    EXPECT_THROW(LastDay({first, second}), InvalidArgument) << second;
+  }
+  const std::string two = "sale,click,a\n1,0,x\n0,1,y\n";
+  EXPECT_THROW(LastDay({two, two}, {.label = "sale", .ignore = {"click"}}), InvalidArgument);
+  EXPECT_NO_THROW(LastDay({table, "c,click,a\nq,1,x\nr,0,z\n"}));
+  EXPECT_NO_THROW(LastDay({bare, "1,x,y,q\n0,z,w,r\n"}));
 }
 
 TEST_F(ClickFormatsTest, ADatabasesNullIsAnEmptyCell) {

@@ -135,7 +135,7 @@ TEST_F(TrainCommandTest, AModelsColumnsInFormat1StillLoad) {
   const std::vector<uint64_t> keys{0, 1};
   connect(job()).sparse("click.columns", 256, {.initial_keys = keys, .initial_values = values});
   Observer observer = observe(job());
-  const std::vector<Column> columns = LoadReading(observer, {}).layout.columns;
+  const std::vector<Column> columns = LoadReading(observer, {}).data.layout.columns;
   ASSERT_EQ(columns.size(), 1);
   EXPECT_EQ(columns[0].name, "tags");
   EXPECT_EQ(columns[0].kind, Column::Kind::kMulti);

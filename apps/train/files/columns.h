@@ -33,9 +33,16 @@ struct KnownLabel {
   bool clicked = false;
 };
 
+// Of a model's earlier runs, and of this one's earlier files.
+struct EarlierData {
+  TableLayout layout;          // Of the last file.
+  std::vector<Column> absent;  // Those that only the files before it had.
+  bool has_indices = false;    // It is known to be index:value data.
+};
+
 // How a model's data was read.
 struct Reading {
-  TableLayout layout;
+  EarlierData data;
   std::string positive;  // As the user gave it, if at all.
   std::vector<KnownLabel> labels;
 };
@@ -49,6 +56,7 @@ struct ColumnOptions {
   TableLayout trained;   // For scoring: that of the table that the model was trained on.
   std::vector<KnownLabel> known_labels;  // Those of the model's earlier runs.
   bool were_named = false;               // Whether --positive named them.
+  EarlierData earlier;
 
   bool LabelMayComeFirst() const { return label.empty() || label == "0"; }
   bool NamesColumns() const {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "apps/train/files/continuity.h"
 #include "apps/train/files/line_reader.h"
 #include "paceline/errors.h"
 
@@ -70,7 +71,9 @@ class DataFile {
     line_ = open_row_.empty() ? 0 : open_line_;
     if (!open_row_.empty()) throw InvalidArgument("a quote is never closed");
     if (rows_ == 0) throw NoExamples(name_ + ": there are no examples in it");
-    return parser_->Finish(labels_);
+    TableLayout layout = parser_->Finish(labels_);
+    RequireContinuity(options, layout);
+    return layout;
   } catch (const NoExamples&) {
     throw;
   } catch (const InvalidArgument& error) {
@@ -178,7 +181,7 @@ class DataFile {
 
 }  // namespace
 
-TableLayout ReadDataFile(const std::string& path, const ColumnOptions& options, Labels& labels,
+TableLayout ReadDataFile(const std::string& path, ColumnOptions options, Labels& labels,
                          const RowSink& sink) {
   const auto with_path = [&](const auto& call) {
     try {
@@ -194,6 +197,7 @@ TableLayout ReadDataFile(const std::string& path, const ColumnOptions& options, 
     const std::string name = inner->empty() ? path : fmt::format("{}({})", path, Excerpt(*inner));
     try {
       layout = DataFile(name, *reader, options.scoring ? nullptr : &labels, sink).Read(options);
+      if (!options.scoring) NoteFile(*layout, options.earlier);
     } catch (const NoExamples& error) {
       why_none = error.what();
     }

@@ -16,7 +16,7 @@ struct NoExamples : InvalidArgument {
 
 // Streams a file's rows, and tells its format from its first lines. Returns its layout, if it is a
 // table. Throws InvalidArgument, starting with the path and the line number.
-TableLayout ReadDataFile(const std::string& path, const ColumnOptions& options, Labels& labels,
+TableLayout ReadDataFile(const std::string& path, ColumnOptions options, Labels& labels,
                          const RowSink& sink);
 
 }  // namespace paceline

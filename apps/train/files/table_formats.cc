@@ -6,6 +6,7 @@
 #include <regex>
 #include <set>
 
+#include "apps/train/files/continuity.h"
 #include "apps/train/files/row_parser.h"
 #include "paceline/errors.h"
 
@@ -132,7 +133,12 @@ template <typename Describe>
 std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, Describe describe) {
   std::optional<TableLayout> layout = FindLayout(lines, options, describe);
   if (!layout) return nullptr;
-  for (const std::string& name : options.keep) FindFeature(layout->columns, name).kept = true;
+  if (!options.scoring) Inherit(options, *layout);
+  for (const std::string& name : options.keep) {
+    Column& column = FindFeature(layout->columns, name);
+    column.kept = true;
+    if (!column.IsFeature() && !column.name.empty() && !options.scoring) column.kind = Kind::kAny;
+  }
   for (const auto& [names, kind] : {std::pair(&options.multi, Kind::kMulti),
                                     {&options.number, Kind::kNumber},
                                     {&options.category, Kind::kCategory},
@@ -143,7 +149,7 @@ std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, 
   if (layout->separator == options.trained.separator)
     layout->decimal_mark = options.trained.decimal_mark;
   layout->has_line_ends = options.trained.has_line_ends;
-  return MakeTableParser(*std::move(layout), lines);
+  return MakeTableParser(*std::move(layout), lines, options.known_labels);
 }
 
 // Whether the lines are rows of one width that start as 0,63;... does, with a decimal comma.

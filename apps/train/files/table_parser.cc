@@ -9,6 +9,7 @@
 
 #include "apps/train/files/column_evidence.h"
 #include "apps/train/files/row_parser.h"
+#include "apps/train/files/stray_lines.h"
 #include "core/base/hash.h"
 #include "paceline/errors.h"
 
@@ -61,10 +62,11 @@ void WatchForOddNumbers(WatchedColumn& column, std::string_view cell, bool numbe
 
 class TableParser final : public RowParser {
  public:
-  TableParser(TableLayout layout, Lines lines)
+  TableParser(TableLayout layout, Lines lines, const std::vector<KnownLabel>& known_labels)
       : separator_(layout.separator),
         has_header_(layout.has_header),
-        has_line_ends_(layout.has_line_ends) {
+        has_line_ends_(layout.has_line_ends),
+        stray_lines_(layout.columns, known_labels) {
     for (Column& column : layout.columns) columns_.push_back({std::move(column)});
     const auto for_each_cell = [&](const auto& look) {
       for (const std::string& line : lines) {
@@ -86,6 +88,7 @@ class TableParser final : public RowParser {
   }
 
   Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) override {
+    if (IsComment(line) && columns_[0].kind == Kind::kLabel) return Outcome::kNoRow;
     if (!SplitCells(line, separator_, cells_, storage_)) return Outcome::kQuoteStillOpen;
     if (Has(line, '\n')) NoteLineEnds(line);
     // With no label to miss, a row of empty cells is an example, and is owed its score.
@@ -102,6 +105,7 @@ class TableParser final : public RowParser {
     // The header comes again where files were joined.
     if (has_header_ && std::ranges::equal(cells_, columns_, {}, Lowered, &Column::name))
       return Outcome::kNoRow;
+    if (labels == nullptr) stray_lines_.Check(line, cells_);
     for (size_t i = 0; i < columns_.size(); ++i) {
       WatchedColumn& column = columns_[i];
       const std::string_view cell = cells_[i] == "\\N" ? "" : cells_[i];
@@ -123,6 +127,7 @@ class TableParser final : public RowParser {
   }
 
   TableLayout Finish(const Labels* labels) const override {
+    stray_lines_.Finish();
     for (const WatchedColumn& column : columns_) {
       if (labels == nullptr) break;
       if (column.read_comma_as_mark && !column.commas.doubt().empty()) {
@@ -213,6 +218,7 @@ class TableParser final : public RowParser {
   char separator_;
   bool has_header_;
   bool has_line_ends_;  // In this table, or in the one that the model was trained on.
+  StrayLines stray_lines_;
   char decimal_mark_ = '.';
   std::vector<WatchedColumn> columns_;
   std::set<std::string> labels_seen_;
@@ -222,8 +228,9 @@ class TableParser final : public RowParser {
 
 }  // namespace
 
-std::unique_ptr<RowParser> MakeTableParser(TableLayout layout, Lines lines) {
-  return std::make_unique<TableParser>(std::move(layout), lines);
+std::unique_ptr<RowParser> MakeTableParser(TableLayout layout, Lines lines,
+                                           const std::vector<KnownLabel>& known_labels) {
+  return std::make_unique<TableParser>(std::move(layout), lines, known_labels);
 }
 
 }  // namespace paceline

@@ -134,9 +134,10 @@ std::unique_ptr<ClickLog> OpenLog(const Arguments& arguments, const Reading& bef
   if (arguments.files.empty()) throw InvalidArgument("name a data file, or give --synthetic");
   ColumnOptions columns = arguments.columns;
   if (columns.positive.empty()) columns.positive = before.positive;
+  columns.earlier = before.data;
   columns.known_labels = before.labels;
   columns.were_named = !before.positive.empty();
-  return std::make_unique<FileLog>(arguments.files, columns, arguments.held_out);
+  return std::make_unique<FileLog>(arguments.files, std::move(columns), arguments.held_out);
 }
 
 // A model keeps the options that it was made with. One that is given again must be the same.
