@@ -169,7 +169,7 @@ typedef struct {
   uint64_t layout, copy;
   const char* family;  // Null for none.
   int packed;
-  uint64_t sample, whole, head;
+  uint64_t sample, whole, head, opening;
 } paceline_file;
 
 typedef struct {
@@ -249,6 +249,8 @@ paceline_result paceline_worker_pause(paceline_worker* worker, double timeout);
 paceline_result paceline_worker_resume(paceline_worker* worker);
 paceline_result paceline_worker_barrier(paceline_worker* worker, const char* name, uint64_t number,
                                         double timeout);
+paceline_result paceline_worker_reach_barrier(paceline_worker* worker, const char* name,
+                                              uint64_t number);
 paceline_result paceline_worker_leave_barrier(paceline_worker* worker);
 paceline_result paceline_worker_came_late(const paceline_worker* worker, bool* came_late);
 paceline_result paceline_worker_finished_examples(const paceline_worker* worker,
@@ -372,6 +374,7 @@ paceline_result paceline_step_pass_size(const paceline_step* step, double* size)
 paceline_result paceline_step_file_at(paceline_step* step, uint64_t item, paceline_file* file);
 paceline_result paceline_step_set_aside(paceline_step* step, uint64_t begin, uint64_t end,
                                         const char* cause, uint64_t damaged);
+paceline_result paceline_step_report_hashes(paceline_step* step, const paceline_file* file);
 paceline_result paceline_step_extend(paceline_step* step, uint64_t items, double timeout);
 paceline_result paceline_step_mark_retry(paceline_step* step);
 paceline_result paceline_step_set_loss_scale(paceline_step* step, const paceline_loss_scale* own);

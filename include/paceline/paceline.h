@@ -157,6 +157,7 @@ struct Origin {
   // refuses a listing that lacks a `whole` it needs, and gives back only that of a lookalike.
   uint64_t whole = 0;
   uint64_t head = 0;
+  uint64_t opening = 0;  // A hash of how text begins, which its longer and packed forms share.
 };
 
 // Part of a growing pass, such as a file. The pass takes in each name once, and refuses it later
@@ -224,6 +225,8 @@ class PACELINE_API Step {
   // Says that these taken items of one part cannot be trained. The job names the part, and hands
   // them out again once a listing has it, unless its `Origin::copy` is `damaged`.
   void set_aside(Range items, const std::string& cause, uint64_t damaged = 0);
+  // Saves with this step the `whole` and `head` of a file that this worker has begun.
+  void report_hashes(const Part& part);
   // Puts up to `count` more of the pass's items on offer, for a step that accumulates batches.
   void extend(uint64_t count, Timeout timeout = {});
   // Says that this step redoes a dropped one, so that the fleet waits longer for it.
@@ -350,7 +353,8 @@ class PACELINE_API Worker {
   // Overwrites weights once this worker's pushes are settled, and keeps the optimizer's state. It
   // works after close() too. It is applied whole or not at all, and holds 1 GiB at most.
   void assign(const std::vector<Update>& updates, Timeout timeout = {});
-  // The same, unless the servers find that the condition no longer holds.
+  // The same, unless the servers find that the condition no longer holds. It may be of any size
+  // that they can hold beside the tables.
   Assigned assign_if(const std::vector<Update>& updates, const Condition& condition,
                      Timeout timeout = {});
   // Whether the job held any step when this worker connected.
@@ -373,6 +377,8 @@ class PACELINE_API Worker {
   // a higher one. So 0 only makes this worker one of them. It stays one until it names another
   // barrier, leaves this one, closes or dies.
   void barrier(std::string_view name, uint64_t number, Timeout timeout = {});
+  // Comes to `number` without waiting for the others.
+  void reach_barrier(std::string_view name, uint64_t number);
   void leave_barrier();
   // Whether the pass that it last asked for had been finished before it asked.
   bool came_late() const;

@@ -149,6 +149,7 @@ class File(ctypes.Structure):
         ("sample", c_uint64),
         ("whole", c_uint64),
         ("head", c_uint64),
+        ("opening", c_uint64),
     )
 
 
@@ -219,6 +220,7 @@ _PARAMETERS = {
     "worker_pause": (_P, c_double),
     "worker_resume": (_P,),
     "worker_barrier": (_P, c_char_p, c_uint64, c_double),
+    "worker_reach_barrier": (_P, c_char_p, c_uint64),
     "worker_leave_barrier": (_P,),
     "worker_came_late": (_P, _P),
     "worker_finished_examples": (_P, _P),
@@ -277,6 +279,7 @@ _PARAMETERS = {
     "step_items": (_P, _P, _P),
     "step_file_at": (_P, c_uint64, _P),
     "step_set_aside": (_P, c_uint64, c_uint64, c_char_p, c_uint64),
+    "step_report_hashes": (_P, _P),
     "listing_of_files": (_P, c_size_t, _P),
     "step_extend": (_P, c_uint64, c_double),
     "step_mark_retry": (_P,),

@@ -51,6 +51,7 @@ Listing::Listing(const std::vector<Part>& parts) {
     origin.set_mark(part.origin.mark);
     origin.set_family(part.origin.family.empty() ? origin.path() : HashOf(part.origin.family));
     origin.set_packed(part.origin.packed);
+    origin.set_opening(part.origin.opening);
   }
   state_ = std::make_shared<const State>(State{listing, HashOf(listing->SerializeAsString()) | 1});
 }
@@ -124,8 +125,21 @@ Part Step::part_at(uint64_t item) const {
                            .at_inode = Convert(origin.at_inode()),
                            .kin = std::move(kin),
                            .packed = origin.packed(),
-                           .whole = origin.whole()}};
+                           .whole = origin.whole(),
+                           .opening = origin.opening()}};
   });
+}
+
+void Step::report_hashes(const Part& part) {
+  pb::Part hashed;
+  hashed.set_items(part.items);
+  pb::Origin& origin = *hashed.mutable_origin();
+  origin.set_path(HashOf(part.origin.place));
+  origin.set_layout(part.origin.layout);
+  origin.set_sample(part.origin.sample);
+  origin.set_whole(part.origin.whole);
+  origin.set_head(part.origin.head);
+  state_->With([&](Membership& membership) { membership.pass().ReportHashes(std::move(hashed)); });
 }
 
 void Step::set_aside(Range items, const std::string& cause, uint64_t damaged) {

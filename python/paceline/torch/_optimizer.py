@@ -39,6 +39,7 @@ from paceline.torch._intercept import uncompiled
 from paceline.torch._leftover import Leftover
 from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
+from paceline.torch._placeholder import Placeholder
 from paceline.torch._row_gradients import Part
 from paceline.torch._scaler import FleetOverflowed, Scaler, unscaled_after_error
 from paceline.torch._schedules import Schedules
@@ -129,17 +130,17 @@ class Optimizer(torch.optim.Optimizer):
         super().__init__([it for each in inner for it in each.param_groups], inner[0].defaults)
         self.worker = worker
         self.clock = 0  # Of the latest step.
-        self._reduction, self._has_looped = reduction, False
+        self._reduction, self._has_looped, self._is_in_pass = reduction, False, False
         self._rolled_back_at = worker.rolled_back_at
         self._declarer = Declarer(worker, reduction, bf16, average, self._groups.rule_of)
-        start.finish(worker, self._declarer.declare, job_had_trained)
+        doubt = start.finish(worker, self._declarer.declare, job_had_trained)
         views = self._inventory.views()
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         for name, found in views.items():
             self._inventory.converted[name].stand_in(name).keep_up_to_date(found)
         self._mirror.previews = preview
         self._mirror.rolled_back_at = lambda: worker.rolled_back_at
-        self._edits = Edits(self._mirror, worker, start.rank, job_had_trained)
+        self._edits = Edits(self._mirror, worker, start.rank, job_had_trained, doubt)
         self._epochs: Epochs | None = None
         self._epoch_loops: weakref.WeakSet[EpochLoop] = weakref.WeakSet()
         self._expiry = Expiry(model, worker, self._groups)
@@ -152,6 +153,7 @@ class Optimizer(torch.optim.Optimizer):
         self._looper = Looper(
             worker, self._mirror, self._tally, self._leftover, self._begin, self._end_loop
         )
+        self._placeholder = Placeholder()
         self._bind()
         self._groups.show_job_rates(worker.tables())
         self._remote_state = RemoteState(self._has_remote_state)
@@ -296,11 +298,15 @@ class Optimizer(torch.optim.Optimizer):
             yield
         self._keep_up_with_epochs()
 
-    def editing(self) -> AbstractContextManager[None]:
-        """What the block changes in the weights and buffers is written to the job when it ends."""
+    def editing(self, *, repeatable: bool = False) -> AbstractContextManager[None]:
+        """What the block changes in the weights and buffers is written to the job when it ends.
+
+        An edit counts once for all ranks, unless it is `repeatable`, as a projection is.
+        """
         _held.end(self.worker)
         self._skipped.refuse()
-        return self._edits.editing()
+        await_others = self._epochs.await_loops if self._epochs else lambda: None
+        return self._edits.editing(bool(repeatable), await_others)
 
     def stop_job(self, timeout: float | None = None) -> None:
         """Ends every worker's loops, as for early stopping. See Worker.stop_job."""
@@ -322,6 +328,7 @@ class Optimizer(torch.optim.Optimizer):
         self._prepare_loop(
             name, None if has_place else _length_of(batches), isinstance(batches, paceline.FilePass)
         )
+        self._is_in_pass = loop.shared
         with self._edits.looping():
             yield from self._looper.run(loop, name, in_parts, timeout)
         self._keep_up_with_epochs()
@@ -349,7 +356,7 @@ class Optimizer(torch.optim.Optimizer):
             self._edits.after_rollback(timeout)
         self._edits.before_step()
         self._skipped.accept()
-        self._gradients.clear_pushed()
+        self._gradients.clear_pushed(expects_clearing=not self._looper.in_parts)
         self._scaler.begin_step(step, self._leftover.has_values)
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
         self._schedules.begin_step(step, rolled_back_at, timeout)
@@ -359,16 +366,22 @@ class Optimizer(torch.optim.Optimizer):
             self._gradients.watch(self._clip_watch)
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
-        self._edits.after_loop(timeout)
         ends_early = not finished or self.worker.stopped
+        has_finished_pass = self._is_in_pass and not ends_early
+        self._edits.after_loop(has_finished_pass, timeout)
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
         self._schedules.end_loop(finished, timeout)
+        if self._epochs is not None:
+            self._mirror.await_push(timeout)
+            self._epochs.end_loop(has_finished_pass)
 
     def _step(self, cursor: bytes | None, closure: Callable[[], Any] | None) -> Any:
         with torch.enable_grad():
             result = None if closure is None else closure()
         self._follow_groups()
+        if not self._tally.counted:  # Optimizer.backward has always begun afresh after a step.
+            self._gradients.require_cleared()
         is_in_loop = self._mirror.step is not None
         if not is_in_loop and not self._begin_outside_loop():
             return result
@@ -483,6 +496,7 @@ class Optimizer(torch.optim.Optimizer):
             dense,
             trained=[weight for weight in mirror.stand_ins if groups.has(weight)],
             others=[weight for weight in mirror.stand_ins if not groups.has(weight)],
+            placeholder=self._placeholder,
         )
 
     def _require_usable(self) -> None:

@@ -3,31 +3,26 @@
 import logging
 import secrets
 from collections.abc import Collection
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
 import paceline
-from paceline._conditions import (
-    Atom,
-    Condition,
-    Conflict,
-    assign_if,
-    bytes_of,
-    in_assignments,
-)
-from paceline._errors import Error, RolledBack
+from paceline._conditions import Atom, Condition, Conflict, assign_if
+from paceline._errors import Error, InvalidArgument, RolledBack
 from paceline.torch._changes import Change, Changes
 from paceline.torch._edit_log import Edit, EditLog
 from paceline.torch._entries import TOPIC as ENTRIES
 from paceline.torch._entries import record_of
+from paceline.torch._launches import Launch
 from paceline.torch._mirror import Mirror
-from paceline.torch._repeats import Repeats
+from paceline.torch._repeats import Repeat, Repeats
+from paceline.torch._roll import Roll
 from paceline.torch._stored import EDITS
 from paceline.torch._transfer import Floats
 
 _log = logging.getLogger("paceline")
+_MOST_READ_BYTES = 2**30
 
 
 class Origin(NamedTuple):
@@ -38,6 +33,7 @@ class Origin(NamedTuple):
     edits: Collection[int] = ()  # Those that it began from.
     min_clock: int = 0  # It began from every step below this one.
     loaded: int | None = None  # A checksum of what load_state_dict() was given.
+    is_repeatable: bool = False
 
 
 class Overwriter:
@@ -49,10 +45,13 @@ class Overwriter:
         self.epoch: str | None = None
         self.in_loop = False
         self._loops = 0
-        self._repeats = Repeats(EditLog.read(mirror.observer), self._is_connected)
+        log = EditLog.read(mirror.observer)
+        self._repeats = Repeats(log, Roll(worker, mirror.observer).has)
+        self._launch = Launch(worker, mirror.observer, rank)
+        self._follows_edits = any(it.is_before_all for it in log.edits)
 
     def begin_loop(self) -> None:
-        log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
+        log = EditLog.read(self._mirror.observer)
         if log.pieces_left:
             raise Error(
                 f"worker '{log.edits[-1].worker}' has overwritten only part of the job's weights. "
@@ -61,10 +60,11 @@ class Overwriter:
         self._loops += 1
         self._repeats.begin_loop(log)
 
-    def end_loop(self, has_stepped: bool, timeout: float | None) -> None:
-        self._repeats.end_loop(
-            EditLog.read(self._mirror.observer, timeout) if has_stepped else None
-        )
+    def end_loop(self, has_stepped: bool, has_finished_pass: bool, timeout: float | None) -> None:
+        if self._follows_edits:
+            self._launch.take_over()
+        log = EditLog.read(self._mirror.observer, timeout) if has_stepped else None
+        self._repeats.end_loop(log, has_finished_pass)
 
     def note_step(self, clock: int) -> None:
         self._repeats.last_clock = clock
@@ -75,9 +75,9 @@ class Overwriter:
         # For a late rank, or after a restart, the same lines may find something to change.
         is_noted = not self.in_loop and (edit.is_load or edit.at_start or edit.epoch is not None)
         while True:
-            log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
+            log = EditLog.read(self._mirror.observer)
             try:
-                repeat = self._repeats.of(edit, log)
+                repeat = Repeat() if origin.is_repeatable else self._repeat_of(edit, log)
             except Error:
                 changes.discard()
                 raise
@@ -88,6 +88,7 @@ class Overwriter:
                     return changes.discard() if repeat.tables else None
                 for table in repeat.tables:
                     del edit.footprints[table]
+                    edit.landings.pop(table, None)
                 is_partial = True
             if not (changes or is_noted):
                 return None
@@ -106,7 +107,7 @@ class Overwriter:
         """False, with the changes still in the model, if they would erase a step."""
         edit, untrained = self._describe(changes, origin, is_warm_start=True), True
         while True:
-            log = EditLog.read_when_quiet(self._mirror.observer, self._worker.name)
+            log = EditLog.read(self._mirror.observer)
             if self._is_made(edit, log, untrained):
                 if self._job_had_trained:
                     _log.warning("the job began with these weights, and goes on from its own")
@@ -127,9 +128,8 @@ class Overwriter:
         changes.require_readable()
         atoms = [it.atom(it.new) for it in changes.weights()] + self._records(changes)
         condition = Condition(self._mirror.since, written=[ENTRIES] * bool(changes.entries))
-        for piece in in_assignments((it, bytes_of(it)) for it in atoms):
-            if assign_if(self._worker, piece, condition, timeout).conflict:
-                return self.undo(may_raise, timeout)
+        if assign_if(self._worker, atoms, condition, timeout).conflict:
+            return self.undo(may_raise, timeout)
         return changes.note_written()
 
     def undo(self, may_raise: bool, timeout: float | None = None) -> None:
@@ -140,9 +140,29 @@ class Overwriter:
             raise RolledBack(f"{text}. The model now has the job's values: make them again")
         _log.warning("%s, which are undone with the rest", text)
 
+    def _repeat_of(self, edit: Edit, log: EditLog) -> Repeat:
+        repeat = self._repeats.of(edit, log)
+        if not edit.is_before_all:
+            return repeat
+        is_warm_start = edit.is_load and not self._job_had_trained
+        if edit.footprints.keys() - repeat.tables and not is_warm_start:
+            for earlier in self._repeats.earlier_tries(edit, log):
+                if self._launch.was_cut_off(earlier):
+                    raise InvalidArgument(
+                        f"an earlier launch changed the weights at {earlier.line}, and never got "
+                        "to worker.close(). If this is its restart, leave the block out this "
+                        "time. To make it once for each run, put it in `for _ in optimizer.epochs("
+                        "name_of_this_edit, 1):`. To make it in every launch, write "
+                        "editing(repeatable=True)"
+                    )
+        self._launch.add({edit.id, *repeat.ids}, self._mirror.since)
+        return repeat
+
     def _describe(self, changes: Changes, origin: Origin, is_warm_start: bool) -> Edit:
         changes.require_readable()
         step = self._mirror.step
+        is_relative = origin.loaded is None and not is_warm_start
+        follows_steps = step is None and (self.in_loop or (self._loops and self.epoch))
         return Edit(
             id=secrets.randbits(48),
             worker=self._worker.name,
@@ -159,18 +179,9 @@ class Overwriter:
             footprints=changes.footprints(),
             entries=list(changes.entries),
             min_clock=origin.min_clock,
+            last_clock=self._repeats.last_clock,
+            landings=changes.landings() if is_relative and follows_steps else {},
         )
-
-    def _is_connected(self, worker: str) -> bool:
-        condition = Condition(self._mirror.since, absent=[worker])
-        is_live = assign_if(self._worker, [], condition).conflict == Conflict.OCCUPIED
-        return is_live or worker in self._connected
-
-    @cached_property
-    def _connected(self) -> set[str]:
-        """Only the status lists parked workers."""
-        records = paceline.status(self._worker.job)["workers"]
-        return {it["name"] for it in records if it["state"] in ("live", "parked")}
 
     def _is_made(self, edit: Edit, log: EditLog, untrained: bool) -> bool:
         """A warm start is written again if that erases neither a step nor a peer's edit."""
@@ -225,27 +236,11 @@ class Overwriter:
         merges: Collection[str] | None,
     ) -> Conflict:
         """Unless `merges` is None, steps since the read are kept, but in those tables' changes."""
-        sized: list[tuple[Change | Atom, int]]
-        sized = [(it, bytes_of(it.atom(it.new))) for it in changes.weights()]
-        sized += [(it, bytes_of(it)) for it in self._records(changes)]
-        pieces = in_assignments(sized)
+        records = [*self._records(changes), log.atom_with(edit)]
         written = [EDITS, *[ENTRIES] * bool(changes.entries)]
-        condition = condition._replace(watched=[EDITS], written=written)
-        left = len(pieces)
-        while left:
-            piece = [*pieces[-left], log.atom_with(edit, left - 1)]
-            conflict = self._send(piece, condition._replace(base=log.version), merges)
-            if conflict and (left == len(pieces) or conflict == Conflict.ROLLED_BACK):
-                return conflict
-            left -= not conflict
-            log = EditLog.read(self._mirror.observer) if left else log
-            is_ousted = left and [it.id for it in log.edits[-1:]] != [edit.id]
-            if conflict == Conflict.TRAINED or is_ousted:
-                raise Error(
-                    "other workers went on while these weights of over 1 GiB were being written, "
-                    "so the job has only part of them. Load them before making the optimizer, or "
-                    "in `with optimizer.editing():`"
-                )
+        condition = condition._replace(base=log.version, watched=[EDITS], written=written)
+        if conflict := self._send(changes.weights(), records, condition, merges):
+            return conflict
         self._repeats.note_written(edit, log)
         changes.note_written()
         self._mirror.forget_rows()
@@ -253,10 +248,12 @@ class Overwriter:
         return Conflict.NONE
 
     def _send(
-        self, piece: list[Change | Atom], condition: Condition, merges: Collection[str] | None
+        self,
+        weights: list[Change],
+        records: list[Atom],
+        condition: Condition,
+        merges: Collection[str] | None,
     ) -> Conflict:
-        weights = [it for it in piece if isinstance(it, Change)]
-        records = [it for it in piece if not isinstance(it, Change)]
         if merges is None or not weights:
             atoms = [it.atom(it.new) for it in weights]
             return assign_if(self._worker, atoms + records, condition).conflict
@@ -278,7 +275,10 @@ class Overwriter:
 
 
 def _read(observer: paceline.Observer, weights: list[Change]) -> list[Floats]:
-    dense = observer.read({it.table: None for it in weights if it.ids is None})
+    together = {it.table: None for it in weights if it.ids is None}
+    is_large = sum(it.new.nbytes for it in weights if it.ids is None) > _MOST_READ_BYTES
+    reads = [{table: None} for table in together] if is_large else [together]
+    dense = {table: values for it in reads for table, values in observer.read(it).items()}
     return [
         dense[it.table] if it.ids is None else observer.read({it.table: it.ids})[it.table]
         for it in weights
