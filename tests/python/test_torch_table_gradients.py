@@ -100,6 +100,12 @@ STATISTICS = [
     lambda it: torch.max(it, it * 2).mean(),
     lambda it: it.t().mean(),
     lambda it: it.histc(3, -9, 9)[1],
+    lambda it: it[it != 0].abs().mean(),
+    lambda it: it.view(len(it), -1).norm(dim=1).mean(),
+    lambda it: it.reshape(it.numel()).std(),
+    lambda it: torch._foreach_add([it * 2, it], 1)[1].mean(),
+    lambda it: it.abs().max(dim=1).values.mean(),
+    lambda it: it.mul_(0.5).mean(),
 ]
 
 

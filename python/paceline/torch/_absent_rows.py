@@ -39,10 +39,15 @@ class AbsentRows(NamedTuple):
 
         return self._replace(row=row)
 
+    def reshaped(self, of_row: Sequence[int] | None) -> "AbsentRows":
+        """The script's own shape counts the rows that are there."""
+        shape = (-1,) if of_row is None else (1, *of_row)
+        return self.after(torch.reshape, (self, shape), {}) if self.row else self
+
     def computed(self) -> Tensor:
         try:
             return _refuse() if self.row is None else self.row()
-        except (RuntimeError, IndexError):  # As for a reshape to the rows' own size.
+        except (RuntimeError, IndexError):
             _refuse()
 
 
@@ -63,6 +68,8 @@ def with_absent_rows(
     if not placed.has_rows and placed.dim() > 1 and _dims_of(verb, rest, kwargs):
         _refuse()
     values, row = placed.detach(), absent.computed()
+    if not row.numel():  # A mask has left them out.
+        return result
     if row.numel() * absent.present != values.numel():
         _refuse()
     total = absent.present + absent.missing

@@ -32,7 +32,7 @@ _LINEAR = frozenset(
 _LENDING = frozenset(
     {"array", "cuda_array_interface", "data_ptr", "dlpack", "numpy", "storage", "untyped_storage"}
 )
-_UNSCALING = "amp_foreach_non_finite_check_and_unscale"  # By a factor that no gradient decides.
+UNSCALING = "amp_foreach_non_finite_check_and_unscale"  # By a factor that no gradient decides.
 
 
 @dataclass
@@ -91,7 +91,7 @@ class Watched(Tensor):
             uses.lend()
         with unintercepted():
             result = function(*args, **kwargs or {})
-        if verb == _UNSCALING:
+        if verb == UNSCALING:
             return result
         is_linear = verb in _LINEAR or (type(result) is Tensor and result._is_view())
         for uses in () if is_linear else used:

@@ -12,7 +12,7 @@ from torch import Tensor
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
 from paceline.torch._absent_rows import STATISTICS, AbsentRows, spans_rows, with_absent_rows
-from paceline.torch._clipping import Uses, Watched, is_in_place, verb_of
+from paceline.torch._clipping import UNSCALING, Uses, Watched, is_in_place, verb_of
 from paceline.torch._intercept import (
     SHAPE_QUERIES,
     is_metadata,
@@ -26,6 +26,7 @@ _BY_PLACE = frozenset(
     | {"roll", "select", "split", "take", "tensor_split", "tril", "triu", "unbind", "unfold"}
 )
 _TURNING = frozenset({"T", "mT", "movedim", "permute", "swapaxes", "swapdims", "t", "transpose"})
+_RESHAPING = frozenset({"reshape", "reshape_as", "view", "view_as"})
 _SUMS = frozenset({"nansum", "sum"})
 _ALL = slice(None)
 
@@ -52,19 +53,30 @@ class Placed(Watched):
         with unintercepted():
             sources = [_source(verb, it, is_in_place(function), out) for it in calls]
         result = super().__torch_function__(function, types, args, kwargs)
-        results = result if "foreach" in name and isinstance(result, tuple | list) else [result]
         with unintercepted():
             if "foreach" not in name and _is_across_rows(verb, args, options):
                 if verb in _SUMS or args[0].absent is None:
                     return result
                 return with_absent_rows(function, verb, args, kwargs or {}, result)
-            for source, each in zip(sources, results, strict=False):
-                if source is not None and type(each) in (Tensor, Watched):
+            is_many = isinstance(result, tuple | list)
+            if "foreach" in name:
+                results = args[0] if is_in_place(function) else result if is_many else [result]
+            else:
+                results = [args[0]] if verb == "setitem" else result if is_many else [result]
+                sources *= len(results)
+            for index, (source, each) in enumerate(zip(sources, results, strict=False)):
+                if source is None or verb == UNSCALING:
+                    continue
+                absent = _absent_after(function, args, options, index, source)
+                if type(each) in (Tensor, Watched):
                     _place(each, source, source.has_rows and verb not in _TURNING)
-                if source is not None and type(each) is Placed:
-                    each.absent = _absent_after(function, args, options, source)
-            if verb == "setitem" and type(args[0]) is Placed and args[0].absent:
-                args[0].absent = args[0].absent._replace(row=None)
+                if absent and isinstance(each, Placed):
+                    if verb in _RESHAPING and each.dtype == source.dtype and source.absent:
+                        absent = source.absent.reshaped(each.shape[1:] if each.has_rows else None)
+                    if (
+                        absent.row or type(each) is Placed
+                    ):  # Else those of a .grad stay as they are.
+                        each.absent = absent
         return result
 
 
@@ -74,18 +86,29 @@ def _is_across_rows(verb: str, args: Any, options: dict[str, Any]) -> bool:
 
 
 def _absent_after(
-    function: Any, args: Any, options: dict[str, Any], source: Placed
+    function: Any, args: Any, options: dict[str, Any], index: int, source: Placed
 ) -> AbsentRows | None:
+    """Those of the call's result of that index."""
+    name = name_of(function)
+    is_list = ["foreach" in name and isinstance(each, tuple | list) for each in args]
+
     def stand_in(each: Any) -> Any:
         return each.absent if isinstance(each, Placed) else each
 
-    name = name_of(function)
+    def call(*values: Any, **named: Any) -> Any:
+        given = [[each] if listed else each for each, listed in zip(values, is_list, strict=True)]
+        result = function(*given, **named)
+        if is_in_place(function):
+            return values[0]
+        return result[0 if any(is_list) else index] if isinstance(result, tuple | list) else result
+
     if source.absent is None:
         return None
-    if "foreach" in name or name.startswith("rand"):
+    own = [stand_in(it[index] if listed else it) for it, listed in zip(args, is_list, strict=True)]
+    is_known = all(each.row for each in own if isinstance(each, AbsentRows))
+    if name.startswith("rand") or not is_known:
         return source.absent._replace(row=None)
-    options = {key: stand_in(each) for key, each in options.items()}
-    return source.absent.after(function, list(map(stand_in, args)), options)
+    return source.absent.after(call, own, {key: stand_in(each) for key, each in options.items()})
 
 
 def _calls(arguments: list[Any], is_foreach: bool) -> list[list[Any]]:

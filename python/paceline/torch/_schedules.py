@@ -231,7 +231,7 @@ class Schedules:
         for each, record in _in_order({it: self._read(observer, it, timeout) for it in skipped}):
             self._go_past_pass(each, record)
         for each in self.followed:
-            each.skips_overflow()
+            each.is_misrecorded = each.skips_overflow()
             if (
                 each not in skipped
                 and finished
@@ -310,7 +310,8 @@ class Schedules:
             is_ahead = each.position > 0 and self._worker.live_workers <= 1
         else:  # Others may have gone on to a later pass.
             is_overtaken = self._workers > 1 and kept.mark not in self._earlier | {self._mark}
-            is_ahead = position > kept.position and not is_overtaken
+            is_undone = each.is_misrecorded and kept.mark == self._mark and position < kept.position
+            is_ahead = is_undone or (position > kept.position and not is_overtaken)
         if is_ahead:
             end = Record(*each.record(position, self._mark, self._workers, finished).tolist())
             if end.follows_loops and each.position != each.at_begin:  # In the loop's only step.
