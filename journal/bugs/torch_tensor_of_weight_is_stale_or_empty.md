@@ -13,6 +13,6 @@ negated, and then the call is passed on.
 **Wrong guesses:** a kernel of ours for `detach` broke compiled autograd. `__torch_dispatch__` cannot be switched on for an existing tensor, and the bit of a conjugate only for complex ones. PyTorch's switches that make
 a storage raise either free it or cannot be undone. A `TorchFunctionMode` or a replaced `torch.tensor` would change every other tensor's calls in the process.
 
-**What is left:** a NumPy view or a slice of a table that the script keeps does not follow the training.
+**What is left:** see [kept_slice_of_table_stands_still](kept_slice_of_table_stands_still.md).
 
 **Test:** `tests/bugs/21-unlike-pytorch/torch_tensor_of_weight_is_stale_or_empty.py`, and `tests/python/test_torch_tensors.py`.
