@@ -1,5 +1,7 @@
 """The loop that Optimizer.steps gives."""
 
+import gc
+import logging
 import weakref
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import AbstractContextManager, nullcontext, suppress
@@ -8,9 +10,9 @@ from typing import Any
 
 import paceline
 from paceline import _held
-from paceline._errors import Error, InvalidArgument, PushRefused, Unavailable
+from paceline._errors import Error, InvalidArgument, PushRefused, StepDropped, Unavailable
 from paceline._pass_loop import PassLoop
-from paceline.torch import _look_ahead
+from paceline.torch import _kept_losses, _look_ahead
 from paceline.torch._distributed import watch_collectives
 from paceline.torch._early_step import EarlyStep
 from paceline.torch._last_step import LastStep
@@ -100,6 +102,7 @@ class Looper:
     ) -> None:
         self.examples = 0  # Of the latest step, if a pass knows them. They weigh a plain backward.
         self.batches = 1  # In the latest step. A set of micro-batches is one.
+        self.in_parts = False  # The latest loop has micro-batches.
         self._worker, self._mirror, self._tally, self._leftover = worker, mirror, tally, leftover
         self._begin, self._end = begin, end
         self._loop: paceline.Loop[Any] | None = None
@@ -118,7 +121,14 @@ class Looper:
         self._has_given_back = False
         self._last: LastStep | None = None
         self._early = EarlyStep()
+        self._losses = leftover.losses
+        self._pass_name: str | None = None
+        self._began_pass = False  # Nothing of it had been trained before the loop.
+        self._unclaimed: paceline.Step | None = None  # See _hold.
+        # Loops whose unpushed batches went back as another began, with the script's steps by then.
+        self._displaced: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
         self._steps_late = False  # In this loop, step() has come before a batch's backward().
+        self._is_first = False  # The latest step, of its loop.
         self._earlier_examples = 0  # In the step, before the batch in hand.
         mirror.add_hook(mirror.model.register_state_dict_pre_hook, lambda *_: _held.end(worker))
 
@@ -126,9 +136,14 @@ class Looper:
         self, loop: paceline.Loop[Any], pass_name: str | None, in_parts: bool, timeout: float | None
     ) -> Iterator[Any]:
         if self._loop is not None:
+            if self._mirror.step is not None:
+                self._displaced[self._loop] = self._leftover.accumulation.steps
             self._leave(self._loop)
-        if self._owes and (self._is_shared or self._step_of() is loop):
-            self._discard()  # Its items have gone back.
+        self._save_unclaimed(timeout)
+        has_gone_back = self._owes and (self._is_shared or self._step_of() is loop)
+        if has_gone_back or self._losses.was_refused:
+            self._discard()
+        self._losses.begin_loop()
         self._loop, self.examples = loop, 0
         # The garbage collector clears this before it frees the connection and ends the loop.
         mirror = weakref.ref(self._mirror)
@@ -136,6 +151,9 @@ class Looper:
         is_held = False
         try:
             for step, batch in loop:
+                self._pass_name, self.in_parts = pass_name, in_parts
+                if self._displaced.pop(loop, None) is not None:
+                    self._discard()
                 is_back = self._is_back(loop)
                 is_first = self._begin_step(step, loop, timeout)
                 if in_parts:
@@ -145,7 +163,9 @@ class Looper:
                     del batch  # FirstBatch counts who has it.
                     if is_first:
                         self._first = _look_ahead.FirstBatch(in_hand)
-                    if (yield from self._until_stepped(in_hand, loop, is_first)):
+                        if loop.shared and _is_last_round(step):  # No later batch will show it.
+                            self._first.watch_calls(self._mirror.model)
+                    if (yield from self._until_stepped(in_hand, loop)):
                         is_held = self._run_out(step, loop)
                 self._leave_step()
                 refuse_collectives()
@@ -160,6 +180,7 @@ class Looper:
             raise
         finally:
             self._leave(loop)
+            self._displaced.pop(loop, None)
         self._is_shared = False  # The pass has recorded the items of any gradient that is left.
         if is_held:
             assert isinstance(loop, PassLoop)
@@ -177,15 +198,16 @@ class Looper:
 
     def stepping(self) -> AbstractContextManager[None]:
         """The script's step() is made in this context."""
+        self._losses.require_none_refused()
         self._judge_first(is_stepping=True)
         self._leftover.note_step(in_loop=self._mirror.step is not None)
         return nullcontext() if self._last is None else self._last.by_script()
 
     def before_push(self) -> None:
-        loop = self._loop
-        if isinstance(loop, PassLoop) and self._early.put_back(loop, self._tally.has_gradients):
+        loop, has_values = self._loop, self._leftover.has_values
+        if isinstance(loop, PassLoop) and self._early.put_back(loop, has_values):
             self.examples, self.batches = self._earlier_examples, max(self.batches - 1, 1)
-            self._steps_late = True
+            self._steps_late |= self._is_first or has_values()
 
     def step_outside(self) -> paceline.Step | None:
         """For the rest of an accumulated gradient, or a second step on one batch."""
@@ -194,6 +216,19 @@ class Looper:
             return self._last.step
         if self._loop is not None and self._early.has_put_back:
             return self._step_on_put_back(self._loop)
+        if self._loop is not None and self._loop.shared and self._leftover.has_values():
+            raise InvalidArgument(
+                "step() was called twice for one batch of a pass. The first saves the batch as "
+                "trained, so a restart would never make the second. Add the losses and step once, "
+                "or loop over batches of your own, and give the last step() of each its cursor"
+            )
+        if self._loop is None and self._may_be_displaced(owes):
+            raise InvalidArgument(
+                "another loop over steps() has run between a batch and its step(), so that batch "
+                "has gone back, and would be trained twice. Validate over the loader itself, in "
+                "`with optimizer.paused():`, or after step(). If you have only looked at a batch, "
+                "close() its iterator"
+            )
         if self._passed_first and self._loop is None and not (owes or self._leftover.is_taken()):
             raise _look_ahead.refusal()
         if owes and self._is_shared:  # Only the step that holds its items may have it.
@@ -211,6 +246,12 @@ class Looper:
             self._discard()
             return None
         return step
+
+    def _may_be_displaced(self, owes: bool) -> bool:
+        """The gradient may be of such a loop's batch, unless it is the rest of a later loop."""
+        steps = self._leftover.accumulation.steps
+        is_rest = self._leftover.is_taken() or (owes and self._is_shared)
+        return not is_rest and any(not owes or it == steps for it in self._displaced.values())
 
     def _step_on_put_back(self, loop: paceline.Loop[Any]) -> paceline.Step | None:
         step, _ = next(loop, (None, None))
@@ -236,10 +277,11 @@ class Looper:
         self, step: paceline.Step, loop: paceline.Loop[Any], timeout: float | None
     ) -> bool:
         """Returns whether it is its loop's first."""
-        is_first = self._step_of() is not loop
+        is_first = self._is_first = self._step_of() is not loop
         if is_first:
             self._looks_ahead = self._passed_first = self._is_upset = self._steps_late = False
             self._leftover.accumulation.begin_loop()
+            self._began_pass = loop.shared and not step.pass_progress().trained
         elif self._looks_ahead and loop._has_repeated:
             raise _look_ahead.refusal()
         elif self._was_rolled_back() or (self._ticket and self._ticket._fate() == "dropped"):
@@ -255,12 +297,13 @@ class Looper:
         self._ticket, self._owes, self._left, self.batches = step._ticket, False, None, 1
         self._begin(step, timeout)
         self._leftover.begin_step(step, is_first)
+        self._losses.begin_step()
         return is_first
 
     def _until_stepped(
-        self, in_hand: list[Any], loop: paceline.Loop[Any], is_first: bool
+        self, in_hand: list[Any], loop: paceline.Loop[Any]
     ) -> Generator[Any, None, bool]:
-        """Returns whether the batches ran out in the middle of an accumulation.
+        """Returns whether the batches ran out in the middle of an accumulation, or may have.
 
         `in_hand` has the step's first batch, unless the script has had that already.
         """
@@ -270,24 +313,32 @@ class Looper:
             if not (is_back := not in_hand):
                 self._tally.begin_batch(in_hand[0])
                 self._leftover.accumulation.begin_batch()
-                self._early.begin_batch(opens_step=self.batches == 1, in_first_step=is_first)
+                self._early.begin_batch(opens_step=self.batches == 1)
                 self._before = self._leftover.stamps() if loop.shared else []
+                self._losses.begin_batch()
                 yield in_hand.pop()
+                self._losses.require_none_refused()
                 self._early.end_batch(was_pushed=self._mirror.step is None)
             if (step := self._mirror.step) is not None and step._was_interrupted:
                 self._forget_first()
                 return step.ticket is None and self._give_back(step)  # A read of this batch failed.
-            if self._keeps_unused(loop) or (is_back and not self._is_accumulating()):
+            is_idle = step is not None and step.ticket is None and not self._is_accumulating()
+            if is_idle:
+                self._losses.mark()
+            if self._keeps_unused(loop) or (is_back and is_idle):
                 unused, self.examples = loop.examples, 0
             elif self._is_accumulating():
                 self._leftover.note_unstepped()
+            elif is_idle and loop.shared and self._losses.holds_step():
+                unused, self.examples, self.batches = loop.examples, 0, self.batches - 1
             else:
                 return False
             try:
                 in_hand.append(loop.extend())
             except StopIteration:
                 self._judge_first(is_stepping=False)
-                return self._is_accumulating()
+                self.batches = max(self.batches, 1)
+                return self._is_accumulating() or self._losses.count() > 0
             self.batches += 1
 
     def _keeps_unused(self, loop: paceline.Loop[Any]) -> bool:
@@ -336,24 +387,42 @@ class Looper:
             return False
         if worker.live_workers == 0 or self._was_rolled_back():  # The step is dropped.
             return self._give_back(step)
-        if not leftover.has_values():
+        if not (has_values := leftover.has_values()):
             self._discard()
-            return False
+            if not self._losses.count():
+                return False
         is_alone = step.pass_progress().workers <= 1
+        has_the_rest = is_alone and loop._has_all_the_rest()
+        may_wait = has_the_rest and worker.live_workers <= 1 and not loop._feed.may_grow()
+        if not has_values:
+            return may_wait or self._refuse_kept_losses()
         has_stepped, needs_script = leftover.accumulation.steps > 0, leftover.needs_script()
-        if is_alone and loop._has_all_the_rest():
-            is_awaited = worker.live_workers > 1 or loop._feed.may_grow()
-            if not (is_awaited or (self._is_upset and has_stepped)):
-                return True
-            if needs_script and not leftover.is_rejected():
-                return not loop._feed.await_more() or self._give_back(step)
+        if may_wait and not (self._is_upset and has_stepped):
+            return True
+        if has_the_rest and needs_script and not leftover.is_rejected():
+            return not loop._feed.await_more() or self._give_back(step)
         if leftover.is_rejected(self._steps_late):
             if not (has_stepped or self._has_given_back):  # Its next batch will show that for sure.
                 self._give_back(step)
         elif needs_script and is_alone:  # A worker that has gone holds the others, or this is dead.
             self._give_back(step)
+        elif leftover.accumulation.is_too_long() and not is_alone:
+            self._discard()
+            raise InvalidArgument(
+                "the loop over a shared pass has made no step(), and has added up the gradients of "
+                "more batches than the script has ever stepped on. To train on them, call step() "
+                "in the loop. Only to look at them, loop over batches of your own"
+            )
         else:
             leftover.own_step()()
+        return False
+
+    def _refuse_kept_losses(self) -> bool:
+        """A loop's variable has one batch's graph. A script that has more may yet sum them."""
+        if self._losses.count() > 1:
+            gc.collect()
+        if self._losses.count() > 1:
+            raise _kept_losses.refusal()
         return False
 
     def _give_back(self, step: paceline.Step) -> bool:
@@ -363,9 +432,23 @@ class Looper:
         return False
 
     def _hold(self, step: paceline.Step, loop: PassLoop, timeout: float | None) -> None:
+        """A script that has had a whole pass and has never stepped may only be measuring.
+
+        If it goes on, its gradient is not stepped on, and its items stay unsaved, as at a `break`.
+        """
+
         def end(has_gradient: bool) -> None:
             self._last, self._owes, self._left = None, has_gradient, None
 
+        def leave_unclaimed() -> None:
+            self._left = self._unclaimed = step
+            self._is_shared = True
+            logging.getLogger("paceline").warning(
+                "the script has made no step() on pass '%s', which is not trained", self._pass_name
+            )
+            self._end(False, timeout)
+
+        may_measure = self._began_pass and not self._leftover.accumulation.steps
         self._last = LastStep(
             self._worker,
             self._mirror,
@@ -375,10 +458,22 @@ class Looper:
             timeout,
             end,
             partial(self._end, True, timeout),
+            leave_unclaimed if may_measure else None,
         )
 
+    def _save_unclaimed(self, timeout: float | None) -> None:
+        """As in PyTorch, its gradient goes on into the next loop, so its items must not return."""
+        if (step := self._unclaimed) is not None and step is self._left:
+            with suppress(InvalidArgument, StepDropped):  # The worker has gone on without it.
+                (step.ticket or step.push()).wait(timeout)
+                self._is_shared = False
+        self._unclaimed = None
+
     def _in_parts(self, parts: Iterable[Any]) -> Iterator[Any]:
+        self._losses.begin_batch()
         yield self._counted(parts)
+        if self._mirror.step is not None and not self._is_accumulating():
+            self._losses.mark()
         if self._is_accumulating():
             raise InvalidArgument(
                 "with micro_batches, call step() or zero_grad() after each set of parts. To "
@@ -423,3 +518,9 @@ class Looper:
         self._loop = None
         loop.close()
         return True
+
+
+def _is_last_round(step: paceline.Step) -> bool:
+    """Whether its pass has no more than a batch left for each worker."""
+    progress = step.pass_progress()
+    return progress.total - progress.trained <= max(progress.workers, 1)

@@ -17,6 +17,7 @@ from paceline import _convert
 from paceline._conditions import Condition, Conflict, assign_if
 from paceline._errors import InvalidArgument
 from paceline._step import PassProgress
+from paceline.torch import _preemption
 from paceline.torch import _schedule_records as records
 from paceline.torch._endings import Endings
 from paceline.torch._followed import Followed, rewind
@@ -100,6 +101,7 @@ class Schedules:
         self._mark, self._in_pass = NO_PASS, False
         self._earlier: set[Mark] = set()
         self._progress: PassProgress | None = None
+        self._pass_size, self._step_examples = 0.0, 0
         self._own_rates: OwnRates | None = None
         # The step in hand only shows how a scheduler moves. Its batches are handed out again.
         self.is_trial = self._allows_trial = False
@@ -188,6 +190,10 @@ class Schedules:
         if self.followed:
             _have_scheduled.add(self._worker)
             self._place(step, rolled_back)
+            if is_exact and any(each.is_misrecorded for each in self.followed):
+                self._announce(self.followed)
+            if self._is_nameless:
+                _preemption.watch()
         if self._own_rates is not None and all(each.may_count for each in self.followed):
             rate = float(self.groups[0]["lr"])
             self._own_rates.check(step, rate, self._batches)
@@ -200,10 +206,17 @@ class Schedules:
             each.note_push(batches, self._workers)
         if self._workers > 1 or self._worker.live_workers > 1:
             self._announce(placed)
+        for each in placed:
+            each.recorded = (each.at_begin or 0) + each.pace
         return {
             each.table: each.record((each.at_begin or 0) + each.pace, self._mark, self._workers)
             for each in placed
         }
+
+    def note_overflow(self, batches: int) -> None:
+        """The step in hand is skipped for all, so the script may not step its schedulers."""
+        for each in self.followed:
+            each.overflowed = batches * self._workers
 
     def end_trial(self, batches: int) -> None:
         self.is_trial, self._batches = False, 0
@@ -218,6 +231,7 @@ class Schedules:
         for each, record in _in_order({it: self._read(observer, it, timeout) for it in skipped}):
             self._go_past_pass(each, record)
         for each in self.followed:
+            each.skips_overflow()
             if (
                 each not in skipped
                 and finished
@@ -226,13 +240,13 @@ class Schedules:
                 and each.pace
                 and each.span
             ):
-                steps = math.ceil(each.steps_in(self._progress.total, self._workers))
+                steps = math.ceil(each.steps_in(self._length_of(self._progress), self._workers))
                 each.advance_to(each.position_after(steps))
         for each in self.followed:
             each.end_loop()
         placed = [each for each in self.followed if each.at_begin is not None]
         if self._is_nameless and not (finished and self._in_pass):
-            total = self._progress.total if self._progress else 0
+            total = self._pass_size if self._progress else 0
             self._endings.expect([each.key for each in placed], total, self._since)
         while placed:
             version = observer.read({}, timeout=timeout).version
@@ -247,6 +261,11 @@ class Schedules:
                 assign_if(self._worker, news, condition, timeout).conflict != Conflict.WRITTEN
             ):
                 return
+
+    def _length_of(self, progress: PassProgress) -> float:
+        """Of a pass that has ended. Only then is that of text files known."""
+        examples = self._worker._finished_examples() if self._step_examples else 0
+        return examples / self._step_examples if examples else progress.total
 
     def _follow(self, scheduler: Any, phase: int) -> Followed:
         keys = (f"{type(scheduler).__name__}.{number}" for number in itertools.count())
@@ -273,14 +292,14 @@ class Schedules:
         }
         news = []
         for each, now in fields.items():
-            if now != each.announced:
+            if now != each.announced or each.is_misrecorded:
                 values = each.record(each.at_begin or 0, self._mark, self._workers).tolist()
                 news.append((each.table, Record(*values)._replace(span=now[3]).floats()))
         if news:
             condition = Condition(self._since, live=True, written=_TOPICS)
             if not assign_if(self._worker, news, condition, self._timeout).conflict:
                 for each, now in fields.items():
-                    each.announced = now
+                    each.note_announced(now)
 
     def _end_of(self, each: Followed, kept: Record | None, finished: bool) -> Floats | None:
         """What to write in place of the job's record, if anything."""
@@ -324,6 +343,9 @@ class Schedules:
                 records.declare(self._worker, each.key)  # The checkpoint may lack it.
                 each.begin_loop()
         progress = self._progress = step.pass_progress() if self._in_pass else None
+        if progress and self._is_nameless:
+            self._pass_size = step._pass_size()
+        self._step_examples = step._whole_examples
         kept = {
             each: self._read(step, each)
             for each in self.followed
@@ -370,14 +392,15 @@ class Schedules:
     def _goes_on_in_epoch(self, each: Followed, record: Record) -> bool:
         """Batches that begin again after a restart take the schedule back to the epoch's start."""
         length = self._own_length
-        is_repeated = length is not None and length % 2**16 == record.start
+        # Release 0.3.0 recorded no length.
+        is_repeated = length is not None and record.start in (length % 2**16, 0)
         is_restart = not each.has_stepped and record.mark == self._mark
         return self._is_of_this_script(record) and not (is_restart and is_repeated)
 
     def _enter_pass(self, each: Followed, record: Record | None, progress: PassProgress) -> None:
         is_under_way = record is not None and record.mark == self._mark and not record.finished
         if record and is_under_way:
-            self._refuse_if_ended(each, record, progress.total)
+            self._refuse_if_ended(each, record, self._pass_size)
             own = each.position
             self._workers = self._told_workers or max(self._workers, record.workers)
             each.go_on_from(record, self._workers == 1)

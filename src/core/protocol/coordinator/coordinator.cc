@@ -12,7 +12,7 @@ pb::Status::Replica Describe(const ReplicaRoster& roster, const ReplicaRoster::S
   *replica.mutable_node() = slot.node;
   replica.set_boot(slot.beat.boot());
   replica.set_reachable(roster.Reachable(slot));
-  replica.set_caught_up(roster.Serving(slot));
+  replica.set_caught_up(roster.Serving(slot) && !slot.stalls());
   replica.set_applied_version(slot.beat.applied_version());
   *replica.mutable_totals() = slot.beat.totals();
   return replica;
@@ -33,6 +33,11 @@ void Coordinator::OnMessage(Sender from, Message message) {
     OnClientBeat(from, std::move(message));
   } else if (envelope.has_status_request()) {
     OnStatusRequest(from, envelope.status_request());
+  } else if (envelope.has_sending()) {
+    for (const Peer peer : envelope.sending().peers()) {
+      roster_.OnSeenSending(peer);
+      if (sequencer_) sequencer_->OnSeenSending(peer);
+    }
   } else if (from.role == Role::kNode) {
     OnNodeMessage(from.peer, message);
   } else {

@@ -49,15 +49,19 @@ inline bool RunsDuringRestore(const pb::Command& command) {
 
 // What a committed round asks of a shard's tables, in this order.
 struct RoundEffect {
-  std::optional<RoundScale> scale;  // Set if the round holds steps, or moves the clock.
-  std::optional<Clock> cleared;     // Every table goes, and rows age from this clock on.
+  std::optional<RoundScale> scale;   // Set if the round holds steps, or moves the clock.
+  std::map<TableId, Clock> evicted;  // Rows go that were last pushed to before this clock.
+  std::optional<Clock> cleared;      // Every table goes, and rows age from this clock on.
   std::optional<TableId> dropped;
   std::optional<pb::TableSpec> altered;
   std::vector<pb::TableSpec> declared;
   std::vector<pb::TableSpec> emptied;
   std::optional<std::vector<ArchiveEntry>> archived;  // For WriteArchive.
-  std::vector<size_t> uploads;                        // The commands whose uploads count.
-  std::map<size_t, std::set<TableId>> added;          // By command: tables that it adds to.
+  std::vector<size_t> held;                           // The commands whose uploads are put by.
+  std::optional<size_t> last_piece;           // What is held counts as part of this one's upload.
+  std::vector<size_t> uploads;                // The commands whose uploads count.
+  std::map<size_t, std::set<TableId>> added;  // By command: tables that it adds to.
+  bool discards_held = false;
   bool checkpoint = false;
   bool sketches_counts = false;  // As in RoundScale, after the rest.
 };
@@ -91,7 +95,7 @@ class Ledger {
   // Whether the minimum is a lockstep clock. Then it is the only clock that anyone may begin.
   bool InLockstep() const { return BoundAt(state_.schedule(), state_.minimum()) == kLockstep; }
 
-  // Counts only the clocks in which somebody trained, or was crowded out. Rows age by it.
+  // Counts only the clocks in which somebody trained. Rows age by it.
   Clock TrainingClock() const { return state_.highest_trained_clock() - state_.idle_clocks(); }
 
   std::span<const Member> live() const { return live_; }      // In order of id.
@@ -129,7 +133,7 @@ class Ledger {
  private:
   bool UnderFirstRules() const { return state_.rules() == kFirstRules; }
   void ApplySteps(const pb::Manifest& manifest);
-  void CountTraining(const pb::Manifest& manifest);
+  void CountTraining(const pb::Manifest& manifest, bool skips_scaled);
   void CountTrainingAsBefore(const std::set<Clock>& trained);
   void ApplyJoins(const pb::Manifest& manifest);
   int AddWorker(pb::WorkerRecord worker);
@@ -160,6 +164,13 @@ class Ledger {
   bool AssignIf(const pb::Condition& condition, pb::Outcome& outcome, const RoundEffect& effect);
   pb::Condition::Conflict ConflictWith(const pb::Condition& condition) const;
 
+  // In pieces.cc.
+  bool TakePiece(const pb::Command& command, size_t position, pb::Outcome& outcome,
+                 RoundEffect& effect);
+  void ClaimPieces(const pb::Command& command, RoundEffect& effect);
+  void DiscardPieces(RoundEffect& effect);
+  void DiscardLapsedPieces(RoundEffect& effect);
+
   // In tables.cc.
   bool Declare(const pb::TableSpec& spec);
   bool Load(const pb::Command::Load& load, Peer session, bool is_new);
@@ -173,7 +184,10 @@ class Ledger {
   void Drop(int number);
   pb::TableSpec Alter(const pb::TableChange& change);
   void AdoptShape(const pb::TableSpec& spec);
-  void AgeRowsWhileFull(const pb::Manifest& manifest, RoundEffect& effect);
+
+  // In crowding.cc.
+  void EvictWhileFull(const pb::Manifest& manifest, RoundEffect& effect);
+  void AgeAllRowsAsBefore(const pb::Manifest& manifest, RoundEffect& effect);
 
   // In passes.cc.
   const pb::PassRecord* PassOf(const pb::Command::JoinPass& join) const;

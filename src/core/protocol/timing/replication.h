@@ -26,6 +26,14 @@ constexpr Duration StretchedBy(Duration round_trip, Duration patience) {
 }
 inline constexpr Duration kRoundTripHalfLife = 4s;
 
+// After this silence, others are asked whether the bytes of a worker or a replica still reach them.
+inline constexpr Duration kInquiryAfter = 250ms;
+inline constexpr Duration kInquiryGap = 100ms;
+// Once its link has room again, a connection may take this long to try again.
+inline constexpr Duration kCrowdingAftermath = kConnectionUnanswered;
+// Transfers excuse no longer a silence than this, since a link may be cut as well as full.
+inline constexpr Duration kLongestCrowding = 2 * kLongestStall;
+
 // ---- Replicas and the coordinator
 
 // Beats and pulses leave at every second tick, even if ticks come a little early.
@@ -97,6 +105,8 @@ inline constexpr Duration kRefusalWait = 500ms;
 inline constexpr Duration kRefusalWaitWithLender = 2 * kLongestStall;
 static_assert(kRefusalWait > 2 * kFetchSilence);
 inline constexpr Duration kImagePieceSilence = 250ms;  // It doubles with each retry.
+// A replica that cannot log a round for this long counts for no operator, and a spare may fill in.
+inline constexpr Duration kNoticeableStall = 10s;
 // An image that nobody asks for is let go.
 inline constexpr Duration kIdleImageLifetime = 60s;
 // Rounds are kept for a peer until it has been silent for this long.
