@@ -121,3 +121,30 @@ def test_without_ranks_weights_that_are_no_other_draw_are_refused_when_they_come
         launch(job, drawn(), None)
         with pytest.raises(ValueError, match="rank="):
             launch(job, set_through_data(), None)
+
+
+@pytest.mark.parametrize("rank", [0, None])
+def test_a_relaunch_does_not_scale_the_starting_weights_twice(job, rank):
+    for seed in range(3):
+        torch.manual_seed(0)
+        own = state_of(model := drawn())
+        with paceline.connect(job) as worker:
+            optimizer = pt.Optimizer(sgd(model), model, worker, rank=rank)
+            model[0].weight.data.mul_(0.1)
+            model[2].weight.data.mul_(3)
+            torch.manual_seed(seed)
+            bias = nn.init.normal_(model[2].bias).item()
+            train(model, optimizer, steps=0)
+            assert_close(model[0].weight.detach(), own["0.weight"] * 0.1)
+            assert_close(model[2].weight.detach(), own["2.weight"] * 3)
+            assert model[2].bias.item() == bias
+
+
+def test_a_relaunch_loads_also_what_the_first_launchs_load_had_left_as_it_was(job):
+    saved = state_of(first := drawn()) | {"2.bias": torch.ones(1)}
+    for model in first, drawn():
+        with paceline.connect(job) as worker:
+            optimizer = pt.Optimizer(sgd(model), model, worker, rank=0)
+            model.load_state_dict(saved)
+            train(model, optimizer, steps=0)
+            assert_close(state_of(model), saved)

@@ -121,6 +121,22 @@ class Changes:
                 found |= dict.fromkeys(tables, _footprint(changed, (old != 0).any(1).cpu().numpy()))
         return found
 
+    def factors(self) -> dict[str, float]:
+        """Of the tables in which every weight that changed was multiplied by one number."""
+        ranges: dict[str, tuple[float, float, float]] = {}
+        for it in self.weights():
+            with np.errstate(all="ignore"):
+                ratios = (it.new / it.old)[it.new != it.old]
+            if len(ratios) and it.dtype.is_floating_point:
+                low, high, _ = ranges.get(it.table, (np.inf, -np.inf, 0))
+                low, high = np.minimum(low, ratios.min()), np.maximum(high, ratios.max())
+                ranges[it.table] = float(low), float(high), 4 * torch.finfo(it.dtype).eps
+        return {
+            table: high
+            for table, (low, high, eps) in ranges.items()
+            if high - low < eps * abs(high) < np.inf
+        }
+
     def landings(self) -> dict[str, Landing]:
         by_table: dict[str, list[Change]] = {}
         for it in self.weights():

@@ -1,6 +1,6 @@
 """Moves a model's own embeddings to the servers."""
 
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -9,6 +9,7 @@ from torch import Tensor, nn
 
 from paceline._errors import InvalidArgument
 from paceline._options import Initializer, Optimizer
+from paceline.torch._given import Given, Pieces
 from paceline.torch._intercept import gradient_hooks_of
 from paceline.torch._names import plain_name
 from paceline.torch._stand_in import MAX_NORM_ADVICE, StandIn
@@ -16,7 +17,7 @@ from paceline.torch._tables import Tables
 
 Model = TypeVar("Model", bound=nn.Module)
 Embedding = nn.Embedding | nn.EmbeddingBag
-Pieces = Iterable[tuple[Any, Any]]
+Option = TypeVar("Option")
 
 
 @dataclass
@@ -26,21 +27,12 @@ class Conversion:
     sparse_updates: bool = False
     optimizer: Optimizer | None = None
     options: dict[str, Any] = field(default_factory=dict)
-    pieces: Pieces | None = None
-    has_begun_pieces: bool = False
 
-    def take_pieces(self, table: str) -> Pieces:
-        """What is left of an iterator would make a table with rows missing."""
-        if self.has_begun_pieces and isinstance(self.pieces, Iterator):
-            raise InvalidArgument(
-                f"an earlier optimizer has used the values of {table}, or part of them. Make the "
-                "model again, and convert it with a new iterator"
-            )
-        self.has_begun_pieces = True
-        return () if self.pieces is None else self.pieces
-
-    def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "pieces": None}
+    def add(self, later: "Conversion") -> None:
+        """What the later one leaves out stays as it is."""
+        self.sparse_updates |= later.sparse_updates
+        self.optimizer = later.optimizer or self.optimizer
+        self.options = self.options | later.options
 
 
 def convert(
@@ -63,7 +55,8 @@ def convert(
 
     A module on the meta device starts from `init`, or from a later call of nn.init, except for the
     rows in its `values`, which are (ids, rows) pieces. `optimizer` replaces its group's formula,
-    and `options` such as expire_after are those of Worker.sparse.
+    and `options` such as expire_after are those of Worker.sparse. A module that is converted again
+    keeps what the later call leaves out.
     """
     embeddings = {
         plain_name(name): module
@@ -92,11 +85,14 @@ def convert(
                 f"{name} has weights of its own, so every id has a row and min_count would do "
                 'nothing. Make it with device="meta", so that the servers draw its initial rows'
             )
+    weights = {name: id(module.weight) for name, module in chosen.items()}
+    init_of, pieces_of = _by_weight(inits, weights), _by_weight(values, weights)
     for name, module in chosen.items():
-        conversion = Conversion(name in accepted, optimizer, options, values.get(name))
-        vars(module)["_conversion"] = conversion
+        conversion = vars(module).setdefault("_conversion", Conversion())
+        conversion.add(Conversion(name in accepted, optimizer, options))
         if module.weight.is_meta:
-            _replace_meta(model, module, inits.get(name) if isinstance(init, Mapping) else init)
+            own_init = init_of.get(weights[name]) if isinstance(init, Mapping) else init
+            _replace_meta(model, module, own_init, pieces_of.get(weights[name]))
     return model
 
 
@@ -104,17 +100,31 @@ def conversion_of(module: nn.Module) -> Conversion | None:
     return vars(module).get("_conversion")
 
 
+def _by_weight(options: Mapping[str, Option], weights: Mapping[str, int]) -> dict[int, Option]:
+    """A weight that is shared has several names."""
+    names: dict[int, str] = {}
+    for name in (it for it in options if it in weights):
+        first = names.setdefault(weights[name], name)
+        is_same_init = isinstance(options[name], Initializer) and options[name] == options[first]
+        if options[name] is not options[first] and not is_same_init:
+            raise InvalidArgument(f"{first} and {name} share a table: give its start only once")
+    return {weight: options[name] for weight, name in names.items()}
+
+
 def _starts_without_rows(weight: Tensor) -> bool:
     return weight.is_meta or (isinstance(weight, StandIn) and not weight.shared.was_whole)
 
 
-def _replace_meta(model: nn.Module, module: Embedding, init: Initializer | None) -> None:
+def _replace_meta(
+    model: nn.Module, module: Embedding, init: Initializer | None, pieces: Pieces | None
+) -> None:
     old = module.weight
     count, dim = old.shape
     empty = nn.Parameter(torch.empty(0, dtype=old.dtype, device="cpu"), old.requires_grad)
     for hook in gradient_hooks_of(old) if old.requires_grad else ():
         empty.register_hook(hook)  # type: ignore[no-untyped-call]  # For an optimizer to refuse.
-    new: Tensor = StandIn.take_over(empty, Tables({"weight": dim}, init, count))
+    tables = Tables({"weight": dim}, init, count, given=None if pieces is None else Given(pieces))
+    new: Tensor = StandIn.take_over(empty, tables)
     if module.padding_idx is not None:
         new[module.padding_idx] = 0
     for each in model.modules():

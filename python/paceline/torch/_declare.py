@@ -7,11 +7,10 @@ import torch
 from torch import Tensor
 
 import paceline
-from paceline._errors import InvalidArgument
 from paceline._options import Optimizer
 from paceline._worker import Reduce
-from paceline.torch._convert import Conversion
 from paceline.torch._inventory import Converted, Inventory
+from paceline.torch._stand_in import StandIn
 from paceline.torch._tables import Tables, pieces
 from paceline.torch._transfer import to_host
 from paceline.torch._translate import for_rows_or_scalar, momentum_of, rate_of, tuned
@@ -59,8 +58,8 @@ class Declarer:
     def _converted(self, name: str, converted: Converted) -> None:
         weight, conversion = converted.weight, converted.conversion
         if not converted.is_uploaded:
-            tables = converted.stand_in(name).tables
-            return self._sparse(name, weight, tables, _given_rows(name, tables, conversion))
+            stand_in = converted.stand_in(name)
+            return self._sparse(name, weight, stand_in.tables, _given_rows(name, stand_in))
         count, dim = weight.shape
         tables = Tables({name: dim}, paceline.Constant(), count, conversion.optimizer)
         tables.options = conversion.options
@@ -98,11 +97,10 @@ def _own_rows(weight: Tensor) -> Iterator[tuple[Any, Any]]:
         yield torch.arange(piece.start, piece.start + len(rows)).numpy(), rows.numpy()
 
 
-def _given_rows(name: str, tables: Tables, conversion: Conversion) -> Iterator[tuple[Any, Any]]:
-    if name in tables.held:
-        yield from tables.starting_rows(name)
-    for ids, rows in conversion.take_pieces(name):
-        ids = torch.as_tensor(ids).cpu()
-        if len(ids) and not 0 <= ids.min() <= ids.max() < (tables.count or 0):
-            raise InvalidArgument(f"the values of {name} have ids beyond its {tables.count} rows")
-        yield ids.numpy(), to_host([torch.as_tensor(rows)])[0]
+def _given_rows(name: str, weight: StandIn) -> Iterator[tuple[Any, Any]]:
+    """Of an id that comes twice, the last row counts."""
+    if name in weight.tables.held:
+        yield from weight.tables.starting_rows(name)
+    yield from weight.tables.given_rows()
+    if weight.shared.whole is not None:
+        yield from ((ids.numpy(), new.numpy()) for ids, _, new in weight.edits().values())

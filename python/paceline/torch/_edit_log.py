@@ -37,6 +37,7 @@ class Edit:
     min_clock: int = 0  # It began from every step below this one.
     last_clock: int = -1  # Of the worker's steps.
     landings: dict[str, Landing] = field(default_factory=dict)
+    factors: dict[str, float] = field(default_factory=dict)  # Of a warm start that only scales.
 
     @staticmethod
     def of(stored: Mapping[str, Any]) -> "Edit":

@@ -71,6 +71,7 @@ def _load_embedding(export: paceline.Model, table: str, converted: Converted, ro
     count, dim = weight.shape
     if isinstance(weight, StandIn):
         tables = converted.stand_in(table).tables
+        tables.hold_given(first=rows)
         options = converted.conversion.options
         init = export.tables()[table].init if rows else None
         has_other_init = 0 < rows < count and tables.init not in (None, init)
@@ -81,7 +82,11 @@ def _load_embedding(export: paceline.Model, table: str, converted: Converted, ro
                 f"{table} is too large for new rows other than {init}, or has a min_count"
             )
         if is_sparse or (options.get("expire_after") and not has_other_init):
-            return _hold(export, tables, skipped=[] if rows else [table])
+            ids, own = tables.contents()[table]
+            _hold(export, tables, skipped=[] if rows else [table])
+            if rows and (is_new := ids >= rows).any():
+                tables.hold_last([tables.held[table], (ids[is_new], own[is_new])])
+            return
         rest = converted.own_rows(table, torch.arange(rows, count)) if rows < count else None
         weight = weight.give_back()
         if rest is not None:
@@ -89,7 +94,6 @@ def _load_embedding(export: paceline.Model, table: str, converted: Converted, ro
     for piece in pieces(rows, dim):
         found = export.read({table: np.arange(piece.start, piece.stop)})[table]
         weight[piece] = torch.from_numpy(found)
-    return None
 
 
 def _hold(export: paceline.Model, tables: Tables, skipped: list[str]) -> None:

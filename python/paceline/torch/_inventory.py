@@ -157,7 +157,7 @@ def _walk(model: nn.Module) -> Inventory:
     for module in model.modules():
         if conversion := conversion_of(module):
             first = conversions.setdefault(id(module._parameters.get("weight")), conversion)
-            first.sparse_updates |= conversion.sparse_updates
+            first.add(conversion)
     for name, parameter in model.named_parameters():
         name = plain_name(name)
         if not isinstance(parameter, StandIn):

@@ -1,6 +1,7 @@
 """Writes a script's changes to the job: whole, once, and over no step that it has not seen."""
 
 import logging
+import math
 import secrets
 from collections.abc import Collection
 from typing import NamedTuple
@@ -106,6 +107,7 @@ class Overwriter:
     def warm_start(self, changes: Changes, origin: Origin) -> bool:
         """False, with the changes still in the model, if they would erase a step."""
         edit, untrained = self._describe(changes, origin, is_warm_start=True), True
+        is_partial = False
         while True:
             log = EditLog.read(self._mirror.observer)
             if self._is_made(edit, log, untrained):
@@ -113,6 +115,12 @@ class Overwriter:
                     _log.warning("the job began with these weights, and goes on from its own")
                 changes.discard()
                 return True
+            if scaled := set() if self._job_had_trained else self._already_scaled(edit, log):
+                changes.discard_in(scaled)
+                if not changes:
+                    changes.discard()
+                    return True
+                edit, is_partial = self._describe(changes, origin, is_warm_start=True), True
             if not untrained and not self._erases_no_step(changes):
                 return False
             condition = Condition(origin.since, untrained=untrained)
@@ -120,6 +128,8 @@ class Overwriter:
             if conflict == Conflict.ROLLED_BACK:
                 self.undo(may_raise=True)
             if not conflict:
+                if is_partial:
+                    self._mirror.update()
                 return True
             untrained &= conflict != Conflict.TRAINED
 
@@ -181,6 +191,7 @@ class Overwriter:
             min_clock=origin.min_clock,
             last_clock=self._repeats.last_clock,
             landings=changes.landings() if is_relative and follows_steps else {},
+            factors=changes.factors() if is_warm_start and origin.loaded is None else {},
         )
 
     def _is_made(self, edit: Edit, log: EditLog, untrained: bool) -> bool:
@@ -193,8 +204,22 @@ class Overwriter:
             return False
         if not untrained:
             return True
+        if edit.is_load and not log.over(same[-1]) and not self._repeats.is_of_peer(edit, same[-1]):
+            return False  # This launch may have started the job afresh since.
         are_peers = all(self._repeats.is_of_peer(edit, it) for it in log.over(same[-1]))
         return are_peers and self._repeats.still_holds(edit, same[-1], log)
+
+    def _already_scaled(self, edit: Edit, log: EditLog) -> set[str]:
+        """The tables in which this worker would scale another's scaled starting weights again."""
+        latest = {table: it for it in log.whole for table in it.footprints}
+        return {
+            table
+            for table, factor in edit.factors.items()
+            if (other := latest.get(table))
+            and not self._repeats.has_matched(other)
+            and other.footprints[table] == edit.footprints[table]
+            and math.isclose(other.factors.get(table, 0), factor, rel_tol=1e-6)
+        }
 
     def _is_same_start(self, edit: Edit, other: Edit) -> bool:
         """A restart with nobody else at work is told, since it may be a second experiment."""

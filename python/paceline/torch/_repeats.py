@@ -49,6 +49,10 @@ class Repeats:
         self._turns[epoch, line] += 1
         return self._turns[epoch, line]
 
+    def has_matched(self, other: Edit) -> bool:
+        """This worker's own edits too."""
+        return other.id in self._matched
+
     def note_matched(self, repeat: Repeat) -> None:
         self._matched |= repeat.ids
 

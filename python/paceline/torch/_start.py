@@ -123,7 +123,7 @@ class Start:
         declare(inventory)
         for name, rows in self._misfit.grown.items():
             for added in _new_rows(name, inventory.converted[name], rows, stored.tables[name].init):
-                if assign_if(worker, [(name, added)], as_read).conflict:
+                if len(added[0]) and assign_if(worker, [(name, added)], as_read).conflict:
                     return False
         if TABLE not in stored.tables:
             kept.declare(worker, records)
@@ -225,12 +225,15 @@ def _mark_of(inventory: Inventory) -> list[int]:
 def _new_rows(name: str, converted: Converted, first: int, init: Any) -> Iterator[tuple[Any, Any]]:
     """The module's rows for a grown vocabulary's new ids."""
     weight = converted.weight
-    if isinstance(weight, StandIn):
-        tables = converted.stand_in(name).tables
-        if tables.init in (None, init):  # The servers draw them.
-            return
-        if weight.numel() > MAX_WHOLE:
+    tables = converted.stand_in(name).tables if isinstance(weight, StandIn) else None
+    if tables is None or tables.init not in (None, init):
+        if tables and weight.numel() > MAX_WHOLE:
             raise InvalidArgument(f"{name} is too large for new rows other than the job's {init}")
-    for piece in pieces(weight.shape[0] - first, weight.shape[1]):
-        ids = torch.arange(first + piece.start, first + piece.stop)
-        yield ids.numpy(), converted.own_rows(name, ids).numpy()
+        for piece in pieces(weight.shape[0] - first, weight.shape[1]):
+            ids = torch.arange(first + piece.start, first + piece.stop)
+            yield ids.numpy(), converted.own_rows(name, ids).numpy()
+    elif name in tables.held:  # The servers draw the others.
+        for held, rows in tables.starting_rows(name):
+            yield held[held >= first], rows[held >= first]
+    if tables:
+        yield from tables.given_rows(first)

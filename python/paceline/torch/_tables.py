@@ -13,6 +13,7 @@ import paceline
 from paceline._errors import Error, InvalidArgument
 from paceline._options import Initializer, Optimizer
 from paceline._packed import Keys, Packed
+from paceline.torch._given import Given
 from paceline.torch._lookups import Lookup, pack_ids
 from paceline.torch._transfer import Floats
 
@@ -51,11 +52,18 @@ class Tables:
     source: Source | None = None
     loaded: bool = False  # It may run with no source.
     inits: dict[str, Initializer] = field(default_factory=dict)  # The job's, which come first.
+    given: Given | None = None  # They come before `held`, in a job that they start.
 
     def __getstate__(self) -> dict[str, Any]:
         if self.source is None:
             return vars(self)
-        return {**vars(self), "held": self.contents(), "source": None, "loaded": True}
+        return {
+            **vars(self),
+            "held": self.contents(),
+            "source": None,
+            "loaded": True,
+            "given": None,
+        }
 
     @property
     def only(self) -> str:
@@ -82,6 +90,26 @@ class Tables:
             )
         ids, order = torch.from_numpy(pack_ids([table], [ids]).keys).sort(stable=True)
         self.held[table] = ids, rows.detach().to("cpu", torch.float32)[order]
+
+    def given_rows(self, first: int = 0) -> Iterator[tuple[Any, Any]]:
+        for ids, rows in self.given.take(self.only, first, self.count or 0) if self.given else ():
+            yield ids.numpy(), rows.numpy()
+
+    def hold_given(self, first: int = 0) -> None:
+        """Only those from id `first` on count."""
+        if self.given and self.source is None:
+            parts = [self.contents()[self.only]]
+            if first < (self.count or 0):
+                parts += self.given.take(self.only, first, self.count or 0)
+            self.hold_last(parts)
+            self.given = None
+
+    def hold_last(self, parts: Iterable[Rows]) -> None:
+        """Of an id that is in several, the last row counts."""
+        ids, rows = map(torch.cat, zip(*parts, strict=True))
+        _, from_end = np.unique(ids.numpy()[::-1], return_index=True)
+        places = torch.from_numpy(len(ids) - 1 - from_end)
+        self.hold(self.only, ids[places], rows[places])
 
     def fetch(self, ids: Packed, to_compute: bool = False) -> Mapping[Any, Floats]:
         if self.source is None and not self.loaded:
@@ -134,8 +162,9 @@ class Tables:
         if self.source is None:  # The name seeds the initial rows.
             self.rename(other.only)
             self.init, self.inits = other.init, dict(other.inits)
+        other.hold_given()
         self.hold(self.only, *other.contents()[other.only])
-        self.loaded = True
+        self.loaded, self.given = True, None
 
     def starting_rows(self, table: str) -> Iterator[tuple[Any, Any]]:
         ids, rows = self.held[table]

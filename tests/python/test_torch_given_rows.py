@@ -1,0 +1,75 @@
+"""The rows and options that convert() is given reach the job, unless a load replaces them."""
+
+import copy
+import pickle
+
+import pytest
+import torch
+from torch import nn
+from torch_support import lockstep_job, lone_worker, sgd  # noqa: F401
+
+import paceline
+import paceline.torch as pt
+
+
+def ones(count):
+    return [(torch.arange(count), torch.ones(count, 1))]
+
+
+def table(count, pieces=None, **options):
+    model = nn.Sequential(nn.Embedding(count, 1, device="meta"))
+    values = None if pieces is None else {"0": pieces}
+    return pt.convert(model, init=paceline.Constant(0), values=values, **options)
+
+
+def start(model, worker, **options):
+    pt.Optimizer(sgd(model), model, worker, **options)
+    return model(torch.arange(6)).flatten().tolist()
+
+
+def test_a_second_conversion_keeps_the_options_that_it_leaves_out(worker):
+    rule = paceline.RowWiseAdagrad(lr=0.5)
+    model = pt.convert(table(6, ones(2), optimizer=rule, expire_after=100))
+    assert start(model, worker) == [1, 1, 0, 0, 0, 0]
+    stored = worker.tables()["0.weight"]
+    assert (type(stored.optimizer), stored.expire_after) == (type(rule), 100)
+
+
+def test_a_tied_table_takes_the_values_of_either_name_but_not_of_both(worker):
+    model = nn.ModuleList(nn.Embedding(6, 1, device="meta") for _ in range(2))
+    model[1].weight = model[0].weight
+    with pytest.raises(ValueError, match="only once"):
+        pt.convert(model, values={"0": ones(1), "1": ones(2)})
+    pt.convert(model, init={"1": paceline.Constant(3)}, values={"1": ones(2)})
+    pt.Optimizer(sgd(model), model, worker)
+    assert model[0](torch.arange(3)).flatten().tolist() == [1, 1, 3]
+
+
+@pytest.mark.parametrize("kind", [list, iter])
+@pytest.mark.parametrize("is_pickled", [False, True])
+def test_a_copy_has_the_values_or_is_refused(worker, kind, is_pickled):
+    model = table(6, kind(ones(2)))
+    model = pickle.loads(pickle.dumps(model)) if is_pickled else copy.deepcopy(model)
+    if is_pickled and kind is iter:
+        with pytest.raises(ValueError, match="pickled"):
+            start(model, worker)
+    else:
+        assert start(model, worker) == [1, 1, 0, 0, 0, 0]
+
+
+def test_a_grown_vocabulary_takes_only_its_new_ids_values(worker):
+    model = table(3)
+    pt.Optimizer(sgd(model), model, worker)
+    assert start(table(6, iter(ones(5))), worker, strict=False) == [0, 0, 0, 1, 1, 0]
+
+
+@pytest.mark.parametrize("options", [{}, {"expire_after": 100}])
+def test_a_load_replaces_the_values_of_the_ids_that_it_has(worker, tmp_path, options):
+    with paceline.local_cluster(replicas=1) as old, paceline.connect(old) as first:
+        model = table(3, [([1], [[7.0]])], **options)
+        pt.Optimizer(sgd(model), model, first)
+        paceline.export(tmp_path / "export", old)
+    pt.load(model := table(6, iter(ones(5)), **options), tmp_path / "export", strict=False)
+    assert model(torch.arange(6)).flatten().tolist() == [0, 7, 0, 1, 1, 0]
+    model[0].weight.data[5] = 2
+    assert start(model, worker) == [0, 7, 0, 1, 1, 2]
