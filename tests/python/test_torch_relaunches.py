@@ -151,10 +151,11 @@ def test_a_rank_that_restarts_after_the_others_have_ended_is_refused(job):
     with launch(job, 0) as first, launch(job, 1) as second:
         first.edit(halve)
         second.edit(halve)
+        first.train()
         raise CrashError
     with launch(job, 1) as second, refused():
         second.edit(halve)
-    assert weights(job) == [4] * 4
+    assert weights(job) == [5] * 4
 
 
 def test_an_edit_in_an_epoch_of_its_own_counts_once_for_each_name(job):
