@@ -11,7 +11,7 @@ So any edit covers all steps and counts once, also one that a single rank makes.
 
 A restarted worker trains its own batches again, after the edit. Its edit is then written if it [ends at the same norm](decay_after_step_counts_twice.md) as the first.
 
-**Cost.** The wait, and up to 0.3 s. A rank that edits after more loops than another runs in that epoch waits until that one ends the epoch.
+**Cost.** The wait, and up to 0.3 s. The wait is [bounded](one_ranks_edit_hangs_in_epoch.md).
 `paceline status` shows the barrier's number as 1,000 times the epoch, plus its loops.
 
 **Test.** The script of this name, and `tests/python/test_torch_relaunches.py`.

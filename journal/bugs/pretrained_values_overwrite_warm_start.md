@@ -9,7 +9,7 @@ The values were silently dropped by a second `convert`, which also dropped the t
 
 **Fix.** They are kept with the weight's other rows. A load replaces those of the ids that it covers, and holds the rest. A grown vocabulary takes those of its new ids.
 A copy shares them, and a pickle keeps a list, or else is refused when it needs them. A later `convert` changes only what it is given.
-Changes by hand to a loaded table that stays sparse were dropped too, and are now uploaded.
+Two more kinds of rows were dropped, and are now uploaded: changes by hand to a loaded table that stays sparse, and the trained rows of a model that goes on in another job.
 
 **Cost.** `load(strict=False)` holds in memory the values that it does not replace.
 

@@ -1,6 +1,6 @@
 # Open: a relaunch builds on the first launch's change by hand
 
-**Found by** reading, during the fix of [relaunch_scales_starting_weights_twice](relaunch_scales_starting_weights_twice.md).
+**Found by** reading, during the fix of [relaunch_scales_first_weights_twice](relaunch_scales_first_weights_twice.md).
 
 **Cause.** The relaunch's model has the job's weights, which hold the first launch's change. The adapter sees a change's result, not its code.
 

@@ -52,6 +52,7 @@ class Worker:
         self._loads = Loads(self._handle)
         self._barrier: str | None = None  # The one that it has named.
         self._was_abandoned = False  # An exception has ended its `with`.
+        self._has_exited_well = False  # That was sys.exit(0).
         _connections.add(self._handle)
         chosen = ctypes.c_char_p()
         _native.call("worker_name", self._handle.pointer, ctypes.byref(chosen))
@@ -377,9 +378,10 @@ class Worker:
     def __enter__(self) -> "Worker":
         return self
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, kind: type[BaseException] | None, error: object, *_: object) -> None:
         if kind is not None:
             self._was_abandoned = True
+            self._has_exited_well = isinstance(error, SystemExit) and not error.code
             _held.forget(self)
             _leave(self._handle, 1 if issubclass(kind, KeyboardInterrupt) else None)
         elif not self._handle.inherited:

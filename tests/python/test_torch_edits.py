@@ -176,7 +176,8 @@ def test_a_repeatable_edit_is_always_written(job, ranks):
     assert weights(job) == [2.75] * 4
 
 
-def test_an_edit_after_an_epochs_loop_lets_the_others_wait_elsewhere(job, ranks):
+def test_an_edit_after_an_epochs_loop_lets_the_others_wait_elsewhere(job, ranks, monkeypatch):
+    monkeypatch.setattr(pt._epochs, "_SECONDS_IN_LATER_LOOP", 60)
     together = threading.Barrier(2, timeout=60)
 
     def script(rank):
@@ -190,6 +191,24 @@ def test_an_edit_after_an_epochs_loop_lets_the_others_wait_elsewhere(job, ranks)
 
     in_threads(*(lambda rank=rank: script(rank) for rank in ranks))
     assert weights(job) == [3.5] * 4
+
+
+def test_an_edit_after_a_loop_that_the_others_do_not_have_goes_ahead(job, ranks, monkeypatch):
+    monkeypatch.setattr(pt._epochs, "_SECONDS_IN_LATER_LOOP", 0.1)
+    together = threading.Barrier(2, timeout=60)
+
+    def script(rank):
+        for _ in rank.optimizer.epochs("run", 1):
+            together.wait()
+            rank.train()
+            together.wait()
+            if rank is ranks[0]:
+                rank.train(2)
+                rank.edit(halve)
+            together.wait()
+
+    in_threads(*(lambda rank=rank: script(rank) for rank in ranks))
+    assert weights(job) == [6] * 4
 
 
 def test_in_lockstep_a_decay_after_each_step_counts_once():

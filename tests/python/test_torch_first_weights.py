@@ -107,6 +107,7 @@ def test_a_restart_leaves_the_weights_that_another_worker_holds(job, ranks):
 def test_a_relaunchs_other_ranks_wait_for_its_rank_0(job, monkeypatch):
     for rank in 0, 1:
         launch(job, drawn(), rank)
+    monkeypatch.setenv("TORCHELASTIC_RUN_ID", "relaunch")
     waits, wait = threading.Event(), _start.Start._wait
     monkeypatch.setattr(_start.Start, "_wait", lambda it: (waits.set(), wait(it)))
     (_, got), (own, _) = in_threads(

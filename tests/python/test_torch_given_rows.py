@@ -73,3 +73,13 @@ def test_a_load_replaces_the_values_of_the_ids_that_it_has(worker, tmp_path, opt
     assert model(torch.arange(6)).flatten().tolist() == [0, 7, 0, 1, 1, 0]
     model[0].weight.data[5] = 2
     assert start(model, worker) == [0, 7, 0, 1, 1, 2]
+
+
+def test_a_model_takes_its_trained_rows_to_another_job(worker):
+    model = table(6, ones(2))
+    with paceline.local_cluster(replicas=1) as old, paceline.connect(old) as first:
+        optimizer = pt.Optimizer(sgd(model, 1), model, first)
+        for _ in optimizer.steps(range(1)):
+            model(torch.tensor([1, 2])).sum().backward()
+            optimizer.step()
+        assert start(model, worker) == [1, 0, -1, 0, 0, 0]

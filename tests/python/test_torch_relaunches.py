@@ -158,6 +158,18 @@ def test_a_rank_that_restarts_after_the_others_have_ended_is_refused(job):
     assert weights(job) == [5] * 4
 
 
+def test_a_ranks_crash_is_forgotten_once_a_later_launch_has_edited(job):
+    with launch(job, 0) as first, launch(job, 1) as second:
+        first.edit(halve)
+        second.edit(halve)
+        first.train()
+        raise CrashError
+    for number in 0, 1:
+        with launch(job, number) as rank:
+            rank.edit(halve)
+    assert weights(job) == [1.25] * 4
+
+
 def test_an_edit_in_an_epoch_of_its_own_counts_once_for_each_name(job):
     for day, crashes in (1, True), (1, False), (2, True), (3, False):
         with launch(job, 0) as rank:

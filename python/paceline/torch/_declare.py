@@ -1,12 +1,14 @@
 """Declares a model's tables."""
 
 from collections.abc import Callable, Iterator, Mapping
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
 
 import paceline
+from paceline._errors import InvalidArgument
 from paceline._options import Optimizer
 from paceline._worker import Reduce
 from paceline.torch._inventory import Converted, Inventory
@@ -70,6 +72,8 @@ class Declarer:
         if rule is None:
             return
         stored = self._stored.get(name)
+        if stored is None and tables.source is not None:
+            rows = _trained_rows(name, tables) or rows
         self._worker.sparse(
             name,
             tables.dims[name],
@@ -88,6 +92,14 @@ class Declarer:
             return rule
         declared = self._stored[name].optimizer
         return tuned(rule, rate_of(declared), momentum_of(declared)) if trained else None
+
+
+def _trained_rows(name: str, tables: Tables) -> Iterator[tuple[Any, Any]] | None:
+    """Of a model that comes from another job. None if the table was dropped."""
+    try:
+        return replace(tables, held={name: tables.contents_of(name)}).starting_rows(name)
+    except InvalidArgument:
+        return None
 
 
 def _own_rows(weight: Tensor) -> Iterator[tuple[Any, Any]]:

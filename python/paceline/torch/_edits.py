@@ -159,6 +159,13 @@ class Edits:
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._author.note_push(ticket)
 
+    def note_end_of_data(self) -> None:
+        self._overwriter.note_end_of_data()
+
+    @property
+    def has_stepped_in_loop(self) -> bool:
+        return self._steps > 0
+
     def after_loop(self, has_finished_pass: bool, timeout: float | None) -> None:
         self._is_in_run |= self._overwriter.epoch is not None
         self._overwriter.end_loop(self._steps > 0, has_finished_pass, timeout)

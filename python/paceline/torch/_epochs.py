@@ -21,6 +21,8 @@ from paceline.torch._wrapped import RemoteState
 
 _TABLE = "paceline.epochs.v1"  # Its name has the version of its format.
 _PLACES = 1000  # The barrier's numbers for each epoch: its start, and then the ends of its loops.
+# With no step by anybody. All workers have a first loop, but it may be slow to begin.
+_SECONDS_IN_FIRST_LOOP, _SECONDS_IN_LATER_LOOP = 120.0, 5.0
 _log = logging.getLogger("paceline")
 
 Result = TypeVar("Result")
@@ -138,7 +140,7 @@ class Epochs:
         self._name, self._state, self._timeout = name, state, timeout
         self._kept, self._keys = Kept(_TABLE), list(state)
         self._epoch = self._loops = 0
-        self._may_be_early = False  # Others may have yet to end the loop that this worker has.
+        self._awaited = 0  # The loop, counted from 1, in which others may still be taking steps.
         self._is_behind = False  # The others have finished this worker's epoch without it.
         self._since = 0  # Rollbacks up to this version have left the epoch as it was.
         self._declared_at: int | None = None
@@ -171,17 +173,43 @@ class Epochs:
             self._load(finished, self._read_entries(), of_script)
         return self._is_behind
 
-    def end_loop(self, has_finished_pass: bool) -> None:
+    def end_loop(self, has_stepped: bool, has_finished_pass: bool) -> None:
         """Tells the others, without waiting for them. Its steps must have been saved."""
-        self._loops, self._may_be_early = min(self._loops + 1, _PLACES - 1), not has_finished_pass
+        self._loops = min(self._loops + 1, _PLACES - 1)
+        if has_stepped or self._loops == 1:
+            self._awaited = 0 if has_finished_pass else self._loops
+        self._announce()
+
+    def await_loops(self) -> None:
+        """As under DDP, an edit after a loop begins from all the workers' steps in it.
+
+        Workers with no such loop may be waiting for this one, so it waits only while steps come.
+        """
+        if not self._awaited or self._worker._barrier != self._name:
+            return
+        patience = _SECONDS_IN_FIRST_LOOP if self._awaited == 1 else _SECONDS_IN_LATER_LOOP
+        is_the_scripts = self._timeout is not None and self._timeout <= patience
+        place, before = self._epoch * _PLACES + self._awaited, None
+        while before != (clocks := self._clocks()):
+            try:
+                self._worker.barrier(
+                    self._name, place, self._timeout if is_the_scripts else patience
+                )
+                break
+            except Unavailable:
+                if is_the_scripts:
+                    raise
+                before = clocks
+        self._awaited = 0
+        self._announce()
+
+    def _announce(self) -> None:
         if self._worker._barrier == self._name:  # Else the script is using one of its own.
             self._worker._reach_barrier(self._epoch * _PLACES + self._loops)
 
-    def await_loops(self) -> None:
-        """As under DDP, an edit after a loop begins from all the workers' steps in it."""
-        if self._may_be_early and self._worker._barrier == self._name:
-            self._worker.barrier(self._name, self._epoch * _PLACES + self._loops, self._timeout)
-            self._may_be_early = False
+    def _clocks(self) -> tuple[int, int]:
+        read = self._observer.read({}, timeout=self._timeout)
+        return read.min_clock, read.clock
 
     def _remaining(self, count: int) -> Iterator[int | Unavailable]:
         if self._worker.stopped:
@@ -202,7 +230,7 @@ class Epochs:
             epoch = yield from _patiently(partial(self._begin, epoch + 1))
 
     def _barrier(self, epoch: int) -> Iterator[Unavailable]:
-        self._loops, self._may_be_early = 0, False
+        self._loops = self._awaited = 0
         return _patiently(partial(self._worker.barrier, self._name, epoch * _PLACES, self._timeout))
 
     def _begin(self, earliest: int) -> int:

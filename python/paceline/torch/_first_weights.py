@@ -5,14 +5,17 @@ one's only where their values prove that nothing has been written since, and no 
 """
 
 import json
+import math
 import os
 import secrets
 import sys
+import time
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import asdict, dataclass, replace
 from functools import cached_property
 
 import numpy as np
+import torch.distributed as dist
 from torch import Tensor
 
 import paceline
@@ -32,6 +35,7 @@ from paceline.torch._tables import pieces
 from paceline.torch._transfer import Floats, to_host
 
 _RECORD = "first weights"
+_SECONDS_FOR_RELAUNCH = 10.0  # Of a rank 0 that may have left for good.
 _TOO_LATE = (
     "this worker has loaded or set starting weights, but the job has begun with another's. Start "
     "a new job, and give each worker its rank=, as torchrun does: those of rank 0 then count"
@@ -86,7 +90,10 @@ class FirstWeights:
         has_been_here = self._kept.read(self._observer, [of_rank]).get(of_rank) == launch
         if has_been_here and not self._roll().has(first.worker):
             self._write({_of_holder(self._worker.name): b""})
+            deadline = time.monotonic() + (math.inf if _has_rank_0() else _SECONDS_FOR_RELAUNCH)
             while self._read_bytes() == first.encode() and self._is_untrained():
+                if time.monotonic() > deadline:
+                    break
                 wait()
             first = self._read() or first
         self._write({of_rank: b"%d" % first.launch, _of_holder(self._worker.name): b"yes"})
@@ -176,9 +183,11 @@ class FirstWeights:
 
     @cached_property
     def _own(self) -> _Record:
-        entries = self._inventory.entries
+        entries, buffers = self._inventory.entries, self._inventory.buffers
         checksums = {name: checksum([encode(it.get())]) for name, it in entries.items()}
         checksums |= {name: checksum(it for _, it in self._parts(name)) for name in self._tensors}
+        # Running statistics are no independent draws.
+        drawn = {name: it for name, it in self._tensors.items() if name not in buffers}
         return _Record(
             launch=secrets.randbits(48),
             worker=self._worker.name,
@@ -187,7 +196,7 @@ class FirstWeights:
             command=checksum([json.dumps(sys.argv).encode()]),
             writes=self._writes,
             checksums=checksums,
-            samples={name: Sample.of(it) for name, it in self._tensors.items()},
+            samples={name: Sample.of(it) for name, it in drawn.items()},
         )
 
     def _parts(self, name: str) -> Iterator[tuple[np.ndarray | None, Floats]]:
@@ -221,6 +230,11 @@ class FirstWeights:
 
     def _write(self, records: Mapping[str, bytes]) -> None:
         self._kept.write(self._worker, records, Condition(self._observer.read({}).version))
+
+
+def _has_rank_0() -> bool:
+    """Whether this launch is known to have one."""
+    return "TORCHELASTIC_RUN_ID" in os.environ or (dist.is_available() and dist.is_initialized())
 
 
 def _of_holder(worker: str) -> str:

@@ -29,6 +29,7 @@ class Launch:
     ) -> None:
         self.worker, self._observer, self._rank = worker, observer, rank
         self._own: set[int] = set()
+        self.is_amid_data = True  # No loop has run to its end, or another has begun since.
         _unsaved.watch(self)
 
     def add(self, ids: Collection[int], since: int) -> None:
@@ -52,16 +53,24 @@ class Launch:
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         if not is_leaving or self not in _awaiting_end:
             return
+        # This may be a `finally` or a handler. After a whole loop, the process's end shows which.
+        if sys.exc_info()[1] is None:
+            self.end(timeout)
+        elif self.is_amid_data:
+            _awaiting_end.remove(self)
+
+    def end(self, timeout: float | None) -> None:
         _awaiting_end.remove(self)
-        error = sys.exc_info()[1]  # As in a `finally`.
-        has_failed = error is not None and (not isinstance(error, SystemExit) or error.code)
-        if not has_failed and self._is_running():
+        if self._is_running():
             version = self._observer.read({}, timeout=timeout).version
             if TABLE in self._observer.tables(timeout=timeout):
                 self._write([], version, timeout)
 
     def _is_running(self) -> bool:
-        return not (self.worker._handle.inherited or self.worker._was_abandoned)
+        """An exit from within a loop may be a signal handler's, after which a restart goes on."""
+        worker = self.worker
+        has_ended_well = worker._has_exited_well and not self.is_amid_data
+        return not worker._handle.inherited and (has_ended_well or not worker._was_abandoned)
 
     def _read(self, rank: int | None) -> list[int]:
         found = Kept(TABLE).read(self._observer, [_record_of(rank)])
@@ -74,10 +83,12 @@ class Launch:
 
 @atexit.register
 def _end_all() -> None:
-    is_crash = hasattr(sys, "last_value")  # An exception that nobody caught.
+    error = sys.exc_info()[1]  # In a forked process.
+    is_crash = error is not None and (not isinstance(error, SystemExit) or error.code)
+    is_crash = is_crash or hasattr(sys, "last_value")  # An exception that nobody caught.
     for launch in () if is_crash else list(_awaiting_end):
         with suppress(Error):
-            launch.settle(True, _SECONDS_AT_EXIT)
+            launch.end(_SECONDS_AT_EXIT)
 
 
 def _record_of(rank: int | None) -> str:

@@ -369,12 +369,14 @@ class Optimizer(torch.optim.Optimizer):
         ends_early = not finished or self.worker.stopped
         has_finished_pass = self._is_in_pass and not ends_early
         self._edits.after_loop(has_finished_pass, timeout)
+        if finished:
+            self._edits.note_end_of_data()
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
         self._schedules.end_loop(finished, timeout)
         if self._epochs is not None:
             self._mirror.await_push(timeout)
-            self._epochs.end_loop(has_finished_pass)
+            self._epochs.end_loop(self._edits.has_stepped_in_loop, has_finished_pass)
 
     def _step(self, cursor: bytes | None, closure: Callable[[], Any] | None) -> Any:
         with torch.enable_grad():

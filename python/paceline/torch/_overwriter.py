@@ -58,7 +58,7 @@ class Overwriter:
                 f"worker '{log.edits[-1].worker}' has overwritten only part of the job's weights. "
                 "Load them all in `with optimizer.editing():`, or roll the job back"
             )
-        self._loops += 1
+        self._loops, self._launch.is_amid_data = self._loops + 1, True
         self._repeats.begin_loop(log)
 
     def end_loop(self, has_stepped: bool, has_finished_pass: bool, timeout: float | None) -> None:
@@ -66,6 +66,9 @@ class Overwriter:
             self._launch.take_over()
         log = EditLog.read(self._mirror.observer, timeout) if has_stepped else None
         self._repeats.end_loop(log, has_finished_pass)
+
+    def note_end_of_data(self) -> None:
+        self._launch.is_amid_data = False
 
     def note_step(self, clock: int) -> None:
         self._repeats.last_clock = clock
@@ -78,7 +81,7 @@ class Overwriter:
         while True:
             log = EditLog.read(self._mirror.observer)
             try:
-                repeat = Repeat() if origin.is_repeatable else self._repeat_of(edit, log)
+                repeat = self._repeat_of(edit, log, origin.is_repeatable)
             except Error:
                 changes.discard()
                 raise
@@ -150,20 +153,20 @@ class Overwriter:
             raise RolledBack(f"{text}. The model now has the job's values: make them again")
         _log.warning("%s, which are undone with the rest", text)
 
-    def _repeat_of(self, edit: Edit, log: EditLog) -> Repeat:
-        repeat = self._repeats.of(edit, log)
+    def _repeat_of(self, edit: Edit, log: EditLog, is_repeatable: bool) -> Repeat:
+        repeat = Repeat() if is_repeatable else self._repeats.of(edit, log)
         if not edit.is_before_all:
             return repeat
         is_warm_start = edit.is_load and not self._job_had_trained
-        if edit.footprints.keys() - repeat.tables and not is_warm_start:
-            for earlier in self._repeats.earlier_tries(edit, log):
+        if edit.footprints.keys() - repeat.tables and not (is_warm_start or is_repeatable):
+            for earlier in self._repeats.earlier_tries(edit, log)[-1:]:
                 if self._launch.was_cut_off(earlier):
                     raise InvalidArgument(
-                        f"an earlier launch changed the weights at {earlier.line}, and never got "
-                        "to worker.close(). If this is its restart, leave the block out this "
-                        "time. To make it once for each run, put it in `for _ in optimizer.epochs("
-                        "name_of_this_edit, 1):`. To make it in every launch, write "
-                        "editing(repeatable=True)"
+                        f"an earlier launch changed the weights at {earlier.line}, and did not end "
+                        "by a worker.close() outside any exception. If this is its restart, leave "
+                        "the block out this time. To make it once for each run, put it in `for _ "
+                        "in optimizer.epochs(name_of_this_edit, 1):`. To make it in every launch, "
+                        "write editing(repeatable=True)"
                     )
         self._launch.add({edit.id, *repeat.ids}, self._mirror.since)
         return repeat

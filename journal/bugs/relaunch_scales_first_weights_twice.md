@@ -1,6 +1,6 @@
 # A relaunch scaled the starting weights twice
 
-**Found by** reading, during the fix of [restarted_script_repeats_its_edit](restarted_script_repeats_its_edit.md).
+**Found by** reading, and by an independent test of the fix of [restarted_script_repeats_its_edit](restarted_script_repeats_its_edit.md).
 
 **How it showed.** A script multiplied a weight by 0.1 after making its optimizer, and ended before its first step. Its relaunch trained on 0.01 times the weight.
 
@@ -10,4 +10,4 @@
 
 **What is left.** See [relaunch_shifts_starting_weights_twice](relaunch_shifts_starting_weights_twice.md).
 
-**Test.** `tests/python/test_torch_first_weights.py`.
+**Test.** The script of this name, and `tests/python/test_torch_first_weights.py`.

@@ -1,0 +1,9 @@
+# BatchNorm's statistics after a trial call counted as a warm start
+
+**Found by** an independent test of an unreleased fix for [known_b9_warm_start_through_data_is_lost](known_b9_warm_start_through_data_is_lost.md).
+
+**Cause.** All channels share one batch's noise, so two workers' statistics are further apart than two draws.
+
+**Fix.** Only parameters are compared in that way.
+
+**Test.** The script of this name.
