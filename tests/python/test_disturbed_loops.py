@@ -121,6 +121,16 @@ def accumulating_by_the_count(model, optimizer, point):
             optimizer.zero_grad()
 
 
+def clearing_by_the_count(model, optimizer, point):
+    starts = range(0, ITEMS, BATCH)
+    for index, start in enumerate(optimizer.steps(starts)):
+        if index % EVERY == 0:
+            optimizer.zero_grad()
+        backward(model, torch.arange(start, start + BATCH), point)
+        if index % EVERY == EVERY - 1 or index == len(starts) - 1:
+            optimizer.step()
+
+
 def accumulating_across_loops(model, optimizer, point):
     for first, end in ((0, 4), (4, ITEMS)):
         for ids in optimizer.steps(batches_from(first, end)):
@@ -189,6 +199,7 @@ STORIES = [
     ),
     *itertools.product([accumulating_by_the_count, stepping_twice_a_batch], ["drop", "rollback"]),
     (accumulating_across_loops, "drop"),
+    (clearing_by_the_count, "drop"),
 ]
 
 

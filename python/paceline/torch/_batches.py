@@ -102,7 +102,8 @@ class Looper:
     ) -> None:
         self.examples = 0  # Of the latest step, if a pass knows them. They weigh a plain backward.
         self.batches = 1  # In the latest step. A set of micro-batches is one.
-        self.in_parts = False  # The latest loop has micro-batches.
+        self._has_parts = False  # The latest loop has micro-batches.
+        self._has_repeats = False  # Some of its batches have come again.
         self._worker, self._mirror, self._tally, self._leftover = worker, mirror, tally, leftover
         self._begin, self._end = begin, end
         self._loop: paceline.Loop[Any] | None = None
@@ -132,6 +133,11 @@ class Looper:
         self._earlier_examples = 0  # In the step, before the batch in hand.
         mirror.add_hook(mirror.model.register_state_dict_pre_hook, lambda *_: _held.end(worker))
 
+    @property
+    def expects_clearing(self) -> bool:
+        """Batches that come again may put a script's zero_grad() out of step with its step()."""
+        return not (self._has_parts or self._has_repeats)
+
     def run(
         self, loop: paceline.Loop[Any], pass_name: str | None, in_parts: bool, timeout: float | None
     ) -> Iterator[Any]:
@@ -151,7 +157,7 @@ class Looper:
         is_held = False
         try:
             for step, batch in loop:
-                self._pass_name, self.in_parts = pass_name, in_parts
+                self._pass_name, self._has_parts = pass_name, in_parts
                 if self._displaced.pop(loop, None) is not None:
                     self._discard()
                 is_back = self._is_back(loop)
@@ -280,12 +286,14 @@ class Looper:
         is_first = self._is_first = self._step_of() is not loop
         if is_first:
             self._looks_ahead = self._passed_first = self._is_upset = self._steps_late = False
+            self._has_repeats = False
             self._leftover.accumulation.begin_loop()
             self._began_pass = loop.shared and not step.pass_progress().trained
         elif self._looks_ahead and loop._has_repeated:
             raise _look_ahead.refusal()
         elif self._was_rolled_back() or (self._ticket and self._ticket._fate() == "dropped"):
-            self._is_upset = True
+            self._is_upset = self._has_repeats = True
+        self._has_repeats |= loop._has_repeated
         self._is_upset |= self._worker.live_workers > 1
         if self._was_rolled_back() and (self._owes or not is_first):
             self._leftover.forget_carried()

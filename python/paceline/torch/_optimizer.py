@@ -351,7 +351,7 @@ class Optimizer(torch.optim.Optimizer):
             self._edits.after_rollback(timeout)
         self._edits.before_step()
         self._skipped.accept()
-        self._gradients.clear_pushed(expects_clearing=not self._looper.in_parts)
+        self._gradients.clear_pushed(self._looper.expects_clearing)
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
         self._schedules.begin_step(step, rolled_back_at, timeout)
         self.clock = step.clock
