@@ -155,6 +155,20 @@ def test_a_skipped_batch_adds_no_weight_to_the_next(worker, monkeypatch):
 
 
 @pytest.mark.usefixtures("peer")
+def test_a_schedule_counts_the_skipped_batches_of_a_step(worker):
+    model, optimizer = connected(worker)
+    schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    for index, ids in enumerate(optimizer.steps(day())):
+        optimizer.zero_grad()
+        loss = model(ids)
+        if index % 2:
+            loss.backward()
+            optimizer.step()
+        schedule.step()
+    assert schedule.last_epoch == ITEMS // 2
+
+
+@pytest.mark.usefixtures("peer")
 def test_scoring_with_graphs_does_not_make_one_step_of_a_pass(worker):
     model, optimizer = connected(worker)
     clocks = set()

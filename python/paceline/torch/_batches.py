@@ -338,14 +338,13 @@ class Looper:
             elif self._is_accumulating():
                 self._leftover.note_unstepped()
             elif is_idle and loop.shared and self._losses.holds_step():
-                unused, self.examples, self.batches = loop.examples, 0, self.batches - 1
+                unused, self.examples = loop.examples, 0
             else:
                 return False
             try:
                 in_hand.append(loop.extend())
             except StopIteration:
                 self._judge_first(is_stepping=False)
-                self.batches = max(self.batches, 1)
                 return self._is_accumulating() or self._losses.count() > 0
             self.batches += 1
 
