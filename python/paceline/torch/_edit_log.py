@@ -1,7 +1,6 @@
 """The job's list of its latest edits, by which a worker knows that another has made its edit."""
 
 import json
-import time
 from collections.abc import Iterable, Mapping
 from dataclasses import asdict, dataclass, field
 from typing import Any
@@ -10,13 +9,13 @@ import paceline
 from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
 from paceline._kept import Kept
+from paceline.torch._landing import Landing
 from paceline.torch._stored import EDITS, TABLE
 
 _FORMAT = 1
 # Of edits and of their footprints. Those of every step must not push out one of the epoch.
 _MOST_IN_LOOPS = 32, 1024
 _MOST_ELSEWHERE = 128, 4096
-_SECONDS_FOR_A_PIECE = 120.0
 
 
 @dataclass
@@ -36,11 +35,20 @@ class Edit:
     footprints: dict[str, int]
     entries: list[str]  # Those of the footprints that are not of weights.
     min_clock: int = 0  # It began from every step below this one.
+    last_clock: int = -1  # Of the worker's steps.
+    landings: dict[str, Landing] = field(default_factory=dict)
 
     @staticmethod
     def of(stored: Mapping[str, Any]) -> "Edit":
         """A record may have other fields too."""
-        return Edit(**{key: it for key, it in stored.items() if key in Edit.__annotations__})
+        edit = Edit(**{key: it for key, it in stored.items() if key in Edit.__annotations__})
+        edit.landings = {table: Landing(*it) for table, it in edit.landings.items()}
+        return edit
+
+    @property
+    def is_before_all(self) -> bool:
+        """Whether it is in editing(), where a restarted script comes by again."""
+        return self.at_start and self.epoch is None and not self.is_warm_start
 
     @property
     def is_absolute(self) -> bool:
@@ -63,12 +71,16 @@ class Edit:
         places = places or set(self.footprints.items())
         return not places or not places.isdisjoint(other.footprints.items())
 
+    def lands_as(self, other: "Edit", table: str) -> bool:
+        own, its = self.landings.get(table), other.landings.get(table)
+        return own is not None and its is not None and own.is_where(its)
+
 
 @dataclass
 class EditLog:
     version: int  # It was read at this one, or later.
     edits: list[Edit] = field(default_factory=list)
-    pieces_left: int = 0  # Of the last edit, if it is too large for one assignment.
+    pieces_left: int = 0  # Of the last edit, if release 0.4.0 left it half written.
 
     @staticmethod
     def read(observer: paceline.Observer, timeout: float | None = None) -> "EditLog":
@@ -86,19 +98,6 @@ class EditLog:
             raise InvalidArgument("a later release of Paceline has edited this model: upgrade")
         return EditLog(first.version, list(map(Edit.of, fields["edits"])), fields["pieces_left"])
 
-    @staticmethod
-    def read_when_quiet(observer: paceline.Observer, worker: str) -> "EditLog":
-        """Waits for as long as another worker goes on with the pieces of an edit."""
-        log, moved_at = EditLog.read(observer), time.monotonic()
-        while log.pieces_left and log.edits[-1].worker != worker:
-            if time.monotonic() - moved_at > _SECONDS_FOR_A_PIECE:
-                break
-            time.sleep(0.1)
-            before, log = log, EditLog.read(observer)
-            if (log.edits, log.pieces_left) != (before.edits, before.pieces_left):
-                moved_at = time.monotonic()
-        return log
-
     @property
     def ids(self) -> set[int]:
         return {it.id for it in self.edits}
@@ -113,12 +112,12 @@ class EditLog:
         later, tables = self.edits[self.edits.index(edit) + 1 :], {*edit.footprints, *others}
         return [it for it in later if not tables.isdisjoint(it.footprints)]
 
-    def atom_with(self, edit: Edit, pieces_left: int) -> Atom:
+    def atom_with(self, edit: Edit) -> Atom:
         edits = [*self.whole, edit]
         kept = _latest([it for it in edits if it.loop is not None], *_MOST_IN_LOOPS)
         kept |= _latest([it for it in edits if it.loop is None], *_MOST_ELSEWHERE)
         listed = [asdict(it) for it in edits if it.id in kept]
-        fields = {"format": _FORMAT, "edits": listed, "pieces_left": pieces_left}
+        fields = {"format": _FORMAT, "edits": listed, "pieces_left": 0}
         return Kept(TABLE).atom(EDITS, json.dumps(fields).encode())
 
 
