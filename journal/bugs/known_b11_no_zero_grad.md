@@ -5,7 +5,7 @@ Known from [the comparison with PyTorch](../pytorch-parity.md).
 **Cause:** the loop clears the gradients that were pushed, whether or not the script does.
 
 **Fix:** `step()` refuses a gradient that the script has not cleared since the last. `model.zero_grad()` does nothing where `.grad` is `None`, so the loop leaves one
-placeholder: negative zeros in the smallest parameter, or a row of zeros in a table. A backward pass that finds it untouched shows that nothing was cleared.
+placeholder: the least positive number in the smallest parameter, or a row of zeros in a table. A backward pass that finds it untouched shows that nothing was cleared.
 Loops with `optimizer.backward` or `micro_batches`, which PyTorch lacks and which the manuals showed without `zero_grad()`, run as before.
 
 **Considered:** giving PyTorch's result, which would silently ruin each script that relied on the clearing.

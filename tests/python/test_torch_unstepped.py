@@ -246,7 +246,7 @@ def test_a_restarted_script_that_never_comes_to_step_trains_the_rest(worker):
 
 
 @pytest.mark.usefixtures("peer")
-def test_a_sum_over_a_shared_pass_is_refused_once_the_script_has_stepped(worker):
+def test_a_sum_over_a_shared_pass_is_refused_in_a_script_of_single_batches(worker):
     model, optimizer = connected(worker)
     train(model, optimizer)
     optimizer.zero_grad()

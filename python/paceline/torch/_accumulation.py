@@ -16,6 +16,7 @@ class Accumulation:
         self._batches = 0  # In the gradient, before the batch in hand.
         self._longest = 0  # Of the gradients that the script has stepped on.
         self._has_added = False  # Ever, one batch's gradient to another's.
+        self._had_accumulated = False  # In an earlier loop.
         self._began_by_clearing = False  # The gradient's first batch did.
         self._was_cleared = False  # In the batch in hand.
         self._had_backward = False  # Likewise. It is known only while `_batches` is not 0.
@@ -24,6 +25,7 @@ class Accumulation:
 
     def begin_loop(self) -> None:
         self._steps_before_loop, self._rejections = self.steps, 0
+        self._had_accumulated |= self._has_added
 
     def begin_batch(self) -> None:
         self._was_cleared = self._had_backward = False
@@ -56,7 +58,7 @@ class Accumulation:
     @contextmanager
     def own_step(self) -> Iterator[None]:
         """The loop's own step() says nothing of the script."""
-        before = self.steps, self._longest
+        before, self._had_accumulated = (self.steps, self._longest), True
         try:
             yield
         finally:
@@ -65,6 +67,10 @@ class Accumulation:
     def is_too_long(self) -> bool:
         """The loop has made no step(), though it is past any length that the script steps on."""
         return self.steps == self._steps_before_loop and self._batches > self._longest > 0
+
+    def is_out_of_character(self) -> bool:
+        """Until this loop, which has made no step(), the script stepped on each batch by itself."""
+        return self.is_too_long() and self.steps > 1 and not self._had_accumulated
 
     def is_rejected(self) -> bool:
         """The script steps on as many batches as the gradient has, and has not on these."""

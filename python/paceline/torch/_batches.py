@@ -126,8 +126,9 @@ class Looper:
         self._pass_name: str | None = None
         self._began_pass = False  # Nothing of it had been trained before the loop.
         self._unclaimed: paceline.Step | None = None  # See _hold.
-        # Loops whose unpushed batches went back as another began, with the script's steps by then.
-        self._displaced: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
+        self._displaced: weakref.WeakSet[object] = weakref.WeakSet()  # By a loop, in mid-step.
+        self._has_displaced_gradient = False
+        self._after_loop: list[tuple[int, int]] = []  # The gradient, as the latest loop left it.
         self._steps_late = False  # In this loop, step() has come before a batch's backward().
         self._is_first = False  # The latest step, of its loop.
         self._earlier_examples = 0  # In the step, before the batch in hand.
@@ -143,7 +144,8 @@ class Looper:
     ) -> Iterator[Any]:
         if self._loop is not None:
             if self._mirror.step is not None:
-                self._displaced[self._loop] = self._leftover.accumulation.steps
+                self._displaced.add(self._loop)
+                self._has_displaced_gradient = self._leftover.has_values()
             self._leave(self._loop)
         self._save_unclaimed(timeout)
         has_gone_back = self._owes and (self._is_shared or self._step_of() is loop)
@@ -158,7 +160,8 @@ class Looper:
         try:
             for step, batch in loop:
                 self._pass_name, self._has_parts = pass_name, in_parts
-                if self._displaced.pop(loop, None) is not None:
+                if loop in self._displaced:
+                    self._displaced.remove(loop)
                     self._discard()
                 is_back = self._is_back(loop)
                 is_first = self._begin_step(step, loop, timeout)
@@ -186,7 +189,7 @@ class Looper:
             raise
         finally:
             self._leave(loop)
-            self._displaced.pop(loop, None)
+            self._displaced.discard(loop)
         self._is_shared = False  # The pass has recorded the items of any gradient that is left.
         if is_held:
             assert isinstance(loop, PassLoop)
@@ -196,6 +199,7 @@ class Looper:
 
     def note_zero_grad(self) -> None:
         self._leftover.note_zero_grad()
+        self._has_displaced_gradient = False
         self._owes, self._left = False, None
         if self._first is not None and not self._first.passed:  # So it is not held back.
             self._forget_first()
@@ -228,7 +232,7 @@ class Looper:
                 "trained, so a restart would never make the second. Add the losses and step once, "
                 "or loop over batches of your own, and give the last step() of each its cursor"
             )
-        if self._loop is None and self._may_be_displaced(owes):
+        if self._loop is None and self._may_be_displaced():
             raise InvalidArgument(
                 "another loop over steps() has run between a batch and its step(), so that batch "
                 "has gone back, and would be trained twice. Validate over the loader itself, in "
@@ -253,11 +257,11 @@ class Looper:
             return None
         return step
 
-    def _may_be_displaced(self, owes: bool) -> bool:
-        """The gradient may be of such a loop's batch, unless it is the rest of a later loop."""
-        steps = self._leftover.accumulation.steps
-        is_rest = self._leftover.is_taken() or (owes and self._is_shared)
-        return not is_rest and any(not owes or it == steps for it in self._displaced.values())
+    def _may_be_displaced(self) -> bool:
+        """The gradient may be of such a loop's batch, unless it is all from a later loop."""
+        if not self._displaced or self._leftover.is_taken():
+            return False
+        return self._has_displaced_gradient or self._leftover.stamps() != self._after_loop
 
     def _step_on_put_back(self, loop: paceline.Loop[Any]) -> paceline.Step | None:
         step, _ = next(loop, (None, None))
@@ -413,12 +417,12 @@ class Looper:
                 self._give_back(step)
         elif needs_script and is_alone:  # A worker that has gone holds the others, or this is dead.
             self._give_back(step)
-        elif leftover.accumulation.is_too_long() and not is_alone:
+        elif leftover.accumulation.is_out_of_character() and not is_alone:
             self._discard()
             raise InvalidArgument(
                 "the loop over a shared pass has made no step(), and has added up the gradients of "
-                "more batches than the script has ever stepped on. To train on them, call step() "
-                "in the loop. Only to look at them, loop over batches of your own"
+                "its batches, though the script has always stepped on each. To train on them, call "
+                "step() in the loop. Only to look at them, loop over batches of your own"
             )
         else:
             leftover.own_step()()
@@ -501,6 +505,7 @@ class Looper:
 
     def _discard(self) -> None:
         self._leftover.discard()
+        self._has_displaced_gradient = False
         self._owes, self._left = False, None
 
     def _leave_step(self) -> None:
@@ -523,6 +528,7 @@ class Looper:
             self._discard()
         self._early.forget()
         self._loop = None
+        self._after_loop = self._leftover.stamps() if self._displaced else []
         loop.close()
         return True
 

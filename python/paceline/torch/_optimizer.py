@@ -245,6 +245,7 @@ class Optimizer(torch.optim.Optimizer):
         Calls for the parts of a batch leave their mean in .grad. `new_examples` tells a further
         part from a second loss on the same examples, where the batch's size does not.
         """
+        self._placeholder.remove()
         self._tally.backward(loss, _convert.count("examples", examples), new_examples, **options)
 
     @uncompiled

@@ -12,20 +12,24 @@ from paceline.torch._intercept import own_hook, unintercepted
 class Placeholder:
     """One parameter's .grad, since most ways of clearing do nothing where that is None.
 
-    It is made of negative zeros. They add nothing, and tell even a clearing through .data.
+    It holds the least positive number, so that any clearing shows, even one through .data.
     """
 
     def __init__(self) -> None:
         self._parameter: Tensor | None = None
-        self._zeros = torch.empty(0)
-        self._hook: Any = None
-        self._was_reached = self._was_uncleared = False
+        self._values = torch.empty(0)
+        self._hooks: list[Any] = []
+        self._was_reached = self._was_untouched = self._was_uncleared = False
 
-    def put_in(self, parameter: Tensor, gradient: Tensor) -> None:
+    def put_in(self, parameter: Any, gradient: Tensor) -> None:
         self.remove()
         with unintercepted(), torch.inference_mode(False):
-            parameter.grad = self._zeros = torch.full_like(gradient, -0.0, requires_grad=False)
-            self._hook = parameter.register_hook(self._before_adding)  # type: ignore[no-untyped-call]
+            least = torch.finfo(gradient.dtype).tiny
+            parameter.grad = self._values = torch.full_like(gradient, least, requires_grad=False)
+            self._hooks = [
+                parameter.register_hook(self._before_adding),
+                parameter.register_post_accumulate_grad_hook(self._after_adding),
+            ]
         self._parameter = parameter
 
     def remove(self) -> None:
@@ -34,23 +38,38 @@ class Placeholder:
         with unintercepted():
             if self.is_empty(self._parameter.grad):
                 self._parameter.grad = None
-        self._hook.remove()
-        self._parameter, self._zeros = None, torch.empty(0)
-        self._was_reached = self._was_uncleared = False
+        while self._hooks:
+            self._hooks.pop().remove()
+        self._parameter, self._values = None, torch.empty(0)
+        self._was_reached = self._was_untouched = self._was_uncleared = False
 
     def is_empty(self, gradient: Tensor | None) -> bool:
         """Whether that is the placeholder, with no gradient in it."""
-        return gradient is self._zeros and not (self._was_reached or unwatched(self._zeros).any())
+        if gradient is not self._values or self._was_reached:
+            return False
+        return self._is_untouched() or self._is_zero()
 
     def was_added_to(self) -> bool:
         """By a backward pass, and with no clearing before or since."""
         if self._parameter is None or not self._was_uncleared:
             return False
         with unintercepted():
-            return self._parameter.grad is self._zeros and bool(unwatched(self._zeros).any())
+            return self._parameter.grad is self._values and not self._is_zero()
+
+    def _is_untouched(self) -> bool:
+        values = unwatched(self._values)
+        return not values._version and bool((values == torch.finfo(values.dtype).tiny).all())
+
+    def _is_zero(self) -> bool:
+        return not unwatched(self._values).any()
 
     @own_hook
     def _before_adding(self, _: Tensor) -> None:
+        """autograd.grad calls it too, and then adds nothing."""
+        self._was_untouched = self._is_untouched()
+        self._was_uncleared &= not self._is_zero()
+
+    @own_hook
+    def _after_adding(self, _: Tensor) -> None:
         self._was_reached = True
-        if not (zeros := unwatched(self._zeros)).any():
-            self._was_uncleared = not zeros._version and bool(zeros.signbit().all())
+        self._was_uncleared |= self._was_untouched
