@@ -245,6 +245,7 @@ class Optimizer(torch.optim.Optimizer):
         Calls for the parts of a batch leave their mean in .grad. `new_examples` tells a further
         part from a second loss on the same examples, where the batch's size does not.
         """
+        self._placeholder.remove()
         self._tally.backward(loss, _convert.count("examples", examples), new_examples, **options)
 
     @uncompiled
@@ -356,7 +357,7 @@ class Optimizer(torch.optim.Optimizer):
             self._edits.after_rollback(timeout)
         self._edits.before_step()
         self._skipped.accept()
-        self._gradients.clear_pushed(expects_clearing=not self._looper.in_parts)
+        self._gradients.clear_pushed(self._looper.expects_clearing)
         self._scaler.begin_step(step, self._leftover.has_values)
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
         self._schedules.begin_step(step, rolled_back_at, timeout)
