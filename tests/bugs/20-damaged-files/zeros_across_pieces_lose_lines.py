@@ -10,7 +10,7 @@ import paceline
 
 from verdict import conclude, need, on_cluster
 
-LINES = 400_000
+LINES = 600_000
 MIB = 1 << 20
 
 
