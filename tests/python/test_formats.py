@@ -28,6 +28,7 @@ TRAININGS = {
     "jobs-2.tar.xz": sequel,
     "jobs-3.tar.xz": format3,
     "jobs-4.tar.xz": format3,
+    "jobs-4-hashes.tar.xz": format3,
     "jobs-5.tar.xz": format3,
 }
 

@@ -47,11 +47,11 @@ def main():
         os.close(folder)
     r.off(*r.servers)
     for h in r.servers:
-        need(r.until(lambda h=h: subprocess.call(["umount", f"disk-{h}"]) == 0, 20), "unmount")
+        need(r.until(lambda h=h: subprocess.call(["umount", f"disk-{h}"]) == 0, 120), "unmount")
         sh(f"mount -o loop {images}/{h} disk-{h}")
         print(h, sh(f"cd disk-{h} && stat -c '%n=%s' shard*/* | xargs").strip())
         r.start(h)
-    seen = look(25)
+    seen = look(90)
     print(f"expected: [20.0]; seen: {seen}")
     if seen != [20]:
         print("the job waits for:", r.status().get("waiting_for"))

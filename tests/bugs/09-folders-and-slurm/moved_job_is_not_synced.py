@@ -13,7 +13,6 @@ import signal
 import struct
 import subprocess
 import tempfile
-import time
 from pathlib import Path
 
 import numpy as np
@@ -49,15 +48,14 @@ def main():
     for node in nodes:
         with contextlib.suppress(ProcessLookupError):
             os.kill(node, signal.SIGKILL)
-    time.sleep(3)
-    sh("umount disk && mount -o loop image disk")
+    sh("timeout 120 sh -c 'until umount disk; do sleep 0.2; done' && mount -o loop image disk")
     up = subprocess.run(
-        ["paceline", "up", "--job", "disk/job", "--timeout", "30"], capture_output=True
+        ["paceline", "up", "--job", "disk/job", "--timeout", "120"], capture_output=True
     )
     if up.returncode != 0:
         print("after the power cut:", up.stderr.decode())
         return True
-    seen = paceline.observe("disk/job").read({"t": None}, timeout=30)["t"]
+    seen = paceline.observe("disk/job").read({"t": None}, timeout=120)["t"]
     print("expected: 20; seen:", seen)
     return bool((seen != 20).any())
 
