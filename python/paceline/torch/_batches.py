@@ -102,7 +102,8 @@ class Looper:
     ) -> None:
         self.examples = 0  # Of the latest step, if a pass knows them. They weigh a plain backward.
         self.batches = 1  # In the latest step. A set of micro-batches is one.
-        self.in_parts = False  # The latest loop has micro-batches.
+        self._has_parts = False  # The latest loop has micro-batches.
+        self._has_repeats = False  # Some of its batches have come again.
         self._worker, self._mirror, self._tally, self._leftover = worker, mirror, tally, leftover
         self._begin, self._end = begin, end
         self._loop: paceline.Loop[Any] | None = None
@@ -125,19 +126,26 @@ class Looper:
         self._pass_name: str | None = None
         self._began_pass = False  # Nothing of it had been trained before the loop.
         self._unclaimed: paceline.Step | None = None  # See _hold.
-        # Loops whose unpushed batches went back as another began, with the script's steps by then.
-        self._displaced: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
+        self._displaced: weakref.WeakSet[object] = weakref.WeakSet()  # By a loop, in mid-step.
+        self._has_displaced_gradient = False
+        self._after_loop: list[tuple[int, int]] = []  # The gradient, as the latest loop left it.
         self._steps_late = False  # In this loop, step() has come before a batch's backward().
         self._is_first = False  # The latest step, of its loop.
         self._earlier_examples = 0  # In the step, before the batch in hand.
         mirror.add_hook(mirror.model.register_state_dict_pre_hook, lambda *_: _held.end(worker))
+
+    @property
+    def expects_clearing(self) -> bool:
+        """Batches that come again may put a script's zero_grad() out of step with its step()."""
+        return not (self._has_parts or self._has_repeats)
 
     def run(
         self, loop: paceline.Loop[Any], pass_name: str | None, in_parts: bool, timeout: float | None
     ) -> Iterator[Any]:
         if self._loop is not None:
             if self._mirror.step is not None:
-                self._displaced[self._loop] = self._leftover.accumulation.steps
+                self._displaced.add(self._loop)
+                self._has_displaced_gradient = self._leftover.has_values()
             self._leave(self._loop)
         self._save_unclaimed(timeout)
         has_gone_back = self._owes and (self._is_shared or self._step_of() is loop)
@@ -151,8 +159,9 @@ class Looper:
         is_held = False
         try:
             for step, batch in loop:
-                self._pass_name, self.in_parts = pass_name, in_parts
-                if self._displaced.pop(loop, None) is not None:
+                self._pass_name, self._has_parts = pass_name, in_parts
+                if loop in self._displaced:
+                    self._displaced.remove(loop)
                     self._discard()
                 is_back = self._is_back(loop)
                 is_first = self._begin_step(step, loop, timeout)
@@ -180,7 +189,7 @@ class Looper:
             raise
         finally:
             self._leave(loop)
-            self._displaced.pop(loop, None)
+            self._displaced.discard(loop)
         self._is_shared = False  # The pass has recorded the items of any gradient that is left.
         if is_held:
             assert isinstance(loop, PassLoop)
@@ -190,6 +199,7 @@ class Looper:
 
     def note_zero_grad(self) -> None:
         self._leftover.note_zero_grad()
+        self._has_displaced_gradient = False
         self._owes, self._left = False, None
         if self._first is not None and not self._first.passed:  # So it is not held back.
             self._forget_first()
@@ -222,7 +232,7 @@ class Looper:
                 "trained, so a restart would never make the second. Add the losses and step once, "
                 "or loop over batches of your own, and give the last step() of each its cursor"
             )
-        if self._loop is None and self._may_be_displaced(owes):
+        if self._loop is None and self._may_be_displaced():
             raise InvalidArgument(
                 "another loop over steps() has run between a batch and its step(), so that batch "
                 "has gone back, and would be trained twice. Validate over the loader itself, in "
@@ -247,11 +257,11 @@ class Looper:
             return None
         return step
 
-    def _may_be_displaced(self, owes: bool) -> bool:
-        """The gradient may be of such a loop's batch, unless it is the rest of a later loop."""
-        steps = self._leftover.accumulation.steps
-        is_rest = self._leftover.is_taken() or (owes and self._is_shared)
-        return not is_rest and any(not owes or it == steps for it in self._displaced.values())
+    def _may_be_displaced(self) -> bool:
+        """The gradient may be of such a loop's batch, unless it is all from a later loop."""
+        if not self._displaced or self._leftover.is_taken():
+            return False
+        return self._has_displaced_gradient or self._leftover.stamps() != self._after_loop
 
     def _step_on_put_back(self, loop: paceline.Loop[Any]) -> paceline.Step | None:
         step, _ = next(loop, (None, None))
@@ -280,12 +290,14 @@ class Looper:
         is_first = self._is_first = self._step_of() is not loop
         if is_first:
             self._looks_ahead = self._passed_first = self._is_upset = self._steps_late = False
+            self._has_repeats = False
             self._leftover.accumulation.begin_loop()
             self._began_pass = loop.shared and not step.pass_progress().trained
         elif self._looks_ahead and loop._has_repeated:
             raise _look_ahead.refusal()
         elif self._was_rolled_back() or (self._ticket and self._ticket._fate() == "dropped"):
-            self._is_upset = True
+            self._is_upset = self._has_repeats = True
+        self._has_repeats |= loop._has_repeated
         self._is_upset |= self._worker.live_workers > 1
         if self._was_rolled_back() and (self._owes or not is_first):
             self._leftover.forget_carried()
@@ -330,14 +342,13 @@ class Looper:
             elif self._is_accumulating():
                 self._leftover.note_unstepped()
             elif is_idle and loop.shared and self._losses.holds_step():
-                unused, self.examples, self.batches = loop.examples, 0, self.batches - 1
+                unused, self.examples = loop.examples, 0
             else:
                 return False
             try:
                 in_hand.append(loop.extend())
             except StopIteration:
                 self._judge_first(is_stepping=False)
-                self.batches = max(self.batches, 1)
                 return self._is_accumulating() or self._losses.count() > 0
             self.batches += 1
 
@@ -406,12 +417,12 @@ class Looper:
                 self._give_back(step)
         elif needs_script and is_alone:  # A worker that has gone holds the others, or this is dead.
             self._give_back(step)
-        elif leftover.accumulation.is_too_long() and not is_alone:
+        elif leftover.accumulation.is_out_of_character() and not is_alone:
             self._discard()
             raise InvalidArgument(
                 "the loop over a shared pass has made no step(), and has added up the gradients of "
-                "more batches than the script has ever stepped on. To train on them, call step() "
-                "in the loop. Only to look at them, loop over batches of your own"
+                "its batches, though the script has always stepped on each. To train on them, call "
+                "step() in the loop. Only to look at them, loop over batches of your own"
             )
         else:
             leftover.own_step()()
@@ -494,6 +505,7 @@ class Looper:
 
     def _discard(self) -> None:
         self._leftover.discard()
+        self._has_displaced_gradient = False
         self._owes, self._left = False, None
 
     def _leave_step(self) -> None:
@@ -516,6 +528,7 @@ class Looper:
             self._discard()
         self._early.forget()
         self._loop = None
+        self._after_loop = self._leftover.stamps() if self._displaced else []
         loop.close()
         return True
 

@@ -1,6 +1,7 @@
 """Writes a script's changes to the job: whole, once, and over no step that it has not seen."""
 
 import logging
+import math
 import secrets
 from collections.abc import Collection
 from typing import NamedTuple
@@ -22,7 +23,6 @@ from paceline.torch._stored import EDITS
 from paceline.torch._transfer import Floats
 
 _log = logging.getLogger("paceline")
-_MOST_READ_BYTES = 2**30
 
 
 class Origin(NamedTuple):
@@ -57,7 +57,7 @@ class Overwriter:
                 f"worker '{log.edits[-1].worker}' has overwritten only part of the job's weights. "
                 "Load them all in `with optimizer.editing():`, or roll the job back"
             )
-        self._loops += 1
+        self._loops, self._launch.is_amid_data = self._loops + 1, True
         self._repeats.begin_loop(log)
 
     def end_loop(self, has_stepped: bool, has_finished_pass: bool, timeout: float | None) -> None:
@@ -65,6 +65,9 @@ class Overwriter:
             self._launch.take_over()
         log = EditLog.read(self._mirror.observer, timeout) if has_stepped else None
         self._repeats.end_loop(log, has_finished_pass)
+
+    def note_end_of_data(self) -> None:
+        self._launch.is_amid_data = False
 
     def note_step(self, clock: int) -> None:
         self._repeats.last_clock = clock
@@ -77,7 +80,7 @@ class Overwriter:
         while True:
             log = EditLog.read(self._mirror.observer)
             try:
-                repeat = Repeat() if origin.is_repeatable else self._repeat_of(edit, log)
+                repeat = self._repeat_of(edit, log, origin.is_repeatable)
             except Error:
                 changes.discard()
                 raise
@@ -106,6 +109,7 @@ class Overwriter:
     def warm_start(self, changes: Changes, origin: Origin) -> bool:
         """False, with the changes still in the model, if they would erase a step."""
         edit, untrained = self._describe(changes, origin, is_warm_start=True), True
+        is_partial = False
         while True:
             log = EditLog.read(self._mirror.observer)
             if self._is_made(edit, log, untrained):
@@ -113,6 +117,12 @@ class Overwriter:
                     _log.warning("the job began with these weights, and goes on from its own")
                 changes.discard()
                 return True
+            if scaled := set() if self._job_had_trained else self._already_scaled(edit, log):
+                changes.discard_in(scaled)
+                if not changes:
+                    changes.discard()
+                    return True
+                edit, is_partial = self._describe(changes, origin, is_warm_start=True), True
             if not untrained and not self._erases_no_step(changes):
                 return False
             condition = Condition(origin.since, untrained=untrained)
@@ -120,6 +130,8 @@ class Overwriter:
             if conflict == Conflict.ROLLED_BACK:
                 self.undo(may_raise=True)
             if not conflict:
+                if is_partial:
+                    self._mirror.update()
                 return True
             untrained &= conflict != Conflict.TRAINED
 
@@ -140,20 +152,20 @@ class Overwriter:
             raise RolledBack(f"{text}. The model now has the job's values: make them again")
         _log.warning("%s, which are undone with the rest", text)
 
-    def _repeat_of(self, edit: Edit, log: EditLog) -> Repeat:
-        repeat = self._repeats.of(edit, log)
+    def _repeat_of(self, edit: Edit, log: EditLog, is_repeatable: bool) -> Repeat:
+        repeat = Repeat() if is_repeatable else self._repeats.of(edit, log)
         if not edit.is_before_all:
             return repeat
         is_warm_start = edit.is_load and not self._job_had_trained
-        if edit.footprints.keys() - repeat.tables and not is_warm_start:
-            for earlier in self._repeats.earlier_tries(edit, log):
+        if edit.footprints.keys() - repeat.tables and not (is_warm_start or is_repeatable):
+            for earlier in self._repeats.earlier_tries(edit, log)[-1:]:
                 if self._launch.was_cut_off(earlier):
                     raise InvalidArgument(
-                        f"an earlier launch changed the weights at {earlier.line}, and never got "
-                        "to worker.close(). If this is its restart, leave the block out this "
-                        "time. To make it once for each run, put it in `for _ in optimizer.epochs("
-                        "name_of_this_edit, 1):`. To make it in every launch, write "
-                        "editing(repeatable=True)"
+                        f"an earlier launch changed the weights at {earlier.line}, and did not end "
+                        "by a worker.close() outside any exception. If this is its restart, leave "
+                        "the block out this time. To make it once for each run, put it in `for _ "
+                        "in optimizer.epochs(name_of_this_edit, 1):`. To make it in every launch, "
+                        "write editing(repeatable=True)"
                     )
         self._launch.add({edit.id, *repeat.ids}, self._mirror.since)
         return repeat
@@ -181,6 +193,7 @@ class Overwriter:
             min_clock=origin.min_clock,
             last_clock=self._repeats.last_clock,
             landings=changes.landings() if is_relative and follows_steps else {},
+            factors=changes.factors() if is_warm_start and origin.loaded is None else {},
         )
 
     def _is_made(self, edit: Edit, log: EditLog, untrained: bool) -> bool:
@@ -193,8 +206,22 @@ class Overwriter:
             return False
         if not untrained:
             return True
+        if edit.is_load and not log.over(same[-1]) and not self._repeats.is_of_peer(edit, same[-1]):
+            return False  # This launch may have started the job afresh since.
         are_peers = all(self._repeats.is_of_peer(edit, it) for it in log.over(same[-1]))
         return are_peers and self._repeats.still_holds(edit, same[-1], log)
+
+    def _already_scaled(self, edit: Edit, log: EditLog) -> set[str]:
+        """The tables in which this worker would scale another's scaled starting weights again."""
+        latest = {table: it for it in log.whole for table in it.footprints}
+        return {
+            table
+            for table, factor in edit.factors.items()
+            if (other := latest.get(table))
+            and not self._repeats.has_matched(other)
+            and other.footprints[table] == edit.footprints[table]
+            and math.isclose(other.factors.get(table, 0), factor, rel_tol=1e-6)
+        }
 
     def _is_same_start(self, edit: Edit, other: Edit) -> bool:
         """A restart with nobody else at work is told, since it may be a second experiment."""
@@ -275,10 +302,7 @@ class Overwriter:
 
 
 def _read(observer: paceline.Observer, weights: list[Change]) -> list[Floats]:
-    together = {it.table: None for it in weights if it.ids is None}
-    is_large = sum(it.new.nbytes for it in weights if it.ids is None) > _MOST_READ_BYTES
-    reads = [{table: None} for table in together] if is_large else [together]
-    dense = {table: values for it in reads for table, values in observer.read(it).items()}
+    dense = observer.read({it.table: None for it in weights if it.ids is None})
     return [
         dense[it.table] if it.ids is None else observer.read({it.table: it.ids})[it.table]
         for it in weights
