@@ -267,14 +267,23 @@ pb::Outcome Driver::Run(std::string_view what, pb::Command command, Deadline dea
                         std::vector<Payload> upload) {
   const uint64_t fingerprint = FingerprintOf(command, upload);
   const bool overwrites = Overwrites(command);
+  bool repeats = false;
   const uint64_t id = With([&](Session& session) {
-    return session.Submit(std::move(command), std::move(upload), fingerprint);
+    repeats = command.has_assign() && session.HasAbandoned(fingerprint);
+    if (repeats) return session.Submit(command, upload, fingerprint);
+    return session.Submit(std::exchange(command, {}), std::exchange(upload, {}), fingerprint);
   });
   absl::Cleanup abandon = [&] {
     With([&](Session& session) { session.Abandon(id, fingerprint); });
   };
+  // A client that was cut off may not have heard what undid the earlier attempt.
+  if (repeats) Barrier(deadline);
   pb::Outcome outcome = AwaitOutcome(what, id, deadline);
   std::move(abandon).Cancel();
+  if (repeats && outcome.error().empty() &&
+      outcome.version() < With([&](const Session& session) { return session.UndoneAt(upload); })) {
+    return Run(what, std::move(command), deadline, std::move(upload));
+  }
   if (outcome.error() == kOutcomeForgotten) {
     const std::string message = fmt::format("gave up waiting {}: {}", what, outcome.error());
     // Unavailable invites a repeat.

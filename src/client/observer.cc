@@ -30,22 +30,35 @@ int64_t PresentBound(Driver& driver) {
 }
 
 // The replicas know only what rows that version had under the name.
-void RequireWholeAt(Version version, Driver& driver, const pb::TableSpec& table) {
-  const bool is_newer = driver.With([&](const Session& session) {
+void RequireWholeIn(const Snapshot::State& snapshot, const pb::TableSpec& table) {
+  const Version version = snapshot.version;
+  const bool is_newer = snapshot.observer->driver.With([&](const Session& session) {
     const pb::TableRecord& record = RecordOf(session, table.name());
     // A rollback declares every table anew, and leaves open snapshots as they are.
     const bool rolled_back = session.view().rolled_back_at() > version;
     return record.loaded_version() > version ||
            (!rolled_back && record.declared_version() > version);
   });
-  if (!is_newer) return;
+  if (!is_newer && !snapshot.loading.contains(TableIdOf(table.name()))) return;
   throw InvalidArgument(fmt::format(
       "table '{}' was declared or loaded after the snapshot of version {}. Take another",
       table.name(), version));
 }
 
-Read ReadAt(Version version, Driver& driver, std::span<const TableKeys> tables, Timeout timeout) {
-  for (const TableKeys& table : tables) RequireWholeAt(version, driver, *table.spec);
+std::set<TableId> LoadingAt(Version version, const Session& session) {
+  std::set<TableId> loading;
+  for (const auto& [id, spec] : session.catalog()) {
+    const pb::TableRecord* record = session.RecordOf(id);
+    if (record != nullptr && (record->loader() != 0 || record->loaded_version() > version))
+      loading.insert(id);
+  }
+  return loading;
+}
+
+Read ReadIn(const Snapshot::State& snapshot, std::span<const TableKeys> tables, Timeout timeout) {
+  Driver& driver = snapshot.observer->driver;
+  const Version version = snapshot.version;
+  for (const TableKeys& table : tables) RequireWholeIn(snapshot, *table.spec);
   Read::State read = ReadAfresh(driver, tables, std::nullopt, PresentBound(driver),
                                 DeadlineAfter(timeout), version);
   read.freshness.version = version;  // Also if no shard was asked.
@@ -112,7 +125,10 @@ std::shared_ptr<Snapshot::State> TakeSnapshot(std::shared_ptr<Observer::State> o
   const pb::Outcome outcome = driver.AwaitOutcome("to take a snapshot", snapshot->hold, deadline);
   std::move(abandon).Cancel();
   if (!outcome.error().empty()) throw InvalidArgument(outcome.error());
-  driver.With([&](Session&) { snapshot->observer->holds[snapshot->hold]; });
+  driver.With([&](const Session& session) {
+    snapshot->observer->holds[snapshot->hold];
+    snapshot->loading = LoadingAt(outcome.pinned(), session);
+  });
   snapshot->version = outcome.pinned();
   snapshot->base_version = outcome.pinned_before();
   return snapshot;
@@ -149,7 +165,7 @@ uint64_t Snapshot::version() const { return state_->version; }
 
 Read Snapshot::read(const std::vector<Query>& queries, Timeout timeout) const {
   Driver& driver = state_->observer->driver;
-  return ReadAt(state_->version, driver, Resolve(driver, queries), timeout);
+  return ReadIn(*state_, Resolve(driver, queries), timeout);
 }
 
 Read Snapshot::read_averaged(const std::vector<Query>& queries, Timeout timeout) const {
@@ -157,13 +173,13 @@ Read Snapshot::read_averaged(const std::vector<Query>& queries, Timeout timeout)
   std::vector<TableKeys> tables = Resolve(driver, queries);
   driver.With([](const Session& session) { RequireAverage(session.catalog()); });
   for (TableKeys& table : tables) table.averaged = true;
-  return ReadAt(state_->version, driver, tables, timeout);
+  return ReadIn(*state_, tables, timeout);
 }
 
 std::vector<uint64_t> Snapshot::keys(const Table& table, Timeout timeout) const {
   Driver& driver = state_->observer->driver;
   const Deadline deadline = DeadlineAfter(timeout);
-  RequireWholeAt(state_->version, driver, SpecOf(driver, table));
+  RequireWholeIn(*state_, SpecOf(driver, table));
   std::vector<uint64_t> keys;
   for (RowListing listing(driver, QueryForKeys(SpecOf(driver, table)), state_->version);
        !listing.done();) {

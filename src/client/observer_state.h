@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "client/driver.h"
 #include "core/protocol/ledger/pins.h"
@@ -34,6 +35,7 @@ struct Snapshot::State {
   std::shared_ptr<Observer::State> observer;
   uint64_t hold = 0;
   Version version = 0;
+  std::set<TableId> loading;  // A rollback makes the job forget which these were.
   // For a follower.
   Version base_version = 0;  // Where the request's `base` was.
   uint64_t base_after = 0;   // The hold that rests once this is released.

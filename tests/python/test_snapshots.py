@@ -106,6 +106,26 @@ def test_dropping_the_snapshots_of_a_job_that_is_gone_does_not_wait_for_it(up):
     assert time.monotonic() - began < 15  # A wait takes a second for each.
 
 
+def test_a_snapshot_refuses_a_table_that_was_half_loaded_even_after_a_rollback(up, tmp_path):
+    cluster = up(shards=1)
+    with cluster.connect("w") as worker, contextlib.ExitStack() as stack:
+        observer, snapshots = paceline.observe(cluster.job), []
+        worker.dense("whole", 1, values=[1])
+
+        def pretrained():
+            yield KEYS[:100], np.ones((100, 1))
+            snapshots.append(stack.enter_context(observer.snapshot()))
+            yield KEYS[100:], np.ones((100, 1))
+
+        worker.sparse("t", 1, values=pretrained())
+        paceline.checkpoint(tmp_path / "saved", cluster.job)
+        paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+        observer.tables()
+        assert snapshots[0].read({"whole": None})["whole"] == 1
+        with pytest.raises(ValueError, match="after the snapshot"):
+            snapshots[0].read({"t": KEYS})
+
+
 def test_a_snapshot_refuses_a_later_table_of_the_same_name(up):
     cluster = up(shards=1)
     with cluster.connect("w") as worker:

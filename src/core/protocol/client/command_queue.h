@@ -26,6 +26,9 @@ class CommandQueue {
   // gets that one's id, and adds no command, unless that one ran before `undone_at`.
   uint64_t Submit(pb::Command command, std::vector<Payload> upload, uint64_t fingerprint = 0,
                   Version undone_at = 0);
+  bool HasAbandoned(uint64_t fingerprint) const {
+    return abandoned_ && abandoned_->fingerprint == fingerprint;
+  }
   std::optional<pb::Outcome> TakeOutcome(uint64_t id);
   // Its caller waits no longer. False if the command has not run, and never will.
   bool Abandon(uint64_t id, uint64_t fingerprint, Time now);

@@ -256,19 +256,21 @@ uint64_t Session::Submit(pb::Command command, std::vector<Payload> upload, uint6
     upload.clear();
   }
   // If a rollback or a drop may have undone an earlier attempt, its repeat is a new write.
-  Version undone_at = job_.ledger.reshaped_at();
-  if (command.has_assign()) {
-    undone_at = job_.ledger.rolled_back_at();
-    for (const Payload& slice : upload) {
-      for (const Section& section : DecodeSlice(slice)) {
-        undone_at = std::max(undone_at, tables_.DroppedBy(section.table));
-      }
-    }
-  }
+  const Version undone_at = command.has_assign() ? UndoneAt(upload) : job_.ledger.reshaped_at();
   const uint64_t sequence =
       commands_.Submit(std::move(command), std::move(upload), fingerprint, undone_at);
   Beat();
   return sequence;
+}
+
+Version Session::UndoneAt(const std::vector<Payload>& assigned) const {
+  Version undone_at = job_.ledger.rolled_back_at();
+  for (const Payload& slice : assigned) {
+    for (const Section& section : DecodeSlice(slice)) {
+      undone_at = std::max(undone_at, tables_.DroppedBy(section.table));
+    }
+  }
+  return undone_at;
 }
 
 std::optional<pb::Outcome> Session::TakeOutcome(uint64_t command) {
