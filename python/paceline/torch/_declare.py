@@ -1,6 +1,7 @@
 """Declares a model's tables."""
 
 from collections.abc import Callable, Iterator, Mapping
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import torch
@@ -10,8 +11,8 @@ import paceline
 from paceline._errors import InvalidArgument
 from paceline._options import Optimizer
 from paceline._worker import Reduce
-from paceline.torch._convert import Conversion
 from paceline.torch._inventory import Converted, Inventory
+from paceline.torch._stand_in import StandIn
 from paceline.torch._tables import Tables, pieces
 from paceline.torch._transfer import to_host
 from paceline.torch._translate import for_rows_or_scalar, momentum_of, rate_of, tuned
@@ -59,8 +60,8 @@ class Declarer:
     def _converted(self, name: str, converted: Converted) -> None:
         weight, conversion = converted.weight, converted.conversion
         if not converted.is_uploaded:
-            tables = converted.stand_in(name).tables
-            return self._sparse(name, weight, tables, _given_rows(name, tables, conversion))
+            stand_in = converted.stand_in(name)
+            return self._sparse(name, weight, stand_in.tables, _given_rows(name, stand_in))
         count, dim = weight.shape
         tables = Tables({name: dim}, paceline.Constant(), count, conversion.optimizer)
         tables.options = conversion.options
@@ -71,6 +72,8 @@ class Declarer:
         if rule is None:
             return
         stored = self._stored.get(name)
+        if stored is None and tables.source is not None:
+            rows = _trained_rows(name, tables) or rows
         self._worker.sparse(
             name,
             tables.dims[name],
@@ -91,6 +94,14 @@ class Declarer:
         return tuned(rule, rate_of(declared), momentum_of(declared)) if trained else None
 
 
+def _trained_rows(name: str, tables: Tables) -> Iterator[tuple[Any, Any]] | None:
+    """Of a model that comes from another job. None if the table was dropped."""
+    try:
+        return replace(tables, held={name: tables.contents_of(name)}).starting_rows(name)
+    except InvalidArgument:
+        return None
+
+
 def _own_rows(weight: Tensor) -> Iterator[tuple[Any, Any]]:
     values = weight.detach()
     for piece in pieces(*values.shape):
@@ -98,11 +109,10 @@ def _own_rows(weight: Tensor) -> Iterator[tuple[Any, Any]]:
         yield torch.arange(piece.start, piece.start + len(rows)).numpy(), rows.numpy()
 
 
-def _given_rows(name: str, tables: Tables, conversion: Conversion) -> Iterator[tuple[Any, Any]]:
-    if name in tables.held:
-        yield from tables.starting_rows(name)
-    for ids, rows in conversion.take_pieces(name):
-        ids = torch.as_tensor(ids).cpu()
-        if len(ids) and not 0 <= ids.min() <= ids.max() < (tables.count or 0):
-            raise InvalidArgument(f"the values of {name} have ids beyond its {tables.count} rows")
-        yield ids.numpy(), to_host([torch.as_tensor(rows)])[0]
+def _given_rows(name: str, weight: StandIn) -> Iterator[tuple[Any, Any]]:
+    """Of an id that comes twice, the last row counts."""
+    if name in weight.tables.held:
+        yield from weight.tables.starting_rows(name)
+    yield from weight.tables.given_rows()
+    if weight.shared.whole is not None:
+        yield from ((ids.numpy(), new.numpy()) for ids, _, new in weight.edits().values())
