@@ -85,8 +85,8 @@ TEST(Seeds, KeepEveryPromiseAndReachEveryRarePath) {
 // Each has failed on some build. A change to the protocol gives a seed another run, so their causes
 // have stories too.
 TEST(Seeds, ThatOnceFailedKeepEveryPromise) {
-  for (const uint64_t seed : {20473, 21476, 22236, 37064, 41691, 56948, 110304, 113142, 125494,
-                              146214, 157685, 168255, 191613}) {
+  for (const uint64_t seed : {20473, 21476, 22236, 37064, 41691, 56948, 81441, 110304, 113142,
+                              125494, 146214, 157685, 168255, 191613}) {
     EXPECT_THAT(RunSeed(seed).failures, IsEmpty());
   }
 }

@@ -257,6 +257,27 @@ TEST_F(UnprovedRecord, AStandbyThatHearsAnAwaitedSpareTakesOver) {
   ExpectAllIsThere();
 }
 
+TEST_F(UnprovedRecord, AStandbyTakesOverThoughTheAwaitedReplicaTakesItForTheHolder) {
+  plan_.coordinators = 2;
+  Start(2);
+  CutPower();
+  const std::string record = job_->etcd().value();
+  Process& first = job_->coordinators().at(0);
+  Process& second = job_->coordinators().at(1);
+  Process& awaited = job_->replica(0, 2);
+  first.Start();
+  awaited.Start();
+  RunFor(2s);
+  first.Kill();
+  RunFor(10ms);
+  job_->etcd().Restore(record);
+  job_->network().CutLink(second, awaited);
+  StartAllBut(&first);
+  RunFor(2s);
+  first.Start();
+  ExpectAllIsThere();
+}
+
 TEST_F(UnprovedRecord, TwoStandbysThatEachMissAReplicaLeaveTheThirdItsTurn) {
   Start(2);
   CutPower();

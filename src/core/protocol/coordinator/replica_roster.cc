@@ -319,10 +319,12 @@ bool ReplicaRoster::HearsOneCutFromHolder(Peer awaited) const {
                               slot.beat.coordinator_millis_ago() * 1ms < timing::kLongestStall;
     return !hears_holder && IsRecent(slot.heard_directly);
   };
-  const auto is_awaited = [&](const Slot& spare) {
-    return spare.peer == awaited && Reachable(spare);
+  // After etcd has rolled back, the one that it hears may only have held the same generation.
+  const auto is_awaited = [&](const Slot& server) {
+    return server.peer == awaited && Reachable(server);
   };
   return std::ranges::any_of(std::views::join(slots_), is_cut) ||
+         std::ranges::any_of(std::views::join(slots_), is_awaited) ||
          std::ranges::any_of(std::views::values(spares_), is_awaited);
 }
 

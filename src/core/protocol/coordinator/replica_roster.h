@@ -116,7 +116,7 @@ class ReplicaRoster {
   bool HasMajority(uint32_t shard) const;
   // Whether no majority of some shard is reachable, caught up or not.
   bool CutOff() const;
-  // Whether a replica is heard that does not hear the holder of the record, or the spare that
+  // Whether a replica is heard that does not hear the holder of the record, or the server that
   // the holder awaits.
   bool HearsOneCutFromHolder(Peer awaited) const;
   // Between any reachable replica and its peers, lately.
