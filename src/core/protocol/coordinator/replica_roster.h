@@ -119,7 +119,7 @@ class ReplicaRoster {
   bool HearsDirectly(const Slot& slot) const;
   // Whether two servers of one shard answer, but neither hears the other.
   bool AreCut(const Slot& one, const Slot& other) const;
-  // Whether a replica is heard that does not hear the holder of the record, or the spare that
+  // Whether a replica is heard that does not hear the holder of the record, or the server that
   // the holder awaits.
   bool HearsOneCutFromHolder(Peer awaited) const;
   // Between any reachable replica and its peers, lately.
