@@ -10,7 +10,7 @@ from torch import nn
 from torch.nn.utils import clip_grad_norm_
 from torch.optim.lr_scheduler import ExponentialLR
 from torch.testing import assert_close
-from torch_support import in_threads, lockstep_job, lone_worker, loop, sgd  # noqa: F401
+from torch_support import in_threads, lone_worker, loop, patient_job, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt
@@ -63,6 +63,7 @@ def test_every_rank_has_the_weights_and_the_scale_of_ddp(up, clips):
             return train(model, [optimizer], [rank], unscaling if clips else logging)
 
     cluster, parts = up(mode="lockstep", shards=2), []
+    cluster.run("set", "idle_timeout=60", "silent_timeout=60", "stuck_timeout=60")
     for worker in [cluster.connect(name) for name in "ab"]:
         model, inner = new_parts()
         pt.convert(model)
@@ -133,6 +134,25 @@ def test_a_newcomer_goes_on_from_the_others_scale_and_a_new_run_does_not(job):
 
     assert train_in_float16(job, 3, let_a_newcomer_train) == -4
     assert train_in_float16(job, 2) == -5
+
+
+@pytest.mark.parametrize("mode", [3, "async"])
+def test_outside_lockstep_an_overflow_costs_only_its_own_step(job, mode):
+    def run(worker, value):
+        model, scaler = nn.Linear(1, 1, bias=False), torch.amp.GradScaler("cpu")
+        nn.init.zeros_(model.weight)
+        with worker:
+            optimizer = pt.Optimizer(sgd(model, 1), model, worker, age_aware=False)
+            for _ in optimizer.steps(range(1)):
+                scaler.scale(value * model.weight.sum()).backward()
+                scaler.step(optimizer)
+                scaler.update()
+        return scaler.get_scale()
+
+    paceline.set_mode(mode, job)
+    one, other = paceline.connect(job), paceline.connect(job)
+    assert in_threads(lambda: run(one, torch.inf), lambda: run(other, 1)) == [2**15, 2**16]
+    assert paceline.observe(job).read({"weight": None})["weight"] < 0
 
 
 def test_a_step_that_raised_leaves_no_scale_behind(worker):

@@ -8,7 +8,7 @@ from itertools import islice
 import pytest
 import torch
 from torch import nn
-from torch_support import in_threads, lockstep_job, sgd  # noqa: F401
+from torch_support import in_threads, patient_job, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt

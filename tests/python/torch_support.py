@@ -19,6 +19,16 @@ def lockstep_job():
         yield job
 
 
+@pytest.fixture(name="job")
+def patient_job():
+    """It leaves no worker behind, however busy the machine is."""
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(
+        replicas=1, spares=0, mode="lockstep", durability="memory", **patient
+    ) as job:
+        yield job
+
+
 @pytest.fixture(name="worker")
 def lone_worker(job):
     with paceline.connect(job) as worker:

@@ -106,19 +106,7 @@ class TableParser final : public RowParser {
     if (has_header_ && std::ranges::equal(cells_, columns_, {}, Lowered, &Column::name))
       return Outcome::kNoRow;
     if (labels == nullptr) stray_lines_.Check(line, cells_);
-    for (size_t i = 0; i < columns_.size(); ++i) {
-      WatchedColumn& column = columns_[i];
-      const std::string_view cell = cells_[i] == "\\N" ? "" : cells_[i];
-      NoteCommas(column, cell);
-      const auto number =
-          MayBeNumber(column, cell) ? ParseSavedNumber(cell, decimal_mark_) : std::nullopt;
-      if (column.IsFeature()) AddFeatures(column, cell, number, row);
-      if (column.kind == Kind::kLabel && labels_seen_.size() < 2) labels_seen_.emplace(cell);
-      if (labels == nullptr) continue;
-      if (column.kind == Kind::kLabel) row.clicked = labels->Sort(cell, number);
-      if (column.kind == Kind::kWeight) row.weight = RequireWeight(cell, number);
-    }
-    for (WatchedColumn& column : columns_) column.outcome.Add(column.is_set, row.clicked);
+    ReadCells(labels, row);
     return Outcome::kRow;
   }
 
@@ -148,6 +136,22 @@ class TableParser final : public RowParser {
   }
 
  private:
+  void ReadCells(Labels* labels, ParsedRow& row) {
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      WatchedColumn& column = columns_[i];
+      const std::string_view cell = cells_[i] == "\\N" ? "" : cells_[i];
+      NoteCommas(column, cell);
+      const auto number =
+          MayBeNumber(column, cell) ? ParseSavedNumber(cell, decimal_mark_) : std::nullopt;
+      if (column.IsFeature()) AddFeatures(column, cell, number, row);
+      if (column.kind == Kind::kLabel && labels_seen_.size() < 2) labels_seen_.emplace(cell);
+      if (labels == nullptr) continue;
+      if (column.kind == Kind::kLabel) row.clicked = labels->Sort(cell, number);
+      if (column.kind == Kind::kWeight) row.weight = RequireWeight(cell, number);
+    }
+    for (WatchedColumn& column : columns_) column.outcome.Add(column.is_set, row.clicked);
+  }
+
   bool IsWideAsARow(std::string_view line) const {
     return static_cast<size_t>(std::ranges::count(line, separator_)) + 1 == columns_.size();
   }

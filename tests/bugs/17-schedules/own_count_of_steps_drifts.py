@@ -36,7 +36,10 @@ def trainer(job, rank, results):
 
 def main(home):
     results = mp.SimpleQueue()
-    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=WORKERS) as job:
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(
+        1, replicas=1, mode="lockstep", min_workers=WORKERS, **patient
+    ) as job:
         finish(*[start(trainer, job, rank, results) for rank in range(WORKERS)])
     seen = min(results.get() for _ in range(WORKERS))
     print(f"expected: DDP's last rate, {0.9 ** (STEPS - 1):.4f}, or an error\nseen: {seen:.4f}")

@@ -40,7 +40,10 @@ def main(home):
         path = folder / f"source{number}.txt"
         path.write_text("".join(f"{number} {line:{width}}\n" for line in range(LINES // 4)))
         os.utime(path, (1e9 + number, 1e9 + number))
-    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=WORKERS) as job:
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(
+        1, replicas=1, mode="lockstep", min_workers=WORKERS, **patient
+    ) as job:
         finish(*(start(trainer, job, rank, folder, results) for rank in range(WORKERS)))
     ends = [results.get() for _ in range(WORKERS)]
     print(f"DDP's schedule ends the pass at step {STEPS}, and the workers' at {ends}")

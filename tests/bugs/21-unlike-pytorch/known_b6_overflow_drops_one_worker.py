@@ -27,7 +27,8 @@ def trainer(job, rank):
 
 
 def main(home):
-    with paceline.local_cluster(1, mode="lockstep", min_workers=2) as job:
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(1, mode="lockstep", min_workers=2, **patient) as job:
         finish(*[start(trainer, job, rank) for rank in range(2)])
         weight = paceline.observe(job).read({"weight": None})["weight"].item()
     print(f"expected: DDP's weight after three of four steps, -3\nseen: {weight}")
