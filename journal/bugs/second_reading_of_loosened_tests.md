@@ -4,7 +4,7 @@ By someone who wrote none of them, from each commit's diff.
 
 | Row | Test | Verdict |
 |---|---|---|
-| old-F3 | The preview story's pace, 0.75 to 0.7 | No committed version had 0.75. The story gives each wave of 400 ms a wait of 50 ms by design. Kept |
+| old-F3 | The preview story's pace, 0.75 to 0.7 | No committed version had 0.75. The story gives each wave of 400 ms a wait of 50 ms by design. It measures 0.77 to 0.80 all the same, so the limit is now 0.75 |
 | old-F3 | The mutant of the primary's hint deadline | A commit settles the missing hint and ends the same wait, so the mutant breaks no promise. Not restored |
 | old-F3 | The hint test of db29620 | Stricter from the third step on. The first two assert the new behaviour exactly |
 | old-F4 | 120 s more for slices | Only where an uploader may have died, and it is the product's own `kUploadLifetime`. In such runs, a slice that leaks for less than that goes unseen |
@@ -16,6 +16,9 @@ By someone who wrote none of them, from each commit's diff.
 | old-F9 | `Clipping.HoldsInEveryMode` | Stricter: two clipped rounds in each mode, where it was six in all |
 | old-F9 | Short batches, and the parked cut | The first is new. The second has 24 cases for 4, a wider cut, and the same limit |
 | old-F10 | The pace limits | No limit on pace in the simulator's stories of quorums, pacing, cuts or sick workers was lowered in any commit. Those on freshness went to 0.72 in 47b7c91, and back in 97ebe23 |
+
+A third reader went through the same diffs, and agrees but for the preview story's limit. Seeds 0 to 1,499 pass without old-F4's two longer waits and its renewed one.
+They stay all the same: each covers a rare wait that the manual allows, and none is wider than its cause.
 
 ## The simulator since f37126a
 
@@ -35,4 +38,4 @@ The fleet can stay in that phase. It hides no wrong answer or hang, and is uncha
 
 ## Not reproduced
 
-old-B24: the mend is in place in `Merge`, in `src/client/tower_reads.cc`, and each path of `ServeWithPreview` that falls back goes through it. The simulator does not run that file, and no test provokes it yet.
+old-B24: the mend is in place in `Merge`, in `src/client/tower_reads.cc`, and each path of `ServeWithPreview` that falls back goes through it. The simulator does not run that file. [A unit test](leads_about_shards_and_followers.md) now covers `Merge`.
