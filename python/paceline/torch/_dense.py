@@ -31,8 +31,9 @@ class Copies:
     def load(self, read: Mapping[Any, Floats], names: Collection[str]) -> None:
         tensors = self.tensors(names)
         values = shaped_like([read[name] for name in names], tensors)
-        for tensor, value in zip(tensors, values, strict=True):
-            tensor.detach().copy_(value)  # An interrupt might leave no_grad() switched on.
+        # A write would spoil the graphs through a layer that the step has left alone.
+        for at in differing(tensors, values):
+            tensors[at].detach().copy_(values[at])  # An interrupt might leave no_grad() on.
         torch.clear_autocast_cache()  # It would go on giving casts of the old values.
         self._synced.update(zip(names, values, strict=True))
 
