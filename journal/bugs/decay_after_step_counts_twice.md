@@ -9,6 +9,8 @@ step was saved, the second edit is written only if it ends at the same norm, as 
 
 **Cost.** A projection that keeps none of those norms, such as a spectral one, needs `editing(repeatable=True)`. An edit after `step()` makes a few more passes over what it changed.
 
+**Limit.** An edit that moves a norm by no more than rounding, such as a decay of under 2% in bfloat16, passes for a projection unless the steps move that norm.
+
 **Wrong guesses.** Skipping the later edit made the decay right, and silently lost the projection. Refusing all would stop both kinds of script.
 Taking the first edit back for the second would be exact for both, but the job would have to keep a copy of every edited weight.
 

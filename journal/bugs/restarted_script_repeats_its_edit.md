@@ -9,7 +9,7 @@ A later launch is refused an edit that is still listed, before anything changes.
 by an epoch of its own, or write `editing(repeatable=True)`. A load of other weights is written as before, and so is any load on a job that holds no step.
 
 **Cost.** The next day's run after a crash is refused too. So is one after a script that always ends by a signal or `os._exit`.
-A script that catches a signal, leaves its loop and closes has ended, so its next launch edits again, as it would in PyTorch.
+See also [ended_launch_counts_as_crashed](ended_launch_counts_as_crashed.md) and [preempted_launch_repeats_its_edit](preempted_launch_repeats_its_edit.md).
 
 **Wrong guesses.** A later launch kept the edit in its model until a loop's name told which it was. That silently lost data with no fault:
 see [waiting_load_erases_peers_steps](waiting_load_erases_peers_steps.md). Skipping the edit after a crash would lose the next day's, or one whose values were mended.

@@ -72,9 +72,9 @@ class Edit:
         places = places or set(self.footprints.items())
         return not places or not places.isdisjoint(other.footprints.items())
 
-    def lands_as(self, other: "Edit", table: str) -> bool:
+    def lands_as(self, other: "Edit", table: str, for_sure: bool = False) -> bool:
         own, its = self.landings.get(table), other.landings.get(table)
-        return own is not None and its is not None and own.is_where(its)
+        return own is not None and its is not None and own.is_where(its, for_sure)
 
 
 @dataclass

@@ -11,30 +11,38 @@ import numpy as np
 
 from paceline.torch._transfer import Floats
 
-_ROUNDINGS = 8
 _OF_THE_CHANGE = 1e-3  # For a norm that the script has summed with errors, or added an epsilon to.
+_MARGINS_TO_MOVE = 4
 
 
 class Landing(NamedTuple):
     places: int  # A footprint by weights, not rows.
     norms: Sequence[float]
     margins: Sequence[float]
+    moves: Sequence[float]  # By how much the edit changed each norm.
 
     @staticmethod
     def of(places: int, old: Floats, new: Floats, eps: float) -> "Landing | None":
         """Of the values that have changed. None if they have only been rounded anew."""
-        if (np.abs(new - old) <= _ROUNDINGS / 2 * eps * np.abs(old)).all():
+        rounding = eps * (8 if eps < 1e-4 else 2)  # Narrow types are summed in float32.
+        if (np.abs(new - old) <= rounding / 2 * np.abs(old)).all():
             return None
         norms = _norms(new)
+        moves = [abs(now - then) for now, then in zip(norms, _norms(old), strict=True)]
         margins = [
-            max(_ROUNDINGS * eps * now, _OF_THE_CHANGE * min(abs(now - then), now))
-            for now, then in zip(norms, _norms(old), strict=True)
+            max(rounding * now, _OF_THE_CHANGE * min(move, now))
+            for now, move in zip(norms, moves, strict=True)
         ]
-        return Landing(places, norms, margins)
+        return Landing(places, norms, margins, moves)
 
-    def is_where(self, other: "Landing") -> bool:
-        pairs = zip(self.norms, other.norms, self.margins, strict=True)
-        return any(abs(own - its) <= margin for own, its, margin in pairs)
+    def is_where(self, other: "Landing", for_sure: bool) -> bool:
+        """A norm that the edit has hardly moved would agree for any edit."""
+        return any(
+            abs(own - its) <= margin and (not for_sure or move > _MARGINS_TO_MOVE * margin)
+            for own, its, margin, move in zip(
+                self.norms, other.norms, self.margins, self.moves, strict=True
+            )
+        )
 
 
 def _norms(values: Floats) -> list[float]:

@@ -15,6 +15,7 @@ from paceline import _unsaved
 from paceline._conditions import Condition
 from paceline._errors import Error
 from paceline._kept import Kept
+from paceline.torch import _preemption
 from paceline.torch._edit_log import Edit
 from paceline.torch._stored import TABLE
 
@@ -29,7 +30,7 @@ class Launch:
     ) -> None:
         self.worker, self._observer, self._rank = worker, observer, rank
         self._own: set[int] = set()
-        self.is_amid_data = True  # No loop has run to its end, or another has begun since.
+        self.is_amid_data = False  # Its latest loop has not run to its end.
         _unsaved.watch(self)
 
     def add(self, ids: Collection[int], since: int) -> None:
@@ -40,10 +41,16 @@ class Launch:
 
     def take_over(self) -> None:
         """When this launch ends, so have its rank's earlier ones."""
+        _preemption.watch()
         if self not in _awaiting_end:
             _awaiting_end[:] = [*(it for it in _awaiting_end if it._is_running()), self]
             # A process that multiprocessing has forked skips atexit.
             multiprocessing.util.Finalize(None, _end_all, exitpriority=0)
+
+    def begin_loop(self) -> None:
+        self.is_amid_data = True
+        if self in _awaiting_end:
+            _preemption.watch()
 
     def was_cut_off(self, edit: Edit) -> bool:
         if any(edit.id in it._own and it._is_running() for it in _awaiting_end):
@@ -61,7 +68,7 @@ class Launch:
 
     def end(self, timeout: float | None) -> None:
         _awaiting_end.remove(self)
-        if self._is_running():
+        if self._is_running() and not _preemption.has_happened():
             version = self._observer.read({}, timeout=timeout).version
             if TABLE in self._observer.tables(timeout=timeout):
                 self._write([], version, timeout)
@@ -87,8 +94,9 @@ def _end_all() -> None:
     is_crash = error is not None and (not isinstance(error, SystemExit) or error.code)
     is_crash = is_crash or hasattr(sys, "last_value")  # An exception that nobody caught.
     for launch in () if is_crash else list(_awaiting_end):
-        with suppress(Error):
-            launch.end(_SECONDS_AT_EXIT)
+        if not launch.is_amid_data:  # Else a handler may have turned a crash into an exit.
+            with suppress(Error):
+                launch.end(_SECONDS_AT_EXIT)
 
 
 def _record_of(rank: int | None) -> str:

@@ -57,7 +57,8 @@ class Overwriter:
                 f"worker '{log.edits[-1].worker}' has overwritten only part of the job's weights. "
                 "Load them all in `with optimizer.editing():`, or roll the job back"
             )
-        self._loops, self._launch.is_amid_data = self._loops + 1, True
+        self._loops += 1
+        self._launch.begin_loop()
         self._repeats.begin_loop(log)
 
     def end_loop(self, has_stepped: bool, has_finished_pass: bool, timeout: float | None) -> None:

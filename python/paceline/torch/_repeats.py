@@ -150,7 +150,12 @@ class Repeats:
         made = [it for it in others if it.id in repeat.ids]
         if self._has_finished_pass or not repeat.ids <= self._trained_on:
             return repeat
-        due = {table for table in repeat.tables for it in made if edit.lands_as(it, table)}
+        due = {
+            table
+            for table in repeat.tables
+            for it in made
+            if edit.lands_as(it, table, for_sure=True)
+        }
         return repeat._replace(tables=repeat.tables - due)
 
     def _between_loops(self, edit: Edit, others: list[Edit]) -> Repeat:
