@@ -1,6 +1,7 @@
 # A sum over a shared pass is stepped on (open)
 
-What the fix for [summed_pass_is_stepped_on](summed_pass_is_stepped_on.md) leaves. So is a sum over files, or one that is no longer than the script's accumulations.
+What the fix for [summed_pass_is_stepped_on](summed_pass_is_stepped_on.md) leaves. So is a sum over files, one that is no longer than the script's accumulations,
+and a first one that is in `epochs()`, or is not cleared before the next loop.
 
 **Cause:** a worker whose share is shorter than one accumulation makes the very same calls, and its items must be trained.
 

@@ -5,6 +5,8 @@ Each item has a weight and a row, which each of its trainings lowers by 1.
 
 import contextlib
 import gc
+import subprocess
+import sys
 
 import pytest
 import torch
@@ -218,21 +220,48 @@ def test_a_sum_over_a_pass_is_neither_trained_nor_saved(worker, caplog):
 
 
 @pytest.mark.parametrize("validates", [False, True])
-@pytest.mark.parametrize("then", ["steps", "trains", "accumulates"])
-def test_a_sum_over_a_pass_stays_the_scripts(worker, then, validates):
+@pytest.mark.parametrize("clears", [None, "model", "optimizer"])
+def test_a_sum_that_is_not_cleared_is_trained_before_another_loop(worker, clears, validates):
     model, optimizer = connected(worker)
-    for _ in optimizer.epochs("measuring", 1) if validates else [0]:
-        add_up(model, optimizer)
-        if validates:
-            validate(model, optimizer)
-    if then == "trains":
-        train(model, optimizer)
-    else:
-        if then == "accumulates":
-            add_up(model, optimizer, "more")
-        optimizer.step()
-    assert times_trained(worker) == [1 + (then == "accumulates")] * ITEMS
+    add_up(model, optimizer)
+    if validates:
+        validate(model, optimizer)
+    if clears:
+        (model if clears == "model" else optimizer).zero_grad()
+    for ids in optimizer.steps(day()):
+        model(ids).backward()
+        break
+    assert times_trained(worker) == [not clears] * ITEMS
+    assert clears or saved(worker)["sum"] == ITEMS
+
+
+def test_the_script_may_step_on_a_sum_after_validating(worker):
+    model, optimizer = connected(worker)
+    add_up(model, optimizer)
+    validate(model, optimizer)
+    optimizer.step()
+    train(model, optimizer)
+    assert times_trained(worker) == [2] * ITEMS
     assert set(saved(worker).values()) == {ITEMS}
+
+
+def test_a_drop_of_a_sum_that_waits_for_another_loop_is_told(worker):
+    model, optimizer = connected(worker)
+    add_up(model, optimizer)
+    validate(model, optimizer)
+    evict = [sys.executable, "-m", "paceline", "evict", worker.name, "--job", worker.job]
+    subprocess.run(evict, check=True)
+    with pytest.raises(paceline.StepDropped):
+        train(model, optimizer)
+    train(model, optimizer, "sum")
+    assert times_trained(worker) == [1] * ITEMS
+
+
+def test_an_epoch_does_not_end_without_its_sum(worker):
+    model, optimizer = connected(worker)
+    for _ in optimizer.epochs("days", 1):
+        add_up(model, optimizer)
+    assert times_trained(worker) == [1] * ITEMS
 
 
 def test_a_restarted_script_that_never_comes_to_step_trains_the_rest(worker):

@@ -10,7 +10,7 @@ from typing import Any
 
 import paceline
 from paceline import _held
-from paceline._errors import Error, InvalidArgument, PushRefused, StepDropped, Unavailable
+from paceline._errors import Error, InvalidArgument, PushRefused, Unavailable
 from paceline._pass_loop import PassLoop
 from paceline.torch import _kept_losses, _look_ahead
 from paceline.torch._distributed import watch_collectives
@@ -125,7 +125,8 @@ class Looper:
         self._losses = leftover.losses
         self._pass_name: str | None = None
         self._began_pass = False  # Nothing of it had been trained before the loop.
-        self._unclaimed: paceline.Step | None = None  # See _hold.
+        self._step_on_unclaimed: Callable[[], None] | None = None  # See _hold.
+        self._is_in_epochs = False
         self._displaced: weakref.WeakSet[object] = weakref.WeakSet()  # By a loop, in mid-step.
         self._has_displaced_gradient = False
         self._after_loop: list[tuple[int, int]] = []  # The gradient, as the latest loop left it.
@@ -139,6 +140,18 @@ class Looper:
         """Batches that come again may put a script's zero_grad() out of step with its step()."""
         return not (self._has_parts or self._has_repeats)
 
+    def before_loop(self, in_epochs: bool, timeout: float | None) -> None:
+        """A pass's gradient that the script has not cleared must not go on without its items."""
+        if self._last is not None:
+            self._last.leave_unclaimed = None
+        _held.end(self._worker)
+        step_on_it, self._step_on_unclaimed = self._step_on_unclaimed, None
+        left = None if self._was_rolled_back() else self._left
+        if step_on_it and left and self._leftover.has_values():
+            step_on_it()
+            left._ticket.wait(timeout)  # No loop is there to repeat it.
+        self._is_in_epochs = in_epochs
+
     def run(
         self, loop: paceline.Loop[Any], pass_name: str | None, in_parts: bool, timeout: float | None
     ) -> Iterator[Any]:
@@ -147,7 +160,6 @@ class Looper:
                 self._displaced.add(self._loop)
                 self._has_displaced_gradient = self._leftover.has_values()
             self._leave(self._loop)
-        self._save_unclaimed(timeout)
         has_gone_back = self._owes and (self._is_shared or self._step_of() is loop)
         if has_gone_back or self._losses.was_refused:
             self._discard()
@@ -445,21 +457,25 @@ class Looper:
     def _hold(self, step: paceline.Step, loop: PassLoop, timeout: float | None) -> None:
         """A script that has had a whole pass and has never stepped may only be measuring.
 
-        If it goes on, its gradient is not stepped on, and its items stay unsaved, as at a `break`.
+        Until it begins another loop, its gradient is not stepped on, and its items stay unsaved,
+        as at a `break`. But an epoch must not end without them.
         """
 
         def end(has_gradient: bool) -> None:
             self._last, self._owes, self._left = None, has_gradient, None
 
-        def leave_unclaimed() -> None:
-            self._left = self._unclaimed = step
-            self._is_shared = True
+        def leave_unclaimed(own_step: Callable[[], None]) -> None:
+            self._left, self._is_shared, self._step_on_unclaimed = step, True, own_step
             logging.getLogger("paceline").warning(
-                "the script has made no step() on pass '%s', which is not trained", self._pass_name
+                "the script has made no step() on pass '%s'. It is trained only if step() or "
+                "another loop comes before zero_grad()",
+                self._pass_name,
             )
             self._end(False, timeout)
 
-        may_measure = self._began_pass and not self._leftover.accumulation.steps
+        may_measure = self._began_pass and not (
+            self._leftover.accumulation.steps or self._is_in_epochs
+        )
         self._last = LastStep(
             self._worker,
             self._mirror,
@@ -471,14 +487,6 @@ class Looper:
             partial(self._end, True, timeout),
             leave_unclaimed if may_measure else None,
         )
-
-    def _save_unclaimed(self, timeout: float | None) -> None:
-        """As in PyTorch, its gradient goes on into the next loop, so its items must not return."""
-        if (step := self._unclaimed) is not None and step is self._left:
-            with suppress(InvalidArgument, StepDropped):  # The worker has gone on without it.
-                (step.ticket or step.push()).wait(timeout)
-                self._is_shared = False
-        self._unclaimed = None
 
     def _in_parts(self, parts: Iterable[Any]) -> Iterator[Any]:
         self._losses.begin_batch()

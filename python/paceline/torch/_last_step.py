@@ -32,7 +32,7 @@ class LastStep:
         timeout: float | None,
         release: Callable[[bool], None],
         end_loop: Callable[[], None],
-        leave_unclaimed: Callable[[], None] | None,
+        leave_unclaimed: Callable[[Callable[[], None]], None] | None,
     ) -> None:
         self._worker, self._leftover, self._loop = worker, leftover, loop
         self._step, self._timeout = step, timeout
@@ -45,7 +45,7 @@ class LastStep:
         self._own_step = None
         if leftover.has_values() and not is_the_scripts:
             self._own_step = leftover.own_step()
-        self._leave_unclaimed = leave_unclaimed
+        self.leave_unclaimed = leave_unclaimed
         self._hook = None
         if not isinstance(mirror.model, torch.jit.ScriptModule):  # That takes no hook.
             # A call that autograd records may be for one more loss.
@@ -79,9 +79,9 @@ class LastStep:
         if self._own_step is None or self._leftover.stamps() != self._stamps or not self.step:
             self._finish()
             return
-        if self._leave_unclaimed is not None:
+        if self.leave_unclaimed is not None:
             self._let_go()
-            self._leave_unclaimed()
+            self.leave_unclaimed(self._own_step)
             return
         try:
             self._own_step()

@@ -322,7 +322,7 @@ class Optimizer(torch.optim.Optimizer):
     def _run(
         self, loop: paceline.Loop[Any], batches: Any, in_parts: bool, timeout: float | None
     ) -> Iterator[Any]:
-        _held.end(self.worker)
+        self._looper.before_loop(in_epochs=self._epochs is not None, timeout=timeout)
         role = sampler_role(batches)
         name = (getattr(batches, role) if role else batches).name if loop.shared else None
         has_place = loop.shared or self.worker._bookmark.is_used
