@@ -64,6 +64,9 @@ class Accumulation:
         finally:
             (self.steps, self._longest), self._batches = before, 0
 
+    def has_stepped_in_loop(self) -> bool:
+        return self.steps > self._steps_before_loop
+
     def is_too_long(self) -> bool:
         """The loop has made no step(), though it is past any length that the script steps on."""
         return self.steps == self._steps_before_loop and self._batches > self._longest > 0

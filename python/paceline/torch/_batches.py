@@ -441,7 +441,12 @@ class Looper:
         return False
 
     def _refuse_kept_losses(self) -> bool:
-        """A loop's variable has one batch's graph. A script that has more may yet sum them."""
+        """A loop's variable has one batch's graph. A script that has more may yet sum them.
+
+        One that sums is refused before its first step.
+        """
+        if self._leftover.accumulation.has_stepped_in_loop():
+            return False
         if self._losses.count() > 1:
             gc.collect()
         if self._losses.count() > 1:

@@ -38,6 +38,8 @@ def main(job, *_):
     try:
         train(job, stop_at=None)
     except paceline.InvalidArgument as error:
+        if CONTROL:
+            raise
         print("refused:", error)
         train(job, stop_at=None, sums=False)
     rows = paceline.observe(job).read({"0.weight": range(ITEMS)})["0.weight"].ravel()

@@ -24,7 +24,7 @@ def main(home):
                 optimizer.step()
         except paceline.InvalidArgument as error:
             print("refused:", error)
-            return False
+            return CONTROL
         weight, expected = model.weight.item(), -4 if CONTROL else -10
     print(f"expected: PyTorch's weight, {expected}, or an error\nseen: {weight}")
     return weight != expected
