@@ -6,7 +6,9 @@ later step, but at its next start it offers itself as unused, and nobody waits f
 """
 # Variants: --damaged
 
+import json
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -36,6 +38,19 @@ def push(n):
             worker.begin().push({table: np.ones(10)}).wait(60)
 
 
+def wait_for(condition, failure):
+    deadline = time.monotonic() + 120
+    while not condition():
+        verdict.need(time.monotonic() < deadline, failure)
+        time.sleep(0.1)
+
+
+def spare_holds_everything():
+    status = json.loads(cli("status", "--json", check=False).stdout)
+    spare = next(node for node in status["nodes"] if node["name"] == "spare0")
+    return status["can_commit"] and spare["state"] == "ok" and spare["version"] == status["version"]
+
+
 def put_back(backup, names):
     for name in names:
         shutil.rmtree(f"job/data/{name}")
@@ -56,11 +71,12 @@ def set_files_aside():
     put_back("monday", os.listdir("monday"))
     cli("up")
     push(1)
-    os.kill(int(Path("job/run/spare0.pid").read_text().split()[0]), signal.SIGKILL)
-    time.sleep(0.5)
+    spare = os.pidfd_open(int(Path("job/run/spare0.pid").read_text().split()[0]))
+    signal.pidfd_send_signal(spare, signal.SIGKILL)
+    select.select([spare], [], [])
     put_back("monday" if verdict.CONTROL else "tuesday", ["spare0"])
     cli("up")
-    verdict.need(verdict.CONTROL or list(SPARE.glob("set-aside-*")), "nothing was set aside")
+    wait_for(lambda: verdict.CONTROL or list(SPARE.glob("set-aside-*")), "nothing was set aside")
 
 
 def main(folder):
@@ -75,7 +91,7 @@ def main(folder):
     else:
         set_files_aside()
     push(39)
-    time.sleep(1)
+    wait_for(spare_holds_everything, "the spare does not catch up")
     cli("down")
     print("the spare's folder:", sorted(os.listdir(SPARE)))
     if DAMAGED and not verdict.CONTROL:
