@@ -77,9 +77,10 @@ Reading LoadReading(Observer& observer, const TrainOptions& options) {
     layout.columns.push_back(
         {.name = column.at(0), .kind = column.at(1), .comma_lists = column.at(2)});
   }
-  Reading reading{
-      .data = {.layout = std::move(layout), .has_indices = record.value("has_indices", false)},
-      .positive = record.value("positive", "")};
+  Reading reading{.data = {.layout = std::move(layout),
+                           .has_indices = record.value("has_indices", false),
+                           .has_all_columns = record.contains("has_indices")},
+                  .positive = record.value("positive", "")};
   for (const nlohmann::json& column : record.value("absent", nlohmann::json::array()))
     reading.data.absent.push_back({.name = column.at(0), .kind = column.at(1)});
   for (const nlohmann::json& label : record.value("labels", nlohmann::json::array()))

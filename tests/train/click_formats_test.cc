@@ -202,17 +202,16 @@ TEST_F(ClickFormatsTest, ALineThatIsNoRowIsNotScored) {
   EXPECT_THROW(Scored("1 3:1\n0 4:1\n", named), InvalidArgument);
 }
 
-TEST_F(ClickFormatsTest, ALaterFileHasTheNamesAndKindsOfTheOnesBefore) {
-  const std::string rows = "1,7,2\n0,8,3\n";
-  const std::string table = "click,a,w\n" + rows;
-  const ColumnOptions options{.weight = {"w"}, .category = {"a"}};
-  EXPECT_EQ(LastDay({table, rows}), LastDay({table}));
-  EXPECT_EQ(LastDay({table, rows}, options), LastDay({table}, options));
-  EXPECT_EQ(LastDay({table, "a,click\n7,1\n8,0\n", table}, options), LastDay({table}, options));
-  EXPECT_EQ(FileLog(std::vector{Write(table), Write(rows, "rest")}, {}).digest(),
-            FileLog(std::vector{Write(table + rows)}, {}).digest());
+TEST_F(ClickFormatsTest, ALaterDayMustRepeatTheColumnOptions) {
+  const std::string table = "click,a,w\n1,7,2\n0,8,3\n";
+  EXPECT_THROW(LastDay({table, table}, {.category = {"a"}}), InvalidArgument);
+  EXPECT_THROW(LastDay({table, "a,click\n7,1\n8,0\n", table}, {.weight = {"w"}}), InvalidArgument);
   const EarlierData earlier = FileLog(std::vector{Write(table)}, {.ignore = {"w"}}).reading().data;
   EXPECT_EQ(LastDay({table}, {.keep = {"w"}, .earlier = earlier}), LastDay({table}));
+  EXPECT_EQ(LastDay({table}, {.ignore = {"w"}, .earlier = earlier}),
+            LastDay({table}, {.ignore = {"w"}}));
+  EXPECT_NO_THROW(
+      LastDay({table}, {.earlier = {.layout = {.columns = {{"0"}}}, .has_all_columns = false}}));
 }
 
 TEST_F(ClickFormatsTest, AFileThatWouldTrainOtherWeightsIsRefused) {
@@ -221,6 +220,7 @@ TEST_F(ClickFormatsTest, AFileThatWouldTrainOtherWeightsIsRefused) {
   const std::string indices = "1 3:1\n0 4:1\n";
   for (const auto& [first, second] :
        std::vector<std::pair<std::string, std::string>>{{bare, table},
+                                                        {table, bare},
                                                         {table, "1,x\n0,z\n"},
                                                         {bare, "x,y,1\nz,w,0\n"},
                                                         {table, indices},

@@ -35,9 +35,10 @@ struct KnownLabel {
 
 // Of a model's earlier runs, and of this one's earlier files.
 struct EarlierData {
-  TableLayout layout;          // Of the last file.
-  std::vector<Column> absent;  // Those that only the files before it had.
-  bool has_indices = false;    // It is known to be index:value data.
+  TableLayout layout;           // Of the last file.
+  std::vector<Column> absent;   // Those that only the files before it had.
+  bool has_indices = false;     // It is known to be index:value data.
+  bool has_all_columns = true;  // Up to release 0.4.0, a model kept only its last file's.
 };
 
 // How a model's data was read.

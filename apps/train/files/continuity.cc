@@ -35,25 +35,38 @@ bool AreNumbered(const Columns& columns) {
   throw InvalidArgument(fmt::format("{}: {}, or name another --model", fault, advice));
 }
 
-}  // namespace
-
-void Inherit(const ColumnOptions& options, TableLayout& layout) {
-  const TableLayout& before = options.earlier.layout;
-  Columns& columns = layout.columns;
-  // As when only the first of a table's pieces has the header.
-  if (!layout.has_header && columns.size() == before.columns.size() &&
-      LabelIn(columns) == LabelIn(before.columns)) {
-    for (size_t i = 0; i < columns.size(); ++i) columns[i].name = before.columns[i].name;
-    layout.has_header = before.has_header;
-  }
-  for (Column& column : columns) {
-    const Column* known = FindEarlier(options.earlier, column.name);
-    if (known == nullptr || known->kind == Kind::kLabel || column.kind == Kind::kLabel) continue;
-    if (std::ranges::count(columns, column.name, &Column::name) > 1) continue;
-    const bool is_replaced = known->kind == Kind::kWeight && !options.weight.empty();
-    column.kind = is_replaced ? Kind::kIgnored : known->kind;
+std::string_view OptionFor(Kind kind) {
+  switch (kind) {
+    case Kind::kIgnored:
+      return "--ignore";
+    case Kind::kNumber:
+      return "--number";
+    case Kind::kCategory:
+      return "--category";
+    case Kind::kMulti:
+      return "--multi";
+    case Kind::kWeight:
+      return "--weight";
+    default:
+      return "";
   }
 }
+
+// To repeat an option unasked would change the examples, whose digest names their pass.
+void RequireSameOptions(const EarlierData& earlier, const Columns& columns) {
+  const bool was_criteo = earlier.layout.columns.back().name == "c26";  // Its kinds need no option.
+  for (const Column& column : columns) {
+    const Column* known = FindEarlier(earlier, column.name);
+    if (column.kind != Kind::kAny || column.kept || known == nullptr) continue;
+    if (OptionFor(known->kind).empty() || (was_criteo && known->IsFeature())) continue;
+    if (std::ranges::count(columns, column.name, &Column::name) > 1) continue;
+    Refuse(fmt::format("the model was trained with {} {}", OptionFor(known->kind),
+                       Excerpt(column.name)),
+           "repeat that, give the column to --keep to read it without");
+  }
+}
+
+}  // namespace
 
 void RequireContinuity(const ColumnOptions& options, const TableLayout& layout) {
   const Columns& before = options.earlier.layout.columns;
@@ -70,11 +83,12 @@ void RequireContinuity(const ColumnOptions& options, const TableLayout& layout) 
   };
   const bool is_shifted = AreNumbered(columns) && AreNumbered(before) &&
                           (LabelIn(columns) == 0) != (LabelIn(before) == 0);
-  if (is_shifted || std::ranges::none_of(columns, is_shared)) {
+  if (options.earlier.has_all_columns && (is_shifted || std::ranges::none_of(columns, is_shared))) {
     Refuse(fmt::format("the columns are not those of the model's earlier data, from {} to {}",
                        Excerpt(before.front().name), Excerpt(before.back().name)),
            "give all its files the same header, or none and the same order");
   }
+  RequireSameOptions(options.earlier, columns);
   if (!options.label.empty() || AreNumbered(columns) || LabelIn(before) == before.size()) return;
   const Column* label = Find(columns, before[LabelIn(before)].name);
   if (label != nullptr && label->kind != Kind::kLabel) {
@@ -89,6 +103,7 @@ void NoteFile(const TableLayout& layout, EarlierData& earlier) {
     return each.kind == Kind::kLabel || Find(layout.columns, each.name) != nullptr;
   });
   earlier.layout = layout;
+  earlier.has_all_columns = true;
   earlier.has_indices = layout.columns.empty();
 }
 

@@ -6,8 +6,6 @@
 
 namespace paceline {
 
-// Gives a table's columns the names and kinds that they had before. Options then change them.
-void Inherit(const ColumnOptions& options, TableLayout& layout);
 // Throws if the file would train, or be scored by, other weights than the data before it.
 void RequireContinuity(const ColumnOptions& options, const TableLayout& layout);
 // For the next file.

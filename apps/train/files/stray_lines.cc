@@ -52,7 +52,7 @@ void StrayLines::Check(std::string_view line, const Cells& cells) {
 }
 
 void StrayLines::Finish() const {
-  if (with_words_ != 1 || labelled_ == 0) return;
+  if (!names_.empty() || with_words_ != 1 || labelled_ == 0) return;
   throw InvalidArgument(fmt::format("one line has the label {}, so it may be a header. {}",
                                     Excerpt(first_word_), kHeaderAdvice));
 }

@@ -6,7 +6,6 @@
 #include <regex>
 #include <set>
 
-#include "apps/train/files/continuity.h"
 #include "apps/train/files/row_parser.h"
 #include "paceline/errors.h"
 
@@ -133,12 +132,7 @@ template <typename Describe>
 std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, Describe describe) {
   std::optional<TableLayout> layout = FindLayout(lines, options, describe);
   if (!layout) return nullptr;
-  if (!options.scoring) Inherit(options, *layout);
-  for (const std::string& name : options.keep) {
-    Column& column = FindFeature(layout->columns, name);
-    column.kept = true;
-    if (!column.IsFeature() && !column.name.empty() && !options.scoring) column.kind = Kind::kAny;
-  }
+  for (const std::string& name : options.keep) FindFeature(layout->columns, name).kept = true;
   for (const auto& [names, kind] : {std::pair(&options.multi, Kind::kMulti),
                                     {&options.number, Kind::kNumber},
                                     {&options.category, Kind::kCategory},
