@@ -64,7 +64,10 @@ bool StrayLines::IsHeader(const Cells& cells) const {
   for (const std::string_view cell : cells) {
     if (std::string name = Lowered(cell); names_.contains(name)) named.insert(std::move(name));
   }
-  return named.size() >= 2 && 2 * named.size() > names_.size();
+  // A ticked box may hold its column's name, and then the others are empty.
+  const auto empty = static_cast<size_t>(std::ranges::count_if(cells, &std::string_view::empty));
+  return named.size() >= 2 && 2 * named.size() > names_.size() &&
+         empty + names_.size() <= cells.size();
 }
 
 }  // namespace paceline
