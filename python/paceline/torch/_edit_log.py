@@ -37,6 +37,7 @@ class Edit:
     min_clock: int = 0  # It began from every step below this one.
     last_clock: int = -1  # Of the worker's steps.
     landings: dict[str, Landing] = field(default_factory=dict)
+    factors: dict[str, float] = field(default_factory=dict)  # Of a warm start that only scales.
 
     @staticmethod
     def of(stored: Mapping[str, Any]) -> "Edit":
@@ -71,9 +72,9 @@ class Edit:
         places = places or set(self.footprints.items())
         return not places or not places.isdisjoint(other.footprints.items())
 
-    def lands_as(self, other: "Edit", table: str) -> bool:
+    def lands_as(self, other: "Edit", table: str, for_sure: bool = False) -> bool:
         own, its = self.landings.get(table), other.landings.get(table)
-        return own is not None and its is not None and own.is_where(its)
+        return own is not None and its is not None and own.is_where(its, for_sure)
 
 
 @dataclass

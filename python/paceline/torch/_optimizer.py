@@ -245,6 +245,7 @@ class Optimizer(torch.optim.Optimizer):
         Calls for the parts of a batch leave their mean in .grad. `new_examples` tells a further
         part from a second loss on the same examples, where the batch's size does not.
         """
+        self._placeholder.remove()
         self._tally.backward(loss, _convert.count("examples", examples), new_examples, **options)
 
     @uncompiled
@@ -321,7 +322,7 @@ class Optimizer(torch.optim.Optimizer):
     def _run(
         self, loop: paceline.Loop[Any], batches: Any, in_parts: bool, timeout: float | None
     ) -> Iterator[Any]:
-        _held.end(self.worker)
+        self._looper.before_loop(in_epochs=self._epochs is not None, timeout=timeout)
         role = sampler_role(batches)
         name = (getattr(batches, role) if role else batches).name if loop.shared else None
         has_place = loop.shared or self.worker._bookmark.is_used
@@ -356,7 +357,7 @@ class Optimizer(torch.optim.Optimizer):
             self._edits.after_rollback(timeout)
         self._edits.before_step()
         self._skipped.accept()
-        self._gradients.clear_pushed(expects_clearing=not self._looper.in_parts)
+        self._gradients.clear_pushed(self._looper.expects_clearing)
         self._scaler.begin_step(step, self._leftover.has_values)
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
         self._schedules.begin_step(step, rolled_back_at, timeout)
@@ -369,12 +370,14 @@ class Optimizer(torch.optim.Optimizer):
         ends_early = not finished or self.worker.stopped
         has_finished_pass = self._is_in_pass and not ends_early
         self._edits.after_loop(has_finished_pass, timeout)
+        if finished:
+            self._edits.note_end_of_data()
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
         self._schedules.end_loop(finished, timeout)
         if self._epochs is not None:
             self._mirror.await_push(timeout)
-            self._epochs.end_loop(has_finished_pass)
+            self._epochs.end_loop(self._edits.has_stepped_in_loop, has_finished_pass)
 
     def _step(self, cursor: bytes | None, closure: Callable[[], Any] | None) -> Any:
         with torch.enable_grad():

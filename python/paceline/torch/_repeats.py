@@ -49,6 +49,10 @@ class Repeats:
         self._turns[epoch, line] += 1
         return self._turns[epoch, line]
 
+    def has_matched(self, other: Edit) -> bool:
+        """This worker's own edits too."""
+        return other.id in self._matched
+
     def note_matched(self, repeat: Repeat) -> None:
         self._matched |= repeat.ids
 
@@ -146,7 +150,12 @@ class Repeats:
         made = [it for it in others if it.id in repeat.ids]
         if self._has_finished_pass or not repeat.ids <= self._trained_on:
             return repeat
-        due = {table for table in repeat.tables for it in made if edit.lands_as(it, table)}
+        due = {
+            table
+            for table in repeat.tables
+            for it in made
+            if edit.lands_as(it, table, for_sure=True)
+        }
         return repeat._replace(tables=repeat.tables - due)
 
     def _between_loops(self, edit: Edit, others: list[Edit]) -> Repeat:
