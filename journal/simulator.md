@@ -198,3 +198,12 @@ The preview oracle searches subsets of the unsaved steps, and did not end on two
 
 Seed 20058182 was the oracle's fault too. One worker on links of 2,000 bytes a second saved two items every 1.15 s, and a pass of 60 got 30 s. On such
 links it now also gets the time that its bytes take. A second reader has checked that.
+
+## A hundred thousand seeds
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 5cb3d82 | 24,000 to 99,999 | None |
+| 5cb3d82 | 100,000 to 239,999, only those with full links and no fault | Five: [crowded links](bugs/false_verdicts_on_crowded_links.md), [starving](bugs/waiting_worker_starves_in_async.md) and [a refused worker](bugs/honest_worker_refused_as_a_liar.md) |
+| 260c152 | 0 to 35,999 and 80,000 to 99,999 | [81441](bugs/standby_ignores_awaited_replica.md) |
+| 132993b | 0 to 99,999 | None |
