@@ -9,3 +9,5 @@ Found by an independent test of `train` and `predict`. The new model lacked a th
 **Left:** if the rows expire, so can the number, and then only the older check applies. The table counts one more row.
 
 **Tests:** `tests/bugs/19-trainer-input/dropped_model_trains_only_the_rest.py` and `TrainCommandTest.ANewModelOfTheSameNameDoesNotPassForTrained`.
+
+The script once failed in a run that had been started as a background job. That ignores SIGINT, and `train` inherited it. The script now restores the signal first.

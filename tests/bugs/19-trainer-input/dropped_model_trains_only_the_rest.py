@@ -22,6 +22,7 @@ def main(job, scratch, control):
     command = ["paceline", "train", str(path), "--job", job, "--holdout", "0", "--batch", "50"]
     # Over a minute, so that it is interrupted in time on a busy machine too.
     pace = [] if control else ["--step-time", "0.7"]
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job ignores it.
     first = subprocess.Popen([*command, *pace], stdout=subprocess.DEVNULL)
     try:
         while not control and paceline.status(job)["examples"] < ROWS // 10:
