@@ -27,7 +27,9 @@ void ReviveCheckpoints(LocalCluster& cluster, std::vector<std::string>& command,
                        RestartPace& pace) {
   try {
     if (const std::optional<Process> running = cluster.Find(kCheckpointer)) {
-      if (auto arguments = running->Arguments(); !arguments.empty()) command = std::move(arguments);
+      // One that is only starting still has the arguments of `up`, or none.
+      auto arguments = running->Arguments();
+      if (arguments.size() > 1 && arguments[1] == "checkpoint") command = std::move(arguments);
     } else if (!command.empty() && pace.IsDue()) {
       pace.NoteStart();
       cluster.ReviveCheckpoints(command);

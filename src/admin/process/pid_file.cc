@@ -1,10 +1,8 @@
 #include "admin/process/pid_file.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <csignal>
 #include <fstream>
 
 #include "runtime/config/files.h"
@@ -46,15 +44,7 @@ fs::path PidFile(const Job& job, std::string_view name) {
 }
 
 void SpawnWithPidFile(const Launch& launch, const fs::path& file) {
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, &before);
-  const absl::Cleanup unblock = [&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); };
-  const Process process = Process::Spawn(launch);
-  absl::Cleanup abandon = [&] { process.Signal(SIGKILL); };
-  Write(file, process);
-  std::move(abandon).Cancel();
+  Process::Spawn(launch, [&](const Process& process) { Write(file, process); });
 }
 
 std::optional<Process> ReadPidFile(const fs::path& file) {

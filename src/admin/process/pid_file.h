@@ -16,7 +16,7 @@ constexpr std::string_view kSupervisor = "_supervisor";
 constexpr std::string_view kCheckpointer = "_checkpointer";
 
 std::filesystem::path PidFile(const Job& job, std::string_view name);
-// Leaves no process that the file does not name, whether it fails or is interrupted.
+// Leaves no process that the file does not name, whether it fails or is killed.
 void SpawnWithPidFile(const Launch& launch, const std::filesystem::path& file);
 // None unless the process is running.
 std::optional<Process> ReadPidFile(const std::filesystem::path& file);

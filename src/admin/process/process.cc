@@ -6,8 +6,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -47,43 +47,79 @@ std::vector<std::string> EnvironmentOf(const Launch& launch) {
   return entries;
 }
 
-pid_t StartProcess(Launch launch, const Attachment& attachment) {
-  posix_spawn_file_actions_t files;
-  posix_spawnattr_t attributes;
-  posix_spawn_file_actions_init(&files);
-  posix_spawnattr_init(&attributes);
-  const absl::Cleanup destroy = [&] {
-    posix_spawn_file_actions_destroy(&files);
-    posix_spawnattr_destroy(&attributes);
-  };
-  if (attachment.input >= 0) {
-    posix_spawn_file_actions_adddup2(&files, attachment.input, STDIN_FILENO);
-  } else {
-    posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  }
+bool Redirect(int from, int to) {
+  return from >= 0 && (from == to ? fcntl(to, F_SETFD, 0) : dup2(from, to)) >= 0;
+}
+
+// In the child, where other threads' locks may be held for ever, so nothing here allocates. Returns
+// only on a failure. It may move `line`, and starts nothing if that closes with no word on it.
+void BecomeProgram(const Launch& launch, const Attachment& attachment, int& line,
+                   char* const* arguments, char* const* environment) {
+  constexpr int kLine = STDERR_FILENO + 1;
+  if ((attachment.group ? setpgid(0, *attachment.group) : setsid()) < 0) return;
+  const int input = attachment.input >= 0 ? attachment.input : open("/dev/null", O_RDONLY);
+  if (!Redirect(input, STDIN_FILENO)) return;
   if (!launch.output.empty()) {
-    posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, launch.output.c_str(),
-                                     O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
-    posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
+    const int output =
+        open(launch.output.c_str(), O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
+    if (!Redirect(output, STDOUT_FILENO) || !Redirect(output, STDERR_FILENO)) return;
   }
-  if (!launch.folder.empty()) posix_spawn_file_actions_addchdir_np(&files, launch.folder.c_str());
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  if (!launch.folder.empty() && chdir(launch.folder.c_str()) != 0) return;
+  if (line != kLine && dup3(line, kLine, O_CLOEXEC) < 0) return;
+  line = kLine;
+  closefrom(kLine + 1);
+  if (char word = 0; read(line, &word, 1) != 1) return;
 
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setpgroup(&attributes, attachment.group.value_or(0));
-  const int detach = attachment.group ? POSIX_SPAWN_SETPGROUP : POSIX_SPAWN_SETSID;
-  posix_spawnattr_setflags(
-      &attributes, static_cast<int16_t>(POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | detach));
+  for (int number = 1; number < NSIG; ++number) signal(number, SIG_DFL);
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  execvpe(arguments[0], arguments, environment);
+}
 
-  std::vector<std::string> environment = EnvironmentOf(launch);
-  pid_t pid = 0;
-  errno = posix_spawnp(&pid, launch.arguments.at(0).c_str(), &files, &attributes,
-                       PointersTo(launch.arguments).data(), PointersTo(environment).data());
-  if (errno != 0) ThrowErrno("cannot start " + launch.arguments[0]);
+// The program runs only once `announce` has returned. A signal to this thread waits until then.
+pid_t StartProcess(Launch launch, const Attachment& attachment,
+                   const std::function<void(pid_t)>& announce = {}) {
+  const std::string failure = "cannot start " + launch.arguments.at(0);
+  std::vector<std::string> entries = EnvironmentOf(launch);
+  const std::vector<char*> environment = PointersTo(entries);
+  const std::vector<char*> arguments = PointersTo(launch.arguments);
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) ThrowErrno(failure);
+  const absl::Cleanup hang_up = [&] { close(ends[0]); };
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, &before);
+  const absl::Cleanup unblock = [&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); };
+
+  const pid_t pid = fork();
+  if (pid == 0) {
+    close(ends[0]);
+    int line = ends[1] > STDERR_FILENO ? ends[1] : fcntl(ends[1], F_DUPFD_CLOEXEC, 3);
+    BecomeProgram(launch, attachment, line, arguments.data(), environment.data());
+    const int error = errno;
+    send(line, &error, sizeof error, MSG_NOSIGNAL);
+    _exit(EXIT_FAILURE);
+  }
+  close(ends[1]);
+  if (pid < 0) ThrowErrno(failure);
+  absl::Cleanup abandon = [pid] {
+    kill(pid, SIGKILL);
+    waitpid(pid, nullptr, 0);
+  };
+  if (announce) announce(pid);
+  send(ends[0], "", 1, MSG_NOSIGNAL);
+  int error = 0;
+  ssize_t count = 0;
+  // A child that has failed before it read the word resets the line ahead of its answer.
+  while ((count = read(ends[0], &error, sizeof error)) < 0 && errno == ECONNRESET) {
+  }
+  if (count > 0) {
+    errno = error;
+    ThrowErrno(failure);
+  }
+  std::move(abandon).Cancel();
   return pid;
 }
 
@@ -128,9 +164,14 @@ Process::Process(pid_t pid, int descriptor)
         delete owned;
       }) {}
 
-Process Process::Spawn(const Launch& launch) {
-  return Adopt(
-      StartProcess(launch, {.group = launch.owned ? std::optional(OwnedGroup()) : std::nullopt}));
+Process Process::Spawn(const Launch& launch, const std::function<void(const Process&)>& announce) {
+  std::optional<Process> process;
+  StartProcess(launch, {.group = launch.owned ? std::optional(OwnedGroup()) : std::nullopt},
+               [&](pid_t child) {
+                 process = Adopt(child);
+                 if (announce) announce(*process);
+               });
+  return std::move(process).value();
 }
 
 Process Process::Fork(const std::function<int()>& body) {

@@ -32,7 +32,9 @@ class Process {
  public:
   static constexpr int kSignalled = 128;
 
-  static Process Spawn(const Launch& launch);
+  // The program runs only once `announce` has returned, so not if this process dies first.
+  static Process Spawn(const Launch& launch,
+                       const std::function<void(const Process&)>& announce = {});
   // Runs `body` in a copy of this process, which must have no connection open yet. The copy exits
   // with what that returns, or when the calling thread ends.
   static Process Fork(const std::function<int()>& body);
