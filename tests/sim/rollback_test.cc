@@ -52,6 +52,33 @@ TEST_F(Rollback, WorkersGoOnFromTheCheckpointInEveryMode) {
   EXPECT_EQ(deaths(), 0);
 }
 
+class LateDrop : public Rollback {
+ protected:
+  // The operator's beats with the drop wait on the way, and the operator gives up.
+  void HoldDrop() {
+    Start(2);
+    job_->network().set_filter([this](const Process& from, const Process&, const Message&) {
+      return &from == &job_->admin() ? Network::Verdict::kHold : Network::Verdict::kPass;
+    });
+    job_->admin().Drop(kMarks);
+    RunFor(100ms);
+    job_->admin().CutPower();
+    Deliver();
+  }
+
+  void ExpectNoDrop() {
+    job_->network().ReleaseHeld();
+    RunFor(1s);
+    EXPECT_EQ(world_.counted("table dropped"), 0);
+  }
+};
+
+TEST_F(LateDrop, IsNotRunOnceTheJobHasGoneOnWithoutItsSender) {
+  HoldDrop();
+  RunFor(3s);
+  ExpectNoDrop();
+}
+
 TEST_F(Rollback, AReplicaThatWasAwayKeepsNothingThatWasUndone) {
   Start(2);
   const SavedJob& saved = SaveAndGoOn();

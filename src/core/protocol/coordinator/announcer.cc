@@ -23,6 +23,7 @@ Announcer::Announcer(Host& host, RecordKeeper& keeper, ShardDirector& director, 
 void Announcer::OnBeat(Client& client) {
   const bool behind = client.beat.placement_epoch() < director_.placement().epoch() ||
                       (has_acknowledged_ && client.beat.seen_version() == 0) ||
+                      (!client.beat.commands().empty() && clients_.MayBeLate(client)) ||
                       JoinsTooLate(client);
   const bool to_park = client.asked_to_park && !client.beat.worker().parking();
   if (!OutcomesFor(client).empty() || behind || to_park || client.HasYetToHearOfRelease() ||

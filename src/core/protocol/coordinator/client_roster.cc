@@ -25,6 +25,7 @@ Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat, Peer via) {
   if (via == 0) client.heard_directly = host_.Now();
   if (via != 0 || !beat.hears_no_coordinator()) client.via = via;
   if (beat.sequence() <= client.beat.sequence()) return nullptr;
+  if (client.beat.sequence() == 0 || !IsPresent(client)) client.met_at = ledger_.version();
   client.role = from.role;
   if (beat.worker().pass() != client.beat.worker().pass()) client.in_pass_since = host_.Now();
   client.beat = std::move(beat);
@@ -207,7 +208,14 @@ std::optional<pb::Join> ClientRoster::JoinOf(const Client& client) const {
   return screen_.JoinOf(client.peer, client.beat);
 }
 
+// A beat can wait in a paused standby's socket for any time. A client that is still there catches
+// up with its next view, so only one that has given up is kept from undoing what came after it.
+bool ClientRoster::MayBeLate(const Client& client) const {
+  return client.beat.seen_version() < std::max(client.met_at, ledger_.state().reshaped_at());
+}
+
 bool ClientRoster::NeedsRound(const Client& client, const pb::Command& command) const {
+  if (MayBeLate(client)) return false;
   if (command.has_upload() && client.beat.placement_epoch() < receipts_epoch_) return false;
   return screen_.NeedsRound(client.role, command);
 }

@@ -27,6 +27,7 @@ struct Client {
   Role role = Role::kWorker;
   pb::ClientBeat beat;  // The latest.
   Time heard;
+  Version met_at = 0;                // The ledger's, when it first spoke or spoke again.
   std::optional<Time> seen_sending;  // By another, while it was silent here.
   Time in_pass_since;                // Its first beat that named its present pass.
   Time had_ready_step;               // When it last had one that waited for its round.
@@ -148,6 +149,8 @@ class ClientRoster {
   // Whether that session is still there, and has yet to see `version`.
   bool HasYetToSee(Peer peer, Version version) const;
   std::optional<pb::Join> JoinOf(const Client& client) const;
+  // Whether its beat may be from long ago, and its sender gone. Its commands then wait for another.
+  bool MayBeLate(const Client& client) const;
   bool NeedsRound(const Client& client, const pb::Command& command) const;
 
  private:
