@@ -249,6 +249,10 @@ void Reporter::AskCoordinators(Report& report) {
     if (const auto answer = answers.find(spec.name); answer != answers.end()) {
       node.state = NodeState::kOk;
       node.cut_off = report.status.can_commit() && answer->second.cut_off();
+      if (report.status.active() && answer->second.misfit()) {
+        report.status.add_warnings(
+            fmt::format("{} cannot take over without {}", spec.name, answer->second.waiting_for()));
+      }
       for (const pb::Status::Replica& replica : answer->second.replicas()) {
         if (replica.cut_from_coordinator()) node.cut_from.insert(replica.node().name());
       }

@@ -236,6 +236,10 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
     }
     status.set_waiting_for(recovery_->WaitingFor());
     status.set_lost(recovery_->JobIsLost());
+  } else if (std::string misfit = Misfit(config_, keeper_.record().slot_map()); !misfit.empty()) {
+    status.set_waiting_for(std::move(misfit));
+    status.set_cut_off(true);
+    status.set_misfit(true);
   } else {
     const bool lacks_etcd = keeper_.Silence() > timing::kNoticeableRecordSilence;
     status.set_waiting_for(lacks_etcd ? "etcd does not answer" : "an active coordinator");

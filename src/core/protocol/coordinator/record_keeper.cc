@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/protocol/coordinator/replica_roster.h"
 #include "core/protocol/wire/fleet_size.h"
 
 namespace paceline {
@@ -100,7 +101,7 @@ void RecordKeeper::OnRead(Time asked, RecordAnswer answer) {
   } else if (!better_placed_since_) {
     better_placed_since_ = host_.Now();
   }
-  if (!ShouldClaim(asked)) return;
+  if (!ShouldClaim(asked) || !Misfit(config_, record_.slot_map()).empty()) return;
   better_placed_since_.reset();
   pb::CommitRecord claim = record_;
   claim.set_format(kFormat);
@@ -205,6 +206,9 @@ void RecordKeeper::Commit(const pb::Manifest& manifest, Terms terms_before, uint
 
 void RecordKeeper::Assign(Assignments assignments) {
   const std::string before = slot_map_.SerializeAsString();
+  for (pb::Assignment& entry : assignments) {
+    entry.set_slots(static_cast<uint32_t>(config_.shards[0].size()));
+  }
   *slot_map_.mutable_assignments() = std::move(assignments);
   Restamp(before);
 }

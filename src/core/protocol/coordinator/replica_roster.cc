@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "core/base/check.h"
 #include "core/protocol/timing/replication.h"
 
 namespace paceline {
@@ -35,12 +36,26 @@ const pb::Node& AsConfigured(const CoordinatorConfig& config, const pb::Node& re
   return spare != config.spares.end() ? *spare : recorded;
 }
 
+// A slot is known by its place, so the servers behind a deleted entry would be in others' slots.
+std::string Misfit(const CoordinatorConfig& config, const pb::SlotMap& slot_map) {
+  for (const pb::Assignment& entry : slot_map.assignments()) {
+    const size_t listed = entry.shard() < config.shards.size() ? config.shards[0].size() : 0;
+    const uint32_t slots = std::max(entry.slots(), entry.index() + 1);
+    if (listed >= slots) continue;
+    return fmt::format(
+        "a job file that fits the data: shard {} has {} slots, and the file lists {}. Put back "
+        "each "
+        "`[[server]]` that was deleted, or its successor's in the same place, and restart the "
+        "coordinators",
+        entry.shard(), slots, listed);
+  }
+  return "";
+}
+
 Seating SeatingOf(const CoordinatorConfig& config, const pb::SlotMap& slot_map) {
   Seating nodes = config.shards;
   for (const pb::Assignment& entry : slot_map.assignments()) {
-    if (entry.shard() >= nodes.size() || entry.index() >= config.shards[0].size()) {
-      throw Error("the commit record in etcd names a slot that this job file does not have");
-    }
+    PACELINE_CHECK(entry.shard() < nodes.size() && entry.index() < config.shards[0].size());
     const pb::Node& node = AsConfigured(config, entry.node());
     if (entry.stage() == pb::Assignment::ASSIGNED) nodes[entry.shard()][entry.index()] = node;
     if (entry.stage() == pb::Assignment::INCOMING) nodes[entry.shard()].push_back(node);
@@ -67,8 +82,10 @@ bool ReplicaRoster::Follow(const pb::CommitRecord& record) {
     return a.stage() == b.stage() && a.shard() == b.shard() && a.index() == b.index() &&
            a.node().name() == b.node().name();
   };
-  if (std::ranges::equal(slot_map_.assignments(), record.slot_map().assignments(), same))
+  if (std::ranges::equal(slot_map_.assignments(), record.slot_map().assignments(), same) ||
+      !Misfit(config_, record.slot_map()).empty()) {
     return false;
+  }
   slot_map_ = record.slot_map();
   Reassign();
   return true;

@@ -22,6 +22,9 @@ bool IsClosing(const pb::Assignment& entry);
 // A job whose folders were copied has new addresses, which the record cannot know.
 const pb::Node& AsConfigured(const CoordinatorConfig& config, const pb::Node& recorded);
 
+// What the job must wait for if the job file has lost slots since these moves. Otherwise empty.
+std::string Misfit(const CoordinatorConfig& config, const pb::SlotMap& slot_map);
+
 // Who holds each shard's slots. During a move the newcomer follows the voters.
 using Seating = std::vector<std::vector<pb::Node>>;
 Seating SeatingOf(const CoordinatorConfig& config, const pb::SlotMap& slot_map);

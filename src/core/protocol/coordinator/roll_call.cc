@@ -62,8 +62,13 @@ RollCall::RollCall(const CoordinatorConfig& config, const ReplicaRoster& roster,
 }
 
 void RollCall::Judge(bool with_floor) {
+  chosen_ = nullptr;
   GatherCopies(with_floor);
   histories_ = SortIntoHistories(copies_);
+  for (const History& history : histories_) {
+    objection_ = Misfit(config_, history.LatestSlotMap());
+    if (!objection_.empty()) return;
+  }
   if (histories_.size() > 1) {
     for (History& history : histories_) history.runs = UnprovedShards(history).empty();
   }
