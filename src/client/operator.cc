@@ -109,6 +109,7 @@ Message Operator::FetchPiece(const pb::Node& replica, const pb::ImageRequest& re
     if (reply == replies.end()) return false;
     const pb::ImagePiece& piece = reply->second.envelope.image_piece();
     return piece.piece() == request.piece() &&
+           (request.image() == 0 || piece.image() == request.image()) &&
            (request.version() == 0 || piece.version() == request.version());
   };
   return driver_

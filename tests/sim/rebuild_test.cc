@@ -122,6 +122,47 @@ TEST_F(Rebuild, TakesNoImageWhileOnePeerHasTheRounds) {
   EXPECT_EQ(world_.counted("image piece sent"), 0);
 }
 
+// With no majority the version stands still, and a restart may lay the rows out in another order.
+TEST_F(Rebuild, StartsAgainIfItsSourceHasMadeAnotherImageOfTheSameVersion) {
+  StartWithoutLogs(2);
+  ReplicaProcess& source = job_->Primary(0);
+  ReplicaProcess& slow = job_->Backup(0, 1);
+  ReplicaProcess& other = job_->Backup(0, 2);
+  Quiesce();
+  std::map<const Process*, int> beginnings;
+  std::set<const Process*> stuck = {&slow, &other};
+  std::set<const Process*> have_headers;
+  job_->network().set_filter([&](const Process& from, const Process&, const Message& message) {
+    const pb::ImageRequest& request = message.envelope.image_request();
+    if (!message.envelope.has_image_request() || request.release()) return Verdict::kPass;
+    if (request.piece() == 0) {
+      ++beginnings[&from];
+      return Verdict::kPass;
+    }
+    have_headers.insert(&from);
+    return stuck.contains(&from) ? Verdict::kDrop : Verdict::kPass;
+  });
+  Wipe(slow);
+  Wipe(other);
+  Await("a header", [&] { return have_headers.contains(&slow); });
+  slow.Pause();
+  source.Kill();
+  source.Start();
+  Wipe(other);
+  RunFor(10ms);
+  have_headers.clear();
+  Await("a new image", [&] { return have_headers.contains(&other); });
+  beginnings.clear();
+  stuck.erase(&slow);
+  slow.Resume();
+  AwaitCatchingUp(slow);
+  EXPECT_GT(beginnings[&slow], 0);
+  Deliver();
+  LetWorkersGoOn();
+  AwaitProgress(30s);
+  Observe();
+}
+
 TEST_F(Rebuild, AReplicaThatNeedsAnImageIsNotMadePrimary) {
   plan_.limits.max_recent_bytes = 1;
   StartWithoutLogs(3);

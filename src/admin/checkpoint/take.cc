@@ -116,6 +116,7 @@ class ShardCopy {
   Payload Fetch(Operator& job) {
     pb::ImageRequest request;
     request.set_version(version_);
+    request.set_image(image_);
     request.set_piece(next_piece_);
     Message reply;
     try {
@@ -127,6 +128,7 @@ class ShardCopy {
     if (pieces_ == 0) {
       throw ImageDropped(fmt::format("{} no longer holds version {}", source_.name(), version_));
     }
+    image_ = reply.envelope.image_piece().image();
     ++next_piece_;
     return std::move(reply.payload);
   }
@@ -135,6 +137,7 @@ class ShardCopy {
   std::unique_ptr<PieceWriter> file_;
   pb::Node source_;
   Bytes header_;
+  uint64_t image_ = 0;
   uint64_t pieces_ = 0;
   uint64_t next_piece_ = 0;
   std::optional<uint64_t> checksum_;

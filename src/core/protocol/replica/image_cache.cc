@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/hash.h"
 #include "core/protocol/timing/replication.h"
 
 namespace paceline {
@@ -16,12 +17,13 @@ void ImageCache::Keep() {
   const auto [entry, is_new] = entries_.try_emplace(ledger_.version());
   entry->second.used = host_.Now();
   if (!is_new) return;
-  served_.Freeze(ledger_, [this](Image image) {
+  const uint64_t id = entry->second.id = Mix(++serial_) | 1;
+  served_.Freeze(ledger_, [this, id](Image image) {
     const auto kept = entries_.find(image.version);
-    if (kept == entries_.end()) return;
+    if (kept == entries_.end() || kept->second.id != id) return;
     kept->second.image = std::move(image.pieces);
     for (const auto& [peer, piece] : std::exchange(kept->second.waiting, {})) {
-      SendPiece(peer, image.version, kept->second.image, piece);
+      SendPiece(peer, image.version, id, kept->second.image, piece);
     }
   });
   if (entries_.size() <= kMaxImages) return;
@@ -38,15 +40,22 @@ void ImageCache::Drop(Version version) {
 }
 
 void ImageCache::OnRequest(Peer from, const pb::ImageRequest& request) {
-  if (request.release()) return Drop(request.version());
+  const auto is_meant = [&](auto entry) {
+    return entry != entries_.end() && (request.image() == 0 || request.image() == entry->second.id);
+  };
+  if (request.release()) {
+    if (is_meant(entries_.find(request.version()))) Drop(request.version());
+    return;
+  }
   if (request.version() > ledger_.version()) return;  // It will ask again.
   if (request.version() == 0 && ledger_.version() > 0) Keep();
   const auto found = entries_.find(request.version() == 0 ? ledger_.version() : request.version());
-  if (found == entries_.end()) return SendPiece(from, request.version(), {}, request.piece());
+  if (!is_meant(found))
+    return SendPiece(from, request.version(), request.image(), {}, request.piece());
   Entry& entry = found->second;
   entry.used = host_.Now();
   if (entry.image.pieces == 0) return void(entry.waiting.emplace_back(from, request.piece()));
-  SendPiece(from, found->first, entry.image, request.piece());
+  SendPiece(from, found->first, entry.id, entry.image, request.piece());
 }
 
 void ImageCache::OnReminder(Version version) {
@@ -54,11 +63,13 @@ void ImageCache::OnReminder(Version version) {
   if (found != entries_.end()) found->second.used = host_.Now();
 }
 
-void ImageCache::SendPiece(Peer to, Version version, const ShardImage& image, uint64_t piece) {
-  const auto send = [&host = host_, era = era_, to, version, image, piece] {
+void ImageCache::SendPiece(Peer to, Version version, uint64_t id, const ShardImage& image,
+                           uint64_t piece) {
+  const auto send = [&host = host_, era = era_, to, version, id, image, piece] {
     Message message;
     pb::ImagePiece& reply = *message.envelope.mutable_image_piece();
     reply.set_version(version);
+    reply.set_image(id);
     reply.set_piece(piece);
     reply.set_era(era);
     if (piece < image.pieces) {

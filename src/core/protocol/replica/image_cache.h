@@ -9,8 +9,9 @@ namespace paceline {
 // Keeps images while a rebuilding peer or a checkpoint downloads them.
 class ImageCache {
  public:
-  ImageCache(ReplicaHost& host, ServedShard& served, const Ledger& ledger, const uint64_t& era)
-      : host_(host), served_(served), ledger_(ledger), era_(era) {}
+  ImageCache(ReplicaHost& host, ServedShard& served, const Ledger& ledger, const uint64_t& era,
+             uint64_t boot)
+      : host_(host), served_(served), ledger_(ledger), era_(era), serial_(boot) {}
 
   // Keeps an image of the ledger's present version.
   void Keep();
@@ -21,18 +22,20 @@ class ImageCache {
 
  private:
   struct Entry {
+    uint64_t id = 0;
     ShardImage image;  // Has no pieces until the apply lane has frozen it.
     Time used;
     std::vector<std::pair<Peer, uint64_t>> waiting;
   };
 
   void Drop(Version version);
-  void SendPiece(Peer to, Version version, const ShardImage& image, uint64_t piece);
+  void SendPiece(Peer to, Version version, uint64_t id, const ShardImage& image, uint64_t piece);
 
   ReplicaHost& host_;
   ServedShard& served_;
   const Ledger& ledger_;
   const uint64_t& era_;
+  uint64_t serial_;
   std::map<Version, Entry> entries_;
 };
 

@@ -20,12 +20,14 @@ ImageDownload::ImageDownload(Host& host, Peer source, Version version)
 void ImageDownload::OnPiece(Peer from, Message message) {
   const pb::ImagePiece& piece = message.envelope.image_piece();
   if (from != source_ || (version_ != 0 && piece.version() != version_)) return;
+  if (pieces_ != 0 && piece.image() != image_) return;
   if (piece.pieces() == 0) {
     failed_ = failed_ || piece.version() == version_;
     return;
   }
   if (piece.piece() < taken_ || piece.piece() >= requested_) return;
   version_ = piece.version();
+  image_ = piece.image();
   pieces_ = piece.pieces();
   arrived_.try_emplace(piece.piece(), std::move(message.payload));
   waiting_since_ = host_.Now();
@@ -55,16 +57,18 @@ std::optional<Payload> ImageDownload::Next() {
   return std::move(piece.mapped());
 }
 
-void ImageDownload::Release(Host& host, Peer replica, Version version) {
+void ImageDownload::Release() {
   Message message;
-  message.envelope.mutable_image_request()->set_version(version);
+  message.envelope.mutable_image_request()->set_version(version_);
+  message.envelope.mutable_image_request()->set_image(image_);
   message.envelope.mutable_image_request()->set_release(true);
-  host.Send(replica, std::move(message));
+  host_.Send(source_, std::move(message));
 }
 
 void ImageDownload::Request(uint64_t piece) {
   Message message;
   message.envelope.mutable_image_request()->set_version(version_);
+  message.envelope.mutable_image_request()->set_image(image_);
   message.envelope.mutable_image_request()->set_piece(piece);
   host_.Send(source_, std::move(message));
 }

@@ -25,8 +25,8 @@ class ImageDownload {
   Peer source() const { return source_; }
   Version version() const { return version_; }
 
-  // Lets a replica drop an image now, and not when it expires.
-  static void Release(Host& host, Peer replica, Version version);
+  // Lets the source drop the image now, and not when it expires.
+  void Release();
 
  private:
   void Request(uint64_t piece);
@@ -35,6 +35,7 @@ class ImageDownload {
   Host& host_;
   Peer source_;
   Version version_;
+  uint64_t image_ = 0;
   uint64_t pieces_ = 0;
   uint64_t requested_ = 1;
   uint64_t taken_ = 0;

@@ -44,7 +44,7 @@ void Rebuilder::RemindSource(Attempt& attempt) {
 bool Rebuilder::TryToGiveUp() {
   if (!attempt_ || attempt_->loading) return !attempt_;
   const Peer source = attempt_->download.source();
-  ImageDownload::Release(host_, source, attempt_->download.version());
+  attempt_->download.Release();
   attempt_.reset();
   ended_(nullptr, source);
   return true;
@@ -60,7 +60,7 @@ void Rebuilder::Continue() {
     return;
   }
   if (download.done()) {
-    ImageDownload::Release(host_, image.first, image.second);
+    download.Release();
     attempt_->loading = true;
     // Rounds logged on top of the image count as votes, so the image must be on disk first.
     return archive_.Install(loader, [this, loader, image] {

@@ -28,7 +28,7 @@ Replica::Replica(ReplicaConfig config, ReplicaHost& host, Disk& disk)
       staging_area_(config_, host, ledger_),
       dispatcher_(config_, host, ledger_, directive_, staging_area_, served_,
                   [this] { return CaughtUp(); }),
-      images_(host, served_, ledger_, era_),
+      images_(host, served_, ledger_, era_, config_.boot),
       archive_(config_, host, disk, ledger_, promise_, served_),
       watch_(host, peers_),
       supplier_(config_, host, tree_, archive_, peers_, era_),
