@@ -198,9 +198,16 @@ Shard Shard::CopyFor(std::span<const Payload> deltas) const {
 }
 
 void Shard::BeforeChange(const Entry& entry, std::span<const uint64_t> keys) {
-  for (auto& [version, pin] : pins_) {
-    if (entry.declared_after < pin.tables()) pin.Preserve(*entry.table, keys);
-  }
+  // Each pin copies the rows, so a few of them could take many times the memory of a whole round.
+  constexpr size_t kKeysBetweenLimits = 256;
+  do {
+    const auto some = keys.first(std::min(keys.size(), kKeysBetweenLimits));
+    keys = keys.subspan(some.size());
+    for (auto& [version, pin] : pins_) {
+      if (entry.declared_after < pin.tables()) pin.Preserve(*entry.table, some);
+    }
+    if ((keys_since_limit_ += some.size()) >= kKeysBetweenLimits) LimitPins(most_bytes_);
+  } while (!keys.empty() && !pins_.empty());
 }
 
 void Shard::AfterChange(Entry& entry) {
@@ -318,6 +325,8 @@ void Shard::UnpinAllBut(std::span<const uint64_t> versions) {
 }
 
 void Shard::LimitPins(size_t most_bytes) {
+  most_bytes_ = most_bytes;
+  keys_since_limit_ = 0;
   while (!pins_.empty() && bytes_ + pinned_bytes() > most_bytes) pins_.erase(pins_.begin());
 }
 

@@ -86,7 +86,7 @@ class Shard {
   // Keeps the present weights for reads, unless this version is pinned already.
   void Pin(uint64_t version);
   void UnpinAllBut(std::span<const uint64_t> versions);
-  // Drops the oldest pins until they and the tables fit.
+  // Drops the oldest pins until they and the tables fit, now and in the middle of later changes.
   void LimitPins(size_t most_bytes);
   bool IsPinned(uint64_t version) const { return pins_.contains(version); }
   size_t pinned_bytes() const;
@@ -144,6 +144,8 @@ class Shard {
   std::set<std::pair<int64_t, TableId>> sweeps_;
   std::set<TableId> averaged_;
   std::map<uint64_t, PinnedShard> pins_;
+  size_t most_bytes_ = SIZE_MAX;
+  size_t keys_since_limit_ = 0;
   Held held_;
   size_t tables_added_ = 0;
   int64_t clock_ = 0;

@@ -73,6 +73,7 @@ Server::Server(const Job& job, const ServerSpec& spec)
                        .parallel = host_.parallel(),
                        .founding = FoundingOf(job)};
   config.staging_bytes = StagingBytes(job, spec);
+  config.capacity = CapacityGauge(job, spec).Measure();
   config.servers_on_host = ServersOnHost(job, spec);
   Disk* disk = &folder_;
   if (job.durability == Durability::kMemory) {

@@ -67,7 +67,9 @@ ServedShard::ServedShard(const ReplicaConfig& config, Host& host, Run run,
       host_(host),
       run_(std::move(run)),
       changed_(std::move(changed)),
-      shard_(std::make_shared<Shard>(config.shard, config.parallel)) {}
+      shard_(std::make_shared<Shard>(config.shard, config.parallel)) {
+  SetCapacity(config.capacity);
+}
 
 void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger) {
   const size_t bytes = SizeOf(round->parts);
@@ -114,6 +116,7 @@ void ServedShard::Change(const Ledger& ledger, size_t bytes, std::function<void(
       Lane::kApply,
       [this, summary, chores, most_bytes = most_bytes_, work = std::move(work),
        clocks = std::move(clocks)]() mutable {
+        shard_->LimitPins(most_bytes);
         work();
         chores->swap(chores_);
         clocks_ = std::move(clocks);
