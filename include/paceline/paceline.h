@@ -40,7 +40,8 @@ struct Query {
   std::span<const uint64_t> keys = {};
 };
 
-// One row of `values` for each key, or the whole of a dense table. Duplicate keys are summed.
+// One row of `values` for each key, or the whole of a dense table. Duplicate keys are summed,
+// but where an assignment overwrites weights the last counts.
 struct Update {
   const Table& table;
   std::span<const uint64_t> keys;

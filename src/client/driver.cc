@@ -264,8 +264,8 @@ std::string Driver::ObstacleUnderLock() const {
 }
 
 pb::Outcome Driver::Run(std::string_view what, pb::Command command, Deadline deadline,
-                        std::vector<Payload> upload) {
-  const uint64_t fingerprint = FingerprintOf(command, upload);
+                        std::vector<Payload> upload, uint64_t fingerprint) {
+  if (fingerprint == 0) fingerprint = FingerprintOf(command, upload);
   const bool overwrites = Overwrites(command);
   bool repeats = false;
   const uint64_t id = With([&](Session& session) {
@@ -282,7 +282,7 @@ pb::Outcome Driver::Run(std::string_view what, pb::Command command, Deadline dea
   std::move(abandon).Cancel();
   if (repeats && outcome.error().empty() &&
       outcome.version() < With([&](const Session& session) { return session.UndoneAt(upload); })) {
-    return Run(what, std::move(command), deadline, std::move(upload));
+    return Run(what, std::move(command), deadline, std::move(upload), fingerprint);
   }
   if (outcome.error() == kOutcomeForgotten) {
     const std::string message = fmt::format("gave up waiting {}: {}", what, outcome.error());

@@ -68,9 +68,10 @@ class Driver final : private NetworkHost<> {
   void EndRead(uint64_t id);
 
   // Throws InvalidArgument if the ledger refuses the command. After a timeout the same call takes
-  // up a write where it is, and any other write or a push follows it.
+  // up a write where it is, and any other write or a push follows it. A `fingerprint`, if given,
+  // tells the same call in place of the command's own.
   pb::Outcome Run(std::string_view what, pb::Command command, Deadline deadline,
-                  std::vector<Payload> upload = {});
+                  std::vector<Payload> upload = {}, uint64_t fingerprint = 0);
   // For a command that has been submitted. If this throws, the caller must abandon the command.
   pb::Outcome AwaitOutcome(std::string_view what, uint64_t command, Deadline deadline);
   // Learns a view and a catalog that hold all that has been acknowledged.

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "client/catalog.h"
+#include "core/base/hash.h"
 #include "core/model/size_limits.h"
 
 namespace paceline {
@@ -73,22 +74,38 @@ void WithdrawPieces(Driver& driver, Deadline deadline) {
   driver.Run("to withdraw an assignment", std::move(command), deadline);
 }
 
+uint64_t FingerprintOfCall(const pb::Command& command, std::span<const TableRows> tables) {
+  const auto text = [](auto items) {
+    return std::string_view(reinterpret_cast<const char*>(items.data()), items.size_bytes());
+  };
+  uint64_t hash = HashOf(command.SerializeAsString());
+  for (const TableRows& rows : tables) {
+    hash = HashOf(text(rows.values), HashOf(text(rows.keys), HashOf(rows.spec->name(), hash)));
+  }
+  return hash;
+}
+
+// The repeat of a call that was given up goes on with the piece that it was waiting for.
 pb::Outcome SendPieces(Driver& driver, std::span<const Piece> pieces, pb::Command command,
-                       Deadline deadline) {
-  pb::Outcome outcome = ClaimPieces(driver, command, deadline);
-  for (size_t i = 0; i < pieces.size() && outcome.conflict() == pb::Condition::NONE; ++i) {
+                       uint64_t call, Deadline deadline) {
+  const auto fingerprint = [call](size_t piece) { return Mix(call + piece) | 1; };
+  const std::optional<size_t> abandoned = driver.With([&](const Session& session) {
+    for (size_t i = 0; i < pieces.size(); ++i) {
+      if (session.HasAbandoned(fingerprint(i))) return std::optional(i);
+    }
+    return std::optional<size_t>();
+  });
+  pb::Outcome outcome = abandoned ? pb::Outcome() : ClaimPieces(driver, command, deadline);
+  for (size_t i = abandoned.value_or(0);
+       i < pieces.size() && outcome.conflict() == pb::Condition::NONE; ++i) {
     command.mutable_piece()->set_index(i + 1);
     command.mutable_piece()->set_last(i + 1 == pieces.size());
     try {
       outcome = driver.Run("to assign values", command, deadline,
-                           SplitUpload(pieces[i], driver.config().shards));
+                           SplitUpload(pieces[i], driver.config().shards), fingerprint(i));
     } catch (const InvalidArgument&) {
       WithdrawPieces(driver, deadline);
       throw;
-    } catch (const Unavailable& error) {
-      if (!command.piece().last()) throw;
-      // Unavailable invites a repeat, which the servers could not tell from a new assignment.
-      throw Error(fmt::format("{}. Look at its effect before you repeat it", error.what()));
     }
   }
   return outcome;
@@ -141,8 +158,9 @@ pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadli
 pb::Outcome AssignInPieces(Driver& driver, std::span<const TableRows> tables, Deadline deadline,
                            const pb::Command& command, size_t piece_bytes) {
   const std::vector<Piece> pieces = PiecesOf(tables, piece_bytes);
+  const uint64_t call = FingerprintOfCall(command, tables);
   for (int attempt = 0; attempt < kAttemptsInPieces; ++attempt) {
-    pb::Outcome outcome = SendPieces(driver, pieces, command, deadline);
+    pb::Outcome outcome = SendPieces(driver, pieces, command, call, deadline);
     if (outcome.conflict() != pb::Condition::LAPSED) return outcome;
   }
   throw Unavailable(

@@ -55,6 +55,26 @@ void KeepLastOfEachKey(TableRows& rows, OwnRows& copy) {
   rows.values = copy.values;
 }
 
+// Likewise, for values that are added to the weights.
+void SumEachKey(TableRows& rows, OwnRows& copy) {
+  const size_t dim = rows.spec->dim();
+  const bool ascend =
+      std::ranges::adjacent_find(rows.keys, std::greater_equal()) == rows.keys.end();
+  if (ascend || rows.values.size() != rows.keys.size() * dim) return;
+  std::unordered_map<uint64_t, size_t> places;
+  for (const uint64_t key : rows.keys) places.try_emplace(key, places.size());
+  if (places.size() == rows.keys.size()) return;
+  copy.keys.resize(places.size());
+  copy.values.resize(places.size() * dim);
+  for (size_t i = 0; i < rows.keys.size(); ++i) {
+    const size_t place = places.at(rows.keys[i]);
+    copy.keys[place] = rows.keys[i];
+    for (size_t j = 0; j < dim; ++j) copy.values[place * dim + j] += rows.values[i * dim + j];
+  }
+  rows.keys = copy.keys;
+  rows.values = copy.values;
+}
+
 uint64_t TopicsOf(const std::vector<std::string>& names) {
   uint64_t topics = 0;
   for (const std::string& name : names) topics |= uint64_t{1} << (HashOf(name) % 64);
@@ -83,8 +103,12 @@ pb::Outcome Assign(Worker::State& worker, const std::vector<Update>& updates,
   std::list<OwnRows> copies;
   for (const Update& update : updates) {
     rows.push_back({&SpecOf(worker.driver, update.table), update.keys, update.values});
-    // A new row's average would start at the first value of a repeated key.
-    if (rows.back().spec->average() > 0) KeepLastOfEachKey(rows.back(), copies.emplace_back());
+    if (condition && std::ranges::count(condition->added(), TableIdOf(update.table.name)) > 0) {
+      SumEachKey(rows.back(), copies.emplace_back());
+    } else if (rows.back().spec->average() > 0) {
+      // A new row's average would start at the first value of a repeated key.
+      KeepLastOfEachKey(rows.back(), copies.emplace_back());
+    }
   }
   pb::Command command;
   command.set_author(worker.driver.config().worker_name);

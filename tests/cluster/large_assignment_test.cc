@@ -87,6 +87,40 @@ TEST_F(LargeAssignment, OverwritesOrAdds) {
   ExpectAll(5);
 }
 
+TEST_F(LargeAssignment, OrASmallOneSumsTheRepeatedKeysThatItAdds) {
+  Start({.shards = 2, .replicas = 1}, 2);
+  const std::vector<uint64_t> keys = {1, 0, 1, 0};
+  std::vector<float> values(2 * kDim, 1);
+  values.resize(4 * kDim, 10);
+  const std::vector<float> top(kDim, 11);
+  Worker worker = connect(job(), "w", 60s);
+  worker.assign_if({{rows_, keys, values}, {top_, {}, top}}, {.added = {"rows", "top"}}, 60s);
+  ExpectAll(11);
+}
+
+// Its last piece takes much the longest, so some try is nearly sure to end there.
+TEST_F(LargeAssignment, GoesOnWhereItTimedOutAndAddsOnce) {
+  Start({.shards = 1, .replicas = 1}, 10'000);
+  Worker worker = connect(job(), "w", 60s);
+  top_ = worker.dense("tower", 16 << 20);
+  worker.close(60s);
+  driver_->Barrier(DeadlineAfter(60s));
+  pb::Command command = Assignment();
+  for (const char* table : {"rows", "tower"})
+    command.mutable_condition()->add_added(TableIdOf(table));
+  const std::vector tables = {Fill(rows_, 1), Fill(top_, 1)};
+  for (Duration timeout = 1ms;; timeout += timeout / 2) {
+    try {
+      const Deadline deadline = DeadlineAfter(timeout);
+      ASSERT_EQ(AssignInPieces(*driver_, tables, deadline, command, kPieceBytes).conflict(), 0);
+      break;
+    } catch (const Unavailable&) {
+      ASSERT_LT(timeout, 60s);
+    }
+  }
+  ExpectAll(1);
+}
+
 TEST_F(LargeAssignment, IsUnseenUntilItsLastPieceAndOutlastsRebuildsAndRestarts) {
   Start({.shards = 1}, 20'000);
   SendPiece(0, false, {});
