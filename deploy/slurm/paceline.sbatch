@@ -9,6 +9,7 @@
 #   PACELINE_INIT              more options for `paceline init`, such as "--shards 16 --mode 2"
 #   PACELINE_SCRATCH           a folder on each node's own disk (default: TMPDIR, or /tmp)
 #   PACELINE_CHECKPOINT_EVERY  seconds (default: 600)
+#   PACELINE_REQUEUE_ANYWAY    1 lets a requeued run give up steps that no checkpoint holds
 #
 #SBATCH --job-name=paceline
 #SBATCH --no-kill
@@ -35,6 +36,18 @@ data=$scratch/paceline-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 mkdir -p "$folder"
 exec 9>"$folder/lock"
 flock --nonblock --conflict-exit-code 75 9 || (($? != 75)) || { echo "another run is using $folder" >&2 && exit 1; }
+
+# Nobody chose to start a requeued run, so nobody has given up what the one before could not save.
+unsaved=$folder/unsaved
+if [[ -e $unsaved ]]; then
+  cat "$unsaved" >&2
+  if ((${SLURM_RESTART_COUNT:-0} > 0)) && [[ ${PACELINE_REQUEUE_ANYWAY:-} != 1 ]]; then
+    echo "Then, or to do without those steps, submit the job again. With PACELINE_REQUEUE_ANYWAY=1 a requeued run goes on from the newest checkpoint" >&2
+    exit 1
+  fi
+  echo "This run goes on from the newest checkpoint" >&2
+  rm "$unsaved"
+fi
 
 mkdir -p "$run"
 scontrol show hostnames "$SLURM_JOB_NODELIST" >"$run/hosts"
@@ -102,6 +115,7 @@ paceline set --timeout 300 >/dev/null # Returns once the job is up.
 save() { paceline checkpoint "$checkpoints" --keep 3; }
 save # A run that cannot save must not train.
 
+echo "An earlier run ended without a last checkpoint, and left its latest steps in $data on $SLURM_JOB_NODELIST. $rescue" >"$unsaved"
 fate=keep
 PACELINE_JOB=$run/workers srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 "$@" &
 workers=$!
@@ -130,5 +144,6 @@ status=0
 wait "$workers" || status=$?
 
 save || save # The first may meet servers that a preemption has stopped for a moment.
+rm -f "$unsaved"
 fate=delete
 exit "$status"
