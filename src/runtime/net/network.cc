@@ -160,6 +160,8 @@ void Network::Impl::Dial(Peer node, const Address& address, Duration delay) {
   setup.on_open = [this, &loop](Stream stream, Sender peer) {
     Adopt(loop, std::move(stream), peer, true);
   };
+  // Only clients come in crowds, and nodes must find a paused peer quickly.
+  if (self_.role != Role::kNode) setup.on_reached = [this, node] { routes_.DialReached(node); };
   setup.on_failure = [this, node](const Failure& failure) {
     // A client reports a refusal to its caller instead.
     if (failure.refused && self_.role == Role::kNode) {

@@ -50,6 +50,7 @@ void Opening::Connect() {
 
 void Opening::Connected() {
   stream_.socket.FinishConnect();
+  if (setup_.on_reached) setup_.on_reached();
   SendHello();
 }
 

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kMinBackoff = 5ms;
 constexpr Duration kMaxBackoff = 200ms;
+// A server that has finished no handshake by then may never, as when it is out of open files.
+constexpr Duration kLongestHandshakes = 20s;
 
 }  // namespace
 
@@ -72,6 +74,11 @@ void Routes::Hold(Peer to, Payload frame) {
   }
 }
 
+void Routes::DialReached(Peer node) {
+  const std::scoped_lock lock(mutex_);
+  nodes_.at(node).shaking_hands = true;
+}
+
 void Routes::Attach(const std::shared_ptr<Connection>& connection, bool dialled) {
   const std::scoped_lock lock(mutex_);
   const Peer peer = connection->peer().peer;
@@ -79,7 +86,7 @@ void Routes::Attach(const std::shared_ptr<Connection>& connection, bool dialled)
   const auto found = nodes_.find(peer);
   if (found == nodes_.end()) return;
   Node& node = found->second;
-  if (dialled) node.dialling = false;
+  if (dialled) node.dialling = node.shaking_hands = false;
   node.backoff = {};
   node.failure.reset();
   node.wanted_since.reset();
@@ -102,7 +109,7 @@ bool Routes::Detach(const Connection& connection, const std::string& reason) {
 bool Routes::DialFailed(Peer node, const Failure& failure) {
   const std::scoped_lock lock(mutex_);
   Node& dialled = nodes_.at(node);
-  dialled.dialling = false;
+  dialled.dialling = dialled.shaking_hands = false;
   if (connections_.contains(node)) return false;
   dialled.waiting = Payload();
   dialled.waiting_bytes = 0;
@@ -137,8 +144,11 @@ Progress Routes::ProgressWith(Peer peer) const {
   if (found == connections_.end()) {
     const auto node = nodes_.find(peer);
     if (node == nodes_.end() || !node->second.wanted_since) return {};
-    return {.undelivered_bytes = node->second.waiting_bytes,
-            .stalled = Time::clock::now() - *node->second.wanted_since};
+    const Node& dialled = node->second;
+    const Time now = Time::clock::now();
+    Time moved = *dialled.wanted_since;
+    if (dialled.shaking_hands && now - moved < kLongestHandshakes) moved = now;
+    return {.undelivered_bytes = dialled.waiting_bytes, .stalled = now - moved};
   }
   const std::vector<std::shared_ptr<Connection>> all = found->second;
   lock.unlock();

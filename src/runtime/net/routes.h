@@ -29,6 +29,8 @@ class Routes {
   void Flush();
   void Disconnect(Peer peer);
 
+  // Its machine has taken the dial, so the time until that ends is no sign of a cut link.
+  void DialReached(Peer node);
   void Attach(const std::shared_ptr<Connection>& connection, bool dialled);
   // Each returns whether the peer has lost the way that its messages were taking.
   bool Detach(const Connection& connection, const std::string& reason);
@@ -50,6 +52,7 @@ class Routes {
     Payload waiting;  // For the dial.
     size_t waiting_bytes = 0;
     std::optional<Time> wanted_since;  // The first message since it last had a connection.
+    bool shaking_hands = false;
     std::optional<Failure> failure;
   };
 
