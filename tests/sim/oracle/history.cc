@@ -99,18 +99,21 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
 }
 
 // A table loses rows only for a worker that asked for room in it, and that joined after another was
-// refused.
+// refused at the same clock.
 void History::EvictWhileFull(const std::map<std::string, MemberId>& crowded_out,
                              const RoundEffect& effect, ReferenceModel& model) {
+  Require(crowded_out.empty() || effect.cleared || ledger_.TrainingClock() <= model.now(),
+          "a full shard aged all tables from clock {} to {}", model.now(), ledger_.TrainingClock());
   size_t evicted = 0;
   for (const auto& [table, member] : crowded_out) {
     MemberId& last_member =
-        last_member_when_crowded_.try_emplace(table, last_member_).first->second;
+        last_member_when_crowded_.try_emplace({table, model.now()}, last_member_).first->second;
     const auto below = effect.evicted.find(TableIdOf(table));
     if (below == effect.evicted.end()) continue;
     Require(member > std::exchange(last_member, last_member_),
             "one step of the fleet aged {} twice", table);
     Require(model.Evict(table, below->second), "a full shard took young rows from {}", table);
+    world_.Count("full shard aged a table");
     ++evicted;
   }
   Require(evicted == effect.evicted.size(),

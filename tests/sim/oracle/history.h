@@ -105,8 +105,8 @@ class History {
   std::map<Version, Checkpoint> checkpoints_;
   std::map<Version, Version> rollbacks_;  // When each began, and to which version it went.
   std::map<std::string, Version> dropped_at_;
-  // By table: the last member when a refusal for its rows first came, or last cost it any.
-  std::map<std::string, MemberId> last_member_when_crowded_;
+  // By table and clock: the last member when a refusal first came, or last cost it rows.
+  std::map<std::pair<std::string, Clock>, MemberId> last_member_when_crowded_;
   std::map<Clock, int64_t> bounds_;
   std::map<Clock, double> rates_;  // Of kWeights.
   std::set<MemberId> parked_;
