@@ -224,6 +224,48 @@ TEST_P(OnlyCopyOnASpare, IsPreferredToTheFormerHolders) {
 
 INSTANTIATE_TEST_SUITE_P(ListedOrNot, OnlyCopyOnASpare, testing::Bool());
 
+class DeletedEntry : public UnprovedRecord {
+ protected:
+  void MoveFirstSlot() {
+    plan_.spares = 1;
+    Start(2);
+    Vacate(job_->replica(0, 0));
+  }
+
+  static void DeleteFirstEntry(CoordinatorProcess& coordinator) {
+    std::vector<pb::Node>& servers = coordinator.config().shards[0];
+    servers.erase(servers.begin());
+  }
+};
+
+TEST_F(DeletedEntry, KeepsItsCoordinatorFromLeading) {
+  MoveFirstSlot();
+  CoordinatorProcess& edited = job_->ActiveCoordinator();
+  DeleteFirstEntry(edited);
+  edited.Kill();
+  edited.Start();
+  ExpectAllIsThere();
+  EXPECT_NE(&job_->ActiveCoordinator(), &edited);
+  EXPECT_TRUE(edited.Status().cut_off());
+  EXPECT_THAT(edited.Status().waiting_for(), HasSubstr("has 3 slots, and the file lists 2"));
+}
+
+TEST_F(DeletedEntry, IsFoundByTheReplicasIfEtcdIsEmpty) {
+  MoveFirstSlot();
+  const CoordinatorConfig whole = job_->ActiveCoordinator().config();
+  std::ranges::for_each(job_->coordinators(), DeleteFirstEntry);
+  CutPower("");
+  StartAllBut(nullptr);
+  RunFor(5s);
+  EXPECT_THAT(WaitingFor(), HasSubstr("has 3 slots, and the file lists 2"));
+  for (CoordinatorProcess& coordinator : job_->coordinators()) {
+    coordinator.config().shards = whole.shards;
+    coordinator.Kill();
+    coordinator.Start();
+  }
+  ExpectAllIsThere();
+}
+
 TEST_F(UnprovedRecord, OldHoldersThatNeverStoppedDoNotProveItAcrossAMove) {
   plan_.spares = 1;
   Start(2);

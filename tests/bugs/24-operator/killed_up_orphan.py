@@ -1,4 +1,4 @@
-"""SIGKILL reaches `up` after it has made a node's process, and before it has named it in a pid file.
+"""SIGKILL reaches `up` after it has made a node's process, and before a pid file names that.
 `down` then cannot stop that node, and `up` fails until somebody kills it. To hold `up` just there,
 the draft of the pid file is a pipe. With --control `up` is killed once it has started every node.
 """

@@ -43,7 +43,7 @@ Sequencer::Sequencer(const CoordinatorConfig& config, CoordinatorHost& host,
   event_log_.Note("coordinator",
                   fmt::format("{} is active, in generation {}", config.name, keeper.generation()));
   releases_.Inherit(tip_.state());
-  keeper.Assign(keeper.assignments());  // Releases before 0.6.0 did not count the slots.
+  keeper.Assign(keeper.assignments());  // Moves of earlier releases lack their count of slots.
   Advance();
 }
 
