@@ -49,6 +49,10 @@ class Lifetime {
     ++changes_;
   }
 
+  // For a table in which no row has expired: all count as pushed at `clock`, however far on that
+  // is.
+  void Restart(int64_t clock) { changed_at_ = clock; }
+
   // Rows have gone that their stamps would call alive.
   void NoteEviction() { ++changes_; }
 

@@ -31,6 +31,7 @@ struct RoundScale {
   bool caps_shares = false;
   bool sketches_counts = false;    // As up to release 0.3.0, once very many keys await admission.
   std::set<TableId> skipped = {};  // Their part of the delta is left out, after an overflow.
+  std::set<TableId> loading = {};  // Nobody can use them yet, so their time stands still.
 };
 
 }  // namespace paceline

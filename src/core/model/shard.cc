@@ -123,8 +123,10 @@ void Shard::CountPush(Entry& entry, const RoundScale& scale) {
   entry.last_push = scale.progress;
 }
 
-void Shard::AdvanceAverages(double share) {
+void Shard::AdvanceAverages(const RoundScale& scale) {
+  const double share = scale.share;
   for (const TableId id : averaged_) {
+    if (scale.loading.contains(id)) continue;
     const Entry& entry = tables_.at(id);
     if (share > 0) BeforeChange(entry, {});
     entry.table->average().BeginRound(ProgressOf(share));
@@ -159,8 +161,13 @@ Chores Shard::Apply(const Payload& delta, const RoundScale& scale) {
       CountPush(found->second, scale);
   }
 
-  AdvanceAverages(scale.share);
+  AdvanceAverages(scale);
   const int64_t clock_before = std::exchange(clock_, std::max(clock_, scale.clock));
+  for (const TableId id : scale.loading) {
+    const auto found = tables_.find(id);
+    if (found == tables_.end() || found->second.table->spec().expire_after() == 0) continue;
+    static_cast<SparseTable&>(*found->second.table).RestartAges(clock_);
+  }
   ShareJobs(parallel_, jobs, [&](Job& job, const Parallel& parallel) {
     StoredTable& table = *job.entry->table;
     const TableRound round = RoundOf(table, job.share > 0 ? job.share : 1, scale);

@@ -127,7 +127,7 @@ class Shard {
   const StoredTable* FindPinned(const PinnedShard& pin, TableId table) const;
   const StoredTable& TableFor(const PinnedShard* pin, TableId table) const;
   void Add(std::shared_ptr<StoredTable> table);
-  void AdvanceAverages(double share);
+  void AdvanceAverages(const RoundScale& scale);
   static double ShareOf(const Entry& entry, const RoundScale& scale);
   static void CountPush(Entry& entry, const RoundScale& scale);
   std::vector<float> WeightsUnder(const Section& upload) const;

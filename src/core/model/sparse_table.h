@@ -17,6 +17,7 @@ class SparseTable final : public StoredTable {
  public:
   SparseTable(const pb::TableSpec& spec, ShardIndex shard, uint64_t salt);
 
+  void RestartAges(int64_t clock) { lifetime_.Restart(clock); }
   // All that is alive at `clock` counts as pushed then. Only a table's first expiry visits rows.
   void ChangeExpiry(const pb::TableSpec& spec, ShardIndex shard, int64_t clock,
                     const Parallel& parallel);

@@ -116,6 +116,10 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
     effect.scale = WeighRound(*this, manifest);
     for (const TableId id : skipped) effect.scale->tables.erase(id);
     effect.scale->skipped = std::move(skipped);
+    for (const pb::TableRecord& table : state_.tables()) {
+      if (table.loader() != 0 && state_.rules() >= kRulesWithRestingLoads)
+        effect.scale->loading.insert(TableIdOf(table.spec().name()));
+    }
     state_.set_progress(state_.progress() + effect.scale->share);
     if (Clips(manifest)) {
       *state_.mutable_squares() = squares;
