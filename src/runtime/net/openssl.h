@@ -13,9 +13,13 @@ namespace paceline {
 
 // Hold one while calling OpenSSL. It frees itself when the process exits, whatever other threads
 // are doing, so the exit waits for each of these, and a thread that asks for one later stays there.
+// A fork waits for them too, or the child could inherit one of OpenSSL's locks as held.
 class OpenSslUse {
  public:
   OpenSslUse();
+  OpenSslUse(const OpenSslUse&) = delete;
+  OpenSslUse& operator=(const OpenSslUse&) = delete;
+  ~OpenSslUse();
 
  private:
   std::shared_lock<std::shared_mutex> lock_;
