@@ -114,9 +114,9 @@ void ServedShard::Change(const Ledger& ledger, size_t bytes, std::function<void(
   const auto chores = std::make_shared<Chores>();
   run_(
       Lane::kApply,
-      [this, summary, chores, most_bytes = most_bytes_, work = std::move(work),
+      [this, summary, chores, bytes, most_bytes = most_bytes_, work = std::move(work),
        clocks = std::move(clocks)]() mutable {
-        shard_->LimitPins(most_bytes);
+        shard_->LimitPins(most_bytes - std::min(bytes, most_bytes));  // The round takes room too.
         work();
         chores->swap(chores_);
         clocks_ = std::move(clocks);
