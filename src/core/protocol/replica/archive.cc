@@ -45,6 +45,7 @@ Archive::Archive(const ReplicaConfig& config, ReplicaHost& host, Disk& disk, con
       served_(served) {}
 
 void Archive::Replay(const std::function<void(const pb::LogEntry&, std::vector<RoundPtr>)>& visit) {
+  snapshot_bytes_ = served_.summary().image_bytes();
   disk_.ReadLog([&](const Payload& record) {
     const pb::LogEntry entry = EntryOf(record);
     std::vector<RoundPtr> rounds = DecodeRounds(entry.rounds(), std::span(record).subspan(1));
@@ -145,9 +146,8 @@ void Archive::Restart() {
 
 void Archive::TrimLog(Version needed_after, const pb::Capacity& capacity) {
   if (!covered_) return;
-  const bool full =
-      capacity.has_disk() &&
-      logged_bytes_ - logged_at_drop_ > LogCapacity(served_.summary().image_bytes(), capacity);
+  const bool full = capacity.has_disk() &&
+                    logged_bytes_ - logged_at_drop_ > LogCapacity(RoomForSnapshot(), capacity);
   if (needed_after >= covered_->version || full || LacksRoom(capacity)) DropCovered();
 }
 
@@ -166,7 +166,7 @@ void Archive::SnapshotIfDue(const pb::Capacity& capacity) {
   const size_t logged = logged_bytes_ - logged_at_snapshot_;
   if (capacity.has_disk()) {
     const size_t put_off = std::max(limit, std::min(12 * tables, kQuicklyReplayed));
-    const size_t room = LogCapacity(tables, capacity);
+    const size_t room = LogCapacity(RoomForSnapshot(), capacity);
     limit = std::min(put_off, room / 3 * 2);  // The rest is for staggering.
     is_tight_ = room / 4 <= kept_bytes_ + LargestRecord();
   }
@@ -176,10 +176,15 @@ void Archive::SnapshotIfDue(const pb::Capacity& capacity) {
   if (!snapshotting_ && (logged >= staggered || LacksRoom(capacity))) Snapshot([] {});
 }
 
+// Tables may shrink, as at a drop, but their snapshot stays as it is until the next is whole.
+size_t Archive::RoomForSnapshot() const {
+  return std::max(snapshot_bytes_, served_.summary().image_bytes());
+}
+
 // Beside two snapshots.
 size_t Archive::RoomForLog(const pb::Capacity& capacity) const {
   if (!capacity.has_disk()) return SIZE_MAX;
-  return LogCapacity(served_.summary().image_bytes(), capacity) + served_.summary().image_bytes();
+  return LogCapacity(RoomForSnapshot(), capacity) + RoomForSnapshot();
 }
 
 bool Archive::LacksRoom(const pb::Capacity& capacity) const {
@@ -199,9 +204,12 @@ void Archive::Snapshot(Done done) {
   largest_before_ = std::exchange(largest_, 0);
   served_.Freeze(ledger_, [this, done = std::move(done)](Image image) {
     const Version version = image.version;
+    const size_t bytes = served_.summary().image_bytes();
+    snapshot_bytes_ = std::max(snapshot_bytes_, bytes);
     WriteSnapshot(
         is_tight_, [image = std::move(image)] { return image.pieces; },
-        [this, version, done] {
+        [this, version, bytes, done] {
+          snapshot_bytes_ = bytes;
           snapshotting_ = false;
           covered_ = {version, logged_at_snapshot_};
           done();
@@ -211,9 +219,11 @@ void Archive::Snapshot(Done done) {
 
 void Archive::Install(std::shared_ptr<const ImageLoader> image, Done done) {
   const Version version = image->ledger().version();
+  const size_t bytes = image->shard()->bytes() + image->shard()->held_bytes();
   WriteSnapshot(
       /*frees_spares=*/true, [image = std::move(image)] { return image->Freeze().pieces; },
-      [this, version, done = std::move(done)] {
+      [this, version, bytes, done = std::move(done)] {
+        snapshot_bytes_ = bytes;
         done();
         logged_at_drop_ = logged_at_snapshot_ = logged_bytes_;
         DropLogThrough(version);

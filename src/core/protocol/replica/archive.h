@@ -81,6 +81,7 @@ class Archive {
   size_t LargestRecord() const { return std::max(largest_, largest_before_); }
   void DropCovered();
   void DropLogThrough(Version version);
+  size_t RoomForSnapshot() const;
 
   const ReplicaConfig& config_;
   ReplicaHost& host_;
@@ -94,7 +95,9 @@ class Archive {
   std::map<Version, size_t> kept_;  // Bytes of the log, by the version whose drop frees them.
   size_t kept_bytes_ = 0;
   Version snapshot_version_ = 0;  // Of the last one that this process began.
-  bool is_tight_ = false;         // The disk has no room for spares.
+  size_t snapshot_bytes_ =
+      0;                   // Of the one on the disk, or of the one being written if that is larger.
+  bool is_tight_ = false;  // The disk has no room for spares.
   // The largest record since the last snapshot began, and before that.
   size_t largest_ = 0;
   size_t largest_before_ = 0;
