@@ -67,6 +67,8 @@ std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
   std::optional<Catalog> catalog = CatalogAt(version, rates);
   if (!catalog || version <= published_) return std::nullopt;
   if (copy_->averaged()) RequireAverage(*catalog);
+  // A fetch that was cut short has left rows that an older version's changes would not overwrite.
+  if (std::exchange(begun_, version) > version) held_tables_.clear();
   Clock minimum = 0;
   try {
     minimum = Fetch(*catalog, snapshot->base_version, version);

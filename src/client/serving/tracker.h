@@ -42,6 +42,7 @@ class Tracker {
   std::shared_ptr<Snapshot::State> spent_;
   std::set<TableId> held_tables_;
   Version published_ = 0;
+  Version begun_ = 0;            // Of the last fetch.
   bool first_rest_due_ = false;  // No spent snapshot is there to say it.
 };
 
