@@ -169,7 +169,8 @@ typedef struct {
   uint64_t layout, copy;
   const char* family;  // Null for none.
   int packed;
-  uint64_t sample, whole, head, opening;
+  uint64_t sample, whole, head, opening, changed;
+  int partial, twin;
 } paceline_file;
 
 typedef struct {

@@ -158,6 +158,11 @@ struct Origin {
   uint64_t whole = 0;
   uint64_t head = 0;
   uint64_t opening = 0;  // A hash of how text begins, which its longer and packed forms share.
+  uint64_t changed = 0;  // Its time of change. With a new one, the job asks for its `whole` again.
+  // It is the first lines of text that is still being written. The job leaves it out if they may be
+  // the start of a copy, or if it has yet to finish the lines before.
+  bool partial = false;
+  bool twin = false;  // Only from the job: it repeats text that the pass has under another name.
 };
 
 // Part of a growing pass, such as a file. The pass takes in each name once, and refuses it later

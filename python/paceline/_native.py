@@ -150,6 +150,9 @@ class File(ctypes.Structure):
         ("whole", c_uint64),
         ("head", c_uint64),
         ("opening", c_uint64),
+        ("changed", c_uint64),
+        ("partial", ctypes.c_int),
+        ("twin", ctypes.c_int),
     )
 
 

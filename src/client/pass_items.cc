@@ -44,6 +44,7 @@ Listing::Listing(const std::vector<Part>& parts) {
     origin.set_sample(part.origin.sample);
     origin.set_whole(part.origin.whole);
     origin.set_head(part.origin.head);
+    origin.set_changed(part.origin.changed);
     origin.set_copy(part.origin.copy != 0 ? part.origin.copy : part.origin.contents);
     if (part.origin.place.empty()) continue;
     origin.set_path(HashOf(part.origin.place));
@@ -52,6 +53,7 @@ Listing::Listing(const std::vector<Part>& parts) {
     origin.set_family(part.origin.family.empty() ? origin.path() : HashOf(part.origin.family));
     origin.set_packed(part.origin.packed);
     origin.set_opening(part.origin.opening);
+    origin.set_partial(part.origin.partial);
   }
   state_ = std::make_shared<const State>(State{listing, HashOf(listing->SerializeAsString()) | 1});
 }
@@ -126,7 +128,8 @@ Part Step::part_at(uint64_t item) const {
                            .kin = std::move(kin),
                            .packed = origin.packed(),
                            .whole = origin.whole(),
-                           .opening = origin.opening()}};
+                           .opening = origin.opening(),
+                           .twin = origin.twin()}};
   });
 }
 

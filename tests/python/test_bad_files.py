@@ -66,6 +66,20 @@ def test_a_damaged_row_group_is_trained_once_it_is_mended(up, tmp_path):
     assert trained(cluster, "p", path, 999) == list(ids[10_000:20_000])
 
 
+def test_text_is_mended_by_line_ends_in_place_of_a_bad_line(up, tmp_path, monkeypatch):
+    monkeypatch.setattr(text_files, "_TEXT_PIECE_BYTES", 97)
+    cluster, path = up(), tmp_path / "data" / "a.csv"
+    start, end = ("".join(f"{id}\n" for id in range(at, at + 100)).encode() for at in (0, 100))
+    write_old(path, start + b"\xff\xff\n" + end)
+    found = trained(cluster, "p", path, 8)
+    write_old(path, start + end)
+    with pytest.raises(ValueError, match="can train no file"):
+        trained(cluster, "p", path, 8)
+    assert "a.csv (has changed since" in warnings(cluster)
+    write_old(path, start + b"\n\n\n" + end)
+    assert sorted(found + trained(cluster, "p", path, 8)) == list(range(200))
+
+
 def test_strays_and_unfinished_files_are_named_and_taken_once_whole(up, tmp_path, capfd):
     cluster, folder = up(), tmp_path / "data"
     write_table(folder / "a.parquet", np.arange(10))

@@ -81,6 +81,22 @@ def test_an_edit_in_the_middle_is_named(up, tmp_path, kind, cause):
     assert not warnings(cluster)
 
 
+def test_each_lookalike_with_the_same_path_and_time_is_named(up, tmp_path, hashed):
+    cluster, path = up(), tmp_path / "data" / "a.csv"
+    for day in 1, 2, 3:
+        ids = write(path, day, 0)
+        if day > 1:
+            with pytest.raises(ValueError, match="has changed since"):
+                trained(cluster, "p", path.parent, BATCH)
+            path = path.rename(path.with_stem(f"meant{day}"))
+        assert trained(cluster, "p", path.parent, BATCH) == ids
+        path.chmod(0o600)
+        assert trained(cluster, "p", path.parent, BATCH) == []
+        hashed.clear()
+        assert (trained(cluster, "p", path.parent, BATCH), hashed) == ([], [])
+        path.unlink()
+
+
 def test_a_worker_with_the_former_file_does_not_train_it_for_the_lookalike(up, tmp_path):
     cluster, stale, fresh = up(), tmp_path / "stale", tmp_path / "fresh"
     ids = write(stale / "a.csv", 1, 1)

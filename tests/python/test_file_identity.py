@@ -152,12 +152,102 @@ def test_a_listing_that_comes_late_brings_no_line_twice(up, tmp_path, monkeypatc
 
 
 @pytest.mark.parametrize("suffix", ["", ".gz"])
-def test_numbered_files_are_no_copies_of_each_other(up, tmp_path, suffix):
+def test_numbered_twins_are_not_passed_over_as_rotations(up, tmp_path, suffix):
     cluster, folder = up(), tmp_path / "data"
     data = gzip.compress(lines(0, 100)) if suffix else lines(0, 100)
     for number in range(3):
-        write_old(folder / f"part-{number}{suffix}", data)
+        write_old(path := folder / f"part-{number}{suffix}", data)
+        if number > 0:
+            assert trained(cluster, "p", folder, 100) == []
+            assert f"{path.name} (is a copy of another file" in warnings(cluster)
+            path.rename(folder / f"meant-{number}{suffix}")
         assert trained(cluster, "p", folder, 100) == list(range(100))
+        assert not warnings(cluster)
+    assert trained(cluster, "together", folder, 100) == 3 * list(range(100))
+
+
+@pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2])
+@pytest.mark.parametrize(("kind", "rows"), [("csv", 100), ("csv", 20_000), ("parquet", 100)])
+def test_a_copy_is_set_aside_and_may_be_deleted(up, tmp_path, copy, kind, rows):
+    cluster, first, twin = up(), tmp_path / "data" / f"a.{kind}", tmp_path / "data" / f"b.{kind}"
+    write(first, 0, rows)
+    assert trained(cluster, "p", first.parent, 5000) == list(range(rows))
+    copy(first, twin)
+    assert trained(cluster, "p", first.parent, 5000) == []
+    twin.unlink()
+    write(first.with_stem("c"), -1, 0)
+    assert trained(cluster, "p", first.parent, 5000) == [-1]
+    assert twin.name in warnings(cluster)
+    paceline.retire("p", twin.name, cluster.job)
+    assert not warnings(cluster)
+
+
+def test_a_rotation_does_not_ask_for_a_copy_to_be_trained(up, tmp_path):
+    cluster, folder = up(), tmp_path / "data"
+    write(folder / "log.1", 0, 100)
+    assert trained(cluster, "p", folder, 100) == list(range(100))
+    shutil.copy2(folder / "log.1", folder / "log.2")
+    assert trained(cluster, "p", folder, 100) == []
+    (folder / "log.2").rename(folder / "log.3")
+    (folder / "log.1").rename(folder / "log.2")
+    assert trained(cluster, "p", folder, 100) == []
+
+
+def test_a_compressed_log_may_be_copied_and_truncated(up, tmp_path):
+    cluster, log, found = up(), tmp_path / "data" / "log.gz", []
+    write_old(log, b"")
+    for day, is_idle in enumerate((True, False, True)):
+        for first in 300 * day, 300 * day + 100, 300 * day + 200:
+            found += trained(cluster, "p", log.parent, 100) if first else []
+            write_old(log, log.read_bytes() + gzip.compress(lines(first, first + 100)))
+        found += trained(cluster, "p", log.parent, 100) if is_idle else []
+        shutil.copy2(log, log.with_name(f"log.{day}.gz"))
+        write_old(log, b"")
+    assert sorted(found + trained(cluster, "p", log.parent, 100)) == list(range(900))
+    assert not warnings(cluster)
+
+
+def test_a_mirror_may_bring_the_new_log_before_the_rotated_one(up, tmp_path):
+    cluster, folder = up(), tmp_path / "data"
+    write(folder / "log.1", 0, 100)
+    write(folder / "log", 100, 200)
+    found = trained(cluster, "p", folder, 100)
+    for name, first, end in ("log", 250, 300), ("log.1", 100, 250), ("log.2", 0, 100):
+        write(folder / ".coming", first, end)
+        (folder / ".coming").rename(folder / name)
+        found += trained(cluster, "p", folder, 100)
+    assert sorted(found) == list(range(300))
+    assert not warnings(cluster)
+
+
+def test_many_logs_with_one_banner_may_be_archived(up, tmp_path):
+    cluster, folder, banner = up(), tmp_path / "data", lines(-40, 0)
+    for host in range(40):
+        write_old(folder / f"host{host}", banner + lines(host, host + 1))
+    assert len(trained(cluster, "p", folder, 1000)) == 40 * 41
+    for host in range(40):
+        text = (folder / f"host{host}").read_bytes() + lines(100 + host, 101 + host)
+        write_old(folder / "archive" / f"{host}.gz", gzip.compress(text))
+    for host in range(40):
+        (folder / f"host{host}").unlink()
+    assert sorted(trained(cluster, "p", folder, 1000)) == list(range(100, 140))
+
+
+def test_after_a_rollback_a_log_that_lives_on_is_not_called_gone(up, tmp_path, capfd):
+    cluster, folder = up(), tmp_path / "data"
+    write(folder / "first", -1, 0)
+    assert trained(cluster, "p", folder, 100) == [-1]
+    paceline.checkpoint(tmp_path / "saved", cluster.job)
+    write(folder / "deleted", 1000, 1100)
+    for end in 5, 100, 200:
+        write(folder / "log", 0, end)
+        trained(cluster, "p", folder, 100)
+    write_old(folder / "log.1.gz", gzip.compress(lines(0, 300)))
+    (folder / "log").unlink()
+    (folder / "deleted").unlink()
+    paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+    assert trained(cluster, "p", folder, 100) == list(range(300))
+    assert "files that are now gone: deleted\n" in capfd.readouterr().err
 
 
 def test_an_edit_after_an_earlier_length_is_no_growth(up, tmp_path):

@@ -1,4 +1,5 @@
 #include <cmath>
+#include <set>
 
 #include "apps/train/file_log.h"
 #include "train/data_file_fixture.h"
@@ -24,10 +25,18 @@ class ClickFormatsTest : public DataFileTest {
   std::vector<std::vector<Feature>> Scored(std::string_view trained, std::string_view text,
                                            const ColumnOptions& options = {}) const {
     const Reading reading = FileLog(std::vector{Write(trained)}, options).reading();
+    std::set<uint64_t> met;
+    for (const Example& example : Parse(trained, options)) {
+      for (const Feature& feature : example.second) met.insert(feature.key);
+    }
+    const auto knows = [&](std::span<const uint64_t> keys) {
+      return std::ranges::any_of(keys, [&](uint64_t key) { return met.contains(key); });
+    };
     const ColumnOptions scoring{.scoring = true,
                                 .trained = reading.data.layout,
                                 .known_labels = reading.labels,
-                                .earlier = {.has_indices = reading.data.has_indices}};
+                                .earlier = {.has_indices = reading.data.has_indices},
+                                .knows = knows};
     std::vector<std::vector<Feature>> rows;
     for (const Example& example : Parse(text, scoring)) rows.push_back(example.second);
     return rows;
@@ -231,6 +240,32 @@ TEST_F(ClickFormatsTest, AFileThatWouldTrainOtherWeightsIsRefused) {
   EXPECT_THROW(LastDay({two, two}, {.label = "sale", .ignore = {"click"}}), InvalidArgument);
   EXPECT_NO_THROW(LastDay({table, "c,click,a\nq,1,x\nr,0,z\n"}));
   EXPECT_NO_THROW(LastDay({bare, "1,x,y,q\n0,z,w,r\n"}));
+}
+
+TEST_F(ClickFormatsTest, TheLabelOfATableWithNoHeaderMovesOnlyIfItIsNamed) {
+  const std::string narrow = "x,y,1\nz,w,0\n";
+  const std::string wide = "x,y,1,0\nz,w,0,1\n";
+  EXPECT_NO_THROW(LastDay({narrow, narrow}));
+  EXPECT_THROW(LastDay({narrow, wide}), InvalidArgument);
+  EXPECT_THROW(LastDay({wide, narrow}), InvalidArgument);
+  EXPECT_THROW(LastDay({wide, wide}, {.label = "2"}), InvalidArgument);
+  const EarlierData earlier = FileLog(std::vector{Write(narrow)}, {}).reading().data;
+  for (const char* label : {"2", "3"})
+    EXPECT_NO_THROW(LastDay({wide}, {.label = label, .earlier = earlier}));
+}
+
+TEST_F(ClickFormatsTest, AFirstLineOfWordsThatTheModelHasNeverMetIsRefused) {
+  const std::string words = "1,paris,web\n0,rome,app\n";
+  const std::string numbers = "1,5,7\n0,6,8\n";
+  EXPECT_THROW(Scored(words, "city,kind\nparis,app\nlyon,web\nc9,k9\n"), InvalidArgument);
+  EXPECT_THROW(Scored(words, "city,kind\nparis,app\ncity,kind\nrome,web\n"), InvalidArgument);
+  EXPECT_THROW(Scored(numbers, "f1,f2\n5,8\n"), InvalidArgument);
+  for (const char* text :
+       {"lyon,web\nparis,app\n", "lyon,tv\noslo,radio\n", "c9,k9\nparis,app\n",
+        "0,lyon,tv\n0,paris,app\n", "no,lyon,tv\nno,paris,app\n", "lyon,\nparis,app\n"}) {
+    EXPECT_EQ(Scored(words, text).size(), 2) << text;
+  }
+  EXPECT_EQ(Scored(words, "lyon,tv\n").size(), 1);
 }
 
 TEST_F(ClickFormatsTest, ADatabasesNullIsAnEmptyCell) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -48,6 +50,9 @@ struct Reading {
   std::vector<KnownLabel> labels;
 };
 
+// Whether a model has been trained on any of these keys.
+using KnowsFeature = std::function<bool(std::span<const uint64_t>)>;
+
 // What the user has said of a table's columns, each by its name or by its number from 0.
 struct ColumnOptions {
   std::string label;     // Empty for the one named "label" or "click".
@@ -58,6 +63,7 @@ struct ColumnOptions {
   std::vector<KnownLabel> known_labels;  // Those of the model's earlier runs.
   bool were_named = false;               // Whether --positive named them.
   EarlierData earlier;
+  KnowsFeature knows = {};  // For scoring.
 
   bool LabelMayComeFirst() const { return label.empty() || label == "0"; }
   bool NamesColumns() const {

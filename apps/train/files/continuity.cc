@@ -89,10 +89,13 @@ void RequireContinuity(const ColumnOptions& options, const TableLayout& layout) 
            "give all its files the same header, or none and the same order");
   }
   RequireSameOptions(options.earlier, columns);
-  if (!options.label.empty() || AreNumbered(columns) || LabelIn(before) == before.size()) return;
-  const Column* label = Find(columns, before[LabelIn(before)].name);
-  if (label != nullptr && label->kind != Kind::kLabel) {
-    Refuse(fmt::format("the model's label is column {}", Excerpt(label->name)),
+  if (!options.label.empty() || LabelIn(before) == before.size()) return;
+  const std::string& name = before[LabelIn(before)].name;
+  const Column* label = Find(columns, name);
+  // With no header, a table that has lost its label's column may still end in zeros and ones.
+  const bool is_gone = label == nullptr && AreNumbered(columns) && AreNumbered(before);
+  if (is_gone || (label != nullptr && label->kind != Kind::kLabel)) {
+    Refuse(fmt::format("the model's label is column {}", Excerpt(name)),
            "name the label with --label");
   }
 }

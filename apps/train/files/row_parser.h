@@ -35,7 +35,7 @@ class RowParser {
 
 // The first `lines` tell how the table writes its numbers. If they do not, the layout may.
 std::unique_ptr<RowParser> MakeTableParser(TableLayout layout, Lines lines,
-                                           const std::vector<KnownLabel>& known_labels);
+                                           const ColumnOptions& options);
 
 // Each of these answers if `lines`, or `line`, look like the start of its format.
 std::unique_ptr<RowParser> RecogniseLibsvm(std::string_view line);  // Also libfm and libffm.

@@ -143,7 +143,7 @@ std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, 
   if (layout->separator == options.trained.separator)
     layout->decimal_mark = options.trained.decimal_mark;
   layout->has_line_ends = options.trained.has_line_ends;
-  return MakeTableParser(*std::move(layout), lines, options.known_labels);
+  return MakeTableParser(*std::move(layout), lines, options);
 }
 
 // Whether the lines are rows of one width that start as 0,63;... does, with a decimal comma.

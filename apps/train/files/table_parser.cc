@@ -10,6 +10,7 @@
 #include "apps/train/files/column_evidence.h"
 #include "apps/train/files/row_parser.h"
 #include "apps/train/files/stray_lines.h"
+#include "apps/train/files/unknown_header.h"
 #include "core/base/hash.h"
 #include "paceline/errors.h"
 
@@ -62,11 +63,12 @@ void WatchForOddNumbers(WatchedColumn& column, std::string_view cell, bool numbe
 
 class TableParser final : public RowParser {
  public:
-  TableParser(TableLayout layout, Lines lines, const std::vector<KnownLabel>& known_labels)
+  TableParser(TableLayout layout, Lines lines, const ColumnOptions& options)
       : separator_(layout.separator),
         has_header_(layout.has_header),
         has_line_ends_(layout.has_line_ends),
-        stray_lines_(layout.columns, known_labels) {
+        stray_lines_(layout.columns, options.known_labels),
+        unknown_header_(has_header_ ? nullptr : options.knows) {
     for (Column& column : layout.columns) columns_.push_back({std::move(column)});
     const auto for_each_cell = [&](const auto& look) {
       for (const std::string& line : lines) {
@@ -107,6 +109,7 @@ class TableParser final : public RowParser {
       return Outcome::kNoRow;
     if (labels == nullptr) stray_lines_.Check(line, cells_);
     ReadCells(labels, row);
+    unknown_header_.Add(cells_, row.features);
     return Outcome::kRow;
   }
 
@@ -116,6 +119,7 @@ class TableParser final : public RowParser {
 
   TableLayout Finish(const Labels* labels) const override {
     stray_lines_.Finish();
+    unknown_header_.Finish();
     for (const WatchedColumn& column : columns_) {
       if (labels == nullptr) break;
       if (column.read_comma_as_mark && !column.commas.doubt().empty()) {
@@ -223,6 +227,7 @@ class TableParser final : public RowParser {
   bool has_header_;
   bool has_line_ends_;  // In this table, or in the one that the model was trained on.
   StrayLines stray_lines_;
+  UnknownHeader unknown_header_;
   char decimal_mark_ = '.';
   std::vector<WatchedColumn> columns_;
   std::set<std::string> labels_seen_;
@@ -233,8 +238,8 @@ class TableParser final : public RowParser {
 }  // namespace
 
 std::unique_ptr<RowParser> MakeTableParser(TableLayout layout, Lines lines,
-                                           const std::vector<KnownLabel>& known_labels) {
-  return std::make_unique<TableParser>(std::move(layout), lines, known_labels);
+                                           const ColumnOptions& options) {
+  return std::make_unique<TableParser>(std::move(layout), lines, options);
 }
 
 }  // namespace paceline

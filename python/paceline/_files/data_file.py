@@ -35,6 +35,7 @@ class DataFile(ABC):
 
     sizes: list[int]
     is_table = False
+    is_partial = False  # See growth.py.
     reads_in_any_order = True
 
     def __init__(self, path: Path, size: int, options: FilePass) -> None:
@@ -44,8 +45,8 @@ class DataFile(ABC):
 
     @property
     def sample(self) -> int:
-        """Its mark, unless that covers every byte."""
-        return number(self.mark) if self.size > 2 * _SAMPLE_BYTES else 0
+        """Its mark, unless that covers every byte, or it is not the whole file."""
+        return number(self.mark) if self.size > 2 * _SAMPLE_BYTES and not self.is_partial else 0
 
     def whole(self, stop: Event | None = None) -> int:
         """A hash of every byte, or 0 if it is stopped."""

@@ -21,6 +21,10 @@ _POLL_SECONDS = 0.5
 _PIECES_A_CLAIM = 4
 _FAULTS_A_STEP = 64
 _CAUSE_LETTERS = 200
+_FOR_A_BUSY_LOG = (
+    ". If it is a log that never rests, give the pass wait= to train its lines as they come, or "
+    "only the rotated files"
+)
 _ASKED = re.compile(r"needs the whole hashes of the listed files ([\d,]+)$")
 
 
@@ -192,9 +196,10 @@ class FileFeed(Feed):
             while not self._worker.stopped and (unfinished or time.monotonic() < give_up):
                 if unfinished and time.monotonic() > tell:
                     tell = float("inf")
+                    advice = "" if self._options.wait else _FOR_A_BUSY_LOG
                     _log(
-                        f"waiting for {unfinished[0]}, which is unreadable or still being written. "
-                        "If it is a log that never rests, give the pass only the rotated files"
+                        f"waiting for {unfinished[0]}, which is unreadable or still being "
+                        f"written{advice}"
                     )
                 time.sleep(_POLL_SECONDS)
                 if self._has_news():

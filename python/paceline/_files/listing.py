@@ -7,13 +7,15 @@ import re
 import stat
 import time
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from paceline import _native
 from paceline._files.data_file import DataFile, NotWhole, Unusable, digest, number
 from paceline._files.finding import Found, find_files
 from paceline._files.formats import open_file
+from paceline._files.growth import Growth
 from paceline._files.options import FilePass
 from paceline._files.parquet import Parquet, type_of_partition
 from paceline._files.rotation import family_of
@@ -50,12 +52,16 @@ class Entry:
     @property
     def copy(self) -> int:
         """Changes whenever it is written, replaced or renamed, even by tools that keep the time."""
+        if self.file and self.file.is_partial:
+            return number(self.file.mark)
         return number(digest(b"%d %d %d " % _stamp(self.status)[1:] + short(self.found.path.name)))
 
     @property
     def contents(self) -> int:
         """A rename or a link keeps the time. Another file with the same two ends has its own."""
         mark = self.file.mark if self.file else ""
+        if self.file and self.file.is_partial:
+            return number(mark)
         return number(hashlib.sha256(f"{mark} {self.status.st_mtime_ns}".encode()).hexdigest())
 
 
@@ -65,6 +71,7 @@ class Listing:
         self.of_tables: bool | None = None
         self._is_first = True
         self._unsettled: list[Path] = []  # They changed during the listing.
+        self._growths: dict[Path, Growth] = {}
         self.entries: dict[Path, Entry] = {}
         self.files: dict[bytes, tuple[Entry, DataFile]] = {}  # By the name of their part.
         self.unfinished: list[Path] = []  # They are still being written.
@@ -97,12 +104,13 @@ class Listing:
 
     def forget(self, path: Path) -> None:
         self.entries.pop(path, None)
+        self._growths.pop(path, None)
 
     def note_unreachable(self, path: Path, cause: str) -> None:
         if entry := self.entries.get(path):
             entry.file, entry.trouble = None, cause
             entry.unreachable_until = time.monotonic() + _SECONDS_TO_READ_AGAIN
-        self.files = {name: each for name, each in self.files.items() if each[0] is not entry}
+        self.files = {name: each for name, each in self.files.items() if each[1].path != path}
 
     def in_order(self) -> list[bytes]:
         names = list(self.files)
@@ -178,9 +186,38 @@ class Listing:
         except (Unusable, OSError) as error:
             entry.trouble = describe(error)
 
+    def _growing(self) -> list[Entry]:
+        """Each cut ends in a short batch, so only a pass that expects and trains those has any."""
+        if not self._options.wait or self._options.drop_last:
+            return []
+        earlier, self._growths, growing = self._growths, {}, []
+        for path, entry in self.entries.items():
+            if not _is_unfinished(entry) or _DOWNLOAD.search(path.name):
+                continue
+            with suppress(OSError, Unusable):
+                growth = earlier.get(path) or Growth(path, entry.status, self._options)
+                growth.look(entry.status, self._is_unique)
+                self._growths[path] = growth
+                growing += [replace(entry, file=growth.lines)] if growth.lines else []
+        return growing
+
+    def _is_unique(self, lines: Text) -> bool:
+        """No other file begins as it does. While a listing is unsettled, any may."""
+        for path, entry in self.entries.items():
+            with suppress(OSError, Unusable):
+                other = entry.file or open_file(path, entry.status.st_size, self._options)
+                if (
+                    path != lines.path
+                    and isinstance(other, Text)
+                    and other.opening == lines.opening
+                ):
+                    return False
+        return not self._unsettled
+
     def _trainable(self) -> list[tuple[Entry, DataFile]]:
         """A loop's batches are all tables or all lines, whichever has more bytes at first."""
-        files = [(entry, entry.file) for entry in self.entries.values() if entry.file]
+        entries = [*self.entries.values(), *self._growing()]
+        files = [(entry, entry.file) for entry in entries if entry.file]
         if self.of_tables is None and files:
             self.of_tables = sum(each.size * (2 * each.is_table - 1) for _, each in files) > 0
         for _, file in files:
@@ -227,13 +264,13 @@ def part_of(name: bytes, entry: Entry, file: DataFile) -> _native.File:
     part = _native.File(_native.Part(name, sum(file.sizes)), entry.contents, aliases, len(aliases))
     part.place, part.inode = short(str(file.path)), entry.status.st_ino
     part.layout, part.copy = number(file.layout), entry.copy
-    part.sample = file.sample
+    part.sample, part.changed = file.sample, entry.status.st_ctime_ns if file.sample else 0
     if entry.has_news:
         part.whole, part.head = entry.whole, entry.head
     if isinstance(file, Text):
         part.mark, part.family = number(file.mark), short(str(family_of(file.path)))
         part.packed = isinstance(file, PackedText)
-        part.opening = file.opening
+        part.opening, part.partial = file.opening, file.is_partial
     return part
 
 

@@ -54,9 +54,11 @@ class Overlap:
         trusted = trusted - {at_inode} if is_twin else trusted
         proof = SHORTEST_PROOF * file.items_per_byte
         sizes = [each[0] for each in stored if each in trusted or each[0] >= proof]
-        # Compressed text is no copy of its numbered kin, though it may be one of a plain file.
         if isinstance(file, PackedText) and not stored & {at_place, at_inode}:
-            sizes = []
+            # Its numbered twin need not be a rotation, unless a compressed log lies beside it.
+            log = file.path.with_name(family_of(name).name + name.suffix)
+            is_rotated = log != file.path and log.exists()
+            sizes = [size for size in sizes if is_rotated or proof <= size < part.part.items]
         self.known_bytes = max(sizes, default=0) // file.items_per_byte
         self.known_text = max((size for size, _ in unpacked), default=0)
         self.replaces = bool(at_place[1]) and not (stored | unpacked) & latest

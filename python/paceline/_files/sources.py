@@ -16,6 +16,7 @@ from paceline._files.text import PackedText, Text
 _SECONDS_BETWEEN_SEARCHES = 1.0  # While they fail, since a thousand files may be gone.
 _EDITED = "has changed since it was trained. Rename it to train all of it as a new file"
 _REPEATED = "begins with the rows of a trained file. Rename it to train all of it as a new file"
+_TWIN = "is a copy of another file. Retire it, or to train it too, rename it by more than a number"
 _OTHER = "differs in the middle from the file that the pass took in"
 _UNLISTED = 2  # Stands for the copy of a file that is not among the pass's own.
 
@@ -39,12 +40,12 @@ def _is_packed(entry: Entry) -> bool:
 class Sources:
     def __init__(self, listing: Listing, options: FilePass) -> None:
         self._listing, self._options = listing, options
-        self._found: dict[tuple[bytes, int], Source] = {}
+        self._found: dict[tuple[bytes, int, int], Source] = {}
         self._search_after = 0.0
 
     def of(self, part: _native.File) -> Source:
         """Raises Unusable if there is none."""
-        key = part.part.name, part.part.first
+        key = part.part.name, part.part.first, part.twin
         source = self._found.get(key) or self._find(part)
         if source is None and time.monotonic() > self._search_after:
             self._listing.refresh()
@@ -132,6 +133,8 @@ class Sources:
                 return Source(source.name, file, source.copy, _REPEATED)
             return source
         overlap = Overlap(file, part, Path(file_name(source.name)))
+        if part.twin and overlap.known_bytes < file.size:
+            return Source(source.name, file, source.copy, _TWIN)
         if overlap.replaces and is_in_place and not self._lives_on(part.at_place, file.path):
             return Source(source.name, file, source.copy, _EDITED)
         if not (overlap.known_bytes or overlap.known_text):

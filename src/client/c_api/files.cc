@@ -23,7 +23,9 @@ pl::Part PartOf(const paceline_file& file) {
                      .sample = file.sample,
                      .whole = file.whole,
                      .head = file.head,
-                     .opening = file.opening}};
+                     .opening = file.opening,
+                     .changed = file.changed,
+                     .partial = file.partial != 0}};
 }
 
 }  // namespace
@@ -48,6 +50,7 @@ paceline_result paceline_step_file_at(paceline_step* step, uint64_t item, paceli
   file->whole = origin.whole;
   file->opening = origin.opening;
   file->packed = origin.packed ? 1 : 0;
+  file->twin = origin.twin ? 1 : 0;
   file->at_place = {origin.at_place.items, origin.at_place.mark};
   file->at_inode = {origin.at_inode.items, origin.at_inode.mark};
   step->kin.clear();

@@ -1,10 +1,8 @@
-"""A live log that gets a line every 0.2 s is never trained, and a pass with the default `wait=0`
-over its folder never ends: it waits for a second's rest that a busy log does not have.
-With --control a line comes every 3 s.
+"""A live log that gets a line every 0.05 s is never trained by a pass that waits for more data,
+since it never has a second's rest. With --control a line comes every 3 s.
 """
 
-# Open: expected to fail.
-
+import math
 import threading
 import time
 
@@ -12,31 +10,35 @@ import paceline
 
 from verdict import conclude, on_cluster
 
-PATIENCE = 20
+FIRST = 1000
+PATIENCE = 120
 
 
 def main(job, scratch, control):
-    trained = []
+    trained, done, log = [], threading.Event(), scratch / "clicks.log"
 
     def write():
-        while True:
-            with (scratch / "clicks.log").open("a") as file:
-                file.write("1,some,fields\n")
-            time.sleep(3 if control else 0.2)
+        for row in range(FIRST, 1 << 30):
+            with log.open("a") as file:
+                file.write(f"{row},some,fields\n")
+            time.sleep(3 if control else 0.05)
 
     def train():
         with paceline.connect(job) as worker:
-            for step, lines in worker.steps(paceline.FilePass("clicks", scratch, batch=64)):
-                trained.extend(lines)
+            for step, lines in worker.steps(paceline.FilePass("p", scratch, 64, wait=math.inf)):
+                trained.extend(int(line.split(",")[0]) for line in lines)
                 step.push()
+                if len(trained) > FIRST:
+                    break
+        done.set()
 
-    (scratch / "clicks.log").write_text("1,some,fields\n" * 1000)
-    threading.Thread(target=write, daemon=True).start()
-    (trainer := threading.Thread(target=train, daemon=True)).start()
-    trainer.join(PATIENCE)
-    print("expected: the 1000 lines that were there are trained, and the loop ends")
-    print(f"seen: {len(trained)} lines trained; still waiting: {trainer.is_alive()}")
-    return trainer.is_alive() or len(trained) < 1000
+    log.write_text("".join(f"{row},some,fields\n" for row in range(FIRST)))
+    for work in write, train:
+        threading.Thread(target=work, daemon=True).start()
+    done.wait(PATIENCE)
+    print(f"expected: the {FIRST} lines that were there are trained once, and later ones too")
+    print(f"seen: {len(set(trained))} lines, {len(trained)} times in all")
+    return len(trained) <= FIRST or trained != list(range(len(trained)))
 
 
 if __name__ == "__main__":

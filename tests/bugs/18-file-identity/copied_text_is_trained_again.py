@@ -2,8 +2,6 @@
 it is renamed.
 """
 
-# Open: expected to fail.
-
 import shutil
 
 import paceline

@@ -3,8 +3,6 @@ the first is deleted before the second comes, the second passes for it, and is n
 --control their times differ.
 """
 
-# Open: expected to fail.
-
 import os
 
 import paceline

@@ -3,8 +3,6 @@
 be fine. With --control the file to score has no header.
 """
 
-# Open: expected to fail.
-
 import subprocess
 
 from verdict import conclude, need, on_cluster

@@ -13,8 +13,12 @@ constexpr uint64_t kNever = 1;
 
 enum HeadWord : uint8_t { kPath, kLayout, kRows, kHead, kHeadWords };
 constexpr int kHeadsKept = 4096;
+// Beyond four for each file. One that is forgotten only costs a read.
+constexpr int kSpareSightings = 1 << 16;
 
-uint64_t SightingOf(const pb::Origin& origin) { return origin.path() ^ origin.contents(); }
+uint64_t SightingOf(const pb::Origin& origin) {
+  return origin.path() ^ origin.contents() ^ origin.changed();
+}
 
 bool HasHead(const pb::PassRecord& pass, const pb::Origin& origin) {
   for (int at = pass.heads_size() - kHeadWords; at >= 0; at -= kHeadWords) {
@@ -36,9 +40,7 @@ void AddHead(pb::PassRecord& pass, const pb::Part& part) {
 }  // namespace
 
 FileDigests::FileDigests(pb::PassRecord& pass, uint32_t rules)
-    : pass_(pass),
-      keeps_sightings_(rules >= kRulesWithSightings),
-      sightings_(pass.sightings().begin(), pass.sightings().end()) {
+    : pass_(pass), rules_(rules), sightings_(pass.sightings().begin(), pass.sightings().end()) {
   for (int at = 1; at < pass.wholes_size(); at += 2) wholes_[pass.wholes(at - 1)].push_back(at);
   for (const pb::Part& part : pass.parts()) unfinished_.insert(part.origin().sample());
 }
@@ -57,7 +59,7 @@ bool FileDigests::HasWhole(const pb::Origin& origin) const {
 }
 
 bool FileDigests::HasSeen(const pb::Origin& origin) const {
-  return !keeps_sightings_ || sightings_.contains(SightingOf(origin));
+  return rules_ < kRulesWithSightings || sightings_.contains(SightingOf(origin));
 }
 
 void FileDigests::Take(const pb::Listing& listing, std::span<pb::Part> added) {
@@ -73,6 +75,10 @@ void FileDigests::TakeSightings(const pb::Listing& listing) {
     sightings_.insert(SightingOf(part.origin()));
     pass_.add_sightings(SightingOf(part.origin()));
   }
+  if (rules_ < kRulesWithTwins) return;
+  auto& sightings = *pass_.mutable_sightings();
+  const int kept = std::min(sightings.size(), kSpareSightings + 2 * pass_.wholes_size());
+  sightings.erase(sightings.begin(), sightings.end() - kept);
 }
 
 void FileDigests::TakeWholes(const pb::Listing& listing, std::span<const pb::Part> added) {
@@ -103,7 +109,7 @@ void FileDigests::TakeHeads(const pb::Listing& listing, std::span<const pb::Part
   for (const pb::Part& part : listing.parts()) {
     const pb::Origin& origin = part.origin();
     if (origin.head() == 0 || untrained.contains(origin.path())) continue;
-    if (!keeps_sightings_ || !HasHead(pass_, origin)) AddHead(pass_, part);
+    if (rules_ < kRulesWithSightings || !HasHead(pass_, origin)) AddHead(pass_, part);
   }
 }
 

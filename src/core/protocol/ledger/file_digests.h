@@ -19,7 +19,7 @@ class FileDigests {
   // Whether the pass has finished all files with this sample, and has their whole hashes.
   bool CanTell(const pb::Origin& origin) const;
   bool HasWhole(const pb::Origin& origin) const;
-  // Whether a file with this sample and time has been listed at this path.
+  // Whether a file with this sample and these times has been listed at this path.
   bool HasSeen(const pb::Origin& origin) const;
   // Notes the new parts, and what the listing reports. A table gets the heads it may begin with.
   void Take(const pb::Listing& listing, std::span<pb::Part> added);
@@ -32,7 +32,7 @@ class FileDigests {
   void AddWhole(uint64_t sample, uint64_t whole);
 
   pb::PassRecord& pass_;
-  const bool keeps_sightings_;
+  const uint32_t rules_;
   absl::flat_hash_set<uint64_t> sightings_;
   absl::flat_hash_map<uint64_t, std::vector<int>> wholes_;  // Their places, by sample.
   absl::flat_hash_set<uint64_t> unfinished_;                // Samples.

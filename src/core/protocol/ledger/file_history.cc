@@ -8,6 +8,7 @@
 
 #include "core/base/hash.h"
 #include "core/protocol/ledger/pass_files.h"
+#include "core/protocol/ledger/rules.h"
 #include "core/protocol/ledger/text_lengths.h"
 #include "paceline/errors.h"
 
@@ -18,6 +19,17 @@ bool IsText(const pb::Part& part) { return part.origin().mark() != 0; }
 
 bool IsAllDamaged(const pb::Part& part) {
   return part.set_aside().damaged() != 0 && CountItems(part.set_aside().items()) == part.items();
+}
+
+// Nothing may be wrong with it but that it repeats another file.
+bool IsHeldAsCopy(const pb::Part& part) {
+  return part.origin().twin() ||
+         (!IsText(part) && part.origin().kin_size() > 0 && IsAllDamaged(part));
+}
+
+// Nothing may be wrong with it but that the file whose place it took has yet to turn up.
+bool IsHeldAsEdit(const pb::Part& part) {
+  return part.origin().has_at_place() && IsAllDamaged(part);
 }
 
 // A worker that starts when the trained files have been deleted may see only a README beside them.
@@ -37,13 +49,28 @@ void CheckKind(pb::PassRecord& pass, const pb::Listing& listing) {
 
 class History final : public FileHistory {
  public:
-  History(pb::PassRecord& pass, const pb::Listing& listing)
-      : pass_(pass), listing_(listing), lengths_(pass, listing) {
+  History(pb::PassRecord& pass, const pb::Listing& listing, uint32_t rules)
+      : pass_(pass),
+        listing_(listing),
+        knows_twins_(rules >= kRulesWithTwins),
+        lengths_(pass, listing, rules) {
     for (pb::Part& part : *pass.mutable_parts()) {
       open_.insert({HashOf(part.name()), &part});
       if (part.has_origin()) open_.insert({part.origin().contents(), &part});
       if (part.has_set_aside()) aside_.push_back(&part);
+      if (!part.has_set_aside()) in_training_.insert(part.origin().path());
     }
+  }
+
+  bool MayRepeat(const pb::Origin& origin) const override {
+    return knows_twins_ && origin.opening() != 0 && lengths_.Has(origin.mark());
+  }
+
+  // The first lines of a copy look like those of a log. And whether the lines before were an edit,
+  // which these would be too, shows only once a worker has tried them.
+  bool MayContinue(const pb::Part& partial) const override {
+    return partial.origin().opening() != 0 && !lengths_.MayBeginWith(partial) &&
+           !in_training_.contains(partial.origin().path());
   }
 
   void NoteKnown(const pb::Part& part) override {
@@ -53,6 +80,7 @@ class History final : public FileHistory {
       const auto found = open_.find(key);
       if (found == open_.end()) continue;
       pb::Part& known = *found->second;
+      if (knows_twins_ && IsHeldAsCopy(known) && !Follows(part, known)) continue;
       listed_.insert(&known);
       if (part.has_origin()) Follow(origin, *known.mutable_origin());
       if (!known.has_set_aside()) return;
@@ -66,6 +94,7 @@ class History final : public FileHistory {
   void NoteStranger(pb::Part& /*part*/) override {}
 
   std::vector<pb::Part> Admit(std::vector<pb::Part> strangers) override {
+    const std::vector<pb::Part*> all_aside = aside_;
     std::erase_if(aside_, [&](const pb::Part* part) { return listed_.contains(part); });
     for (pb::Part* part : aside_) {
       for (const uint64_t key : {part->origin().path(), part->origin().inode()}) {
@@ -77,6 +106,7 @@ class History final : public FileHistory {
     std::erase_if(strangers, [&](const pb::Part& part) { return Mends(part); });
     AddLengths(strangers);
     ReviveShorterText();
+    if (knows_twins_) ReviveSuccessors(all_aside, strangers);
     lengths_.Save(pass_);
     auto& parts = *pass_.mutable_parts();
     parts.erase(std::remove_if(parts.begin(), parts.end(),
@@ -87,11 +117,25 @@ class History final : public FileHistory {
       IsText(part) ? pass_.set_text_files(pass_.text_files() + 1)
                    : pass_.set_table_files(pass_.table_files() + 1);
       part.mutable_origin()->clear_copy();
+      part.mutable_origin()->clear_changed();
     }
     return strangers;
   }
 
  private:
+  // Whether the listed file is the copy itself, whose `contents` the original may share. A new name
+  // asks for it to be trained, unless a rotation gave it.
+  static bool Follows(const pb::Part& listed, pb::Part& copy) {
+    if (listed.name() == copy.name()) return true;
+    if (listed.origin().inode() != copy.origin().inode()) return false;
+    const bool is_renamed = FileNameOf(listed.name()) != FileNameOf(copy.name());
+    if (copy.origin().twin() && is_renamed && listed.origin().family() != copy.origin().family()) {
+      copy.mutable_origin()->clear_twin();
+      copy.mutable_origin()->clear_kin();
+    }
+    return true;
+  }
+
   static void Follow(const pb::Origin& listed, pb::Origin& known) {
     if (known.contents() == 0) known.set_contents(listed.contents());
     known.set_path(listed.path());
@@ -145,7 +189,7 @@ class History final : public FileHistory {
     for (pb::Part* part : texts) {
       pb::Origin& origin = *part->mutable_origin();
       ForgetReplaced(origin);
-      lengths_.Add(*part);
+      lengths_.Add(*part, texts.size());
       // Release 0.2.0 had an empty part for each path.
       if (!origin.has_at_place() &&
           (names.contains(origin.path()) || open_.contains(origin.path()))) {
@@ -188,7 +232,7 @@ class History final : public FileHistory {
       const pb::Origin& origin = part->origin();
       const uint64_t state = holders[origin.path()] + holders[origin.inode()] +
                              holders[origin.opening()] + packed[origin.family()];
-      if (!IsText(*part) || !part->has_set_aside() || state == 0) continue;
+      if (!IsText(*part) || !part->has_set_aside() || state == 0 || origin.twin()) continue;
       const bool is_back = part->set_aside().damaged() == 0 &&
                            (revived_.contains(origin.path()) || revived_.contains(origin.inode()));
       if (!is_back && HasTried(*part, state)) continue;
@@ -197,11 +241,36 @@ class History final : public FileHistory {
     }
   }
 
+  // A mirror brings a new log before the rotated one. So text that took another's place is tried
+  // once for each state of the files in which that may live on.
+  void ReviveSuccessors(const std::vector<pb::Part*>& aside, std::vector<pb::Part>& strangers) {
+    absl::flat_hash_map<uint64_t, uint64_t> states;
+    for (const pb::Part& part : listing_.parts()) {
+      for (const uint64_t key : {part.origin().family(), part.origin().opening()}) {
+        if (key != 0) states[key] += part.origin().copy();
+      }
+    }
+    const auto state_of = [&](const pb::Origin& origin) {
+      return Mix(states[origin.family()] + states[lengths_.OpeningOf(origin.at_place().mark())]);
+    };
+    for (pb::Part& part : strangers) {
+      if (part.origin().has_at_place()) NoteTried(part, state_of(part.origin()));
+    }
+    for (pb::Part* part : aside) {
+      if (!listed_.contains(part) || !IsHeldAsEdit(*part)) continue;
+      if (HasTried(*part, state_of(part->origin()))) continue;
+      NoteTried(*part, state_of(part->origin()));
+      Revive(pass_, *part);
+    }
+  }
+
   pb::PassRecord& pass_;
   const pb::Listing& listing_;
+  const bool knows_twins_;
   TextLengths lengths_;
   absl::flat_hash_map<uint64_t, pb::Part*> open_;  // Unfinished ones, by name and contents.
   absl::flat_hash_set<const pb::Part*> listed_;    // Those of them that the listing has.
+  absl::flat_hash_set<uint64_t> in_training_;      // Paths.
   std::vector<pb::Part*> aside_;
   absl::flat_hash_map<uint64_t, std::vector<pb::Part*>> aside_at_;  // By path and inode.
   absl::flat_hash_set<uint64_t> revived_;                           // Paths and inodes.
@@ -210,9 +279,10 @@ class History final : public FileHistory {
 
 }  // namespace
 
-std::unique_ptr<FileHistory> HistoryOf(pb::PassRecord& pass, const pb::Listing& listing) {
+std::unique_ptr<FileHistory> HistoryOf(pb::PassRecord& pass, const pb::Listing& listing,
+                                       uint32_t rules) {
   CheckKind(pass, listing);
-  return std::make_unique<History>(pass, listing);
+  return std::make_unique<History>(pass, listing, rules);
 }
 
 }  // namespace paceline

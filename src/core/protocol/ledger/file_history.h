@@ -13,6 +13,10 @@ class FileHistory {
  public:
   virtual ~FileHistory() = default;
 
+  // Whether it has the size and the ends of text that an earlier listing brought.
+  virtual bool MayRepeat(const pb::Origin& /*origin*/) const { return false; }
+  // Whether the first lines of a file that is still being written can be taken in.
+  virtual bool MayContinue(const pb::Part& /*partial*/) const { return false; }
   // The pass has this part, perhaps under another name.
   virtual void NoteKnown(const pb::Part& part) = 0;
   virtual void NoteStranger(pb::Part& part) = 0;
@@ -21,7 +25,8 @@ class FileHistory {
 };
 
 // Throws InvalidArgument if the pass is over another kind of file.
-std::unique_ptr<FileHistory> HistoryOf(pb::PassRecord& pass, const pb::Listing& listing);
+std::unique_ptr<FileHistory> HistoryOf(pb::PassRecord& pass, const pb::Listing& listing,
+                                       uint32_t rules);
 // For replaying rounds that were sealed before kRulesWithFileHistory.
 std::unique_ptr<FileHistory> FormerHistoryOf(pb::PassRecord& pass);
 

@@ -1,5 +1,6 @@
 #include "core/protocol/ledger/pass_files.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
@@ -57,10 +58,16 @@ uint64_t CountIn(const Ranges& sorted, const pb::Part& part) {
   return count;
 }
 
-void Describe(const pb::PassRecord& pass, const pb::Part& part, pb::TakenFile& file) {
+void Describe(const pb::PassRecord& pass, const pb::Part& part, uint32_t rules,
+              pb::TakenFile& file) {
   file.set_pass(pass.name());
   file.set_name(part.name());
-  file.set_contents(part.origin().contents());
+  const pb::Origin& origin = part.origin();
+  file.set_contents(origin.contents());
+  if (rules < kRulesWithTwins || origin.mark() == 0) return;
+  file.set_trace(origin.opening() != 0 ? origin.opening() : origin.family());
+  file.set_items(part.items());
+  file.set_partial(origin.partial());
 }
 
 }  // namespace
@@ -112,7 +119,10 @@ const pb::Part* SetItemsAside(pb::PassRecord& pass, const pb::SetAside& aside,
     } else if (rules >= kRulesWithFileHistory) {
       // Text that was cut short may be whole in a listing that the pass has taken in meanwhile.
       if (part->origin().mark() != 0 && !HasTried(*part, aside.damaged())) AskForListing(pass);
-      if (!HasTried(*part, aside.damaged())) DistrustWholes(pass, part->origin().sample());
+      // A lookalike is trained only from a file with its own hash, so that hash stands.
+      const bool is_lookalike = rules >= kRulesWithTwins && part->origin().whole() != 0;
+      if (!HasTried(*part, aside.damaged()) && !is_lookalike)
+        DistrustWholes(pass, part->origin().sample());
       NoteTried(*part, aside.damaged());
     }
   }
@@ -166,7 +176,14 @@ void NoteTakenFiles(pb::LedgerState& state, const pb::PassRecord& pass, uint64_t
   auto& taken = *state.mutable_taken_files();
   for (int i = pass.parts_size() - static_cast<int>(new_parts); i < pass.parts_size(); ++i) {
     const pb::Part& part = pass.parts(i);
-    if (part.has_origin()) Describe(pass, part, *taken.Add());
+    if (!part.has_origin()) continue;
+    // A busy log must not push the other files out.
+    const auto shorter = std::ranges::find_if(taken, [&](const pb::TakenFile& file) {
+      return file.partial() && file.trace() == part.origin().opening() &&
+             file.pass() == pass.name();
+    });
+    if (shorter != taken.end()) taken.erase(shorter);
+    Describe(pass, part, state.rules(), *taken.Add());
   }
   taken.DeleteSubrange(0, std::max(taken.size() - kTakenFilesKept, 0));
 }
@@ -180,7 +197,7 @@ void UndoTrainingSince(const pb::LedgerState& saved, pb::LedgerState& state) {
     const Ranges after = now == state.passes().end() ? Ranges() : UntrainedItems(state, *now);
     for (const pb::Part& part : then.parts()) {
       if (!part.has_origin() || CountIn(after, part) >= CountIn(before, part)) continue;
-      Describe(then, part, *state.add_undone_files());
+      Describe(then, part, state.rules(), *state.add_undone_files());
     }
   }
 }
@@ -221,16 +238,27 @@ std::vector<std::string> SettleUndoneFiles(pb::LedgerState& state, const std::st
   auto& undone = *state.mutable_undone_files();
   if (undone.empty()) return {};
   absl::flat_hash_set<uint64_t> listed;
+  absl::flat_hash_map<uint64_t, uint64_t> longest;  // Of the text with each trace.
   for (const pb::Part& part : listing.parts()) {
-    listed.insert({HashOf(part.name()), part.origin().contents()});
+    const pb::Origin& origin = part.origin();
+    listed.insert({HashOf(part.name()), origin.contents()});
+    const uint64_t items = origin.packed() || origin.partial() ? kMaxPartItems : part.items();
+    for (const uint64_t trace : {origin.opening(), origin.family()}) {
+      if (trace != 0) longest[trace] = std::max(longest[trace], items);
+    }
   }
+  const auto lives_on = [&](const pb::TakenFile& file) {
+    const auto found = longest.find(file.trace());
+    return listed.contains(HashOf(file.name())) || listed.contains(file.contents()) ||
+           (found != longest.end() && found->second >= file.items());
+  };
   std::vector<std::string> gone;
   int kept = 0;
   for (int i = 0; i < undone.size(); ++i) {
     const pb::TakenFile& file = undone[i];
     if (file.pass() != pass) {
       undone.SwapElements(kept++, i);
-    } else if (!listed.contains(HashOf(file.name())) && !listed.contains(file.contents())) {
+    } else if (!lives_on(file)) {
       gone.push_back(FileNameOf(file.name()));
     }
   }

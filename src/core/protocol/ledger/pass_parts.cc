@@ -62,6 +62,10 @@ class Intake {
     absl::flat_hash_map<std::string, const pb::Part*> listed;
     for (const pb::Part& part : listing.parts()) {
       CheckPart(part);
+      if (part.origin().partial()) {
+        if (history_.MayContinue(part)) strangers.push_back(&part);
+        continue;
+      }
       const auto [first, is_first] = listed.try_emplace(part.name(), &part);
       if (HashOfContents(*first->second) != HashOfContents(part)) RefuseChanged(part);
       if (is_first && (lookalikes.contains(&part) || !MatchName(part))) strangers.push_back(&part);
@@ -79,6 +83,10 @@ class Intake {
       if (stranger.has_origin()) {
         stranger.mutable_origin()->clear_aliases();
         stranger.mutable_origin()->clear_head();
+        stranger.mutable_origin()->set_twin(!is_lookalike && history_.MayRepeat(part->origin()));
+        // Its hash is the original's, and setting it aside must cast no doubt on that.
+        if (stranger.origin().twin() && digests_.CanTell(part->origin()))
+          stranger.mutable_origin()->clear_sample();
         if (!is_lookalike) stranger.mutable_origin()->clear_whole();
       }
       history_.NoteStranger(stranger);
@@ -98,7 +106,7 @@ class Intake {
                     part.name(), pass_.name()));
   }
 
-  // A known file with a new name, time or path may be another with the same sample.
+  // A known file with a new name, time or path may be another with the same sample, as may a copy.
   // Throws InvalidArgument, with their places in the listing, if it must have more whole hashes.
   absl::flat_hash_set<const pb::Part*> FindLookalikes(const pb::Listing& listing) const {
     absl::flat_hash_set<const pb::Part*> lookalikes;
@@ -109,7 +117,8 @@ class Intake {
       const bool has_name = known_.contains(HashOf(part.name())) || HasAlias(part);
       const bool has_time = unmatched_.contains(origin.contents());
       const bool is_as_it_was = has_name && has_time && digests_.HasSeen(origin);
-      if (!(has_name || has_time) || is_as_it_was || !digests_.CanTell(origin)) continue;
+      const bool is_familiar = has_name || has_time || history_.MayRepeat(origin);
+      if (!is_familiar || is_as_it_was || !digests_.CanTell(origin)) continue;
       if (origin.whole() == 0) {
         wanted.push_back(at);
       } else if (!digests_.HasWhole(origin)) {
@@ -148,7 +157,7 @@ class Intake {
   void Append(pb::Part part) {
     known_[HashOf(part.name())] = HashOfContents(part);
     if (part.has_origin()) {
-      pass_.add_contents(part.origin().contents());
+      if (!part.origin().partial()) pass_.add_contents(part.origin().contents());
       part.mutable_origin()->clear_place();
     }
     part.set_first(pass_.items());
@@ -173,7 +182,7 @@ uint64_t TakeIn(pb::PassRecord& pass, uint64_t listing_hash, const pb::Listing& 
                 uint32_t rules) {
   const uint64_t items_before = pass.items();
   const std::unique_ptr<FileHistory> history =
-      rules < kRulesWithFileHistory ? FormerHistoryOf(pass) : HistoryOf(pass, listing);
+      rules < kRulesWithFileHistory ? FormerHistoryOf(pass) : HistoryOf(pass, listing, rules);
   Intake intake(pass, *history, rules);
   const uint64_t new_parts = intake.Take(listing);
   if (pass.items() > items_before) {
@@ -205,7 +214,8 @@ void ShrinkParts(pb::PassRecord& pass, uint64_t saved_below) {
       pass.mutable_parts()->SwapElements(kept++, trained);
       continue;
     }
-    RememberName(pass, pass.parts(trained));
+    // Its length is all that it needs, and a busy log would soon fill the record.
+    if (!pass.parts(trained).origin().partial()) RememberName(pass, pass.parts(trained));
   }
   pass.mutable_parts()->DeleteSubrange(kept, trained - kept);
 }

@@ -31,6 +31,8 @@ constexpr uint32_t kRulesWithReleases = 4;
 constexpr uint32_t kRulesWithEviction = 5;
 // A file that is known by its name and its time is hashed if it lies at another path.
 constexpr uint32_t kRulesWithSightings = 5;
-constexpr uint32_t kRules = 5;
+// A copy of text is set aside, and a log is followed through more of its rotations.
+constexpr uint32_t kRulesWithTwins = 6;
+constexpr uint32_t kRules = 6;
 
 }  // namespace paceline

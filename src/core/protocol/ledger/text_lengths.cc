@@ -5,12 +5,16 @@
 #include <set>
 
 #include "core/protocol/ledger/file_history.h"
+#include "core/protocol/ledger/rules.h"
 
 namespace paceline {
 namespace {
 
 // Of one path. A log's copy is listed within seconds, and a log gains one length a second at most.
 constexpr size_t kLengthsKept = 32;
+// Of logs that begin alike, as those with a banner do: for one new file, and for all of a listing.
+constexpr size_t kForerunnersOfAFile = 1024;
+constexpr size_t kForerunnersOfAListing = size_t{1} << 17;
 
 // Of a length that release 0.3.0 kept, until its file is listed.
 constexpr uint64_t kUnknownFamily = 1;
@@ -20,7 +24,8 @@ constexpr uint64_t Left(uint64_t path) { return (path & ~uint64_t{0xffffff}) | 0
 
 }  // namespace
 
-TextLengths::TextLengths(const pb::PassRecord& pass, const pb::Listing& listing) {
+TextLengths::TextLengths(const pb::PassRecord& pass, const pb::Listing& listing, uint32_t rules)
+    : looks_far_back_(rules >= kRulesWithTwins) {
   const int count = pass.places_size() / kPlaceWords;
   const int first_opening = count - pass.openings_size();
   for (int at = 0; at < count; ++at) {
@@ -34,6 +39,22 @@ TextLengths::TextLengths(const pb::PassRecord& pass, const pb::Listing& listing)
     listed_marks_[part.origin().path()] = part.origin().mark();
     listed_paths_[part.origin().inode()] = part.origin().path();
   }
+}
+
+uint64_t TextLengths::OpeningOf(uint64_t mark) const {
+  const std::vector<size_t> alike = Latest(marks_, &Length::mark, mark);
+  return alike.empty() ? 0 : lengths_[alike.back()].opening;
+}
+
+bool TextLengths::MayBeginWith(const pb::Part& part) const {
+  const auto has_longer = [&](const Index& index, uint64_t Length::*field, uint64_t value) {
+    const auto found = index.find(value);
+    return found != index.end() && std::ranges::any_of(found->second, [&](size_t at) {
+             return lengths_[at].*field == value && lengths_[at].items >= part.items();
+           });
+  };
+  return has_longer(openings_, &Length::opening, part.origin().opening()) ||
+         has_longer(families_, &Length::family, kUnknownFamily);
 }
 
 void TextLengths::NoteKnown(const pb::Part& part) {
@@ -59,7 +80,7 @@ void TextLengths::NoteKnown(const pb::Part& part) {
   Enter(*own);
 }
 
-void TextLengths::Add(pb::Part& part) {
+void TextLengths::Add(pb::Part& part, size_t count) {
   pb::Origin& origin = *part.mutable_origin();
   const auto fill = [&](size_t at, pb::Extent& extent) {
     extent.set_items(lengths_[at].items);
@@ -88,17 +109,21 @@ void TextLengths::Add(pb::Part& part) {
   if (origin.packed()) {
     for (const size_t at : InFamily(kUnknownFamily)) kin.insert(at);
   }
-  // Whatever its name, it may be what became of a file that has gone. A mere twin is a new file.
-  for (const size_t at : alike) {
-    if (HasLeft(lengths_[at]) && (origin.packed() || lengths_[at].items < part.items())) {
-      kin.insert(at);
-    }
-  }
+  // Whatever its name, it may be what became of a file that has gone.
+  const size_t most = std::clamp(kForerunnersOfAListing / count, kLengthsKept, kForerunnersOfAFile);
+  for (const size_t at : Forerunners(part, most)) kin.insert(at);
   for (const size_t at : kin) fill(at, *origin.add_kin());
 
-  if (at_path.size() == kLengthsKept) lengths_[at_path.front()].mark = 0;
+  if (at_path.size() == kLengthsKept) MakeRoom(at_path);
   if (!at_inode.empty() && !listed_marks_.contains(lengths_[at_inode.back()].path)) {
     FreePath(at_inode.back());
+  }
+  // Likewise if it was copied or compressed, so its archive may be deleted before the next log
+  // comes.
+  for (const size_t at : kin) {
+    const Length& length = lengths_[at];
+    if (!looks_far_back_ || origin.opening() == 0 || length.opening != origin.opening()) continue;
+    if (length.path != Left(length.path) && !listed_marks_.contains(length.path)) FreePath(at);
   }
   Append(part);
 }
@@ -162,6 +187,21 @@ bool TextLengths::HasLeft(const Length& length) const {
   return there == listed_marks_.end() || there->second != length.mark;
 }
 
+std::vector<size_t> TextLengths::Forerunners(const pb::Part& part, size_t most) const {
+  const pb::Origin& origin = part.origin();
+  const auto found = openings_.find(origin.opening());
+  std::vector<size_t> gone;
+  if (origin.opening() == 0 || found == openings_.end()) return gone;
+  const std::vector<size_t> latest = WithOpening(origin.opening());
+  const std::vector<size_t>& alike = looks_far_back_ ? found->second : latest;
+  for (size_t left = alike.size(); left > 0 && gone.size() < most; --left) {
+    const Length& length = lengths_[alike[left - 1]];
+    if (length.mark == 0 || length.opening != origin.opening() || !HasLeft(length)) continue;
+    if (origin.packed() || length.items < part.items()) gone.push_back(alike[left - 1]);
+  }
+  return gone;
+}
+
 std::vector<size_t> TextLengths::Latest(const Index& index, uint64_t Length::*field,
                                         uint64_t value) const {
   std::vector<size_t> latest;
@@ -174,6 +214,17 @@ std::vector<size_t> TextLengths::Latest(const Index& index, uint64_t Length::*fi
   }
   std::ranges::reverse(latest);
   return latest;
+}
+
+// The last length of an earlier log is kept, since its compressed form may come days later.
+void TextLengths::MakeRoom(const std::vector<size_t>& at_path) {
+  Length& oldest = lengths_[at_path[0]];
+  if (looks_far_back_ && oldest.opening != 0 && oldest.opening != lengths_[at_path[1]].opening) {
+    oldest.path = Left(oldest.path);
+    Enter(at_path[0]);
+  } else {
+    oldest.mark = 0;
+  }
 }
 
 // A file that has moved leaves its path free for another, whatever lay there before it.

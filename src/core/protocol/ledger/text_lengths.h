@@ -13,12 +13,17 @@ namespace paceline {
 
 class TextLengths {
  public:
-  TextLengths(const pb::PassRecord& pass, const pb::Listing& listing);
+  TextLengths(const pb::PassRecord& pass, const pb::Listing& listing, uint32_t rules);
 
+  bool Has(uint64_t mark) const { return !Latest(marks_, &Length::mark, mark).empty(); }
+  // 0 if it is not known.
+  uint64_t OpeningOf(uint64_t mark) const;
+  // Whether some text that the pass has taken in may begin with all of the part.
+  bool MayBeginWith(const pb::Part& part) const;
   // A file that the pass has may have moved.
   void NoteKnown(const pb::Part& part);
-  // Fills in what the part may continue, and remembers it.
-  void Add(pb::Part& part);
+  // Fills in what the part may continue, and remembers it. It is one of `count` new ones.
+  void Add(pb::Part& part, size_t count);
   // The mark of the latest file at this one's path, unless it may live on in another. Else 0.
   uint64_t Replaced(const pb::Origin& origin) const;
   void ForgetLatestAt(uint64_t path);
@@ -48,8 +53,12 @@ class TextLengths {
   }
   // Whether the listing lacks it where it was.
   bool HasLeft(const Length& length) const;
+  // The latest `most` files that have gone, and of which the part may be a later form.
+  std::vector<size_t> Forerunners(const pb::Part& part, size_t most) const;
   void FreePath(size_t at);
+  void MakeRoom(const std::vector<size_t>& at_path);
 
+  const bool looks_far_back_;
   std::vector<Length> lengths_;
   Index paths_, inodes_, families_, marks_, openings_;
   absl::flat_hash_map<uint64_t, uint64_t> listed_marks_;  // By path.

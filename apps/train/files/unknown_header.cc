@@ -1,0 +1,53 @@
+#include "apps/train/files/unknown_header.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "apps/train/files/labels.h"
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+constexpr size_t kRowsCompared = 200;
+
+bool IsWord(std::string_view cell) {
+  const auto is_letter = [](unsigned char c) { return absl::ascii_isalpha(c) || c >= 0x80; };
+  return !IsMissing(cell) && !ParseNumber(cell) && !UsualLabel(cell) &&
+         std::ranges::any_of(cell, is_letter);
+}
+
+bool HasNoDigit(std::string_view cell) { return std::ranges::none_of(cell, absl::ascii_isdigit); }
+
+bool IsNumber(std::string_view cell) { return ParseNumber(cell).has_value(); }
+
+}  // namespace
+
+void UnknownHeader::Add(const Cells& cells, std::span<const Feature> features) {
+  if (!knows_ || ++rows_ > kRowsCompared || (rows_ > 1 && first_.empty())) return;
+  if (rows_ == 2) has_name_ = has_name_ || std::ranges::any_of(cells, IsNumber);
+  if (!std::ranges::all_of(cells, IsWord)) return;
+  Keys keys(features.size());
+  std::ranges::transform(features, keys.begin(), &Feature::key);
+  const bool has_name = std::ranges::any_of(cells, HasNoDigit);
+  if (rows_ == 1) {
+    first_cell_ = cells.front();
+    first_ = std::move(keys);
+    has_name_ = has_name;
+  } else if (has_name && keys != first_) {
+    others_.push_back(std::move(keys));
+  }
+}
+
+void UnknownHeader::Finish() const {
+  if (rows_ < 2 || first_.empty() || !has_name_ || knows_(first_)) return;
+  if (!std::ranges::all_of(others_, knows_)) return;
+  throw InvalidArgument(
+      fmt::format("the first line, from {} on, has only words that the model has never met, so it "
+                  "may be a header. If so, remove it. If not, give each row a label, such as 0",
+                  Excerpt(first_cell_)));
+}
+
+}  // namespace paceline
