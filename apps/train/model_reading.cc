@@ -24,6 +24,17 @@ bool HasTable(const std::vector<TableInfo>& tables, const std::string& name) {
                              [&](const TableInfo& info) { return info.table.name == name; });
 }
 
+nlohmann::json ToRecord(const Column& column) {
+  return {column.name, column.kind, column.comma_lists, column.comma_numbers};
+}
+
+// Earlier releases wrote fewer fields.
+Column ToColumn(const nlohmann::json& record) {
+  const auto flag = [&](size_t at) { return at < record.size() && record[at].get<bool>(); };
+  return {
+      .name = record.at(0), .kind = record.at(1), .comma_lists = flag(2), .comma_numbers = flag(3)};
+}
+
 }  // namespace
 
 void SaveReading(Worker& worker, const TrainOptions& options, const Reading& reading) {
@@ -41,11 +52,8 @@ void SaveReading(Worker& worker, const TrainOptions& options, const Reading& rea
                         {"positive", reading.positive},
                         {"labels", nlohmann::json::array()}};
   for (const auto& [text, clicked] : reading.labels) record["labels"].push_back({text, clicked});
-  for (const Column& column : layout.columns) {
-    record["columns"].push_back({column.name, column.kind, column.comma_lists});
-  }
-  for (const Column& column : reading.data.absent)
-    record["absent"].push_back({column.name, column.kind});
+  for (const Column& column : layout.columns) record["columns"].push_back(ToRecord(column));
+  for (const Column& column : reading.data.absent) record["absent"].push_back(ToRecord(column));
   const std::vector<uint8_t> bytes = nlohmann::json::to_msgpack(record);
   const std::vector<uint64_t> keys = KeysFor(bytes.size());
   std::vector<float> values(keys.size() * kRowBytes);
@@ -73,16 +81,14 @@ Reading LoadReading(Observer& observer, const TrainOptions& options) {
                      .has_header = record.value("has_header", false),
                      .decimal_mark = record.value("decimal_mark", '\0'),
                      .has_line_ends = record.value("has_line_ends", false)};
-  for (const nlohmann::json& column : record.at("columns")) {
-    layout.columns.push_back(
-        {.name = column.at(0), .kind = column.at(1), .comma_lists = column.at(2)});
-  }
+  for (const nlohmann::json& column : record.at("columns"))
+    layout.columns.push_back(ToColumn(column));
   Reading reading{.data = {.layout = std::move(layout),
                            .has_indices = record.value("has_indices", false),
                            .has_all_columns = record.contains("has_indices")},
                   .positive = record.value("positive", "")};
   for (const nlohmann::json& column : record.value("absent", nlohmann::json::array()))
-    reading.data.absent.push_back({.name = column.at(0), .kind = column.at(1)});
+    reading.data.absent.push_back(ToColumn(column));
   for (const nlohmann::json& label : record.value("labels", nlohmann::json::array()))
     reading.labels.push_back({label.at(0), label.at(1)});
   return reading;

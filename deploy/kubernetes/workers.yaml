@@ -16,6 +16,7 @@ spec:
         runAsNonRoot: true
         runAsUser: 10000
         fsGroup: 10000
+        fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: trainer

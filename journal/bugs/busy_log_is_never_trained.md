@@ -1,20 +1,21 @@
-# A busy log is never trained (open)
+# A busy log was never trained
 
-**Found by** an independent test of passes over files. A log that gets a line every 0.2 s is not taken until it is rotated, and a loop with `wait=0` never ends. It names the file that it waits for.
+**Found by** an independent test of passes over files. A log that gets a line every 0.2 s was not taken until it was rotated.
 
-**Cause.** Text is taken only after a second at rest, and a loop waits for every file that is being written.
+**Cause.** Text was taken only after a second at rest.
 
-**What was tried.** Commit d66d305 took the whole lines of growing text every ten seconds, and let a loop end without the rest of a file that had ended with a line at five looks.
-An independent test of that fix broke it in four ways, each worse than the wait, so it was undone:
+**Fix.** A pass with `wait` lists the whole lines of growing text every ten seconds, as a part that is marked as partial. An earlier attempt, d66d305, was undone after four regressions:
 
-| find | what the fix did |
+| it | now |
 |---|---|
-| `download_in_ranges_loses_lines` | It cut a download whose gaps were still zeros |
-| `slow_move_of_text_is_trained_twice` | It trained the first part of a trained file's copy |
-| A file from a script was trained in part | Python flushes at whole lines, so any slow export passed for a log, and the loop ended early |
-| The hash of a cut stood for the file | After a move, the last lines were trained again |
+| Cut a download whose gaps were still zeros | A file is cut only if its size rises, and it has no holes, and no zeros near either end. Other zeros set a piece aside until they are filled |
+| Trained the first part of a trained file's copy | The worker leaves a file alone if another begins alike. The job leaves it out if it has ever had text as long that began alike |
+| Took a slow export for a log, and ended the loop early | The loop still waits for every file that is being written |
+| Saved the hash of a cut as that of the file | A cut is never hashed, and the job keeps only its length |
 
-**Wrong guess.** That only a log ends with a line at each look. Nothing in a file tells a log from an export that will end, so the loop waits, and now says to give it only the rotated files.
-Another attempt needs the script to say which files are live logs.
+A cut ends within the size that the look before had seen, so that `copytruncate` cannot leave a copy that is shorter.
+Each log keeps 32 lengths, which a busy one uses up in minutes. So the last length of the log before it is now kept apart, for an archive that comes days later.
 
-**Tests.** The script of this name is expected to fail. The two that are named above guard against this attempt.
+**Cost.** Each cut ends in a short batch. So there are none without `wait`, or with `drop_last`, which would skip most lines of a slow log.
+
+**Test.** The script of this name, and tests/python/test_busy_logs.py. The loop [still does not end](busy_log_keeps_the_loop_waiting.md).

@@ -17,10 +17,7 @@ or fresh download. A pass keeps 16 more bytes for each file, and drops the oldes
 The hash of a damaged file would make its good copy new, so damage voids it. A growing log would be hashed again for each line, so
 only a file that is trained from its start is.
 
-**Still open.** A lookalike with both the [path](lookalike_with_the_same_time_is_never_trained.md) and the time. Only the inode and
-the time of change differ. Mounts of object stores invent the first anew, and a change of owner moves the second, so every start would read every file. Nor can
-the job compare with a file that has no hash: an earlier release trained it, it is unfinished, or it or its worker went before the
-hash was [saved](killed_worker_forgets_first_rows.md). Nothing else ever saw those bytes.
+**Still open.** A lookalike of [a file that has no hash](lookalike_of_unhashed_file_is_never_trained.md). One with the same
+[time](lookalike_with_the_same_time_is_never_trained.md), or [path too](lookalike_at_the_same_path_is_never_trained.md), is now seen.
 
 **Test.** `lookalike_file_is_never_trained.py` in tests/bugs, and tests/python/test_file_digests.py.
-`lookalike_at_the_same_path_is_never_trained.py` shows what is open.

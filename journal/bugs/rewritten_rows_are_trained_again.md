@@ -17,10 +17,8 @@ file that a rollback had made new again was set aside for its own first rows, wh
 **Cost.** A program that means to train the same rows again under one pass must rename the file. The first rows of each file
 are decoded twice, and a pass keeps 128 KiB more at most.
 
-**Still open.** Old rows behind new ones, or in another order, and copies that are listed before the first is trained: those need
-a record of every row. Text that is copied under a new name, other than by log rotation: equal text files are ordinary, such as
-numbered parts or an hour's few lines, and tests/python/test_file_identity.py requires that they are trained. Half a line cannot
-be told from a last one.
+**Still open.** [Old rows among new ones](rows_among_new_ones_are_trained_again.md). Half a line cannot be told from a last one.
+Copies of text have [an account of their own](copied_text_is_trained_again.md).
 
 **Test.** `rewritten_rows_are_trained_again.py` in tests/bugs, which now accepts files that are set aside and named, and
-tests/python/test_file_digests.py. `copied_text_is_trained_again.py` shows what is open.
+tests/python/test_file_digests.py.

@@ -78,6 +78,7 @@ def test_text_is_mended_by_line_ends_in_place_of_a_bad_line(up, tmp_path, monkey
     assert "a.csv (has changed since" in warnings(cluster)
     write_old(path, start + b"\n\n\n" + end)
     assert sorted(found + trained(cluster, "p", path, 8)) == list(range(200))
+    assert not warnings(cluster)
 
 
 def test_strays_and_unfinished_files_are_named_and_taken_once_whole(up, tmp_path, capfd):

@@ -11,6 +11,7 @@ import pytest
 from data_files import batches, trained, warnings, write_table
 
 import paceline
+from paceline._files import digests
 from paceline._files.data_file import DataFile, mark_of
 from paceline._files.digests import Digests
 
@@ -34,6 +35,7 @@ def write(path, middle, time):
 def hashed(monkeypatch):
     """The names of the files that are read whole."""
     names = []
+    monkeypatch.setattr(digests, "_BYTES_HASHED_AT_ONCE", 0)
 
     def whole(file, *arguments, whole=DataFile.whole):
         names.append(file.path.name)
@@ -152,11 +154,12 @@ def test_workers_with_copies_of_their_own_train_each_row_once(up, tmp_path, mode
 
 @pytest.mark.parametrize("kind", ["csv", "parquet"])
 def test_hashes_outlast_a_worker_that_leaves_early(up, tmp_path, monkeypatch, kind):
-    def start_and_finish(digests, file, start=Digests.start):
-        start(digests, file)
-        wait([hashes for *_, hashes in digests._started])
+    def start_and_finish(self, file, start=Digests.start):
+        start(self, file)
+        wait([hashes for *_, hashes in self._started])
 
     monkeypatch.setattr(Digests, "start", start_and_finish)
+    monkeypatch.setattr(digests, "_BYTES_HASHED_AT_ONCE", 0)
     cluster, path = up(), tmp_path / "data" / f"a.{kind}"
     ids = write(path, 1, 1)
     with cluster.connect("early") as worker:
@@ -166,6 +169,18 @@ def test_hashes_outlast_a_worker_that_leaves_early(up, tmp_path, monkeypatch, ki
     write(path, 2, 2)
     with pytest.raises(ValueError, match=r"has changed since|begins with the rows"):
         trained(cluster, "p", path.parent, BATCH)
+
+
+def test_the_step_that_begins_a_small_file_saves_its_hash(up, tmp_path):
+    cluster, folder = up(), tmp_path / "data"
+    ids = write(folder / "1" / "a.csv", 1, 1)
+    with cluster.connect("early") as worker:
+        step, batch = next(worker.steps(paceline.FilePass("p", folder, 2 * ROWS)))
+        step.push().wait()
+    assert len(batch) == len(ids)
+    shutil.rmtree(folder / "1")
+    ids = write(folder / "2" / "a.csv", 2, 2)
+    assert trained(cluster, "p", folder, BATCH) == ids
 
 
 def test_a_growing_log_is_hashed_only_once(up, tmp_path, hashed):

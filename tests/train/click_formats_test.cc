@@ -268,6 +268,18 @@ TEST_F(ClickFormatsTest, AFirstLineOfWordsThatTheModelHasNeverMetIsRefused) {
   EXPECT_EQ(Scored(words, "lyon,tv\n").size(), 1);
 }
 
+TEST_F(ClickFormatsTest, AColumnsCommasKeepTheirMeaningFromDayToDay) {
+  const std::string lists = "click\ttags\n1\t1,2,3\n0\t3,17\n";
+  const std::string pairs = "click\ttags\n1\t3,17\n0\t4,5\n";
+  const std::string singles = "click\ttags\n1\t3\n0\t4\n";
+  const uint64_t as_lists = LastDay({"click\ttags\n1\t3|17\n0\t4|5\n"});
+  EXPECT_EQ(LastDay({lists, pairs}), as_lists);
+  EXPECT_EQ(LastDay({singles, lists, singles, pairs}), as_lists);
+  EXPECT_NE(LastDay({pairs, singles, pairs}), as_lists);
+  EXPECT_THROW(LastDay({pairs, singles, lists}), InvalidArgument);
+  EXPECT_EQ(Scored(pairs, lists).at(1), Scored(pairs, pairs).at(0));
+}
+
 TEST_F(ClickFormatsTest, ADatabasesNullIsAnEmptyCell) {
   EXPECT_EQ(Parse(CriteoLine(1, "\\N") + CriteoLine(0, "NULL")),
             Parse(CriteoLine(1, "") + CriteoLine(0, "")));

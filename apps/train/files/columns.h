@@ -14,8 +14,9 @@ struct Column {
 
   std::string name;  // In lower case.
   Kind kind = Kind::kAny;
-  bool kept = false;         // Known to be no second outcome.
-  bool comma_lists = false;  // Its commas separate values.
+  bool kept = false;           // Known to be no second outcome.
+  bool comma_lists = false;    // Its commas separate values.
+  bool comma_numbers = false;  // A comma of it has been read as part of a number.
 
   bool IsFeature() const { return kind >= Kind::kNumber && kind <= Kind::kAny; }
 };

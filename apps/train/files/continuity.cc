@@ -100,6 +100,16 @@ void RequireContinuity(const ColumnOptions& options, const TableLayout& layout) 
   }
 }
 
+void ReadCommasAsBefore(const EarlierData& earlier, TableLayout& layout) {
+  for (Column& column : layout.columns) {
+    const Column* known = FindEarlier(earlier, column.name);
+    if (known == nullptr || std::ranges::count(layout.columns, column.name, &Column::name) > 1)
+      continue;
+    column.comma_lists = known->comma_lists;
+    column.comma_numbers = known->comma_numbers;
+  }
+}
+
 void NoteFile(const TableLayout& layout, EarlierData& earlier) {
   std::ranges::copy(earlier.layout.columns, std::back_inserter(earlier.absent));
   std::erase_if(earlier.absent, [&](const Column& each) {

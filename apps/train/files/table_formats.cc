@@ -6,6 +6,7 @@
 #include <regex>
 #include <set>
 
+#include "apps/train/files/continuity.h"
 #include "apps/train/files/row_parser.h"
 #include "paceline/errors.h"
 
@@ -142,6 +143,7 @@ std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, 
   }
   if (layout->separator == options.trained.separator)
     layout->decimal_mark = options.trained.decimal_mark;
+  ReadCommasAsBefore(options.earlier, *layout);
   layout->has_line_ends = options.trained.has_line_ends;
   return MakeTableParser(*std::move(layout), lines, options);
 }

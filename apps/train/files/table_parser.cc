@@ -26,8 +26,10 @@ constexpr float kPossibleIdValue = 0.5;
 struct WatchedColumn : Column {
   uint64_t seed = HashOf(name);
   std::string odd_cell;  // The first that has digits and no letters, but is no number.
-  bool has_numbers = false, doubted = false, read_comma_as_mark = false;
-  bool is_set = false;  // In the present row.
+  bool has_numbers = false, doubted = false;
+  bool read_comma_as_mark = false;
+  bool was_of_numbers = comma_numbers;  // In the model's earlier data.
+  bool is_set = false;                  // In the present row.
   CommaEvidence commas;
   OutcomeEvidence outcome;
 };
@@ -188,7 +190,7 @@ class TableParser final : public RowParser {
   static void NoteCommas(WatchedColumn& column, std::string_view cell) {
     if (column.kind != Kind::kAny || column.comma_lists || !Has(cell, ',')) return;
     column.commas.Add(cell);
-    column.comma_lists = column.commas.shows_list();
+    column.comma_lists = column.commas.shows_list() && !column.was_of_numbers;
   }
 
   static bool MayBeNumber(const Column& column, std::string_view cell) {
@@ -214,6 +216,7 @@ class TableParser final : public RowParser {
     if (any) WatchForOddNumbers(column, cell, number.has_value(), row);
     if (number) {
       column.read_comma_as_mark = column.read_comma_as_mark || (any && Has(cell, ','));
+      column.comma_numbers = column.comma_numbers || column.read_comma_as_mark;
       return AddNumber(column, cell, *number, row);
     }
     if (column.kind == Kind::kNumber && !missing) {

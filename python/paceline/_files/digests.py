@@ -15,6 +15,9 @@ from paceline._files.data_file import DataFile
 from paceline._files.listing import Entry, Listing, describe, is_as_listed, part_of
 from paceline._step import Step
 
+# Such a file may be all trained in one step, which must then save its hash too.
+_BYTES_HASHED_AT_ONCE = 4 << 20
+
 
 class Digests:
     def __init__(self, listing: Listing) -> None:
@@ -27,7 +30,12 @@ class Digests:
     def start(self, file: DataFile) -> None:
         """Leaves out what is only the start or the rest of a file, as a growing log's lines are."""
         entry = self._listing.entries.get(file.path)
-        if entry and entry.file is file and (file.sample or file.is_table):
+        if not (entry and entry.file is file and (file.sample or file.is_table)):
+            return
+        if file.size <= _BYTES_HASHED_AT_ONCE:
+            (done := Future[tuple[int, int]]()).set_result(_hash(entry, file, self._stop))
+            self._started.appendleft((entry, file, done))
+        else:
             self._thread = self._thread or ThreadPoolExecutor(1, "paceline-digests")
             self._started.append((entry, file, self._thread.submit(_hash, entry, file, self._stop)))
 

@@ -157,7 +157,8 @@ class History final : public FileHistory {
     if (candidates.empty() && !IsText(copy)) candidates = AsideAt(origin.inode());
     if (candidates.empty() && !IsText(copy)) candidates = AsideAt(HashOf(FileNameOf(copy.name())));
     const auto found = std::ranges::find_if(candidates, [&](const pb::Part* part) {
-      const bool is_text_to_mend = part->set_aside().damaged() != 0 && !IsAllDamaged(*part);
+      const bool is_damaged = part->set_aside().damaged() != 0 || part->was_damaged();
+      const bool is_text_to_mend = is_damaged && CountItems(part->set_aside().items()) < part->items();
       const uint64_t layout = part->origin().layout();
       const bool is_old_table = layout == 0 && !IsText(copy) && part->set_aside().damaged() != 0;
       return part->has_set_aside() && (layout == origin.layout() || is_old_table) &&
@@ -165,6 +166,8 @@ class History final : public FileHistory {
     });
     if (found == candidates.end()) return false;
     pb::Origin& damaged = *(*found)->mutable_origin();
+    if (IsText(copy) && knows_twins_) ForgetReplaced(origin);  // Such as a copy of another size.
+    (*found)->clear_was_damaged();
     if (IsText(copy)) lengths_.Mend(damaged, origin.mark());
     damaged.set_contents(origin.contents());
     damaged.set_mark(origin.mark());

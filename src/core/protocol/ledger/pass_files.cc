@@ -124,6 +124,7 @@ const pb::Part* SetItemsAside(pb::PassRecord& pass, const pb::SetAside& aside,
       if (!HasTried(*part, aside.damaged()) && !is_lookalike)
         DistrustWholes(pass, part->origin().sample());
       NoteTried(*part, aside.damaged());
+      part->set_was_damaged(rules >= kRulesWithTwins);
     }
   }
   return is_first && part->has_set_aside() ? &*part : nullptr;

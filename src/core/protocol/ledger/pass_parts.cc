@@ -80,6 +80,7 @@ class Intake {
       pb::Part& stranger = added.emplace_back(*part);
       stranger.clear_set_aside();
       stranger.clear_tried();
+      stranger.clear_was_damaged();
       if (stranger.has_origin()) {
         stranger.mutable_origin()->clear_aliases();
         stranger.mutable_origin()->clear_head();

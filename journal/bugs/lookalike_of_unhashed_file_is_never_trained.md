@@ -1,0 +1,11 @@
+# Open: a lookalike of a file with no hash is never trained
+
+This is what is left of [lookalike_file_is_never_trained](lookalike_file_is_never_trained.md).
+
+**Cause.** The job has no hash of a file that release 0.3.0 trained, or whose worker left before the hash was saved. Once that file is deleted, nothing is left to compare.
+A fresh download of it and a lookalike then show the job the same things, and one must be trained and the other not.
+
+**Tried.** The step that begins a file waits for its hash, so that both are saved together. That is kept for files of up to 4 MiB, which one step may train whole.
+MEASURE
+
+**Test.** The script of this name.
