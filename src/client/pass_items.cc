@@ -75,6 +75,7 @@ void Step::put_back(uint64_t count) {
     throw InvalidArgument(fmt::format("cannot put back {} items of {} taken", count, taken));
   }
   state_->taken = taken - count;
+  state_->has_put_back |= count > 0;
 }
 
 void Step::count_examples(uint64_t taken, uint64_t of_batch) {

@@ -193,7 +193,8 @@ Ticket Step::push(const std::vector<Update>& updates, const PushOptions& options
                         .catch_up = step.options.catch_up,
                         .items_used = step.taken.value_or(CountItems(step.offer)),
                         .in_items = step.examples,
-                        .loss_scale = step.loss_scale};
+                        .loss_scale = step.loss_scale,
+                        .keeps_share = step.has_put_back};
   try {
     ApplyTunings(worker.driver, step.step.clock, options, rows, contents);
     Split(rows, worker.driver, worker.towers, contents);

@@ -108,6 +108,7 @@ struct Step::State {
   std::optional<Shuffle> shuffle;
   std::optional<uint64_t> taken;  // None if take() was never called: then the whole offer counts.
   std::optional<double> read_progress;
+  bool has_put_back = false;
   PassShare::Examples examples;
   std::optional<pb::LossScale> loss_scale;
 };

@@ -19,5 +19,20 @@ TEST_F(ShortBatches, AreOneAPassThoughLaggardsGiveItemsBack) {
   EXPECT_LE(world_.counted("short batch offered"), 201);
 }
 
+using PutBackItems = Story;
+
+TEST_F(PutBackItems, StayWithALaggardAtThePassesEnd) {
+  plan_.habits = {.step_time = 5ms, .catches_up = true};
+  plan_.pass_items = 61;
+  Start(4);
+  worker(0).habits().step_time = 15ms;
+  worker(0).habits().puts_back = true;
+  Await(
+      "50 passes", [&] { return worker(1).passes_done() == 50; }, 1000s);
+  ASSERT_EQ(deaths(), 0);
+  EXPECT_GT(world_.counted("item came back"), 50);
+  EXPECT_EQ(world_.counted("item went to another"), 0);
+}
+
 }  // namespace
 }  // namespace paceline::sim

@@ -25,7 +25,8 @@ struct Habits {
   bool trains_tower = false;    // Its reads wait for quorums, as those of a learned dense table do.
   bool previews = false;        // Then it also asks for previews, with kStripes as its tower.
   double clip_norm = 0;
-  Duration load_time{};  // Between the start of a step and its read.
+  Duration load_time{};    // Between the start of a step and its read.
+  bool puts_back = false;  // Leaves the second of a step's items for its next step.
 };
 
 // The shape of a job. The defaults suit scripted tests.

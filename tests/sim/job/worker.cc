@@ -374,7 +374,8 @@ void Worker::Push() {
                         .cursor = pushed.cursor,
                         .read_progress = read_progress_,
                         .catch_up = habits_.catches_up,
-                        .items_used = pushed.items.size()};
+                        .items_used = pushed.items.size(),
+                        .keeps_share = put_back_.has_value()};
   // Now and then it does not ask, so that rounds of both kinds follow each other.
   contents.clip_norm = pushed.clip_norm = step_.clock % 7 == 6 ? 0 : habits_.clip_norm;
   if (membership().WantsHints()) {
@@ -411,7 +412,12 @@ void Worker::TakeItems(PushedStep& pushed) {
   }
   Require(pushed.items.size() <= kBatchItems, "{} was offered more than a batch", name());
   if (pushed.items.size() == 1) world().Count("short batch offered");
-  if (trimmed_ && pushed.items.size() > 1) pushed.items.resize(1);
+  if (const std::optional<uint64_t> item = std::exchange(put_back_, std::nullopt)) {
+    const bool is_back = !pushed.items.empty() && pushed.items.front() == *item;
+    world().Count(is_back ? "item came back" : "item went to another");
+  }
+  if (habits_.puts_back && pushed.items.size() > 1) put_back_ = pushed.items[1];
+  if ((trimmed_ || put_back_) && pushed.items.size() > 1) pushed.items.resize(1);
 }
 
 }  // namespace paceline::sim

@@ -131,6 +131,7 @@ class Worker : public Client {
   int passes_done_ = 0;
   uint64_t passes_sat_out_ = 0;
   bool stepped_in_pass_ = false;
+  std::optional<uint64_t> put_back_;  // By the last step.
 };
 
 }  // namespace paceline::sim

@@ -288,6 +288,7 @@ std::shared_ptr<const StepFate> Membership::Push(StepContents contents) {
   wave_.OnPush(totals_.steps(), bounded);
   // In waves, a round may come a step later than the worker would like.
   pass_.FillStep(step, contents.items_used, unsaved_.size() + (wave_.follows() ? 1 : 0), lags);
+  if (contents.keeps_share && step.has_pass()) step.mutable_pass()->clear_release();
   pass_.CountExamples(step, contents.in_items);
   previews_.OnPush(step, std::move(contents.hints), wave_.previews() && wave_.IsInWave());
   unsaved_.push_back({std::move(step), fate});

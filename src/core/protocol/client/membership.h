@@ -45,6 +45,7 @@ struct StepContents {
   double clip_norm = 0;
   PassShare::Examples in_items = {};
   std::optional<pb::LossScale> loss_scale = {};
+  bool keeps_share = false;  // The worker has begun on items that the step does not use.
 };
 
 // What became of a push. The state machine updates it in place.
