@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Iterator
 from typing import Any
 
+from paceline._ended_passes import EndedPasses
 from paceline._pass import Pass
 from paceline._pass_loop import ItemFeed, Items
 from paceline._step import Step
@@ -37,9 +38,11 @@ class _Sampler(Iterator[list[int]]):
 
 
 class LoaderFeed(ItemFeed):
-    def __init__(self, loader: Any, role: str, per_step: int, ahead: int) -> None:
+    def __init__(
+        self, loader: Any, role: str, per_step: int, ahead: int, ended: EndedPasses
+    ) -> None:
         self._depth = max(ahead, loader.num_workers * (loader.prefetch_factor or 0))
-        super().__init__(getattr(loader, role), per_step, self._depth)
+        super().__init__(getattr(loader, role), per_step, self._depth, ended)
         self._sampler, self._loader = _Sampler(), copy.copy(loader)
         vars(self._loader).update({role: self._sampler}, in_order=True, persistent_workers=False)
         self._results: Iterator[Any] | None = None

@@ -347,6 +347,13 @@ class _Signals(threading.local):
 _signals = _Signals()
 
 
+class _Failures(threading.local):
+    count = 0  # Of this thread's calls.
+
+
+failures = _Failures()
+
+
 def call(name: str, *arguments: object, results: list[int] | None = None) -> None:
     """Calls a function, and raises its error, or what a signal handler raised while it waited.
 
@@ -361,6 +368,7 @@ def call(name: str, *arguments: object, results: list[int] | None = None) -> Non
     finally:
         raised.clear()
     if (result := results[-1]) != 0:
+        failures.count += 1
         message = _library.paceline_last_error().decode(errors="replace")
         raise _ERRORS.get(result, _errors.Error)(message)
 

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from paceline import _native
+from paceline._ended_passes import EndedPasses
 from paceline._loops import Loop, Steps
 from paceline._pass import Pass, describe_pass
 from paceline._step import Step
@@ -62,13 +63,19 @@ class Feed(ABC):
 class ItemFeed(Feed):
     """Its batches are arrays of item numbers. The worker holds `ahead` more than a step takes."""
 
-    def __init__(self, shared: Pass, per_step: int, ahead: int) -> None:
+    def __init__(self, shared: Pass, per_step: int, ahead: int, ended: EndedPasses) -> None:
         self._batch, self._described = shared.batch, describe_pass(shared, per_step, ahead)
         self.step_items = shared.batch * per_step
         self._smallest = shared.batch if shared.drop_last else 1
+        self._shared, self._ended, self._has_begun = shared, ended, False
 
     def next_step(self, begin: Begin) -> Step | None:
-        return begin(*self._described)
+        if not self._has_begun:
+            self._ended.begin_loop(self._shared)
+            self._has_begun = True
+        if (step := begin(*self._described)) is None:
+            self._ended.end_loop(self._shared)
+        return step
 
     def take(self, step: Step) -> Items | None:
         items = _numbers(step._take(self._batch))
@@ -97,12 +104,13 @@ class PassLoop(Loop[Any]):
         super().__init__(Steps(partial(feed.next_step, begin)), micro_batches, timeout)
         self._feed, self._prefetch, self._taken = feed, prefetch, 0
         self._begin = begin
-        self._in_hand: list[Items] = []  # The ranges of the batch that was taken last.
+        self._in_hand: list[Items] = []  # The ranges of the last batch, or set of micro-batches.
         self._examples_in_hand = 0
 
     def __next__(self) -> tuple[Step, Any]:
         for step in self._steps:
-            self._taken = self.examples = 0
+            self.examples = 0
+            self._begin_set(step)
             if (first := self._take(step)) is None:
                 continue
             if self._prefetch is not None:
@@ -126,6 +134,16 @@ class PassLoop(Loop[Any]):
             step._count_examples(self.examples - self._examples_in_hand, self._feed.step_examples)
         return not step._has_set_aside
 
+    def _take_again(self, items: list[list[int]]) -> bool:
+        """Whether the new step begins with those, which were put back. They are then in hand."""
+        step, in_hand = self._steps.open_step(), self._items_in_hand()
+        if self._micro_batches is None or in_hand != items[: len(in_hand)]:
+            return in_hand == items
+        while len(self._items_in_hand()) < len(items) and self._take(step) is not None:
+            pass
+        step._was_interrupted |= self._items_in_hand() != items  # So they all come again.
+        return True
+
     def _has_all_the_rest(self) -> bool:
         """Whether the open step, which got no further batch, offers every item that is unsaved."""
         step = self._steps.open_step()
@@ -139,8 +157,12 @@ class PassLoop(Loop[Any]):
             step._end_loop()
         return step is None
 
-    def _take(self, step: Step) -> Any | None:
+    def _begin_set(self, step: Step) -> None:
+        self._taken = self._examples_in_hand = 0
         step._taken.clear()
+        step._has_set_aside = False
+
+    def _take(self, step: Step) -> Any | None:
         try:
             batch = self._feed.take(step)
         except BaseException:
@@ -148,17 +170,27 @@ class PassLoop(Loop[Any]):
             raise
         self._taken += 1
         self._in_hand = list(step._taken)
-        self._examples_in_hand = 0 if batch is None else self._feed.examples_in(batch)
-        self.examples += self._examples_in_hand
+        examples = 0 if batch is None else self._feed.examples_in(batch)
+        self._examples_in_hand += examples
+        self.examples += examples
         if self._feed.step_examples:
             step._count_examples(self.examples, self._feed.step_examples)
         return batch
 
     def _another_batch(self, step: Step) -> Any:
         self._feed.extend(step, self._timeout)
+        self._begin_set(step)
         if (batch := self._take(step)) is None:
             raise StopIteration
         return batch
+
+    def _another_set(self) -> Iterator[Any] | None:
+        """Of micro-batches, for the open step."""
+        step = self._steps.open_step()
+        for _ in range(self._taken):
+            self._feed.extend(step, self._timeout)
+        self._begin_set(step)
+        return None if (first := self._take(step)) is None else self._trim(step, first)
 
     def _trim(self, step: Step, first: Any) -> Iterator[Any]:
         yield first

@@ -18,6 +18,7 @@ from paceline import _convert, _held, _loans, _native, _unsaved
 from paceline._bookmark import Bookmark
 from paceline._declare import Reduce as Reduce
 from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables
+from paceline._ended_passes import EndedPasses
 from paceline._errors import InvalidArgument
 from paceline._files.feed import FileFeed
 from paceline._files.options import FilePass
@@ -49,6 +50,7 @@ class Worker:
         )
         self._catalog = Catalog("worker_table", self._handle)
         self._bookmark = Bookmark(self._handle)
+        self._ended_passes = EndedPasses(self._bookmark)
         self._loads = Loads(self._handle)
         self._barrier: str | None = None  # The one that it has named.
         self._was_abandoned = False  # An exception has ended its `with`.
@@ -243,9 +245,9 @@ class Worker:
         if isinstance(batches, FilePass):
             feed = FileFeed(batches, self, per_step, timeout)
         elif isinstance(batches, Pass):
-            feed = ItemFeed(batches, per_step, ahead)
+            feed = ItemFeed(batches, per_step, ahead, self._ended_passes)
         elif role := sampler_role(batches):
-            feed = LoaderFeed(batches, role, per_step, ahead)
+            feed = LoaderFeed(batches, role, per_step, ahead, self._ended_passes)
         else:
             steps = Steps(partial(begin, "worker_next_redoable"))
             rewinder = Rewinder(self._bookmark, batches)
@@ -265,6 +267,9 @@ class Worker:
             seconds = _convert.seconds(timeout)
             _native.call("worker_pause", self._handle.pointer, seconds, results=results)
             yield
+        except BaseException:
+            self._ended_passes.forget()
+            raise
         finally:
             if results == [0] and not self._handle.inherited:
                 _native.call("worker_resume", self._handle.pointer)
@@ -317,6 +322,8 @@ class Worker:
 
     def clear_stop(self) -> None:
         """Lets this worker's loops train again."""
+        if self.stopped:
+            self._ended_passes.forget()  # The stop may have ended their loops.
         _native.call("worker_clear_stop", self._handle.pointer)
 
     def order(self, table: Table | str, keys: ArrayLike) -> NDArray[np.uint32]:

@@ -99,7 +99,7 @@ def test_a_step_knows_how_far_its_pass_has_come(job):
         seen = [step.pass_progress() for step, _ in worker.steps(paceline.Pass("p", 10, 4))]
         assert seen == [(0, 2.5, 1), (1, 2.5, 1), (2, 2.5, 1)]
         assert not worker.came_late
-        assert not list(worker.steps(paceline.Pass("p", 10, 4)))
+        assert not list(worker.steps(paceline.Pass("p", 10, 4, fingerprint="same")))
         assert worker.came_late
         with pytest.raises(ValueError, match="only a step of a pass"):
             worker.begin().pass_progress()

@@ -42,6 +42,54 @@ def test_a_worker_that_repeats_its_own_pass_is_told(up, capfd):
     assert capfd.readouterr().err.count("finished earlier") == 1
 
 
+def batches_in(worker, name):
+    return len(list(worker.steps(paceline.Pass(name, 10, 4))))
+
+
+def test_a_second_epoch_under_one_name_is_refused(up):
+    with up().connect("w") as worker:
+        loop = worker.steps(paceline.Pass("train", 10, 4))
+        assert [len(list(loop)), len(list(loop)), batches_in(worker, "validate")] == [3, 0, 3]
+        with pytest.raises(ValueError, match="'train' already"):
+            batches_in(worker, "train")
+
+
+def leaving_a_loop(worker, _):
+    next(worker.steps(paceline.Pass("second", 10, 4)))
+
+
+def failing_to_validate(worker, _):
+    with contextlib.suppress(MemoryError), worker.paused():
+        raise MemoryError
+
+
+def failing_a_call(worker, _):
+    with pytest.raises(paceline.Error):
+        worker.table("missing")
+
+
+def stopping(worker, _):
+    worker.stop_job()
+    worker.clear_stop()
+
+
+def rolling_back(worker, folder):
+    paceline.checkpoint(folder / "saved", worker.job)
+    paceline.restore(folder / "saved", worker.job, replace=True)
+    while not worker.rolled_back_at:
+        worker.begin()
+
+
+@pytest.mark.parametrize(
+    "upset", [leaving_a_loop, failing_to_validate, failing_a_call, stopping, rolling_back]
+)
+def test_a_script_may_begin_again_after(up, tmp_path, upset):
+    with up().connect("w") as worker:
+        assert batches_in(worker, "first") == 3
+        upset(worker, tmp_path)
+        assert [batches_in(worker, "first"), batches_in(worker, "second")] == [0, 3]
+
+
 def test_a_worker_that_steps_between_a_passs_batches_is_not_late_for_it(up, capfd):
     with up().connect("w") as worker:
         for step, _ in worker.steps(paceline.Pass("p", 10, 4)):
@@ -50,7 +98,7 @@ def test_a_worker_that_steps_between_a_passs_batches_is_not_late_for_it(up, capf
                 worker.begin().push().wait()
         assert not worker.came_late
         assert "finished earlier" not in capfd.readouterr().err
-        assert not list(worker.steps(paceline.Pass("p", 10, 4)))
+        assert not list(worker.steps(paceline.Pass("p", 10, 4, fingerprint="d")))
         assert worker.came_late
 
 

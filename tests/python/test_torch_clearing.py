@@ -3,7 +3,7 @@
 import pytest
 import torch
 from torch import nn
-from torch_support import IDS, assert_alike, lockstep_job, lone_worker, loop, sgd  # noqa: F401
+from torch_support import IDS, assert_alike, backward, lockstep_job, lone_worker, loop, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt
@@ -94,3 +94,47 @@ def test_loops_that_pytorch_lacks_need_no_clearing(worker, kind, in_parts):
             optimizer.step()
 
     assert_alike(worker, MODELS[kind](), script)
+
+
+@pytest.mark.parametrize("owner", ["model", "optimizer"])
+@pytest.mark.parametrize("set_to_none", [False, True])
+@pytest.mark.parametrize("style", ["plain", "counted", "in parts", "skipping", "accumulating"])
+def test_a_layer_that_a_batch_leaves_out_moves_only_if_it_has_zeros(
+    worker, owner, set_to_none, style
+):
+    def script(model, optimizer):
+        in_parts = style == "in parts" and isinstance(optimizer, pt.Optimizer)
+        batches = optimizer.steps(range(12), micro_batches=1) if in_parts else range(12)
+        for each in batches if in_parts else loop(optimizer, batches):
+            (index,) = each if in_parts else [each]
+            if style == "skipping" and index in (4, 5):
+                continue
+            if style != "accumulating" or index % 2 == 0:
+                (model if owner == "model" else optimizer).zero_grad(set_to_none)
+            loss = model[index % 3](torch.ones(2)).sin().sum()
+            backward(optimizer, loss, 1) if style == "counted" else loss.backward()
+            if style != "accumulating" or index % 2:
+                optimizer.step()
+
+    heads = nn.ModuleList(nn.Linear(2, 1) for _ in range(3))
+    assert_alike(worker, heads, script, lambda it: sgd(it, momentum=0.9, weight_decay=0.1))
+
+
+@pytest.mark.parametrize("in_parts", [False, True])
+def test_the_loops_own_clearing_leaves_no_zeros(worker, in_parts):
+    def script(model, optimizer):
+        is_ours = isinstance(optimizer, pt.Optimizer)
+        options = {"micro_batches": 1} if in_parts else {}
+        for index, parts in enumerate(
+            optimizer.steps(range(6), **options) if is_ours else range(6)
+        ):
+            if not is_ours:
+                optimizer.zero_grad()
+            if is_ours and in_parts:
+                list(parts)
+            loss = model[index // 2].weight.sin().sum()
+            loss.backward() if in_parts else backward(optimizer, loss, 1)
+            optimizer.step()
+
+    heads = nn.ModuleList(nn.Linear(2, 1) for _ in range(3))
+    assert_alike(worker, heads, script, lambda it: sgd(it, momentum=0.9))

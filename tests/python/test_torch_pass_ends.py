@@ -17,6 +17,7 @@ import paceline
 import paceline.torch as pt
 
 ITEMS, BATCH, EVERY = 14, 2, 4  # So three batches are left over.
+SAME_DAY = paceline.Pass("day", ITEMS, BATCH, fingerprint="same")
 SCRIPTS = []
 
 
@@ -277,7 +278,7 @@ def lowering_the_rate(model, optimizer, _):
         pausing,
         lowering_the_rate,
         lambda model, optimizer, _: model.state_dict(),
-        lambda model, optimizer, _: list(batches(optimizer)),
+        lambda model, optimizer, _: list(optimizer.steps(SAME_DAY)),
         lambda model, optimizer, _: pt.attach(model, optimizer.worker.job),
         lambda model, optimizer, _: connected(optimizer.worker),
         lambda model, optimizer, folder: paceline.export(folder / "model", optimizer.worker.job),

@@ -11,6 +11,7 @@ import sys
 import pytest
 import torch
 from torch import nn
+from torch.utils.data import DataLoader
 from torch_support import lockstep_job, lone_worker, pretended_peer, sgd  # noqa: F401
 
 import paceline
@@ -109,6 +110,80 @@ def test_summed_losses_are_refused_before_any_is_saved(worker, request, summing,
         summing(model, optimizer, optimizer.steps(day()))
     train(model, optimizer)
     assert times_trained(worker) == [1] * ITEMS
+
+
+def numbers_from(optimizer, source, folder, **options):
+    """A loop over the items, and what gives a batch's."""
+    if source == "numbers":
+        return optimizer.steps(day(), **options), list
+    if source == "loader":
+        return optimizer.steps(DataLoader(range(ITEMS), batch_sampler=day()), **options), list
+    (folder / "day").write_text("".join(f"{item}\n" for item in range(ITEMS)))
+    files = paceline.FilePass("day", folder / "day", 1)
+    return optimizer.steps(files, **options), lambda lines: list(map(int, lines))
+
+
+@pytest.mark.parametrize("source", ["numbers", "loader", "file"])
+def test_a_sum_that_begins_after_many_skips_loses_nothing(worker, tmp_path, source):
+    model, optimizer = connected(worker)
+    batches, ids_of = numbers_from(optimizer, source, tmp_path)
+    seen, losses = [], []
+    for batch in batches:
+        seen += ids_of(batch)
+        loss = model(ids_of(batch))
+        if len(seen) > 8:
+            losses.append(loss)
+        if len(losses) == 3:
+            with pytest.raises(paceline.InvalidArgument, match=r"backward\(\) in each batch"):
+                sum(losses).backward()
+            break
+    assert seen == list(range(11))
+    for batch in batches:
+        optimizer.zero_grad()
+        model(ids_of(batch)).backward()
+        optimizer.step()
+    assert times_trained(worker) == [0] * 8 + [1] * 4
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("source", ["numbers", "file"])
+def test_a_sum_over_sets_of_micro_batches_loses_nothing(
+    worker, request, tmp_path, source, is_shared
+):
+    if is_shared:
+        request.getfixturevalue("peer")
+    model, optimizer = connected(worker)
+    sets, ids_of = numbers_from(optimizer, source, tmp_path, micro_batches=2, trim=False)
+    joined = ([it for part in parts for it in ids_of(part)] for parts in sets)
+    with pytest.raises(paceline.InvalidArgument, match=r"backward\(\) in each batch"):
+        in_a_list(model, optimizer, joined)
+    joined.close()
+    for parts in sets:
+        for part in parts:
+            optimizer.backward(model(ids_of(part)), 1)
+        optimizer.step()
+    assert times_trained(worker) == [1] * ITEMS
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("trained", [set(), {0}, {9}, {1, 3, 13}, set(range(11, 14))])
+def test_a_set_of_micro_batches_may_be_skipped_after_its_losses(
+    worker, request, trained, is_shared
+):
+    if is_shared:
+        request.getfixturevalue("peer")
+    model, optimizer = connected(worker)
+    seen = []
+    shared = paceline.Pass("day", 41, 1)
+    for index, parts in enumerate(optimizer.steps(shared, micro_batches=3, trim=False)):
+        seen.append([int(item) for (item,) in parts])
+        loss = model([index % ITEMS]) * len(seen[-1])
+        if index in trained:
+            optimizer.backward(loss / len(seen[-1]), 1)
+            optimizer.step()
+    assert seen == [list(range(first, min(first + 3, 41))) for first in range(0, 41, 3)]
+    assert times_trained(worker) == [len(trained & {it, it + ITEMS}) for it in range(ITEMS)]
+    assert saved(worker) == {"day": 41}
 
 
 def test_summed_losses_of_the_scripts_own_batches_are_refused(worker):
@@ -283,6 +358,82 @@ def test_a_sum_over_a_shared_pass_is_refused_in_a_script_of_single_batches(worke
         add_up(model, optimizer)
     assert times_trained(worker) == [1] * ITEMS
     assert saved(worker)["sum"] == 0
+
+
+def accumulate_over_passes(model, optimizer, every, first, at_each_pass):
+    """The passes have three items each, and the script's count runs on through them."""
+    count = first
+    for number in range(ITEMS // 3):
+        for (item,) in optimizer.steps(paceline.Pass(str(number), 3, 1)):
+            if item == 0:
+                at_each_pass(number)
+            model([3 * number + item]).backward()
+            if count % every == 0:
+                optimizer.step()
+                optimizer.zero_grad()
+            count += 1
+
+
+@pytest.mark.parametrize(("every", "first"), [(4, 1), (5, 1), (7, 1), (7, 0)])
+def test_a_pass_within_an_accumulation_is_saved_with_its_gradient(worker, every, first):
+    def check(number):
+        weights = paceline.observe(worker.job).read({"weights": None})["weights"]
+        assert (-weights).tolist() == [item < 3 * number for item in range(ITEMS)]
+
+    accumulate_over_passes(*connected(worker), every, first, check)
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("clears", ["model", "optimizer"])
+def test_a_sum_is_not_stepped_on_in_a_script_that_accumulates(worker, request, clears, is_shared):
+    if is_shared:
+        request.getfixturevalue("peer")
+    model, optimizer = connected(worker)
+    for (item,) in optimizer.steps(day()):
+        model([item]).backward()
+        if item % 5 == 4:
+            optimizer.step()
+            optimizer.zero_grad()
+    validate(model, optimizer)
+    (model if clears == "model" else optimizer).zero_grad()
+    refusal = pytest.raises(paceline.InvalidArgument, match="Only to look at them")
+    with refusal if is_shared else contextlib.nullcontext():
+        add_up(model, optimizer)
+    assert times_trained(worker) == [1] * ITEMS
+
+
+def test_a_sum_over_a_pass_that_waits_for_files_is_refused(worker, tmp_path):
+    model, optimizer = connected(worker)
+    train(model, optimizer)
+    optimizer.zero_grad()
+    (tmp_path / "day").write_text("0\n1\n2\n")
+    batches = optimizer.steps(paceline.FilePass("sum", tmp_path / "day", 1, wait=2))
+    with pytest.raises(paceline.InvalidArgument, match="Only to look at them"):
+        [model([int(line)]).backward() for (line,) in batches]
+    assert times_trained(worker) == [1] * ITEMS
+
+
+def test_a_sum_is_left_to_the_script_after_its_batches_have_come_again(worker):
+    model, optimizer = connected(worker)
+    train(model, optimizer)
+    optimizer.zero_grad()
+    evict = [sys.executable, "-m", "paceline", "evict", worker.name, "--job", worker.job]
+    for index, ids in enumerate(optimizer.steps(day("sum"))):
+        model(ids).backward()
+        if index == 3:
+            subprocess.run(evict, check=True)
+    assert model.weights.grad.tolist() == [1] * ITEMS
+    assert times_trained(worker) == [1] * ITEMS
+
+
+def test_an_epoch_may_come_again_after_an_error(worker):
+    model, optimizer = connected(worker)
+    for _ in optimizer.epochs("days", 2):
+        train(model, optimizer, "0")
+        break
+    for epoch in optimizer.epochs("days", 2):
+        train(model, optimizer, str(epoch))
+    assert times_trained(worker) == [2] * ITEMS
 
 
 @pytest.mark.parametrize("batch", [ITEMS, ITEMS // 2])

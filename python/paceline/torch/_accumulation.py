@@ -15,8 +15,9 @@ class Accumulation:
         self._has_values = has_values
         self._batches = 0  # In the gradient, before the batch in hand.
         self._longest = 0  # Of the gradients that the script has stepped on.
+        self._taken = 0  # Batches that the loop has stepped on, and that the script still counts.
+        self._longest_counted = 0  # With those.
         self._has_added = False  # Ever, one batch's gradient to another's.
-        self._had_accumulated = False  # In an earlier loop.
         self._began_by_clearing = False  # The gradient's first batch did.
         self._was_cleared = False  # In the batch in hand.
         self._had_backward = False  # Likewise. It is known only while `_batches` is not 0.
@@ -25,14 +26,13 @@ class Accumulation:
 
     def begin_loop(self) -> None:
         self._steps_before_loop, self._rejections = self.steps, 0
-        self._had_accumulated |= self._has_added
 
     def begin_batch(self) -> None:
         self._was_cleared = self._had_backward = False
 
     def note_clearing(self) -> None:
         self._rejections += self._batches > 0
-        self._batches, self._was_cleared = 0, True
+        self._batches, self._taken, self._was_cleared = 0, 0, True
 
     def note_discard(self) -> None:
         self._batches = 0
@@ -52,28 +52,33 @@ class Accumulation:
         return self._batches
 
     def note_step(self) -> None:
-        self._longest, self._batches = max(self._longest, self.note_unstepped()), 0
+        self._longest = max(self._longest, self.note_unstepped())
+        self._longest_counted = max(self._longest_counted, self._taken + self._batches)
+        self._batches = self._taken = 0
         self.steps += 1
 
     @contextmanager
     def own_step(self) -> Iterator[None]:
         """The loop's own step() says nothing of the script."""
-        before, self._had_accumulated = (self.steps, self._longest), True
+        before = self.steps, self._longest, self._longest_counted, self._taken + self._batches
         try:
             yield
         finally:
-            (self.steps, self._longest), self._batches = before, 0
+            self.steps, self._longest, self._longest_counted, self._taken = before
+            self._batches = 0
 
     def has_stepped_in_loop(self) -> bool:
         return self.steps > self._steps_before_loop
 
     def is_too_long(self) -> bool:
         """The loop has made no step(), though it is past any length that the script steps on."""
-        return self.steps == self._steps_before_loop and self._batches > self._longest > 0
+        if self.has_stepped_in_loop() or (self.steps == 1 and self._taken):
+            return False  # A script that counts from 0 makes its first step on one batch.
+        return self._batches > self._longest_counted > 0
 
     def is_out_of_character(self) -> bool:
-        """Until this loop, which has made no step(), the script stepped on each batch by itself."""
-        return self.is_too_long() and self.steps > 1 and not self._had_accumulated
+        """The script would have stepped twice on so many batches."""
+        return self.is_too_long() and self.steps > 1 and self._batches >= 2 * self._longest_counted
 
     def is_rejected(self) -> bool:
         """The script steps on as many batches as the gradient has, and has not on these."""

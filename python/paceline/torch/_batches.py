@@ -178,7 +178,8 @@ class Looper:
                 is_back = self._is_back(loop)
                 is_first = self._begin_step(step, loop, timeout)
                 if in_parts:
-                    yield from self._in_parts(batch)
+                    if (yield from self._in_parts(None if is_back else batch, loop)):
+                        is_held = self._run_out(step, loop)
                 else:
                     in_hand = [] if is_back else [batch]
                     del batch  # FirstBatch counts who has it.
@@ -303,7 +304,7 @@ class Looper:
         if is_first:
             self._looks_ahead = self._passed_first = self._is_upset = self._steps_late = False
             self._has_repeats = False
-            self._leftover.accumulation.begin_loop()
+            self._leftover.begin_loop()
             self._began_pass = loop.shared and not step.pass_progress().trained
         elif self._looks_ahead and loop._has_repeated:
             raise _look_ahead.refusal()
@@ -353,7 +354,7 @@ class Looper:
                 unused, self.examples = loop.examples, 0
             elif self._is_accumulating():
                 self._leftover.note_unstepped()
-            elif is_idle and loop.shared and self._losses.holds_step():
+            elif is_idle and self._waits_for_losses(loop):
                 unused, self.examples = loop.examples, 0
             else:
                 return False
@@ -363,6 +364,15 @@ class Looper:
                 self._judge_first(is_stepping=False)
                 return self._is_accumulating() or self._losses.count() > 0
             self.batches += 1
+
+    def _waits_for_losses(self, loop: paceline.Loop[Any]) -> bool:
+        """Whether the step goes on, since a pass must not save a batch whose graph lives.
+
+        A loop's variable has the latest, so a long step ends without that batch.
+        """
+        if not (isinstance(loop, PassLoop) and self._losses.count()):
+            return False
+        return not (self._losses.has_only_the_latest() and self._early.carry_over(loop))
 
     def _keeps_unused(self, loop: paceline.Loop[Any]) -> bool:
         """A pass must not record a loop's first batches while the script may be fetching ahead."""
@@ -420,7 +430,8 @@ class Looper:
         if not has_values:
             return may_wait or self._refuse_kept_losses()
         has_stepped, needs_script = leftover.accumulation.steps > 0, leftover.needs_script()
-        if may_wait and not (self._is_upset and has_stepped):
+        is_miscounted = self._is_upset and has_stepped and not leftover.accumulation.is_too_long()
+        if may_wait and not is_miscounted:
             return True
         if has_the_rest and needs_script and not leftover.is_rejected():
             return not loop._feed.await_more() or self._give_back(step)
@@ -429,12 +440,12 @@ class Looper:
                 self._give_back(step)
         elif needs_script and is_alone:  # A worker that has gone holds the others, or this is dead.
             self._give_back(step)
-        elif leftover.accumulation.is_out_of_character() and not is_alone:
+        elif leftover.accumulation.is_out_of_character():
             self._discard()
             raise InvalidArgument(
-                "the loop over a shared pass has made no step(), and has added up the gradients of "
-                "its batches, though the script has always stepped on each. To train on them, call "
-                "step() in the loop. Only to look at them, loop over batches of your own"
+                "the loop over a pass has made no step(), and has added up the gradients of more "
+                "batches than the script steps on. To train on them, call step() in the loop. Only "
+                "to look at them, loop over batches of your own"
             )
         else:
             leftover.own_step()()
@@ -493,16 +504,29 @@ class Looper:
             leave_unclaimed if may_measure else None,
         )
 
-    def _in_parts(self, parts: Iterable[Any]) -> Iterator[Any]:
-        self._losses.begin_batch()
-        yield self._counted(parts)
-        if self._mirror.step is not None and not self._is_accumulating():
+    def _in_parts(
+        self, parts: Iterable[Any] | None, loop: paceline.Loop[Any]
+    ) -> Generator[Any, None, bool]:
+        """As _until_stepped. `parts` is None if the script has had the step's first set."""
+        while True:
+            if parts is not None:
+                self._losses.begin_batch()
+                yield self._counted(parts)
+                self._losses.require_none_refused()
+            if self._is_accumulating():
+                raise InvalidArgument(
+                    "with micro_batches, call step() or zero_grad() after each set of parts. To "
+                    "accumulate over more batches, raise micro_batches"
+                )
+            if (step := self._mirror.step) is None or step.ticket is not None:
+                return False
             self._losses.mark()
-        if self._is_accumulating():
-            raise InvalidArgument(
-                "with micro_batches, call step() or zero_grad() after each set of parts. To "
-                "accumulate over more batches, raise micro_batches"
-            )
+            if step._was_interrupted or not self._waits_for_losses(loop):
+                return False
+            assert isinstance(loop, PassLoop)
+            if (parts := loop._another_set()) is None:
+                return True
+            self.batches += 1
 
     def _counted(self, parts: Iterable[Any]) -> Iterator[Any]:
         for index, part in enumerate(parts):

@@ -35,14 +35,18 @@ class EarlyStep:
         """
         if self.has_put_back or self._recorded != recorded_by_autograd():
             return False
-        if (self._follows_use or not has_gradient()) and loop._put_back():
+        return (self._follows_use or not has_gradient()) and self.carry_over(loop)
+
+    def carry_over(self, loop: PassLoop) -> bool:
+        """Leaves the batch in hand for the next step, if that can be done."""
+        if loop._put_back():
             self._items = loop._items_in_hand()
         return self.has_put_back
 
     def is_back(self, loop: PassLoop) -> bool:
         """Whether the loop's new step has those items. If not, they will be handed out again."""
         items, self._items, self._recorded = self._items, None, None
-        return items == loop._items_in_hand()
+        return items is not None and loop._take_again(items)
 
     def forget(self) -> None:
         self._items = self._recorded = None

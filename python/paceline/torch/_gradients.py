@@ -145,14 +145,16 @@ class Gradients:
                 for parameter, gradient, version in self._pushed
                 if parameter.grad is gradient and gradient._version == version
             ]
-            self._cleared, self._pushed = [parameter for parameter, _ in left], []
-            for parameter in self._cleared:
+            if self._pushed or not self._placeholder.is_there():  # Else the step was skipped.
+                self._cleared, self._pushed = [parameter for parameter, _ in left], []
+            for parameter, _ in left:
                 parameter.grad = None
-            for parameter, gradient in sorted(left, key=lambda it: it[1].numel()):
-                can_hold = parameter.requires_grad and gradient.layout == torch.strided
-                if expects_clearing and can_hold and is_nonzero(gradient):
-                    self._placeholder.put_in(parameter, gradient)
-                    expects_clearing = False
+            holders = [it for it in left if it[0].requires_grad and it[1].layout == torch.strided]
+            holders.sort(key=lambda it: it[1].numel())
+            nonzero = next((it for it in holders if expects_clearing and is_nonzero(it[1])), None)
+            if holders:
+                self._placeholder.put_in(*nonzero or holders[0], nonzero is not None)
+            expects_clearing &= nonzero is None
         for weight in self._trained:
             weight.shared.gradients.clear_pushed(expects_clearing)
         for weight in self._others:
@@ -166,6 +168,15 @@ class Gradients:
                 "step on those again, which the servers do not. Call optimizer.zero_grad() after "
                 "each step(), or before the next backward()"
             )
+
+    def remove_placeholder(self) -> None:
+        """If the script has zeroed it, it would have zeroed all that the loop had cleared."""
+        was_zeroed = self._placeholder.was_zeroed()
+        self._placeholder.remove()
+        with unintercepted():
+            for parameter in self._cleared if was_zeroed else ():
+                if parameter.grad is None:
+                    parameter.grad = torch.zeros_like(parameter)
 
     def zero(self, set_to_none: bool) -> None:
         self._placeholder.remove()

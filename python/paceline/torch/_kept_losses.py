@@ -65,10 +65,10 @@ class KeptLosses:
         """The step's batches whose graphs the script still has."""
         return sum(each() is not None for each in self._marks)
 
-    def holds_step(self) -> bool:
-        """A loop's variable has the latest graph, so a pass that only scores would be one step."""
-        marks = self._marks if len(self._marks) <= _MOST_LET_GO else self._marks[:-1]
-        return any(each() is not None for each in marks)
+    def has_only_the_latest(self) -> bool:
+        """Whether the step is long, and the script has let go all graphs before this batch's."""
+        is_long = len(self._marks) > _MOST_LET_GO and recorded_by_autograd() > self._first
+        return is_long and all(each() is None for each in self._marks[:-1])
 
     def require_none_refused(self) -> None:
         if self.was_refused:

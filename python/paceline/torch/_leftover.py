@@ -97,6 +97,11 @@ class Leftover:
     def forget_carried(self) -> None:
         self._carried = None
 
+    def begin_loop(self) -> None:
+        if self._zeros is not None and self.stamps() != self._zeros:  # By model.zero_grad(), say.
+            self.accumulation.note_clearing()
+        self.accumulation.begin_loop()
+
     def begin_step(self, step: paceline.Step, is_first: bool) -> None:
         """What a loop's first step starts with goes into another, if that one is dropped."""
         self._zeros, self._left_by_step = None, []

@@ -216,6 +216,7 @@ class Optimizer(torch.optim.Optimizer):
     ) -> Generator[int | Unavailable, None, None]:
         for earlier in [each for each in self._epoch_loops if each.has_timed_out]:
             earlier.close()
+        self.worker._ended_passes.forget()  # An epoch may come again whose pass is finished.
         epochs = Epochs(
             self.worker, self._observer, self._schedules, self._groups, name, state, timeout
         )
@@ -245,7 +246,7 @@ class Optimizer(torch.optim.Optimizer):
         Calls for the parts of a batch leave their mean in .grad. `new_examples` tells a further
         part from a second loss on the same examples, where the batch's size does not.
         """
-        self._placeholder.remove()
+        self._gradients.remove_placeholder()
         self._tally.backward(loss, _convert.count("examples", examples), new_examples, **options)
 
     @uncompiled
@@ -385,6 +386,7 @@ class Optimizer(torch.optim.Optimizer):
         self._follow_groups()
         if not self._tally.counted:  # Optimizer.backward has always begun afresh after a step.
             self._gradients.require_cleared()
+        self._gradients.remove_placeholder()
         is_in_loop = self._mirror.step is not None
         if not is_in_loop and not self._begin_outside_loop():
             return result

@@ -2,8 +2,6 @@
 refused, but the sum's first batch has been saved by then. With --control it looks at seven.
 """
 
-# Open: expected to fail.
-
 import contextlib
 
 import torch
