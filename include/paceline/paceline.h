@@ -211,7 +211,7 @@ class PACELINE_API Step {
   // but a step that never calls take() uses all of them.
   std::vector<Range> items() const;
   std::vector<Range> take(uint64_t count);
-  // The last `count` of those taken stay queued after all.
+  // The last `count` of those taken stay queued after all, for this worker's next step.
   void put_back(uint64_t count);
   // Where items are not examples, such as bytes of text: how many examples the step has taken in
   // all, and how many make a whole step. The pass's progress then follows those.

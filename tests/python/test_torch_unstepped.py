@@ -12,7 +12,7 @@ import pytest
 import torch
 from torch import nn
 from torch.utils.data import DataLoader
-from torch_support import lockstep_job, lone_worker, pretended_peer, sgd  # noqa: F401
+from torch_support import assert_alike, lockstep_job, lone_worker, loop, pretended_peer, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt
@@ -186,6 +186,59 @@ def test_a_set_of_micro_batches_may_be_skipped_after_its_losses(
     assert saved(worker) == {"day": 41}
 
 
+def fetching_before_backward(model, optimizer, source, every=1, before_step=lambda _: None):
+    batches = iter(optimizer.steps(source))
+    ids = next(batches)
+    for count in range(1, ITEMS + 1):
+        loss = model(ids)
+        ids = next(batches, None)
+        (1 * loss).backward()
+        if count % every == 0:
+            before_step(count)
+            optimizer.step()
+            optimizer.zero_grad()
+
+
+@pytest.mark.parametrize("every", [1, 3, 5])
+@pytest.mark.parametrize("spare", [0, 1])
+def test_a_loop_over_its_own_batches_may_fetch_before_backward(worker, every, spare):
+    fetching_before_backward(*connected(worker), [[it] for it in range(ITEMS + spare)], every)
+    assert times_trained(worker) == [item < ITEMS // every * every for item in range(ITEMS)]
+
+
+def test_fetching_before_backward_gives_pytorchs_result(worker):
+    def script(model, optimizer):
+        batches = iter(loop(optimizer, torch.arange(8)[:, None] % 4))
+        ids = next(batches)
+        for _ in range(7):
+            loss = model(ids).sin().sum()
+            ids = next(batches)
+            loss.backward()
+            optimizer.step()
+            optimizer.zero_grad()
+
+    layers = nn.Embedding(4, 2), nn.Linear(2, 2), nn.Tanh(), nn.Linear(2, 1)
+    assert_alike(worker, nn.Sequential(*layers), script)
+
+
+def test_fetching_before_backward_is_refused_once_a_batch_comes_again(worker):
+    def evict(count):
+        if count == 3:
+            command = [sys.executable, "-m", "paceline", "evict", worker.name, "--job", worker.job]
+            subprocess.run(command, check=True)
+
+    with pytest.raises(paceline.InvalidArgument, match="fetch ahead"):
+        fetching_before_backward(*connected(worker), [[it] for it in range(ITEMS)], 1, evict)
+
+
+def test_fetching_before_backward_is_refused_in_a_pass(worker):
+    model, optimizer = connected(worker)
+    with pytest.raises(paceline.InvalidArgument, match="before taking the next"):
+        fetching_before_backward(model, optimizer, day())
+    train(model, optimizer)
+    assert times_trained(worker) == [1] * ITEMS
+
+
 def test_summed_losses_of_the_scripts_own_batches_are_refused(worker):
     model, optimizer = connected(worker)
     with pytest.raises(paceline.InvalidArgument, match=r"backward\(\) in each batch"):
@@ -259,8 +312,8 @@ def test_scoring_with_graphs_does_not_make_one_step_of_a_pass(worker):
 
 def test_a_second_step_on_a_batch_of_a_pass_is_refused(worker):
     model, optimizer = connected(worker)
-    loop = iter(optimizer.steps(day()))
-    ids = next(loop)
+    batches = iter(optimizer.steps(day()))
+    ids = next(batches)
     model(ids).backward()
     optimizer.step()
     for set_to_none in (True, False):  # With no gradient there is nothing to lose.
@@ -269,7 +322,7 @@ def test_a_second_step_on_a_batch_of_a_pass_is_refused(worker):
     model(ids).backward()
     with pytest.raises(paceline.InvalidArgument, match="twice for one batch"):
         optimizer.step()
-    loop.close()
+    batches.close()
     train(model, optimizer)
     assert times_trained(worker) == [1] * ITEMS
 

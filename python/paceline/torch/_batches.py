@@ -163,7 +163,7 @@ class Looper:
         has_gone_back = self._owes and (self._is_shared or self._step_of() is loop)
         if has_gone_back or self._losses.was_refused:
             self._discard()
-        self._losses.begin_loop()
+        self._losses.begin_loop(loop.shared)
         self._loop, self.examples = loop, 0
         # The garbage collector clears this before it frees the connection and ends the loop.
         mirror = weakref.ref(self._mirror)
@@ -306,7 +306,7 @@ class Looper:
             self._has_repeats = False
             self._leftover.begin_loop()
             self._began_pass = loop.shared and not step.pass_progress().trained
-        elif self._looks_ahead and loop._has_repeated:
+        elif (self._looks_ahead or self._losses.looks_ahead) and loop._has_repeated:
             raise _look_ahead.refusal()
         elif self._was_rolled_back() or (self._ticket and self._ticket._fate() == "dropped"):
             self._is_upset = self._has_repeats = True

@@ -21,8 +21,8 @@ def refusal() -> InvalidArgument:
     return InvalidArgument(
         "the script has kept a batch's loss, or another result with a graph, for a later "
         "backward(). A batch is saved or repeated with its gradient, so call backward() in each "
-        "batch, and step() in every k-th: the gradients add up alike. Keep what you only log or "
-        "carry over as `it.detach()`, and score under torch.no_grad()"
+        "batch before taking the next, and step() in every k-th: the gradients add up alike. Keep "
+        "what you only log or carry over as `it.detach()`, and score under torch.no_grad()"
     )
 
 
@@ -30,23 +30,30 @@ class KeptLosses:
     """Such a batch may be skipped, or its loss may be summed with later ones.
 
     Only the graph tells: it is either freed, or reached by a backward pass, which is refused.
+    But outside a pass, a script may take its next batch between the forward and the backward pass.
     """
 
     def __init__(self, weights: Callable[[], Iterable[Tensor]]) -> None:
         self.was_refused = False
+        self.looks_ahead = False  # In this loop, it has done that.
         self._weights = weights
+        self._is_in_pass = False
+        self._batch = 0  # The number of the batch in hand.
         self._first = 0  # Autograd's number for the first node of the batch in hand.
         self._marks: list[weakref.ref[_Mark]] = []  # Of the step's batches.
         self._born: Tensor | None = None  # With the batch in hand, once the loop has searched.
 
-    def begin_loop(self) -> None:
-        self.was_refused, self._born = False, None
+    def begin_loop(self, is_pass: bool) -> None:
+        self.was_refused, self.looks_ahead, self._born = False, False, None
+        self._is_in_pass = is_pass
+        self._batch += 1  # No batch of an earlier loop is the one before.
 
     def begin_step(self) -> None:
         self._marks = []
 
     def begin_batch(self) -> None:
         self._first = recorded_by_autograd()
+        self._batch += 1
         if self._born is not None:
             self._born = torch.empty(0)
 
@@ -55,7 +62,7 @@ class KeptLosses:
         numbers = range(self._first, recorded_by_autograd())
         if not numbers:
             return
-        mark, weights = _Mark(self), set(map(id, self._weights()))
+        mark, weights = _Mark(self, self._batch), set(map(id, self._weights()))
         for node in _nodes_of(self._new_tensors(), numbers):
             if _leads_to(weights, node, numbers):
                 node.register_prehook(mark)
@@ -69,6 +76,13 @@ class KeptLosses:
         """Whether the step is long, and the script has let go all graphs before this batch's."""
         is_long = len(self._marks) > _MOST_LET_GO and recorded_by_autograd() > self._first
         return is_long and all(each() is None for each in self._marks[:-1])
+
+    def reach(self, batch: int) -> None:
+        """A backward pass has come to that batch's graph."""
+        if self._is_in_pass or batch < self._batch - 1:
+            self.was_refused = True
+            raise refusal()
+        self.looks_ahead = True
 
     def require_none_refused(self) -> None:
         if self.was_refused:
@@ -86,13 +100,13 @@ class KeptLosses:
 class _Mark:
     """A hook, which lives as long as any node that has it."""
 
-    def __init__(self, losses: KeptLosses) -> None:
-        self._losses = weakref.ref(losses)
+    def __init__(self, losses: KeptLosses, batch: int) -> None:
+        self._losses, self._batch = weakref.ref(losses), batch
 
     def __call__(self, _: object) -> None:
-        if (losses := self._losses()) is not None:
-            losses.was_refused = True
-        raise refusal()
+        if (losses := self._losses()) is None:
+            raise refusal()
+        losses.reach(self._batch)
 
 
 def _young_tensors() -> list[Tensor]:

@@ -16,10 +16,11 @@ _MOST_BATCHES = 4  # That a step takes while nothing is done with any.
 
 def refusal() -> InvalidArgument:
     return InvalidArgument(
-        "the loop took its second batch before it had done anything with the first, which it "
-        "kept. A step is saved or repeated with the batch that was taken last, so nothing may "
-        "fetch ahead of steps(): put that inside it, or give Lightning's training_step a "
-        "dataloader_iter. To skip a batch, call optimizer.zero_grad() before `continue`"
+        "the loop took a batch before it had made the gradient of the one before, which it kept. "
+        "A step is saved or repeated with the batch that was taken last, so nothing may fetch "
+        "ahead of steps(): fetch after step(), or inside steps(), or give Lightning's "
+        "training_step a dataloader_iter. To skip a batch, call optimizer.zero_grad() before "
+        "`continue`"
     )
 
 
