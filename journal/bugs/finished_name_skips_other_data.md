@@ -5,7 +5,11 @@ only says so.
 
 **Cause.** A `Pass` hands out numbers, and the script looks them up in its own data. Paceline never sees that data.
 
-**Fix.** None is possible while a restarted worker's loop must just end. Take the test's script, and change its second array to
+**Fixed in part.** One worker's second loop over a pass with no fingerprint is refused. That is the common case, an epoch loop around one name,
+and such a worker is neither late nor restarted. A script may begin again from its top after an error, an unfinished loop, a stop or a rollback, so each of those
+lifts the refusal. The cost is that a script which polls its finished passes must give them fingerprints.
+
+**Still open** for a worker that connects anew. No fix is possible while a restarted worker's loop must just end. Take the test's script, and change its second array to
 equal the first. That is a worker that connects again after its pass is finished, and its loop must end with no step and no
 error. Up to that end, both scripts make the same calls with the same arguments, since the array is first used inside the loop.
 So whatever the client and the job do to one, they do to the other: either both train, both are refused, or both end.
@@ -14,6 +18,8 @@ Each way round it needs something that does not tell the two apart:
 
 | idea | why it fails |
 |---|---|
+| Refuse every finished pass that has no fingerprint | Tried. The test passes, but a restart stops at its first finished epoch, as `kill_loses_a_short_first_pass.py` showed, and a late rank fails by chance |
+| Hash a `DataLoader`'s tensors | A script that draws negative examples or a split with no seed has other data at each restart, which must go on |
 | Refuse a name that this process has finished | A script that connects again after an error does that too, as do workers that are threads. A daily script is a new process |
 | Refuse once the pass has been finished for long | A job that is restored a week later runs through its finished epochs. Two data sets may be a second apart |
 | Hand out one batch again, and compare its push with the first | The push depends on weights and random numbers, so it differs for the same data. The script's other effects would happen twice |
@@ -23,4 +29,4 @@ Each way round it needs something that does not tell the two apart:
 
 What does tell them apart must come from the script: `fingerprint=`, or a `FilePass`, which reads the data itself.
 
-**Test.** `finished_name_skips_other_data.py` in tests/bugs.
+**Test.** `finished_name_skips_other_data.py` in tests/bugs, which is expected to fail, and `tests/python/test_passes.py`.

@@ -10,6 +10,6 @@ Loops with `optimizer.backward` or `micro_batches`, which PyTorch lacks and whic
 
 **Considered:** giving PyTorch's result, which would silently ruin each script that relied on the clearing.
 
-**Cost:** such a script with a plain `backward()` now stops at its second step, and needs one more line.
+**Cost:** such a script with a plain `backward()` now stops at its second step, and needs one more line. No listing or example of 0.3.0 is one: they all run unchanged.
 
 **Tests:** `tests/bugs/21-unlike-pytorch/known_b11_no_zero_grad.py`, and `tests/python/test_torch_clearing.py`.

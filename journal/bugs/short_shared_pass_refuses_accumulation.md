@@ -4,6 +4,6 @@ Found by an independent test of the fix for [summed_pass_is_stepped_on](summed_p
 
 **Cause:** a sum that was longer than any that the script had stepped on was refused. But the loop's own steps cut those short.
 
-**Fix:** a script that has ever accumulated is not refused.
+**Fix:** a script that has ever accumulated was no longer refused. Now [the count runs on](pass_within_accumulation_is_saved_early.md) through those steps.
 
 **Test:** `tests/bugs/11-accumulation/short_shared_pass_refuses_accumulation.py`.

@@ -14,7 +14,6 @@ Hooks on the modules would miss direct uses of a weight, and break compiled grap
 
 **Cost:** a loop's first such batch searches all of Python's objects, in about 0.1 s. Later ones search the young, in under 1 ms.
 
-**Left:** a sum's first batch is still saved before the refusal if it is a worker's whole last step of a shared pass, or follows a multiple of 8 batches whose graphs were let go.
-So are whole sets of `micro_batches`, since their step takes no further batch.
+**Left:** [late_sum_loses_its_first_batch](late_sum_loses_its_first_batch.md).
 
 **Tests:** `tests/bugs/11-accumulation/summed_losses_are_saved_early.py`, and `tests/python/test_torch_unstepped.py`.

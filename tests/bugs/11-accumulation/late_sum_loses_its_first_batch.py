@@ -1,5 +1,5 @@
 """A script only looks at the losses of eight batches, and then sums those of the rest. That is
-refused, but the sum's first batch has been saved by then. With --control it looks at seven.
+refused, and the sum's first batch must still be unsaved. With --control it looks at seven.
 """
 
 import contextlib
