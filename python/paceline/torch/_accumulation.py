@@ -15,7 +15,9 @@ class Accumulation:
         self._has_values = has_values
         self._batches = 0  # In the gradient, before the batch in hand.
         self._longest = 0  # Of the gradients that the script has stepped on.
-        self._taken = 0  # Batches that the loop has stepped on, and that the script still counts.
+        self._taken = (
+            0  # Batches that the loop has stepped on or discarded. The script counts them.
+        )
         self._longest_counted = 0  # With those.
         self._has_added = False  # Ever, one batch's gradient to another's.
         self._began_by_clearing = False  # The gradient's first batch did.
@@ -35,7 +37,7 @@ class Accumulation:
         self._batches, self._taken, self._was_cleared = 0, 0, True
 
     def note_discard(self) -> None:
-        self._batches = 0
+        self._batches, self._taken = 0, self._taken + self._batches
 
     def before_backward(self) -> None:
         """It sees model.zero_grad() and the like by their result."""
