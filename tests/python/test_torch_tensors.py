@@ -1,14 +1,18 @@
 """The weights as tensors: their memory, and what an interrupt leaves in them."""
 
+import copy
 import inspect
+import pickle
 import sys
 
 import pytest
 import torch
 from torch import nn
-from torch_support import IDS, assert_alike, lockstep_job, lone_worker, loop, sgd, train  # noqa: F401
+from torch_support import IDS, Table, assert_alike, lockstep_job, lone_worker, loop, sgd, train  # noqa: F401
 
+import paceline
 import paceline.torch as pt
+from paceline.torch import _stand_in
 
 
 def tower():
@@ -202,3 +206,146 @@ def test_a_tensor_that_takes_a_weights_memory_after_a_step_has_its_values(worker
         return other + 0
 
     assert_alike(worker, tower(), script)
+
+
+def after_a_step(use, name="1.weight"):
+    """A script that gives `use` a weight whose values have yet to be read."""
+
+    def script(model, optimizer):
+        tensors = dict(model.named_parameters(), kept=model[0].state_dict()["weight"])
+        for _ in loop(optimizer, range(1)):
+            model(IDS).square().mean().backward()
+            optimizer.step()
+            result = use(tensors[name])
+        return result
+
+    return script
+
+
+@pytest.mark.parametrize("name", ["0.weight", "1.weight", "kept"])
+def test_a_variable_of_a_weight_is_saved_as_it_is(worker, name):
+    def saved(weight):
+        return pickle.loads(pickle.dumps(torch.autograd.Variable(weight)))
+
+    assert_alike(worker, tower(), after_a_step(saved, name))
+
+
+def test_a_tensor_that_escapes_the_adapter_keeps_its_signs(worker):
+    """As one does that another thread is detaching while step() ends."""
+    model = nn.Linear(1, 1, bias=False)
+    nn.init.constant_(model.weight, 5)
+    optimizer = pt.Optimizer(sgd(model, lr=1), model, worker)
+    for _ in optimizer.steps(range(1)):
+        model.weight.sum().backward()
+        optimizer.step()
+        with torch._C.DisableTorchFunction():
+            escaped = model.weight.data
+    assert copy.deepcopy(escaped).item() == 4
+
+
+def test_tensors_that_really_are_conjugated_stay_so(worker):
+    def script(model, optimizer):
+        train(model, optimizer)
+        numbers = torch.tensor([[1 + 2j, 3 + 4j], [5j, 6]], requires_grad=True)
+        product = numbers.conj()[1:] @ numbers.mH + numbers.conj().clone()
+        product.abs().sum().backward()
+        return product, numbers.grad
+
+    assert_alike(worker, tower(), script)
+
+
+def test_a_forward_derivative_gets_the_weights_after_a_step(worker):
+    def derivative(weight):
+        return torch.func.jvp(torch.square, (weight,), (torch.ones(1, 2),))
+
+    assert_alike(worker, tower(), after_a_step(derivative))
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        nn.Parameter,
+        torch.vmap(torch.sum),
+        lambda it: torch.zeros(1).set_(it),
+        lambda it: setattr(torch.zeros(1), "data", it),
+    ],
+)
+def test_calls_that_would_find_a_table_empty_are_refused(worker, use):
+    pt.Optimizer(sgd(model := pt.convert(tower())), model, worker)
+    with torch.no_grad(), pytest.raises(ValueError, match=r"weight\.detach\(\)"):
+        use(model[0].weight)
+    use(model[0].weight.detach())
+
+
+@pytest.mark.parametrize("has_grad", [False, True])
+@pytest.mark.parametrize("is_large", [False, True])
+def test_a_cast_of_a_table_is_a_copy(worker, monkeypatch, has_grad, is_large):
+    def script(model, optimizer):
+        train(model, optimizer)
+        with torch.set_grad_enabled(has_grad):
+            kept, changed = model[0].weight.double().detach(), model[0].weight.to(copy=True)
+        with block(optimizer, "editing"), torch.no_grad():
+            changed.mul_(2)
+        train(model, optimizer)
+        return kept, changed.detach()
+
+    if is_large:
+        monkeypatch.setattr(_stand_in, "MAX_WHOLE_IN_LOSS", 1)
+    assert_alike(worker, tower(), script)
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_a_table_is_trained_through_a_cast(worker, monkeypatch, is_large):
+    def script(model, optimizer):
+        for _ in loop(optimizer, range(2)):
+            optimizer.zero_grad()
+            nn.functional.embedding(IDS, model[0].weight.double()).square().sum().backward()
+            optimizer.step()
+
+    if is_large:
+        monkeypatch.setattr(_stand_in, "MAX_WHOLE_IN_LOSS", 1)
+    assert_alike(worker, tower(), script)
+
+
+@pytest.mark.parametrize("through_data", [False, True])
+def test_a_table_takes_the_type_of_a_cast_that_it_is_given(worker, through_data):
+    optimizer = pt.Optimizer(sgd(model := pt.convert(tower())), model, worker)
+    train(model, optimizer)
+    model.zero_grad()
+    for weight in model.parameters():
+        weight.data = (weight.data if through_data else weight).bfloat16()
+    train(model, optimizer)
+    assert model[0](IDS).dtype == torch.bfloat16
+
+
+def test_a_cast_of_a_collection_is_refused_once_it_has_trained_on(worker):
+    model = Table()
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    best = model.weight.to(copy=True)
+    train(model, optimizer)
+    with torch.no_grad(), pytest.raises(ValueError, match="deepcopy"):
+        model.weight.copy_(best)
+
+
+def test_an_edit_of_a_row_of_a_table_that_is_never_whole_is_refused(worker):
+    model = pt.convert(nn.Embedding(10**11, 2, device="meta"), init=paceline.Constant(1))
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    with torch.inference_mode():
+        assert model.weight[IDS[1]].tolist() == [1, 1]
+    train(model, optimizer)
+    with pytest.raises(ValueError, match="assign"), optimizer.editing(), torch.no_grad():
+        model.weight[IDS[1]][0] = 0
+    train(model, optimizer)
+
+
+def test_a_collections_state_from_inference_mode_follows_and_loads(worker):
+    model = Table(init=paceline.Constant(1))
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    train(model, optimizer)
+    with torch.inference_mode():
+        kept = model.state_dict()
+        best, then = copy.deepcopy(kept), model(IDS)
+    train(model, optimizer)
+    assert torch.equal(kept["rows.values"], model.state_dict()["rows.values"])
+    model.load_state_dict(best)
+    assert torch.equal(model(IDS), then)

@@ -10,7 +10,7 @@ from torch import Tensor, nn
 
 from paceline._errors import InvalidArgument
 from paceline._options import Constant, Initializer, Normal, Optimizer, Uniform
-from paceline.torch._intercept import uncompiled
+from paceline.torch._intercept import outside_modes, uncompiled
 from paceline.torch._lookups import pack_ids
 from paceline.torch._pooling import pooled, shaped
 from paceline.torch._stand_in import StandIn
@@ -95,6 +95,7 @@ class Collection(nn.Module):
     def _read(self, tables: list[str], ids: list[Tensor]) -> list[Tensor]:
         return self.weight.look_up(pack_ids(tables, ids), self.padding_idx)
 
+    @outside_modes()
     def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
         super()._save_to_state_dict(destination, prefix, keep_vars)
         del destination[prefix + "weight"]

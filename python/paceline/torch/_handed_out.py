@@ -14,8 +14,15 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from paceline.torch._intercept import is_metadata, name_of, substitute, uncompiled, unintercepted
-from paceline.torch._tripwire import arm, disarm
+from paceline.torch._intercept import (
+    is_metadata,
+    name_of,
+    outside_modes,
+    substitute,
+    uncompiled,
+    unintercepted,
+)
+from paceline.torch._tripwire import arm, disarm, is_conj
 
 Read = Callable[[], Sequence[Tensor]]
 _ATTRIBUTE = "_paceline_handout"
@@ -45,6 +52,7 @@ class Handout:
             tensor.__class__ = _Stale
             arm(tensor)
 
+    @outside_modes()
     def update(self) -> None:
         if not self.is_stale:
             return
@@ -113,6 +121,8 @@ def views_of(weight: Tensor) -> list[tuple[Tensor, int]]:
 
 
 class _Stale(Tensor):
+    is_conj = is_conj
+
     @classmethod
     @uncompiled
     def __torch_function__(

@@ -1,7 +1,9 @@
 """What the tensor subclasses and the hooks have in common."""
 
-from collections.abc import Callable
-from contextlib import AbstractContextManager
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from types import FrameType
 from typing import Any, TypeVar, cast
 
 import torch
@@ -61,6 +63,32 @@ def is_metadata(name: str) -> bool:
 def unintercepted() -> AbstractContextManager[None]:
     """In this context, subclasses act as the plain tensors that they are made of."""
     return torch._C.DisableTorchFunctionSubclass()
+
+
+@contextmanager
+def outside_modes() -> Iterator[None]:
+    """For tensors that are kept. Those of inference_mode() or of torch.func could not be used."""
+    has_grad = torch.is_grad_enabled()
+    with (
+        torch.inference_mode(False),
+        torch.set_grad_enabled(has_grad),
+        torch._C._DisableFuncTorch(),
+    ):
+        yield
+
+
+def call_of(function: Any) -> FrameType | None:
+    """The innermost that is under way."""
+    frame: FrameType | None = sys._getframe()
+    while frame is not None and frame.f_code is not function.__code__:
+        frame = frame.f_back
+    return frame
+
+
+def is_being_wrapped(parameter: Tensor) -> bool:
+    """nn.Parameter(parameter) wants detach() to keep the class of what it took for a subclass."""
+    frame = call_of(torch.nn.Parameter.__new__)
+    return frame is not None and frame.f_locals.get("data") is parameter
 
 
 def uncompiled(function: Function) -> Function:

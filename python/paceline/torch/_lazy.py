@@ -4,22 +4,22 @@ In PyTorch, step() changes the parameters at once. Waiting for that here would k
 loading its next batch meanwhile, and most loops do not look at them before the next step.
 """
 
-import sys
 from collections.abc import Callable, Sequence
-from types import FrameType
 from typing import Any
 
-from torch import Tensor, nn
+from torch import Tensor
 
 from paceline.torch._intercept import (
     SHAPE_QUERIES,
+    is_being_wrapped,
     is_metadata,
     name_of,
+    outside_modes,
     uncompiled,
     unintercepted,
 )
 from paceline.torch._interrupts import to_the_end
-from paceline.torch._tripwire import arm, disarm
+from paceline.torch._tripwire import arm, disarm, is_conj
 
 
 class Outdated:
@@ -55,14 +55,6 @@ class Outdated:
         self._is_set = False
 
 
-def _is_being_wrapped(parameter: Tensor) -> bool:
-    """nn.Parameter(parameter) wants detach() to keep the class of what it took for a subclass."""
-    frame: FrameType | None = sys._getframe()
-    while frame is not None and frame.f_code is not nn.Parameter.__new__.__code__:
-        frame = frame.f_back
-    return frame is not None and frame.f_locals.get("data") is parameter
-
-
 def _trap(kind: type[Tensor], update: Callable[[], None]) -> type[Tensor]:
     @uncompiled
     def intercept(_: type, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -70,9 +62,10 @@ def _trap(kind: type[Tensor], update: Callable[[], None]) -> type[Tensor]:
         if is_metadata(name) or name in SHAPE_QUERIES:
             with unintercepted():
                 return function(*args, **kwargs or {})
-        update()
+        with outside_modes():
+            update()
         result = function(*args, **kwargs or {})
-        return kind(result) if name == "detach" and _is_being_wrapped(args[0]) else result
+        return kind(result) if name == "detach" and is_being_wrapped(args[0]) else result
 
     def after_update(method: str) -> Callable[..., Any]:
         def call(parameter: Tensor, *arguments: Any) -> Any:
@@ -88,4 +81,4 @@ def _trap(kind: type[Tensor], update: Callable[[], None]) -> type[Tensor]:
     # These two would make a parameter of the trap's class.
     copying = {method: after_update(method) for method in ("__deepcopy__", "__reduce_ex__")}
     uses = {"__torch_function__": classmethod(intercept), "_values_when_tripped": when_tripped}
-    return type(kind.__name__, (kind,), {**uses, **copying})
+    return type(kind.__name__, (kind,), {**uses, **copying, "is_conj": is_conj})

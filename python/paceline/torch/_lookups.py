@@ -89,6 +89,10 @@ def tracked(lookups: Sequence[Lookup], rows: list[list[Tensor]]) -> list[list[Te
         ]
 
 
+def is_lookup(node: Any) -> bool:
+    return node._forward_cls is _Track
+
+
 class _Track(torch.autograd.Function):
     """Autograd runs it only if the weight's gradient is wanted, and may run it many times."""
 

@@ -136,6 +136,7 @@ class Mirror:
         self.step, self.ticket = None, ticket
         self._preview.end()
         for weight in self.stand_ins:
+            weight.shared.changes += 1
             weight.forget_whole()
         if self.parameters.have_aliases():
             self.update(self._timeout)
@@ -145,6 +146,8 @@ class Mirror:
     def note_write(self) -> None:
         """A snapshot from before it would undo the write here."""
         self._move_on()
+        for weight in self.stand_ins:
+            weight.shared.changes += 1
         pin, self._pin = self._pin, None
         if pin is not None:
             pin.release()

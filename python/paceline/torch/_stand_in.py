@@ -1,6 +1,7 @@
 """The parameter that stands for rows on the servers."""
 
 import copy
+from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -15,24 +16,28 @@ from paceline.torch._handed_out import HandedOut
 from paceline.torch._init_recorder import InitRecorder
 from paceline.torch._intercept import (
     SHAPE_QUERIES,
+    call_of,
+    is_being_wrapped,
     is_metadata,
     is_tracing,
     name_of,
+    outside_modes,
     substitute,
     uncompiled,
     unintercepted,
 )
-from paceline.torch._lookups import Lookup, Weight, pack_ids, read_rows, tracked
+from paceline.torch._lookups import Lookup, Weight, is_lookup, pack_ids, read_rows, tracked
 from paceline.torch._pooling import pooled, shaped, with_gradient_by_frequency
 from paceline.torch._row_gradients import RowGradients
 from paceline.torch._tables import EditedRows, Tables
 from paceline.torch._transfer import Floats, to_host
-from paceline.torch._tripwire import arm, disarm
+from paceline.torch._tripwire import arm, disarm, is_conj
 
 # The most weights of a table that is read whole: in each step, and if no worker ever held it.
 MAX_WHOLE_IN_LOSS = 2**24
 MAX_WHOLE = 2**28
 
+_MOST_LENT = 1024
 _CASTS = frozenset({"bfloat16", "cpu", "cuda", "double", "empty_like", "float", "half", "to"})
 _LAYOUT_QUERIES = frozenset(
     {"data_ptr", "is_conj", "is_inference", "is_neg", "storage_offset", "stride", "untyped_storage"}
@@ -50,6 +55,9 @@ class Shared:
         self.whole: Tensor | None = None  # A converted table, read whole. The user may change it.
         self.whole_as_read: Tensor | None = None
         self.handed_out = HandedOut()
+        self.changes = 0  # This worker's steps and writes.
+        # Copies of rows, with their versions, where PyTorch would have given views.
+        self.lent: deque[tuple[Tensor, int]] = deque(maxlen=_MOST_LENT)
 
 
 class StandIn(Weight):
@@ -61,6 +69,9 @@ class StandIn(Weight):
 
     shared: Shared
     _is_detached = False  # As in a state_dict().
+    _cast_at: int | None = None  # Of a cast that was too large to copy: the table's changes.
+    _copy: Tensor | None = None  # Of such a cast, once it has been needed.
+    is_conj = is_conj
 
     @staticmethod
     def take_over(weight: Tensor, tables: Tables, was_whole: bool = False) -> "StandIn":
@@ -129,6 +140,7 @@ class StandIn(Weight):
 
     def edits(self) -> dict[str, EditedRows]:
         """The rows that were changed here."""
+        self._require_lent_unchanged()
         whole, as_read = self.shared.whole, self.shared.whole_as_read
         if whole is None or as_read is None:
             return self.tables.edits()
@@ -151,6 +163,7 @@ class StandIn(Weight):
         self.shared.handed_out.outdate()
 
     def is_edited(self) -> bool:
+        self._require_lent_unchanged()
         whole, as_read = self.shared.whole, self.shared.whole_as_read
         if whole is None or as_read is None:
             return bool(self.tables.held)
@@ -191,6 +204,9 @@ class StandIn(Weight):
                 "gradient of the rows that you look up"
             )
         name = name_of(function)
+        if not args and "input" in kwargs:
+            kwargs = dict(kwargs)
+            args = (kwargs.pop("input"),)
         first = args[0] if args else kwargs.get("tensor")
         if name in _STATE_MAKERS and isinstance(first, StandIn) and first._fits_a_loss():
             return function(first._empty_whole(), *args[1:], **kwargs)
@@ -206,36 +222,40 @@ class StandIn(Weight):
 
     def _values_when_tripped(self, operator: str) -> Tensor:
         if operator not in _TAKING_DATA:
-            return self
-        if operator != "detach" and self.requires_grad and torch.is_grad_enabled():
+            raise self._not_here()
+        if operator != "detach" and self._is_tracked():
             raise InvalidArgument(
                 f"{self} would get no gradient through that call. Use weight.to(...) or "
                 "weight.clone(), or give it weight.detach()"
             )
         return self._whole().to(self.device, self.dtype, copy=True)
 
+    def _not_here(self) -> InvalidArgument:
+        return InvalidArgument(
+            f"{self} are not in this process, where that call looks for them. Give it "
+            "weight.detach(), or weight.clone() if they are to get a gradient"
+        )
+
     def _apply_as_first(self, name: str, function: Any, args: Any, kwargs: Any) -> Any:
         """What needs no whole table, or must not be given a differentiable one."""
         if name in SHAPE_QUERIES or name in _LAYOUT_QUERIES:
             return function(torch.empty(self._shape(), device="meta"), *args, **kwargs)
         if name in _CASTS:
-            with unintercepted():
-                cast = function(self, *args, **kwargs)
-            if cast is self:
-                return self
-            # In PyTorch a cast is a copy, which no longer follows the training.
-            rows = copy.deepcopy(self) if self._is_detached and name != "empty_like" else self
-            with unintercepted():
-                return rows._sibling(cast, self.requires_grad)
+            return self._cast(name, function, args, kwargs)
         if name == "data" and args:
             return self._set_data(args[0])
         if name.startswith("register_") or name == "retain_grad":
             raise InvalidArgument(f"{self} take no {name}: apply it to the rows that you look up")
+        if name == "detach" and self._can_be_whole() and is_being_wrapped(self):
+            raise self._not_here()
         if name in ("data", "detach"):
             if isinstance(detached := self._detached(), StandIn):
                 detached._is_detached = name == "detach"
             return detached
+        if self._cast_at is not None and name != "__getitem__":
+            return NotImplemented
         if name == "copy_" and isinstance(args[0], StandIn) and not self._can_be_whole():
+            args[0]._require_as_cast()
             self.tables.copy_rows_of(args[0].tables)
             return self
         if self.tables.source is None and not self.tables.loaded:
@@ -243,8 +263,57 @@ class StandIn(Weight):
         if name == "copy_" and self.shared.handed_out.follows(args[0]):
             return self  # In PyTorch a state_dict() that was not copied follows the weights.
         if name == "__getitem__" and self.tables.count and _is_ids(args[0]):
-            return _embed(functional.embedding, args[0] + self._shape()[0] * (args[0] < 0), self)
+            return self._rows_at(args[0])
         return NotImplemented
+
+    def _cast(self, name: str, function: Any, args: Any, kwargs: Any) -> Any:
+        """In PyTorch it is a copy, which no longer follows the training."""
+        with unintercepted():
+            cast = function(self, *args, **kwargs)
+        if cast is self:
+            return self
+        if call_of(nn.Module._apply):  # It takes the weight's place.
+            return self._sibling(cast, self.requires_grad)
+        if name == "empty_like" and self._can_be_whole():
+            return function(self._empty_whole(), *args, **kwargs)
+        if self._can_be_whole() and (self._fits_a_loss() or not self._is_tracked()):
+            values = _values_of(self).to(cast.device, cast.dtype, copy=True)
+            return function(values, *args, **kwargs)
+        if self._is_detached and name != "empty_like":
+            return copy.deepcopy(self)._sibling(cast, self.requires_grad)
+        self._require_as_cast()
+        sibling = self._sibling(cast, self.requires_grad)
+        sibling._cast_at = self.shared.changes
+        return sibling
+
+    def _require_as_cast(self) -> None:
+        if self._cast_at not in (None, self.shared.changes):
+            raise InvalidArgument(
+                f"{self} have changed since this cast, which was too large to hold a copy of them. "
+                "Cast them again, or keep a copy with copy.deepcopy(model.state_dict())"
+            )
+
+    def _rows_at(self, ids: Tensor) -> Any:
+        is_view = not ids.dim() and not self._is_tracked()
+        if is_view and self._can_be_whole():
+            return NotImplemented
+        rows = _embed(functional.embedding, ids + self._shape()[0] * (ids < 0), self)
+        if is_view:
+            with outside_modes():
+                rows = rows.clone()
+            self.shared.lent.append((rows, rows._version))
+        return rows
+
+    def _require_lent_unchanged(self) -> None:
+        if any(it._version != then for it, then in self.shared.lent):
+            self.shared.lent.clear()
+            raise InvalidArgument(
+                f"{self} are too many to edit in place. Change a clone() of weight[i], and to set "
+                "rows, use worker.assign"
+            )
+
+    def _is_tracked(self) -> bool:
+        return self.requires_grad and torch.is_grad_enabled()
 
     def _initialize(self, name: str, function: Any, args: Any, kwargs: Any) -> Any:
         recorder = InitRecorder(self.tables, self._shape())
@@ -274,6 +343,7 @@ class StandIn(Weight):
 
     def _set_data(self, values: Tensor) -> None:
         if isinstance(values, StandIn) and values.shared is self.shared:
+            values._require_as_cast()
             with unintercepted():
                 self.data = values.data
             arm(self)
@@ -292,20 +362,28 @@ class StandIn(Weight):
         if given.data_ptr() == whole.data_ptr() and given.stride() == whole.stride():
             return
         shared.handed_out.let_go()
-        shared.whole = given.to(whole).contiguous()
+        if (given.device, given.dtype) != (self.device, self.dtype):
+            assert shared.whole_as_read is not None
+            shared.whole_as_read = shared.whole_as_read.to(given)
+            self._set_data(self._sibling(given.new_empty(0), requires_grad=False))
+        shared.whole = given.contiguous()
         if shared.whole is given and type(values) is Tensor and not values.requires_grad:
             shared.handed_out.add([values], lambda: [self._whole()], is_copy=False)
 
     def _detached(self) -> Tensor:
         if not self._can_be_whole():
-            with unintercepted():
-                return self._sibling(self, requires_grad=False)
-        values = self._whole().to(self.device, self.dtype).detach()
-        self.shared.handed_out.add([values], lambda: [self._whole()], is_copy=False)
+            sibling = self._sibling(self, requires_grad=False)
+            sibling._cast_at = self._cast_at
+            return sibling
+        with outside_modes():
+            values = self._whole().to(self.device, self.dtype).detach()
+        if self._cast_at is None:
+            self.shared.handed_out.add([values], lambda: [self._whole()], is_copy=False)
         return values
 
     def _sibling(self, empty: Tensor, requires_grad: bool) -> "StandIn":
-        sibling = StandIn(empty.detach(), requires_grad)
+        with unintercepted():
+            sibling = StandIn(empty.detach(), requires_grad)
         sibling.shared = self.shared
         return sibling
 
@@ -323,6 +401,7 @@ class StandIn(Weight):
     def _empty_whole(self) -> Tensor:
         return torch.empty(self._shape(), dtype=self.dtype, device=self.device)
 
+    @outside_modes()
     def _whole(self) -> Tensor:
         shared, tables = self.shared, self.tables
         if not self._can_be_whole():
@@ -333,11 +412,19 @@ class StandIn(Weight):
             )
         if tables.source is not None:
             tables.source.follow_once()
+        if self._cast_at is not None:
+            if self._copy is None:
+                self._require_as_cast()
+                self._copy = self._read_whole() if shared.whole is None else shared.whole.clone()
+            return self._copy
         if shared.whole is None:
-            rows = tables.fetch_many(tables.only, torch.arange(self._shape()[0]))
-            shared.whole_as_read = rows.to(self.device, self.dtype)
+            shared.whole_as_read = self._read_whole()
             shared.whole = shared.whole_as_read.clone()
         return shared.whole
+
+    def _read_whole(self) -> Tensor:
+        rows = self.tables.fetch_many(self.tables.only, torch.arange(self._shape()[0]))
+        return rows.to(self.device, self.dtype)
 
     def _fetch(self, ids: Packed) -> Mapping[Any, Floats]:
         if (whole := self.shared.whole) is None:
@@ -348,7 +435,11 @@ class StandIn(Weight):
 def _values_of(weight: Tensor) -> Tensor:
     if not isinstance(weight, StandIn):
         return weight
-    trained = weight.requires_grad and torch.is_grad_enabled()
+    if _awaits_gradient(weight):
+        raise InvalidArgument(
+            f"{weight} get no gradient from an autograd.Function. Give it weight.clone()"
+        )
+    trained = weight._is_tracked()
     if trained and weight.numel() > MAX_WHOLE_IN_LOSS:
         raise InvalidArgument(
             f"{weight} are over {MAX_WHOLE_IN_LOSS} weights, too many to read in each step. For a "
@@ -362,9 +453,18 @@ def _values_of(weight: Tensor) -> Tensor:
     return tracked([Lookup(weight, ids)], [[whole]])[0][0]
 
 
+def _awaits_gradient(weight: Tensor) -> bool:
+    """From the script's own backward(), which would give one of the whole table's shape."""
+    node = torch._C._current_autograd_node()
+    if not isinstance(node, torch.autograd.function.FunctionCtx) or is_lookup(node):
+        return False
+    return any(getattr(it, "variable", None) is weight for it, _ in node.next_functions)
+
+
 def _embed(function: Callable[..., Tensor], ids: Tensor, weight: Tensor, **options: Any) -> Tensor:
     if not isinstance(weight, StandIn) or len(weight.tables.dims) != 1:
         raise InvalidArgument(f"{function.__name__} needs one table: call the collection instead")
+    weight._require_as_cast()
     if options.get("max_norm") is not None:
         raise InvalidArgument(MAX_NORM_ADVICE)
     padding = options.get("padding_idx")
