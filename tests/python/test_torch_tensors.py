@@ -4,6 +4,7 @@ import copy
 import inspect
 import pickle
 import sys
+import threading
 
 import pytest
 import torch
@@ -240,7 +241,7 @@ def test_a_tensor_that_escapes_the_adapter_keeps_its_signs(worker):
         optimizer.step()
         with torch._C.DisableTorchFunction():
             escaped = model.weight.data
-    assert copy.deepcopy(escaped).item() == 4
+    assert pickle.loads(pickle.dumps(escaped)).item() == copy.deepcopy(escaped).item() == 4
 
 
 def test_tensors_that_really_are_conjugated_stay_so(worker):
@@ -249,7 +250,7 @@ def test_tensors_that_really_are_conjugated_stay_so(worker):
         numbers = torch.tensor([[1 + 2j, 3 + 4j], [5j, 6]], requires_grad=True)
         product = numbers.conj()[1:] @ numbers.mH + numbers.conj().clone()
         product.abs().sum().backward()
-        return product, numbers.grad
+        return product, numbers.grad, pickle.loads(pickle.dumps(numbers.detach().conj())).clone()
 
     assert_alike(worker, tower(), script)
 
@@ -349,3 +350,31 @@ def test_a_collections_state_from_inference_mode_follows_and_loads(worker):
     assert torch.equal(kept["rows.values"], model.state_dict()["rows.values"])
     model.load_state_dict(best)
     assert torch.equal(model(IDS), then)
+
+
+def test_a_thread_that_looks_at_a_weight_does_not_take_the_model_back(worker, monkeypatch):
+    model = nn.Linear(1, 1, bias=False)
+    nn.init.zeros_(model.weight)
+    optimizer = pt.Optimizer(sgd(model, lr=1), model, worker)
+    looker = threading.Thread(target=lambda: model.weight.item())
+    read, has_read, has_stepped = paceline.Observer.read, threading.Event(), threading.Event()
+
+    def slow_read(*arguments, **options):
+        result = read(*arguments, **options)
+        if threading.current_thread() is looker:
+            has_read.set()
+            has_stepped.wait(1)  # In vain, if the trainer waits for its turn.
+        return result
+
+    monkeypatch.setattr(paceline.Observer, "read", slow_read)
+    for step in optimizer.steps(range(2)):
+        optimizer.zero_grad()
+        (-model.weight).sum().backward()
+        optimizer.step()
+        if step == 0:
+            looker.start()
+            has_read.wait()
+        else:
+            has_stepped.set()
+            looker.join()
+            assert model.weight.item() == 2

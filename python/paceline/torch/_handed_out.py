@@ -9,6 +9,7 @@ import gc
 import weakref
 import zlib
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any
 
 import torch
@@ -31,11 +32,13 @@ _ATTRIBUTE = "_paceline_handout"
 class Handout:
     """Tensors that are read together."""
 
-    def __init__(self, tensors: Sequence[Tensor], read: Read, is_copy: bool) -> None:
+    def __init__(
+        self, among: "HandedOut", tensors: Sequence[Tensor], read: Read, is_copy: bool
+    ) -> None:
         """The script's changes to a copy are its own, and a changed copy follows no further."""
         self._tensors, self._read = [weakref.ref(it) for it in tensors], read
         self._checksum = self._present_checksum() if is_copy else None
-        self.is_stale = False
+        self._among, self.is_stale = among, False
 
     def tensors(self) -> list[Tensor]:
         return [it for reference in self._tensors if (it := reference()) is not None]
@@ -52,10 +55,12 @@ class Handout:
             tensor.__class__ = _Stale
             arm(tensor)
 
-    @outside_modes()
     def update(self) -> None:
-        if not self.is_stale:
-            return
+        with self._among.turn, outside_modes():
+            if self.is_stale:
+                self._read_again()
+
+    def _read_again(self) -> None:
         for reference, values in zip(self._tensors, self._read(), strict=True):
             if (tensor := reference()) is not None:
                 disarm(tensor)
@@ -75,9 +80,12 @@ class Handout:
 class HandedOut:
     def __init__(self) -> None:
         self._all: list[Handout] = []
+        self.turn: AbstractContextManager[object] = nullcontext()  # Of threads, at the rows.
 
     def add(self, tensors: Sequence[Tensor], read: Read, is_copy: bool) -> None:
-        self._all = [*(it for it in self._all if it.tensors()), Handout(tensors, read, is_copy)]
+        with self.turn:
+            self._all = [it for it in self._all if it.tensors()]
+            self._all.append(Handout(self, tensors, read, is_copy))
 
     def follows(self, tensor: Tensor) -> bool:
         """Whether it stands for the weights as they are now."""
@@ -146,6 +154,6 @@ class _Stale(Tensor):
 
 
 def _updated(tensor: Tensor) -> Tensor:
-    if isinstance(tensor, _Stale):
-        vars(tensor)[_ATTRIBUTE].update()
+    if isinstance(tensor, _Stale) and (handout := vars(tensor).get(_ATTRIBUTE)):
+        handout.update()
     return tensor

@@ -1,9 +1,10 @@
 """Keeps a model at one version of its job, tower and rows alike."""
 
+import threading
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import contextmanager
-from functools import partial
-from typing import Any
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from functools import partial, wraps
+from typing import Any, cast
 
 import numpy as np
 from torch import Tensor, nn
@@ -14,7 +15,7 @@ from paceline._packed import Keys, Packed
 from paceline.torch._dense import Buffers, Copies, Parameters
 from paceline.torch._entries import Entries
 from paceline.torch._forecast import Forecast
-from paceline.torch._intercept import Hook, refuse_tracing, unintercepted
+from paceline.torch._intercept import Function, Hook, refuse_tracing, unintercepted
 from paceline.torch._interrupts import to_the_end
 from paceline.torch._inventory import Inventory, unwrap
 from paceline.torch._lazy import Outdated
@@ -29,6 +30,15 @@ _NO_ROWS = Packed()
 _EDITS_KEY = Kept.first_keys([EDITS])
 
 
+def _in_turn(method: Function) -> Function:
+    @wraps(method)
+    def call(mirror: "Mirror", *arguments: Any, **options: Any) -> Any:
+        with mirror.turn:
+            return method(mirror, *arguments, **options)
+
+    return cast(Function, call)
+
+
 class Mirror:
     """In a step, all is read through the step. Outside, all is read from one snapshot."""
 
@@ -40,6 +50,11 @@ class Mirror:
         follows_calls: bool,
     ) -> None:
         self.model, self.observer = unwrap(model), observer
+        # A thread that only looks at a trainer's weights may have to read them. A scorer's calls
+        # take turns of their own.
+        self.turn: AbstractContextManager[object] = (
+            nullcontext() if follows_calls else threading.RLock()
+        )
         relink(model, self)
         self.parameters = Parameters(inventory.parameters)
         self.buffers = Buffers(inventory.buffers)
@@ -81,6 +96,7 @@ class Mirror:
         stored = observer.tables()
         for weight in self.stand_ins:
             weight.tables.connect(self, stored)
+            weight.shared.handed_out.turn = self.turn
         self.refresh()
 
     @property
@@ -113,6 +129,7 @@ class Mirror:
     def keep_hooks(self, handles: Iterable[Any]) -> None:
         self._hooks += handles
 
+    @_in_turn
     def begin(self, step: paceline.Step, timeout: float | None) -> None:
         self._move_on()
         self.step, self._timeout = step, timeout
@@ -122,6 +139,7 @@ class Mirror:
         if not can_wait or self.entries.is_forgotten:
             self._load(step, timeout, moving_only=True, preview=self.previews)
 
+    @_in_turn
     def leave_step(self) -> None:
         """For a step that ends without a push. Its preview must not outlive it."""
         self.step = None
@@ -131,6 +149,7 @@ class Mirror:
             self._outdated.set(self.parameters.tensors(self.parameters.moving))
         self._preview.end()
 
+    @_in_turn
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._move_on()
         self.step, self.ticket = None, ticket
@@ -143,6 +162,7 @@ class Mirror:
         else:
             self._outdated.set(self.parameters.tensors(self.parameters.moving))
 
+    @_in_turn
     def note_write(self) -> None:
         """A snapshot from before it would undo the write here."""
         self._move_on()
@@ -154,16 +174,19 @@ class Mirror:
         if self._frozen:
             self._repin(kept=True)
 
+    @_in_turn
     def update(self, timeout: float | None = None) -> None:
         """Loads what the job holds after this worker's last step, and keeps changes made here."""
         self._load(self._newest(timeout), timeout)
 
+    @_in_turn
     def update_if_outdated(self) -> None:
         if self._outdated and self._is_in_step:
             self._read_in_step(_NO_ROWS, self.previews)
         elif self._outdated:
             self.update()
 
+    @_in_turn
     def show_newest(self) -> None:
         """For an edit, which must begin from neither a preview nor a validated version."""
         self.await_push(self._timeout)
@@ -179,10 +202,12 @@ class Mirror:
             if whole is not None and weight.shared.whole is None:
                 weight.read_whole_into(whole)
 
+    @_in_turn
     def refresh(self, timeout: float | None = None) -> None:
         """As update, but it discards changes."""
         self._load(self._newest(timeout), timeout, keep_changes=False)
 
+    @_in_turn
     def forget_rows(self) -> None:
         """They follow the job again."""
         for weight in self.stand_ins:
@@ -219,17 +244,20 @@ class Mirror:
         finally:
             self._show(before, timeout)
 
+    @_in_turn
     def changed_parameters(self, moving_only: bool = False) -> dict[str, Tensor]:
         if self._by_hand:
             self.update_if_outdated()
         return self._changed(self.parameters, moving_only)
 
+    @_in_turn
     def unpin(self) -> None:
         if self._pin is not None and not self._frozen:
             pin, self._pin = self._pin, None
             if pin is not self._validated:
                 pin.release()
 
+    @_in_turn
     def release(self) -> None:
         """Leaves the model to another mirror."""
         self._move_on()
@@ -242,6 +270,7 @@ class Mirror:
     def foretold(self, lookup: Lookup, trained: bool) -> list[Tensor] | None:
         return self._forecast.take(lookup, trained)
 
+    @_in_turn
     def rows(self, queries: Packed, to_compute: bool = True) -> paceline.Read:
         if self._is_in_step:
             return self._read_in_step(queries, self.previews and to_compute)
@@ -257,6 +286,7 @@ class Mirror:
                 raise
             return pin.read(queries)
 
+    @_in_turn
     def written_ids(self, tables: Iterable[str]) -> dict[str, Keys]:
         self.follow_once()
         if self._pin is not None:
@@ -264,6 +294,7 @@ class Mirror:
         with self.observer._snapshot_of_worker() as snapshot:
             return {table: snapshot.keys(table).view(np.int64) for table in tables}
 
+    @_in_turn
     def follow(self) -> None:
         """Each call of the model gets the newest version, and keeps it until end_call()."""
         if self._is_at_validated:
@@ -280,6 +311,7 @@ class Mirror:
         if self._pin is not None:
             self._pin.is_in_call = False
 
+    @_in_turn
     def follow_once(self) -> None:
         if self.step is None:
             self._pinned()
@@ -311,6 +343,7 @@ class Mirror:
     def _read_saved(self, step: paceline.Step, tables: Collection[str]) -> paceline.Read:
         return step.read(Packed.dense(tables), timeout=self._timeout)
 
+    @_in_turn
     def _return_to_validated(self, *_: object) -> None:
         if self._validated is not None and self.step is None and not self._is_at_validated:
             self.unpin()
@@ -335,6 +368,7 @@ class Mirror:
             return self._pin
         return self._repin(kept=False)
 
+    @_in_turn
     def _repin(self, kept: bool, timeout: float | None = None) -> Pin:
         self.unpin()
         self.await_push(timeout)
@@ -364,6 +398,7 @@ class Mirror:
         with unintercepted():
             return copies.changed(names)
 
+    @_in_turn
     def _load(
         self,
         reader: "Pin | paceline.Step | paceline.Observer",

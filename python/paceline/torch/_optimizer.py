@@ -398,7 +398,8 @@ class Optimizer(torch.optim.Optimizer):
             self._give_back()
         else:
             self._looper.before_push()
-            self._push(cursor)
+            with self._mirror.turn:
+                self._push(cursor)
         return result
 
     def _give_back(self) -> None:

@@ -375,10 +375,10 @@ class StandIn(Weight):
             sibling = self._sibling(self, requires_grad=False)
             sibling._cast_at = self._cast_at
             return sibling
-        with outside_modes():
+        with self.shared.handed_out.turn, outside_modes():
             values = self._whole().to(self.device, self.dtype).detach()
-        if self._cast_at is None:
-            self.shared.handed_out.add([values], lambda: [self._whole()], is_copy=False)
+            if self._cast_at is None:
+                self.shared.handed_out.add([values], lambda: [self._whole()], is_copy=False)
         return values
 
     def _sibling(self, empty: Tensor, requires_grad: bool) -> "StandIn":
@@ -410,8 +410,13 @@ class StandIn(Weight):
                 "weight_decay or the rows that you look up, and leave this parameter out. Set "
                 "starting values before making the optimizer, and save with paceline.export"
             )
-        if tables.source is not None:
-            tables.source.follow_once()
+        with shared.handed_out.turn:
+            if tables.source is not None:
+                tables.source.follow_once()
+            return self._kept_whole()
+
+    def _kept_whole(self) -> Tensor:
+        shared = self.shared
         if self._cast_at is not None:
             if self._copy is None:
                 self._require_as_cast()

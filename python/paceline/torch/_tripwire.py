@@ -69,6 +69,8 @@ def _install() -> Any:
     for key in "AutogradCPU", "AutogradCUDA", "AutogradMPS", "AutogradXPU":
         library.impl("_has_compatible_shallow_copy_type", _before_sharing, key)
     type(torch.autograd.Variable).__call__ = _make_variable  # type: ignore[method-assign, assignment]
+    utils: Any = torch._utils
+    utils.get_tensor_metadata = partial(_metadata_to_save, utils.get_tensor_metadata)
     return library
 
 
@@ -86,6 +88,11 @@ def _make_variable(kind: type, *args: Any, **kwargs: Any) -> Any:
     """Variable(tensor) calls only detach."""
     args, kwargs = substitute((args, kwargs), lambda it: it.detach() if _is_armed(it) else it)
     return type.__call__(kind, *args, **kwargs)
+
+
+def _metadata_to_save(get: Any, tensor: Tensor) -> dict[str, bool]:
+    """PyTorch could not load a real tensor that was saved with the key."""
+    return {name: it for name, it in get(tensor).items() if name != "conj" or tensor.is_complex()}
 
 
 @uncompiled
