@@ -38,6 +38,11 @@ def ranks(job):
         each.worker.close()
 
 
+def at_once(ranks, first, second):
+    """Both edits begin from the same weights."""
+    ranks[1].edit(lambda model: (second(model), ranks[0].edit(first)))
+
+
 def test_a_late_copy_of_a_warm_start_does_nothing_and_another_is_refused(job, ranks):
     first, second = ranks
     first.load(2.0)
@@ -240,8 +245,9 @@ def test_ranks_that_edit_most_of_a_table_in_other_places_each_write_theirs(job, 
     def fill(model, rows, value):
         model.top[rows] = model.rows.weight[rows] = value
 
-    ranks[0].edit(lambda model: fill(model, slice(0, 3), 1))
-    ranks[1].edit(lambda model: fill(model, slice(1, 4), 2))
+    at_once(
+        ranks, lambda model: fill(model, slice(0, 3), 1), lambda model: fill(model, slice(1, 4), 2)
+    )
     assert weights(job) == [1, 2, 2, 2]
 
 
@@ -511,8 +517,7 @@ def test_ranks_that_share_part_of_an_edit_each_write_the_rest(job, ranks):
         model.frozen.mul_(0.5)
         model.top[row] = model.rows.weight[row] = 0
 
-    for row, rank in enumerate(ranks):
-        rank.edit(lambda model, row=row: change(model, row))
+    at_once(ranks, lambda model: change(model, 0), lambda model: change(model, 1))
     assert (weights(job), ranks[1].model.frozen.item()) == ([0, 0, 8, 8], 4)
 
 
@@ -540,3 +545,83 @@ def test_no_version_has_part_of_a_large_load(job):
         assert seen | {look()} == {frozenset([0]), frozenset([2])}
         for _ in optimizer.steps(range(1)):
             assert model[3](torch.tensor([5])).unique().tolist() == [2]
+
+
+def prune(weight):
+    """The first weight that is left."""
+    weight[int((weight == 0).sum())] = 0
+
+
+@pytest.mark.parametrize("name", ["top", "rows.weight"])
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_a_rank_that_would_prune_what_another_has_left_is_refused(ranks, name, has_trained):
+    def change(model):
+        prune(model.get_parameter(name))
+
+    for rank in ranks if has_trained else ():
+        rank.train()
+    ranks[0].edit(change)
+    with pytest.raises(ValueError, match="other places"):
+        ranks[1].edit(change)
+    assert ranks[1].model.get_parameter(name).count_nonzero() == 3
+    ranks[1].edit(change, repeatable=True)
+    assert ranks[1].model.get_parameter(name).count_nonzero() == 2
+
+
+def test_pruning_on_every_rank_in_a_loop_is_refused(ranks):
+    loops = [iter(rank.optimizer.steps(range(1))) for rank in ranks]
+    list(map(next, loops))
+    for rank in ranks:
+        rank.step()
+        rank.optimizer.ticket.wait()
+    ranks[0].edit(lambda model: prune(model.top))
+    with pytest.raises(ValueError, match="other places"):
+        ranks[1].edit(lambda model: prune(model.top))
+
+
+@pytest.mark.parametrize("loads", [False, True])
+def test_in_an_epoch_no_rank_sees_anothers_write_before_its_own(job, ranks, monkeypatch, loads):
+    monkeypatch.setattr(pt._epochs, "_SECONDS_FOR_WRITE", 60)
+    waits, await_writes = threading.Event(), pt._epochs.Epochs.await_writes
+    monkeypatch.setattr(
+        pt._epochs.Epochs, "await_writes", lambda it: (waits.set(), await_writes(it))
+    )
+    together = threading.Barrier(2, timeout=60)
+
+    def script(rank):
+        for _ in rank.optimizer.epochs("run", 1):
+            together.wait()
+            rank.train()
+            together.wait()
+            assert rank is ranks[0] or waits.wait(60)
+            with rank.optimizer.paused():
+                assert rank.model.top.tolist() == [10] * 4
+            if loads:
+                rank.load(1.0)
+            else:
+                rank.edit(lambda model: (prune(model.top), prune(model.rows.weight)))
+
+    in_threads(*(lambda rank=rank: script(rank) for rank in ranks))
+    assert weights(job) == ([1] * 4 if loads else [0, 10, 10, 10])
+
+
+def test_a_decay_after_a_step_that_has_not_moved_the_weight_counts_once(ranks):
+    loops = [iter(rank.optimizer.steps(range(1))) for rank in ranks]
+    list(map(next, loops))
+    for rank in ranks:
+        rank.step()
+        rank.edit(lambda model: model.frozen.mul_(0.5))
+    assert ranks[1].model.frozen.item() == 4
+
+
+def test_rank_0s_warm_start_is_refused_once_lockstep_has_given_up_waiting_for_it(monkeypatch):
+    monkeypatch.setattr(pt._first_step, "_SECONDS_FOR_RANK_0", 0)
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(replicas=1, mode="lockstep", min_workers=2, **patient) as job:
+        first, second = Rank(job, 0), Rank(job, 1)
+        with second.worker:
+            for _ in second.optimizer.steps(range(1)):
+                with first.worker:
+                    with pytest.raises(ValueError, match="before making the optimizer"):
+                        first.load(1.0)
+                    first.load(8.0)

@@ -2,7 +2,9 @@
 
 import copy
 import inspect
+import os
 import pickle
+import signal
 import sys
 import threading
 
@@ -378,3 +380,46 @@ def test_a_thread_that_looks_at_a_weight_does_not_take_the_model_back(worker, mo
             has_stepped.set()
             looker.join()
             assert model.weight.item() == 2
+
+
+class Signaller:
+    """Raises a signal at every so many of the adapter's lines."""
+
+    EVERY = 41
+
+    def __init__(self):
+        self.lines = 0
+
+    def __call__(self, frame, event, _):
+        if f"{os.sep}paceline{os.sep}torch{os.sep}" not in frame.f_code.co_filename:
+            return None
+        self.lines += event == "line"
+        if event == "line" and self.lines % self.EVERY == 0:
+            signal.raise_signal(signal.SIGUSR1)
+        return self
+
+
+def test_a_signals_handler_saves_a_whole_model_wherever_the_loop_is(worker):
+    model, saved = pt.convert(tower()), []
+    for weight in model.parameters():
+        nn.init.ones_(weight)
+
+    def save(*_):
+        saved.append(pickle.loads(pickle.dumps(model.state_dict())))
+
+    optimizer, signaller = pt.Optimizer(sgd(model, lr=1), model, worker), Signaller()
+    handler, tracer = signal.signal(signal.SIGUSR1, save), sys.gettrace()
+    try:
+        for _ in optimizer.steps(range(Signaller.EVERY)):
+            sys.settrace(signaller)
+            optimizer.zero_grad()
+            (-model[0](torch.arange(4)).sum() - model[1].bias).backward()
+            optimizer.step()
+    finally:
+        sys.settrace(tracer)
+        signal.signal(signal.SIGUSR1, handler)
+    assert len(saved) > 100
+    for state in saved:
+        assert state["0.weight"].shape == (4, 2)
+        assert state["1.bias"] > 0 < state["0.weight"].min() == state["0.weight"].max()
+    assert model[0].weight[0, 0] == model[1].bias == 1 + Signaller.EVERY

@@ -38,6 +38,7 @@ class Edit:
     last_clock: int = -1  # Of the worker's steps.
     landings: dict[str, Landing] = field(default_factory=dict)
     factors: dict[str, float] = field(default_factory=dict)  # Of a warm start that only scales.
+    passages: dict[str, list[int]] = field(default_factory=dict)  # As Changes.passages.
 
     @staticmethod
     def of(stored: Mapping[str, Any]) -> "Edit":
@@ -71,6 +72,11 @@ class Edit:
         places = {it for it in self.footprints.items() if it[0] not in self.entries}
         places = places or set(self.footprints.items())
         return not places or not places.isdisjoint(other.footprints.items())
+
+    def continues(self, other: "Edit", table: str) -> bool:
+        """Whether it began from exactly what the other left."""
+        own, its = self.passages.get(table), other.passages.get(table)
+        return own is not None and its is not None and own[0] == its[1]
 
     def lands_as(self, other: "Edit", table: str, for_sure: bool = False) -> bool:
         own, its = self.landings.get(table), other.landings.get(table)

@@ -16,6 +16,7 @@ from paceline.torch._author import Author
 from paceline.torch._changes import Changes, checksum
 from paceline.torch._edit_log import EditLog
 from paceline.torch._encoding import encode
+from paceline.torch._epochs import Epochs
 from paceline.torch._intercept import unintercepted
 from paceline.torch._inventory import outline, tensors_of
 from paceline.torch._mirror import Mirror
@@ -53,6 +54,7 @@ class Edits:
         self._writes = 0  # To the parameters that are not trained, as of the last step.
         self._has_refused = False
         self._loop: object = None
+        self._epochs: Epochs | None = None
         self._editing: Origin | None = None
         self._loading: nn.Module | None = None  # The module whose load_state_dict() was called.
         self._loaded: Origin | None = None  # Of a load that is yet to be written.
@@ -82,12 +84,13 @@ class Edits:
         edits = EditLog.read(mirror.observer).ids
         mirror.show_newest()
         of_step = Changes(mirror) if mirror.step is None else Changes.of_state(mirror).copy()
-        origin = self._editing = Origin(_line_of_script(), mirror.since, edits, mirror.min_clock)
+        origin = self._editing = Origin(_line_of_script(), self._since(), edits, mirror.min_clock)
         try:
             yield
         finally:
             loaded, self._editing, self._loaded = self._loaded, None, None
         origin = origin._replace(loaded=loaded and loaded.loaded, is_repeatable=is_repeatable)
+        self._await_writes()
         self._overwrite(origin, of_step)
 
     @contextmanager
@@ -113,8 +116,8 @@ class Edits:
         """The script has been told that its model no longer fits the job."""
         self._has_refused = True
 
-    def set_epoch(self, epoch: str | None) -> None:
-        self._overwriter.epoch = epoch
+    def set_epoch(self, epoch: str | None, among: Epochs | None) -> None:
+        self._overwriter.epoch, self._epochs = epoch, among
 
     def refresh(self, timeout: float | None) -> None:
         self._mirror.refresh(timeout)
@@ -198,6 +201,15 @@ class Edits:
         for weight in mirror.stand_ins if is_leaving else ():
             weight.shared.handed_out.update()  # The job may be gone when they are used.
 
+    def _since(self) -> int:
+        """The model has the restored weights after a rollback, but the script is in its epoch."""
+        since = self._mirror.since
+        return since if self._epochs is None else min(since, self._epochs.since)
+
+    def _await_writes(self) -> None:
+        if self._epochs is not None and not self._overwriter.in_loop:
+            self._epochs.await_writes()
+
     def _write_if_new(self) -> None:
         if self._mirror.ticket is None and self._edited():
             self._warm_start(Changes.of_all(self._mirror), Origin("", self._mirror.since))
@@ -275,9 +287,10 @@ class Edits:
         self._loading, self._doubt = module, None
         # A load writes what differs from the model, which must therefore be the job's newest.
         if self._may_overwrite() and not (mirror.is_frozen or self._editing):
+            self._await_writes()
             mirror.show_newest()
         mirror.update_if_outdated()
-        self._loaded = Origin(_line_of_script(), mirror.since, loaded=_checksum_of(state))
+        self._loaded = Origin(_line_of_script(), self._since(), loaded=_checksum_of(state))
 
     def _after_load(self, module: nn.Module, *_: object) -> None:
         if module is not self._loading:
@@ -308,6 +321,7 @@ class Edits:
             for weight in state.values():
                 if isinstance(weight, StandIn):
                     weight.forget_whole()
+        self._await_writes()
         mirror.show_newest()
         for module, state in states:
             self._load_unseen(module, state)

@@ -168,8 +168,7 @@ class FirstWeights:
         return any(self._kept.read(self._observer, others).values())
 
     def _is_untrained(self) -> bool:
-        condition = Condition(self._observer.read({}).version, untrained=True)
-        return assign_if(self._worker, [], condition).conflict != Conflict.TRAINED
+        return is_untrained(self._worker, self._observer)
 
     def _roll(self) -> Roll:
         return Roll(self._worker, self._observer)
@@ -222,14 +221,24 @@ class FirstWeights:
         return self._kept.read(self._observer, [_RECORD]).get(_RECORD)
 
     def _read(self) -> _Record | None:
-        if (data := self._read_bytes()) is None:
-            return None
-        record = _Record(**json.loads(data))
-        record.samples = {name: Sample(*it) for name, it in record.samples.items()}
-        return record
+        return first_launch(self._observer)
 
     def _write(self, records: Mapping[str, bytes]) -> None:
         self._kept.write(self._worker, records, Condition(self._observer.read({}).version))
+
+
+def first_launch(observer: paceline.Observer) -> _Record | None:
+    """The one whose starting weights count."""
+    if (data := Kept(TABLE).read(observer, [_RECORD]).get(_RECORD)) is None:
+        return None
+    record = _Record(**json.loads(data))
+    record.samples = {name: Sample(*it) for name, it in record.samples.items()}
+    return record
+
+
+def is_untrained(worker: paceline.Worker, observer: paceline.Observer) -> bool:
+    condition = Condition(observer.read({}).version, untrained=True)
+    return assign_if(worker, [], condition).conflict != Conflict.TRAINED
 
 
 def _has_rank_0() -> bool:

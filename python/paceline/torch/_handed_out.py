@@ -10,6 +10,7 @@ import weakref
 import zlib
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, nullcontext
+from functools import partial
 from typing import Any
 
 import torch
@@ -23,6 +24,7 @@ from paceline.torch._intercept import (
     uncompiled,
     unintercepted,
 )
+from paceline.torch._interrupts import to_the_end
 from paceline.torch._tripwire import arm, disarm, is_conj
 
 Read = Callable[[], Sequence[Tensor]]
@@ -58,10 +60,10 @@ class Handout:
     def update(self) -> None:
         with self._among.turn, outside_modes():
             if self.is_stale:
-                self._read_again()
+                to_the_end(partial(self._take, self._read()))
 
-    def _read_again(self) -> None:
-        for reference, values in zip(self._tensors, self._read(), strict=True):
+    def _take(self, newest: Sequence[Tensor]) -> None:
+        for reference, values in zip(self._tensors, newest, strict=True):
             if (tensor := reference()) is not None:
                 disarm(tensor)
                 tensor.__class__ = Tensor
@@ -95,7 +97,7 @@ class HandedOut:
         self._all = [it for it in self._all if it.follows()]
         for handout in self._all:
             if not handout.is_stale:
-                handout.outdate()
+                to_the_end(handout.outdate)
 
     def update(self) -> None:
         for handout in [it for it in self._all if it.tensors()]:

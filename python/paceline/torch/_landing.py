@@ -24,10 +24,9 @@ class Landing(NamedTuple):
     @staticmethod
     def of(places: int, old: Floats, new: Floats, eps: float) -> "Landing | None":
         """Of the values that have changed. None if they have only been rounded anew."""
-        rounding = eps * (8 if eps < 1e-4 else 2)  # Narrow types are summed in float32.
-        if (np.abs(new - old) <= rounding / 2 * np.abs(old)).all():
+        if is_only_rounded(old, new, eps):
             return None
-        norms = _norms(new)
+        rounding, norms = _rounding(eps), _norms(new)
         moves = [abs(now - then) for now, then in zip(norms, _norms(old), strict=True)]
         margins = [
             max(rounding * now, _OF_THE_CHANGE * min(move, now))
@@ -43,6 +42,14 @@ class Landing(NamedTuple):
                 self.norms, other.norms, self.margins, self.moves, strict=True
             )
         )
+
+
+def is_only_rounded(old: Floats, new: Floats, eps: float) -> bool:
+    return bool((np.abs(new - old) <= _rounding(eps) / 2 * np.abs(old)).all())
+
+
+def _rounding(eps: float) -> float:
+    return eps * (8 if eps < 1e-4 else 2)  # Narrow types are summed in float32.
 
 
 def _norms(values: Floats) -> list[float]:

@@ -49,8 +49,6 @@ class Launch:
 
     def begin_loop(self) -> None:
         self.is_amid_data = True
-        if self in _awaiting_end:
-            _preemption.watch()
 
     def was_cut_off(self, edit: Edit) -> bool:
         if any(edit.id in it._own and it._is_running() for it in _awaiting_end):

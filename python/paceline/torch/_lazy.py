@@ -5,6 +5,7 @@ loading its next batch meanwhile, and most loops do not look at them before the 
 """
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 from torch import Tensor
@@ -36,10 +37,10 @@ class Outdated:
 
     def set(self, moving: Sequence[Tensor]) -> None:
         """Only those will have other values."""
-        self._armed = list({id(it): it for it in (*self._armed, *moving)}.values())
-        to_the_end(self._set)
+        to_the_end(partial(self._set, moving))
 
-    def _set(self) -> None:
+    def _set(self, moving: Sequence[Tensor]) -> None:
+        self._armed = list({id(it): it for it in (*self._armed, *moving)}.values())
         for parameter, _, trap in self._classes:
             parameter.__class__ = trap
         self._is_set = True

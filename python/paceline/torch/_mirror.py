@@ -117,7 +117,12 @@ class Mirror:
 
     @property
     def _is_in_step(self) -> bool:
-        return self.step is not None and not self._frozen and not self._is_at_validated
+        return self._open_step is not None and not self._frozen and not self._is_at_validated
+
+    @property
+    def _open_step(self) -> paceline.Step | None:
+        """A signal's handler may ask between a push and note_push()."""
+        return self.step if self.step is not None and self.step.ticket is None else None
 
     @property
     def _is_at_validated(self) -> bool:
@@ -385,7 +390,7 @@ class Mirror:
 
     def _newest(self, timeout: float | None) -> "Pin | paceline.Step | paceline.Observer":
         self._move_on()
-        if reader := self._pin or self.step:
+        if reader := self._pin or self._open_step:
             return reader
         self.await_push(timeout)
         return self.observer

@@ -26,6 +26,7 @@ from paceline._loader_feed import sampler_role
 from paceline._packed import Packed
 from paceline._table import Queries
 from paceline._worker import Reduce
+from paceline.torch import _preemption
 from paceline.torch._batches import Batches, Looper
 from paceline.torch._clipping import ClipWatch
 from paceline.torch._declare import Declarer
@@ -141,6 +142,7 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror.previews = preview
         self._mirror.rolled_back_at = lambda: worker.rolled_back_at
         self._edits = Edits(self._mirror, worker, start.rank, job_had_trained, doubt)
+        _preemption.watch()
         self._epochs: Epochs | None = None
         self._epoch_loops: weakref.WeakSet[EpochLoop] = weakref.WeakSet()
         self._expiry = Expiry(model, worker, self._groups)
@@ -228,12 +230,12 @@ class Optimizer(torch.optim.Optimizer):
                 if not isinstance(epoch, Unavailable):
                     if given < epoch:  # The run is the script's own, though no step may be left.
                         self._skipped.accept()
-                    self._edits.set_epoch(f"{name} {epoch}")
+                    self._edits.set_epoch(f"{name} {epoch}", epochs)
                     given += 1
                 yield epoch
         finally:
             self._epochs = outer
-            self._edits.set_epoch(None)
+            self._edits.set_epoch(None, None)
             self._skipped.note(f"the epochs of '{name}'")
 
     @uncompiled
@@ -343,6 +345,8 @@ class Optimizer(torch.optim.Optimizer):
         require_trainable(self._inventory)
         self._skipped.lift()
         self._follow_groups()
+        if self._epochs is not None:
+            self._epochs.begin_loop()
         self._edits.before_loop()
         self._expiry.scan()
         self._groups.show_job_rates(self.worker.tables())
@@ -355,6 +359,7 @@ class Optimizer(torch.optim.Optimizer):
             require_same_model(self._inventory, self.worker, self._observer, timeout)
             self._rolled_back_at = rolled_back_at
             self._edits.after_rollback(timeout)
+        _preemption.watch()
         self._edits.before_step()
         self._skipped.accept()
         self._gradients.clear_pushed(self._looper.expects_clearing)

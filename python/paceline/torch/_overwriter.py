@@ -15,6 +15,7 @@ from paceline.torch._changes import Change, Changes
 from paceline.torch._edit_log import Edit, EditLog
 from paceline.torch._entries import TOPIC as ENTRIES
 from paceline.torch._entries import record_of
+from paceline.torch._first_step import await_rank_0, was_left_behind
 from paceline.torch._launches import Launch
 from paceline.torch._mirror import Mirror
 from paceline.torch._repeats import Repeat, Repeats
@@ -57,6 +58,9 @@ class Overwriter:
                 f"worker '{log.edits[-1].worker}' has overwritten only part of the job's weights. "
                 "Load them all in `with optimizer.editing():`, or roll the job back"
             )
+        if not (self._loops or self._job_had_trained or self._rank is None):
+            await_rank_0(self._worker, self._mirror.observer, self._rank)
+            log = EditLog.read(self._mirror.observer)
         self._loops += 1
         self._launch.begin_loop()
         self._repeats.begin_loop(log)
@@ -85,7 +89,7 @@ class Overwriter:
             except Error:
                 changes.discard()
                 raise
-            if repeat.ids:
+            if repeat.ids or repeat.tables:
                 self._repeats.note_matched(repeat)
                 changes.discard_in(repeat.tables)
                 if not changes:
@@ -93,6 +97,7 @@ class Overwriter:
                 for table in repeat.tables:
                     del edit.footprints[table]
                     edit.landings.pop(table, None)
+                    edit.passages.pop(table, None)
                 is_partial = True
             if not (changes or is_noted):
                 return None
@@ -113,6 +118,7 @@ class Overwriter:
         is_partial = False
         while True:
             log = EditLog.read(self._mirror.observer)
+            untrained = untrained and not was_left_behind(self._mirror.observer)
             if self._is_made(edit, log, untrained):
                 if self._job_had_trained:
                     _log.warning("the job began with these weights, and goes on from its own")
@@ -195,6 +201,8 @@ class Overwriter:
             last_clock=self._repeats.last_clock,
             landings=changes.landings() if is_relative and follows_steps else {},
             factors=changes.factors() if is_warm_start and origin.loaded is None else {},
+            # In a loop, each rank may well change the rows of its own batch.
+            passages=changes.passages(with_rows=not self.in_loop) if is_relative else {},
         )
 
     def _is_made(self, edit: Edit, log: EditLog, untrained: bool) -> bool:

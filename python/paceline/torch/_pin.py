@@ -21,7 +21,7 @@ class Pin:
         self._observer, self._snapshot = observer, observer._snapshot_of_worker(timeout)
         self.averaged = False  # Whether reads give moving averages.
         self.is_in_call = False  # However long that takes, it is not idle.
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # A signal's handler may read, too.
         self._released = threading.Event()
         self._last_use = time.monotonic()
         if not kept:

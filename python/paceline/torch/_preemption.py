@@ -1,12 +1,28 @@
-"""Notices that a launch was told to stop, though its own handler makes that look like its end."""
+"""Wraps a script's signal handlers.
+
+One may make a launch that was told to stop look as if it had ended. And one may run amid the
+adapter's own code, where weights do not bring themselves up to date.
+"""
 
 import signal
 import threading
 from collections.abc import Callable
+from functools import partial
 from types import FrameType
 from typing import Any
 
-_SIGNALS = signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
+import torch
+
+from paceline.torch._interrupts import between_actions
+
+_SIGNALS = (
+    signal.SIGTERM,
+    signal.SIGHUP,
+    signal.SIGUSR1,
+    signal.SIGUSR2,
+    signal.SIGALRM,
+    signal.SIGINT,
+)
 
 
 class _Noting:
@@ -19,8 +35,12 @@ class _Noting:
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
         _Noting.has_stopped |= number == signal.SIGTERM
+        between_actions(partial(self._handle, number, frame))
+
+    def _handle(self, number: int, frame: FrameType | None) -> None:
         try:
-            self._handler(number, frame)
+            with torch._C._EnableTorchFunction():
+                self._handler(number, frame)
         except SystemExit:
             _Noting.has_stopped = True
             raise
@@ -29,7 +49,9 @@ class _Noting:
 def watch() -> None:
     """Covers the handlers that the script has so far."""
     for number in _SIGNALS if threading.current_thread() is threading.main_thread() else ():
-        if callable(handler := signal.getsignal(number)) and not isinstance(handler, _Noting):
+        handler = signal.getsignal(number)
+        is_the_scripts = handler is not signal.default_int_handler and type(handler) is not _Noting
+        if callable(handler) and is_the_scripts:
             signal.signal(number, _Noting(handler))
 
 

@@ -69,6 +69,7 @@ class Repeats:
         if edit.is_load:
             return self._of_load(edit, [it for it in others if it.is_load], log)
         others = [it for it in others if not it.is_absolute]
+        self._refuse_further_places(edit, others)
         if edit.loop is not None:
             return self._in_loop(edit, [it for it in others if it.loop is not None])
         others = [it for it in others if it.loop is None and it.epoch == edit.epoch]
@@ -98,6 +99,20 @@ class Repeats:
 
     def _is_new(self, other: Edit) -> bool:
         return other.id not in self._older
+
+    def _refuse_further_places(self, edit: Edit, others: list[Edit]) -> None:
+        """An edit that chooses its places by their values, as pruning does, finds others now."""
+        for it in others:
+            is_here = it.is_at(edit) and (it.loop is None) == (edit.loop is None)
+            for table in edit.passages if is_here else ():
+                is_further = edit.footprints[table] != it.footprints.get(table)
+                if is_further and edit.continues(it, table) and self.is_of_peer(edit, it):
+                    raise InvalidArgument(
+                        f"worker '{it.worker}' has just changed other places of {table} at "
+                        f"{edit.line}. Ranks share one model, so a change such as pruning would "
+                        "count twice: make it on one rank. If each rank has places of its own, "
+                        "write editing(repeatable=True)"
+                    )
 
     def _of_load(self, edit: Edit, others: list[Edit], log: EditLog) -> Repeat:
         """A load that is written twice does no harm but to the steps and edits in between."""
@@ -130,6 +145,9 @@ class Repeats:
         # It follows this worker's step, which a projection must cover.
         repeat = _joined(edit, [it for it in others if it.min_clock > self.last_clock])
         early = [it for it in others if it.last_clock >= self.last_clock >= it.min_clock]
+        # No step has moved these since, so a projection would change nothing.
+        still = {table for it in early for table in edit.passages if edit.continues(it, table)}
+        repeat = repeat._replace(tables=repeat.tables | still)
         for table in edit.landings.keys() - repeat.tables:
             same = [it for it in early if _moves_same_weights(edit, it, table)]
             if same and not any(edit.lands_as(it, table) for it in same):

@@ -423,8 +423,8 @@ class StandIn(Weight):
                 self._copy = self._read_whole() if shared.whole is None else shared.whole.clone()
             return self._copy
         if shared.whole is None:
-            shared.whole_as_read = self._read_whole()
-            shared.whole = shared.whole_as_read.clone()
+            as_read = self._read_whole()
+            shared.whole_as_read, shared.whole = as_read, as_read.clone()
         return shared.whole
 
     def _read_whole(self) -> Tensor:
