@@ -2,6 +2,9 @@
 
 import subprocess
 import sys
+import threading
+import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -106,6 +109,81 @@ def test_a_scheduler_counts_a_skipped_step_only_if_the_script_does(job, shared, 
     with paceline.connect(job) as one, paceline.connect(job) as other:
         seen = in_threads(lambda: run(one, {0}), lambda: run(other, {1}))
     assert seen == [run(None, {0, 1})] * 2
+
+
+class ScaledScript:
+    """It steps its scheduler after an overflow only if `always`."""
+
+    def __init__(self, worker, workers, always=False):
+        self.model, self.always = nn.Linear(1, 1), always
+        self.optimizer = pt.Optimizer(sgd(self.model, 1), self.model, worker, workers=workers)
+        self.scaler, self.schedule = torch.amp.GradScaler("cpu"), ExponentialLR(self.optimizer, 0.5)
+
+    def step(self, overflows):
+        before = self.scaler.get_scale()
+        self.optimizer.zero_grad()
+        self.scaler.scale((torch.inf if overflows else 1) * self.model.weight.sum()).backward()
+        self.scaler.step(self.optimizer)
+        self.scaler.update()
+        if self.always or self.scaler.get_scale() >= before:
+            self.schedule.step()
+
+
+@pytest.mark.parametrize("always", [False, True])
+@pytest.mark.parametrize("in_last_step", [1, 2])
+def test_a_rank_with_no_batch_for_an_overflow_does_as_the_others(job, in_last_step, always):
+    ready, overflows = threading.Barrier(3), iter([True])
+
+    def run(worker):
+        with worker:
+            script, ends = ScaledScript(worker, 3, always), []
+            for day, items in enumerate([9 + in_last_step, 6]):
+                ready.wait(60)
+                for step, _ in enumerate(script.optimizer.steps(paceline.Pass(f"{day}", items, 1))):
+                    script.step(step == 3 and next(overflows, False))
+                    time.sleep(0.3 * (step == 3))  # So the idle rank is likely to have to wait.
+                ends.append(script.schedule.last_epoch)
+            return ends
+
+    seen = in_threads(*[partial(run, paceline.connect(job)) for _ in range(3)])
+    assert seen == [[3 + always, 5 + always]] * 3
+
+
+def test_an_idle_rank_does_not_wait_for_a_worker_that_went_after_its_overflow(job, caplog):
+    def run(worker):
+        with worker:
+            script = ScaledScript(worker, 2)
+            kept = iter(script.optimizer.steps(paceline.Pass("day", 5, 1)))
+            for step, _ in enumerate(kept):
+                script.step(step == 2)
+                if step == 2:
+                    return kept
+            return None
+
+    assert in_threads(*[partial(run, paceline.connect(job)) for _ in range(2)]).count(None) == 1
+    assert "has not ended its loop" not in caplog.text
+
+
+def test_a_rank_that_was_paused_for_an_overflow_does_as_the_others(job):
+    has_overflowed, is_back = threading.Event(), threading.Event()
+
+    def run(worker, pauses):
+        with worker:
+            script = ScaledScript(worker, 2)
+            for step, _ in enumerate(script.optimizer.steps(paceline.Pass("day", 24, 1))):
+                if step == 6 and not pauses:
+                    has_overflowed.set()
+                    assert is_back.wait(60)
+                script.step(step == 4 and not pauses)
+                if step == 2 and pauses:
+                    with script.optimizer.paused():
+                        assert has_overflowed.wait(60)
+                    is_back.set()
+            return script.schedule.last_epoch
+
+    assert (
+        in_threads(*[partial(run, paceline.connect(job), it) for it in (False, True)]) == [11] * 2
+    )
 
 
 def train_in_float16(job, steps, after_step=lambda step, optimizer: None):

@@ -427,6 +427,8 @@ class Optimizer(torch.optim.Optimizer):
         is_scaled = hasattr(self, "found_inf")
         overflowed = bool(getattr(self, "found_inf", False))
         skips_together = self._scaler.before_push(step, self)
+        if overflowed and skips_together:
+            self._schedules.announce_overflow()
         examples = tally.examples or self._looper.examples or 1
         factor = examples if self._reduction == "mean" else 1
         skipped = overflowed or (tally.counted and not tally.examples)

@@ -7,6 +7,21 @@ _LEAST_STEPS = 10
 _SHARE_OF_PASS = 0.05
 
 
+class Lateness:
+    """The most steps by which another worker in lockstep can be ahead of this one."""
+
+    def __init__(self) -> None:
+        self.steps = 0.0
+        self._clock: int | None = None
+
+    def note(self, step: paceline.Step, in_pass: bool) -> None:
+        if self._clock is not None:
+            self.steps += max(step.clock - self._clock - 1, 0)
+        elif in_pass:
+            self.steps = step.pass_progress().trained
+        self._clock = step.clock
+
+
 class OwnRates:
     """Such a schedule cannot be moved. It is right for as long as its worker keeps pace.
 
@@ -20,7 +35,7 @@ class OwnRates:
         self._since = 0.0
         self._workers = 1
 
-    def check(self, step: paceline.Step, rate: float, batches: int) -> None:
+    def check(self, step: paceline.Step, rate: float, batches: int, lateness: float) -> None:
         """Call it as each step of a pass begins, with the last one's batches."""
         self._steps += 1
         self._batches += batches
@@ -34,8 +49,9 @@ class OwnRates:
             self._workers = max(self._workers, progress.workers)
         due = (progress.trained - self._since) / self._workers
         allowed = max(_LEAST_STEPS * batches, _SHARE_OF_PASS * progress.total / self._workers)
-        if step.bound == 0 and progress.workers < self._workers:  # Each step now takes it further.
-            allowed = batches * (1 - 0.5 / self._workers)
+        if step.bound == 0 and progress.workers < self._workers:
+            # Once it has made up the steps that it missed, each one takes it further off.
+            allowed = min(allowed, batches * (lateness + 1 - 0.5 / self._workers))
         has_lasted = self._batches >= max(_LEAST_STEPS, 2 * self._interval) * batches
         if self._workers > 1 and has_lasted and abs(self._batches - due) > allowed:
             raise InvalidArgument(

@@ -21,7 +21,8 @@ from paceline.torch import _preemption
 from paceline.torch import _schedule_records as records
 from paceline.torch._endings import Endings
 from paceline.torch._followed import Followed, rewind
-from paceline.torch._own_rates import OwnRates
+from paceline.torch._overflows import Overflows
+from paceline.torch._own_rates import Lateness, OwnRates
 from paceline.torch._schedule_records import NO_PASS, Mark, Record
 from paceline.torch._schedulers import Scheduler, Snapshot, held_by, schedulers_of, share_groups
 from paceline.torch._transfer import Floats
@@ -73,6 +74,7 @@ class Schedules:
     ) -> None:
         self._optimizers, self._worker, self._name = optimizers, worker, name
         self._observer, self._endings = observer, Endings(worker, observer)
+        self._overflows = Overflows(worker, observer)
         self._job_had_trained = job_had_trained
         self._is_later_stage = worker in _have_scheduled  # Of a script, and so no restart.
         self._told = told if told is None or isinstance(told, Sequence) else [told]
@@ -103,6 +105,7 @@ class Schedules:
         self._progress: PassProgress | None = None
         self._pass_size, self._step_examples = 0.0, 0
         self._own_rates: OwnRates | None = None
+        self._lateness = Lateness()
         # The step in hand only shows how a scheduler moves. Its batches are handed out again.
         self.is_trial = self._allows_trial = False
 
@@ -172,6 +175,7 @@ class Schedules:
             self._name is None and not self.in_epochs and (over_files or own_length is not None)
         )
         self._endings.expect((), 0, self._since)
+        self._overflows.begin_loop(self._mark)
         self._own_rates = None if pass_name is None or self._told is not None else OwnRates()
         for each in self.followed:
             each.begin_loop()
@@ -194,9 +198,10 @@ class Schedules:
                 self._announce(self.followed)
             if self._is_nameless:
                 _preemption.watch()
+        self._lateness.note(step, self._in_pass)
         if self._own_rates is not None and all(each.may_count for each in self.followed):
             rate = float(self.groups[0]["lr"])
-            self._own_rates.check(step, rate, self._batches)
+            self._own_rates.check(step, rate, self._batches, self._lateness.steps)
 
     def records(self, batches: int) -> dict[str, Tensor]:
         """For the step in hand to push."""
@@ -213,6 +218,11 @@ class Schedules:
             for each in placed
         }
 
+    def announce_overflow(self) -> None:
+        """This worker is about to push a step that is skipped for all."""
+        if self._in_pass and self.followed and self._workers > 1:
+            self._overflows.announce(self._since, self._timeout)
+
     def note_overflow(self, batches: int) -> None:
         """The step in hand is skipped for all, so the script may not step its schedulers."""
         for each in self.followed:
@@ -227,6 +237,9 @@ class Schedules:
         """Puts every worker's scheduler at the pass's end, and saves what no step has pushed."""
         self.is_trial = False
         finished, observer = finished and not self._worker.stopped, self._observer
+        is_shared = self._in_pass and bool(self.followed)
+        if is_shared and finished:
+            self._overflows.await_outcome(self.followed, timeout)
         skipped = [it for it in self.followed if it.at_begin is None and finished and self._in_pass]
         for each, record in _in_order({it: self._read(observer, it, timeout) for it in skipped}):
             self._go_past_pass(each, record)
@@ -248,10 +261,15 @@ class Schedules:
         if self._is_nameless and not (finished and self._in_pass):
             total = self._pass_size if self._progress else 0
             self._endings.expect([each.key for each in placed], total, self._since)
+        self._save_ends(placed, finished, timeout)
+        if is_shared:
+            self._overflows.tell(self.followed, self._since, timeout, is_end=finished)
+
+    def _save_ends(self, placed: list[Followed], finished: bool, timeout: float | None) -> None:
         while placed:
-            version = observer.read({}, timeout=timeout).version
+            version = self._observer.read({}, timeout=timeout).version
             ends = {
-                each.table: self._end_of(each, self._read(observer, each, timeout), finished)
+                each.table: self._end_of(each, self._read(self._observer, each, timeout), finished)
                 for each in placed
             }
             news = [(table, end) for table, end in ends.items() if end is not None]
@@ -376,6 +394,9 @@ class Schedules:
                     self.is_trial |= each.find_pace(record)
         if progress:
             self._workers = self._told_workers or max(self._workers, progress.workers)
+        if progress and self._workers > 1:
+            self._overflows.tell(self.followed, self._since, self._timeout)
+            self._overflows.begin_step(step, self.followed, self._timeout)
         for each in self.followed:
             if progress:
                 each.follow(progress, self._workers)

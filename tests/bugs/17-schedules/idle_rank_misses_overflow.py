@@ -3,8 +3,6 @@ pass's last batch overflows, and the other rank has none in that step. The sched
 from then on. With --control the overflow comes a step earlier.
 """
 
-# Open: expected to fail.
-
 import math
 
 import torch
@@ -43,7 +41,8 @@ def trainer(job, rank, ready):
 
 
 def main():
-    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2) as job:
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2, **patient) as job:
         ready = forks.mp.Barrier(2)
         forks.finish(*[forks.start(trainer, job, rank, ready) for rank in range(2)])
         weight = paceline.observe(job).read({"weight": None})["weight"].item()
