@@ -28,6 +28,7 @@ LOOPS = [
     *itertools.product(["epochs"], ["pass", "loader"], ["step", "epoch", "anew"]),
     *itertools.product(["range"], ["pass"], ["step", "epoch", "second epoch", "anew"]),
 ]
+OVERFLOWS = {0, 3, 5, 6}
 
 
 class KilledError(Exception):
@@ -171,6 +172,76 @@ def test_a_kill_in_any_batch_keeps_what_the_script_did_to_its_schedulers(job, re
         with paceline.connect(job) as worker:
             run(worker, rates)
         assert rates == pytest.approx(expected), kill_at
+
+
+def train_with_overflows(worker, data, habit, rates, after_step=lambda index, optimizer: None):
+    """Three days of three batches. With no worker it is plain PyTorch."""
+    model, scaler = nn.Linear(1, 1), torch.amp.GradScaler("cpu")
+    optimizer = pt.Optimizer(sgd(model, 1), model, worker) if worker else sgd(model, 1)
+    decay = lr_scheduler.ExponentialLR(optimizer, 0.9)
+    if habit == "in a hook":
+        optimizer.register_step_post_hook(lambda *_: decay.step())
+    for day in range(3):
+        batches = [[item] for item in range(3)]
+        if worker and data == "cursor":
+            batches = optimizer.steps(batches[max(int(worker.cursor or 0) - 3 * day, 0) :])
+        elif worker:
+            batches = optimizer.steps(paceline.Pass(f"day {day}", 3, 1))
+        for [item] in batches:
+            index, scale = 3 * day + int(item), scaler.get_scale()
+            rates[index] = optimizer.param_groups[0]["lr"]
+            optimizer.zero_grad()
+            scaler.scale(model.weight.sum() * (torch.inf if index in OVERFLOWS else 1)).backward()
+            cursor = {"cursor": b"%d" % (index + 1)} if worker and data == "cursor" else {}
+            scaler.step(optimizer, **cursor)
+            scaler.update()
+            if habit == "always" or (habit == "unless skipped" and scaler.get_scale() >= scale):
+                decay.step()
+            after_step(index, optimizer)
+
+
+@pytest.mark.parametrize(
+    ("data", "habit"),
+    [("pass", "always"), ("cursor", "always"), ("pass", "in a hook"), ("cursor", "unless skipped")],
+)
+def test_a_kill_right_after_an_overflow(job, restart_job, data, habit):
+    def kill_at(place, index, optimizer):
+        if index == place:
+            optimizer.ticket.wait(60)
+            raise KilledError
+
+    train_with_overflows(None, data, habit, expected := {})
+    for place in sorted(OVERFLOWS | {1}):
+        restart_job()
+        rates, name = {}, f"worker {place}"
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Schedules, "end_loop", end_unless_killed)
+            with pytest.raises(KilledError), paceline.connect(job, name=name) as worker:
+                train_with_overflows(worker, data, habit, rates, partial(kill_at, place))
+        with paceline.connect(job, name=name) as worker:
+            train_with_overflows(worker, data, habit, rates)
+        assert rates == pytest.approx(expected), place
+
+
+def end_unless_killed(schedules, finished, timeout, end_loop=Schedules.end_loop):
+    if finished:
+        end_loop(schedules, finished, timeout)
+
+
+@pytest.mark.parametrize("habit", ["always", "unless skipped"])
+def test_a_rollback_to_right_after_an_overflow(job, habit, tmp_path):
+    def after_step(index, optimizer):
+        if index == 3 and not (tmp_path / "saved").exists():
+            optimizer.ticket.wait(60)
+            paceline.checkpoint(tmp_path / "saved", job)
+        elif index == 4 and not worker.rolled_back_at:
+            optimizer.ticket.wait(60)
+            paceline.restore(tmp_path / "saved", job, replace=True)
+
+    train_with_overflows(None, "pass", habit, expected := {})
+    with paceline.connect(job) as worker:
+        train_with_overflows(worker, "pass", habit, rates := {}, after_step)
+    assert rates == pytest.approx(expected)
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -149,6 +149,17 @@ def test_a_rank_with_no_batch_for_an_overflow_does_as_the_others(job, in_last_st
     assert seen == [[3 + always, 5 + always]] * 3
 
 
+def test_a_rank_with_one_batch_of_a_pass_of_two_steps_comes_to_its_end(job):
+    def run(worker):
+        with worker:
+            script = ScaledScript(worker, 2)
+            for _ in script.optimizer.steps(paceline.Pass("day", 3, 1)):
+                script.step(overflows=False)
+            return script.schedule.last_epoch
+
+    assert in_threads(*[partial(run, paceline.connect(job)) for _ in range(2)]) == [2, 2]
+
+
 def test_an_idle_rank_does_not_wait_for_a_worker_that_went_after_its_overflow(job, caplog):
     def run(worker):
         with worker:

@@ -170,6 +170,14 @@ class Followed(Scheduler):
         may_move = self.pace or self._last_move is None
         self._before = self.snapshot() if may_move else None
 
+    def go_to_end(self, batches: float, workers: int) -> None:
+        """Of a pass of so many. A worker's only step in it may be the first to show the pace."""
+        steps = math.ceil(self.steps_in(batches, workers)) if self.span else 0
+        if steps > 1 and self._last_move is None and self.can_replay and not self.pace:
+            self.pace = max(self.position - (self.at_begin or 0), 0)
+        if steps and self.pace:
+            self.advance_to(self.position_after(steps))
+
     def begin_loop(self) -> None:
         self.at_begin = self._before = self.announced = self.recorded = None
         self.is_placed = self.is_misrecorded = self._follows_data = False

@@ -410,6 +410,9 @@ class Optimizer(torch.optim.Optimizer):
         self._tally.clear()
         self._mirror.leave_step()
         self._mirror.refresh(self._mirror.timeout)
+        if self._schedules.trial_overflows and self._scaler.feign_overflow(self):
+            self._schedules.note_overflow(self._looper.batches)
+            raise FleetOverflowed
 
     def _begin_outside_loop(self) -> bool:
         if not self._tally.has_gradients():
@@ -427,8 +430,6 @@ class Optimizer(torch.optim.Optimizer):
         is_scaled = hasattr(self, "found_inf")
         overflowed = bool(getattr(self, "found_inf", False))
         skips_together = self._scaler.before_push(step, self)
-        if overflowed and skips_together:
-            self._schedules.announce_overflow()
         examples = tally.examples or self._looper.examples or 1
         factor = examples if self._reduction == "mean" else 1
         skipped = overflowed or (tally.counted and not tally.examples)
@@ -439,8 +440,10 @@ class Optimizer(torch.optim.Optimizer):
             means = changed | self._schedules.records(self._looper.batches)
         elif not (overflowed and skips_together):
             examples = 1  # The least weight, for the buffers that forward() has changed anyway.
+        if overflowed and (skips_together or self.worker.live_workers <= 1):
+            means = changed | self._schedules.overflow_records(skips_together)
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
-        if not (parts or changed or exact):
+        if not (parts or means or exact):
             ticket = step.push(cursor=cursor)
         else:
             factors = [factor * self._groups.sign_of(part.ids.tables[0]) for part in parts]

@@ -28,9 +28,13 @@ class Scaler:
         self._has_searched = False
         self._declared: LossScale | None = None  # For the step in hand.
         self._heard: int | None = None  # The latest clock whose outcome the scaler has.
+        self._before_feint: tuple[GradScaler, dict[str, Any]] | None = None
 
     def begin_step(self, step: paceline.Step, has_gradient: Callable[[], bool]) -> None:
         """A worker that is new, or has missed a clock, goes on from the others' scale."""
+        if self._before_feint is not None:
+            self._before_feint[0].load_state_dict(self._before_feint[1])
+            self._before_feint = None
         fleet = _loss_scale.before(step) if step.bound == 0 else None
         if fleet is None or fleet.clock == self._heard:
             return
@@ -68,9 +72,16 @@ class Scaler:
         if (fleet.scale, fleet.good_steps) == (own.scale, own.good_steps):
             self._heard = fleet.clock
         if fleet.overflowed and not own.overflowed:
-            for found in self._scaler()._found_inf_per_device(optimizer).values():
-                found.fill_(1)
+            _mark_overflow(self._scaler(), optimizer)
         return fleet.overflowed and not own.overflowed
+
+    def feign_overflow(self, optimizer: torch.optim.Optimizer) -> bool:
+        """Until the next step begins. False if no GradScaler is calling step()."""
+        if not hasattr(optimizer, "found_inf") or (scaler := _stepping_scaler()) is None:
+            return False
+        self._before_feint = scaler, scaler.state_dict()
+        _mark_overflow(scaler, optimizer)
+        return True
 
 
 @contextmanager
@@ -82,6 +93,11 @@ def unscaled_after_error(optimizer: torch.optim.Optimizer) -> Iterator[None]:
         for name in ("found_inf", "grad_scale"):
             vars(optimizer).pop(name, None)
         raise
+
+
+def _mark_overflow(scaler: GradScaler, optimizer: torch.optim.Optimizer) -> None:
+    for found in scaler._found_inf_per_device(optimizer).values():
+        found.fill_(1)
 
 
 def _stepping_scaler() -> Any:

@@ -67,6 +67,11 @@ def table_for(key: str) -> str:
     return f"paceline.schedule.v{_FORMAT}.{key}"
 
 
+def overflowed(key: str) -> str:
+    """The key of a scheduler's record as of the latest step that overflowed."""
+    return f"{key}.overflowed"
+
+
 def declare(worker: paceline.Worker, key: str) -> None:
     worker.dense(table_for(key), len(Record._fields), optimizer=paceline.Mean())
 

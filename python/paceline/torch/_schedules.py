@@ -108,6 +108,7 @@ class Schedules:
         self._lateness = Lateness()
         # The step in hand only shows how a scheduler moves. Its batches are handed out again.
         self.is_trial = self._allows_trial = False
+        self.trial_overflows = False  # As the job's last step did.
 
     @property
     def in_epochs(self) -> bool:
@@ -191,9 +192,10 @@ class Schedules:
         # Beside others under a bound, no rate is exact to the step.
         is_exact = step.bound == 0 or self._worker.live_workers <= 1
         self.is_trial, self._allows_trial = False, is_exact and self._job_had_trained
+        self.trial_overflows = False
         if self.followed:
             _have_scheduled.add(self._worker)
-            self._place(step, rolled_back)
+            self._place(step, rolled_back, is_exact)
             if is_exact and any(each.is_misrecorded for each in self.followed):
                 self._announce(self.followed)
             if self._is_nameless:
@@ -218,15 +220,26 @@ class Schedules:
             for each in placed
         }
 
-    def announce_overflow(self) -> None:
-        """This worker is about to push a step that is skipped for all."""
-        if self._in_pass and self.followed and self._workers > 1:
-            self._overflows.announce(self._since, self._timeout)
+    def overflow_records(self, skips_together: bool) -> dict[str, Tensor]:
+        """For this worker's overflowed step to push. They foretell no move, as none may come."""
+        placed = [each for each in self.followed if each.at_begin is not None and each.can_replay]
+        if self._in_pass and self._workers > 1:
+            if placed and skips_together:
+                self._overflows.announce(self._since, self._timeout)
+            return {}
+        keys = {records.overflowed(each.key): each for each in placed}
+        for key in keys:
+            records.declare(self._worker, key)
+        return {
+            records.table_for(key): each.record(each.at_begin or 0, self._mark, self._workers)
+            for key, each in keys.items()
+        }
 
     def note_overflow(self, batches: int) -> None:
         """The step in hand is skipped for all, so the script may not step its schedulers."""
         for each in self.followed:
             each.overflowed = batches * self._workers
+            each.span = each.span or batches
 
     def end_trial(self, batches: int) -> None:
         self.is_trial, self._batches = False, 0
@@ -245,16 +258,8 @@ class Schedules:
             self._go_past_pass(each, record)
         for each in self.followed:
             each.is_misrecorded = each.skips_overflow()
-            if (
-                each not in skipped
-                and finished
-                and self._progress
-                and self._workers > 1
-                and each.pace
-                and each.span
-            ):
-                steps = math.ceil(each.steps_in(self._length_of(self._progress), self._workers))
-                each.advance_to(each.position_after(steps))
+            if each not in skipped and finished and self._progress and self._workers > 1:
+                each.go_to_end(self._length_of(self._progress), self._workers)
         for each in self.followed:
             each.end_loop()
         placed = [each for each in self.followed if each.at_begin is not None]
@@ -353,7 +358,7 @@ class Schedules:
         elif record.moved_at or not self.in_epochs:
             each.advance_to(record.reached)
 
-    def _place(self, step: paceline.Step, rolled_back: bool) -> None:
+    def _place(self, step: paceline.Step, rolled_back: bool, is_exact: bool) -> None:
         for each in self.followed:
             each.observe(step.clock)
         if rolled_back:
@@ -397,6 +402,12 @@ class Schedules:
         if progress and self._workers > 1:
             self._overflows.tell(self.followed, self._since, self._timeout)
             self._overflows.begin_step(step, self.followed, self._timeout)
+        elif is_exact and not self.is_trial:
+            self.is_trial = self.trial_overflows = any(
+                self._ends_in_overflow(step, each, record)
+                for each, record in kept.items()
+                if rolled_back or not each.has_stepped
+            )
         for each in self.followed:
             if progress:
                 each.follow(progress, self._workers)
@@ -405,6 +416,21 @@ class Schedules:
             each.keep_within_cycle()
         for each in self.followed:
             each.note_placed()
+
+    def _ends_in_overflow(self, step: paceline.Step, each: Followed, record: Record | None) -> bool:
+        """Whether the job's last step did, and it has no record of a move since."""
+        key = records.overflowed(each.key)
+        is_repeated = self._own_length is not None and (self.in_epochs or record is None)
+        if is_repeated or records.table_for(key) not in self._stored:
+            return False
+        last = records.read(step, key, ())
+        if last is None or (last.phase, last.position) != (each.phase, each.position):
+            return False
+        if record is None:
+            return last.mark == self._mark
+        may_move = bool(record.pace) or record.mark != last.mark == self._mark
+        is_latest = record.position == last.position and record.moved_at <= last.moved_at
+        return may_move and is_latest
 
     def _predates_pace(self, each: Followed, record: Record) -> bool:
         """Such a record may lack a step, which this worker has seen since."""
