@@ -197,6 +197,30 @@ def test_a_rank_that_was_paused_for_an_overflow_does_as_the_others(job):
     )
 
 
+@pytest.mark.parametrize(("always", "place", "ranks"), [(True, 0, {0, 1}), (False, 2, {0})])
+def test_ranks_that_all_go_right_after_an_overflow_keep_their_schedule(job, always, place, ranks):
+    def first(worker, rank):
+        with worker:
+            script = ScaledScript(worker, 2, always)
+            kept = iter(script.optimizer.steps(paceline.Pass("day", 12, 1)))  # So it never ends.
+            for step in range(place + 1):
+                next(kept)
+                script.step(step == place and rank in ranks)
+            return kept
+
+    def second(worker):
+        with worker:
+            script = ScaledScript(worker, 2, always)
+            for _ in script.optimizer.steps(paceline.Pass("day", 12, 1)):
+                script.step(overflows=False)
+            return script.schedule.last_epoch
+
+    unended = in_threads(*[partial(first, paceline.connect(job), rank) for rank in range(2)])
+    assert (
+        in_threads(*[partial(second, paceline.connect(job)) for _ in unended]) == [5 + always] * 2
+    )
+
+
 def train_in_float16(job, steps, after_step=lambda step, optimizer: None):
     """A new scaler's first step overflows."""
     model, scaler = nn.Linear(1, 1, bias=False), torch.amp.GradScaler("cpu")

@@ -441,7 +441,7 @@ class Optimizer(torch.optim.Optimizer):
         elif not (overflowed and skips_together):
             examples = 1  # The least weight, for the buffers that forward() has changed anyway.
         if overflowed and (skips_together or self.worker.live_workers <= 1):
-            means = changed | self._schedules.overflow_records(skips_together)
+            means = changed | self._schedules.overflow_records(self._looper.batches, skips_together)
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
         if not (parts or means or exact):
             ticket = step.push(cursor=cursor)

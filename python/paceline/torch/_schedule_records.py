@@ -67,9 +67,8 @@ def table_for(key: str) -> str:
     return f"paceline.schedule.v{_FORMAT}.{key}"
 
 
-def overflowed(key: str) -> str:
-    """The key of a scheduler's record as of the latest step that overflowed."""
-    return f"{key}.overflowed"
+def from_floats(fields: list[float]) -> Record:
+    return Record(*map(round, fields))._replace(rate=fields[4])
 
 
 def declare(worker: paceline.Worker, key: str) -> None:
@@ -98,5 +97,5 @@ def read(
     for table in tables:
         fields = values[table].tolist()
         if fields[0]:
-            return Record(*map(round, fields))._replace(rate=fields[4])
+            return from_floats(fields)
     return None

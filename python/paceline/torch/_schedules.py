@@ -21,6 +21,7 @@ from paceline.torch import _preemption
 from paceline.torch import _schedule_records as records
 from paceline.torch._endings import Endings
 from paceline.torch._followed import Followed, rewind
+from paceline.torch._last_overflow import LastOverflow
 from paceline.torch._overflows import Overflows
 from paceline.torch._own_rates import Lateness, OwnRates
 from paceline.torch._schedule_records import NO_PASS, Mark, Record
@@ -220,20 +221,17 @@ class Schedules:
             for each in placed
         }
 
-    def overflow_records(self, skips_together: bool) -> dict[str, Tensor]:
+    def overflow_records(self, batches: int, skips_together: bool) -> dict[str, Tensor]:
         """For this worker's overflowed step to push. They foretell no move, as none may come."""
         placed = [each for each in self.followed if each.at_begin is not None and each.can_replay]
-        if self._in_pass and self._workers > 1:
-            if placed and skips_together:
-                self._overflows.announce(self._since, self._timeout)
-            return {}
-        keys = {records.overflowed(each.key): each for each in placed}
-        for key in keys:
-            records.declare(self._worker, key)
-        return {
-            records.table_for(key): each.record(each.at_begin or 0, self._mark, self._workers)
-            for key, each in keys.items()
-        }
+        if placed and skips_together and self._in_pass and self._workers > 1:
+            self._overflows.announce(self._since, self._timeout)
+        trained = math.floor(self._progress.trained) if self._progress else 0
+        pushed: dict[str, Tensor] = {}
+        for each in placed:
+            fields = each.record(each.at_begin or 0, self._mark, self._workers).tolist()
+            pushed |= LastOverflow(Record(*fields), trained, batches).to_push(self._worker, each)
+        return pushed
 
     def note_overflow(self, batches: int) -> None:
         """The step in hand is skipped for all, so the script may not step its schedulers."""
@@ -378,11 +376,29 @@ class Schedules:
         for each in self.followed if self._is_nameless else ():
             if not each.is_placed:
                 self._endings.declare(each.key)
+        overflows = {
+            each: last
+            for each in kept
+            if is_exact and (rolled_back or not each.has_stepped)
+            if (last := LastOverflow.read(step, each, self._stored))
+        }
+        # These go back to the beginning of the overflowed step, and the trial stands in for it.
+        repeated = {
+            each: last
+            for each, last in overflows.items()
+            if progress and last.ends_shared_pass(self._mark, progress)
+            if rolled_back or (each.position <= last.record.position and not self._is_nameless)
+        }
+        kept |= {each: last.record for each, last in repeated.items()}
         if rolled_back:  # The script's epochs do not go back.
             paced = {it: record.position if record else 0 for it, record in kept.items() if it.pace}
             rewind(self.followed, paced)
         for each, record in _in_order(kept):
-            if progress and rolled_back and record and self._predates_pace(each, record):
+            if record and each in repeated:
+                self._workers = self._told_workers or max(self._workers, record.workers)
+                each.go_on_from(record, by_own_count=False)
+                each.enter(record.base, record.start, record.span)
+            elif progress and rolled_back and record and self._predates_pace(each, record):
                 steps = math.floor(each.steps_in(progress.trained, self._workers))
                 foreseen = min(each.position_after(steps), record.position + each.pace)
                 each.advance_to(max(record.position, foreseen))
@@ -402,14 +418,16 @@ class Schedules:
         if progress and self._workers > 1:
             self._overflows.tell(self.followed, self._since, self._timeout)
             self._overflows.begin_step(step, self.followed, self._timeout)
-        elif is_exact and not self.is_trial:
-            self.is_trial = self.trial_overflows = any(
-                self._ends_in_overflow(step, each, record)
-                for each, record in kept.items()
-                if rolled_back or not each.has_stepped
+        elif not self.is_trial:
+            self.trial_overflows = any(
+                self._has_stood_since(last, each, kept[each]) for each, last in overflows.items()
             )
+        self.trial_overflows |= bool(repeated)
+        self.is_trial |= self.trial_overflows
         for each in self.followed:
-            if progress:
+            if progress and each in repeated:
+                each.follow(progress._replace(trained=repeated[each].trained), self._workers)
+            elif progress:
                 each.follow(progress, self._workers)
             elif self.in_epochs:
                 each.start = self._whole_length
@@ -417,20 +435,10 @@ class Schedules:
         for each in self.followed:
             each.note_placed()
 
-    def _ends_in_overflow(self, step: paceline.Step, each: Followed, record: Record | None) -> bool:
-        """Whether the job's last step did, and it has no record of a move since."""
-        key = records.overflowed(each.key)
-        is_repeated = self._own_length is not None and (self.in_epochs or record is None)
-        if is_repeated or records.table_for(key) not in self._stored:
-            return False
-        last = records.read(step, key, ())
-        if last is None or (last.phase, last.position) != (each.phase, each.position):
-            return False
-        if record is None:
-            return last.mark == self._mark
-        may_move = bool(record.pace) or record.mark != last.mark == self._mark
-        is_latest = record.position == last.position and record.moved_at <= last.moved_at
-        return may_move and is_latest
+    def _has_stood_since(self, last: LastOverflow, each: Followed, record: Record | None) -> bool:
+        begins_again = self._own_length is not None and (self.in_epochs or record is None)
+        is_there = each.position == last.record.position
+        return is_there and not begins_again and last.is_later_than(record, self._mark)
 
     def _predates_pace(self, each: Followed, record: Record) -> bool:
         """Such a record may lack a step, which this worker has seen since."""
