@@ -1,11 +1,14 @@
-# A rank with no batch misses the last step's overflow
+# A rank with no batch missed the last step's overflow
 
-It is what is left of [overflow_at_end_of_pass_moves_schedule](overflow_at_end_of_pass_moves_schedule.md). **It is open.**
+It was a known issue, left from [overflow_at_end_of_pass_moves_schedule](overflow_at_end_of_pass_moves_schedule.md).
 
-**Cause:** a rank that gets no batch in a pass's last step is put at the pass's end, and the others follow the highest position. Its script did not run for that step,
-so it cannot know that the scheduler would have stood still.
+**Cause:** a rank that got no batch in a pass's last step was put at the pass's end, and the others followed the highest position. Its script did not run for that step,
+so it could not know that the scheduler would have stood still. A rank that was paused for an overflow had the same gap.
 
-**Not fixed:** it would have to wait for the end of another rank's loop, and ranks outside `epochs()` have no barrier there. To stay behind instead would be wrong for
-a script that always steps its scheduler.
+**Fix:** a worker that overflows notes that in the job before its push, and adds where its schedulers stand once the script has gone on. A rank that has missed a step
+reads the note. At a pass's end it waits for the second half, until the writer has gone or for two minutes. That costs two commits for each overflow.
 
-**Test:** `tests/bugs/17-schedules/idle_rank_misses_overflow.py`.
+A comparison with DDP on random passes then showed another gap: a rank with one step of a pass of two had not seen how its scheduler moves, and stayed behind. The loop's end now looks too.
+A rank whose steps so far have all overflowed still cannot, and catches up in the next pass.
+
+**Tests:** `tests/bugs/17-schedules/idle_rank_misses_overflow.py`, and `tests/python/test_torch_overflow.py`.
