@@ -7,6 +7,7 @@ handler of `SIGTERM` was refused when it was started again.
 
 **Fix:** `sys.exit` shows nothing, since scripts end with it too. The signal does. While a schedule has nothing else to tell a restart by, the adapter
 wraps the script's handlers. After `SIGTERM`, or a handler that exits, the launch counts as crashed, as it does with no handler. A script that
-polls for its preemption still needs `schedule=`.
+polls for its preemption goes on by itself with a pass, a cursor, `epochs()` or a scheduler's state that it has saved as it left. With none of them it is just like a
+daily script, and needs `schedule=`.
 
 **Tests:** `tests/bugs/17-schedules/preempted_script_counts_as_ended.py`.

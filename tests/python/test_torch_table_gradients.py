@@ -1,9 +1,13 @@
 """What a script does to a table's .grad has PyTorch's result, or is refused."""
 
+import copy
+import pickle
+
 import pytest
 import torch
 from torch import nn
 from torch.nn.functional import normalize
+from torch.nn.utils import parameters_to_vector
 from torch_support import assert_alike, lockstep_job, lone_worker, loop, sgd  # noqa: F401
 
 import paceline
@@ -105,8 +109,30 @@ STATISTICS = [
     lambda it: it.reshape(it.numel()).std(),
     lambda it: torch._foreach_add([it * 2, it], 1)[1].mean(),
     lambda it: it.abs().max(dim=1).values.mean(),
+    lambda it: (it == 0).sum(),
+    lambda it: (it + 1).sum(0)[1],
+    lambda it: it.square().sum().sqrt(),
+    lambda it: it[it != 0].exp().sum(),
+    lambda it: joined(it).abs().mean(),
+    lambda it: joined(it).cpu().std(),
+    lambda it: (joined(it) == 0).float().mean(),
+    lambda it: (joined(it) == 0).sum(),
+    lambda it: joined(it).abs_().add_(1).min(),
+    lambda it: (joined(it) ** 2 / 2).quantile(torch.tensor(0.9)),
+    lambda it: joined(it).histc(3, -9, 9)[1],
+    lambda it: joined(it.norm(dim=1)).mean(),
+    lambda it: joined(it[it != 0]).mean(),
+    lambda it: joined(it) @ joined(it),
+    lambda it: torch.cat([it.flatten()]) @ it.flatten(),
+    lambda it: joined(it)[:2].mean(),
+    lambda it: pickle.loads(pickle.dumps(copy.deepcopy(joined(it)))).norm(),
+    lambda it: parameters_to_vector([it]).mean(),
     lambda it: it.mul_(0.5).mean(),
 ]
+
+
+def joined(gradient):
+    return torch.cat([torch.ones(2), gradient.flatten(), 2 * gradient.view(-1)])
 
 
 def test_a_statistic_counts_the_rows_that_were_not_looked_up(worker):

@@ -4,6 +4,7 @@ Whatever treats each row by itself gives PyTorch's result. Whatever goes by a ro
 and is refused. A statistic across the rows counts the others too.
 """
 
+from contextlib import suppress
 from typing import Any, NoReturn
 
 import numpy as np
@@ -11,8 +12,9 @@ from torch import Tensor
 
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
-from paceline.torch._absent_rows import STATISTICS, AbsentRows, spans_rows, with_absent_rows
+from paceline.torch._absent_rows import STATISTICS, SUMS, AbsentRows, spans_rows, with_absent_rows
 from paceline.torch._clipping import UNSCALING, Uses, Watched, is_in_place, verb_of
+from paceline.torch._concatenated import JOINING, Concatenated
 from paceline.torch._intercept import (
     SHAPE_QUERIES,
     is_metadata,
@@ -27,7 +29,6 @@ _BY_PLACE = frozenset(
 )
 _TURNING = frozenset({"T", "mT", "movedim", "permute", "swapaxes", "swapdims", "t", "transpose"})
 _RESHAPING = frozenset({"reshape", "reshape_as", "view", "view_as"})
-_SUMS = frozenset({"nansum", "sum"})
 _ALL = slice(None)
 
 
@@ -55,9 +56,11 @@ class Placed(Watched):
         result = super().__torch_function__(function, types, args, kwargs)
         with unintercepted():
             if "foreach" not in name and _is_across_rows(verb, args, options):
-                if verb in _SUMS or args[0].absent is None:
+                if args[0].absent is None:
                     return result
                 return with_absent_rows(function, verb, args, kwargs or {}, result)
+            if verb in JOINING and args and out is None:
+                Concatenated.mark(result, _absent_in(args[0]))
             is_many = isinstance(result, tuple | list)
             if "foreach" in name:
                 results = args[0] if is_in_place(function) else result if is_many else [result]
@@ -81,8 +84,18 @@ class Placed(Watched):
 
 
 def _is_across_rows(verb: str, args: Any, options: dict[str, Any]) -> bool:
-    reduces = (verb in STATISTICS or verb in _SUMS) and args and isinstance(args[0], Placed)
+    reduces = (verb in STATISTICS or verb in SUMS) and args and isinstance(args[0], Placed)
     return bool(reduces) and spans_rows(verb, args[0], args[1:], options)
+
+
+def _absent_in(pieces: Any) -> list[AbsentRows]:
+    """Those that are known, and that no mask has left out."""
+    found = []
+    for absent in (each.absent for each in pieces if isinstance(each, Placed)):
+        with suppress(InvalidArgument):
+            if absent and (row := absent.computed()).numel():
+                found.append(absent._replace(row=row.clone))
+    return found
 
 
 def _absent_after(
