@@ -418,6 +418,9 @@ class Optimizer(torch.optim.Optimizer):
         self._tally.clear()
         self._mirror.leave_step()
         self._mirror.refresh(self._mirror.timeout)
+        if self._schedules.trial_overflows and self._scaler.feign_overflow(self):
+            self._schedules.note_overflow(self._looper.batches)
+            raise FleetOverflowed
 
     def _begin_outside_loop(self) -> bool:
         if not self._tally.has_gradients():
@@ -445,8 +448,10 @@ class Optimizer(torch.optim.Optimizer):
             means = changed | self._schedules.records(self._looper.batches)
         elif not (overflowed and skips_together):
             examples = 1  # The least weight, for the buffers that forward() has changed anyway.
+        if overflowed and (skips_together or self.worker.live_workers <= 1):
+            means = changed | self._schedules.overflow_records(self._looper.batches, skips_together)
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
-        if not (parts or changed or exact):
+        if not (parts or means or exact):
             ticket = step.push(cursor=cursor)
         else:
             factors = [factor * self._groups.sign_of(part.ids.tables[0]) for part in parts]

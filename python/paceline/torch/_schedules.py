@@ -21,7 +21,9 @@ from paceline.torch import _preemption
 from paceline.torch import _schedule_records as records
 from paceline.torch._endings import Endings
 from paceline.torch._followed import Followed, rewind
-from paceline.torch._own_rates import OwnRates
+from paceline.torch._last_overflow import LastOverflow
+from paceline.torch._overflows import Overflows
+from paceline.torch._own_rates import Lateness, OwnRates
 from paceline.torch._schedule_records import NO_PASS, Mark, Record
 from paceline.torch._schedulers import Scheduler, Snapshot, held_by, schedulers_of, share_groups
 from paceline.torch._transfer import Floats
@@ -73,6 +75,7 @@ class Schedules:
     ) -> None:
         self._optimizers, self._worker, self._name = optimizers, worker, name
         self._observer, self._endings = observer, Endings(worker, observer)
+        self._overflows = Overflows(worker, observer)
         self._job_had_trained = job_had_trained
         self._is_later_stage = worker in _have_scheduled  # Of a script, and so no restart.
         self._told = told if told is None or isinstance(told, Sequence) else [told]
@@ -103,8 +106,10 @@ class Schedules:
         self._progress: PassProgress | None = None
         self._pass_size, self._step_examples = 0.0, 0
         self._own_rates: OwnRates | None = None
+        self._lateness = Lateness()
         # The step in hand only shows how a scheduler moves. Its batches are handed out again.
         self.is_trial = self._allows_trial = False
+        self.trial_overflows = False  # As the job's last step did.
 
     @property
     def in_epochs(self) -> bool:
@@ -172,6 +177,7 @@ class Schedules:
             self._name is None and not self.in_epochs and (over_files or own_length is not None)
         )
         self._endings.expect((), 0, self._since)
+        self._overflows.begin_loop(self._mark)
         self._own_rates = None if pass_name is None or self._told is not None else OwnRates()
         for each in self.followed:
             each.begin_loop()
@@ -187,16 +193,18 @@ class Schedules:
         # Beside others under a bound, no rate is exact to the step.
         is_exact = step.bound == 0 or self._worker.live_workers <= 1
         self.is_trial, self._allows_trial = False, is_exact and self._job_had_trained
+        self.trial_overflows = False
         if self.followed:
             _have_scheduled.add(self._worker)
-            self._place(step, rolled_back)
+            self._place(step, rolled_back, is_exact)
             if is_exact and any(each.is_misrecorded for each in self.followed):
                 self._announce(self.followed)
             if self._is_nameless:
                 _preemption.watch()
+        self._lateness.note(step, self._in_pass)
         if self._own_rates is not None and all(each.may_count for each in self.followed):
             rate = float(self.groups[0]["lr"])
-            self._own_rates.check(step, rate, self._batches)
+            self._own_rates.check(step, rate, self._batches, self._lateness.steps)
 
     def records(self, batches: int) -> dict[str, Tensor]:
         """For the step in hand to push."""
@@ -213,10 +221,23 @@ class Schedules:
             for each in placed
         }
 
+    def overflow_records(self, batches: int, skips_together: bool) -> dict[str, Tensor]:
+        """For this worker's overflowed step to push. They foretell no move, as none may come."""
+        placed = [each for each in self.followed if each.at_begin is not None and each.can_replay]
+        if placed and skips_together and self._in_pass and self._workers > 1:
+            self._overflows.announce(self._since, self._timeout)
+        trained = math.floor(self._progress.trained) if self._progress else 0
+        pushed: dict[str, Tensor] = {}
+        for each in placed:
+            fields = each.record(each.at_begin or 0, self._mark, self._workers).tolist()
+            pushed |= LastOverflow(Record(*fields), trained, batches).to_push(self._worker, each)
+        return pushed
+
     def note_overflow(self, batches: int) -> None:
         """The step in hand is skipped for all, so the script may not step its schedulers."""
         for each in self.followed:
             each.overflowed = batches * self._workers
+            each.span = each.span or batches
 
     def end_trial(self, batches: int) -> None:
         self.is_trial, self._batches = False, 0
@@ -227,31 +248,31 @@ class Schedules:
         """Puts every worker's scheduler at the pass's end, and saves what no step has pushed."""
         self.is_trial = False
         finished, observer = finished and not self._worker.stopped, self._observer
+        is_shared = self._in_pass and bool(self.followed)
+        if is_shared and finished:
+            self._overflows.await_outcome(self.followed, timeout)
         skipped = [it for it in self.followed if it.at_begin is None and finished and self._in_pass]
         for each, record in _in_order({it: self._read(observer, it, timeout) for it in skipped}):
             self._go_past_pass(each, record)
         for each in self.followed:
             each.is_misrecorded = each.skips_overflow()
-            if (
-                each not in skipped
-                and finished
-                and self._progress
-                and self._workers > 1
-                and each.pace
-                and each.span
-            ):
-                steps = math.ceil(each.steps_in(self._length_of(self._progress), self._workers))
-                each.advance_to(each.position_after(steps))
+            if each not in skipped and finished and self._progress and self._workers > 1:
+                each.go_to_end(self._length_of(self._progress), self._workers)
         for each in self.followed:
             each.end_loop()
         placed = [each for each in self.followed if each.at_begin is not None]
         if self._is_nameless and not (finished and self._in_pass):
             total = self._pass_size if self._progress else 0
             self._endings.expect([each.key for each in placed], total, self._since)
+        self._save_ends(placed, finished, timeout)
+        if is_shared:
+            self._overflows.tell(self.followed, self._since, timeout, is_end=finished)
+
+    def _save_ends(self, placed: list[Followed], finished: bool, timeout: float | None) -> None:
         while placed:
-            version = observer.read({}, timeout=timeout).version
+            version = self._observer.read({}, timeout=timeout).version
             ends = {
-                each.table: self._end_of(each, self._read(observer, each, timeout), finished)
+                each.table: self._end_of(each, self._read(self._observer, each, timeout), finished)
                 for each in placed
             }
             news = [(table, end) for table, end in ends.items() if end is not None]
@@ -335,7 +356,7 @@ class Schedules:
         elif record.moved_at or not self.in_epochs:
             each.advance_to(record.reached)
 
-    def _place(self, step: paceline.Step, rolled_back: bool) -> None:
+    def _place(self, step: paceline.Step, rolled_back: bool, is_exact: bool) -> None:
         for each in self.followed:
             each.observe(step.clock)
         if rolled_back:
@@ -355,11 +376,29 @@ class Schedules:
         for each in self.followed if self._is_nameless else ():
             if not each.is_placed:
                 self._endings.declare(each.key)
+        overflows = {
+            each: last
+            for each in kept
+            if is_exact and (rolled_back or not each.has_stepped)
+            if (last := LastOverflow.read(step, each, self._stored))
+        }
+        # These go back to the beginning of the overflowed step, and the trial stands in for it.
+        repeated = {
+            each: last
+            for each, last in overflows.items()
+            if progress and last.ends_shared_pass(self._mark, progress)
+            if rolled_back or (each.position <= last.record.position and not self._is_nameless)
+        }
+        kept |= {each: last.record for each, last in repeated.items()}
         if rolled_back:  # The script's epochs do not go back.
             paced = {it: record.position if record else 0 for it, record in kept.items() if it.pace}
             rewind(self.followed, paced)
         for each, record in _in_order(kept):
-            if progress and rolled_back and record and self._predates_pace(each, record):
+            if record and each in repeated:
+                self._workers = self._told_workers or max(self._workers, record.workers)
+                each.go_on_from(record, by_own_count=False)
+                each.enter(record.base, record.start, record.span)
+            elif progress and rolled_back and record and self._predates_pace(each, record):
                 steps = math.floor(each.steps_in(progress.trained, self._workers))
                 foreseen = min(each.position_after(steps), record.position + each.pace)
                 each.advance_to(max(record.position, foreseen))
@@ -376,14 +415,30 @@ class Schedules:
                     self.is_trial |= each.find_pace(record)
         if progress:
             self._workers = self._told_workers or max(self._workers, progress.workers)
+        if progress and self._workers > 1:
+            self._overflows.tell(self.followed, self._since, self._timeout)
+            self._overflows.begin_step(step, self.followed, self._timeout)
+        elif not self.is_trial:
+            self.trial_overflows = any(
+                self._has_stood_since(last, each, kept[each]) for each, last in overflows.items()
+            )
+        self.trial_overflows |= bool(repeated)
+        self.is_trial |= self.trial_overflows
         for each in self.followed:
-            if progress:
+            if progress and each in repeated:
+                each.follow(progress._replace(trained=repeated[each].trained), self._workers)
+            elif progress:
                 each.follow(progress, self._workers)
             elif self.in_epochs:
                 each.start = self._whole_length
             each.keep_within_cycle()
         for each in self.followed:
             each.note_placed()
+
+    def _has_stood_since(self, last: LastOverflow, each: Followed, record: Record | None) -> bool:
+        begins_again = self._own_length is not None and (self.in_epochs or record is None)
+        is_there = each.position == last.record.position
+        return is_there and not begins_again and last.is_later_than(record, self._mark)
 
     def _predates_pace(self, each: Followed, record: Record) -> bool:
         """Such a record may lack a step, which this worker has seen since."""
