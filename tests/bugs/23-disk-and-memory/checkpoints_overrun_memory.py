@@ -2,7 +2,8 @@
 destination overlap while the job trains. All copy from the same backup, which keeps the old rows
 for each apart, so it needs four times its shard's memory, not twice. With --control there is one.
 """
-# Open: each image of a replica keeps its own copies, and nothing counts them.
+
+# Open: expected to fail.
 
 import re
 import signal
