@@ -33,6 +33,8 @@ constexpr uint32_t kRulesWithEviction = 5;
 constexpr uint32_t kRulesWithSightings = 5;
 // A table's time stands still while it is being loaded.
 constexpr uint32_t kRulesWithRestingLoads = 6;
+// A copy of text is set aside, and a log is followed through more of its rotations.
+constexpr uint32_t kRulesWithTwins = 6;
 constexpr uint32_t kRules = 6;
 
 }  // namespace paceline
