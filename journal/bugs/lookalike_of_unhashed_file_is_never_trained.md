@@ -6,6 +6,6 @@ This is what is left of [lookalike_file_is_never_trained](lookalike_file_is_neve
 A fresh download of it and a lookalike then show the job the same things, and one must be trained and the other not.
 
 **Tried.** The step that begins a file waits for its hash, so that both are saved together. That is kept for files of up to 4 MiB, which one step may train whole.
-MEASURE
+For larger ones it stalls a step for as long as the whole file takes to read: with 2 GiB in the page cache, the first batch came after 2.5 s instead of 0.1 s. In lockstep every worker would wait for that, so it was left out.
 
 **Test.** The script of this name.

@@ -158,7 +158,8 @@ class History final : public FileHistory {
     if (candidates.empty() && !IsText(copy)) candidates = AsideAt(HashOf(FileNameOf(copy.name())));
     const auto found = std::ranges::find_if(candidates, [&](const pb::Part* part) {
       const bool is_damaged = part->set_aside().damaged() != 0 || part->was_damaged();
-      const bool is_text_to_mend = is_damaged && CountItems(part->set_aside().items()) < part->items();
+      const bool is_text_to_mend =
+          is_damaged && CountItems(part->set_aside().items()) < part->items();
       const uint64_t layout = part->origin().layout();
       const bool is_old_table = layout == 0 && !IsText(copy) && part->set_aside().damaged() != 0;
       return part->has_set_aside() && (layout == origin.layout() || is_old_table) &&
