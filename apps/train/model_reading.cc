@@ -49,6 +49,8 @@ void SaveReading(Worker& worker, const TrainOptions& options, const Reading& rea
                         {"has_header", layout.has_header},
                         {"has_line_ends", layout.has_line_ends},
                         {"has_indices", reading.data.has_indices},
+                        {"name_kinds", reading.data.name_kinds},
+                        {"decimal_marks", reading.data.decimal_marks},
                         {"positive", reading.positive},
                         {"labels", nlohmann::json::array()}};
   for (const auto& [text, clicked] : reading.labels) record["labels"].push_back({text, clicked});
@@ -85,7 +87,9 @@ Reading LoadReading(Observer& observer, const TrainOptions& options) {
     layout.columns.push_back(ToColumn(column));
   Reading reading{.data = {.layout = std::move(layout),
                            .has_indices = record.value("has_indices", false),
-                           .has_all_columns = record.contains("has_indices")},
+                           .has_all_columns = record.contains("has_indices"),
+                           .name_kinds = record.value<uint8_t>("name_kinds", kAnyNames),
+                           .decimal_marks = record.value("decimal_marks", std::map<char, char>())},
                   .positive = record.value("positive", "")};
   for (const nlohmann::json& column : record.value("absent", nlohmann::json::array()))
     reading.data.absent.push_back(ToColumn(column));

@@ -51,6 +51,7 @@ void Predict(std::span<const std::string> paths, ColumnOptions columns, const Tr
   Reading reading = LoadReading(observer, options);
   columns.trained = std::move(reading.data.layout);
   columns.earlier.has_indices = reading.data.has_indices;
+  columns.earlier.name_kinds = reading.data.name_kinds;
   columns.known_labels = std::move(reading.labels);
   columns.knows = KnowledgeOf(observer, rows, options.timeout);
   const FileLog log(paths, std::move(columns));

@@ -207,6 +207,18 @@ def test_a_compressed_log_may_be_copied_and_truncated(up, tmp_path):
     assert not warnings(cluster)
 
 
+@pytest.mark.parametrize("name", ["log.1", "log.1.gz"])
+def test_the_first_archive_may_be_replaced_but_not_edited(up, tmp_path, name):
+    cluster, path = up(), tmp_path / "data" / name
+    pack = gzip.compress if name.endswith("gz") else bytes
+    for first, end in (0, 100), (100, 102), (102, 104), (104, 200):
+        write_old(path, pack(lines(first, end)))
+        assert trained(cluster, "p", path.parent, 100) == list(range(first, end))
+    write_old(path, pack(lines(104, 150) + lines(151, 200)))
+    with pytest.raises(ValueError, match="has changed since"):
+        trained(cluster, "p", path.parent, 100)
+
+
 def test_a_mirror_may_bring_the_new_log_before_the_rotated_one(up, tmp_path):
     cluster, folder = up(), tmp_path / "data"
     write(folder / "log.1", 0, 100)

@@ -280,6 +280,22 @@ TEST_F(ClickFormatsTest, AColumnsCommasKeepTheirMeaningFromDayToDay) {
   EXPECT_EQ(Scored(pairs, lists).at(1), Scored(pairs, pairs).at(0));
 }
 
+TEST_F(ClickFormatsTest, TheFirstFileThatNeedsADecimalMarkSettlesDoubt) {
+  const auto day = [](std::string_view price) {
+    return fmt::format("click\tprice\n1\t{}\n0\t1\n", price);
+  };
+  EXPECT_EQ(LastDay({day(""), day("2,5"), day(""), day("1,250")}), LastDay({day("1.25")}));
+  EXPECT_EQ(LastDay({day("1,250"), day("2,5"), day("1,250")}), LastDay({day("1,250")}));
+  EXPECT_EQ(LastDay({day("2.5"), day("2,5")}), LastDay({day("2.5")}));
+}
+
+TEST_F(ClickFormatsTest, IndexValueDataMustHaveNamesOfAKindThatTheModelHas) {
+  const std::string libsvm = "1 3:1\n0 4:1\n";
+  EXPECT_THROW(LastDay({libsvm, "1 1:3:1\n0 1:4:1\n"}), InvalidArgument);
+  EXPECT_THROW(LastDay({libsvm, "1 |a 3\n0 |a 4\n"}), InvalidArgument);
+  EXPECT_NO_THROW(LastDay({libsvm, "1 | 3 |a b\n0 | 4\n", "1 |a b\n0 |a c\n", libsvm}));
+}
+
 TEST_F(ClickFormatsTest, ADatabasesNullIsAnEmptyCell) {
   EXPECT_EQ(Parse(CriteoLine(1, "\\N") + CriteoLine(0, "NULL")),
             Parse(CriteoLine(1, "") + CriteoLine(0, "")));

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,6 +22,9 @@ struct Column {
   bool IsFeature() const { return kind >= Kind::kNumber && kind <= Kind::kAny; }
 };
 
+// Of the names of index:value data. Two kinds share no feature. Models store these bits.
+enum NameKind : uint8_t { kIndices = 1, kFields = 2, kWords = 4, kAnyNames = 7 };
+
 // How a table is written. It has no columns if the data is no table.
 struct TableLayout {
   char separator = 0;  // 0 if unknown, as in a model of release 0.3.0.
@@ -28,6 +32,8 @@ struct TableLayout {
   bool has_header = false;
   char decimal_mark = 0;       // 0 if unknown.
   bool has_line_ends = false;  // In a quoted cell.
+  bool needs_mark = false;     // Its cells show the decimal mark, or are read by it.
+  uint8_t name_kinds = 0;      // If it is no table.
 };
 
 // What a model has taken a label for.
@@ -42,6 +48,10 @@ struct EarlierData {
   std::vector<Column> absent;   // Those that only the files before it had.
   bool has_indices = false;     // It is known to be index:value data.
   bool has_all_columns = true;  // Up to release 0.4.0, a model kept only its last file's.
+  uint8_t name_kinds = 0;
+  // For each separator, that of the first file that needed one. It never changes, so that a file is
+  // read alike, and known as trained, in every run.
+  std::map<char, char> decimal_marks = {};
 };
 
 // How a model's data was read.

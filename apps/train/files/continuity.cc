@@ -75,6 +75,11 @@ void RequireContinuity(const ColumnOptions& options, const TableLayout& layout) 
     Refuse("a table and index:value data share no feature",
            "give all the model's files one format");
   }
+  const uint8_t kinds = options.earlier.name_kinds;
+  if (kinds != 0 && layout.name_kinds != 0 && (kinds & layout.name_kinds) == 0) {
+    Refuse("libsvm's indices, libffm's fields and Vowpal Wabbit's names share no feature",
+           "give all the model's files one format");
+  }
   if (columns.empty() || before.empty() || options.scoring) return;
   const auto is_shared = [&](const Column& each) {
     const Column* known = FindEarlier(options.earlier, each.name);
@@ -83,20 +88,32 @@ void RequireContinuity(const ColumnOptions& options, const TableLayout& layout) 
   };
   const bool is_shifted = AreNumbered(columns) && AreNumbered(before) &&
                           (LabelIn(columns) == 0) != (LabelIn(before) == 0);
-  if (options.earlier.has_all_columns && (is_shifted || std::ranges::none_of(columns, is_shared))) {
+  // Criteo's columns have names with no header too, but then their kinds are fixed.
+  const auto is_retyped = [&](const Column& each) {
+    const Column* known = Find(before, each.name);
+    return each.IsFeature() && known != nullptr && known->IsFeature() && known->kind != each.kind;
+  };
+  const bool is_split = layout.has_header != options.earlier.layout.has_header &&
+                        !AreNumbered(columns) && std::ranges::any_of(columns, is_retyped);
+  if (options.earlier.has_all_columns &&
+      (is_shifted || is_split || std::ranges::none_of(columns, is_shared))) {
     Refuse(fmt::format("the columns are not those of the model's earlier data, from {} to {}",
                        Excerpt(before.front().name), Excerpt(before.back().name)),
            "give all its files the same header, or none and the same order");
   }
   RequireSameOptions(options.earlier, columns);
-  if (!options.label.empty() || LabelIn(before) == before.size()) return;
+  // A number does not say that another named column is meant: they may have changed places.
+  const bool is_named = !options.label.empty() &&
+                        (AreNumbered(columns) || Find(columns, Lowered(options.label)) != nullptr);
+  if (is_named || LabelIn(before) == before.size()) return;
   const std::string& name = before[LabelIn(before)].name;
   const Column* label = Find(columns, name);
   // With no header, a table that has lost its label's column may still end in zeros and ones.
   const bool is_gone = label == nullptr && AreNumbered(columns) && AreNumbered(before);
   if (is_gone || (label != nullptr && label->kind != Kind::kLabel)) {
-    Refuse(fmt::format("the model's label is column {}", Excerpt(name)),
-           "name the label with --label");
+    Refuse(
+        fmt::format("the model's label is column {}", Excerpt(name)),
+        "give --label the name of the column that is meant, or its number if there is no header");
   }
 }
 
@@ -115,6 +132,8 @@ void NoteFile(const TableLayout& layout, EarlierData& earlier) {
   std::erase_if(earlier.absent, [&](const Column& each) {
     return each.kind == Kind::kLabel || Find(layout.columns, each.name) != nullptr;
   });
+  if (layout.needs_mark) earlier.decimal_marks.emplace(layout.separator, layout.decimal_mark);
+  earlier.name_kinds |= layout.name_kinds;
   earlier.layout = layout;
   earlier.has_all_columns = true;
   earlier.has_indices = layout.columns.empty();

@@ -66,6 +66,11 @@ class LibsvmParser final : public RowParser {
     return Outcome::kRow;
   }
 
+  TableLayout Finish(const Labels* /*labels*/) const override {
+    if (!colons_) return {};
+    return {.name_kinds = colons_ == 1 ? kFields : kIndices};
+  }
+
  private:
   std::optional<int> colons_;  // In each name.
 };
@@ -86,6 +91,8 @@ class VowpalWabbitParser final : public RowParser {
       const uint64_t seed = space.name.empty() ? 0 : HashOf(space.name);
       for (std::string_view word; !(word = TakeWord<IsSpace>(words)).empty();) {
         const auto [name, value] = Split(word);
+        const bool is_index = space.name.empty() && HasOnly(name, "0123456789:");
+        name_kinds_ |= is_index ? (Has(name, ':') ? kFields : kIndices) : kWords;
         row.features.push_back(
             {HashOf(name, seed), Squashed(value.value_or(1) * space.value.value_or(1))});
       }
@@ -95,6 +102,10 @@ class VowpalWabbitParser final : public RowParser {
 
   bool WouldScore(std::string_view line) const override {
     return Has(line, '|') && !IsComment(line);
+  }
+
+  TableLayout Finish(const Labels* /*labels*/) const override {
+    return {.name_kinds = name_kinds_};
   }
 
  private:
@@ -114,6 +125,8 @@ class VowpalWabbitParser final : public RowParser {
     if (!HasOnly(head, " \t0."))
       throw InvalidArgument("a base prediction cannot be used: remove it");
   }
+
+  uint8_t name_kinds_ = 0;
 };
 
 bool HasOnlyFeatures(std::string_view words) {

@@ -89,7 +89,8 @@ bool HeadsTheLabel(Lines lines, char separator, const Row& row, size_t column,
 
 // How far the first lines bear a layout out. Tabs are never a cell's text, and spaces often are.
 auto Evidence(Lines lines, const TableLayout& layout, const ColumnOptions& options) {
-  const auto& [separator, columns, has_header, decimal_mark, has_line_ends] = layout;
+  const char separator = layout.separator;
+  const Columns& columns = layout.columns;
   const auto wide = std::ranges::count_if(lines, [&](const std::string& line) {
     return Split(line, layout.separator).size() == layout.columns.size();
   });
@@ -141,6 +142,8 @@ std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, 
                                     {&options.ignore, Kind::kIgnored}}) {
     for (const std::string& name : *names) FindFeature(layout->columns, name).kind = kind;
   }
+  const auto settled = options.earlier.decimal_marks.find(layout->separator);
+  if (settled != options.earlier.decimal_marks.end()) layout->decimal_mark = settled->second;
   if (layout->separator == options.trained.separator)
     layout->decimal_mark = options.trained.decimal_mark;
   ReadCommasAsBefore(options.earlier, *layout);
@@ -215,7 +218,8 @@ std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& opt
     throw InvalidArgument("--label takes a column's name or number, not a value in it");
   }
   return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
-    auto& [separator, columns, has_header, decimal_mark, has_line_ends] = layout;
+    const char separator = layout.separator;
+    Columns& columns = layout.columns;
     for (size_t i = 0; i < row.size(); ++i) {
       // Columns with no name, such as a data frame's index, are ignored.
       columns.push_back({row[i], row[i].empty() ? Kind::kIgnored : Kind::kAny});
@@ -230,7 +234,7 @@ std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& opt
     }
     if (labels > 1)
       throw InvalidArgument("more than one column could be the label: name one with --label");
-    return has_header = true;
+    return layout.has_header = true;
   });
 }
 
@@ -276,19 +280,20 @@ std::unique_ptr<RowParser> RecogniseBareTable(Lines lines, const ColumnOptions& 
 std::unique_ptr<RowParser> RecogniseTrained(Lines lines, const ColumnOptions& options) {
   const Columns& trained = options.trained.columns;
   return Recognise(lines, options, [&](const Row& row, TableLayout& layout) {
-    auto& [separator, columns, has_header, decimal_mark, has_line_ends] = layout;
+    const char separator = layout.separator;
+    Columns& columns = layout.columns;
     const auto is_named = [&](const Column& each) {
       return std::ranges::count(row, each.name) > 0;
     };
     // Names may be numbers, as pandas gives them.
     const bool names_all = std::ranges::all_of(
         trained, [&](const Column& each) { return !each.IsFeature() || is_named(each); });
-    has_header = IsNumberedHeader(row) || (names_all && options.trained.has_header) ||
-                 std::ranges::any_of(trained, [&](const Column& each) {
-                   return (each.IsFeature() || names_all) && !ParseNumber(each.name) &&
-                          !each.name.empty() && is_named(each);
-                 });
-    if (!has_header) {
+    layout.has_header = IsNumberedHeader(row) || (names_all && options.trained.has_header) ||
+                        std::ranges::any_of(trained, [&](const Column& each) {
+                          return (each.IsFeature() || names_all) && !ParseNumber(each.name) &&
+                                 !each.name.empty() && is_named(each);
+                        });
+    if (!layout.has_header) {
       // Width alone tells too little, unless the model's columns had no names either.
       if (!ParseNumber(trained.back().name) && trained.back().name != "c26") return false;
       columns = PresentColumns(lines, separator, options);

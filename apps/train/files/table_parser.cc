@@ -89,6 +89,7 @@ class TableParser final : public RowParser {
     // If in doubt: spreadsheets that separate with semicolons write decimal commas.
     const bool usual = layout.decimal_mark == 0 ? separator_ == ';' : layout.decimal_mark == ',';
     decimal_mark_ = (points == commas ? usual : commas) ? ',' : '.';
+    needs_mark_ = points != commas;
   }
 
   Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) override {
@@ -137,8 +138,9 @@ class TableParser final : public RowParser {
             Excerpt(column.name)));
       }
     }
-    return {
-        separator_, {columns_.begin(), columns_.end()}, has_header_, decimal_mark_, has_line_ends_};
+    return {separator_,     {columns_.begin(), columns_.end()},
+            has_header_,    decimal_mark_,
+            has_line_ends_, needs_mark_};
   }
 
  private:
@@ -149,6 +151,7 @@ class TableParser final : public RowParser {
       NoteCommas(column, cell);
       const auto number =
           MayBeNumber(column, cell) ? ParseSavedNumber(cell, decimal_mark_) : std::nullopt;
+      needs_mark_ = needs_mark_ || (MayBeNumber(column, cell) && DependsOnMark(cell));
       if (column.IsFeature()) AddFeatures(column, cell, number, row);
       if (column.kind == Kind::kLabel && labels_seen_.size() < 2) labels_seen_.emplace(cell);
       if (labels == nullptr) continue;
@@ -193,6 +196,11 @@ class TableParser final : public RowParser {
     column.comma_lists = column.commas.shows_list() && !column.was_of_numbers;
   }
 
+  static bool DependsOnMark(std::string_view cell) {
+    return (Has(cell, ',') || Has(cell, '.')) &&
+           ParseSavedNumber(cell, ',') != ParseSavedNumber(cell, '.');
+  }
+
   static bool MayBeNumber(const Column& column, std::string_view cell) {
     return column.kind != Kind::kIgnored && column.kind != Kind::kCategory &&
            column.kind != Kind::kMulti && !(column.comma_lists && Has(cell, ','));
@@ -232,6 +240,7 @@ class TableParser final : public RowParser {
   StrayLines stray_lines_;
   UnknownHeader unknown_header_;
   char decimal_mark_ = '.';
+  bool needs_mark_ = false;
   std::vector<WatchedColumn> columns_;
   std::set<std::string> labels_seen_;
   Cells cells_, values_;

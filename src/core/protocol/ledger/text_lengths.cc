@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/protocol/ledger/file_history.h"
+#include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/rules.h"
 
 namespace paceline {
@@ -21,6 +22,13 @@ constexpr uint64_t kUnknownFamily = 1;
 
 // Stands for a path that a file has left. Leaving it again must not bring it back.
 constexpr uint64_t Left(uint64_t path) { return (path & ~uint64_t{0xffffff}) | 0x555555; }
+
+// As clicks.log.1 and clicks.log.1.gz are.
+bool IsFirstArchive(const pb::Part& part) {
+  std::string name = FileNameOf(part.name());
+  if (part.origin().packed()) name = name.substr(0, name.rfind('.'));
+  return name.ends_with(".0") || name.ends_with(".1");
+}
 
 }  // namespace
 
@@ -93,7 +101,13 @@ void TextLengths::Add(pb::Part& part, size_t count) {
   const bool has_come_here =
       !at_path.empty() && lengths_[at_path.back()].opening != origin.opening() &&
       std::ranges::any_of(alike, [&](size_t at) { return lengths_[at].path != origin.path(); });
-  if (!at_path.empty() && !has_come_here) fill(at_path.back(), *origin.mutable_at_place());
+  // Each rotation brings a log to the first numbered name, whether or not the pass has seen it
+  // live.
+  const bool is_next_archive =
+      looks_far_back_ && !at_path.empty() && IsFirstArchive(part) &&
+      (origin.opening() == 0 || origin.opening() != lengths_[at_path.back()].opening);
+  if (!at_path.empty() && !has_come_here && !is_next_archive)
+    fill(at_path.back(), *origin.mutable_at_place());
   if (!at_inode.empty()) fill(at_inode.back(), *origin.mutable_at_inode());
   std::set<size_t> kin;
   for (const uint64_t path : {origin.path(), origin.family(), Left(origin.family())}) {
