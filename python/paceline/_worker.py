@@ -322,8 +322,7 @@ class Worker:
 
     def clear_stop(self) -> None:
         """Lets this worker's loops train again."""
-        if self.stopped:
-            self._ended_passes.forget()  # The stop may have ended their loops.
+        self._ended_passes.forget()  # The stop may have ended their loops.
         _native.call("worker_clear_stop", self._handle.pointer)
 
     def order(self, table: Table | str, keys: ArrayLike) -> NDArray[np.uint32]:
