@@ -67,6 +67,10 @@ def table_for(key: str) -> str:
     return f"paceline.schedule.v{_FORMAT}.{key}"
 
 
+def from_floats(fields: list[float]) -> Record:
+    return Record(*map(round, fields))._replace(rate=fields[4])
+
+
 def declare(worker: paceline.Worker, key: str) -> None:
     worker.dense(table_for(key), len(Record._fields), optimizer=paceline.Mean())
 
@@ -93,5 +97,5 @@ def read(
     for table in tables:
         fields = values[table].tolist()
         if fields[0]:
-            return Record(*map(round, fields))._replace(rate=fields[4])
+            return from_floats(fields)
     return None
