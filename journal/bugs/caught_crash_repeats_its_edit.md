@@ -1,9 +1,13 @@
-# Open: a script that catches its crash between loops repeats its edit
+# A script that caught its crash between loops repeated its edit
 
 **Found by** the author of the fix of [preempted_launch_repeats_its_edit](preempted_launch_repeats_its_edit.md).
 
-**Cause.** A launch that closes its worker or exits after a whole loop, with no exception in flight, counts as ended. Its restart then looks like the next day's run.
+**Cause.** A launch that closed its worker or exited after a whole loop, with no exception in flight, counted as ended. Python shows its exit handlers no exit code.
 
-**Tried.** That fix covers a SIGTERM, and an exit from within a loop. Between loops neither sign is there, and an exit's code cannot be seen from within.
+**Fix.** Importing the adapter wraps `sys.exit`, which notes its code. A process that fails has not ended, and takes back an end that `close()` had recorded.
 
-**Test.** The script of this name.
+**Cost.** A script that trains, closes its worker and then fails has its next launch's first edit refused, even on the next day.
+
+**What is left.** See [raised_exit_repeats_its_edit](raised_exit_repeats_its_edit.md).
+
+**Test.** The script of this name, and the control of that one.

@@ -1,10 +1,13 @@
-# Open: a kept slice of a table, or a NumPy array over it, does not follow the training
+# A kept slice of a table, or a NumPy array over it, did not follow the training
 
 **Found by** an independent test of the PyTorch adapter, with [torch_tensor_of_weight_is_stale_or_empty](torch_tensor_of_weight_is_stale_or_empty.md).
 
-**Cause.** `weight.detach()` gives a plain tensor of the rows, which is read again when it is next used. What the script derives from that shares its old memory, unseen.
+**Cause.** `weight.detach()` gives a plain tensor of the rows, which is read again when it is next used. What the script derived from that kept its old memory.
 
-**Rejected.** NumPy reads memory with no call that could be caught, so its array could follow only if every step read the whole table. Slices can be found by a scan of all
-Python objects, which is too slow for each step. Refusing to step while either exists would stop every script that has left one in a variable after a plot.
+**Fix.** PyTorch counts a memory's users, so the adapter knows when there are others than its own. It then reads the table into that same memory after each step.
 
-**Test.** The script of this name.
+**Cost.** While such a slice or array exists, `step()` waits until it is applied, and reads the whole table.
+
+**What is left.** See [slice_of_large_table_lags_in_a_loop](slice_of_large_table_lags_in_a_loop.md).
+
+**Test.** The script of this name, and `tests/python/test_torch_tensors.py`.

@@ -1,9 +1,11 @@
-# Open: a slight decay after `step()` counts once for each rank
+# A slight decay after `step()` counted once for each rank
 
 **Found by** the author of the fix of [decay_after_step_counts_twice](decay_after_step_counts_twice.md).
 
-**Cause.** The adapter tells a projection from a decay by the norm at which it ends. A decay that moves the norm by no more than rounding, such as 1% in bfloat16, passes for a projection.
+**Cause.** The adapter tells a projection from a decay by the norm at which it ends. A decay that moves the norm by no more than rounding, such as 1% in bfloat16, passed for a projection.
 
-**Tried.** That account has the rules that failed: skipping the later edit loses a projection, and refusing it stops both kinds of script.
+**Fix.** An edit records checksums of each parameter before and after. One that begins from exactly what another rank's left is skipped: a decay has been made, and a projection has nothing to do.
 
-**Test.** The script of this name.
+**What is left.** Parameters that steps move in between. See [edit_after_later_step_counts_twice](edit_after_later_step_counts_twice.md).
+
+**Test.** The script of this name, and `tests/python/test_torch_edits.py`.

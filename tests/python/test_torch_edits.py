@@ -5,6 +5,8 @@ One thread drives the workers in turn, in async mode, so that the order of event
 
 import copy
 import json
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import asdict
@@ -625,3 +627,21 @@ def test_rank_0s_warm_start_is_refused_once_lockstep_has_given_up_waiting_for_it
                     with pytest.raises(ValueError, match="before making the optimizer"):
                         first.load(1.0)
                     first.load(8.0)
+
+
+@pytest.mark.parametrize(("is_before_step", "weight"), [(True, 2.75), (False, 1.875)])
+def test_an_edit_counts_once_for_a_batch_that_comes_again(job, is_before_step, weight):
+    rank, count = Rank(job, 0), 0
+    with rank.worker:
+        for count, _ in enumerate(rank.optimizer.steps(range(3))):
+            if is_before_step:
+                rank.edit(halve)
+            rank.optimizer.zero_grad()
+            rank.model().backward()
+            if count == 1:
+                evict = [sys.executable, "-m", "paceline", "evict", rank.worker.name, "--job", job]
+                subprocess.run(evict, check=True)
+            rank.optimizer.step()
+            if not is_before_step:
+                rank.edit(halve)
+    assert (count, weights(job)) == (3, [weight] * 4)

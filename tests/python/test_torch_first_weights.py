@@ -149,3 +149,18 @@ def test_a_relaunch_loads_also_what_the_first_launchs_load_had_left_as_it_was(jo
             model.load_state_dict(saved)
             train(model, optimizer, steps=0)
             assert_close(state_of(model), saved)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_rank_0_is_told_once_that_a_rank_has_trained_on_another_seeds_weights(job, seed):
+    def start(seed, rank):
+        torch.manual_seed(seed)
+        with paceline.connect(job) as worker:
+            train(model := drawn(), pt.Optimizer(sgd(model), model, worker, rank=rank), steps=rank)
+
+    start(1, rank=0)
+    start(seed, rank=1)
+    if seed != 1:
+        with pytest.raises(ValueError, match="came before rank 0"):
+            start(seed, rank=0)
+    start(seed, rank=0)

@@ -2,7 +2,6 @@
 
 import copy
 import inspect
-import os
 import pickle
 import signal
 import sys
@@ -15,7 +14,7 @@ from torch_support import IDS, Table, assert_alike, lockstep_job, lone_worker, l
 
 import paceline
 import paceline.torch as pt
-from paceline.torch import _stand_in
+from paceline.torch import _mirror, _stand_in
 
 
 def tower():
@@ -383,7 +382,7 @@ def test_a_thread_that_looks_at_a_weight_does_not_take_the_model_back(worker, mo
 
 
 class Signaller:
-    """Raises a signal at every so many of the adapter's lines."""
+    """Raises a signal at every so many of Paceline's lines."""
 
     EVERY = 41
 
@@ -391,7 +390,7 @@ class Signaller:
         self.lines = 0
 
     def __call__(self, frame, event, _):
-        if f"{os.sep}paceline{os.sep}torch{os.sep}" not in frame.f_code.co_filename:
+        if not frame.f_code.co_filename.startswith(paceline.__path__[0]):
             return None
         self.lines += event == "line"
         if event == "line" and self.lines % self.EVERY == 0:
@@ -423,3 +422,68 @@ def test_a_signals_handler_saves_a_whole_model_wherever_the_loop_is(worker):
         assert state["0.weight"].shape == (4, 2)
         assert state["1.bias"] > 0 < state["0.weight"].min() == state["0.weight"].max()
     assert model[0].weight[0, 0] == model[1].bias == 1 + Signaller.EVERY
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_slices_of_a_table_and_arrays_over_it_follow_the_training(worker, monkeypatch, is_large):
+    def script(model, optimizer):
+        rows, array, seen = model[0].weight.data[1:], model[0].weight.detach().numpy(), []
+        for _ in loop(optimizer, range(2)):
+            optimizer.zero_grad()
+            model(IDS).square().mean().backward()
+            optimizer.step()
+            seen += [] if is_large else [rows.clone(), array.copy()]
+        seen += rows.clone(), array.copy()
+        with block(optimizer, "editing"):
+            rows[0], array[3] = 5, 7
+        train(model, optimizer)
+        return seen, rows.clone(), array.copy()
+
+    if is_large:
+        monkeypatch.setattr(_mirror, "_MOST_FOLLOWED_IN_STEPS", 1)
+    assert_alike(worker, tower(), script)
+
+
+def test_an_array_over_a_table_from_before_the_optimizer_follows_the_training(worker):
+    model = pt.convert(tower())
+    array = model[0].weight.detach().numpy()
+    train(model, pt.Optimizer(sgd(model), model, worker))
+    worker.close()
+    assert array.tolist() == model[0].weight.tolist()
+
+
+def test_a_table_is_not_read_for_a_kept_state_or_a_slice_that_is_gone(worker, monkeypatch):
+    optimizer = pt.Optimizer(sgd(model := pt.convert(tower())), model, worker)
+    kept, rows = model.state_dict(), model[0].weight.data[1:]
+    train(model, optimizer)
+    del rows
+    with monkeypatch.context() as patch:
+        patch.delattr(_stand_in.StandIn, "_read_whole")
+        train(model, optimizer)
+    assert torch.equal(kept["0.weight"], model[0].weight)
+
+
+@pytest.mark.parametrize(
+    ("draw", "init"),
+    [
+        (nn.init.kaiming_normal_, paceline.Normal(0.5)),
+        (nn.init.kaiming_uniform_, paceline.Uniform(-(0.75**0.5), 0.75**0.5)),
+    ],
+)
+def test_kaiming_draws_a_collections_rows_by_their_width(draw, init):
+    draw(weight := Table(8).weight)
+    assert type(weight.tables.init) is type(init)
+    assert vars(weight.tables.init) == pytest.approx(vars(init))
+
+
+@pytest.mark.parametrize(
+    ("dims", "draw"),
+    [
+        ({"a": 8, "b": 4}, nn.init.kaiming_uniform_),
+        ({"a": 8}, lambda it: nn.init.kaiming_normal_(it, mode="fan_out")),
+        ({"a": 8}, nn.init.orthogonal_),
+    ],
+)
+def test_an_init_that_needs_a_collections_shape_is_refused(dims, draw):
+    with pytest.raises(ValueError, match="init="):
+        draw(pt.EmbeddingCollection(dims).weight)

@@ -98,10 +98,13 @@ class Edits:
         """Weights that are loaded for validation, and then put back, never reach the job."""
         self._loads_in_pause = self._loads_in_pause if self._mirror.is_frozen else []
         with self._mirror.frozen(timeout), self._mirror.averaged(averaged, timeout):
+            self._mirror.update_views()
             yield
             if not self._editing:
                 self._load_over_newest()
                 self._write_loaded()
+        if averaged:
+            self._mirror.update_views()
 
     @contextmanager
     def looping(self) -> Iterator[None]:
@@ -121,6 +124,7 @@ class Edits:
 
     def refresh(self, timeout: float | None) -> None:
         self._mirror.refresh(timeout)
+        self._mirror.update_views()
         self._doubt = None
         self._has_jobs_state, self._of_start = True, Changes(self._mirror)
 
@@ -355,6 +359,7 @@ class Edits:
         changes.leave_out(of_step)
         self._overwriter.overwrite(changes, origin)
         self._mirror.forget_rows()
+        self._mirror.update_views()
 
     def _warm_start(self, changes: Changes, origin: Origin) -> bool:
         if changes and not self._overwriter.warm_start(changes, origin):

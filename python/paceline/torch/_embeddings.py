@@ -95,7 +95,6 @@ class Collection(nn.Module):
     def _read(self, tables: list[str], ids: list[Tensor]) -> list[Tensor]:
         return self.weight.look_up(pack_ids(tables, ids), self.padding_idx)
 
-    @outside_modes()
     def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
         super()._save_to_state_dict(destination, prefix, keep_vars)
         del destination[prefix + "weight"]
@@ -103,7 +102,8 @@ class Collection(nn.Module):
             return
         tables = self.weight.tables
         for table, (ids, rows) in tables.contents().items():
-            ids, rows = ids.detach(), rows.detach()
+            with outside_modes():
+                ids, rows = (it.clone() if it.is_inference() else it.detach() for it in (ids, rows))
             read = partial(tables.contents_of, table)
             self.weight.shared.handed_out.add([ids, rows], read, is_copy=True)
             destination[f"{prefix}{table}.keys"], destination[f"{prefix}{table}.values"] = ids, rows

@@ -15,7 +15,7 @@ import paceline
 from paceline import _unsaved
 from paceline._conditions import Condition, assign_if
 from paceline._errors import Error
-from paceline.torch import _preemption
+from paceline.torch import _exit, _preemption
 from paceline.torch import _schedule_records as records
 from paceline.torch._schedule_records import Record
 
@@ -30,6 +30,7 @@ class Endings:
         self._total = 0.0
         self._since = 0
         _unsaved.watch(self)
+        _exit.in_child(_exit.has_failed)  # It remembers.
 
     def declare(self, key: str) -> None:
         """A worker that has closed can write only to the tables that it knows."""
@@ -66,8 +67,7 @@ class Endings:
 
 @atexit.register
 def _settle_at_exit() -> None:
-    is_crash = hasattr(sys, "last_value")  # An exception that nobody caught.
-    for endings in () if is_crash else list(_awaiting_exit):
+    for endings in () if _exit.has_failed() else list(_awaiting_exit):
         if not (endings.worker._handle.inherited or endings.worker._was_abandoned):
             with suppress(Error):
                 endings.settle(True, _SECONDS_AT_EXIT)

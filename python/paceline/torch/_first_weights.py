@@ -15,6 +15,7 @@ from dataclasses import asdict, dataclass, replace
 from functools import cached_property
 
 import numpy as np
+import torch
 import torch.distributed as dist
 from torch import Tensor
 
@@ -35,6 +36,7 @@ from paceline.torch._tables import pieces
 from paceline.torch._transfer import Floats, to_host
 
 _RECORD = "first weights"
+_WITHOUT_RANK_0 = "launch whose weights a rank took without a rank 0"
 _SECONDS_FOR_RELAUNCH = 10.0  # Of a rank 0 that may have left for good.
 _TOO_LATE = (
     "this worker has loaded or set starting weights, but the job has begun with another's. Start "
@@ -44,6 +46,11 @@ _IN_DOUBT = (
     "the job has an earlier launch's starting weights, which may have been meant for this one. To "
     "train on them, call optimizer.refresh() first. To replace them, call load_state_dict() after "
     "making the optimizer, or start a new job"
+)
+
+_TRAINED_WITHOUT = (
+    "another rank came before rank 0, and has trained on an earlier launch's starting weights. To "
+    "go on from the job's, start the script again. To train on this launch's, start a new job"
 )
 
 
@@ -57,6 +64,7 @@ class _Record:
     writes: int
     checksums: dict[str, int]
     samples: dict[str, Sample]
+    seed: int | None = None  # If the script has set one.
 
     def with_weights_of(self, other: "_Record") -> "_Record":
         return replace(other, launch=self.launch, worker=self.worker, rank=self.rank)
@@ -96,7 +104,21 @@ class FirstWeights:
                     break
                 wait()
             first = self._read() or first
-        self._write({of_rank: b"%d" % first.launch, _of_holder(self._worker.name): b"yes"})
+        records = {of_rank: b"%d" % first.launch, _of_holder(self._worker.name): b"yes"}
+        if not self._roll().has(first.worker):
+            records[_WITHOUT_RANK_0] = records[of_rank]
+        self._write(records)
+
+    def come_late(self) -> str | None:
+        """As offer, for a job that has steps. Its other ranks may not have waited for this one."""
+        if self._rank != 0:
+            return None
+        launch = self._kept.read(self._observer, [_WITHOUT_RANK_0]).get(_WITHOUT_RANK_0)
+        if not launch or (first := self._read()) is None or launch != b"%d" % first.launch:
+            return None
+        self._write({_WITHOUT_RANK_0: b""})  # A later restart has no starting weights to lose.
+        is_meant = self._has_other_seed(first) or self._is_set_anew(first)
+        return _TRAINED_WITHOUT if is_meant and self._differing(first) else None
 
     def offer(self, earlier_writes: int, is_same_sample: bool) -> str | None:
         """Gives why the script must say which weights it means, if it must.
@@ -108,11 +130,14 @@ class FirstWeights:
             if (first := self._read()) is None:
                 is_meant = self._rank == 0 or self._writes > earlier_writes
                 return _IN_DOUBT if is_meant and not is_same_sample else None
-            if first.launch == self._own.launch or not self._is_untrained():
+            if first.launch == self._own.launch:
                 return None
+            if not self._is_untrained():
+                return self.come_late()
             if self._is_held(first):
                 self._follow(first)
-                return None
+                is_meant = self._rank == 0 and self._has_other_seed(first)
+                return _IN_DOUBT if is_meant and self._differing(first) else None
             names, doubt = self._to_replace(first)
             own = self._own
             record = own.with_weights_of(own if names else first)
@@ -152,6 +177,9 @@ class FirstWeights:
     def _differing(self, first: _Record) -> list[str]:
         own = self._own.checksums
         return [name for name in own if first.checksums.get(name, own[name]) != own[name]]
+
+    def _has_other_seed(self, first: _Record) -> bool:
+        return None not in (first.seed, self._own.seed) and first.seed != self._own.seed
 
     def _is_set_anew(self, first: _Record) -> bool:
         own, shared = self._own.samples, self._own.samples.keys() & first.samples.keys()
@@ -196,6 +224,8 @@ class FirstWeights:
             writes=self._writes,
             checksums=checksums,
             samples={name: Sample.of(it) for name, it in drawn.items()},
+            # PyTorch's own seeds are random numbers of 53 or 64 bits.
+            seed=torch.initial_seed() if torch.initial_seed() < 2**32 else None,
         )
 
     def _parts(self, name: str) -> Iterator[tuple[np.ndarray | None, Floats]]:

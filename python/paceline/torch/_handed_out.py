@@ -58,17 +58,18 @@ class Handout:
             arm(tensor)
 
     def update(self) -> None:
-        with self._among.turn, outside_modes():
+        with self._among.turn:
             if self.is_stale:
                 to_the_end(partial(self._take, self._read()))
 
+    @outside_modes()
     def _take(self, newest: Sequence[Tensor]) -> None:
         for reference, values in zip(self._tensors, newest, strict=True):
             if (tensor := reference()) is not None:
                 disarm(tensor)
                 tensor.__class__ = Tensor
                 vars(tensor).pop(_ATTRIBUTE, None)  # Two tables may have been given it.
-                tensor.data = values.to(tensor.device, tensor.dtype)
+                tensor.data = values.to(tensor.device, tensor.dtype, copy=values.is_inference())
         self.is_stale = False
         if self._checksum is not None:
             self._checksum = self._present_checksum()
@@ -88,6 +89,11 @@ class HandedOut:
         with self.turn:
             self._all = [it for it in self._all if it.tensors()]
             self._all.append(Handout(self, tensors, read, is_copy))
+
+    def count_in(self, memory: int) -> int:
+        with unintercepted():
+            tensors = (each for it in self._all for each in it.tensors())
+            return sum(it.untyped_storage()._cdata == memory for it in tensors)
 
     def follows(self, tensor: Tensor) -> bool:
         """Whether it stands for the weights as they are now."""

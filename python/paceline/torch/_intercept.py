@@ -72,9 +72,14 @@ def outside_modes() -> Iterator[None]:
     with (
         torch.inference_mode(False),
         torch.set_grad_enabled(has_grad),
-        torch._C._DisableFuncTorch(),
+        outside_transforms(),
     ):
         yield
+
+
+def outside_transforms() -> AbstractContextManager[None]:
+    """Those of torch.func, in which no tensor has memory to read."""
+    return cast(AbstractContextManager[None], torch._C._DisableFuncTorch())
 
 
 def call_of(function: Any) -> FrameType | None:

@@ -5,7 +5,6 @@ A script that comes to such an edit may be that launch's restart, or the next da
 
 import atexit
 import json
-import multiprocessing.util
 import sys
 from collections.abc import Collection
 from contextlib import suppress
@@ -15,13 +14,14 @@ from paceline import _unsaved
 from paceline._conditions import Condition
 from paceline._errors import Error
 from paceline._kept import Kept
-from paceline.torch import _preemption
+from paceline.torch import _exit, _preemption
 from paceline.torch._edit_log import Edit
 from paceline.torch._stored import TABLE
 
 _SECONDS_AT_EXIT = 3.0
 _MOST_EDITS = 128
 _awaiting_end: list["Launch"] = []  # The script itself may have let go of them.
+_last_ended: list["Launch"] = []  # Its process may yet fail.
 
 
 class Launch:
@@ -30,6 +30,7 @@ class Launch:
     ) -> None:
         self.worker, self._observer, self._rank = worker, observer, rank
         self._own: set[int] = set()
+        self._ended: list[int] = []
         self.is_amid_data = False  # Its latest loop has not run to its end.
         _unsaved.watch(self)
 
@@ -44,11 +45,12 @@ class Launch:
         _preemption.watch()
         if self not in _awaiting_end:
             _awaiting_end[:] = [*(it for it in _awaiting_end if it._is_running()), self]
-            # A process that multiprocessing has forked skips atexit.
-            multiprocessing.util.Finalize(None, _end_all, exitpriority=0)
+            _last_ended.clear()
+            _exit.in_child(_end_all)  # One that is forked skips atexit.
 
     def begin_loop(self) -> None:
         self.is_amid_data = True
+        _exit.note_running()
 
     def was_cut_off(self, edit: Edit) -> bool:
         if any(edit.id in it._own and it._is_running() for it in _awaiting_end):
@@ -69,7 +71,15 @@ class Launch:
         if self._is_running() and not _preemption.has_happened():
             version = self._observer.read({}, timeout=timeout).version
             if TABLE in self._observer.tables(timeout=timeout):
+                self._ended, _last_ended[:] = self._read(self._rank, timeout), [self]
                 self._write([], version, timeout)
+
+    def reopen(self, timeout: float) -> None:
+        """Whatever restarts the process will run its script from the top."""
+        if self._ended and not self.worker._handle.inherited:
+            version = self._observer.read({}, timeout=timeout).version
+            ids = [*self._ended, *self._read(self._rank, timeout)]
+            self._write(ids[-_MOST_EDITS:], version, timeout)
 
     def _is_running(self) -> bool:
         """An exit from within a loop may be a signal handler's, after which a restart goes on."""
@@ -77,8 +87,8 @@ class Launch:
         has_ended_well = worker._has_exited_well and not self.is_amid_data
         return not worker._handle.inherited and (has_ended_well or not worker._was_abandoned)
 
-    def _read(self, rank: int | None) -> list[int]:
-        found = Kept(TABLE).read(self._observer, [_record_of(rank)])
+    def _read(self, rank: int | None, timeout: float | None = None) -> list[int]:
+        found = Kept(TABLE).read(self._observer, [_record_of(rank)], timeout=timeout)
         return list(json.loads(found.get(_record_of(rank), b"[]")))
 
     def _write(self, ids: list[int], since: int, timeout: float | None) -> None:
@@ -88,9 +98,10 @@ class Launch:
 
 @atexit.register
 def _end_all() -> None:
-    error = sys.exc_info()[1]  # In a forked process.
-    is_crash = error is not None and (not isinstance(error, SystemExit) or error.code)
-    is_crash = is_crash or hasattr(sys, "last_value")  # An exception that nobody caught.
+    is_crash = _exit.has_failed()
+    if is_crash and _last_ended and not hasattr(sys, "ps1"):  # A prompt goes on after an error.
+        with suppress(Error):
+            _last_ended.pop().reopen(_SECONDS_AT_EXIT)
     for launch in () if is_crash else list(_awaiting_end):
         if not launch.is_amid_data:  # Else a handler may have turned a crash into an exit.
             with suppress(Error):

@@ -15,7 +15,6 @@ from paceline.torch._intercept import (
     is_being_wrapped,
     is_metadata,
     name_of,
-    outside_modes,
     uncompiled,
     unintercepted,
 )
@@ -63,8 +62,7 @@ def _trap(kind: type[Tensor], update: Callable[[], None]) -> type[Tensor]:
         if is_metadata(name) or name in SHAPE_QUERIES:
             with unintercepted():
                 return function(*args, **kwargs or {})
-        with outside_modes():
-            update()
+        update()
         result = function(*args, **kwargs or {})
         return kind(result) if name == "detach" and is_being_wrapped(args[0]) else result
 

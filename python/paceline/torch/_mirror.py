@@ -1,5 +1,6 @@
 """Keeps a model at one version of its job, tower and rows alike."""
 
+import math
 import threading
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
@@ -7,6 +8,7 @@ from functools import partial, wraps
 from typing import Any, cast
 
 import numpy as np
+import torch
 from torch import Tensor, nn
 
 import paceline
@@ -15,7 +17,13 @@ from paceline._packed import Keys, Packed
 from paceline.torch._dense import Buffers, Copies, Parameters
 from paceline.torch._entries import Entries
 from paceline.torch._forecast import Forecast
-from paceline.torch._intercept import Function, Hook, refuse_tracing, unintercepted
+from paceline.torch._intercept import (
+    Function,
+    Hook,
+    outside_transforms,
+    refuse_tracing,
+    unintercepted,
+)
 from paceline.torch._interrupts import to_the_end
 from paceline.torch._inventory import Inventory, unwrap
 from paceline.torch._lazy import Outdated
@@ -26,6 +34,7 @@ from paceline.torch._preview import Preview
 from paceline.torch._stored import EDITS, TABLE
 from paceline.torch._transfer import Floats
 
+_MOST_FOLLOWED_IN_STEPS = 2**20
 _NO_ROWS = Packed()
 _EDITS_KEY = Kept.first_keys([EDITS])
 
@@ -33,7 +42,7 @@ _EDITS_KEY = Kept.first_keys([EDITS])
 def _in_turn(method: Function) -> Function:
     @wraps(method)
     def call(mirror: "Mirror", *arguments: Any, **options: Any) -> Any:
-        with mirror.turn:
+        with mirror.turn, outside_transforms():
             return method(mirror, *arguments, **options)
 
     return cast(Function, call)
@@ -166,6 +175,14 @@ class Mirror:
             self.update(self._timeout)
         else:
             self._outdated.set(self.parameters.tensors(self.parameters.moving))
+        self.update_views(most_weights=_MOST_FOLLOWED_IN_STEPS)
+
+    @_in_turn
+    def update_views(self, most_weights: float = math.inf) -> None:
+        """Slices of a table and arrays over it are read with no call that could be caught."""
+        for weight in self.stand_ins:
+            if weight.shared.viewed is not None and weight.numel() <= most_weights:
+                weight.update_views()
 
     @_in_turn
     def note_write(self) -> None:
@@ -206,6 +223,7 @@ class Mirror:
         for weight, whole in wholes:
             if whole is not None and weight.shared.whole is None:
                 weight.read_whole_into(whole)
+        self.update_views()
 
     @_in_turn
     def refresh(self, timeout: float | None = None) -> None:
@@ -327,7 +345,9 @@ class Mirror:
         self._was_called = True
         if self._keeps_validated:  # A scorer has done so.
             self.follow()
-        expected = [each for each in self._forecast.begin(arguments) if each.weight.is_remote]
+        is_readable = not torch._C._are_functorch_transforms_active()
+        foretold = self._forecast.begin(arguments) if is_readable else []
+        expected = [each for each in foretold if each.weight.is_remote]
         if expected:
             self._forecast.hold(expected, read_rows(expected, self.rows))
         self.update_if_outdated()

@@ -18,6 +18,7 @@ from paceline.torch._entries import record_of
 from paceline.torch._first_step import await_rank_0, was_left_behind
 from paceline.torch._launches import Launch
 from paceline.torch._mirror import Mirror
+from paceline.torch._redone import Redone
 from paceline.torch._repeats import Repeat, Repeats
 from paceline.torch._roll import Roll
 from paceline.torch._stored import EDITS
@@ -45,7 +46,8 @@ class Overwriter:
         self._job_had_trained = job_had_trained
         self.epoch: str | None = None
         self.in_loop = False
-        self._loops = 0
+        self._loops = self._steps = 0
+        self._redone = Redone()
         log = EditLog.read(mirror.observer)
         self._repeats = Repeats(log, Roll(worker, mirror.observer).has)
         self._launch = Launch(worker, mirror.observer, rank)
@@ -76,9 +78,12 @@ class Overwriter:
 
     def note_step(self, clock: int) -> None:
         self._repeats.last_clock = clock
+        self._steps += 1
 
     def overwrite(self, changes: Changes, origin: Origin) -> None:
         """For an edit, or a load by a worker that has trained."""
+        if not self._is_due(origin):
+            return changes.discard()
         edit, is_partial = self._describe(changes, origin, is_warm_start=False), False
         # For a late rank, or after a restart, the same lines may find something to change.
         is_noted = not self.in_loop and (edit.is_load or edit.at_start or edit.epoch is not None)
@@ -159,6 +164,14 @@ class Overwriter:
             raise RolledBack(f"{text}. The model now has the job's values: make them again")
         _log.warning("%s, which are undone with the rest", text)
 
+    def _is_due(self, origin: Origin) -> bool:
+        step = self._mirror.step
+        ticket = self._mirror.ticket if step is None else step._ticket
+        if not self.in_loop or ticket is None or origin.is_repeatable or origin.loaded is not None:
+            return True
+        count = self._steps + (step is not None)
+        return self._redone.is_due(origin.line, count, ticket, self._worker.rolled_back_at)
+
     def _repeat_of(self, edit: Edit, log: EditLog, is_repeatable: bool) -> Repeat:
         repeat = Repeat() if is_repeatable else self._repeats.of(edit, log)
         if not edit.is_before_all:
@@ -168,8 +181,8 @@ class Overwriter:
             for earlier in self._repeats.earlier_tries(edit, log)[-1:]:
                 if self._launch.was_cut_off(earlier):
                     raise InvalidArgument(
-                        f"an earlier launch changed the weights at {earlier.line}, and did not end "
-                        "by a worker.close() outside any exception. If this is its restart, leave "
+                        f"an earlier launch changed the weights at {earlier.line}, and then failed "
+                        "or did not end by worker.close(). If this is its restart, leave "
                         "the block out this time. To make it once for each run, put it in `for _ "
                         "in optimizer.epochs(name_of_this_edit, 1):`. To make it in every launch, "
                         "write editing(repeatable=True)"

@@ -1,6 +1,7 @@
 """The parameter that stands for rows on the servers."""
 
 import copy
+import weakref
 from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -13,7 +14,7 @@ from torch.nn import functional
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
 from paceline.torch._handed_out import HandedOut
-from paceline.torch._init_recorder import InitRecorder
+from paceline.torch._init_recorder import InitRecorder, shape_for_init
 from paceline.torch._intercept import (
     SHAPE_QUERIES,
     call_of,
@@ -55,6 +56,8 @@ class Shared:
         self.whole: Tensor | None = None  # A converted table, read whole. The user may change it.
         self.whole_as_read: Tensor | None = None
         self.handed_out = HandedOut()
+        self.viewed: Tensor | None = None  # An outdated `whole`, whose memory the script can see.
+        self.early_views: list[weakref.ref[Tensor]] = []  # Any may be a NumPy array's.
         self.changes = 0  # This worker's steps and writes.
         # Copies of rows, with their versions, where PyTorch would have given views.
         self.lent: deque[tuple[Tensor, int]] = deque(maxlen=_MOST_LENT)
@@ -157,8 +160,14 @@ class StandIn(Weight):
         layouts = [(view.shape, view.stride(), first) for view, first in views]
 
         def read() -> list[Tensor]:
-            return [self._whole().as_strided(*layout) for layout in layouts]
+            whole = self._whole()
+            start = int(whole.storage_offset())
+            return [whole.as_strided(size, step, start + first) for size, step, first in layouts]
 
+        for view, first in views[:1]:
+            shape, start = self._shape(), view.storage_offset() - first
+            self.shared.viewed = view.as_strided(shape, (shape[1], 1), start).data
+            self.shared.early_views = [weakref.ref(it) for it, _ in views]
         self.shared.handed_out.add([view for view, _ in views], read, is_copy=False)
         self.shared.handed_out.outdate()
 
@@ -170,8 +179,22 @@ class StandIn(Weight):
         return not torch.equal(whole, as_read)
 
     def forget_whole(self) -> None:
-        self.shared.whole = self.shared.whole_as_read = None
-        self.shared.handed_out.outdate()
+        shared = self.shared
+        memory = shared.viewed if shared.whole is None else shared.whole
+        viewed = memory if memory is not None and self._has_views(memory) else None
+        shared.viewed, shared.whole, shared.whole_as_read = viewed, None, None
+        shared.handed_out.outdate()
+
+    def update_views(self) -> None:
+        if self.shared.viewed is not None and self._has_views(self.shared.viewed):
+            self._whole()
+
+    def _has_views(self, whole: Tensor) -> bool:
+        """Other than those that bring themselves up to date."""
+        memory = whole.untyped_storage()
+        known = 2 + self.shared.handed_out.count_in(memory._cdata)  # With `whole` and `memory`.
+        has_early = any(it() is not None for it in self.shared.early_views)
+        return has_early or torch._C._storage_Use_Count(memory._cdata) > known
 
     def __repr__(self) -> str:  # type: ignore[override]
         return f"<the rows of {', '.join(self.tables.dims)}>"
@@ -239,6 +262,8 @@ class StandIn(Weight):
     def _apply_as_first(self, name: str, function: Any, args: Any, kwargs: Any) -> Any:
         """What needs no whole table, or must not be given a differentiable one."""
         if name in SHAPE_QUERIES or name in _LAYOUT_QUERIES:
+            if self.tables.count is None and (shape := shape_for_init(self.tables)):
+                return function(torch.empty(shape, device="meta"), *args, **kwargs)
             return function(torch.empty(self._shape(), device="meta"), *args, **kwargs)
         if name in _CASTS:
             return self._cast(name, function, args, kwargs)
@@ -362,6 +387,7 @@ class StandIn(Weight):
         if given.data_ptr() == whole.data_ptr() and given.stride() == whole.stride():
             return
         shared.handed_out.let_go()
+        shared.early_views = []
         if (given.device, given.dtype) != (self.device, self.dtype):
             assert shared.whole_as_read is not None
             shared.whole_as_read = shared.whole_as_read.to(given)
@@ -375,8 +401,10 @@ class StandIn(Weight):
             sibling = self._sibling(self, requires_grad=False)
             sibling._cast_at = self._cast_at
             return sibling
-        with self.shared.handed_out.turn, outside_modes():
-            values = self._whole().to(self.device, self.dtype).detach()
+        with self.shared.handed_out.turn:
+            whole = self._whole()
+            with outside_modes():
+                values = whole.to(self.device, self.dtype).detach()
             if self._cast_at is None:
                 self.shared.handed_out.add([values], lambda: [self._whole()], is_copy=False)
         return values
@@ -401,7 +429,6 @@ class StandIn(Weight):
     def _empty_whole(self) -> Tensor:
         return torch.empty(self._shape(), dtype=self.dtype, device=self.device)
 
-    @outside_modes()
     def _whole(self) -> Tensor:
         shared, tables = self.shared, self.tables
         if not self._can_be_whole():
@@ -415,6 +442,7 @@ class StandIn(Weight):
                 tables.source.follow_once()
             return self._kept_whole()
 
+    @outside_modes()
     def _kept_whole(self) -> Tensor:
         shared = self.shared
         if self._cast_at is not None:
@@ -424,7 +452,12 @@ class StandIn(Weight):
             return self._copy
         if shared.whole is None:
             as_read = self._read_whole()
-            shared.whole_as_read, shared.whole = as_read, as_read.clone()
+            whole = shared.viewed
+            if whole is None or (whole.device, whole.dtype) != (as_read.device, as_read.dtype):
+                whole = as_read.clone()
+            elif not torch.equal(whole, as_read):  # A write would spoil the graphs through it.
+                whole.copy_(as_read)
+            shared.viewed, shared.whole_as_read, shared.whole = None, as_read, whole
         return shared.whole
 
     def _read_whole(self) -> Tensor:

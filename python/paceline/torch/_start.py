@@ -76,7 +76,7 @@ class Start:
         for table in (TABLE, *self.inventory.tables()):
             worker.table(table)  # A closed worker can still write to those that it knows.
         if job_had_trained:
-            return None
+            return first.come_late()
         if self.rank:
             first.join(self._wait)
             return None

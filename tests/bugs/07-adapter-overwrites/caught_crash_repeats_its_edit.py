@@ -4,8 +4,6 @@ weights. With --control the error is not caught. If the restart is refused, it i
 the error says.
 """
 
-# Open: expected to fail.
-
 import sys
 
 import torch

@@ -54,7 +54,8 @@ class Plain:
 
 def main():
     expected, results = script(Plain, None), forks.mp.Queue()
-    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2) as job:
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2, **patient) as job:
         forks.finish(*(forks.start(run_rank, job, rank, results) for rank in range(2)))
     seen = [it for _, it in sorted(results.get() for _ in range(2))]
     print(f"DDP:      {expected}\nPaceline: {seen}")

@@ -4,8 +4,6 @@ too. Under DDP the weight shrinks once. A refusal would be fine. With --control 
 before the step.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

@@ -4,7 +4,6 @@ launch too, and gives up waiting for rank 0. A refusal would be fine. With --con
 first.
 """
 
-# Open: expected to fail.
 # Variants: --late
 
 import contextlib

@@ -2,8 +2,6 @@
 table they silently keep their first values. The control takes them after the training.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 

@@ -1,0 +1,9 @@
+# An edit of an epoch that was rolled back was written onto the checkpoint
+
+**Found by** an independent test of the PyTorch adapter.
+
+**Cause.** `editing()` first read the restored weights, so its write was conditional only on later rollbacks. It was logged for the undone epoch, where the restart then skipped it.
+
+**Fix.** In an epoch, a load or an edit has the condition of the epoch's own records: no rollback since the last that left the epoch as it was.
+
+**Test.** The script of this name.

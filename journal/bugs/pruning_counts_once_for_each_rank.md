@@ -1,0 +1,13 @@
+# Pruning counted once for each rank
+
+**Found by** an independent test of the PyTorch adapter. Release 0.3.0 did not have it.
+
+**Cause.** The later rank began from the first one's result, so it chose other places. Since [edit_of_other_rows_is_dropped](edit_of_other_rows_is_dropped.md), those were written.
+
+**Fix.** In an epoch the ranks [begin from the same weights](late_rank_sees_its_peers_edit_too_early.md), so they choose the same places. Elsewhere, an edit of other places that began from exactly what another rank left at that line is refused.
+
+**Cost.** Ranks that each edit places of their own may be refused too, and must write `editing(repeatable=True)`. A table's rows in a loop are exempt.
+
+**What is left.** See [edit_after_later_step_counts_twice](edit_after_later_step_counts_twice.md).
+
+**Test.** The script of this name, and `tests/python/test_torch_edits.py`.

@@ -1,0 +1,9 @@
+# Open: a relaunch's rank trains while the old rank 0 still counts as connected
+
+**Found by** the author of the fix of [early_rank_keeps_old_starting_weights](early_rank_keeps_old_starting_weights.md).
+
+**Cause.** The rank takes the old rank 0 for its own. When the new one comes, the job has a step.
+
+**Why it stays.** The job sees the same calls in one launch whose rank 0 seeds from the clock, dies, and is restarted after rank 1's step. That one must go on.
+
+**Test.** The script of this name.
