@@ -10,6 +10,7 @@
 #include "apps/train/files/column_evidence.h"
 #include "apps/train/files/row_parser.h"
 #include "apps/train/files/stray_lines.h"
+#include "apps/train/files/unknown_header.h"
 #include "core/base/hash.h"
 #include "paceline/errors.h"
 
@@ -25,8 +26,10 @@ constexpr float kPossibleIdValue = 0.5;
 struct WatchedColumn : Column {
   uint64_t seed = HashOf(name);
   std::string odd_cell;  // The first that has digits and no letters, but is no number.
-  bool has_numbers = false, doubted = false, read_comma_as_mark = false;
-  bool is_set = false;  // In the present row.
+  bool has_numbers = false, doubted = false;
+  bool read_comma_as_mark = false;
+  bool was_of_numbers = comma_numbers;  // In the model's earlier data.
+  bool is_set = false;                  // In the present row.
   CommaEvidence commas;
   OutcomeEvidence outcome;
 };
@@ -62,11 +65,12 @@ void WatchForOddNumbers(WatchedColumn& column, std::string_view cell, bool numbe
 
 class TableParser final : public RowParser {
  public:
-  TableParser(TableLayout layout, Lines lines, const std::vector<KnownLabel>& known_labels)
+  TableParser(TableLayout layout, Lines lines, const ColumnOptions& options)
       : separator_(layout.separator),
         has_header_(layout.has_header),
         has_line_ends_(layout.has_line_ends),
-        stray_lines_(layout.columns, known_labels) {
+        stray_lines_(layout.columns, options.known_labels),
+        unknown_header_(has_header_ ? nullptr : options.knows) {
     for (Column& column : layout.columns) columns_.push_back({std::move(column)});
     const auto for_each_cell = [&](const auto& look) {
       for (const std::string& line : lines) {
@@ -107,6 +111,7 @@ class TableParser final : public RowParser {
       return Outcome::kNoRow;
     if (labels == nullptr) stray_lines_.Check(line, cells_);
     ReadCells(labels, row);
+    unknown_header_.Add(cells_, row.features);
     return Outcome::kRow;
   }
 
@@ -116,6 +121,7 @@ class TableParser final : public RowParser {
 
   TableLayout Finish(const Labels* labels) const override {
     stray_lines_.Finish();
+    unknown_header_.Finish();
     for (const WatchedColumn& column : columns_) {
       if (labels == nullptr) break;
       if (column.read_comma_as_mark && !column.commas.doubt().empty()) {
@@ -184,7 +190,7 @@ class TableParser final : public RowParser {
   static void NoteCommas(WatchedColumn& column, std::string_view cell) {
     if (column.kind != Kind::kAny || column.comma_lists || !Has(cell, ',')) return;
     column.commas.Add(cell);
-    column.comma_lists = column.commas.shows_list();
+    column.comma_lists = column.commas.shows_list() && !column.was_of_numbers;
   }
 
   static bool MayBeNumber(const Column& column, std::string_view cell) {
@@ -210,6 +216,7 @@ class TableParser final : public RowParser {
     if (any) WatchForOddNumbers(column, cell, number.has_value(), row);
     if (number) {
       column.read_comma_as_mark = column.read_comma_as_mark || (any && Has(cell, ','));
+      column.comma_numbers = column.comma_numbers || column.read_comma_as_mark;
       return AddNumber(column, cell, *number, row);
     }
     if (column.kind == Kind::kNumber && !missing) {
@@ -223,6 +230,7 @@ class TableParser final : public RowParser {
   bool has_header_;
   bool has_line_ends_;  // In this table, or in the one that the model was trained on.
   StrayLines stray_lines_;
+  UnknownHeader unknown_header_;
   char decimal_mark_ = '.';
   std::vector<WatchedColumn> columns_;
   std::set<std::string> labels_seen_;
@@ -233,8 +241,8 @@ class TableParser final : public RowParser {
 }  // namespace
 
 std::unique_ptr<RowParser> MakeTableParser(TableLayout layout, Lines lines,
-                                           const std::vector<KnownLabel>& known_labels) {
-  return std::make_unique<TableParser>(std::move(layout), lines, known_labels);
+                                           const ColumnOptions& options) {
+  return std::make_unique<TableParser>(std::move(layout), lines, options);
 }
 
 }  // namespace paceline

@@ -218,6 +218,7 @@ class Optimizer(torch.optim.Optimizer):
     ) -> Generator[int | Unavailable, None, None]:
         for earlier in [each for each in self._epoch_loops if each.has_timed_out]:
             earlier.close()
+        self.worker._ended_passes.forget()  # An epoch may come again whose pass is finished.
         epochs = Epochs(
             self.worker, self._observer, self._schedules, self._groups, name, state, timeout
         )
@@ -247,7 +248,7 @@ class Optimizer(torch.optim.Optimizer):
         Calls for the parts of a batch leave their mean in .grad. `new_examples` tells a further
         part from a second loss on the same examples, where the batch's size does not.
         """
-        self._placeholder.remove()
+        self._gradients.remove_placeholder()
         self._tally.backward(loss, _convert.count("examples", examples), new_examples, **options)
 
     @uncompiled
@@ -391,6 +392,7 @@ class Optimizer(torch.optim.Optimizer):
         self._follow_groups()
         if not self._tally.counted:  # Optimizer.backward has always begun afresh after a step.
             self._gradients.require_cleared()
+        self._gradients.remove_placeholder()
         is_in_loop = self._mirror.step is not None
         if not is_in_loop and not self._begin_outside_loop():
             return result
@@ -417,6 +419,9 @@ class Optimizer(torch.optim.Optimizer):
         self._tally.clear()
         self._mirror.leave_step()
         self._mirror.refresh(self._mirror.timeout)
+        if self._schedules.trial_overflows and self._scaler.feign_overflow(self):
+            self._schedules.note_overflow(self._looper.batches)
+            raise FleetOverflowed
 
     def _begin_outside_loop(self) -> bool:
         if not self._tally.has_gradients():
@@ -444,8 +449,10 @@ class Optimizer(torch.optim.Optimizer):
             means = changed | self._schedules.records(self._looper.batches)
         elif not (overflowed and skips_together):
             examples = 1  # The least weight, for the buffers that forward() has changed anyway.
+        if overflowed and (skips_together or self.worker.live_workers <= 1):
+            means = changed | self._schedules.overflow_records(self._looper.batches, skips_together)
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
-        if not (parts or changed or exact):
+        if not (parts or means or exact):
             ticket = step.push(cursor=cursor)
         else:
             factors = [factor * self._groups.sign_of(part.ids.tables[0]) for part in parts]
