@@ -2,6 +2,8 @@
 
 import itertools
 import random
+import subprocess
+import sys
 from contextlib import suppress
 from functools import partial
 
@@ -172,6 +174,59 @@ def test_a_kill_in_any_batch_keeps_what_the_script_did_to_its_schedulers(job, re
         with paceline.connect(job) as worker:
             run(worker, rates)
         assert rates == pytest.approx(expected), kill_at
+
+
+@pytest.mark.parametrize("outer", ["epochs", "range"])
+def test_kills_in_passes_of_one_step(job, outer):
+    def run(worker, rates, kill_at):
+        model = nn.Linear(1, 1)
+        optimizer = pt.Optimizer(sgd(model, 1), model, worker)
+        decay = lr_scheduler.ExponentialLR(optimizer, 0.5)
+        for epoch in optimizer.epochs("run", 5) if outer == "epochs" else range(5):
+            for _ in optimizer.steps(paceline.Pass(f"epoch {epoch}", 1, 1)):
+                rates[epoch] = optimizer.param_groups[0]["lr"]
+                optimizer.zero_grad()
+                model.weight.sum().backward()
+                optimizer.step()
+                decay.step()
+                if epoch == kill_at and optimizer.ticket:
+                    optimizer.ticket.wait(60)
+                    raise KilledError
+
+    rates = {}
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Schedules, "end_loop", end_unless_killed)
+        for kill_at in 0, 1, 3, None:
+            with suppress(KilledError), paceline.connect(job) as worker:
+                run(worker, rates, kill_at)
+    assert rates == {epoch: 0.5**epoch for epoch in range(5)}
+
+
+@pytest.mark.parametrize("data", ["pass", "list"])
+def test_a_dropped_step_does_not_count(job, data):
+    def run(worker, evict_at=()):
+        model, seen = nn.Linear(1, 1), {}
+        optimizer, batches = sgd(model, 1), [[item] for item in range(TOTAL)]
+        if worker:
+            optimizer = pt.Optimizer(optimizer, model, worker)
+            batches = optimizer.steps(paceline.Pass("day", TOTAL, 1) if data == "pass" else batches)
+        schedules = [shape(optimizer) for shape in SHAPES[:2]]
+        for count, [item] in enumerate(batches):
+            seen[int(item)] = optimizer.param_groups[0]["lr"]
+            optimizer.zero_grad()
+            model.weight.sum().backward()
+            if count in evict_at:
+                command = [sys.executable, "-m", "paceline", "evict", worker.name, "--job", job]
+                subprocess.run(command, check=True)
+            optimizer.step()
+            optimizer.param_groups[0]["steps"] = count
+            for each in schedules:
+                each.step()
+        assert optimizer.param_groups[0]["steps"] >= TOTAL - 1 + len(evict_at)
+        return seen
+
+    with paceline.connect(job) as worker:
+        assert run(worker, evict_at={0, 5}) == pytest.approx(run(None))
 
 
 def train_with_overflows(worker, data, habit, rates, after_step=lambda index, optimizer: None):

@@ -53,6 +53,10 @@ class Followed(Scheduler):
         return not self.pace and (self.can_replay or not self.moved_at)
 
     @property
+    def may_have_pace(self) -> bool:
+        return bool(self.pace) or self._last_move is None
+
+    @property
     def was_put_back(self) -> bool:
         """By the script, which then means to begin it again."""
         return self.position < self._left_at
@@ -167,16 +171,14 @@ class Followed(Scheduler):
                 self.take_back(self._before, own - self.at_begin)
             self.advance_to(target)
             self._held += own - self.position
-        may_move = self.pace or self._last_move is None
-        self._before = self.snapshot() if may_move else None
+        self._before = self.snapshot() if self.may_have_pace else None
 
     def go_to_end(self, batches: float, workers: int) -> None:
         """Of a pass of so many. A worker's only step in it may be the first to show the pace."""
-        steps = math.ceil(self.steps_in(batches, workers)) if self.span else 0
-        if steps > 1 and self._last_move is None and self.can_replay and not self.pace:
+        if self._last_move is None and self.can_replay and not self.pace:
             self.pace = max(self.position - (self.at_begin or 0), 0)
-        if steps and self.pace:
-            self.advance_to(self.position_after(steps))
+        if workers > 1 and self.pace and self.span:
+            self.advance_to(self.position_after(math.ceil(self.steps_in(batches, workers))))
 
     def begin_loop(self) -> None:
         self.at_begin = self._before = self.announced = self.recorded = None

@@ -463,6 +463,7 @@ class Optimizer(torch.optim.Optimizer):
         self.clock = step.clock
         self._gradients.note_push()
         self._mirror.note_push(ticket)
+        self._schedules.dropped_steps.note_push(ticket)
         tally.clear()
         is_alone = self.worker.live_workers <= 1
         if overflowed and (skips_together or is_alone):

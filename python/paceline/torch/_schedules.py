@@ -19,6 +19,7 @@ from paceline._errors import InvalidArgument
 from paceline._step import PassProgress
 from paceline.torch import _preemption
 from paceline.torch import _schedule_records as records
+from paceline.torch._dropped_steps import DroppedSteps
 from paceline.torch._endings import Endings
 from paceline.torch._followed import Followed, rewind
 from paceline.torch._last_overflow import LastOverflow
@@ -76,6 +77,7 @@ class Schedules:
         self._optimizers, self._worker, self._name = optimizers, worker, name
         self._observer, self._endings = observer, Endings(worker, observer)
         self._overflows = Overflows(worker, observer)
+        self.dropped_steps = DroppedSteps()
         self._job_had_trained = job_had_trained
         self._is_later_stage = worker in _have_scheduled  # Of a script, and so no restart.
         self._told = told if told is None or isinstance(told, Sequence) else [told]
@@ -178,6 +180,7 @@ class Schedules:
         )
         self._endings.expect((), 0, self._since)
         self._overflows.begin_loop(self._mark)
+        self.dropped_steps.forget()
         self._own_rates = None if pass_name is None or self._told is not None else OwnRates()
         for each in self.followed:
             each.begin_loop()
@@ -256,7 +259,7 @@ class Schedules:
             self._go_past_pass(each, record)
         for each in self.followed:
             each.is_misrecorded = each.skips_overflow()
-            if each not in skipped and finished and self._progress and self._workers > 1:
+            if each not in skipped and finished and self._progress:
                 each.go_to_end(self._length_of(self._progress), self._workers)
         for each in self.followed:
             each.end_loop()
@@ -360,10 +363,12 @@ class Schedules:
         for each in self.followed:
             each.observe(step.clock)
         if rolled_back:
+            self.dropped_steps.forget()
             self._stored = self._worker.tables().keys()
             for each in self.followed:
                 records.declare(self._worker, each.key)  # The checkpoint may lack it.
                 each.begin_loop()
+        self.dropped_steps.undo()
         progress = self._progress = step.pass_progress() if self._in_pass else None
         if progress and self._is_nameless:
             self._pass_size = step._pass_size()
@@ -434,6 +439,8 @@ class Schedules:
             each.keep_within_cycle()
         for each in self.followed:
             each.note_placed()
+        follows_data = progress and self._workers > 1
+        self.dropped_steps.begin_step(() if follows_data else self.followed)
 
     def _has_stood_since(self, last: LastOverflow, each: Followed, record: Record | None) -> bool:
         begins_again = self._own_length is not None and (self.in_epochs or record is None)
@@ -470,6 +477,8 @@ class Schedules:
         if record and self._is_same_run(record, progress) and not each.was_put_back:
             self._go_on(each, record)
             self._workers = self._told_workers or max(self._workers, record.workers)
+            if self._allows_trial and record.mark in self._earlier:  # It had only that step.
+                self.is_trial |= each.find_pace(record)
         each.enter(each.position, math.floor(progress.trained), 0)
 
     def _refuse_if_ended(self, each: Followed, record: Record, total: float | None) -> None:
