@@ -62,6 +62,19 @@ class Ticket:
         return f"<Ticket {self._state(peek=True)}>"
 
 
+class EmptyTicket(Ticket):
+    """Of a step that had nothing to push, and so nothing to lose."""
+
+    def __init__(self) -> None:
+        super().__init__(_native.Handle(), _native.Handle())
+
+    def wait(self, timeout: float | None = None) -> None:
+        return
+
+    def _state(self, *, peek: bool) -> TicketState:
+        return "saved"
+
+
 class Step:
     """A step that has passed the gate. `mode` and `bound` are those of its `clock`."""
 

@@ -15,6 +15,7 @@ from torch_support import in_threads, lockstep_job, sgd  # noqa: F401
 
 import paceline
 import paceline.torch as pt
+from paceline._step import EmptyTicket
 from paceline.torch._schedules import Schedules
 
 EPOCHS, STEPS = 3, 3
@@ -189,8 +190,8 @@ def test_kills_in_passes_of_one_step(job, outer):
                 model.weight.sum().backward()
                 optimizer.step()
                 decay.step()
-                if epoch == kill_at and optimizer.ticket:
-                    optimizer.ticket.wait(60)
+                optimizer.ticket.wait(60)
+                if epoch == kill_at and not isinstance(optimizer.ticket, EmptyTicket):
                     raise KilledError
 
     rates = {}

@@ -42,11 +42,11 @@ class LastOverflow(NamedTuple):
         workers, since = self.record.workers, math.floor(progress.trained) - self.trained
         return self.record.mark == mark and workers > 1 and since <= workers * self.batches
 
-    def is_later_than(self, kept: Record | None, mark: Mark) -> bool:
+    def is_later_than(self, kept: Record | None, mark: Mark, earlier: Collection[Mark]) -> bool:
         """Than any move in the job's record, if the scheduler may be one that moves each step."""
         own = self.record
         if kept is None:
-            return own.mark == mark
+            return own.mark == mark or own.mark in earlier
         may_move = bool(kept.pace) or kept.mark != own.mark == mark
         return may_move and kept.position == own.position and kept.moved_at <= own.moved_at
 

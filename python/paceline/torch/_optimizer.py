@@ -24,6 +24,7 @@ from paceline._conditions import found_trained
 from paceline._errors import Error, InvalidArgument, Unavailable
 from paceline._loader_feed import sampler_role
 from paceline._packed import Packed
+from paceline._step import EmptyTicket
 from paceline._table import Queries
 from paceline._worker import Reduce
 from paceline.torch._batches import Batches, Looper
@@ -130,6 +131,7 @@ class Optimizer(torch.optim.Optimizer):
         super().__init__([it for each in inner for it in each.param_groups], inner[0].defaults)
         self.worker = worker
         self.clock = 0  # Of the latest step.
+        self._was_trial = False  # Likewise. See Schedules.is_trial.
         self._reduction, self._has_looped, self._is_in_pass = reduction, False, False
         self._rolled_back_at = worker.rolled_back_at
         self._declarer = Declarer(worker, reduction, bf16, average, self._groups.rule_of)
@@ -167,7 +169,7 @@ class Optimizer(torch.optim.Optimizer):
     @property
     def ticket(self) -> paceline.Ticket | None:
         """Of the latest push."""
-        return self._mirror.ticket
+        return EmptyTicket() if self._was_trial else self._mirror.ticket
 
     def steps(
         self,
@@ -394,7 +396,8 @@ class Optimizer(torch.optim.Optimizer):
                 each.state = self._remote_state
         if self.worker.live_workers > 1:
             self._gradients.refuse_clipping(self._clip_watch)
-        if self._schedules.is_trial and is_in_loop:
+        self._was_trial = self._schedules.is_trial and is_in_loop
+        if self._was_trial:
             self._give_back()
         else:
             self._looper.before_push()
@@ -519,7 +522,11 @@ class Optimizer(torch.optim.Optimizer):
 
     def _require_first_of(self, worker: paceline.Worker, model: nn.Module) -> None:
         earlier = _latest[worker]() if worker in _latest else None
-        if earlier is None or earlier._mirror is not keeper_of(model) or earlier.ticket is None:
+        if (
+            earlier is None
+            or earlier._mirror is not keeper_of(model)
+            or earlier._mirror.ticket is None
+        ):
             return
         shared = any(map(earlier._groups.has, filter(self._groups.has, model.parameters())))
         if shared and any(map(has_state, self._groups.rules())):
@@ -529,10 +536,10 @@ class Optimizer(torch.optim.Optimizer):
             )
 
     def _has_remote_state(self) -> bool:
-        return self.ticket is not None and any(map(has_state, self._groups.rules()))
+        return self._mirror.ticket is not None and any(map(has_state, self._groups.rules()))
 
     def _next_clock(self) -> int:
-        return 0 if self.ticket is None else self.clock + 1
+        return 0 if self._mirror.ticket is None else self.clock + 1
 
     def _require_state_of(self, clock: int, since: int) -> None:
         """A state_dict() of `clock` is being loaded, and this worker has trained until `since`."""

@@ -445,7 +445,8 @@ class Schedules:
     def _has_stood_since(self, last: LastOverflow, each: Followed, record: Record | None) -> bool:
         begins_again = self._own_length is not None and (self.in_epochs or record is None)
         is_there = each.position == last.record.position
-        return is_there and not begins_again and last.is_later_than(record, self._mark)
+        is_latest = last.is_later_than(record, self._mark, self._earlier - {NO_PASS})
+        return is_there and is_latest and not begins_again
 
     def _predates_pace(self, each: Followed, record: Record) -> bool:
         """Such a record may lack a step, which this worker has seen since."""

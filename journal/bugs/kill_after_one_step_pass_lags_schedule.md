@@ -1,0 +1,11 @@
+# A kill in a pass of one step left the schedule behind
+
+**Found by** an independent test of the PyTorch adapter, in full-batch training.
+
+**Cause.** The adapter saw how a scheduler moves only between two steps of one loop, so the record never foretold a move. A restart made its trial step only in a pass that was under way.
+
+**Fix.** A pass's end shows the move too. For a kill in the first pass, the trial is made in the next.
+
+The test then showed that `optimizer.ticket` was `None` after a trial, so a script that waits for each step crashed at every restart. It is now a ticket with nothing to wait for.
+
+**Tests.** `tests/bugs/17-schedules/kill_after_one_step_pass_lags_schedule.py`, and `test_kills_in_passes_of_one_step`.
