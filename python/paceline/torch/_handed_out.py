@@ -9,13 +9,23 @@ import gc
 import weakref
 import zlib
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
+from functools import partial
 from typing import Any
 
 import torch
 from torch import Tensor
 
-from paceline.torch._intercept import is_metadata, name_of, substitute, uncompiled, unintercepted
-from paceline.torch._tripwire import arm, disarm
+from paceline.torch._intercept import (
+    is_metadata,
+    name_of,
+    outside_modes,
+    substitute,
+    uncompiled,
+    unintercepted,
+)
+from paceline.torch._interrupts import to_the_end
+from paceline.torch._tripwire import arm, disarm, is_conj
 
 Read = Callable[[], Sequence[Tensor]]
 _ATTRIBUTE = "_paceline_handout"
@@ -24,11 +34,13 @@ _ATTRIBUTE = "_paceline_handout"
 class Handout:
     """Tensors that are read together."""
 
-    def __init__(self, tensors: Sequence[Tensor], read: Read, is_copy: bool) -> None:
+    def __init__(
+        self, among: "HandedOut", tensors: Sequence[Tensor], read: Read, is_copy: bool
+    ) -> None:
         """The script's changes to a copy are its own, and a changed copy follows no further."""
         self._tensors, self._read = [weakref.ref(it) for it in tensors], read
         self._checksum = self._present_checksum() if is_copy else None
-        self.is_stale = False
+        self._among, self.is_stale = among, False
 
     def tensors(self) -> list[Tensor]:
         return [it for reference in self._tensors if (it := reference()) is not None]
@@ -46,9 +58,12 @@ class Handout:
             arm(tensor)
 
     def update(self) -> None:
-        if not self.is_stale:
-            return
-        for reference, values in zip(self._tensors, self._read(), strict=True):
+        with self._among.turn, outside_modes():
+            if self.is_stale:
+                to_the_end(partial(self._take, self._read()))
+
+    def _take(self, newest: Sequence[Tensor]) -> None:
+        for reference, values in zip(self._tensors, newest, strict=True):
             if (tensor := reference()) is not None:
                 disarm(tensor)
                 tensor.__class__ = Tensor
@@ -67,9 +82,12 @@ class Handout:
 class HandedOut:
     def __init__(self) -> None:
         self._all: list[Handout] = []
+        self.turn: AbstractContextManager[object] = nullcontext()  # Of threads, at the rows.
 
     def add(self, tensors: Sequence[Tensor], read: Read, is_copy: bool) -> None:
-        self._all = [*(it for it in self._all if it.tensors()), Handout(tensors, read, is_copy)]
+        with self.turn:
+            self._all = [it for it in self._all if it.tensors()]
+            self._all.append(Handout(self, tensors, read, is_copy))
 
     def follows(self, tensor: Tensor) -> bool:
         """Whether it stands for the weights as they are now."""
@@ -79,7 +97,7 @@ class HandedOut:
         self._all = [it for it in self._all if it.follows()]
         for handout in self._all:
             if not handout.is_stale:
-                handout.outdate()
+                to_the_end(handout.outdate)
 
     def update(self) -> None:
         for handout in [it for it in self._all if it.tensors()]:
@@ -113,6 +131,8 @@ def views_of(weight: Tensor) -> list[tuple[Tensor, int]]:
 
 
 class _Stale(Tensor):
+    is_conj = is_conj
+
     @classmethod
     @uncompiled
     def __torch_function__(
@@ -136,6 +156,6 @@ class _Stale(Tensor):
 
 
 def _updated(tensor: Tensor) -> Tensor:
-    if isinstance(tensor, _Stale):
-        vars(tensor)[_ATTRIBUTE].update()
+    if isinstance(tensor, _Stale) and (handout := vars(tensor).get(_ATTRIBUTE)):
+        handout.update()
     return tensor

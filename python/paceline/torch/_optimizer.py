@@ -27,6 +27,7 @@ from paceline._packed import Packed
 from paceline._step import EmptyTicket
 from paceline._table import Queries
 from paceline._worker import Reduce
+from paceline.torch import _preemption
 from paceline.torch._batches import Batches, Looper
 from paceline.torch._clipping import ClipWatch
 from paceline.torch._declare import Declarer
@@ -143,6 +144,7 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror.previews = preview
         self._mirror.rolled_back_at = lambda: worker.rolled_back_at
         self._edits = Edits(self._mirror, worker, start.rank, job_had_trained, doubt)
+        _preemption.watch()
         self._epochs: Epochs | None = None
         self._epoch_loops: weakref.WeakSet[EpochLoop] = weakref.WeakSet()
         self._expiry = Expiry(model, worker, self._groups)
@@ -218,6 +220,7 @@ class Optimizer(torch.optim.Optimizer):
     ) -> Generator[int | Unavailable, None, None]:
         for earlier in [each for each in self._epoch_loops if each.has_timed_out]:
             earlier.close()
+        self.worker._ended_passes.forget()  # An epoch may come again whose pass is finished.
         epochs = Epochs(
             self.worker, self._observer, self._schedules, self._groups, name, state, timeout
         )
@@ -230,12 +233,12 @@ class Optimizer(torch.optim.Optimizer):
                 if not isinstance(epoch, Unavailable):
                     if given < epoch:  # The run is the script's own, though no step may be left.
                         self._skipped.accept()
-                    self._edits.set_epoch(f"{name} {epoch}")
+                    self._edits.set_epoch(f"{name} {epoch}", epochs)
                     given += 1
                 yield epoch
         finally:
             self._epochs = outer
-            self._edits.set_epoch(None)
+            self._edits.set_epoch(None, None)
             self._skipped.note(f"the epochs of '{name}'")
 
     @uncompiled
@@ -247,7 +250,7 @@ class Optimizer(torch.optim.Optimizer):
         Calls for the parts of a batch leave their mean in .grad. `new_examples` tells a further
         part from a second loss on the same examples, where the batch's size does not.
         """
-        self._placeholder.remove()
+        self._gradients.remove_placeholder()
         self._tally.backward(loss, _convert.count("examples", examples), new_examples, **options)
 
     @uncompiled
@@ -345,6 +348,8 @@ class Optimizer(torch.optim.Optimizer):
         require_trainable(self._inventory)
         self._skipped.lift()
         self._follow_groups()
+        if self._epochs is not None:
+            self._epochs.begin_loop()
         self._edits.before_loop()
         self._expiry.scan()
         self._groups.show_job_rates(self.worker.tables())
@@ -357,6 +362,7 @@ class Optimizer(torch.optim.Optimizer):
             require_same_model(self._inventory, self.worker, self._observer, timeout)
             self._rolled_back_at = rolled_back_at
             self._edits.after_rollback(timeout)
+        _preemption.watch()
         self._edits.before_step()
         self._skipped.accept()
         self._gradients.clear_pushed(self._looper.expects_clearing)
@@ -387,6 +393,7 @@ class Optimizer(torch.optim.Optimizer):
         self._follow_groups()
         if not self._tally.counted:  # Optimizer.backward has always begun afresh after a step.
             self._gradients.require_cleared()
+        self._gradients.remove_placeholder()
         is_in_loop = self._mirror.step is not None
         if not is_in_loop and not self._begin_outside_loop():
             return result
@@ -401,7 +408,8 @@ class Optimizer(torch.optim.Optimizer):
             self._give_back()
         else:
             self._looper.before_push()
-            self._push(cursor)
+            with self._mirror.turn:
+                self._push(cursor)
         return result
 
     def _give_back(self) -> None:
