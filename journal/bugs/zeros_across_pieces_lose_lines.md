@@ -6,4 +6,4 @@
 
 **Fix.** Zeros among the skipped bytes set the piece aside too.
 
-**Test.** The script of this name.
+**Test.** The script of this name. Its file has a third, sound piece, since a loop raises if it can train nothing.

@@ -96,17 +96,7 @@ void TextLengths::Add(pb::Part& part, size_t count) {
   };
   const std::vector<size_t> at_path = AtPath(origin.path());
   const std::vector<size_t> at_inode = AtInode(origin.inode());
-  const std::vector<size_t> alike = WithOpening(origin.opening());
-  // One that begins as another file did, and not as the last one here, is no edit of the latter.
-  const bool has_come_here =
-      !at_path.empty() && lengths_[at_path.back()].opening != origin.opening() &&
-      std::ranges::any_of(alike, [&](size_t at) { return lengths_[at].path != origin.path(); });
-  // Each rotation brings a log to the first numbered name, whether or not the pass has seen it
-  // live.
-  const bool is_next_archive =
-      looks_far_back_ && !at_path.empty() && IsFirstArchive(part) &&
-      (origin.opening() == 0 || origin.opening() != lengths_[at_path.back()].opening);
-  if (!at_path.empty() && !has_come_here && !is_next_archive)
+  if (!at_path.empty() && MayBeEditOf(part, lengths_[at_path.back()]))
     fill(at_path.back(), *origin.mutable_at_place());
   if (!at_inode.empty()) fill(at_inode.back(), *origin.mutable_at_inode());
   std::set<size_t> kin;
@@ -199,6 +189,16 @@ void TextLengths::Enter(size_t at) {
 bool TextLengths::HasLeft(const Length& length) const {
   const auto there = listed_marks_.find(length.path);
   return there == listed_marks_.end() || there->second != length.mark;
+}
+
+bool TextLengths::MayBeEditOf(const pb::Part& part, const Length& former) const {
+  const pb::Origin& origin = part.origin();
+  if (origin.opening() != 0 && origin.opening() == former.opening) return true;
+  // Each rotation brings a log to this name, whether or not the pass has seen it live.
+  if (looks_far_back_ && IsFirstArchive(part)) return false;
+  // One that begins as another file did has come from there.
+  return std::ranges::all_of(WithOpening(origin.opening()),
+                             [&](size_t at) { return lengths_[at].path == origin.path(); });
 }
 
 std::vector<size_t> TextLengths::Forerunners(const pb::Part& part, size_t most) const {

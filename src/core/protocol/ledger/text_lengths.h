@@ -53,6 +53,8 @@ class TextLengths {
   }
   // Whether the listing lacks it where it was.
   bool HasLeft(const Length& length) const;
+  // `former` is the latest at its path.
+  bool MayBeEditOf(const pb::Part& part, const Length& former) const;
   // The latest `most` files that have gone, and of which the part may be a later form.
   std::vector<size_t> Forerunners(const pb::Part& part, size_t most) const;
   void FreePath(size_t at);
