@@ -4,7 +4,7 @@
 
 **Cause.** A file was known by its name or its time, and a copy has neither.
 
-**Fix.** From ledger rules 6, new text with the size and the ends of text that the pass has is hashed whole. If it is the same, or the first has no hash, it is set aside and named, as a copy of Parquet is.
+**Fix.** From ledger rules 6, new text with the size and the ends of text that the pass has is hashed whole. If it is the same, it is set aside and named, as a copy of Parquet is.
 It is not passed over, since it may be meant. A rename trains it, but not one that a rotation might make. A log's own rotation is still passed over in silence.
 
 The same mistake elsewhere: a copy of Parquet that kept its time was set aside, but once it was deleted, the original was taken for it under a new name, and trained again. Only the copy's own inode now counts as that.

@@ -27,7 +27,7 @@ bool IsNumber(std::string_view cell) { return ParseNumber(cell).has_value(); }
 
 void UnknownHeader::Add(const Cells& cells, std::span<const Feature> features) {
   if (!knows_ || ++rows_ > kRowsCompared || (rows_ > 1 && first_.empty())) return;
-  if (rows_ == 2) has_name_ = has_name_ || std::ranges::any_of(cells, IsNumber);
+  if (rows_ > 1 && std::ranges::none_of(cells, IsNumber)) is_above_numbers_ = false;
   if (!std::ranges::all_of(cells, IsWord)) return;
   Keys keys(features.size());
   std::ranges::transform(features, keys.begin(), &Feature::key);
@@ -42,7 +42,7 @@ void UnknownHeader::Add(const Cells& cells, std::span<const Feature> features) {
 }
 
 void UnknownHeader::Finish() const {
-  if (rows_ < 2 || first_.empty() || !has_name_ || knows_(first_)) return;
+  if (rows_ < 2 || first_.empty() || !(has_name_ || is_above_numbers_) || knows_(first_)) return;
   if (!std::ranges::all_of(others_, knows_)) return;
   throw InvalidArgument(
       fmt::format("the first line, from {} on, has only words that the model has never met, so it "

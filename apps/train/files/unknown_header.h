@@ -26,8 +26,9 @@ class UnknownHeader {
   size_t rows_ = 0;
   std::string first_cell_;
   Keys first_;  // Empty unless all its cells are words.
-  // Many ids have digits. So a name has none, or stands above a number.
+  // Many ids have digits. So a name has none, or stands above rows that all have a number.
   bool has_name_ = false;
+  bool is_above_numbers_ = true;
   std::vector<Keys> others_;  // Of the rows that have a name, and only words, too.
 };
 

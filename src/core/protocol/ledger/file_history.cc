@@ -63,7 +63,12 @@ class History final : public FileHistory {
   }
 
   bool MayRepeat(const pb::Origin& origin) const override {
-    return knows_twins_ && origin.opening() != 0 && lengths_.Has(origin.mark());
+    const auto is_untrained = [&](const pb::Part* part) {
+      return part->origin().mark() == origin.mark() && !part->origin().twin() &&
+             IsAllDamaged(*part);
+    };
+    return knows_twins_ && origin.opening() != 0 && lengths_.Has(origin.mark()) &&
+           std::ranges::none_of(aside_, is_untrained);
   }
 
   // The first lines of a copy look like those of a log. And whether the lines before were an edit,

@@ -84,10 +84,11 @@ class Intake {
       if (stranger.has_origin()) {
         stranger.mutable_origin()->clear_aliases();
         stranger.mutable_origin()->clear_head();
-        stranger.mutable_origin()->set_twin(!is_lookalike && history_.MayRepeat(part->origin()));
+        const bool is_compared = part->origin().sample() == 0 || digests_.CanTell(part->origin());
+        stranger.mutable_origin()->set_twin(is_compared && !is_lookalike &&
+                                            history_.MayRepeat(part->origin()));
         // Its hash is the original's, and setting it aside must cast no doubt on that.
-        if (stranger.origin().twin() && digests_.CanTell(part->origin()))
-          stranger.mutable_origin()->clear_sample();
+        if (stranger.origin().twin()) stranger.mutable_origin()->clear_sample();
         if (!is_lookalike) stranger.mutable_origin()->clear_whole();
       }
       history_.NoteStranger(stranger);

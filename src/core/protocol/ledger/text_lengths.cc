@@ -30,6 +30,13 @@ bool IsFirstArchive(const pb::Part& part) {
   return name.ends_with(".0") || name.ends_with(".1");
 }
 
+// As a.csv.gz is: no rotation has numbered it, so it may be unpacked again.
+bool IsOnlyPacked(const pb::Part& part) {
+  const std::string name = FileNameOf(part.name());
+  return part.origin().packed() &&
+         name.find_last_of("0123456789", name.rfind('.')) + 1 != name.rfind('.');
+}
+
 }  // namespace
 
 TextLengths::TextLengths(const pb::PassRecord& pass, const pb::Listing& listing, uint32_t rules)
@@ -127,6 +134,7 @@ void TextLengths::Add(pb::Part& part, size_t count) {
   for (const size_t at : kin) {
     const Length& length = lengths_[at];
     if (!looks_far_back_ || origin.opening() == 0 || length.opening != origin.opening()) continue;
+    if (length.path == origin.family() && IsOnlyPacked(part)) continue;
     if (length.path != Left(length.path) && !listed_marks_.contains(length.path)) FreePath(at);
   }
   Append(part);
@@ -206,12 +214,15 @@ std::vector<size_t> TextLengths::Forerunners(const pb::Part& part, size_t most) 
   const auto found = openings_.find(origin.opening());
   std::vector<size_t> gone;
   if (origin.opening() == 0 || found == openings_.end()) return gone;
+  const bool may_be_equal = looks_far_back_ && (origin.twin() || IsFirstArchive(part));
   const std::vector<size_t> latest = WithOpening(origin.opening());
   const std::vector<size_t>& alike = looks_far_back_ ? found->second : latest;
   for (size_t left = alike.size(); left > 0 && gone.size() < most; --left) {
     const Length& length = lengths_[alike[left - 1]];
     if (length.mark == 0 || length.opening != origin.opening() || !HasLeft(length)) continue;
-    if (origin.packed() || length.items < part.items()) gone.push_back(alike[left - 1]);
+    if (origin.packed() || length.items < part.items() ||
+        (may_be_equal && length.mark == origin.mark()))
+      gone.push_back(alike[left - 1]);
   }
   return gone;
 }

@@ -1,0 +1,9 @@
+# A copy of text that was never trained was set aside
+
+**Found by** an independent test of the fix of [copied_text_is_trained_again](copied_text_is_trained_again.md).
+
+**Cause.** Text that is all set aside counted as text that the pass has.
+
+**Fix.** It no longer does, unless it is a copy itself.
+
+**Test.** The script of this name.

@@ -1,0 +1,9 @@
+# A lookalike with a name and a time of its own was set aside as a copy
+
+**Found by** an independent test of the fix of [copied_text_is_trained_again](copied_text_is_trained_again.md).
+
+**Cause.** If the first file had no hash, equal ends were enough.
+
+**Fix.** Only equal bytes are. So a copy of over 32 KiB of unfinished or grown text is trained again.
+
+**Test.** The script of this name.

@@ -1,0 +1,9 @@
+# Open: a slow export that fails and is run again is set aside
+
+**Found by** an independent test of the fix of [busy_log_is_never_trained](busy_log_is_never_trained.md), which caused it.
+
+**Cause.** A pass with `wait` trains the first lines of text that has grown for ten seconds. If the export is then removed, and written again in another order, it is an edit of trained text. It is named.
+
+**Tried.** Nothing tells such an export from a log while it grows, and the lines cannot be untrained. The fix stays, since the bug needs a failed export under its final name, and is named, while every busy log went untrained.
+
+**Test.** The script of this name.

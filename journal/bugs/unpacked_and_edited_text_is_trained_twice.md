@@ -1,0 +1,9 @@
+# Text that was compressed, unpacked and edited was trained again
+
+**Found by** an independent test of the fix of [deleted_archive_blocks_next_log](deleted_archive_blocks_next_log.md).
+
+**Cause.** Compressing a file freed its path, as a rotation does.
+
+**Fix.** It does not if the name only gains a suffix such as `.gz`.
+
+**Test.** The script of this name.
