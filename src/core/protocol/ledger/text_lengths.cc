@@ -37,6 +37,11 @@ bool IsOnlyPacked(const pb::Part& part) {
          name.find_last_of("0123456789", name.rfind('.')) + 1 != name.rfind('.');
 }
 
+bool MayBeRotationOf(const pb::Part& part, uint64_t path, uint64_t opening) {
+  return opening != 0 && opening == part.origin().opening() &&
+         !(path == part.origin().family() && IsOnlyPacked(part));
+}
+
 }  // namespace
 
 TextLengths::TextLengths(const pb::PassRecord& pass, const pb::Listing& listing, uint32_t rules)
@@ -133,8 +138,7 @@ void TextLengths::Add(pb::Part& part, size_t count) {
   // comes.
   for (const size_t at : kin) {
     const Length& length = lengths_[at];
-    if (!looks_far_back_ || origin.opening() == 0 || length.opening != origin.opening()) continue;
-    if (length.path == origin.family() && IsOnlyPacked(part)) continue;
+    if (!looks_far_back_ || !MayBeRotationOf(part, length.path, length.opening)) continue;
     if (length.path != Left(length.path) && !listed_marks_.contains(length.path)) FreePath(at);
   }
   Append(part);
