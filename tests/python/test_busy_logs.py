@@ -130,7 +130,13 @@ def test_a_slow_edit_is_set_aside(up, tmp_path, follow):
     write_old(path.with_name("other"), lines([-1]))
     assert len(trained(cluster, "p", path.parent, 10)) == 1001
     path.unlink()
-    assert follow(cluster, path, appends(path, range(1, 1000))) == ([], [])
+
+    def writes():
+        yield from appends(path, range(1, 1000))
+        # Had its first lines been taken in, the rest could pass for their growth.
+        assert not warnings(cluster)
+
+    assert follow(cluster, path, writes()) == ([], [])
     assert "log (has changed since it was trained" in warnings(cluster)
 
 

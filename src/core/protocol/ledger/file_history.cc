@@ -75,7 +75,7 @@ class History final : public FileHistory {
   // which these would be too, shows only once a worker has tried them.
   bool MayContinue(const pb::Part& partial) const override {
     return partial.origin().opening() != 0 && !lengths_.MayBeginWith(partial) &&
-           !in_training_.contains(partial.origin().path());
+           !lengths_.Displaces(partial.origin()) && !in_training_.contains(partial.origin().path());
   }
 
   void NoteKnown(const pb::Part& part) override {

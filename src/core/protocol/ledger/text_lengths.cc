@@ -77,6 +77,15 @@ bool TextLengths::MayBeginWith(const pb::Part& part) const {
          has_longer(families_, &Length::family, kUnknownFamily);
 }
 
+bool TextLengths::Displaces(const pb::Origin& origin) const {
+  const std::vector<size_t> at_path = AtPath(origin.path());
+  if (at_path.empty()) return false;
+  const uint64_t opening = lengths_[at_path.back()].opening;
+  return opening != 0 && opening != origin.opening() &&
+         std::ranges::all_of(WithOpening(opening),
+                             [&](size_t at) { return lengths_[at].path == origin.path(); });
+}
+
 void TextLengths::NoteKnown(const pb::Part& part) {
   const pb::Origin& origin = part.origin();
   // Files with the same mark each have a length of their own.

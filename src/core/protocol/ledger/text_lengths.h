@@ -20,6 +20,8 @@ class TextLengths {
   uint64_t OpeningOf(uint64_t mark) const;
   // Whether some text that the pass has taken in may begin with all of the part.
   bool MayBeginWith(const pb::Part& part) const;
+  // Whether other text was last at its path, and has been seen nowhere else.
+  bool Displaces(const pb::Origin& origin) const;
   // A file that the pass has may have moved.
   void NoteKnown(const pb::Part& part);
   // Fills in what the part may continue, and remembers it. It is one of `count` new ones.
