@@ -63,14 +63,19 @@ class History final : public FileHistory {
   }
 
   bool MayRepeat(const pb::Origin& origin) const override {
-    return knows_twins_ && origin.opening() != 0 && lengths_.Has(origin.mark());
+    const auto is_untrained = [&](const pb::Part* part) {
+      return part->origin().mark() == origin.mark() && !part->origin().twin() &&
+             IsAllDamaged(*part);
+    };
+    return knows_twins_ && origin.opening() != 0 && lengths_.Has(origin.mark()) &&
+           std::ranges::none_of(aside_, is_untrained);
   }
 
   // The first lines of a copy look like those of a log. And whether the lines before were an edit,
   // which these would be too, shows only once a worker has tried them.
   bool MayContinue(const pb::Part& partial) const override {
     return partial.origin().opening() != 0 && !lengths_.MayBeginWith(partial) &&
-           !in_training_.contains(partial.origin().path());
+           !lengths_.Displaces(partial.origin()) && !in_training_.contains(partial.origin().path());
   }
 
   void NoteKnown(const pb::Part& part) override {

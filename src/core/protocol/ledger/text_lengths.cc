@@ -30,6 +30,18 @@ bool IsFirstArchive(const pb::Part& part) {
   return name.ends_with(".0") || name.ends_with(".1");
 }
 
+// As a.csv.gz is: no rotation has numbered it, so it may be unpacked again.
+bool IsOnlyPacked(const pb::Part& part) {
+  const std::string name = FileNameOf(part.name());
+  return part.origin().packed() &&
+         name.find_last_of("0123456789", name.rfind('.')) + 1 != name.rfind('.');
+}
+
+bool MayBeRotationOf(const pb::Part& part, uint64_t path, uint64_t opening) {
+  return opening != 0 && opening == part.origin().opening() &&
+         !(path == part.origin().family() && IsOnlyPacked(part));
+}
+
 }  // namespace
 
 TextLengths::TextLengths(const pb::PassRecord& pass, const pb::Listing& listing, uint32_t rules)
@@ -65,6 +77,15 @@ bool TextLengths::MayBeginWith(const pb::Part& part) const {
          has_longer(families_, &Length::family, kUnknownFamily);
 }
 
+bool TextLengths::Displaces(const pb::Origin& origin) const {
+  const std::vector<size_t> at_path = AtPath(origin.path());
+  if (at_path.empty()) return false;
+  const uint64_t opening = lengths_[at_path.back()].opening;
+  return opening != 0 && opening != origin.opening() &&
+         std::ranges::all_of(WithOpening(opening),
+                             [&](size_t at) { return lengths_[at].path == origin.path(); });
+}
+
 void TextLengths::NoteKnown(const pb::Part& part) {
   const pb::Origin& origin = part.origin();
   // Files with the same mark each have a length of their own.
@@ -96,17 +117,7 @@ void TextLengths::Add(pb::Part& part, size_t count) {
   };
   const std::vector<size_t> at_path = AtPath(origin.path());
   const std::vector<size_t> at_inode = AtInode(origin.inode());
-  const std::vector<size_t> alike = WithOpening(origin.opening());
-  // One that begins as another file did, and not as the last one here, is no edit of the latter.
-  const bool has_come_here =
-      !at_path.empty() && lengths_[at_path.back()].opening != origin.opening() &&
-      std::ranges::any_of(alike, [&](size_t at) { return lengths_[at].path != origin.path(); });
-  // Each rotation brings a log to the first numbered name, whether or not the pass has seen it
-  // live.
-  const bool is_next_archive =
-      looks_far_back_ && !at_path.empty() && IsFirstArchive(part) &&
-      (origin.opening() == 0 || origin.opening() != lengths_[at_path.back()].opening);
-  if (!at_path.empty() && !has_come_here && !is_next_archive)
+  if (!at_path.empty() && MayBeEditOf(part, lengths_[at_path.back()]))
     fill(at_path.back(), *origin.mutable_at_place());
   if (!at_inode.empty()) fill(at_inode.back(), *origin.mutable_at_inode());
   std::set<size_t> kin;
@@ -136,7 +147,7 @@ void TextLengths::Add(pb::Part& part, size_t count) {
   // comes.
   for (const size_t at : kin) {
     const Length& length = lengths_[at];
-    if (!looks_far_back_ || origin.opening() == 0 || length.opening != origin.opening()) continue;
+    if (!looks_far_back_ || !MayBeRotationOf(part, length.path, length.opening)) continue;
     if (length.path != Left(length.path) && !listed_marks_.contains(length.path)) FreePath(at);
   }
   Append(part);
@@ -201,17 +212,30 @@ bool TextLengths::HasLeft(const Length& length) const {
   return there == listed_marks_.end() || there->second != length.mark;
 }
 
+bool TextLengths::MayBeEditOf(const pb::Part& part, const Length& former) const {
+  const pb::Origin& origin = part.origin();
+  if (origin.opening() != 0 && origin.opening() == former.opening) return true;
+  // Each rotation brings a log to this name, whether or not the pass has seen it live.
+  if (looks_far_back_ && IsFirstArchive(part)) return false;
+  // One that begins as another file did has come from there.
+  return std::ranges::all_of(WithOpening(origin.opening()),
+                             [&](size_t at) { return lengths_[at].path == origin.path(); });
+}
+
 std::vector<size_t> TextLengths::Forerunners(const pb::Part& part, size_t most) const {
   const pb::Origin& origin = part.origin();
   const auto found = openings_.find(origin.opening());
   std::vector<size_t> gone;
   if (origin.opening() == 0 || found == openings_.end()) return gone;
+  const bool may_be_equal = looks_far_back_ && (origin.twin() || IsFirstArchive(part));
   const std::vector<size_t> latest = WithOpening(origin.opening());
   const std::vector<size_t>& alike = looks_far_back_ ? found->second : latest;
   for (size_t left = alike.size(); left > 0 && gone.size() < most; --left) {
     const Length& length = lengths_[alike[left - 1]];
     if (length.mark == 0 || length.opening != origin.opening() || !HasLeft(length)) continue;
-    if (origin.packed() || length.items < part.items()) gone.push_back(alike[left - 1]);
+    if (origin.packed() || length.items < part.items() ||
+        (may_be_equal && length.mark == origin.mark()))
+      gone.push_back(alike[left - 1]);
   }
   return gone;
 }
