@@ -8,7 +8,7 @@ so it could not know that the scheduler would have stood still. A rank that was 
 **Fix:** a worker that overflows notes that in the job before its push, and adds where its schedulers stand once the script has gone on. A rank that has missed a step
 reads the note. At a pass's end it waits for the second half, until the writer has gone or for two minutes. That costs two commits for each overflow.
 
-A comparison with DDP on random passes then showed another gap: a rank with one step of a pass of two had not seen how its scheduler moves, and stayed behind. The loop's end now looks too.
-A rank whose steps so far have all overflowed still cannot, and catches up in the next pass.
+A comparison with DDP on random passes then showed another gap: a rank with one step of a pass of two had not seen how its scheduler moves, and stayed behind. With `workers=`, the loop's end now looks too.
+[Without it](short_first_pass_overshoots_schedule.md), or if all of its steps have overflowed, that rank catches up only in the next pass.
 
 **Tests:** `tests/bugs/17-schedules/idle_rank_misses_overflow.py`, and `tests/python/test_torch_overflow.py`.

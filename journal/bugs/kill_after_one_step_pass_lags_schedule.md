@@ -4,7 +4,7 @@
 
 **Cause.** The adapter saw how a scheduler moves only between two steps of one loop, so the record never foretold a move. A restart made its trial step only in a pass that was under way.
 
-**Fix.** A pass's end shows the move too. For a kill in the first pass, the trial is made in the next.
+**Fix.** The trial is made in the next pass. To take the move from the pass's end instead [went wrong](short_first_pass_overshoots_schedule.md).
 
 The test then showed that `optimizer.ticket` was `None` after a trial, so a script that waits for each step crashed at every restart. It is now a ticket with nothing to wait for.
 

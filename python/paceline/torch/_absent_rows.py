@@ -1,7 +1,6 @@
 """The rows that a table's gradient lacks. They count in PyTorch's means and extremes."""
 
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
 from typing import Any, NamedTuple, NoReturn
 
 import torch
@@ -13,7 +12,6 @@ from paceline._packed import Packed
 _MOST_WEIGHTS = 2**24
 _EXTREMES = frozenset({"amax", "amin", "aminmax", "max", "min"})
 _QUANTILES = frozenset({"nanquantile", "quantile"})
-SUMS = frozenset({"nansum", "sum"})
 STATISTICS = frozenset(
     {"histc", "mean", "median", "nanmean", "nanmedian", "std", "std_mean", "var", "var_mean"}
     | _EXTREMES
@@ -67,9 +65,6 @@ def with_absent_rows(
     """A statistic across the rows of args[0], whose `result` has left out the absent ones."""
     placed, *rest = args
     absent: AbsentRows = placed.absent
-    if verb in SUMS:
-        is_turned = not placed.has_rows and placed.dim() > 1 and _dims_of(verb, rest, kwargs)
-        return result if is_turned else _sum_with([absent], function, rest, kwargs, result)
     if not placed.has_rows and placed.dim() > 1 and _dims_of(verb, rest, kwargs):
         _refuse()
     values, row = placed.detach(), absent.computed()
@@ -100,8 +95,6 @@ def with_absent_values(
 ) -> Any:
     """The same for a vector of several gradients. The places in it are not PyTorch's."""
     vector, *rest = args
-    if verb in SUMS:
-        return _sum_with(vector.absent, function, rest, kwargs, result)
     values = vector.detach()
     rows = [(it.computed().flatten().to(values), it.missing) for it in vector.absent]
     total = len(values) + sum(len(row) * missing for row, missing in rows)
@@ -113,22 +106,6 @@ def with_absent_values(
     elif total - len(values) > _MOST_WEIGHTS:
         _refuse()
     return function(torch.cat([values, *(row.repeat(n) for row, n in rows)]), *rest, **kwargs)
-
-
-def _sum_with(
-    absent: Sequence[AbsentRows],
-    function: Any,
-    rest: Sequence[Any],
-    kwargs: Mapping[str, Any],
-    result: Any,
-) -> Any:
-    """Absent rows nearly always add nothing, so a sum is never refused."""
-    for each in () if "out" in kwargs else absent:
-        with suppress(InvalidArgument, IndexError):
-            part = function(each.computed(), *rest, **kwargs)
-            if part.shape == result.shape:
-                result = result + part.to(result) * each.missing
-    return result
 
 
 def _spread(values: Tensor, ids: Packed, row: Tensor, total: int) -> Tensor:

@@ -173,9 +173,9 @@ class Followed(Scheduler):
             self._held += own - self.position
         self._before = self.snapshot() if self.may_have_pace else None
 
-    def go_to_end(self, batches: float, workers: int) -> None:
-        """Of a pass of so many. A worker's only step in it may be the first to show the pace."""
-        if self._last_move is None and self.can_replay and not self.pace:
+    def go_to_end(self, batches: float, workers: int, are_all: bool) -> None:
+        """Of a pass of so many. A worker's only step may show the pace, but not who else comes."""
+        if are_all and self._last_move is None and self.can_replay and not self.pace:
             self.pace = max(self.position - (self.at_begin or 0), 0)
         if workers > 1 and self.pace and self.span:
             self.advance_to(self.position_after(math.ceil(self.steps_in(batches, workers))))

@@ -12,7 +12,7 @@ from torch import Tensor
 
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
-from paceline.torch._absent_rows import STATISTICS, SUMS, AbsentRows, spans_rows, with_absent_rows
+from paceline.torch._absent_rows import STATISTICS, AbsentRows, spans_rows, with_absent_rows
 from paceline.torch._clipping import UNSCALING, Uses, Watched, is_in_place, verb_of
 from paceline.torch._concatenated import JOINING, Concatenated
 from paceline.torch._intercept import (
@@ -29,6 +29,7 @@ _BY_PLACE = frozenset(
 )
 _TURNING = frozenset({"T", "mT", "movedim", "permute", "swapaxes", "swapdims", "t", "transpose"})
 _RESHAPING = frozenset({"reshape", "reshape_as", "view", "view_as"})
+_SUMS = frozenset({"nansum", "sum"})
 _ALL = slice(None)
 
 
@@ -56,7 +57,7 @@ class Placed(Watched):
         result = super().__torch_function__(function, types, args, kwargs)
         with unintercepted():
             if "foreach" not in name and _is_across_rows(verb, args, options):
-                if args[0].absent is None:
+                if verb in _SUMS or args[0].absent is None:
                     return result
                 return with_absent_rows(function, verb, args, kwargs or {}, result)
             if verb in JOINING and args and out is None:
@@ -84,7 +85,7 @@ class Placed(Watched):
 
 
 def _is_across_rows(verb: str, args: Any, options: dict[str, Any]) -> bool:
-    reduces = (verb in STATISTICS or verb in SUMS) and args and isinstance(args[0], Placed)
+    reduces = (verb in STATISTICS or verb in _SUMS) and args and isinstance(args[0], Placed)
     return bool(reduces) and spans_rows(verb, args[0], args[1:], options)
 
 

@@ -260,7 +260,8 @@ class Schedules:
         for each in self.followed:
             each.is_misrecorded = each.skips_overflow()
             if each not in skipped and finished and self._progress:
-                each.go_to_end(self._length_of(self._progress), self._workers)
+                are_all = self._told_workers is not None
+                each.go_to_end(self._length_of(self._progress), self._workers, are_all)
         for each in self.followed:
             each.end_loop()
         placed = [each for each in self.followed if each.at_begin is not None]

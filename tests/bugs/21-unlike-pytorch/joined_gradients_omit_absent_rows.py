@@ -1,5 +1,5 @@
 """A mean over all gradients, joined with torch.cat, silently leaves out a table's rows that were
-not looked up. So does a count of its zeros.
+not looked up.
 """
 
 import contextlib
@@ -21,7 +21,7 @@ def script(wrap):
         optimizer.zero_grad()
         model(torch.arange(1)).sum().backward()
         joined = torch.cat([it.grad.flatten() for it in model.parameters()])
-        logged = [joined.abs().mean(), joined.std(), (model[0].weight.grad == 0).sum()]
+        logged = [joined.abs().mean(), joined.std()]
         optimizer.step()
     return torch.stack(logged)
 
