@@ -44,7 +44,7 @@ class Followed(Scheduler):
         self.announced: object = None  # What the job was last told exactly.
         self.recorded: int | None = None  # The position that the job expects after the last step.
         self.is_misrecorded = False  # The script has put it elsewhere, which a restart must know.
-        self.overflowed = 0  # The fleet's batches in the last step, if a GradScaler skipped it.
+        self.overflowed = 0  # This worker's batches in the last step, if a GradScaler skipped it.
         self.origin = self._at_loop = self._here()
 
     @property
@@ -89,9 +89,9 @@ class Followed(Scheduler):
         self._last_batches, self._is_usual_span = 0, False
         self._has_had_pace, self._needs_base = self.pace > 0, False
 
-    def observe(self, clock: int) -> None:
+    def observe(self, clock: int, workers: int) -> None:
         self.is_misrecorded = self.can_replay and self.recorded not in (None, self.position)
-        if self.skips_overflow() or self.at_begin is None or not self._is_whole_step:
+        if self.skips_overflow(workers) or self.at_begin is None or not self._is_whole_step:
             return
         move = self.position - self.at_begin
         self.pace = max(move, 0) if self.can_replay and self._last_move in (None, move) else 0
@@ -106,12 +106,12 @@ class Followed(Scheduler):
             self.advance_to(self.position + self._held)
             self._held = 0
 
-    def skips_overflow(self) -> bool:
+    def skips_overflow(self, workers: int) -> bool:
         """Whether it stood still for a step that overflowed. Those batches then do not count."""
         batches, self.overflowed = self.overflowed, 0
         if not batches or self.position != self.at_begin:
             return False
-        self.start += batches * self._follows_data
+        self.start += batches * workers * self._follows_data
         return True
 
     def note_announced(self, fields: object) -> None:

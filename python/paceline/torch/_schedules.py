@@ -239,7 +239,7 @@ class Schedules:
     def note_overflow(self, batches: int) -> None:
         """The step in hand is skipped for all, so the script may not step its schedulers."""
         for each in self.followed:
-            each.overflowed = batches * self._workers
+            each.overflowed = batches
             each.span = each.span or batches
 
     def end_trial(self, batches: int) -> None:
@@ -258,7 +258,7 @@ class Schedules:
         for each, record in _in_order({it: self._read(observer, it, timeout) for it in skipped}):
             self._go_past_pass(each, record)
         for each in self.followed:
-            each.is_misrecorded = each.skips_overflow()
+            each.is_misrecorded = each.skips_overflow(self._workers)
             if each not in skipped and finished and self._progress:
                 are_all = self._told_workers is not None
                 each.go_to_end(self._length_of(self._progress), self._workers, are_all)
@@ -361,8 +361,11 @@ class Schedules:
             each.advance_to(record.reached)
 
     def _place(self, step: paceline.Step, rolled_back: bool, is_exact: bool) -> None:
+        progress = self._progress = step.pass_progress() if self._in_pass else None
+        # A pass's first step may have begun before this worker had heard of the others.
+        sharers = self._told_workers or max(self._workers, progress.workers if progress else 0)
         for each in self.followed:
-            each.observe(step.clock)
+            each.observe(step.clock, sharers)
         if rolled_back:
             self.dropped_steps.forget()
             self._stored = self._worker.tables().keys()
@@ -370,7 +373,6 @@ class Schedules:
                 records.declare(self._worker, each.key)  # The checkpoint may lack it.
                 each.begin_loop()
         self.dropped_steps.undo()
-        progress = self._progress = step.pass_progress() if self._in_pass else None
         if progress and self._is_nameless:
             self._pass_size = step._pass_size()
         self._step_examples = step._whole_examples

@@ -1,0 +1,9 @@
+# An overflow in a job's first step put the schedule a step ahead
+
+**Found by** an independent test of the fixes for overflows, in a script that does not step its scheduler after one.
+
+**Cause.** The skipped step's batches were taken off the pass by the count of workers as that step began. The first rank had then heard of no other.
+
+**Fix.** They are counted as the next step begins, after the round.
+
+**Test.** `tests/bugs/17-schedules/first_step_overflow_overshoots_schedule.py`.
