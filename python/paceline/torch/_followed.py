@@ -44,7 +44,7 @@ class Followed(Scheduler):
         self.announced: object = None  # What the job was last told exactly.
         self.recorded: int | None = None  # The position that the job expects after the last step.
         self.is_misrecorded = False  # The script has put it elsewhere, which a restart must know.
-        self.overflowed = 0  # The fleet's batches in the last step, if a GradScaler skipped it.
+        self.overflowed = 0  # This worker's batches in the last step, if a GradScaler skipped it.
         self.origin = self._at_loop = self._here()
 
     @property
@@ -89,9 +89,9 @@ class Followed(Scheduler):
         self._last_batches, self._is_usual_span = 0, False
         self._has_had_pace, self._needs_base = self.pace > 0, False
 
-    def observe(self, clock: int) -> None:
+    def observe(self, clock: int, workers: int) -> None:
         self.is_misrecorded = self.can_replay and self.recorded not in (None, self.position)
-        if self.skips_overflow() or self.at_begin is None or not self._is_whole_step:
+        if self.skips_overflow(workers) or self.at_begin is None or not self._is_whole_step:
             return
         move = self.position - self.at_begin
         self.pace = max(move, 0) if self.can_replay and self._last_move in (None, move) else 0
@@ -106,12 +106,12 @@ class Followed(Scheduler):
             self.advance_to(self.position + self._held)
             self._held = 0
 
-    def skips_overflow(self) -> bool:
+    def skips_overflow(self, workers: int) -> bool:
         """Whether it stood still for a step that overflowed. Those batches then do not count."""
         batches, self.overflowed = self.overflowed, 0
         if not batches or self.position != self.at_begin:
             return False
-        self.start += batches * self._follows_data
+        self.start += batches * workers * self._follows_data
         return True
 
     def note_announced(self, fields: object) -> None:
@@ -173,9 +173,9 @@ class Followed(Scheduler):
             self._held += own - self.position
         self._before = self.snapshot() if self.may_have_pace else None
 
-    def go_to_end(self, batches: float, workers: int) -> None:
-        """Of a pass of so many. A worker's only step in it may be the first to show the pace."""
-        if self._last_move is None and self.can_replay and not self.pace:
+    def go_to_end(self, batches: float, workers: int, are_all: bool) -> None:
+        """Of a pass of so many. A worker's only step may show the pace, but not who else comes."""
+        if are_all and self._last_move is None and self.can_replay and not self.pace:
             self.pace = max(self.position - (self.at_begin or 0), 0)
         if workers > 1 and self.pace and self.span:
             self.advance_to(self.position_after(math.ceil(self.steps_in(batches, workers))))
