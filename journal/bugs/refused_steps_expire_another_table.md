@@ -23,4 +23,5 @@ The latest clock's rows never go, and those that stay are no older for it. Earli
 Ageing would have emptied a table there. An eviction reads every row's stamp, and followers then fetch that table whole.
 
 **Tests.** The script of this name, `RefusedSteps.*`, `ExpiringCapacity.*` and `Expiry.AnEvictionIsAlikeOnEveryReplicaAndLeavesPinnedVersionsWhole`.
-The simulator's oracle checks each evicted row's age by its own count.
+The simulator's oracle checks each evicted row's age by its own count. A second reader found it looser than the one that it replaced in two ways: it forgot at which clock a refusal had come,
+and no longer checked that the clock of all tables stands still. It does both again, and `FullShard.*` reaches it, with three mutants.
