@@ -18,13 +18,22 @@ Rows of the list of bugs from before 0.3.0. Real runs shared a 32-core machine a
 
 ## Deaths while a fleet connects under TLS
 
-This is open. A worker's first read gets 1 s, handshakes included. Once one worker has its answers, the others pass for cut off, and are declared dead as soon as somebody waits for them. They rejoin.
+A worker's first read gets 1 s, handshakes included. Once one worker has its answers, the others pass for cut off, and are declared dead as soon as somebody waits for them. They rejoin.
 
 | Tried | Deaths in three runs |
 |---|---|
 | No such verdict while most workers complain | 24, 44, 98 |
 | None for a process that has yet to make a step | 95, 87, 14 |
 
-Neither ended them, and the load doubled meanwhile, so neither was kept. The client should perhaps tell a connection that is still being made from one that is silent.
+Neither ended them, and the load doubled meanwhile, so neither was kept.
 
-**Test.** `OwnTime.IsNotTimeInWhichSwampedServersHaveYetToTakeItsConnections`, which is expected to fail.
+**Fix.** Both mends were at the coordinator, which cannot tell. The client can: a machine that has taken its connection is not cut off, however long the handshake then waits.
+The transport reports that time as progress, for up to 20 s, so the client makes no complaint of it.
+
+**Cost.** A link that is cut in the middle of a handshake is found up to 5 s later by that client, and a server that takes connections and never answers them after 20 s.
+
+**Test.** `slow_handshakes_cost_a_worker`, in which proxies hold a new worker's handshakes for 6 s. The worker died before the fix, and does not since.
+
+**What is left.** The run with 200 workers was not repeated, since the machine was too busy for it to start. A client asks the transport about eight overdue primaries at most, so with more shards the
+rest may still be reported. And servers that are short of cores may be as slow once they are connected. The simulator has no handshakes, so
+`OwnTime.IsNotTimeInWhichSwampedServersHaveYetToTakeItsConnections` now shows that case: answers that are held for 6 s. It is expected to fail.
