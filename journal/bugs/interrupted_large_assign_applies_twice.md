@@ -9,4 +9,6 @@ an interrupt was not. After an earlier piece a repeat started from the first, so
 
 **Fix.** Each piece's fingerprint is that of the whole call and its number. A repeat finds the piece that was given up, and goes on from there. The special error is gone.
 
-**Test.** `LargeAssignment.GoesOnWhereItTimedOutAndAddsOnce`, with small pieces. The tester's script needs gigabytes and counts on the call's speed, so it was run but not kept.
+**Wrong guess.** At first the repeat asked only whether the last piece's tables had been dropped since, as an independent test of the fix found. It now starts again if any of its tables is newer.
+
+**Tests.** `LargeAssignment.GoesOnWhereItTimedOutAndAddsOnce` and `IsMadeAgainIfATableOfAnEarlierPiece...`, with small pieces. The tester's script needs gigabytes and counts on the call's speed, so it was run but not kept.

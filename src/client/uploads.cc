@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "client/catalog.h"
 #include "core/base/hash.h"
@@ -107,6 +108,17 @@ pb::Outcome SendPieces(Driver& driver, std::span<const Piece> pieces, pb::Comman
       WithdrawPieces(driver, deadline);
       throw;
     }
+  }
+  // The piece that was taken up knows only of its own tables.
+  const auto is_newer = [&](const TableRows& rows) {
+    return driver.With([&](const Session& session) {
+      const pb::TableRecord* record = session.RecordOf(TableIdOf(rows.spec->name()));
+      return record == nullptr || record->declared_version() > outcome.version();
+    });
+  };
+  if (abandoned && outcome.conflict() == pb::Condition::NONE &&
+      std::ranges::any_of(std::views::join(pieces), is_newer)) {
+    outcome.set_conflict(pb::Condition::LAPSED);
   }
   return outcome;
 }

@@ -2,6 +2,7 @@
 #include <list>
 #include <numeric>
 
+#include "admin/process/poll.h"
 #include "client/catalog.h"
 #include "client/uploads.h"
 #include "cluster/cli_test.h"
@@ -117,6 +118,30 @@ TEST_F(LargeAssignment, GoesOnWhereItTimedOutAndAddsOnce) {
     } catch (const Unavailable&) {
       ASSERT_LT(timeout, 60s);
     }
+  }
+  ExpectAll(1);
+}
+
+TEST_F(LargeAssignment, IsMadeAgainIfATableOfAnEarlierPieceWasDroppedBeforeItsRepeat) {
+  Start({.shards = 1, .replicas = 1}, 100);
+  Worker worker = connect(job(), "w", 60s);
+  top_ = worker.dense("tower", 16 << 20);
+  driver_->Barrier(DeadlineAfter(60s));
+  const std::vector tables = {Fill(rows_, 1), Fill(top_, 1)};
+  const auto has_landed = [&] { return observe(job()).read({{rows_, keys_}}, 60s)[rows_][0] == 1; };
+  bool dropped = false;
+  for (Duration timeout = 20ms;; timeout *= 2) {
+    try {
+      AssignInPieces(*driver_, tables, DeadlineAfter(timeout), Assignment(), kPieceBytes);
+      break;
+    } catch (const Unavailable&) {
+      ASSERT_LT(timeout, 120s);
+    }
+    if (dropped || !PollUntil(has_landed, 2s)) continue;
+    Succeed({"table", "drop", "rows"});
+    rows_ = connect(job(), "other", 60s).sparse("rows", kDim);
+    driver_->Barrier(DeadlineAfter(60s));
+    dropped = true;
   }
   ExpectAll(1);
 }
