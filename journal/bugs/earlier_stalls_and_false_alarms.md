@@ -28,7 +28,10 @@ A worker's first read gets 1 s, handshakes included. Once one worker has its ans
 Neither ended them, and the load doubled meanwhile, so neither was kept.
 
 **Fix.** Both mends were at the coordinator, which cannot tell. The client can: a machine that has taken its connection is not cut off, however long the handshake then waits.
-The transport reports that time as progress, for up to 20 s, so the client makes no complaint of it.
+The transport reports no stall for that time, up to 20 s, so the client makes no complaint of it.
+
+**Wrong guess.** It first reported bytes that move. A large read then waited 5 s for a paused backup and asked no other, as an independent test of the fix found.
+`AHandshakeThatWaitsIsNeitherAStallNorATransfer` holds that.
 
 **Cost.** A link that is cut in the middle of a handshake is found up to 5 s later by that client, and a server that takes connections and never answers them after 20 s.
 

@@ -145,10 +145,10 @@ Progress Routes::ProgressWith(Peer peer) const {
     const auto node = nodes_.find(peer);
     if (node == nodes_.end() || !node->second.wanted_since) return {};
     const Node& dialled = node->second;
-    const Time now = Time::clock::now();
-    Time moved = *dialled.wanted_since;
-    if (dialled.shaking_hands && now - moved < kLongestHandshakes) moved = now;
-    return {.undelivered_bytes = dialled.waiting_bytes, .stalled = now - moved};
+    const Duration waited = Time::clock::now() - *dialled.wanted_since;
+    // Its machine has taken all that it was sent, and no message is on its way yet.
+    if (dialled.shaking_hands && waited < kLongestHandshakes) return {};
+    return {.undelivered_bytes = dialled.waiting_bytes, .stalled = waited};
   }
   const std::vector<std::shared_ptr<Connection>> all = found->second;
   lock.unlock();

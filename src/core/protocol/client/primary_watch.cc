@@ -51,7 +51,9 @@ void PrimaryWatch::Tick() {
     if (IsSilent(primary)) continue;
     if (++watched > kMostWatched) return;
     const Progress progress = host_.ProgressWith(primary.peer);
-    if (progress.undelivered_bytes > 0) primary.moved = now - progress.stalled;
+    // A backlog alone waits for a handshake.
+    if (progress.undelivered_bytes > 0 || host_.Backlog(primary.peer) > 0)
+      primary.moved = now - progress.stalled;
     if (progress.receiving)
       primary.moved = std::max(primary.moved, progress.heard.value_or(Time()));
     primary.quiet_since = std::max(*primary.quiet_since, primary.moved);
