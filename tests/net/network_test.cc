@@ -7,6 +7,7 @@
 
 #include "net/test_process.h"
 #include "runtime/net/certificates.h"
+#include "runtime/net/socket.h"
 
 namespace paceline {
 namespace {
@@ -41,6 +42,20 @@ TEST_P(NetworkTest, RepliesReachASessionOverItsOwnConnection) {
   EXPECT_EQ(NumberOf(reply.message), 8);
   EXPECT_EQ(reply.from.role, Role::kNode);
   EXPECT_EQ(node.network.totals().connections, 1);
+}
+
+// As with a paused server. A large read whose bytes seemed to move would ask no other replica.
+TEST_P(NetworkTest, AHandshakeThatWaitsIsNeitherAStallNorATransfer) {
+  const Socket listening = Socket::Listen({asio::ip::make_address("127.0.0.1"), 0});
+  const TestProcess node(NodeOptions(job_));
+  TestProcess client(ClientOptions(job_));
+  client.Meet("127.0.0.1:" + std::to_string(listening.local_endpoint().port()));
+  EXPECT_TRUE(Eventually([&] {
+    client.network.Send(node.peer, Numbered(1));
+    const Progress progress = client.network.ProgressWith(node.peer);
+    return client.network.Backlog(node.peer) > 0 && progress.undelivered_bytes == 0 &&
+           progress.stalled == 0s;
+  }));
 }
 
 TEST_P(NetworkTest, CarriesPartsOfEverySizeWholeAndInOrder) {
