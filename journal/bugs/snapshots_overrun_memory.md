@@ -4,6 +4,6 @@
 
 **Causes.** Each pinned version copies the rows that change, and the limit was applied only after the whole round. A replica learned its limit only after it had replayed its log.
 
-**Fix.** A shard keeps the limit, and drops its oldest pins as the copies grow, every 256 keys. The round itself counts too. A replica has the limit from its start.
+**Fix.** A shard keeps the limit, and drops its oldest pins as the copies grow, every 256 KB of rows. (Every 256 keys was too seldom for very wide rows, as a test of the fix found.) The round itself counts too. A replica has the limit from its start.
 
-**Test.** The script of this name, with and without `--restart`.
+**Test.** The script of this name, also with `--restart` and `--wide`.

@@ -206,14 +206,17 @@ Shard Shard::CopyFor(std::span<const Payload> deltas) const {
 
 void Shard::BeforeChange(const Entry& entry, std::span<const uint64_t> keys) {
   // Each pin copies the rows, so a few of them could take many times the memory of a whole round.
-  constexpr size_t kKeysBetweenLimits = 256;
+  constexpr size_t kFloatsBetweenLimits = size_t{1} << 16;
+  const size_t dim = std::max<size_t>(entry.table->spec().dim(), 1);
+  const size_t most_keys = std::max<size_t>(kFloatsBetweenLimits / dim, 1);
   do {
-    const auto some = keys.first(std::min(keys.size(), kKeysBetweenLimits));
+    const auto some = keys.first(std::min(keys.size(), most_keys));
     keys = keys.subspan(some.size());
     for (auto& [version, pin] : pins_) {
       if (entry.declared_after < pin.tables()) pin.Preserve(*entry.table, some);
     }
-    if ((keys_since_limit_ += some.size()) >= kKeysBetweenLimits) LimitPins(most_bytes_);
+    keys_since_limit_ += some.size();
+    if (keys_since_limit_ >= most_keys) LimitPins(most_bytes_);
   } while (!keys.empty() && !pins_.empty());
 }
 

@@ -4,10 +4,11 @@ rows eight times, since the limit on such copies is applied only after the round
 would kill all three, and again when they replay the round.
 
 With --restart the table is written in small steps, and the limit holds. But a replica that is
-started again replays its log with no limit at all. With --control there are no followers.
+started again replays its log with no limit at all. With --wide a few rows make up the table.
+With --control there are no followers.
 """
 
-# Variants: --restart
+# Variants: --restart --wide
 
 import re
 import subprocess
@@ -22,7 +23,8 @@ import paceline
 
 from verdict import CONTROL, conclude, need
 
-MEMORY_MB, ROWS, DIM = 400, 80_000, 250
+MEMORY_MB = 400
+ROWS, DIM = (320, 62_500) if "--wide" in sys.argv else (80_000, 250)
 MOST_MB = 500  # With room for what a busy machine queues. The bug took over 650.
 RESTART = "--restart" in sys.argv
 JOB = Path(tempfile.mkdtemp(), "job")
