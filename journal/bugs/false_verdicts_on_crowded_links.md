@@ -27,3 +27,4 @@ is found as soon as before, unless its kernel is still emptying its buffers into
 **Tests.** `Crowding.*`, each with a mutant.
 
 **Not mended.** Seed 167686 of a build in between did not end a pass of 60 items within 30 s. It had no stall: its link of 2,000 bytes a second was over half full each way, and a round committed at least every 2.7 s.
+We do not know that build's commit, so the run was not repeated. The seed passes at release 0.6.0, where it is another run.
