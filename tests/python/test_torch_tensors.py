@@ -487,3 +487,15 @@ def test_kaiming_draws_a_collections_rows_by_their_width(draw, init):
 def test_an_init_that_needs_a_collections_shape_is_refused(dims, draw):
     with pytest.raises(ValueError, match="init="):
         draw(pt.EmbeddingCollection(dims).weight)
+
+
+def test_a_collections_state_may_be_changed_and_loaded_in_one_edit(worker):
+    model = Table(init=paceline.Constant(1))
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    train(model, optimizer)
+    with optimizer.editing():
+        (state := model.state_dict())["rows.values"].fill_(3)
+        model.load_state_dict(state)
+    with optimizer.editing():
+        model.state_dict()
+    assert model(IDS).unique().tolist() == [3]

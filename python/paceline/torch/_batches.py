@@ -467,6 +467,7 @@ class Looper:
     def _give_back(self, step: paceline.Step) -> bool:
         """The step's items come again."""
         self._discard()
+        self._mirror.discard_buffers()
         step._was_interrupted = self._is_upset = self._has_given_back = True
         return False
 

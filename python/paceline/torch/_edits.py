@@ -4,7 +4,7 @@ import copy
 import os
 import sys
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 from torch import Tensor, nn
@@ -86,7 +86,8 @@ class Edits:
         of_step = Changes(mirror) if mirror.step is None else Changes.of_state(mirror).copy()
         origin = self._editing = Origin(_line_of_script(), self._since(), edits, mirror.min_clock)
         try:
-            yield
+            with self._refusing_changed_copies():
+                yield
         finally:
             loaded, self._editing, self._loaded = self._loaded, None, None
         origin = origin._replace(loaded=loaded and loaded.loaded, is_repeatable=is_repeatable)
@@ -204,6 +205,23 @@ class Edits:
         self._refuse(moving_only=False)
         for weight in mirror.stand_ins if is_leaving else ():
             weight.shared.handed_out.update()  # The job may be gone when they are used.
+
+    @contextmanager
+    def _refusing_changed_copies(self) -> Iterator[None]:
+        """In PyTorch they would be the weights themselves."""
+        with ExitStack() as stack:
+            watches = [
+                (weight, stack.enter_context(weight.shared.handed_out.watching_copies()))
+                for weight in self._mirror.stand_ins
+                if weight.row_count is None
+            ]
+            yield
+            for weight, is_changed in watches:
+                if not weight.tables.held and is_changed():
+                    raise InvalidArgument(
+                        f"{weight} were changed in a state_dict(), which holds only a copy of a "
+                        "collection. Give that to load_state_dict() in the same block"
+                    )
 
     def _since(self) -> int:
         """The model has the restored weights after a rollback, but the script is in its epoch."""

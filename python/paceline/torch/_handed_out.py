@@ -8,8 +8,8 @@ import copy
 import gc
 import weakref
 import zlib
-from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import partial
 from typing import Any
 
@@ -83,12 +83,24 @@ class Handout:
 class HandedOut:
     def __init__(self) -> None:
         self._all: list[Handout] = []
+        self._watched: dict[Handout, list[Tensor]] | None = None  # The script may let go of them.
         self.turn: AbstractContextManager[object] = nullcontext()  # Of threads, at the rows.
 
     def add(self, tensors: Sequence[Tensor], read: Read, is_copy: bool) -> None:
         with self.turn:
             self._all = [it for it in self._all if it.tensors()]
             self._all.append(Handout(self, tensors, read, is_copy))
+            if self._watched is not None and is_copy:
+                self._watched[self._all[-1]] = list(tensors)
+
+    @contextmanager
+    def watching_copies(self) -> Iterator[Callable[[], bool]]:
+        """Gives a function that says whether the block has changed any."""
+        watched = self._watched = {it: it.tensors() for it in self._all if it.follows()}
+        try:
+            yield lambda: not all(it.follows() for it in watched)
+        finally:
+            self._watched = None
 
     def count_in(self, memory: int) -> int:
         with unintercepted():

@@ -231,6 +231,13 @@ class Mirror:
         self._load(self._newest(timeout), timeout, keep_changes=False)
 
     @_in_turn
+    def discard_buffers(self) -> None:
+        """The next read replaces what a step has made of them."""
+        self.buffers.mark_synced(self.buffers.changed(self.buffers.all))
+        if self.entries.all:
+            self.entries.forget()
+
+    @_in_turn
     def forget_rows(self) -> None:
         """They follow the job again."""
         for weight in self.stand_ins:

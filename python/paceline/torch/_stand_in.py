@@ -245,6 +245,8 @@ class StandIn(Weight):
 
     def _values_when_tripped(self, operator: str) -> Tensor:
         if operator not in _TAKING_DATA:
+            if call_of(nn.parallel.DistributedDataParallel.__init__):  # It has nothing to share.
+                return self
             raise self._not_here()
         if operator != "detach" and self._is_tracked():
             raise InvalidArgument(

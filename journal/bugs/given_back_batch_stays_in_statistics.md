@@ -1,0 +1,9 @@
+# Running statistics counted the batches of a step that was given back
+
+**Found by** an independent test of the PyTorch adapter.
+
+**Cause.** A step that ends unpushed, with its batches to come again, discarded only its gradient. Its changes to the buffers went with the next step.
+
+**Fix.** They are discarded with the gradient.
+
+**Test.** The script of this name.
