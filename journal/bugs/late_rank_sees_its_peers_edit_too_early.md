@@ -1,15 +1,15 @@
-# A late rank saw another's load or edit before its own
+# Open: a late rank sees another's load or edit before its own
 
 **Found by** an independent test of the PyTorch adapter.
 
-**How it showed.** In an epoch, it validated the weights that the other had reloaded, or backed up an average in place of the trained weights and then loaded that for good.
+**How it shows.** It validates the weights that the other has reloaded, or backs up an average in place of the trained weights and then loads that for good.
 
-**Cause.** An edit waited only for the ends of the others' loops, and a load not at all.
+**Cause.** Ranks share one model. An edit waits only for the ends of the others' loops, and a load not at all.
 
-**Fix.** The epoch's barrier has a number for each write between its loops. A worker writes once the others have come to their own write, their next loop or the epoch's end.
+**Tried.** In an epoch, a write waited at the epoch's barrier until the others had come to their own write, their next loop or the epoch's end, for 5 s at most.
+That passed all three variants of the script, but [broke a write on one rank](one_ranks_edit_breaks_lockstep.md), and was undone.
 
-**Cost.** If one rank writes while the others wait for it elsewhere, as in `dist.barrier()`, it is held for 5 s, once between two loops.
+**Left to try.** Have a loop's start wait for a write that is being held back. No wait can cover all cases: until the late rank loads, its script looks like one in which only
+rank 0 loads, and the others wait for that in a barrier of their own and then validate.
 
-**Limit.** That case cannot be told from a rank that is over 5 s late, which therefore still sees the write. So does a late rank outside `epochs()`. See [rank_outside_epochs_sees_peers_load](rank_outside_epochs_sees_peers_load.md).
-
-**Test.** The script of this name, and `tests/python/test_torch_edits.py`.
+**Test.** The script of this name.

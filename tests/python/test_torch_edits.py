@@ -581,32 +581,6 @@ def test_pruning_on_every_rank_in_a_loop_is_refused(ranks):
         ranks[1].edit(lambda model: prune(model.top))
 
 
-@pytest.mark.parametrize("loads", [False, True])
-def test_in_an_epoch_no_rank_sees_anothers_write_before_its_own(job, ranks, monkeypatch, loads):
-    monkeypatch.setattr(pt._epochs, "_SECONDS_FOR_WRITE", 60)
-    waits, await_writes = threading.Event(), pt._epochs.Epochs.await_writes
-    monkeypatch.setattr(
-        pt._epochs.Epochs, "await_writes", lambda it: (waits.set(), await_writes(it))
-    )
-    together = threading.Barrier(2, timeout=60)
-
-    def script(rank):
-        for _ in rank.optimizer.epochs("run", 1):
-            together.wait()
-            rank.train()
-            together.wait()
-            assert rank is ranks[0] or waits.wait(60)
-            with rank.optimizer.paused():
-                assert rank.model.top.tolist() == [10] * 4
-            if loads:
-                rank.load(1.0)
-            else:
-                rank.edit(lambda model: (prune(model.top), prune(model.rows.weight)))
-
-    in_threads(*(lambda rank=rank: script(rank) for rank in ranks))
-    assert weights(job) == ([1] * 4 if loads else [0, 10, 10, 10])
-
-
 def test_a_decay_after_a_step_that_has_not_moved_the_weight_counts_once(ranks):
     loops = [iter(rank.optimizer.steps(range(1))) for rank in ranks]
     list(map(next, loops))

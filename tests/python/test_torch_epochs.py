@@ -286,5 +286,5 @@ def test_epochs_go_on_after_a_timeout(worker, monkeypatch, begins_anew):
         except paceline.Unavailable:
             if begins_anew:
                 loops.append(optimizer.epochs("run", 3, state))
-    assert (failed, state) == (list(map(pt._epochs._place_of, range(4))), {"count": 3})
+    assert (failed, state) == ([0, 1000, 2000, 3000], {"count": 3})
     assert given == ([0, 0, 1, 1, 2, 2] if begins_anew else [0, 1, 2])

@@ -91,7 +91,6 @@ class Edits:
         finally:
             loaded, self._editing, self._loaded = self._loaded, None, None
         origin = origin._replace(loaded=loaded and loaded.loaded, is_repeatable=is_repeatable)
-        self._await_writes()
         self._overwrite(origin, of_step)
 
     @contextmanager
@@ -228,10 +227,6 @@ class Edits:
         since = self._mirror.since
         return since if self._epochs is None else min(since, self._epochs.since)
 
-    def _await_writes(self) -> None:
-        if self._epochs is not None and not self._overwriter.in_loop:
-            self._epochs.await_writes()
-
     def _write_if_new(self) -> None:
         if self._mirror.ticket is None and self._edited():
             self._warm_start(Changes.of_all(self._mirror), Origin("", self._mirror.since))
@@ -309,7 +304,6 @@ class Edits:
         self._loading, self._doubt = module, None
         # A load writes what differs from the model, which must therefore be the job's newest.
         if self._may_overwrite() and not (mirror.is_frozen or self._editing):
-            self._await_writes()
             mirror.show_newest()
         mirror.update_if_outdated()
         self._loaded = Origin(_line_of_script(), self._since(), loaded=_checksum_of(state))
@@ -343,7 +337,6 @@ class Edits:
             for weight in state.values():
                 if isinstance(weight, StandIn):
                     weight.forget_whole()
-        self._await_writes()
         mirror.show_newest()
         for module, state in states:
             self._load_unseen(module, state)

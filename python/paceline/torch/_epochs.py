@@ -20,12 +20,9 @@ from paceline.torch._schedules import Schedules
 from paceline.torch._wrapped import RemoteState
 
 _TABLE = "paceline.epochs.v1"  # Its name has the version of its format.
-# The barrier's numbers. An epoch's start and the ends of its loops each have one, and after it one
-# for each write of the weights. The last of those stands for the start of the next loop.
-_LOOPS, _WRITES = 1000, 1000
+_PLACES = 1000  # The barrier's numbers for each epoch: its start, and then the ends of its loops.
 # With no step by anybody. All workers have a first loop, but it may be slow to begin.
 _SECONDS_IN_FIRST_LOOP, _SECONDS_IN_LATER_LOOP = 120.0, 5.0
-_SECONDS_FOR_WRITE = 5.0
 _log = logging.getLogger("paceline")
 
 Result = TypeVar("Result")
@@ -57,10 +54,6 @@ def _patiently(wait: Callable[[], Result]) -> Generator[Unavailable, None, Resul
             return wait()
         except Unavailable as error:
             yield error
-
-
-def _place_of(epoch: int, loops: int = 0, writes: int = 0) -> int:
-    return (epoch * _LOOPS + loops) * _WRITES + writes
 
 
 class _Entry:
@@ -146,7 +139,7 @@ class Epochs:
         self._worker, self._observer, self._schedules = worker, observer, schedules
         self._name, self._state, self._timeout = name, state, timeout
         self._kept, self._keys = Kept(_TABLE), list(state)
-        self._epoch = self._loops = self._writes = 0
+        self._epoch = self._loops = 0
         self._awaited = 0  # The loop, counted from 1, in which others may still be taking steps.
         self._is_behind = False  # The others have finished this worker's epoch without it.
         self._since = 0  # Rollbacks up to this version have left the epoch as it was.
@@ -185,13 +178,9 @@ class Epochs:
         """A later rollback has undone what the script has done in this epoch."""
         return self._since
 
-    def begin_loop(self) -> None:
-        self._writes = _WRITES - 1
-        self._announce()
-
     def end_loop(self, has_stepped: bool, has_finished_pass: bool) -> None:
         """Tells the others, without waiting for them. Its steps must have been saved."""
-        self._loops, self._writes = min(self._loops + 1, _LOOPS - 1), 0
+        self._loops = min(self._loops + 1, _PLACES - 1)
         if has_stepped or self._loops == 1:
             self._awaited = 0 if has_finished_pass else self._loops
         self._announce()
@@ -205,7 +194,7 @@ class Epochs:
             return
         patience = _SECONDS_IN_FIRST_LOOP if self._awaited == 1 else _SECONDS_IN_LATER_LOOP
         is_the_scripts = self._timeout is not None and self._timeout <= patience
-        place, before = _place_of(self._epoch, self._awaited), None
+        place, before = self._epoch * _PLACES + self._awaited, None
         while before != (clocks := self._clocks()):
             try:
                 self._worker.barrier(
@@ -219,25 +208,9 @@ class Epochs:
         self._awaited = 0
         self._announce()
 
-    def await_writes(self) -> None:
-        """Under DDP no rank sees another's load or edit. So all should first come to their own.
-
-        Workers that make none may be waiting for this one. It then goes on, and waits no more
-        until it has looped again.
-        """
-        if self._writes == _WRITES - 1 or self._worker._barrier != self._name:
-            return
-        self._writes += 1
-        place = _place_of(self._epoch, self._loops, self._writes)
-        try:
-            self._worker.barrier(self._name, place, _SECONDS_FOR_WRITE)
-        except Unavailable:
-            self._writes = _WRITES - 1
-            self._announce()
-
     def _announce(self) -> None:
         if self._worker._barrier == self._name:  # Else the script is using one of its own.
-            self._worker._reach_barrier(_place_of(self._epoch, self._loops, self._writes))
+            self._worker._reach_barrier(self._epoch * _PLACES + self._loops)
 
     def _clocks(self) -> tuple[int, int]:
         read = self._observer.read({}, timeout=self._timeout)
@@ -262,10 +235,8 @@ class Epochs:
             epoch = yield from _patiently(partial(self._begin, epoch + 1))
 
     def _barrier(self, epoch: int) -> Iterator[Unavailable]:
-        self._loops = self._writes = self._awaited = 0
-        return _patiently(
-            partial(self._worker.barrier, self._name, _place_of(epoch), self._timeout)
-        )
+        self._loops = self._awaited = 0
+        return _patiently(partial(self._worker.barrier, self._name, epoch * _PLACES, self._timeout))
 
     def _begin(self, earliest: int) -> int:
         """Loads the state of that epoch, or of a later one that the job has come to."""

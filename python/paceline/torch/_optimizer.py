@@ -348,8 +348,6 @@ class Optimizer(torch.optim.Optimizer):
         require_trainable(self._inventory)
         self._skipped.lift()
         self._follow_groups()
-        if self._epochs is not None:
-            self._epochs.begin_loop()
         self._edits.before_loop()
         self._expiry.scan()
         self._groups.show_job_rates(self.worker.tables())

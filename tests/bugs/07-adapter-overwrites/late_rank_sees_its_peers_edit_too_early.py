@@ -3,6 +3,8 @@ unchanged. Here the first rank's is in the job at once, even in lockstep within 
 later rank silently computes from it: it validates the reloaded weights, backs up the average in
 place of the trained weights, or moves Lookahead's slow weights twice.
 """
+
+# Open: expected to fail.
 # Variants: --swap --lookahead
 
 import contextlib
@@ -82,7 +84,6 @@ class Plain:
 
 
 def main():
-    pt._epochs._SECONDS_FOR_WRITE = 60  # However busy the machine is.
     expected, results = script(Plain, None), forks.mp.Queue()
     patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
     with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2, **patient) as job:

@@ -1,0 +1,9 @@
+# An edit on one rank broke lockstep
+
+**Found by** an independent test of an unreleased fix for [late_rank_sees_its_peers_edit_too_early](late_rank_sees_its_peers_edit_too_early.md).
+
+**Cause.** The write was held back until the other rank had begun its next loop, and its worker waited parked. So the other computed on unedited weights, or took a step alone.
+
+**Fix.** That fix was undone.
+
+**Test.** The script of this name.
