@@ -25,7 +25,7 @@ def script(job):
         model(torch.tensor([[0.0], [2.0 ** int(item)]])).sum().backward()
         if job and count == 6 and not CONTROL:
             subprocess.run(["paceline", "evict", "w", "--job", job], check=True)
-            time.sleep(1)  # Either way the step is dropped. Now the worker knows before its push.
+            time.sleep(1)  # So that the worker has heard before it would push.
         if count % 4 == 3:
             optimizer.step()
             optimizer.zero_grad()

@@ -4,10 +4,8 @@ the wrong sign. At other moments the save raises that the step is over.
 """
 
 import os
-import random
 import signal
-import time
-from collections import Counter
+import sys
 
 import torch
 from torch import nn
@@ -19,7 +17,15 @@ import forks
 from verdict import CONTROL, conclude, on_cluster
 
 
-def script(job, path, is_training):
+def is_unintercepted(*_):
+    return not torch._C._is_torch_function_enabled()
+
+
+def has_just_pushed(frame, event):
+    return event == "return" and frame.f_code is paceline.Step.push.__code__
+
+
+def script(job, path, is_the_moment):
     model = nn.Sequential(nn.Embedding(10, 2), *(nn.Linear(2, 2) for _ in range(4)))
     for it in model.parameters():
         nn.init.ones_(it)
@@ -35,13 +41,18 @@ def script(job, path, is_training):
             print(error)
         os._exit(0)
 
+    def trace(frame, event, _):
+        if is_the_moment(frame, event):
+            signal.raise_signal(signal.SIGTERM)
+        return trace
+
     signal.signal(signal.SIGTERM, (lambda *_: signals.append(1)) if CONTROL else save_and_exit)
-    for batch in optimizer.steps(range(10**6)):
+    for batch in optimizer.steps(range(5)):
         optimizer.zero_grad()
         model(torch.arange(10)).mean().backward()
         optimizer.step()
         if batch == 2:
-            is_training.set()
+            sys.settrace(trace)
         if signals:
             save_and_exit()
 
@@ -56,17 +67,13 @@ def judge(path):
 
 
 def main(job, folder, _):
-    seen, deadline = Counter(), time.monotonic() + 40
-    while time.monotonic() < deadline and not (seen["negated"] and seen["empty table"]):
-        path, is_training = folder / f"{seen.total()}.pt", forks.mp.Event()
-        worker = forks.start(script, job, path, is_training)
-        forks.wait(is_training)
-        time.sleep(random.uniform(0, 0.03))
-        worker.terminate()
-        forks.finish(worker)
-        seen[judge(path)] += 1
-    print(dict(seen))
-    return seen.total() > seen["sound"]
+    seen = []
+    for moment in is_unintercepted, has_just_pushed:
+        path = folder / f"{moment.__name__}.pt"
+        forks.finish(forks.start(script, job, path, moment))
+        seen.append(judge(path))
+    print(seen)
+    return seen != ["sound"] * 2
 
 
 if __name__ == "__main__":
