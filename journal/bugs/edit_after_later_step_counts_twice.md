@@ -6,6 +6,6 @@
 
 **Why it stays.** In bfloat16, `w /= 1.0078` and `w /= w.norm()` give the same bits whenever the norm rounds to 1.0078. The first must be skipped, and the second written.
 Likewise, "zero the smallest weight" and "zero what is under 0.1" give the same bits whenever the step has moved one weight under 0.1.
-And in a loop, pruning a table's rows looks like each rank [setting rows of its own](edit_of_other_rows_is_dropped.md), even with no step between.
+And pruning a table's rows looks like each rank [setting rows of its own](edit_of_other_rows_is_dropped.md), even with no step between.
 
 **Test.** The script of this name.

@@ -4,11 +4,11 @@
 
 **Cause.** The later rank began from the first one's result, so it chose other places. Since [edit_of_other_rows_is_dropped](edit_of_other_rows_is_dropped.md), those were written.
 
-**Fix.** An edit of other places that began from exactly what another rank left at that line is refused.
+**Fix.** An edit of other places of a dense parameter that began from exactly what another rank left at that line is refused.
 
-**Wrong guess.** Having the ranks [begin from the same weights](late_rank_sees_its_peers_edit_too_early.md) made it work in an epoch, but broke an edit on one rank.
+**Wrong guess.** Having the ranks [begin from the same weights](late_rank_sees_its_peers_edit_too_early.md) made it work in an epoch, but broke an edit on one rank. Refusing other rows of a table too stopped [ranks that edit their own](edits_of_most_rows_are_taken_for_one.md).
 
-**Cost.** Ranks that each edit places of their own may be refused too, and must write `editing(repeatable=True)`. A table's rows in a loop are exempt.
+**Cost.** Ranks that each edit places of their own may be refused too, and must write `editing(repeatable=True)`.
 
 **What is left.** See [edit_after_later_step_counts_twice](edit_after_later_step_counts_twice.md).
 

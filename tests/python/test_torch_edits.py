@@ -554,20 +554,19 @@ def prune(weight):
     weight[int((weight == 0).sum())] = 0
 
 
-@pytest.mark.parametrize("name", ["top", "rows.weight"])
 @pytest.mark.parametrize("has_trained", [False, True])
-def test_a_rank_that_would_prune_what_another_has_left_is_refused(ranks, name, has_trained):
+def test_a_rank_that_would_prune_what_another_has_left_is_refused(ranks, has_trained):
     def change(model):
-        prune(model.get_parameter(name))
+        prune(model.top)
 
     for rank in ranks if has_trained else ():
         rank.train()
     ranks[0].edit(change)
     with pytest.raises(ValueError, match="other places"):
         ranks[1].edit(change)
-    assert ranks[1].model.get_parameter(name).count_nonzero() == 3
+    assert ranks[1].model.top.count_nonzero() == 3
     ranks[1].edit(change, repeatable=True)
-    assert ranks[1].model.get_parameter(name).count_nonzero() == 2
+    assert ranks[1].model.top.count_nonzero() == 2
 
 
 def test_pruning_on_every_rank_in_a_loop_is_refused(ranks):

@@ -121,20 +121,18 @@ class Changes:
                 found |= dict.fromkeys(tables, _footprint(changed, (old != 0).any(1).cpu().numpy()))
         return found
 
-    def passages(self, with_rows: bool) -> dict[str, list[int]]:
-        """Checksums of whole weights, before and after, if they were more than rounded anew."""
-        moved = {
-            it.table: (it.old, it.new)
+    def passages(self) -> dict[str, list[int]]:
+        """Checksums of parameters, before and after, if they were more than rounded anew.
+
+        Tables are left out, since each rank may well change rows of its own.
+        """
+        return {
+            it.table: [checksum([it.old]), checksum([it.new])]
             for it in self.weights()
-            if it.dtype.is_floating_point
+            if it.table in self.parameters
+            and it.dtype.is_floating_point
             and not is_only_rounded(it.old, it.new, torch.finfo(it.dtype).eps)
         }
-        found = {name: list(moved[name]) for name in moved.keys() & self.parameters.keys()}
-        for weight in self.mirror.stand_ins if with_rows else ():
-            old, new = weight.shared.whole_as_read, weight.shared.whole
-            if old is not None and new is not None and weight.tables.only in moved:
-                found[weight.tables.only] = to_host([old, new])
-        return {name: [checksum([it]) for it in pair] for name, pair in found.items()}
 
     def factors(self) -> dict[str, float]:
         """Of the tables in which every weight that changed was multiplied by one number."""

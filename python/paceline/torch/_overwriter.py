@@ -214,8 +214,7 @@ class Overwriter:
             last_clock=self._repeats.last_clock,
             landings=changes.landings() if is_relative and follows_steps else {},
             factors=changes.factors() if is_warm_start and origin.loaded is None else {},
-            # In a loop, each rank may well change the rows of its own batch.
-            passages=changes.passages(with_rows=not self.in_loop) if is_relative else {},
+            passages=changes.passages() if is_relative else {},
         )
 
     def _is_made(self, edit: Edit, log: EditLog, untrained: bool) -> bool:
