@@ -113,14 +113,17 @@ class Step:
         request = Request.of_queries(self._catalog, queries, timeout)
         seconds = _convert.seconds(timeout)
         arguments = self._handle.pointer, *request.arguments
-        self._was_interrupted = True
-        if preview and not cached:
-            handle = _native.Handle("step_preview", *arguments, seconds)
-        else:
-            handle = _native.Handle("step_read", *arguments, bool(cached), seconds)
-        after, self._after_read = self._after_read, None
-        if after is not None:
-            after()
+        try:
+            if preview and not cached:
+                handle = _native.Handle("step_preview", *arguments, seconds)
+            else:
+                handle = _native.Handle("step_read", *arguments, bool(cached), seconds)
+            after, self._after_read = self._after_read, None
+            if after is not None:
+                after()
+        except BaseException:  # Not before, since the loop may look from another thread.
+            self._was_interrupted = True
+            raise
         self._was_interrupted = False
         return Read(handle, request)
 

@@ -499,3 +499,23 @@ def test_a_collections_state_may_be_changed_and_loaded_in_one_edit(worker):
     with optimizer.editing():
         model.state_dict()
     assert model(IDS).unique().tolist() == [3]
+
+
+def test_a_thread_that_is_reading_a_table_costs_no_accumulated_gradient(worker):
+    model = pt.convert(nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False))
+    optimizer = pt.Optimizer(sgd(model, lr=1), model, worker)
+    looker = threading.Thread(target=model.weight.detach)
+    is_reading, has_gone_on, seen = threading.Event(), threading.Event(), []
+    for batch in optimizer.steps(range(2)):
+        seen.append(batch)
+        if batch == 1:
+            has_gone_on.set()
+            looker.join()
+        (-model(IDS[:1])).sum().backward()
+        if batch == 1:
+            optimizer.step()
+        elif not is_reading.is_set():
+            optimizer._mirror.step._after_read = lambda: (is_reading.set(), has_gone_on.wait(1))
+            looker.start()
+            is_reading.wait()
+    assert (seen, model.weight.item()) == ([0, 1], 2)
