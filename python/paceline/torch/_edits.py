@@ -4,7 +4,7 @@ import copy
 import os
 import sys
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 from torch import Tensor, nn
@@ -86,11 +86,11 @@ class Edits:
         of_step = Changes(mirror) if mirror.step is None else Changes.of_state(mirror).copy()
         origin = self._editing = Origin(_line_of_script(), self._since(), edits, mirror.min_clock)
         try:
-            yield
+            with self._refusing_changed_copies():
+                yield
         finally:
             loaded, self._editing, self._loaded = self._loaded, None, None
         origin = origin._replace(loaded=loaded and loaded.loaded, is_repeatable=is_repeatable)
-        self._await_writes()
         self._overwrite(origin, of_step)
 
     @contextmanager
@@ -205,14 +205,27 @@ class Edits:
         for weight in mirror.stand_ins if is_leaving else ():
             weight.shared.handed_out.update()  # The job may be gone when they are used.
 
+    @contextmanager
+    def _refusing_changed_copies(self) -> Iterator[None]:
+        """In PyTorch they would be the weights themselves."""
+        with ExitStack() as stack:
+            watches = [
+                (weight, stack.enter_context(weight.shared.handed_out.watching_copies()))
+                for weight in self._mirror.stand_ins
+                if weight.row_count is None
+            ]
+            yield
+            for weight, is_changed in watches:
+                if not weight.tables.held and is_changed():
+                    raise InvalidArgument(
+                        f"{weight} were changed in a state_dict(), which holds only a copy of a "
+                        "collection. Give that to load_state_dict() in the same block"
+                    )
+
     def _since(self) -> int:
         """The model has the restored weights after a rollback, but the script is in its epoch."""
         since = self._mirror.since
         return since if self._epochs is None else min(since, self._epochs.since)
-
-    def _await_writes(self) -> None:
-        if self._epochs is not None and not self._overwriter.in_loop:
-            self._epochs.await_writes()
 
     def _write_if_new(self) -> None:
         if self._mirror.ticket is None and self._edited():
@@ -291,7 +304,6 @@ class Edits:
         self._loading, self._doubt = module, None
         # A load writes what differs from the model, which must therefore be the job's newest.
         if self._may_overwrite() and not (mirror.is_frozen or self._editing):
-            self._await_writes()
             mirror.show_newest()
         mirror.update_if_outdated()
         self._loaded = Origin(_line_of_script(), self._since(), loaded=_checksum_of(state))
@@ -325,7 +337,6 @@ class Edits:
             for weight in state.values():
                 if isinstance(weight, StandIn):
                     weight.forget_whole()
-        self._await_writes()
         mirror.show_newest()
         for module, state in states:
             self._load_unseen(module, state)
