@@ -8,4 +8,4 @@
 Likewise, "zero the smallest weight" and "zero what is under 0.1" give the same bits whenever the step has moved one weight under 0.1.
 And pruning a table's rows looks like each rank [setting rows of its own](edit_of_other_rows_is_dropped.md), even with no step between.
 
-**Test.** The script of this name.
+**Test.** The script of this name, and `test_pruning_a_table_on_every_rank_counts_once` in `tests/python/test_torch_edits.py`.

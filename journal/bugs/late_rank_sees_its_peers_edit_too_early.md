@@ -12,4 +12,4 @@ That passed all three variants of the script, but [broke a write on one rank](on
 **Left to try.** Have a loop's start wait for a write that is being held back. No wait can cover all cases: until the late rank loads, its script looks like one in which only
 rank 0 loads, and the others wait for that in a barrier of their own and then validate.
 
-**Test.** The script of this name.
+**Test.** The script of this name, and `rank_outside_epochs_sees_peers_load`.

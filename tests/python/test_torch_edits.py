@@ -3,6 +3,7 @@
 One thread drives the workers in turn, in async mode, so that the order of events is the test's.
 """
 
+import contextlib
 import copy
 import json
 import subprocess
@@ -619,3 +620,22 @@ def test_an_edit_counts_once_for_a_batch_that_comes_again(job, is_before_step, w
                 rank.edit(halve)
     assert count >= 3  # The next step may have begun before the worker heard.
     assert weights(job) == [weight] * 4
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue")
+def test_pruning_a_table_on_every_rank_counts_once(ranks):
+    for rank in ranks:
+        with contextlib.suppress(ValueError):
+            rank.edit(lambda model: prune(model.rows.weight))
+    assert ranks[1].model.rows.weight.count_nonzero() == 3
+
+
+def test_ranks_that_share_part_of_an_edit_write_their_own_rows_in_turn(ranks):
+    def change(model, row):
+        model.frozen.mul_(0.5)
+        model.rows.weight[row] = 0
+
+    for row, rank in enumerate(ranks):
+        rank.edit(lambda model, row=row: change(model, row))
+    assert ranks[1].model.rows.weight.ravel().tolist() == [0, 0, 8, 8]
+    assert ranks[1].model.frozen.item() == 4
