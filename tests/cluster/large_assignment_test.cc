@@ -144,6 +144,7 @@ TEST_F(LargeAssignment, IsMadeAgainIfATableOfAnEarlierPieceWasDroppedBeforeItsRe
     dropped = true;
   }
   ExpectAll(1);
+  if (!dropped) GTEST_SKIP() << "no try timed out in the last piece";
 }
 
 TEST_F(LargeAssignment, IsUnseenUntilItsLastPieceAndOutlastsRebuildsAndRestarts) {

@@ -25,7 +25,10 @@ TEST(Fork, WaitsUntilNoThreadIsInsideOpenSsl) {
   });
   entered.wait();
   const pid_t child = fork();
-  if (child == 0) _exit(inside || RandomId() == 0 ? EXIT_FAILURE : EXIT_SUCCESS);
+  if (child == 0) {
+    const uint64_t first = RandomId();
+    _exit(inside || RandomId() == first ? EXIT_FAILURE : EXIT_SUCCESS);
+  }
   int status = -1;
   ASSERT_EQ(waitpid(child, &status, 0), child);
   EXPECT_EQ(status, 0);

@@ -4,6 +4,8 @@ the large one is still on the disk. Training fills a disk, and its replica stops
 at each restart. With --alone it is the shard's only one. With --control the table is not dropped.
 """
 
+# Variants: --alone
+
 import subprocess
 import sys
 from pathlib import Path

@@ -25,7 +25,6 @@ from verdict import CONTROL, conclude, need
 
 MEMORY_MB = 400
 ROWS, DIM = (320, 62_500) if "--wide" in sys.argv else (80_000, 250)
-MOST_MB = 500  # With room for what a busy machine queues. The bug took over 650.
 RESTART = "--restart" in sys.argv
 JOB = Path(tempfile.mkdtemp(), "job")
 
@@ -64,14 +63,14 @@ def main():
         for some in np.split(keys, 40):
             train(some)
         print("before the restart:", peaks())
-        need(max(peaks()) <= MOST_MB, "the running replicas keep to their memory")
+        need(max(peaks()) <= MEMORY_MB, "the running replicas keep to their memory")
         cli("down")
         cli("up")
     else:
         worker.assign({table: (keys, ones)})
     time.sleep(2)
-    print(f"expected: no replica passes {MOST_MB} MB. Their peaks:", peaks())
-    return max(peaks()) > MOST_MB
+    print(f"expected: no replica passes {MEMORY_MB} MB. Their peaks:", peaks())
+    return max(peaks()) > MEMORY_MB
 
 
 if __name__ == "__main__":
