@@ -135,7 +135,7 @@ def views_of(weight: Tensor) -> list[tuple[Tensor, int]]:
         return []
     views = []
     for it in gc.get_objects():
-        if type(it) is not Tensor or it.dtype != weight.dtype or not torch._C._has_storage(it):
+        if type(it) is not Tensor or not torch._C._has_storage(it) or it.dtype != weight.dtype:
             continue
         if it.untyped_storage()._cdata != memory._cdata or it.requires_grad or not it.numel():
             continue
