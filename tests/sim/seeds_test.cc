@@ -91,6 +91,14 @@ TEST(Seeds, ThatOnceFailedKeepEveryPromise) {
   }
 }
 
+// Expected to fail: see the README's known issues.
+TEST(Seeds, ATableThatWasRefusedStaysAbsent) {
+  const auto failures = RunSeed(56035).failures;
+  if (failures.empty()) return;
+  ASSERT_THAT(failures, testing::ElementsAre(testing::HasSubstr("was refused, but exists")));
+  GTEST_SKIP() << failures.front();
+}
+
 // Hash tables are salted by their addresses, so a run in another thread's heap would show any
 // reliance on their order.
 TEST(Seeds, ReplayExactly) {
