@@ -63,8 +63,6 @@ TEST_F(Status, AnswersWhenTheJobCannotCommit) {
 TEST_F(Status, NamesTheWorkerThatOthersWaitForAndAPendingSwitch) {
   ClusterShape shape{.shards = 1, .bound = 1};
   shape.settings.set_stuck_timeout(600);
-  shape.settings.set_silent_timeout(60);
-  shape.settings.set_idle_timeout(60);
   StartCluster(shape);
   Worker slow = connect(job(), "slow", 60s);
   const Step unfinished = slow.begin(60s);  // Between steps it would be parked after 2 s.

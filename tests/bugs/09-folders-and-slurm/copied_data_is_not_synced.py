@@ -51,7 +51,7 @@ def main():
         sh(f"mount -o loop {images}/{h} disk-{h}")
         print(h, sh(f"cd disk-{h} && stat -c '%n=%s' shard*/* | xargs").strip())
         r.start(h)
-    seen = look(90)
+    seen = look(25)
     print(f"expected: [20.0]; seen: {seen}")
     if seen != [20]:
         print("the job waits for:", r.status().get("waiting_for"))

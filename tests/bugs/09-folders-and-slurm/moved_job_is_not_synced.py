@@ -50,12 +50,12 @@ def main():
             os.kill(node, signal.SIGKILL)
     sh("timeout 120 sh -c 'until umount disk; do sleep 0.2; done' && mount -o loop image disk")
     up = subprocess.run(
-        ["paceline", "up", "--job", "disk/job", "--timeout", "120"], capture_output=True
+        ["paceline", "up", "--job", "disk/job", "--timeout", "30"], capture_output=True
     )
     if up.returncode != 0:
         print("after the power cut:", up.stderr.decode())
         return True
-    seen = paceline.observe("disk/job").read({"t": None}, timeout=120)["t"]
+    seen = paceline.observe("disk/job").read({"t": None}, timeout=30)["t"]
     print("expected: 20; seen:", seen)
     return bool((seen != 20).any())
 

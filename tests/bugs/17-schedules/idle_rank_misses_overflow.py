@@ -41,8 +41,7 @@ def trainer(job, rank, ready):
 
 
 def main():
-    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
-    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2, **patient) as job:
+    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2) as job:
         ready = forks.mp.Barrier(2)
         forks.finish(*[forks.start(trainer, job, rank, ready) for rank in range(2)])
         weight = paceline.observe(job).read({"weight": None})["weight"].item()
