@@ -1,6 +1,7 @@
 """The weights as tensors: their memory, and what an interrupt leaves in them."""
 
 import copy
+import ctypes
 import inspect
 import pickle
 import signal
@@ -450,6 +451,16 @@ def test_an_array_over_a_table_from_before_the_optimizer_follows_the_training(wo
     train(model, pt.Optimizer(sgd(model), model, worker))
     worker.close()
     assert array.tolist() == model[0].weight.tolist()
+
+
+def test_a_tensor_that_the_collector_has_cleared_is_no_view_of_a_table(worker):
+    slot_of = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.py_object, ctypes.c_int)
+    tp_clear = slot_of(("PyType_GetSlot", ctypes.pythonapi))(torch.Tensor, 51)
+    model = pt.convert(tower())
+    rows, cleared = model[0].weight.data[1:], torch.ones(2)
+    ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.py_object)(tp_clear)(cleared)
+    train(model, pt.Optimizer(sgd(model), model, worker))
+    assert torch.equal(rows, model[0].weight[1:])
 
 
 def test_a_table_is_not_read_for_a_kept_state_or_a_slice_that_is_gone(worker, monkeypatch):
