@@ -91,12 +91,9 @@ TEST(Seeds, ThatOnceFailedKeepEveryPromise) {
   }
 }
 
-// Expected to fail: see the README's known issues.
-TEST(Seeds, ATableThatWasRefusedStaysAbsent) {
-  const auto failures = RunSeed(56035).failures;
-  if (failures.empty()) return;
-  ASSERT_THAT(failures, testing::ElementsAre(testing::HasSubstr("was refused, but exists")));
-  GTEST_SKIP() << failures.front();
+// One worker is refused a table, the limit is lifted, and another worker declares it.
+TEST(Seeds, ATableThatWasRefusedMayBeDeclaredAgain) {
+  EXPECT_THAT(RunSeed(56035).failures, IsEmpty());
 }
 
 // Hash tables are salted by their addresses, so a run in another thread's heap would show any

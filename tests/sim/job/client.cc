@@ -38,7 +38,7 @@ void Client::Wake() {
   std::erase_if(commands_, [&](const auto& command) {
     const std::optional<pb::Outcome> outcome = session_->TakeOutcome(command.first);
     if (!outcome) return false;
-    job_.oracle.OnOutcome(peer(), command.second, *outcome);
+    job_.oracle.OnOutcome(peer(), command.first, command.second, *outcome);
     OnOutcome(*outcome);
     return true;
   });

@@ -35,9 +35,10 @@ void ClientOracle::OnFate(Peer session, const StepFate& fate) {
   }
 }
 
-void ClientOracle::OnOutcome(Peer session, const pb::Command& command, const pb::Outcome& outcome) {
+void ClientOracle::OnOutcome(Peer session, uint64_t sequence, const pb::Command& command,
+                             const pb::Outcome& outcome) {
   if (limited_ && command.has_declare() && !outcome.error().empty()) {
-    return refused_tables_.push_back(command.declare().name());
+    return refusals_.push_back({command.declare().name(), session, sequence});
   }
   // It knew the table, so it left its values out.
   if (command.has_declare() && outcome.error().starts_with("the job has no table")) {

@@ -17,11 +17,17 @@ class ClientOracle {
 
   void OnBegin(const OpenStep& step, const pb::LedgerView& view);
   void OnFate(Peer session, const StepFate& fate);
-  void OnOutcome(Peer session, const pb::Command& command, const pb::Outcome& outcome);
+  void OnOutcome(Peer session, uint64_t sequence, const pb::Command& command,
+                 const pb::Outcome& outcome);
   void OnPassDone(const std::string& pass, uint64_t items, Version version);
 
-  // Tables whose declarations were refused, which must never exist.
-  const std::vector<std::string>& refused_tables() const { return refused_tables_; }
+  // A declaration that was refused must never take effect. Another of the same table may.
+  struct Refusal {
+    std::string table;
+    Peer session = 0;
+    uint64_t sequence = 0;
+  };
+  const std::vector<Refusal>& refusals() const { return refusals_; }
 
   // The oldest version that a read may return, if this worker or an observer starts it now.
   Version FloorFor(Peer worker) { return floors_[worker]; }
@@ -43,7 +49,7 @@ class ClientOracle {
 
   History& history_;
   bool limited_;
-  std::vector<std::string> refused_tables_;
+  std::vector<Refusal> refusals_;
   std::map<Peer, std::vector<StepId>> saved_;  // That each session was told of.
   std::map<Peer, Version> floors_;
   Version acknowledged_ = 0;

@@ -205,6 +205,7 @@ void History::RunCommand(const pb::Command& command, State& state) {
   } else if (command.has_declare() && outcome.error().empty()) {
     if (command.declare().name() == kWeights) rates_.emplace(0, command.declare().optimizer().lr());
     state.model.Declare(command.declare(), uploads_[id]);
+    declarations_.insert(id);
   }
 }
 

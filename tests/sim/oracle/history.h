@@ -68,6 +68,9 @@ class History {
   bool Overtaken(const pb::Command::Restore& restore) const;
   // 0 if the command has not run.
   Version VersionOfCommand(Peer session, uint64_t sequence) const;
+  bool AcceptedDeclaration(Peer session, uint64_t sequence) const {
+    return declarations_.contains({session, sequence});
+  }
   const Ledger& ledger() const { return ledger_; }
 
  private:
@@ -101,6 +104,7 @@ class History {
   std::map<std::string, std::vector<StepId>> saved_by_name_;
   std::map<CommandId, Cells> uploads_;
   std::map<CommandId, Version> commands_;
+  std::set<CommandId> declarations_;  // That were accepted.
   std::map<std::string, std::map<uint64_t, std::vector<Version>>> items_saved_;
   std::map<Version, Checkpoint> checkpoints_;
   std::map<Version, Version> rollbacks_;  // When each began, and to which version it went.

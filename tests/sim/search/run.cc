@@ -220,9 +220,13 @@ class Run {
   }
 
   void RequireRefusedTablesAbsent() {
-    for (const std::string& name : cluster_.client_oracle().refused_tables()) {
+    for (const auto& [name, session, sequence] : cluster_.client_oracle().refusals()) {
       world_.Count("table refused");
-      Require(!history().ledger().catalog().contains(TableIdOf(name)),
+      Require(!history().AcceptedDeclaration(session, sequence),
+              "a declaration of {} was reported as refused, but took effect", name);
+      // The model has only the tables of declarations that were accepted.
+      Require(!history().ledger().catalog().contains(TableIdOf(name)) ||
+                  history().at(history().latest()).model.Has(name),
               "table {} was refused, but exists", name);
     }
   }
