@@ -6,6 +6,7 @@
 
 #include <future>
 #include <list>
+#include <map>
 #include <stop_token>
 #include <thread>
 
@@ -23,7 +24,8 @@ namespace {
 
 constexpr size_t kThreads = 4;
 constexpr int kAttempts = 3;
-// Replicas keep few images, so checkpoints that run together may push each other's out.
+// Replicas keep few images, and fewer of a large shard, so checkpoints that run together may push
+// each other's out.
 constexpr int kAttemptsIfCrowdedOut = 8;
 constexpr Duration kFirstBackOff = 500ms;
 // A replica that is silent for this long is given up for another.
@@ -42,9 +44,13 @@ Answers SurveyReplicas(Operator& job, const pb::Placement& placement) {
   return job.Survey(serving, kSurveyPatience);
 }
 
-// Those that answer come first, of those the ones that are up to date, and of those the backups:
-// the primary has enough to do.
-std::vector<pb::Node> SourcesOf(const pb::Placement::Shard& shard, const Answers& answers) {
+// How often each replica has dropped this checkpoint's image.
+using Drops = std::map<std::string, int>;
+
+// Those that answer come first, then those that have dropped it least, of those the ones that are
+// up to date, and of those the backups: the primary has enough to do.
+std::vector<pb::Node> SourcesOf(const pb::Placement::Shard& shard, const Answers& answers,
+                                const Drops& drops) {
   std::vector<pb::Node> sources;
   for (const bool serving : {true, false}) {
     for (int step = 1; step <= shard.replicas_size(); ++step) {
@@ -52,6 +58,10 @@ std::vector<pb::Node> SourcesOf(const pb::Placement::Shard& shard, const Answers
       if (((shard.serving() >> slot & 1) != 0) == serving) sources.push_back(shard.replicas(slot));
     }
   }
+  std::ranges::stable_sort(sources, {}, [&](const pb::Node& node) {
+    const auto found = drops.find(node.name());
+    return found == drops.end() ? 0 : found->second;
+  });
   std::ranges::stable_partition(
       sources, [&](const pb::Node& node) { return answers.contains(node.name()); });
   return sources;
@@ -68,7 +78,13 @@ struct ImageLost : Unavailable {
   using Unavailable::Unavailable;
 };
 struct ImageDropped : ImageLost {
-  using ImageLost::ImageLost;
+  ImageDropped(const std::string& holder, Version version)
+      : ImageLost(fmt::format("{} no longer holds version {}, as when it lacks the memory for "
+                              "another checkpoint or a rebuild beside this one",
+                              holder, version)),
+        replica(holder) {}
+
+  std::string replica;
 };
 
 // Copies one shard's pinned image to its file.
@@ -125,9 +141,7 @@ class ShardCopy {
       throw ImageLost(silence.what());
     }
     pieces_ = reply.envelope.image_piece().pieces();
-    if (pieces_ == 0) {
-      throw ImageDropped(fmt::format("{} no longer holds version {}", source_.name(), version_));
-    }
+    if (pieces_ == 0) throw ImageDropped(source_.name(), version_);
     image_ = reply.envelope.image_piece().image();
     ++next_piece_;
     return std::move(reply.payload);
@@ -172,8 +186,8 @@ void CopyAll(Operator& job, const std::string& job_path, std::vector<ShardCopy>&
   }
 }
 
-pb::CheckpointIndex PinAndCopy(Operator& job, const JobAccess& access,
-                               const CheckpointWriter& out) {
+pb::CheckpointIndex PinAndCopy(Operator& job, const JobAccess& access, const CheckpointWriter& out,
+                               const Drops& drops) {
   pb::Command pin;
   pin.set_author(access.author);
   pin.mutable_checkpoint();
@@ -190,7 +204,7 @@ pb::CheckpointIndex PinAndCopy(Operator& job, const JobAccess& access,
   std::vector<ShardCopy> copies;
   for (const pb::Placement::Shard& replicas : placement.shards()) {
     const ShardIndex shard{static_cast<uint32_t>(copies.size()), job.shards()};
-    copies.emplace_back(job, SourcesOf(replicas, answers), version,
+    copies.emplace_back(job, SourcesOf(replicas, answers, drops), version,
                         OpenShardFile(out.draft(), shard));
   }
   pb::CheckpointIndex index;
@@ -226,18 +240,19 @@ Checkpoint TakeCheckpoint(const JobAccess& access, const std::filesystem::path& 
                           const Checkpoint* earlier) {
   Operator job(access.path);
   CheckpointWriter out(folder);
+  Drops drops;
   for (int attempt = 1;; ++attempt) {
     try {
-      pb::CheckpointIndex index = PinAndCopy(job, access, out);
+      pb::CheckpointIndex index = PinAndCopy(job, access, out, drops);
       if (earlier != nullptr) ShareWith(*earlier, out, index);
       return out.Finish(index);
     } catch (const ImageLost& lost) {
-      const bool dropped = dynamic_cast<const ImageDropped*>(&lost) != nullptr;
-      if (attempt >= (dropped ? kAttemptsIfCrowdedOut : kAttempts)) throw;
+      const auto* dropped = dynamic_cast<const ImageDropped*>(&lost);
+      if (attempt >= (dropped != nullptr ? kAttemptsIfCrowdedOut : kAttempts)) throw;
       spdlog::warn("starting the checkpoint again: {}", lost.what());
-      if (dropped)
-        std::this_thread::sleep_for(kFirstBackOff * (1 << (attempt - 1)) *
-                                    UnitInterval(RandomId()));
+      if (dropped == nullptr) continue;
+      ++drops[dropped->replica];
+      std::this_thread::sleep_for(kFirstBackOff * (1 << (attempt - 1)) * UnitInterval(RandomId()));
     }
   }
 }

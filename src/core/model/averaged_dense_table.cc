@@ -150,8 +150,8 @@ void AveragedDenseTable::PlanAnswer(const Section& query, Drafts& answer) const 
 }
 
 // A DenseTable's last pieces are its pages, plane by plane.
-void AveragedDenseTable::Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const {
-  DenseTable::Freeze(clock, pieces);
+CopiedBytes AveragedDenseTable::Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const {
+  CopiedBytes copied = DenseTable::Freeze(clock, pieces);
   const size_t first = pieces.size() - lags_.size() * (1 + StatePlanes(spec()));
   for (size_t page = 0; page < lags_.size(); ++page) {
     pieces[first + page] = [weights = std::move(pieces[first + page]), lags = lags_[page]] {
@@ -159,6 +159,7 @@ void AveragedDenseTable::Freeze(int64_t clock, std::vector<PieceMaker>& pieces) 
       return PairUp(DecodeSlice(piece).front(), lags);
     };
   }
+  return copied;
 }
 
 std::unique_ptr<PinnedTable> AveragedDenseTable::Pin() const {

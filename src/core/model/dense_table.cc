@@ -150,7 +150,7 @@ void DenseTable::AnswerFrom(const std::vector<Page>& weights, const Section& que
   }
 }
 
-void DenseTable::Freeze(int64_t /*clock*/, std::vector<PieceMaker>& pieces) const {
+CopiedBytes DenseTable::Freeze(int64_t /*clock*/, std::vector<PieceMaker>& pieces) const {
   if (shampoo_) shampoo_->Freeze(pieces);
   const size_t planes = planes_.size();
   for (uint32_t plane = 0; plane < planes; ++plane) {
@@ -161,6 +161,7 @@ void DenseTable::Freeze(int64_t /*clock*/, std::vector<PieceMaker>& pieces) cons
       });
     }
   }
+  return [all = bytes()] { return all; };
 }
 
 }  // namespace paceline

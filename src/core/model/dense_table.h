@@ -19,7 +19,7 @@ class DenseTable : public StoredTable {
                  const Parallel& parallel) override;
   uint64_t Assign(const Section& section, int64_t clock) override;
   void PlanAnswer(const Section& query, Drafts& answer) const override;
-  void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
+  CopiedBytes Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
   std::unique_ptr<PinnedTable> Pin() const override;
   std::unique_ptr<StoredTable> CopyFor(std::span<const uint64_t> keys,
                                        int64_t clock) const override;

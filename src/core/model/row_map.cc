@@ -168,9 +168,9 @@ std::vector<uint64_t> RowMap::KeysBetween(uint32_t begin, uint32_t end, size_t b
   return keys;
 }
 
-void RowMap::Freeze(const SectionHeader& header, const Expiry& expired,
-                    std::vector<PieceMaker>& pieces) const {
-  const std::shared_ptr<const FrozenRows> frozen = Freeze();
+std::shared_ptr<const FrozenRows> RowMap::Freeze(const SectionHeader& header, const Expiry& expired,
+                                                 std::vector<PieceMaker>& pieces) const {
+  std::shared_ptr<const FrozenRows> frozen = Freeze();
   for (size_t batch = 0; batch < frozen->batches(); ++batch) {
     pieces.emplace_back([header, frozen, batch, expired] {
       Payload piece;
@@ -178,6 +178,7 @@ void RowMap::Freeze(const SectionHeader& header, const Expiry& expired,
       return piece;
     });
   }
+  return frozen;
 }
 
 std::shared_ptr<const FrozenRows> RowMap::Freeze() const {

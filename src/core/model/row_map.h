@@ -52,8 +52,8 @@ class RowMap {
   // The rows as they are now, at no copy. Later writes do not show in them.
   std::shared_ptr<const FrozenRows> Freeze() const;
   // The same as sections with this header, of the rows that have not expired.
-  void Freeze(const SectionHeader& header, const Expiry& expired,
-              std::vector<PieceMaker>& pieces) const;
+  std::shared_ptr<const FrozenRows> Freeze(const SectionHeader& header, const Expiry& expired,
+                                           std::vector<PieceMaker>& pieces) const;
   // Lets whoever has frozen these rows copy them. Ignores kFresh.
   void Unshare(std::span<const Slot> slots, const Parallel& parallel);
 

@@ -23,6 +23,8 @@ namespace paceline {
 struct ShardImage {
   size_t pieces = 0;
   std::function<Payload(size_t)> piece;
+  // About the most memory of its own that it needs after a further round of so many bytes.
+  std::function<size_t(size_t)> bytes_after;
 };
 
 // What a slice asks of a shard's memory.

@@ -8,6 +8,9 @@
 namespace paceline {
 namespace {
 
+// A row has its weights, and at most an optimizer's two states and an average.
+constexpr size_t kRowBytesPerPushedByte = 4;
+
 Payload ProgressSlice(const std::vector<std::pair<TableId, uint64_t>>& tables) {
   Drafts drafts;
   for (const auto& [table, progress] : tables) {
@@ -38,14 +41,21 @@ ShardImage Shard::Freeze() const {
   Drafts times;
   for (const TableId id : averaged_) tables_.at(id).table->average().AppendTime(times);
   if (!times.empty()) pieces->emplace_back([piece = LayOutSlice(times)] { return piece; });
-  for (const auto& [id, entry] : tables_) entry.table->Freeze(clock_, *pieces);
+  std::vector<CopiedBytes> copies;
+  copies.reserve(tables_.size());
+  for (const auto& [id, entry] : tables_) copies.push_back(entry.table->Freeze(clock_, *pieces));
   for (const Payload& slice : held_.slices) {
     const auto owner = std::make_shared<const Payload>(slice);
     for (const Section& section : DecodeSlice(*owner)) {
       pieces->emplace_back([owner, section] { return EncodeHeldPiece(CopyOf(section)); });
     }
   }
-  return {pieces->size(), [pieces](size_t i) { return pieces->at(i)(); }};
+  auto bytes_after = [copies = std::move(copies), all = bytes_](size_t round_bytes) {
+    size_t bytes = kRowBytesPerPushedByte * round_bytes;
+    for (const CopiedBytes& copied : copies) bytes += copied();
+    return std::min(bytes, all);
+  };
+  return {pieces->size(), [pieces](size_t i) { return pieces->at(i)(); }, std::move(bytes_after)};
 }
 
 void Shard::Load(const Payload& piece) {

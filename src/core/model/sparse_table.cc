@@ -334,10 +334,11 @@ std::unique_ptr<PinnedTable> SparseTable::Pin() const {
   return std::make_unique<PinnedRows>(*this);
 }
 
-void SparseTable::Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const {
-  rows_.Freeze({.table = id(), .shape = layout_.dim, .width = layout_.width}, lifetime_.At(clock),
-               pieces);
+CopiedBytes SparseTable::Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const {
+  const auto frozen = rows_.Freeze({.table = id(), .shape = layout_.dim, .width = layout_.width},
+                                   lifetime_.At(clock), pieces);
   admission_.Freeze(clock, pieces);
+  return [frozen, counts = admission_.bytes()] { return frozen->copied_bytes() + counts; };
 }
 
 }  // namespace paceline

@@ -35,7 +35,7 @@ class SparseTable final : public StoredTable {
   void FillAnswer(std::span<const uint64_t> keys, int64_t clock, float* values) const override;
   void FillAverages(std::span<const uint64_t> keys, int64_t clock, float* values) const override;
   size_t GrowthFrom(std::span<const uint64_t> keys) const override;
-  void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
+  CopiedBytes Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
   std::unique_ptr<PinnedTable> Pin() const override;
   std::unique_ptr<StoredTable> CopyFor(std::span<const uint64_t> keys,
                                        int64_t clock) const override;

@@ -27,6 +27,10 @@ inline uint64_t ProgressOf(double share) {
 // Work that later rounds need. Any thread may do it at any time, or they do it themselves.
 using Chores = std::vector<std::function<void()>>;
 
+// What a frozen table holds that the live one does not, or may after its next round. Rows that have
+// yet to change are left out.
+using CopiedBytes = std::function<size_t()>;
+
 // An answer is planned, laid out, and then filled where the plan had no values ready. Here and
 // below, `clock` is the one by which rows expire.
 class TableReader {
@@ -110,7 +114,7 @@ class StoredTable : public TableReader {
   virtual size_t expiring_bytes() const { return 0; }
   // About how many bytes writing these rows would add.
   virtual size_t GrowthFrom(std::span<const uint64_t> /*keys*/) const { return 0; }
-  virtual void Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const = 0;
+  virtual CopiedBytes Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const = 0;
   virtual std::unique_ptr<PinnedTable> Pin() const = 0;
   // Weights and state to try updates on: of these rows, or of a whole dense table.
   virtual std::unique_ptr<StoredTable> CopyFor(std::span<const uint64_t> keys,

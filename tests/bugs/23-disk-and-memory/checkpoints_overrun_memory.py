@@ -1,13 +1,15 @@
 """Servers have `memory_mb = 400`, and a table of 112 MB. Three checkpoints or exports to a slow
 destination overlap while the job trains. All copy from the same backup, which keeps the old rows
 for each apart, so it needs four times its shard's memory, not twice. With --control there is one.
+Each must also end well once its destination recovers. With --dense the model is in dense tables.
 """
 
-# Open: expected to fail.
+# Variants: --dense
 
 import re
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -19,6 +21,7 @@ import paceline
 from verdict import CONTROL, conclude, need
 
 MEMORY_MB, ROWS, DIM = 400, 112_000, 250
+DENSE = "--dense" in sys.argv
 JOB = Path(tempfile.mkdtemp(), "job")
 
 
@@ -41,25 +44,40 @@ def main():
     cli("up")
     keys, ones = np.arange(ROWS), np.ones((ROWS, DIM), np.float32)
     worker = paceline.connect(JOB)
-    table = worker.sparse("rows", DIM)
+    if DENSE:
+        adam = paceline.Adam(lr=0.1)  # Its state is two thirds of the 112 MB.
+        parts = [worker.dense(f"part{n}", ROWS * DIM // 120, optimizer=adam) for n in range(40)]
+    else:
+        table = worker.sparse("rows", DIM)
 
     def train(some):
-        worker.begin().push({table: (some, ones[: len(some)])}).wait()
+        if DENSE:
+            update = {parts[some[0] * 40 // ROWS]: ones.ravel()[: ROWS * DIM // 120]}
+        else:
+            update = {table: (some, ones[: len(some)])}
+        worker.begin().push(update).wait()
 
     for some in np.split(keys, 40):
         train(some)
+    copies = []
     for number in range(1 if CONTROL else 3):
         out = JOB.parent / f"saved{number}"
         copy = subprocess.Popen(["paceline", "checkpoint", out, "--job", JOB])
         while not any(it.stat().st_size > 2e6 for it in JOB.parent.glob(f"{out.name}*/shard*")):
             need(copy.poll() is None, "the checkpoint is under way")
         copy.send_signal(signal.SIGSTOP)  # Its destination is slow.
-        train(keys[:10])
+        copies.append(copy)
+        for some in np.split(keys, 40) if DENSE else [keys[:10]]:
+            train(some)
     for some in np.split(keys, 40):
         train(some)
     time.sleep(2)
     print(f"expected: no replica passes {MEMORY_MB} MB. Their peaks:", peaks())
-    return max(peaks()) > MEMORY_MB
+    for copy in copies:
+        copy.send_signal(signal.SIGCONT)
+    codes = [copy.wait() for copy in copies]
+    print("the checkpoints ended with", codes)
+    return max(peaks()) > MEMORY_MB or any(codes)
 
 
 if __name__ == "__main__":

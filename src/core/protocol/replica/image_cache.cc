@@ -13,27 +13,32 @@ constexpr size_t kMaxImages = 3;
 
 }  // namespace
 
-void ImageCache::Keep() {
+void ImageCache::Keep(LentImage::Use use) {
   const auto [entry, is_new] = entries_.try_emplace(ledger_.version());
   entry->second.used = host_.Now();
+  if (use == LentImage::Use::kRebuild) entry->second.image->use = use;
   if (!is_new) return;
   const uint64_t id = entry->second.id = Mix(++serial_) | 1;
-  served_.Freeze(ledger_, [this, id](Image image) {
-    const auto kept = entries_.find(image.version);
+  served_.Lend(ledger_, entry->second.image, [this, id, version = ledger_.version()] {
+    const auto kept = entries_.find(version);
     if (kept == entries_.end() || kept->second.id != id) return;
-    kept->second.image = std::move(image.pieces);
+    kept->second.frozen = true;
     for (const auto& [peer, piece] : std::exchange(kept->second.waiting, {})) {
-      SendPiece(peer, image.version, id, kept->second.image, piece);
+      SendPiece(peer, version, id, kept->second.image, piece);
     }
   });
   if (entries_.size() <= kMaxImages) return;
-  Drop(std::ranges::min_element(entries_, {}, [](auto& e) { return e.second.used; })->first);
+  const auto worth = [](const auto& e) {
+    return std::pair(e.second.image->use != LentImage::Use::kNone, e.second.used);
+  };
+  Drop(std::ranges::min_element(entries_, {}, worth)->first);
 }
 
 // Freeing a large image takes long enough for this replica to be taken for dead.
 void ImageCache::Drop(Version version) {
   auto dropped = entries_.extract(version);
   if (dropped.empty()) return;
+  dropped.mapped().image->use = LentImage::Use::kNone;
   host_.Run(
       Lane::kSnapshot, [image = std::move(dropped.mapped().image)]() mutable { image = {}; },
       nullptr);
@@ -48,13 +53,13 @@ void ImageCache::OnRequest(Peer from, const pb::ImageRequest& request) {
     return;
   }
   if (request.version() > ledger_.version()) return;  // It will ask again.
-  if (request.version() == 0 && ledger_.version() > 0) Keep();
+  if (request.version() == 0 && ledger_.version() > 0) Keep(LentImage::Use::kRebuild);
   const auto found = entries_.find(request.version() == 0 ? ledger_.version() : request.version());
   if (!is_meant(found))
     return SendPiece(from, request.version(), request.image(), {}, request.piece());
   Entry& entry = found->second;
   entry.used = host_.Now();
-  if (entry.image.pieces == 0) return void(entry.waiting.emplace_back(from, request.piece()));
+  if (!entry.frozen) return void(entry.waiting.emplace_back(from, request.piece()));
   SendPiece(from, found->first, entry.id, entry.image, request.piece());
 }
 
@@ -63,18 +68,18 @@ void ImageCache::OnReminder(Version version) {
   if (found != entries_.end()) found->second.used = host_.Now();
 }
 
-void ImageCache::SendPiece(Peer to, Version version, uint64_t id, const ShardImage& image,
-                           uint64_t piece) {
-  const auto send = [&host = host_, era = era_, to, version, id, image, piece] {
+void ImageCache::SendPiece(Peer to, Version version, uint64_t id,
+                           std::shared_ptr<const LentImage> image, uint64_t piece) {
+  const auto send = [&host = host_, era = era_, to, version, id, image = std::move(image), piece] {
     Message message;
     pb::ImagePiece& reply = *message.envelope.mutable_image_piece();
     reply.set_version(version);
     reply.set_image(id);
     reply.set_piece(piece);
     reply.set_era(era);
-    if (piece < image.pieces) {
-      reply.set_pieces(image.pieces);
-      message.payload = image.piece(piece);
+    if (image && piece < image->pieces.pieces) {
+      reply.set_pieces(image->pieces.pieces);
+      message.payload = image->pieces.piece(piece);
     }
     host.Send(to, std::move(message));
   };

@@ -14,7 +14,7 @@ class ImageCache {
       : host_(host), served_(served), ledger_(ledger), era_(era), serial_(boot) {}
 
   // Keeps an image of the ledger's present version.
-  void Keep();
+  void Keep(LentImage::Use use);
   void OnRequest(Peer from, const pb::ImageRequest& request);
   // Its pieces are still on their way, though none has been asked for lately.
   void OnReminder(Version version);
@@ -23,13 +23,15 @@ class ImageCache {
  private:
   struct Entry {
     uint64_t id = 0;
-    ShardImage image;  // Has no pieces until the apply lane has frozen it.
+    std::shared_ptr<LentImage> image = std::make_shared<LentImage>();
+    bool frozen = false;
     Time used;
     std::vector<std::pair<Peer, uint64_t>> waiting;
   };
 
   void Drop(Version version);
-  void SendPiece(Peer to, Version version, uint64_t id, const ShardImage& image, uint64_t piece);
+  void SendPiece(Peer to, Version version, uint64_t id, std::shared_ptr<const LentImage> image,
+                 uint64_t piece);
 
   ReplicaHost& host_;
   ServedShard& served_;

@@ -274,7 +274,7 @@ void Replica::Commit(RoundId id) {
     archive_.OnCommitted();
     const bool checkpoint = effect.checkpoint && floor_ && ledger_.version() > *floor_;
     served_.Apply(round, std::move(effect), ledger_);
-    if (checkpoint) images_.Keep();
+    if (checkpoint) images_.Keep(LentImage::Use::kCheckpoint);
   }
   supplier_.Trim(served_.summary().bytes, capacity_);
   staging_area_.DropSettled();

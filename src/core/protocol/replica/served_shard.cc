@@ -20,7 +20,7 @@ Image MakeImage(uint32_t index, pb::LedgerState ledger, const Shard& shard) {
   const auto piece = [tables, first = Serialize(header)](size_t i) {
     return i == 0 ? Payload{first} : tables.piece(i - 1);
   };
-  return {version, {tables.pieces + 1, piece}};
+  return {version, {tables.pieces + 1, piece, tables.bytes_after}};
 }
 
 void WriteUploads(const Round& round, const RoundEffect& effect, Shard& shard) {
@@ -73,24 +73,29 @@ ServedShard::ServedShard(const ReplicaConfig& config, Host& host, Run run,
 
 void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger) {
   const size_t bytes = SizeOf(round->parts);
-  Change(ledger, bytes, [this, round = std::move(round), effect = std::move(effect)] {
-    if (effect.scale) chores_ = shard_->Apply(round->Delta(), *effect.scale);
-    for (const auto& [table, below] : effect.evicted) shard_->Evict(table, below);
-    if (effect.cleared) {
-      shard_->Clear();
-      shard_->Apply({}, {.clock = *effect.cleared});
-    }
-    if (effect.dropped) shard_->Drop(*effect.dropped);
-    if (effect.altered) shard_->Alter(*effect.altered);
-    for (const pb::TableSpec& spec : effect.declared) shard_->Declare(spec);
-    for (const pb::TableSpec& spec : effect.emptied) {
-      shard_->Drop(TableIdOf(spec.name()));
-      shard_->Declare(spec);
-    }
-    WriteArchive(effect.archived, index_, *shard_);
-    WriteUploads(*round, effect, *shard_);
-    if (effect.sketches_counts) shard_->SketchLargeCounts();
-  });
+  Change(ledger, bytes,
+         [this, bytes, most_bytes = most_bytes_, round = std::move(round),
+          effect = std::move(effect)] {
+           if (effect.scale || !effect.uploads.empty()) {
+             LimitLentImages(bytes + (effect.last_piece ? shard_->held_bytes() : 0), most_bytes);
+           }
+           if (effect.scale) chores_ = shard_->Apply(round->Delta(), *effect.scale);
+           for (const auto& [table, below] : effect.evicted) shard_->Evict(table, below);
+           if (effect.cleared) {
+             shard_->Clear();
+             shard_->Apply({}, {.clock = *effect.cleared});
+           }
+           if (effect.dropped) shard_->Drop(*effect.dropped);
+           if (effect.altered) shard_->Alter(*effect.altered);
+           for (const pb::TableSpec& spec : effect.declared) shard_->Declare(spec);
+           for (const pb::TableSpec& spec : effect.emptied) {
+             shard_->Drop(TableIdOf(spec.name()));
+             shard_->Declare(spec);
+           }
+           WriteArchive(effect.archived, index_, *shard_);
+           WriteUploads(*round, effect, *shard_);
+           if (effect.sketches_counts) shard_->SketchLargeCounts();
+         });
 }
 
 void ServedShard::Replace(std::shared_ptr<Shard> shard, const Ledger& ledger) {
@@ -144,6 +149,31 @@ void ServedShard::FollowPins(size_t most_bytes) {
   shard_->LimitPins(most_bytes);
 }
 
+// Together they may need what one could, or else what pins leave free. So the first always stays.
+void ServedShard::LimitLentImages(size_t round_bytes, size_t most_bytes) {
+  std::vector<std::pair<LentImage::Use, std::shared_ptr<LentImage>>> images;
+  std::erase_if(lent_, [&](const std::weak_ptr<LentImage>& weak) {
+    const std::shared_ptr<LentImage> image = weak.lock();
+    if (!image || image->pieces.pieces == 0) return true;
+    images.emplace_back(image->use, image);
+    return false;
+  });
+  if (images.size() < 2) return;
+  std::ranges::stable_sort(images, {}, [](const auto& entry) { return entry.first; });
+  const size_t taken = std::min(most_bytes, shard_->bytes() + shard_->pinned_bytes());
+  const size_t room = std::max(shard_->bytes(), most_bytes - taken);
+  size_t needed = images.front().second->pieces.bytes_after(round_bytes);
+  for (const auto& [use, image] : std::span(images).subspan(1)) {
+    const size_t bytes = image->pieces.bytes_after(round_bytes);
+    if (needed + bytes <= room) {
+      needed += bytes;
+    } else {
+      image->pieces = {};
+      image->use = LentImage::Use::kNone;
+    }
+  }
+}
+
 void ServedShard::SetCapacity(const pb::Capacity& capacity) {
   // A quarter over the tables' own limit, so that a full shard can keep some too.
   most_bytes_ = capacity.has_memory() ? capacity.memory() + capacity.memory() / 4 : SIZE_MAX;
@@ -157,6 +187,18 @@ void ServedShard::Freeze(const Ledger& ledger, std::function<void(Image)> done) 
         *image = MakeImage(index_.index, std::move(state), *shard_);
       },
       [image, done = std::move(done)] { done(std::move(*image)); });
+}
+
+void ServedShard::Lend(const Ledger& ledger, std::shared_ptr<LentImage> image,
+                       std::function<void()> done) {
+  run_(
+      Lane::kApply,
+      [this, image = std::move(image), state = ledger.state()]() mutable {
+        image->pieces = MakeImage(index_.index, std::move(state), *shard_).pieces;
+        std::erase_if(lent_, std::mem_fn(&std::weak_ptr<LentImage>::expired));
+        lent_.push_back(image);
+      },
+      std::move(done));
 }
 
 void ServedShard::Inspect(std::function<void(const Shard&)> work, std::function<void()> done) {

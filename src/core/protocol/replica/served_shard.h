@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -15,6 +16,13 @@ namespace paceline {
 struct Image {
   Version version = 0;
   ShardImage pieces;
+};
+
+// An image that others download. It gives way if, with the others, it would need too much memory.
+struct LentImage {
+  enum class Use { kRebuild, kCheckpoint, kNone };  // The later give way first.
+  std::atomic<Use> use = Use::kCheckpoint;
+  ShardImage pieces;  // The lanes' own. None once it has given way.
 };
 
 // Builds the ledger and the tables again from an image's pieces. Throws InvalidArgument.
@@ -56,6 +64,7 @@ class ServedShard {
   void Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger);
   void Replace(std::shared_ptr<Shard> shard, const Ledger& ledger);
   void Freeze(const Ledger& ledger, std::function<void(Image)> done);
+  void Lend(const Ledger& ledger, std::shared_ptr<LentImage> image, std::function<void()> done);
   // Shows `work` the tables at the last version that was queued, on a lane.
   void Inspect(std::function<void(const Shard&)> work, std::function<void()> done);
 
@@ -88,6 +97,7 @@ class ServedShard {
 
   void Change(const Ledger& ledger, size_t bytes, std::function<void()> work);
   void FollowPins(size_t most_bytes);
+  void LimitLentImages(size_t round_bytes, size_t most_bytes);
   Message Answer(const Message& request) const;
   void DescribePresent(const pb::ReadRequest& read, pb::ReadReply& reply) const;
   void DescribePin(Version version, pb::ReadReply& reply) const;
@@ -105,6 +115,7 @@ class ServedShard {
   std::shared_ptr<Shard> shard_;
   Clocks clocks_;
   Chores chores_;
+  std::vector<std::weak_ptr<LentImage>> lent_;  // Oldest first.
 };
 
 }  // namespace paceline
