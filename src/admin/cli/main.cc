@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <cstdio>
 
@@ -5,6 +8,10 @@
 #include "runtime/net/process.h"
 
 int main(int argc, char** argv) {
+  // A file or a socket would take the number of a closed standard stream, and get what is printed.
+  for (int stream = STDIN_FILENO; stream <= STDERR_FILENO; ++stream) {
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", O_RDWR);
+  }
   // A peer that hangs up is an error on that connection, not the end of the process.
   std::signal(SIGPIPE, SIG_IGN);
   // Progress lines should reach a pipe or a log as they are printed.
