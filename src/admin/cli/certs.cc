@@ -62,6 +62,8 @@ void Certify(const Job& job) {
         "  --{0}client-cert-auth --{0}trusted-ca-file {1} --{0}cert-file {2} --{0}key-file {3}\n",
         side, member.ca.string(), member.certificate.string(), member.key.string());
   }
+  fmt::print("If etcd has users, add `{}`, and let it read and write the prefix /paceline/{}/.\n",
+             kEtcdUser, job.credentials.job_id);
 }
 
 const CliCommand kCerts(

@@ -25,8 +25,12 @@ constexpr Duration kPatience = 800ms;
 
 std::optional<EtcdHealth> AskEtcd(const Job& job, size_t index) {
   try {
-    return EtcdClient({{job.etcd.endpoints[index]}, job.etcd.tls, kPatience})
-        .Health(0, RecordKeyOf(job.credentials.job_id));
+    EtcdClient etcd({{job.etcd.endpoints[index]}, job.etcd.tls, kPatience});
+    const std::string key = RecordKeyOf(job.credentials.job_id);
+    EtcdHealth health = etcd.Health(0, key);
+    // Some releases tell anybody their status.
+    if (job.etcd_members.empty() && health.has_leader) health.refuses = etcd.Refuses(0, key);
+    return health;
   } catch (const Error&) {
     return std::nullopt;  // An operator need not hold etcd's certificate.
   }
@@ -35,6 +39,7 @@ std::optional<EtcdHealth> AskEtcd(const Job& job, size_t index) {
 NodeState StateOf(const std::optional<EtcdHealth>& health, uint64_t cluster) {
   if (!health) return NodeState::kUnknown;
   if (!health->reachable) return NodeState::kUnreachable;
+  if (health->refuses) return NodeState::kRefuses;
   if (health->cluster != 0 && health->cluster != cluster) return NodeState::kOtherCluster;
   if (!health->has_leader) return NodeState::kNoMajority;
   return health->alarmed ? NodeState::kAlarm : NodeState::kOk;
@@ -61,6 +66,12 @@ void AddEtcd(const Job& job, std::span<std::future<std::optional<EtcdHealth>>> a
     NodeReport& node = report.nodes.emplace_back(NodeReport{spec, NodeKind::kEtcd});
     node.leader = health && health->is_leader;
     node.state = StateOf(health, cluster);
+  }
+  if (std::ranges::count(report.nodes, NodeState::kRefuses, &NodeReport::state) > 0) {
+    report.status.add_warnings(fmt::format(
+        "etcd has users, and refuses this job: its certificate's common name must be a user who "
+        "may read and write the prefix /paceline/{}/",
+        job.credentials.job_id));
   }
 }
 
@@ -105,9 +116,8 @@ NodeSpec SpecOf(const Job& job, const pb::Node& node) {
 }  // namespace
 
 std::string_view NameOf(NodeState state) {
-  constexpr std::array kNames = {"ok",     "catching_up",   "no_majority",
-                                 "alarm",  "other_cluster", "unreachable",
-                                 "paused", "down",          "unknown"};
+  constexpr std::array kNames = {"ok",      "catching_up", "no_majority", "alarm", "other_cluster",
+                                 "refuses", "unreachable", "paused",      "down",  "unknown"};
   return kNames.at(static_cast<size_t>(state));
 }
 

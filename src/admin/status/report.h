@@ -17,6 +17,7 @@ enum class NodeState : uint8_t {
   kNoMajority,
   kAlarm,
   kOtherCluster,
+  kRefuses,
   kUnreachable,
   kPaused,
   kDown,

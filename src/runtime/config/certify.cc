@@ -64,7 +64,8 @@ std::optional<TlsFiles> CertifyEtcd(const Job& job) {
     addresses.emplace_back("127.0.0.1:0");  // Where members' connections come from.
   const Authority authority(folder);
   authority.IssueServer(MemberName(job), HostsOf(addresses));
-  return authority.IssueClient("client");
+  return job.etcd_members.empty() ? authority.IssueUser("client", kEtcdUser)
+                                  : authority.IssueClient("client");
 }
 
 TlsFiles EtcdMemberTls(const Job& job) {

@@ -24,6 +24,11 @@ std::string ValueIn(const api::Got& got) {
 
 bool IsAlarm(const std::string& error) { return error.find("alarm:") != std::string::npos; }
 
+bool IsRefusal(std::string_view error) {
+  return error.find("permission denied") != std::string::npos ||
+         error.find("user name is empty") != std::string::npos;
+}
+
 Address AddressOf(const std::string& endpoint, const EtcdOptions& options) {
   const std::string_view scheme = options.tls ? "https://" : "http://";
   if (!endpoint.starts_with(scheme)) {
@@ -192,15 +197,26 @@ EtcdHealth EtcdClient::Health(size_t index, const std::string& own_key) {
             .alarmed = std::ranges::any_of(status.errors(), IsAlarm),
             .cluster = status.header().cluster()};
   } catch (const Unavailable& error) {
-    if (std::string_view(error.what()).find("permission denied") == std::string::npos) return {};
+    if (!IsRefusal(error.what())) return {};
   }
   try {
     api::Get get;
     get.set_key(own_key);
     const auto got = connections_->CallMember<api::Got>(index, "KV/Range", get);
     return {.reachable = true, .has_leader = true, .cluster = got.header().cluster()};
-  } catch (const Unavailable&) {
-    return {.reachable = true};
+  } catch (const Unavailable& error) {
+    return {.reachable = true, .refuses = IsRefusal(error.what())};
+  }
+}
+
+bool EtcdClient::Refuses(size_t index, const std::string& key) {
+  try {
+    api::Get get;
+    get.set_key(key);
+    connections_->CallMember<api::Got>(index, "KV/Range", get);
+    return false;
+  } catch (const Unavailable& error) {
+    return IsRefusal(error.what());
   }
 }
 

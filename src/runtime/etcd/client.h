@@ -31,6 +31,7 @@ struct EtcdHealth {
   bool is_leader = false;
   bool alarmed = false;  // Its quota is full, or it is corrupt. It takes no writes until disarmed.
   uint64_t cluster = 0;
+  bool refuses = false;  // It has users, and the certificate names none that may read the key.
 };
 
 // Talks to etcd, for one thread at a time. Each call blocks for one request to one
@@ -59,6 +60,8 @@ class EtcdClient {
   // What the member at endpoints[index] says of itself. Never throws. Some releases tell that only
   // to their root user, and are then asked to read `own_key`, which shows no leader and no alarm.
   EtcdHealth Health(size_t index, const std::string& own_key = "paceline");
+  // Whether that member refuses this client the key. Never throws.
+  bool Refuses(size_t index, const std::string& key);
 
  private:
   class Connections;

@@ -29,7 +29,8 @@ struct Holder {
 };
 
 // Signed by `issuer`, or by itself if there is none.
-Holder NewHolder(const std::string& name, const Extensions& extensions, const Holder* issuer) {
+Holder NewHolder(const std::string& name, const Extensions& extensions, const Holder* issuer,
+                 const std::string& common_name = "") {
   Holder holder{PrivateKey(EVP_EC_gen("P-256")), Certificate(X509_new())};
   RequireOpenSsl(holder.key && holder.certificate, "make a key");
   if (issuer == nullptr) issuer = &holder;
@@ -41,10 +42,12 @@ Holder NewHolder(const std::string& name, const Extensions& extensions, const Ho
   X509_time_adj_ex(X509_getm_notAfter(certificate),
                    issuer == &holder ? kAuthorityValidDays : kValidDays, 0, nullptr);
   X509_set_pubkey(certificate, holder.key.get());
-  // Not the common name, which etcd would take for a user's.
-  X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_organizationName,
-                             MBSTRING_UTF8, reinterpret_cast<const uint8_t*>(name.c_str()), -1, -1,
-                             0);
+  const auto add_to_subject = [&](int kind, const std::string& text) {
+    X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), kind, MBSTRING_UTF8,
+                               reinterpret_cast<const uint8_t*>(text.c_str()), -1, -1, 0);
+  };
+  add_to_subject(NID_organizationName, name);
+  if (!common_name.empty()) add_to_subject(NID_commonName, common_name);
   X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));
 
   X509V3_CTX context{};
@@ -105,7 +108,7 @@ void RequireAccepted(X509* certificate, const fs::path& authorities) {
 }
 
 TlsFiles Issue(const fs::path& from, const fs::path& to, const std::string& name,
-               Extensions extensions) {
+               Extensions extensions, const std::string& common_name = "") {
   if (name == kAuthority || name.find('/') != std::string::npos) {
     throw InvalidArgument(fmt::format("a certificate cannot be named '{}'", name));
   }
@@ -114,7 +117,7 @@ TlsFiles Issue(const fs::path& from, const fs::path& to, const std::string& name
   extensions.insert(extensions.end(), {{NID_basic_constraints, "critical,CA:FALSE"},
                                        {NID_key_usage, "critical,digitalSignature"},
                                        {NID_authority_key_identifier, "keyid"}});
-  const Holder holder = NewHolder(name, extensions, &authority);
+  const Holder holder = NewHolder(name, extensions, &authority, common_name);
   RequireAccepted(holder.certificate.get(), own.ca);
   TlsFiles files = TlsFilesIn(to, name);
   if (!fs::equivalent(from, to)) fs::copy(own.ca, files.ca, fs::copy_options::overwrite_existing);
@@ -138,6 +141,10 @@ Authority::Authority(fs::path folder) : folder_(std::move(folder)) {
 
 TlsFiles Authority::IssueClient(const std::string& name, const fs::path& folder) const {
   return Issue(folder_, folder, name, {{NID_ext_key_usage, "clientAuth"}});
+}
+
+TlsFiles Authority::IssueUser(const std::string& name, const std::string& common_name) const {
+  return Issue(folder_, folder_, name, {{NID_ext_key_usage, "clientAuth"}}, common_name);
 }
 
 TlsFiles Authority::IssueServer(const std::string& name,

@@ -24,6 +24,8 @@ class Authority {
   // the host names and IP addresses that it answers at.
   TlsFiles IssueClient(const std::string& name) const { return IssueClient(name, folder_); }
   TlsFiles IssueServer(const std::string& name, const std::vector<std::string>& hosts) const;
+  // etcd takes a client's common name for its user.
+  TlsFiles IssueUser(const std::string& name, const std::string& common_name) const;
   // Writes to another folder, with a copy of ca.pem.
   TlsFiles IssueClient(const std::string& name, const std::filesystem::path& folder) const;
 
