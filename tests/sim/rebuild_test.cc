@@ -71,6 +71,32 @@ TEST_F(Rebuild, TakesOneImageThoughItsSourceIsSlowToSendTheLaterRounds) {
   Observe();
 }
 
+// A large shard's old tables make room for the image, so only its disk has them then.
+TEST_F(Rebuild, StartsAgainFromItsDiskIfTheImageBreaksOff) {
+  plan_.capacity_bytes = 1 << 20;
+  plan_.limits.min_log_bytes = 1;
+  StartWithoutLogs(2);
+  job_->admin().DeclareBallast(plan_.capacity_bytes * 3 / 10);
+  RunFor(3s);
+  ReplicaProcess& away = job_->Backup(0, 1);
+  const Version before = away.Report().applied_version();
+  away.Kill();
+  RunFor(40s);
+  const auto restarts = [&] { return world_.counted("replica restarted for its tables"); };
+  Watch(away, [&](const Process&, const pb::Envelope& envelope) {
+    return restarts() == 0 && envelope.image_request().piece() > 1;
+  });
+  away.Start();
+  Await(
+      "the restart", [&] { return restarts() > 0; }, 120s);
+  EXPECT_GE(away.Report().applied_version() + 2, before);
+  EXPECT_GT(away.Report().totals().table_bytes(), plan_.capacity_bytes / 4);
+  AwaitCatchingUp(away);
+  job_->Backup(0, &job_->Backup(0, 1) == &away ? 2 : 1).Kill();
+  AwaitProgress();
+  Observe();
+}
+
 TEST_F(Rebuild, TakesOneImageThoughAPieceTakesMinutesToCross) {
   StartWithoutLogs(1);
   for (int i = 0; i < 6; ++i) job_->admin().DeclareBallast(200'000);

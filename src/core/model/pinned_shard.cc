@@ -14,7 +14,6 @@ void PinnedShard::Preserve(const StoredTable& table, std::span<const uint64_t> k
 }
 
 void PinnedShard::Inherit(std::shared_ptr<const StoredTable> table) {
-  bytes_ += table->bytes();
   const TableId id = table->id();
   inherited_[id] = std::move(table);
 }

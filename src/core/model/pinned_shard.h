@@ -18,7 +18,9 @@ class PinnedShard {
   int64_t clock() const { return clock_; }
   // How many had ever been made.
   size_t tables() const { return tables_; }
+  // Without the tables that it has inherited, which other pins may share.
   size_t bytes() const { return bytes_; }
+  const auto& inherited() const { return inherited_; }
 
   // Call before these rows change or go. A dense table has no keys.
   void Preserve(const StoredTable& table, std::span<const uint64_t> keys);

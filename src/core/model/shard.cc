@@ -342,7 +342,13 @@ void Shard::LimitPins(size_t most_bytes) {
 
 size_t Shard::pinned_bytes() const {
   size_t bytes = 0;
-  for (const auto& [version, pin] : pins_) bytes += pin.bytes();
+  std::set<const StoredTable*> counted;
+  for (const auto& [version, pin] : pins_) {
+    bytes += pin.bytes();
+    for (const auto& [id, table] : pin.inherited()) {
+      if (counted.insert(table.get()).second) bytes += table->bytes();
+    }
+  }
   return bytes;
 }
 

@@ -75,6 +75,7 @@ Server::Server(const Job& job, const ServerSpec& spec)
   config.staging_bytes = StagingBytes(job, spec);
   config.capacity = CapacityGauge(job, spec).Measure();
   config.servers_on_host = ServersOnHost(job, spec);
+  config.can_restart_from_disk = job.durability != Durability::kMemory;
   Disk* disk = &folder_;
   if (job.durability == Durability::kMemory) {
     disk = &exit_disk_.emplace(folder_);
@@ -100,6 +101,12 @@ bool Server::Diverged() {
   bool diverged = false;
   host_.TakeTurn([&] { diverged = replica_->diverged(); });
   return diverged;
+}
+
+bool Server::MustRestart() {
+  bool must = false;
+  host_.TakeTurn([&] { must = replica_->must_restart(); });
+  return must;
 }
 
 std::string Server::Save() {
@@ -172,8 +179,12 @@ void SetAside(const std::filesystem::path& folder, Version version) {
       version, aside.string());
 }
 
-// Returns the replica's version if it has diverged from the job, and none at a signal to stop.
-std::optional<Version> Serve(const Job& job, ServerSpec& spec, const sigset_t& signals) {
+struct Restart {
+  std::optional<Version> diverged_at;
+};
+
+// Returns none at a signal to stop.
+std::optional<Restart> Serve(const Job& job, ServerSpec& spec, const sigset_t& signals) {
   Server server(job, spec);
   spdlog::info("listening on {}, with durability {}", spec.ListenAddress(), NameOf(job.durability));
   const CapacityGauge capacity(job, spec);
@@ -191,10 +202,16 @@ std::optional<Version> Serve(const Job& job, ServerSpec& spec, const sigset_t& s
     }
     spec.data_dir = server.folder();  // The gauge must follow a rename too.
     server.SetCapacity(capacity.Measure());
-    if (!server.Diverged()) continue;
-    const Version version = server.Report().applied_version();
+    Restart restart;
+    if (server.Diverged()) {
+      restart.diverged_at = server.Report().applied_version();
+    } else if (server.MustRestart()) {
+      spdlog::warn("the peer's image did not arrive whole: starting again from this disk");
+    } else {
+      continue;
+    }
     server.Stop();
-    return version;
+    return restart;
   }
   server.Stop();
   return std::nullopt;
@@ -209,8 +226,9 @@ void RunServer(const Job& job, const std::string& name) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   if (!spec.shard) spec.shard = AwaitShard(job, spec);
   if (!spec.shard) return;
-  while (const std::optional<Version> diverged_at = Serve(job, spec, signals))
-    SetAside(spec.data_dir, *diverged_at);
+  while (const std::optional<Restart> restart = Serve(job, spec, signals)) {
+    if (restart->diverged_at) SetAside(spec.data_dir, *restart->diverged_at);
+  }
 }
 
 }  // namespace paceline

@@ -28,6 +28,7 @@ class Server {
   void Stop();
   pb::ReplicaBeat Report();
   bool Diverged();
+  bool MustRestart();
   std::filesystem::path folder() const { return folder_.path(); }
   void SetCapacity(const pb::Capacity& capacity) {
     host_.TakeTurn([&] { replica_->SetCapacity(capacity); });

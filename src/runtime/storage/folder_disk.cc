@@ -13,6 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kIdentityName = "identity";
+constexpr const char* kDamagedSuffix = ".damaged";
 
 std::string OwnerName(std::string_view job_id, ShardIndex shard) {
   return fmt::format("shard {} of {} in job {}", shard.index, shard.count, job_id);
@@ -76,6 +77,14 @@ std::optional<uint32_t> FolderDisk::ShardIn(const fs::path& folder, uint32_t sha
   return std::nullopt;
 }
 
+void FolderDisk::FreeSpares() {
+  log_.FreeSpares();
+  // Nothing reads a damaged snapshot, but until it has a successor it may be all that is left.
+  const fs::path snapshot = SnapshotFile();
+  std::error_code ignored;
+  if (fs::exists(snapshot, ignored)) fs::remove(snapshot.string() + kDamagedSuffix, ignored);
+}
+
 void FolderDisk::WriteSnapshot(const ShardImage& image) {
   PieceWriter writer(SnapshotFile(), {.kind = "snapshot", .owner = owner_});
   for (size_t i = 0; i < image.pieces; ++i) writer.Append(image.piece(i));
@@ -89,7 +98,7 @@ bool FolderDisk::ReadSnapshot(const std::function<void(Payload)>& visit) {
   while (std::optional<Payload> piece = reader.Next()) visit(std::move(*piece));
   if (reader.checksum()) return true;
 
-  const std::string aside = snapshot.string() + ".damaged";
+  const std::string aside = snapshot.string() + kDamagedSuffix;
   spdlog::warn("the snapshot is damaged: setting it aside as {}", aside);
   Rename(snapshot, aside);
   return false;

@@ -38,7 +38,7 @@ class FolderDisk final : public Disk {
   void AppendAhead(Version version, const Payload& record) override {
     log_.AppendAhead(version, record);
   }
-  void FreeSpares() override { log_.FreeSpares(); }
+  void FreeSpares() override;
   void DropThrough(Version version) override { log_.DropThrough(version); }
   void ReadLog(const std::function<void(Payload)>& visit) override { log_.Recover(visit); }
   void ScanLog(Version after, const std::function<bool(Payload)>& visit) override {

@@ -97,6 +97,13 @@ void ReplicaProcess::OnMessage(Sender from, Message message) {
 
 void ReplicaProcess::OnTick() {
   Require(!replica_ || !replica_->diverged(), "{} takes its history for a lost one", name());
+  if (replica_ && replica_->must_restart()) {
+    world().Count("replica restarted for its tables");
+    return After(0s, [this] {
+      Kill();
+      Start();
+    });
+  }
   if (replica_) return replica_->Tick();
   Message offer;
   *offer.envelope.mutable_spare_offer() = config_.node;

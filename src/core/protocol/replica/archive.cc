@@ -184,7 +184,7 @@ size_t Archive::RoomForSnapshot() const {
 // Beside two snapshots.
 size_t Archive::RoomForLog(const pb::Capacity& capacity) const {
   if (!capacity.has_disk()) return SIZE_MAX;
-  return LogCapacity(RoomForSnapshot(), capacity) + RoomForSnapshot();
+  return LongestLog(RoomForSnapshot(), capacity);
 }
 
 bool Archive::LacksRoom(const pb::Capacity& capacity) const {

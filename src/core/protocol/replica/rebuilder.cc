@@ -7,8 +7,13 @@
 namespace paceline {
 
 Rebuilder::Rebuilder(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger,
-                     Archive& archive, Ended ended)
-    : config_(config), host_(host), ledger_(ledger), archive_(archive), ended_(std::move(ended)) {}
+                     Archive& archive, std::function<void()> make_room, Ended ended)
+    : config_(config),
+      host_(host),
+      ledger_(ledger),
+      archive_(archive),
+      make_room_(std::move(make_room)),
+      ended_(std::move(ended)) {}
 
 void Rebuilder::Start(Peer source) {
   // A snapshot under way could reach the disk after the image, and replace it with an older one.
@@ -71,7 +76,10 @@ void Rebuilder::Continue() {
   }
   std::optional<Payload> piece = download.Next();
   if (!piece) return;
-  if (!std::exchange(attempt_->has_piece, true)) ++images_;
+  if (!std::exchange(attempt_->has_piece, true)) {
+    ++images_;
+    make_room_();
+  }
   attempt_->loading = true;
   host_.Run(
       Lane::kSnapshot, [loader, piece = *std::move(piece)] { loader->Add(piece); },

@@ -15,9 +15,10 @@ class Rebuilder {
   // Gets the image once it is on disk, or null if the attempt failed, and its source.
   using Ended = std::function<void(const ImageLoader*, Peer)>;
 
+  // `make_room` is called before an image's first piece is loaded.
   // While it runs the ledger must stand still, so that the image cannot turn out to be older.
   Rebuilder(const ReplicaConfig& config, ReplicaHost& host, const Ledger& ledger, Archive& archive,
-            Ended ended);
+            std::function<void()> make_room, Ended ended);
 
   void Start(Peer source);
   void OnPiece(Peer from, Message message);
@@ -44,6 +45,7 @@ class Rebuilder {
   ReplicaHost& host_;
   const Ledger& ledger_;
   Archive& archive_;
+  std::function<void()> make_room_;
   Ended ended_;
   std::optional<Attempt> attempt_;
   uint32_t images_ = 0;

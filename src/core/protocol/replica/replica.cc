@@ -17,6 +17,7 @@ namespace paceline {
 Replica::Replica(ReplicaConfig config, ReplicaHost& host, Disk& disk)
     : config_(std::move(config)),
       host_(host),
+      capacity_(config_.capacity),
       served_(
           config_, host,
           [this](Lane lane, std::function<void()> work, std::function<void()> done) {
@@ -33,7 +34,9 @@ Replica::Replica(ReplicaConfig config, ReplicaHost& host, Disk& disk)
       watch_(host, peers_),
       supplier_(config_, host, tree_, archive_, peers_, era_),
       fetcher_(host, ledger_, peers_, watch_),
-      rebuilder_(config_, host, ledger_, archive_, std::bind_front(&Replica::OnRebuildEnded, this)),
+      rebuilder_(
+          config_, host, ledger_, archive_, [this] { MakeRoomForImage(); },
+          std::bind_front(&Replica::OnRebuildEnded, this)),
       heartbeat_(host, config_.shard.count, [this] { return Report(); }) {
   LoadFromDisk(disk);
   heartbeat_.Start(config_.coordinators);
@@ -87,7 +90,7 @@ bool Replica::Screen(Sender from, Message& message) const {
 }
 
 void Replica::OnMessage(Sender from, Message message) {
-  if (diverged_) return;
+  if (diverged_ || must_restart()) return;
   if (message.envelope.has_stage() || message.envelope.has_read_request()) {
     const bool brings_slice = message.envelope.has_stage() && !message.payload.empty();
     dispatcher_.OnRequest(from, std::move(message));
@@ -165,14 +168,14 @@ void Replica::OnCoordinatorMessage(Peer from, const Message& message) {
 }
 
 void Replica::Tick() {
-  if (diverged_) return;
+  if (diverged_ || must_restart()) return;
   WatchPeers();
   heartbeat_.Tick();
   CatchUp();
   images_.Tick();
   supplier_.Trim(served_.summary().bytes, capacity_);
   archive_.TrimLog(supplier_.NeededFromLog(), capacity_);
-  if (archive_.LacksRoom(capacity_) && !rebuilder_.running()) archive_.SnapshotIfDue(capacity_);
+  if (archive_.LacksRoom(capacity_) && !AwaitsImage()) archive_.SnapshotIfDue(capacity_);
   staging_area_.DropSettled();
   dispatcher_.Tick();
   previewer_.Review();
@@ -180,6 +183,7 @@ void Replica::Tick() {
 }
 
 void Replica::OnImageRequest(Sender from, const pb::ImageRequest& request) {
+  if (served_.released() && request.version() == 0) return;
   const bool starts_rebuild =
       from.role == Role::kNode && request.version() == 0 && !request.release();
   if (starts_rebuild) supplier_.OnStraggler(from.peer, ledger_.version());
@@ -265,7 +269,7 @@ void Replica::Hold(const std::vector<RoundPtr>& rounds) {
 void Replica::Commit(RoundId id) {
   committed_ = std::max(committed_, id);
   highest_seen_ = std::max(highest_seen_, id);
-  if (rebuilder_.running()) return;
+  if (AwaitsImage()) return;
   const std::vector<RoundPtr> rounds = tree_.Commit(tree_.Holds(committed_) ? committed_ : id);
   if (rounds.empty()) return;
   starved_since_.reset();
@@ -293,7 +297,7 @@ void Replica::OnApplied() {
   heartbeat_.Beat();
   dispatcher_.RetryParked();
   TrySeal();
-  if (!rebuilder_.running()) archive_.SnapshotIfDue(capacity_);
+  if (!AwaitsImage()) archive_.SnapshotIfDue(capacity_);
 }
 
 bool Replica::JoinsEraOf(const pb::Directive& directive) {
@@ -357,6 +361,14 @@ void Replica::Fetch() {
 void Replica::OnNothingMissing() {
   if (!std::exchange(far_behind_, false)) return;
   host_.Log(fmt::format("caught up after rebuilding, at version {}", ledger_.version()));
+}
+
+// The image may be as large as the limit, and tables and their copies may take a quarter more.
+void Replica::MakeRoomForImage() {
+  if (config_.can_restart_from_disk && capacity_.has_memory() &&
+      served_.summary().image_bytes() > capacity_.memory() / 4) {
+    served_.Release();
+  }
 }
 
 void Replica::OnRebuildEnded(const ImageLoader* image, Peer source) {

@@ -50,6 +50,9 @@ class Replica {
   // It holds steps that the job has gone on without. It then does nothing more, so that its owner
   // can set its files aside before they are overwritten.
   bool diverged() const { return diverged_; }
+  // It freed its tables for a peer's image, which then failed to arrive. It does nothing more, and
+  // its owner must start it again from its disk.
+  bool must_restart() const { return served_.released() && !rebuilder_.running(); }
 
  private:
   struct RoundSummary {
@@ -87,6 +90,9 @@ class Replica {
   void CatchUp();
   void Fetch();
   void OnNothingMissing();
+  void MakeRoomForImage();
+  // Its ledger and its disk's snapshot must stay as they are.
+  bool AwaitsImage() const { return rebuilder_.running() || served_.released(); }
   void OnRebuildEnded(const ImageLoader* image, Peer source);
   void Adopt(const ImageLoader& image);
   bool JoinsEraOf(const pb::Directive& directive);

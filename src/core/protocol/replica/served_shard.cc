@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/base/check.h"
 #include "core/model/bf16.h"
 #include "core/protocol/ledger/archive_rows.h"
 #include "core/protocol/ledger/pins.h"
@@ -99,14 +100,28 @@ void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger
 }
 
 void ServedShard::Replace(std::shared_ptr<Shard> shard, const Ledger& ledger) {
+  released_ = false;
   Change(ledger, 0, [this, shard = std::move(shard)] { shard_ = shard; });
 }
 
+void ServedShard::Release() {
+  released_ = true;
+  const auto release = [this] {
+    shard_ = std::make_shared<Shard>(index_, RunInTurn);
+    clocks_.released = true;
+  };
+  run_(Lane::kApply, release, [] {});
+}
+
 void ServedShard::Change(const Ledger& ledger, size_t bytes, std::function<void()> work) {
+  PACELINE_CHECK(!released_);
   const pb::LedgerState& state = ledger.state();
   Clocks clocks{state.version(), state.minimum(), state.progress(), state.schedule()};
   clocks.restoring = ledger.restoring();
   clocks.replacing = ledger.replacing();
+  for (const pb::TableRecord& table : state.tables()) {
+    if (table.loader() != 0) clocks.loading[TableIdOf(table.spec().name())] = table.spec().name();
+  }
   clocks.next_clocks.reserve(ledger.live().size());
   for (const Ledger::Member member : ledger.live()) {
     clocks.next_clocks.emplace_back(member.id, ledger.record(member).next_clock());
@@ -180,6 +195,7 @@ void ServedShard::SetCapacity(const pb::Capacity& capacity) {
 }
 
 void ServedShard::Freeze(const Ledger& ledger, std::function<void(Image)> done) {
+  PACELINE_CHECK(!released_);
   const auto image = std::make_shared<Image>();
   run_(
       Lane::kApply,
@@ -191,6 +207,7 @@ void ServedShard::Freeze(const Ledger& ledger, std::function<void(Image)> done) 
 
 void ServedShard::Lend(const Ledger& ledger, std::shared_ptr<LentImage> image,
                        std::function<void()> done) {
+  PACELINE_CHECK(!released_);
   run_(
       Lane::kApply,
       [this, image = std::move(image), state = ledger.state()]() mutable {
@@ -243,7 +260,7 @@ Message ServedShard::Answer(const Message& request) const {
   pb::ReadReply& reply = *message.envelope.mutable_read_reply();
   reply.set_id(read.id());
   reply.set_shard(index_.index);
-  if (clocks_.replacing && read.pinned() == 0) {
+  if (clocks_.released || (clocks_.replacing && read.pinned() == 0)) {
     reply.set_unavailable(true);
     return message;
   }
@@ -257,6 +274,7 @@ Message ServedShard::Answer(const Message& request) const {
       DescribePresent(read, reply);
     }
     if (clocks_.restoring && !clocks_.replacing) throw InvalidArgument(kHalfRestored);
+    if (!pinned) RequireWhole(request.payload);
     message.payload = listing ? EncodeListedRows(shard_->List(*listing, read.pinned()))
                               : shard_->Read(request.payload, pinned);
     if (!pinned && read.member() != 0) {  // An observer reads exactly.
@@ -267,6 +285,18 @@ Message ServedShard::Answer(const Message& request) const {
     reply.set_error(error.what());
   }
   return message;
+}
+
+// The client checks this too, but a drop or a rollback may come between that and its read.
+void ServedShard::RequireWhole(const Payload& query) const {
+  if (clocks_.loading.empty()) return;
+  for (const Section& section : DecodeSlice(query)) {
+    const auto found = clocks_.loading.find(section.table);
+    if (found == clocks_.loading.end()) continue;
+    throw InvalidArgument(fmt::format(
+        "table '{}' was replaced during this read, and its starting rows are not all loaded",
+        found->second));
+  }
 }
 
 void ServedShard::DescribePresent(const pb::ReadRequest& read, pb::ReadReply& reply) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -63,6 +64,9 @@ class ServedShard {
   // In each, `ledger` is at the version concerned: the last that was queued.
   void Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger);
   void Replace(std::shared_ptr<Shard> shard, const Ledger& ledger);
+  // Frees the tables. Until Replace, reads are turned away, and nothing may be applied or frozen.
+  void Release();
+  bool released() const { return released_; }
   void Freeze(const Ledger& ledger, std::function<void(Image)> done);
   void Lend(const Ledger& ledger, std::shared_ptr<LentImage> image, std::function<void()> done);
   // Shows `work` the tables at the last version that was queued, on a lane.
@@ -90,7 +94,9 @@ class ServedShard {
     std::vector<std::pair<MemberId, Clock>> next_clocks;
     bool restoring = false;
     bool replacing = false;
-    std::vector<pb::Pin> pins;  // Without their holds.
+    bool released = false;
+    std::map<TableId, std::string> loading;  // With their names.
+    std::vector<pb::Pin> pins;               // Without their holds.
     Version tables_changed = 0;
     uint64_t ledger_digest = 0;
   };
@@ -100,6 +106,7 @@ class ServedShard {
   void LimitLentImages(size_t round_bytes, size_t most_bytes);
   Message Answer(const Message& request) const;
   void DescribePresent(const pb::ReadRequest& read, pb::ReadReply& reply) const;
+  void RequireWhole(const Payload& query) const;
   void DescribePin(Version version, pb::ReadReply& reply) const;
 
   ShardIndex index_;
@@ -109,6 +116,7 @@ class ServedShard {
   Summary summary_;
   size_t queued_bytes_ = 0;
   uint64_t reads_ = 0;
+  bool released_ = false;
   size_t most_bytes_ = SIZE_MAX;  // Of tables and pins together.
 
   // The lanes' own.

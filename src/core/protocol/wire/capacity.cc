@@ -6,11 +6,27 @@
 
 namespace paceline {
 
+namespace {
+
+constexpr uint64_t kLeastLog = uint64_t{8} << 20;
+
+// Uploads may take the tables a little past the limit. Far past it the disk is too small already,
+// and more snapshots would not help.
+uint64_t LimitToBudgetFor(uint64_t table_bytes, const pb::Capacity& capacity) {
+  return table_bytes <= capacity.disk() + capacity.disk() / 4 ? capacity.disk() : table_bytes;
+}
+
+}  // namespace
+
 uint64_t LogCapacity(uint64_t table_bytes, const pb::Capacity& capacity) {
-  // On a disk that is too small already, more snapshots would not help.
-  constexpr uint64_t kLeast = uint64_t{8} << 20;
-  const uint64_t disk = kDiskPerTableByte * std::max(capacity.disk(), table_bytes);
-  return std::max(disk - (kDiskPerTableByte - 1) * table_bytes, kLeast);
+  const uint64_t limit = LimitToBudgetFor(table_bytes, capacity);
+  const uint64_t grown = std::max(table_bytes, WithHeadroom(limit));
+  return std::max(kDiskPerTableByte * limit - table_bytes - 2 * grown, kLeastLog);
+}
+
+uint64_t LongestLog(uint64_t table_bytes, const pb::Capacity& capacity) {
+  const uint64_t disk = kDiskPerTableByte * LimitToBudgetFor(table_bytes, capacity);
+  return std::max(disk - (kDiskPerTableByte - 1) * table_bytes, kLeastLog) + table_bytes;
 }
 
 uint64_t LimitOf(const pb::Capacity& capacity) {

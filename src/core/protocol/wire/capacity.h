@@ -13,8 +13,11 @@ namespace paceline {
 // the successor was begun, and once from while it is written.
 constexpr uint64_t kDiskPerTableByte = 4;
 
-// How much log a replica's disk can take before a snapshot must begin.
+// How much log a replica's disk can take before a snapshot must begin. It leaves room for a round
+// or a peer's image that takes the tables to their limit at once, and for their snapshot then.
 uint64_t LogCapacity(uint64_t table_bytes, const pb::Capacity& capacity);
+// How much it can take beside two snapshots of the present tables.
+uint64_t LongestLog(uint64_t table_bytes, const pb::Capacity& capacity);
 uint64_t LimitOf(const pb::Capacity& capacity);
 // A shard stops a little past its limit, since it grows by pages. Its checkpoint must still fit.
 inline uint64_t WithHeadroom(uint64_t limit) { return std::max(limit, limit + limit / 8); }
