@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -15,6 +17,13 @@ namespace paceline {
 struct Image {
   Version version = 0;
   ShardImage pieces;
+};
+
+// An image that others download. It gives way if, with the others, it would need too much memory.
+struct LentImage {
+  enum class Use { kRebuild, kCheckpoint, kNone };  // The later give way first.
+  std::atomic<Use> use = Use::kCheckpoint;
+  ShardImage pieces;  // The lanes' own. None once it has given way.
 };
 
 // Builds the ledger and the tables again from an image's pieces. Throws InvalidArgument.
@@ -55,7 +64,11 @@ class ServedShard {
   // In each, `ledger` is at the version concerned: the last that was queued.
   void Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger);
   void Replace(std::shared_ptr<Shard> shard, const Ledger& ledger);
+  // Frees the tables. Until Replace, reads are turned away, and nothing may be applied or frozen.
+  void Release();
+  bool released() const { return released_; }
   void Freeze(const Ledger& ledger, std::function<void(Image)> done);
+  void Lend(const Ledger& ledger, std::shared_ptr<LentImage> image, std::function<void()> done);
   // Shows `work` the tables at the last version that was queued, on a lane.
   void Inspect(std::function<void(const Shard&)> work, std::function<void()> done);
 
@@ -81,15 +94,19 @@ class ServedShard {
     std::vector<std::pair<MemberId, Clock>> next_clocks;
     bool restoring = false;
     bool replacing = false;
-    std::vector<pb::Pin> pins;  // Without their holds.
+    bool released = false;
+    std::map<TableId, std::string> loading;  // With their names.
+    std::vector<pb::Pin> pins;               // Without their holds.
     Version tables_changed = 0;
     uint64_t ledger_digest = 0;
   };
 
   void Change(const Ledger& ledger, size_t bytes, std::function<void()> work);
   void FollowPins(size_t most_bytes);
+  void LimitLentImages(size_t round_bytes, size_t most_bytes);
   Message Answer(const Message& request) const;
   void DescribePresent(const pb::ReadRequest& read, pb::ReadReply& reply) const;
+  void RequireWhole(const Payload& query) const;
   void DescribePin(Version version, pb::ReadReply& reply) const;
 
   ShardIndex index_;
@@ -99,12 +116,14 @@ class ServedShard {
   Summary summary_;
   size_t queued_bytes_ = 0;
   uint64_t reads_ = 0;
+  bool released_ = false;
   size_t most_bytes_ = SIZE_MAX;  // Of tables and pins together.
 
   // The lanes' own.
   std::shared_ptr<Shard> shard_;
   Clocks clocks_;
   Chores chores_;
+  std::vector<std::weak_ptr<LentImage>> lent_;  // Oldest first.
 };
 
 }  // namespace paceline
