@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <string>
 
@@ -45,5 +46,10 @@ class FileLog final : public ClickLog {
   bool as_if_unnamed_ = false;
   Reading reading_;
 };
+
+// For training. It reads the files again, unless one is a pipe, if a later one shows that a
+// column's commas separate values.
+std::unique_ptr<FileLog> ReadTrainingFiles(std::span<const std::string> paths,
+                                           ColumnOptions options, const HeldOut& held_out);
 
 }  // namespace paceline

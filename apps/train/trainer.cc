@@ -36,6 +36,7 @@ Trainer::Trainer(const ClickLog& log, const TrainOptions& options, uint32_t inde
       counters_(counters),
       worker_(connect(options.job, fmt::format("{}-{}", options.worker_prefix, index),
                       options.timeout)),
+      rolled_back_at_(worker_.position().rolled_back_at),
       rows_(DeclareRows(worker_, options)),
       tower_(DeclareTower(worker_, log, options)),
       fingerprint_(FingerprintOf(DigestOf(log), options)) {
@@ -60,14 +61,28 @@ void Trainer::Train(Time start) {
   }
   const StepOptions step_options{
       .catch_up = options_.catch_up, .trim = options_.trim, .timeout = options_.timeout};
-  for (uint32_t epoch = 1; epoch <= options_.epochs; ++epoch) {
-    const Pass pass = PassOf(epoch);
-    for (auto step = Join(pass, step_options); step; step = worker_.next(pass, step_options)) {
-      CountSettledSteps();
-      TrainStep(*step);
+  // A rollback may reopen the pass of an earlier epoch.
+  for (bool again = true; again;) {
+    const uint64_t before = rolled_back_at_;
+    for (uint32_t epoch = 1; epoch <= options_.epochs; ++epoch) {
+      const Pass pass = PassOf(epoch);
+      for (auto step = Join(pass, step_options); step; step = worker_.next(pass, step_options)) {
+        CountSettledSteps();
+        TrainStep(*step);
+        NoteRollback();
+      }
     }
+    NoteRollback();
+    again = rolled_back_at_ != before && options_.epochs > 1;
   }
   CountSettledSteps();
+}
+
+// It takes back the record of how this run's data is read, too.
+void Trainer::NoteRollback() {
+  const uint64_t latest = worker_.position().rolled_back_at;
+  if (std::exchange(rolled_back_at_, latest) != latest && index_ == 0)
+    SaveReading(worker_, options_, log_.reading());
 }
 
 // The pass's name settles all that the job compares, but for the model's life.

@@ -45,6 +45,7 @@ class Trainer {
 
   Pass PassOf(uint32_t epoch) const;
   std::optional<Step> Join(const Pass& pass, const StepOptions& options);
+  void NoteRollback();
   void TrainStep(Step& step);
   Read ReadWeights(Step& step);
   void PrefetchAfter(Range items);
@@ -57,6 +58,7 @@ class Trainer {
   uint32_t index_;
   TrainCounters& counters_;
   Worker worker_;
+  uint64_t rolled_back_at_;
   Table rows_;
   Table tower_;
   std::string fingerprint_;

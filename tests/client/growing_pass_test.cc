@@ -1,3 +1,7 @@
+#include <algorithm>
+#include <future>
+#include <set>
+
 #include "client/client_test.h"
 
 namespace paceline {
@@ -42,6 +46,42 @@ TEST_F(GrowingPassTest, DropLastSkipsWhatIsLeftOver) {
     Step(*next).push();
   }
   EXPECT_EQ(steps, 2);
+}
+
+TEST_F(GrowingPassTest, DropLastSkipsLessThanABatchThoughEachWorkerIsLeftWithPartOfOne) {
+  constexpr uint64_t kBatch = 4;
+  constexpr size_t kWorkers = 3;
+  Start(3);
+  const Pass pass{.name = "items", .items = kWorkers * kBatch, .batch = kBatch, .drop_last = true};
+  std::vector<Worker> workers;
+  for (size_t i = 0; i < kWorkers; ++i) workers.push_back(Connect("w" + std::to_string(i)));
+  std::vector<Step> firsts;
+  for (Worker& worker : workers) firsts.push_back(worker.next(pass, {.timeout = kPatient}).value());
+  std::vector<std::future<std::vector<Range>>> runs;
+  for (size_t i = 0; i < kWorkers; ++i) {
+    runs.push_back(std::async(std::launch::async, [&, i] {
+      std::vector<Range> trained;
+      for (std::optional step = firsts[i]; step;
+           step = workers[i].next(pass, {.timeout = kPatient})) {
+        const std::vector<Range> taken = step->take(1);
+        EXPECT_EQ(taken.size(), 1);
+        const Ticket ticket = step->push();
+        try {
+          ticket.wait(kPatient);
+          trained.insert(trained.end(), taken.begin(), taken.end());
+        } catch (const StepDropped&) {
+          // Its item comes again.
+        }
+      }
+      return trained;
+    }));
+  }
+  std::multiset<uint64_t> items;
+  for (auto& run : runs) {
+    for (const Range& range : run.get()) items.insert(range.begin);
+  }
+  EXPECT_EQ(items.size(), pass.items - (kBatch - 1));
+  EXPECT_EQ(std::ranges::adjacent_find(items), items.end());
 }
 
 TEST_F(GrowingPassTest, ItemsThatWereSetAsideReturnWithTheirPart) {

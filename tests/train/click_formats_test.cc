@@ -280,6 +280,38 @@ TEST_F(ClickFormatsTest, AColumnsCommasKeepTheirMeaningFromDayToDay) {
   EXPECT_EQ(Scored(pairs, lists).at(1), Scored(pairs, pairs).at(0));
 }
 
+TEST_F(ClickFormatsTest, AnyFileOfARunShowsThatAColumnHoldsLists) {
+  const auto read = [&](std::string_view first, const EarlierData& earlier = {}) {
+    const std::vector paths{Write(fmt::format("click\ttags\n1\t{}\n0\t4\n", first), "first"),
+                            Write("click\ttags\n1\t3\n0\t4\n", "second"),
+                            Write("click\ttags\n1\t1,2,3\n0\t3,17\n", "third")};
+    return ReadTrainingFiles(paths, {.earlier = earlier}, {.last = 0});
+  };
+  EXPECT_EQ(read("3,17")->digest(), read("3|17")->digest());
+  EXPECT_EQ(read("3,17", read("3,17")->reading().data)->digest(), read("3|17")->digest());
+  EXPECT_THROW(read("3,05"), InvalidArgument);
+  const EarlierData trained{.layout = {.columns = {{"click", Column::Kind::kLabel},
+                                                   {.name = "tags", .comma_numbers = true}},
+                                       .has_header = true}};
+  EXPECT_THROW(read("3,17", trained), InvalidArgument);
+}
+
+TEST_F(ClickFormatsTest, ALaterMultiKeepsTheKeysThatAColumnHas) {
+  const auto read = [&](std::string_view cell, const ColumnOptions& options) {
+    const std::string text = fmt::format("click\ttags\n1\t{}\n0\t17\n0\t0\n1\tred\n", cell);
+    const FileLog log(std::vector{Write(text)}, options, {.last = 0});
+    return std::pair(log.digest(), log.reading().data);
+  };
+  const auto [plain, after_plain] = read("3|17|a|b", {});
+  const auto [later, after_later] = read("3,17,a,b", {.multi = {"tags"}, .earlier = after_plain});
+  EXPECT_EQ(later, plain);
+  EXPECT_EQ(read("3 17 a b", {.multi = {"tags"}, .earlier = after_later}).first, plain);
+
+  const auto [multi, after_multi] = read("3,17", {.multi = {"tags"}});
+  const EarlierData after_keep = read("3", {.keep = {"tags"}, .earlier = after_multi}).second;
+  EXPECT_EQ(read("3,17", {.multi = {"tags"}, .earlier = after_keep}).first, multi);
+}
+
 TEST_F(ClickFormatsTest, TheFirstFileThatNeedsADecimalMarkSettlesDoubt) {
   const auto day = [](std::string_view price) {
     return fmt::format("click\tprice\n1\t{}\n0\t1\n", price);

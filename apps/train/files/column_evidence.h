@@ -29,6 +29,8 @@ class CommaEvidence {
 
   // Whether there was a cell such as 1,2,3, which can be no number.
   bool shows_list() const { return !list_.empty(); }
+  // Whether there was one such as 3,05, which can be no list of ids.
+  bool shows_number() const { return shows_number_; }
   // A cell that may be several ids; empty if the column reads well as numbers.
   std::string doubt() const {
     const bool like_ids = has_long_pair_ || second_parts_.size() == kPartsToExpectAZero;

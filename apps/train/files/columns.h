@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <exception>
 #include <functional>
 #include <map>
 #include <span>
@@ -18,6 +19,10 @@ struct Column {
   bool kept = false;           // Known to be no second outcome.
   bool comma_lists = false;    // Its commas separate values.
   bool comma_numbers = false;  // A comma of it has been read as part of a number.
+  bool comma_guessed = false;  // Only in this run, and with no cell to show that it is.
+  // The first as which the model had it as a feature. It never changes, so that --multi can keep
+  // the keys of the numbers that were trained without it.
+  Kind first_kind = Kind::kIgnored;
 
   bool IsFeature() const { return kind >= Kind::kNumber && kind <= Kind::kAny; }
 };
@@ -61,6 +66,12 @@ struct Reading {
   std::vector<KnownLabel> labels;
 };
 
+// Thrown to have all files read again, since a later one has shown that these columns hold lists.
+struct ListsShown : std::exception {
+  explicit ListsShown(std::vector<std::string> names) : columns(std::move(names)) {}
+  std::vector<std::string> columns;
+};
+
 // Whether a model has been trained on any of these keys.
 using KnowsFeature = std::function<bool(std::span<const uint64_t>)>;
 
@@ -74,7 +85,9 @@ struct ColumnOptions {
   std::vector<KnownLabel> known_labels;  // Those of the model's earlier runs.
   bool were_named = false;               // Whether --positive named them.
   EarlierData earlier;
-  KnowsFeature knows = {};  // For scoring.
+  KnowsFeature knows = {};      // For scoring.
+  bool can_read_again = false;  // See ListsShown.
+  std::vector<std::string> shown_lists = {};
 
   bool LabelMayComeFirst() const { return label.empty() || label == "0"; }
   bool NamesColumns() const {

@@ -117,13 +117,17 @@ void RequireContinuity(const ColumnOptions& options, const TableLayout& layout) 
   }
 }
 
-void ReadCommasAsBefore(const EarlierData& earlier, TableLayout& layout) {
+void ReadAsBefore(const ColumnOptions& options, TableLayout& layout) {
   for (Column& column : layout.columns) {
-    const Column* known = FindEarlier(earlier, column.name);
-    if (known == nullptr || std::ranges::count(layout.columns, column.name, &Column::name) > 1)
-      continue;
-    column.comma_lists = known->comma_lists;
-    column.comma_numbers = known->comma_numbers;
+    if (std::ranges::count(layout.columns, column.name, &Column::name) > 1) continue;
+    if (const Column* known = FindEarlier(options.earlier, column.name)) {
+      column.comma_lists = known->comma_lists;
+      column.comma_numbers = known->comma_numbers;
+      column.comma_guessed = known->comma_guessed;
+      column.first_kind = known->first_kind;
+    }
+    if (std::ranges::count(options.shown_lists, column.name) > 0) column.comma_lists = true;
+    if (column.first_kind == Kind::kIgnored && column.IsFeature()) column.first_kind = column.kind;
   }
 }
 

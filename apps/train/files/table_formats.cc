@@ -146,7 +146,7 @@ std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, 
   if (settled != options.earlier.decimal_marks.end()) layout->decimal_mark = settled->second;
   if (layout->separator == options.trained.separator)
     layout->decimal_mark = options.trained.decimal_mark;
-  ReadCommasAsBefore(options.earlier, *layout);
+  ReadAsBefore(options, *layout);
   layout->has_line_ends = options.trained.has_line_ends;
   return MakeTableParser(*std::move(layout), lines, options);
 }

@@ -32,6 +32,11 @@ struct WatchedColumn : Column {
   bool is_set = false;                  // In the present row.
   CommaEvidence commas;
   OutcomeEvidence outcome;
+
+  // Whether a value that looks like a number is keyed as one, and as an id.
+  bool IsUntyped() const {
+    return kind == Kind::kAny || (kind == Kind::kMulti && first_kind == Kind::kAny);
+  }
 };
 
 // Zero is the baseline, which keeps one-hot tables sparse. Numbers of about the same size share a
@@ -43,7 +48,7 @@ void AddNumber(const WatchedColumn& column, std::string_view cell, double number
   const double bucket = size > 2 ? 5 + std::pow(std::log(size), 2) : 4 * std::log2(size);
   const int64_t index = 2 * static_cast<int64_t>(std::floor(bucket)) + (number < 0 ? 1 : 0);
   row.features.push_back({Mix(column.seed + static_cast<uint64_t>(index))});
-  if (column.kind != Kind::kAny || size <= 2 || number != std::floor(number)) return;
+  if (!column.IsUntyped() || size <= 2 || number != std::floor(number)) return;
   row.features.push_back({size < 0x1p53 ? Mix(column.seed ^ std::bit_cast<uint64_t>(number))
                                         : HashOf(cell, column.seed),
                           kPossibleIdValue});
@@ -80,6 +85,7 @@ class TableParser final : public RowParser {
       }
     };
     for_each_cell([](WatchedColumn& column, std::string_view cell) { NoteCommas(column, cell); });
+    if (options.can_read_again) ReportListsShown();
     bool points = false;
     bool commas = false;
     for_each_cell([&](const WatchedColumn& column, std::string_view cell) {
@@ -138,12 +144,25 @@ class TableParser final : public RowParser {
             Excerpt(column.name)));
       }
     }
-    return {separator_,     {columns_.begin(), columns_.end()},
-            has_header_,    decimal_mark_,
-            has_line_ends_, needs_mark_};
+    std::vector<Column> columns;
+    for (const WatchedColumn& column : columns_) {
+      const bool may_be_guess = column.comma_guessed || !column.was_of_numbers;
+      columns.emplace_back(column).comma_guessed =
+          column.comma_numbers && may_be_guess && !column.commas.shows_number();
+    }
+    return {separator_,    std::move(columns), has_header_,
+            decimal_mark_, has_line_ends_,     needs_mark_};
   }
 
  private:
+  void ReportListsShown() const {
+    std::vector<std::string> names;
+    for (const WatchedColumn& column : columns_) {
+      if (column.comma_guessed && column.commas.shows_list()) names.push_back(column.name);
+    }
+    if (!names.empty()) throw ListsShown(std::move(names));
+  }
+
   void ReadCells(Labels* labels, ParsedRow& row) {
     for (size_t i = 0; i < columns_.size(); ++i) {
       WatchedColumn& column = columns_[i];
@@ -201,9 +220,11 @@ class TableParser final : public RowParser {
            ParseSavedNumber(cell, ',') != ParseSavedNumber(cell, '.');
   }
 
-  static bool MayBeNumber(const Column& column, std::string_view cell) {
+  static bool MayBeNumber(const WatchedColumn& column, std::string_view cell) {
+    if (column.kind == Kind::kMulti)
+      return column.IsUntyped() && !Has(cell, ',') && !Has(cell, ' ');
     return column.kind != Kind::kIgnored && column.kind != Kind::kCategory &&
-           column.kind != Kind::kMulti && !(column.comma_lists && Has(cell, ','));
+           !(column.comma_lists && Has(cell, ','));
   }
 
   void AddFeatures(WatchedColumn& column, std::string_view cell, std::optional<double> number,
@@ -216,7 +237,7 @@ class TableParser final : public RowParser {
     if (!number && (any || column.kind == Kind::kMulti)) SplitList(cell, !any, values_);
     // Each value of a list counts as it would alone in the cell.
     for (const std::string_view value : values_) {
-      const std::optional<double> amount = any ? ParseNumber(value) : std::nullopt;
+      const std::optional<double> amount = column.IsUntyped() ? ParseNumber(value) : std::nullopt;
       amount ? AddNumber(column, value, *amount, row)
              : row.features.push_back({HashOf(value, column.seed)});
     }

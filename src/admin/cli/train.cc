@@ -137,7 +137,7 @@ std::unique_ptr<ClickLog> OpenLog(const Arguments& arguments, const Reading& bef
   columns.earlier = before.data;
   columns.known_labels = before.labels;
   columns.were_named = !before.positive.empty();
-  return std::make_unique<FileLog>(arguments.files, std::move(columns), arguments.held_out);
+  return ReadTrainingFiles(arguments.files, std::move(columns), arguments.held_out);
 }
 
 // A model keeps the options that it was made with. One that is given again must be the same.

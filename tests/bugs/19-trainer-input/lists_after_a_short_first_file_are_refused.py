@@ -4,8 +4,6 @@ It does so even if both files are given to one command, for a new model. In the 
 file comes first.
 """
 
-# Open: expected to fail.
-
 import random
 import subprocess
 

@@ -121,6 +121,7 @@ bool PassShare::PrepareOffer(const Unsaved& unsaved) {
   held_.clear();
   set_aside_.clear();
   hashed_.clear();
+  declines_ = false;
   if (!chosen()) return true;
   if (!Joined() || unsaved.releases || AwaitsExtension()) return false;
   const Ranges& share = job_.ledger.worker().share();
@@ -209,7 +210,7 @@ void PassShare::FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_ste
   // It may have claimed ahead before the others came.
   const bool hoards = ahead_ > 0 && job_.ledger.live_workers() > 1 &&
                       ItemsIn(held_) > kMostBatchesLeftOver * batch_ + items_used;
-  const bool declines = listing_ != nullptr && items_used == 0 && !offer_.empty();
+  const bool declines = (listing_ != nullptr || declines_) && items_used == 0 && !offer_.empty();
   use.set_release(((lagging || hoards) && items_used > 0 && unclaimed == 0) ||
                   (declines && unclaimed == 0));
 }

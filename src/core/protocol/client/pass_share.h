@@ -79,6 +79,10 @@ class PassShare {
   // Of the open step's items.
   void SetAside(pb::SetAside aside) { set_aside_.push_back(std::move(aside)); }
   void ReportHashes(pb::Part part) { hashed_.push_back(std::move(part)); }
+  // Whether the pass has unsaved items besides the offer, as of that.
+  bool HasMoreThanOffer() const { return items_ > saved_ + unsaved_.items_used + OfferedItems(); }
+  // If the open step uses none of its offer, that is to go to a worker that has more.
+  void Decline() { declines_ = true; }
   // That of a step on the offer; none outside a pass.
   std::optional<pb::WorkerBeat::StepKind> StepKind() const;
   // How much of a whole batch that is; 1 outside a pass.
@@ -119,6 +123,7 @@ class PassShare {
   Version listed_after_ = 0;  // The latest rollback when it was chosen.
   bool listing_wanted_ = false;
   bool came_late_ = false;
+  bool declines_ = false;
   std::string interrupted_;  // A pass's name.
   bool resumed_ = false;
   uint64_t new_parts_ = 0;
