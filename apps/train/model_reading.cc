@@ -25,14 +25,18 @@ bool HasTable(const std::vector<TableInfo>& tables, const std::string& name) {
 }
 
 nlohmann::json ToRecord(const Column& column) {
-  return {column.name, column.kind, column.comma_lists, column.comma_numbers, column.first_kind};
+  return {column.name,          column.kind,       column.comma_lists,
+          column.comma_numbers, column.first_kind, column.comma_pairs};
 }
 
 // Earlier releases wrote fewer fields.
 Column ToColumn(const nlohmann::json& record) {
   const auto flag = [&](size_t at) { return at < record.size() && record[at].get<bool>(); };
-  Column column{
-      .name = record.at(0), .kind = record.at(1), .comma_lists = flag(2), .comma_numbers = flag(3)};
+  Column column{.name = record.at(0),
+                .kind = record.at(1),
+                .comma_lists = flag(2),
+                .comma_numbers = flag(3),
+                .comma_pairs = flag(5)};
   if (record.size() > 4) {
     column.first_kind = record[4];
   } else if (column.IsFeature()) {

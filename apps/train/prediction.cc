@@ -52,6 +52,7 @@ void Predict(std::span<const std::string> paths, ColumnOptions columns, const Tr
   columns.trained = std::move(reading.data.layout);
   columns.earlier.has_indices = reading.data.has_indices;
   columns.earlier.name_kinds = reading.data.name_kinds;
+  columns.earlier.decimal_marks = reading.data.decimal_marks;
   columns.known_labels = std::move(reading.labels);
   columns.knows = KnowledgeOf(observer, rows, options.timeout);
   const FileLog log(paths, std::move(columns));

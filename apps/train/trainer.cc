@@ -36,11 +36,9 @@ Trainer::Trainer(const ClickLog& log, const TrainOptions& options, uint32_t inde
       counters_(counters),
       worker_(connect(options.job, fmt::format("{}-{}", options.worker_prefix, index),
                       options.timeout)),
-      rolled_back_at_(worker_.position().rolled_back_at),
       rows_(DeclareRows(worker_, options)),
       tower_(DeclareTower(worker_, log, options)),
       fingerprint_(FingerprintOf(DigestOf(log), options)) {
-  if (index == 0) SaveReading(worker_, options, log.reading());
   if (options.audit) audit_.emplace(index, worker_.sparse(options.AuditTable(), 1));
 }
 
@@ -61,28 +59,33 @@ void Trainer::Train(Time start) {
   }
   const StepOptions step_options{
       .catch_up = options_.catch_up, .trim = options_.trim, .timeout = options_.timeout};
+  bool has_trained = false;
   // A rollback may reopen the pass of an earlier epoch.
   for (bool again = true; again;) {
-    const uint64_t before = rolled_back_at_;
+    const uint64_t before = worker_.position().rolled_back_at;
     for (uint32_t epoch = 1; epoch <= options_.epochs; ++epoch) {
       const Pass pass = PassOf(epoch);
       for (auto step = Join(pass, step_options); step; step = worker_.next(pass, step_options)) {
         CountSettledSteps();
+        KeepReading(/*leave_to_others=*/true);
+        has_trained = true;
         TrainStep(*step);
-        NoteRollback();
       }
     }
-    NoteRollback();
-    again = rolled_back_at_ != before && options_.epochs > 1;
+    again = worker_.position().rolled_back_at != before && options_.epochs > 1;
   }
+  if (has_trained) KeepReading(/*leave_to_others=*/false);  // The one who began to may have died.
   CountSettledSteps();
 }
 
-// It takes back the record of how this run's data is read, too.
-void Trainer::NoteRollback() {
-  const uint64_t latest = worker_.position().rolled_back_at;
-  if (std::exchange(rolled_back_at_, latest) != latest && index_ == 0)
-    SaveReading(worker_, options_, log_.reading());
+// A run that only scores must not change how the model reads its data, so this waits for a step.
+// A rollback takes the record back.
+void Trainer::KeepReading(bool leave_to_others) {
+  const uint64_t era = worker_.position().rolled_back_at + 1;
+  if (counters_.reading_saved_in >= era) return;
+  if (counters_.reading_claimed_in.exchange(era) >= era && leave_to_others) return;
+  SaveReading(worker_, options_, log_.reading());
+  counters_.reading_saved_in = era;
 }
 
 // The pass's name settles all that the job compares, but for the model's life.

@@ -23,6 +23,9 @@ struct TrainCounters {
   std::atomic<uint64_t> miscounted_steps = 0;
   std::atomic<uint64_t> reads = 0;
   std::atomic<int64_t> read_age = 0;  // Clocks from each read's minimum to its own clock.
+  // One more than the latest rollback's version, when a worker began to save how the data is read,
+  // and when one had.
+  std::atomic<uint64_t> reading_claimed_in = 0, reading_saved_in = 0;
 };
 
 // One worker's training loop.
@@ -45,7 +48,7 @@ class Trainer {
 
   Pass PassOf(uint32_t epoch) const;
   std::optional<Step> Join(const Pass& pass, const StepOptions& options);
-  void NoteRollback();
+  void KeepReading(bool leave_to_others);
   void TrainStep(Step& step);
   Read ReadWeights(Step& step);
   void PrefetchAfter(Range items);
@@ -58,7 +61,6 @@ class Trainer {
   uint32_t index_;
   TrainCounters& counters_;
   Worker worker_;
-  uint64_t rolled_back_at_;
   Table rows_;
   Table tower_;
   std::string fingerprint_;

@@ -20,6 +20,7 @@ struct Column {
   bool comma_lists = false;    // Its commas separate values.
   bool comma_numbers = false;  // A comma of it has been read as part of a number.
   bool comma_guessed = false;  // Only in this run, and with no cell to show that it is.
+  bool comma_pairs = false;    // Before that, one such as 3,17 was split, so they show no mark.
   // The first as which the model had it as a feature. It never changes, so that --multi can keep
   // the keys of the numbers that were trained without it.
   Kind first_kind = Kind::kIgnored;

@@ -110,7 +110,11 @@ void RequireContinuity(const ColumnOptions& options, const TableLayout& layout) 
   const Column* label = Find(columns, name);
   // With no header, a table that has lost its label's column may still end in zeros and ones.
   const bool is_gone = label == nullptr && AreNumbered(columns) && AreNumbered(before);
-  if (is_gone || (label != nullptr && label->kind != Kind::kLabel)) {
+  const size_t own = LabelIn(columns);
+  const Column* former =
+      own < columns.size() ? FindEarlier(options.earlier, columns[own].name) : nullptr;
+  const bool was_no_label = former != nullptr && former->kind != Kind::kLabel;
+  if (is_gone || was_no_label || (label != nullptr && label->kind != Kind::kLabel)) {
     Refuse(
         fmt::format("the model's label is column {}", Excerpt(name)),
         "give --label the name of the column that is meant, or its number if there is no header");
@@ -124,6 +128,7 @@ void ReadAsBefore(const ColumnOptions& options, TableLayout& layout) {
       column.comma_lists = known->comma_lists;
       column.comma_numbers = known->comma_numbers;
       column.comma_guessed = known->comma_guessed;
+      column.comma_pairs = known->comma_pairs;
       column.first_kind = known->first_kind;
     }
     if (std::ranges::count(options.shown_lists, column.name) > 0) column.comma_lists = true;

@@ -299,12 +299,15 @@ std::unique_ptr<RowParser> RecogniseTrained(Lines lines, const ColumnOptions& op
       columns = PresentColumns(lines, separator, options);
       return columns.size() == row.size() && (row.size() > 1 || !Has(row[0], ','));
     }
+    // Columns of one name, as a join gives them, go by their order.
+    Columns unmatched = trained;
     for (const std::string& name : row) {
-      const auto known = std::ranges::find(trained, name, &Column::name);
-      columns.push_back(known == trained.end() ? Column{name, Kind::kIgnored} : *known);
+      const auto known = std::ranges::find(unmatched, name, &Column::name);
+      columns.push_back(known == unmatched.end() ? Column{name, Kind::kIgnored} : *known);
+      if (known != unmatched.end()) unmatched.erase(known);
     }
-    for (const Column& column : trained) {
-      if (!column.IsFeature() || is_named(column)) continue;
+    for (const Column& column : unmatched) {
+      if (!column.IsFeature()) continue;
       throw InvalidArgument(fmt::format("the model needs the column {}", Excerpt(column.name)));
     }
     return true;

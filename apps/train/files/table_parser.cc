@@ -90,7 +90,8 @@ class TableParser final : public RowParser {
     bool commas = false;
     for_each_cell([&](const WatchedColumn& column, std::string_view cell) {
       points = points || (MayBeNumber(column, ",") && ShowsDecimalMark(cell, '.'));
-      commas = commas || (MayBeNumber(column, ",") && ShowsDecimalMark(cell, ','));
+      commas = commas ||
+               (MayBeNumber(column, ",") && !column.comma_pairs && ShowsDecimalMark(cell, ','));
     });
     // If in doubt: spreadsheets that separate with semicolons write decimal commas.
     const bool usual = layout.decimal_mark == 0 ? separator_ == ';' : layout.decimal_mark == ',';
@@ -240,6 +241,10 @@ class TableParser final : public RowParser {
       const std::optional<double> amount = column.IsUntyped() ? ParseNumber(value) : std::nullopt;
       amount ? AddNumber(column, value, *amount, row)
              : row.features.push_back({HashOf(value, column.seed)});
+    }
+    if (any && values_.size() == 2 && decimal_mark_ == '.' && !column.comma_numbers &&
+        HasOnly(cell, "0123456789,")) {
+      column.comma_pairs = true;
     }
     if (!values_.empty()) return;
     if (any) WatchForOddNumbers(column, cell, number.has_value(), row);
