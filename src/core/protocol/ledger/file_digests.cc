@@ -65,6 +65,7 @@ bool FileDigests::HasSeen(const pb::Origin& origin) const {
 void FileDigests::Take(const pb::Listing& listing, std::span<pb::Part> added) {
   TakeWholes(listing, added);
   TakeHeads(listing, added);
+  if (rules_ >= kRulesWithReturns) FollowHeads(listing, added);
   NameHeads(added);
   TakeSightings(listing);
 }
@@ -110,6 +111,25 @@ void FileDigests::TakeHeads(const pb::Listing& listing, std::span<const pb::Part
     const pb::Origin& origin = part.origin();
     if (origin.head() == 0 || untrained.contains(origin.path())) continue;
     if (rules_ < kRulesWithSightings || !HasHead(pass_, origin)) AddHead(pass_, part);
+  }
+}
+
+// A table that has moved keeps its head, in case it is written again where it now lies.
+void FileDigests::FollowHeads(const pb::Listing& listing, std::span<const pb::Part> added) {
+  absl::flat_hash_map<uint64_t, uint64_t> layouts;  // The latest at each path.
+  absl::flat_hash_map<uint64_t, uint64_t> heads;    // By layout.
+  for (int at = 0; at + kHeadWords <= pass_.heads_size(); at += kHeadWords) {
+    layouts[pass_.heads(at + kPath)] = pass_.heads(at + kLayout);
+    heads[pass_.heads(at + kLayout)] = pass_.heads(at + kHead);
+  }
+  for (const pb::Part& part : added) layouts[part.origin().path()] = part.origin().layout();
+  for (const pb::Part& part : listing.parts()) {
+    const pb::Origin& origin = part.origin();
+    const auto head = heads.find(origin.layout());
+    if (head == heads.end() || layouts[origin.path()] == origin.layout()) continue;
+    pb::Part moved = part;
+    moved.mutable_origin()->set_head(head->second);
+    AddHead(pass_, moved);
   }
 }
 

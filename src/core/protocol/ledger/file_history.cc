@@ -21,6 +21,9 @@ bool IsAllDamaged(const pb::Part& part) {
   return part.set_aside().damaged() != 0 && CountItems(part.set_aside().items()) == part.items();
 }
 
+// Nor is it a copy of something that was.
+bool IsUntrained(const pb::Part& part) { return IsAllDamaged(part) && !part.origin().twin(); }
+
 // Nothing may be wrong with it but that it repeats another file.
 bool IsHeldAsCopy(const pb::Part& part) {
   return part.origin().twin() ||
@@ -30,6 +33,14 @@ bool IsHeldAsCopy(const pb::Part& part) {
 // Nothing may be wrong with it but that the file whose place it took has yet to turn up.
 bool IsHeldAsEdit(const pb::Part& part) {
   return part.origin().has_at_place() && IsAllDamaged(part);
+}
+
+// It may have them by the inode of a deleted file.
+void DropEqualKin(pb::Origin& origin) {
+  const auto is_equal = [&](const pb::Extent& each) { return each.mark() == origin.mark(); };
+  auto& kin = *origin.mutable_kin();
+  kin.erase(std::remove_if(kin.begin(), kin.end(), is_equal), kin.end());
+  if (is_equal(origin.at_inode())) origin.clear_at_inode();
 }
 
 // A worker that starts when the trained files have been deleted may see only a README beside them.
@@ -53,20 +64,24 @@ class History final : public FileHistory {
       : pass_(pass),
         listing_(listing),
         knows_twins_(rules >= kRulesWithTwins),
+        knows_returns_(rules >= kRulesWithReturns),
         lengths_(pass, listing, rules) {
+    for (int i = 0; i < pass.earlier_parts_size(); i += 2) names_.insert(pass.earlier_parts(i));
     for (pb::Part& part : *pass.mutable_parts()) {
       open_.insert({HashOf(part.name()), &part});
       if (part.has_origin()) open_.insert({part.origin().contents(), &part});
       if (part.has_set_aside()) aside_.push_back(&part);
       if (!part.has_set_aside()) in_training_.insert(part.origin().path());
+      if (!part.origin().twin())
+        (IsAllDamaged(part) ? untrained_ : owed_).insert(part.origin().mark());
     }
   }
 
   bool MayRepeat(const pb::Origin& origin) const override {
     const auto is_untrained = [&](const pb::Part* part) {
-      return part->origin().mark() == origin.mark() && !part->origin().twin() &&
-             IsAllDamaged(*part);
+      return part->origin().mark() == origin.mark() && IsUntrained(*part);
     };
+    if (BringsRetiredText(origin)) return false;
     return knows_twins_ && origin.opening() != 0 && lengths_.Has(origin.mark()) &&
            std::ranges::none_of(aside_, is_untrained);
   }
@@ -78,13 +93,15 @@ class History final : public FileHistory {
            !lengths_.Displaces(partial.origin()) && !in_training_.contains(partial.origin().path());
   }
 
-  void NoteKnown(const pb::Part& part) override {
+  void NoteKnown(const pb::Part& part, bool by_name) override {
     const pb::Origin& origin = part.origin();
     if (IsText(part)) lengths_.NoteKnown(part);
     for (const uint64_t key : KeysOf(part)) {
       const auto found = open_.find(key);
       if (found == open_.end()) continue;
       pb::Part& known = *found->second;
+      // A copy that is moved over its original has not been given a name of its own.
+      if (knows_returns_ && by_name && IsHeldAsCopy(known) && known.name() != part.name()) continue;
       if (knows_twins_ && IsHeldAsCopy(known) && !Follows(part, known)) continue;
       listed_.insert(&known);
       if (part.has_origin()) Follow(origin, *known.mutable_origin());
@@ -110,6 +127,7 @@ class History final : public FileHistory {
     }
     std::erase_if(strangers, [&](const pb::Part& part) { return Mends(part); });
     AddLengths(strangers);
+    if (knows_returns_) GiveWayToCopies(all_aside, strangers);
     ReviveShorterText();
     if (knows_twins_) ReviveSuccessors(all_aside, strangers);
     lengths_.Save(pass_);
@@ -193,17 +211,56 @@ class History final : public FileHistory {
     std::ranges::stable_sort(texts, {}, [](const pb::Part* part) {
       return std::pair(part->origin().packed(), part->origin().family() != part->origin().path());
     });
-    absl::flat_hash_set<uint64_t> names;
-    for (int i = 0; i < pass_.earlier_parts_size(); i += 2) names.insert(pass_.earlier_parts(i));
     for (pb::Part* part : texts) {
       pb::Origin& origin = *part->mutable_origin();
       ForgetReplaced(origin);
-      lengths_.Add(*part, texts.size());
+      lengths_.Add(*part, texts.size(), MayBeEqual(*part));
+      if (BringsRetiredText(origin)) DropEqualKin(origin);
       // Release 0.2.0 had an empty part for each path.
       if (!origin.has_at_place() &&
-          (names.contains(origin.path()) || open_.contains(origin.path()))) {
+          (names_.contains(origin.path()) || open_.contains(origin.path()))) {
         origin.mutable_at_place()->set_mark(kUnknownMark);
       }
+    }
+  }
+
+  bool WasRetired(const pb::Origin& origin) const {
+    return knows_returns_ && names_.contains(RetiredKeyOf(origin.mark()));
+  }
+
+  // Under a name that no rotation gives, so it is meant to be trained.
+  bool BringsRetiredText(const pb::Origin& origin) const {
+    return WasRetired(origin) && origin.family() == origin.path();
+  }
+
+  // Whether it is what became of text with the same mark, if that has gone. Grown text has no hash
+  // to tell by. An unfinished part is read from whichever file has its bytes.
+  bool MayBeEqual(const pb::Part& part) const {
+    const pb::Origin& origin = part.origin();
+    if (!knows_twins_ || WasRetired(origin)) return false;
+    if (origin.twin() || IsFirstArchive(part)) return true;
+    return knows_returns_ && !untrained_.contains(origin.mark()) &&
+           (owed_.contains(origin.mark()) || lengths_.HasShorter(part));
+  }
+
+  // A new file may bring the lines of text that was set aside or retired whole. That is then a copy
+  // of the new one, and must not be trained from it.
+  void GiveWayToCopies(const std::vector<pb::Part*>& aside,
+                       const std::vector<pb::Part>& strangers) {
+    absl::flat_hash_set<uint64_t> marks;
+    for (const pb::Part& part : strangers) {
+      const pb::Origin& origin = part.origin();
+      if (origin.opening() == 0 || origin.twin() || RepeatsKin(part)) continue;
+      marks.insert(origin.mark());
+      auto& names = *pass_.mutable_earlier_parts();
+      for (int i = names.size() - 2; i >= 0 && WasRetired(origin); i -= 2) {
+        if (names[i] == RetiredKeyOf(origin.mark()))
+          names.erase(names.begin() + i, names.begin() + i + 2);
+      }
+    }
+    for (pb::Part* part : aside) {
+      if (IsUntrained(*part) && marks.contains(part->origin().mark()))
+        part->mutable_origin()->set_twin(true);
     }
   }
 
@@ -275,8 +332,11 @@ class History final : public FileHistory {
 
   pb::PassRecord& pass_;
   const pb::Listing& listing_;
-  const bool knows_twins_;
+  const bool knows_twins_, knows_returns_;
   TextLengths lengths_;
+  absl::flat_hash_set<uint64_t> names_;  // Of the earlier parts.
+  // Marks of unfinished text: if all of it is set aside as damaged or edited, and if not.
+  absl::flat_hash_set<uint64_t> untrained_, owed_;
   absl::flat_hash_map<uint64_t, pb::Part*> open_;  // Unfinished ones, by name and contents.
   absl::flat_hash_set<const pb::Part*> listed_;    // Those of them that the listing has.
   absl::flat_hash_set<uint64_t> in_training_;      // Paths.

@@ -18,7 +18,7 @@ class FileHistory {
   // Whether the first lines of a file that is still being written can be taken in.
   virtual bool MayContinue(const pb::Part& /*partial*/) const { return false; }
   // The pass has this part, perhaps under another name.
-  virtual void NoteKnown(const pb::Part& part) = 0;
+  virtual void NoteKnown(const pb::Part& part, bool by_name) = 0;
   virtual void NoteStranger(pb::Part& part) = 0;
   // Once all have been noted. Returns those that are to be added.
   virtual std::vector<pb::Part> Admit(std::vector<pb::Part> strangers) = 0;

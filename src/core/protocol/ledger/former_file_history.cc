@@ -25,7 +25,7 @@ class FormerHistory final : public FileHistory {
     }
   }
 
-  void NoteKnown(const pb::Part& part) override {
+  void NoteKnown(const pb::Part& part, bool /*by_name*/) override {
     NotePlace(part);
     const uint64_t contents = part.origin().contents();
     for (const uint64_t key : KeysOf(part)) {

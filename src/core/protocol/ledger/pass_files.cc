@@ -139,6 +139,12 @@ void Revive(pb::PassRecord& pass, pb::Part& part) {
   part.clear_set_aside();
 }
 
+uint64_t RetiredKeyOf(uint64_t mark) { return HashOf("retired", mark); }
+
+bool RepeatsKin(const pb::Part& part) {
+  return std::ranges::count(part.origin().kin(), part.origin().mark(), &pb::Extent::mark) > 0;
+}
+
 std::vector<std::string> RetireFiles(pb::PassRecord& pass, std::string_view file, uint32_t rules) {
   std::vector<pb::Part*> parts;
   absl::flat_hash_set<uint64_t> files;
@@ -157,6 +163,12 @@ std::vector<std::string> RetireFiles(pb::PassRecord& pass, std::string_view file
   }
   std::vector<std::string> names;
   for (pb::Part* part : parts) {
+    const pb::Origin& origin = part->origin();
+    if (rules >= kRulesWithReturns && origin.mark() != 0 && !origin.twin() && !RepeatsKin(*part) &&
+        CountItems(part->set_aside().items()) == part->items()) {
+      pass.add_earlier_parts(RetiredKeyOf(origin.mark()));
+      pass.add_earlier_parts(0);
+    }
     part->clear_set_aside();
     names.push_back(FileNameOf(part->name()));
   }

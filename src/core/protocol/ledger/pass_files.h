@@ -23,6 +23,10 @@ bool HasTried(const pb::Part& part, uint64_t copy);
 void NoteTried(pb::Part& part, uint64_t copy);
 // Queues again what was set aside.
 void Revive(pb::PassRecord& pass, pb::Part& part);
+// Stands among the names of a pass's earlier parts for text that was given up untrained.
+uint64_t RetiredKeyOf(uint64_t mark);
+// Whether a file's part is left with no lines of its own, if it is the text that it seems to be.
+bool RepeatsKin(const pb::Part& part);
 // Gives up what is set aside of the files that are so named, or of all. Returns their names.
 // Throws InvalidArgument if the name fits several files.
 std::vector<std::string> RetireFiles(pb::PassRecord& pass, std::string_view file, uint32_t rules);

@@ -74,7 +74,7 @@ class Intake {
       const bool is_lookalike = lookalikes.contains(part);
       if (!is_lookalike && MatchContents(*part)) {
         RememberName(pass_, *part);
-        history_.NoteKnown(*part);
+        history_.NoteKnown(*part, /*by_name=*/false);
         continue;
       }
       pb::Part& stranger = added.emplace_back(*part);
@@ -145,7 +145,7 @@ class Intake {
       return false;
     }
     if (!MatchContents(part) && part.has_origin()) pass_.add_contents(part.origin().contents());
-    history_.NoteKnown(part);
+    history_.NoteKnown(part, /*by_name=*/true);
     return true;
   }
 

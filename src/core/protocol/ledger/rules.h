@@ -35,6 +35,8 @@ constexpr uint32_t kRulesWithSightings = 5;
 constexpr uint32_t kRulesWithRestingLoads = 6;
 // A copy of text is set aside, and a log is followed through more of its rotations.
 constexpr uint32_t kRulesWithTwins = 6;
-constexpr uint32_t kRules = 6;
+// Text that comes back under another name is trained once, and a table's head follows its moves.
+constexpr uint32_t kRulesWithReturns = 7;
+constexpr uint32_t kRules = 7;
 
 }  // namespace paceline

@@ -23,13 +23,6 @@ constexpr uint64_t kUnknownFamily = 1;
 // Stands for a path that a file has left. Leaving it again must not bring it back.
 constexpr uint64_t Left(uint64_t path) { return (path & ~uint64_t{0xffffff}) | 0x555555; }
 
-// As clicks.log.1 and clicks.log.1.gz are.
-bool IsFirstArchive(const pb::Part& part) {
-  std::string name = FileNameOf(part.name());
-  if (part.origin().packed()) name = name.substr(0, name.rfind('.'));
-  return name.ends_with(".0") || name.ends_with(".1");
-}
-
 // As a.csv.gz is: no rotation has numbered it, so it may be unpacked again.
 bool IsOnlyPacked(const pb::Part& part) {
   const std::string name = FileNameOf(part.name());
@@ -43,6 +36,12 @@ bool MayBeRotationOf(const pb::Part& part, uint64_t path, uint64_t opening) {
 }
 
 }  // namespace
+
+bool IsFirstArchive(const pb::Part& part) {
+  std::string name = FileNameOf(part.name());
+  if (part.origin().packed()) name = name.substr(0, name.rfind('.'));
+  return name.ends_with(".0") || name.ends_with(".1");
+}
 
 TextLengths::TextLengths(const pb::PassRecord& pass, const pb::Listing& listing, uint32_t rules)
     : looks_far_back_(rules >= kRulesWithTwins) {
@@ -77,6 +76,15 @@ bool TextLengths::MayBeginWith(const pb::Part& part) const {
          has_longer(families_, &Length::family, kUnknownFamily);
 }
 
+bool TextLengths::HasShorter(const pb::Part& part) const {
+  const uint64_t opening = part.origin().opening();
+  const auto found = openings_.find(opening);
+  return opening != 0 && found != openings_.end() &&
+         std::ranges::any_of(found->second, [&](size_t at) {
+           return lengths_[at].opening == opening && lengths_[at].items < part.items();
+         });
+}
+
 bool TextLengths::Displaces(const pb::Origin& origin) const {
   const std::vector<size_t> at_path = AtPath(origin.path());
   if (at_path.empty()) return false;
@@ -109,7 +117,7 @@ void TextLengths::NoteKnown(const pb::Part& part) {
   Enter(*own);
 }
 
-void TextLengths::Add(pb::Part& part, size_t count) {
+void TextLengths::Add(pb::Part& part, size_t count, bool may_be_equal) {
   pb::Origin& origin = *part.mutable_origin();
   const auto fill = [&](size_t at, pb::Extent& extent) {
     extent.set_items(lengths_[at].items);
@@ -136,7 +144,7 @@ void TextLengths::Add(pb::Part& part, size_t count) {
   }
   // Whatever its name, it may be what became of a file that has gone.
   const size_t most = std::clamp(kForerunnersOfAListing / count, kLengthsKept, kForerunnersOfAFile);
-  for (const size_t at : Forerunners(part, most)) kin.insert(at);
+  for (const size_t at : Forerunners(part, most, may_be_equal)) kin.insert(at);
   for (const size_t at : kin) fill(at, *origin.add_kin());
 
   if (at_path.size() == kLengthsKept) MakeRoom(at_path);
@@ -222,12 +230,12 @@ bool TextLengths::MayBeEditOf(const pb::Part& part, const Length& former) const 
                              [&](size_t at) { return lengths_[at].path == origin.path(); });
 }
 
-std::vector<size_t> TextLengths::Forerunners(const pb::Part& part, size_t most) const {
+std::vector<size_t> TextLengths::Forerunners(const pb::Part& part, size_t most,
+                                             bool may_be_equal) const {
   const pb::Origin& origin = part.origin();
   const auto found = openings_.find(origin.opening());
   std::vector<size_t> gone;
   if (origin.opening() == 0 || found == openings_.end()) return gone;
-  const bool may_be_equal = looks_far_back_ && (origin.twin() || IsFirstArchive(part));
   const std::vector<size_t> latest = WithOpening(origin.opening());
   const std::vector<size_t>& alike = looks_far_back_ ? found->second : latest;
   for (size_t left = alike.size(); left > 0 && gone.size() < most; --left) {

@@ -11,6 +11,9 @@
 
 namespace paceline {
 
+// As clicks.log.1 and clicks.log.1.gz are.
+bool IsFirstArchive(const pb::Part& part);
+
 class TextLengths {
  public:
   TextLengths(const pb::PassRecord& pass, const pb::Listing& listing, uint32_t rules);
@@ -20,12 +23,14 @@ class TextLengths {
   uint64_t OpeningOf(uint64_t mark) const;
   // Whether some text that the pass has taken in may begin with all of the part.
   bool MayBeginWith(const pb::Part& part) const;
+  // Whether it has taken in shorter text that began as the part does.
+  bool HasShorter(const pb::Part& part) const;
   // Whether other text was last at its path, and has been seen nowhere else.
   bool Displaces(const pb::Origin& origin) const;
   // A file that the pass has may have moved.
   void NoteKnown(const pb::Part& part);
   // Fills in what the part may continue, and remembers it. It is one of `count` new ones.
-  void Add(pb::Part& part, size_t count);
+  void Add(pb::Part& part, size_t count, bool may_be_equal);
   // The mark of the latest file at this one's path, unless it may live on in another. Else 0.
   uint64_t Replaced(const pb::Origin& origin) const;
   void ForgetLatestAt(uint64_t path);
@@ -58,7 +63,7 @@ class TextLengths {
   // `former` is the latest at its path.
   bool MayBeEditOf(const pb::Part& part, const Length& former) const;
   // The latest `most` files that have gone, and of which the part may be a later form.
-  std::vector<size_t> Forerunners(const pb::Part& part, size_t most) const;
+  std::vector<size_t> Forerunners(const pb::Part& part, size_t most, bool may_be_equal) const;
   void FreePath(size_t at);
   void MakeRoom(const std::vector<size_t>& at_path);
 
