@@ -318,6 +318,64 @@ def test_partitions_are_columns_and_tell_equal_files_apart(up, tmp_path):
     assert batches(cluster, "all", folder, 8)[0]["day"].to_pylist() == [6, 6]
 
 
+class CleanedDeltaTable:
+    """Its log is a checkpoint, and the commits from that one on."""
+
+    def __init__(self, folder):
+        self.folder, self._version, self._live = folder, -1, {}
+        self._log = folder / "_delta_log"
+
+    def add(self, name, begin, end):
+        write(self.folder / name, begin, end)
+        self._version += 1
+        self._live[name] = {"path": name, "partitionValues": {"day": "7"}}
+        text = json.dumps({"add": self._live[name]})
+        write_old(self._log / f"{self._version:020}.json", text.encode())
+
+    def clean(self, without=(), tombstones=False, parts=1):
+        values = pa.map_(pa.string(), pa.string())
+        add = pa.struct([("path", pa.string()), ("partitionValues", values), ("size", pa.int64())])
+        schema = pa.schema([("add", add), ("remove", pa.struct([("path", pa.string())]))])
+        rows = [{"remove": {"path": name}} for name in without if tombstones]
+        self._live = {name: each for name, each in self._live.items() if name not in without}
+        rows += [{"add": each} for each in self._live.values()]
+        for path in list(self._log.iterdir()):
+            if path.name != f"{self._version:020}.json":
+                path.unlink()
+        for part in range(parts):
+            of = f".{part + 1:010}.{parts:010}" if parts > 1 else ""
+            table = pa.Table.from_pylist(rows[part::parts], schema)
+            pq.write_table(table, self._log / f"{self._version:020}.checkpoint{of}.parquet")
+
+
+def test_a_delta_table_that_only_adds_is_read_after_its_log_is_cleaned_up(up, tmp_path):
+    cluster, table = up(), CleanedDeltaTable(tmp_path / "table")
+    table.add("a.parquet", 0, 3)
+    assert trained(cluster, "p", table.folder, 2) == [0, 1, 2]
+    table.add("b.parquet", 3, 5)
+    table.add("c.parquet", 5, 6)
+    table.clean(parts=2)
+    table.add("d.parquet", 6, 7)
+    write(table.folder / "uncommitted.parquet", 7, 9)
+    assert trained(cluster, "p", table.folder, 2) == [3, 4, 5, 6]
+    assert batches(cluster, "new", table.folder, 8)[0]["day"].to_pylist() == [7] * 7
+    next(table.folder.glob("_delta_log/*.parquet")).unlink()
+    with pytest.raises(ValueError, match="no checkpoint"):
+        trained(cluster, "p", table.folder, 2)
+
+
+@pytest.mark.parametrize("tombstones", [True, False])
+def test_a_compaction_that_was_cleaned_from_a_delta_log_is_refused(up, tmp_path, tombstones):
+    cluster, table = up(), CleanedDeltaTable(tmp_path / "table")
+    table.add("a.parquet", 0, 3)
+    assert trained(cluster, "p", table.folder, 2) == [0, 1, 2]
+    table.add("b.parquet", 3, 5)
+    table.add("compacted.parquet", 0, 5)
+    table.clean(without=["a.parquet", "b.parquet"], tombstones=tombstones)
+    with paceline.connect(cluster.job) as worker, pytest.raises(ValueError, match="rewritten"):
+        next(iter(worker.steps(paceline.FilePass("p", table.folder, 2))))
+
+
 def test_a_delta_table_is_read_by_its_log_or_refused(up, tmp_path):
     cluster, folder = up(), tmp_path / "table"
 

@@ -4,6 +4,7 @@ import re
 import sys
 import time
 from contextlib import AbstractContextManager
+from pathlib import Path
 from typing import Any, Protocol
 
 from paceline import _native
@@ -12,6 +13,7 @@ from paceline._files.cutting import Cut, Cutter
 from paceline._files.digests import Digests
 from paceline._files.listing import QUIET_SECONDS, Entry, Listing, short
 from paceline._files.options import FilePass
+from paceline._files.table_logs import refuse_cleaned
 from paceline._pass_loop import Begin, Feed, offer_at_least
 from paceline._step import Step
 
@@ -19,6 +21,7 @@ _FORMAT = 1
 _POLL_SECONDS = 0.5
 # Claims ignore the ends of pieces, so each has a piece that another worker decodes too.
 _PIECES_A_CLAIM = 4
+_SECONDS_TO_SEE_A_COMMIT = 5.0  # That another worker has seen.
 _FAULTS_A_STEP = 64
 _CAUSE_LETTERS = 200
 _FOR_A_BUSY_LOG = (
@@ -59,10 +62,15 @@ class FileFeed(Feed):
         self._knows_kind = False  # The job has said whether the pass is over tables.
         self._taken = 0  # Items, by the open step.
         self._bad: dict[str, str] = {}  # The files that this loop has named, with the causes.
+        # A table whose log was cleaned up, and the listing's items, until the pass has just those.
+        self._unproved: tuple[Path, int] | None = None
+        self._lacks_a_file = False
 
     def next_step(self, begin: Begin) -> Step | None:
         self._taken = 0
         while True:
+            if self._lacks_a_file:
+                self._catch_up()
             if self._has_lost_a_file:
                 self._describe()
             current = self._listed_after == self._worker.rolled_back_at
@@ -80,6 +88,8 @@ class FileFeed(Feed):
 
     def take(self, step: Step) -> Any | None:
         step._take(0)  # A step that never takes any uses all.
+        if self._lacks_a_file:
+            return None
         faults = 0
         while faults < _FAULTS_A_STEP:
             cut = self._cutter.cut(step)
@@ -123,6 +133,16 @@ class FileFeed(Feed):
         self._cutter.close()
         self._digests.close()
 
+    def _catch_up(self) -> None:
+        """The pass has a file that the listing lacks: a later one, or one that was rewritten."""
+        give_up = time.monotonic() + _SECONDS_TO_SEE_A_COMMIT
+        with self._worker.paused(self._timeout):
+            while self._unproved and not self._has_news() and not self._worker.stopped:
+                if time.monotonic() > give_up:
+                    refuse_cleaned(self._unproved[0])
+                time.sleep(_POLL_SECONDS)
+        self._describe()
+
     def _hands_out(self, cut: Cut) -> bool:
         return cut.batch is not None and (cut.is_whole or not self._options.drop_last)
 
@@ -165,6 +185,10 @@ class FileFeed(Feed):
                 self._answer(error)
             else:
                 self._digests.note_reported()
+                if step and self._unproved:
+                    items = round(step.pass_progress().total * self.step_items)
+                    self._lacks_a_file = items > self._unproved[1]
+                    self._unproved = self._unproved if self._lacks_a_file else None
                 return step
         return None
 
@@ -226,6 +250,8 @@ class FileFeed(Feed):
         self._joined, self._has_lost_a_file = self._listed(), False
         self._cutter.forget_sources()
         sizes = [size for _, file in files.values() for size in file.sizes] or [1]
+        cleaned = [entry.found.cleaned for entry, _ in files.values() if entry.found.cleaned]
+        self._unproved, self._lacks_a_file = (cleaned[0], sum(sizes)) if cleaned else None, False
         piece_items = sum(size * size for size in sizes) // max(sum(sizes), 1)  # Of a typical item.
         self._batch_items = self._batch_items or self._cutter.estimate_batch_items()
         step_items = self.step_items = self._per_step * self._batch_items

@@ -33,6 +33,7 @@ class Found:
     path: Path
     folders: tuple[str, ...] = ()  # Those below the place that the user gave.
     logged: Partition = field(default_factory=dict)  # By its table's log.
+    cleaned: Path | None = None  # See TableLog.
 
     @property
     def partition_folders(self) -> list[str]:
@@ -112,7 +113,8 @@ def find_files(options: FilePass, troubles: dict[Path, str], is_first: bool) -> 
                 log, folder = log_for(path.parent)
                 logged = {} if log is None else log.partition_of(folder / path.name)
                 if logged is not None:
-                    yield Found(path.absolute(), path.parent.parts[depth:], logged)
+                    cleaned = log.cleaned if log else None
+                    yield Found(path.absolute(), path.parent.parts[depth:], logged, cleaned)
 
 
 def _is_skipped(path: Path, is_folder: bool, troubles: dict[Path, str]) -> bool:

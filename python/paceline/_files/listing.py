@@ -156,7 +156,7 @@ class Listing:
         earlier = self.entries.get(entry.found.path)
         if earlier is None or _stamp(earlier.status) != _stamp(entry.status):
             return entry
-        earlier.order = entry.order
+        earlier.order, earlier.found = entry.order, entry.found
         return earlier
 
     def _open(self, entry: Entry) -> None:

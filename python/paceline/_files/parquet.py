@@ -32,6 +32,13 @@ def _damage_as(kind: type[Unusable], what: str) -> Iterator[None]:
         raise kind(f"{what}: {words.strip()}") from error
 
 
+def read_records(path: Path, fields: Sequence[str]) -> list[dict[str, Any]]:
+    """Of those fields that the file has. A map is a list of pairs."""
+    with _pyarrow().parquet.ParquetFile(path) as file:
+        records: list[dict[str, Any]] = file.read(list(fields), use_threads=False).to_pylist()
+    return records
+
+
 class Parquet(DataFile):
     is_table = True
 
