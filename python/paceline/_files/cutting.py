@@ -129,7 +129,7 @@ class Cutter:
                 self._listing.note_unreachable(source.file.path, str(error))
                 damaged = 0
             end = item + stretch.end - stretch.begin
-            return Fault(item, end, str(source.file.path), str(error), damaged)
+            return Fault(item, end, source.shown, str(error), damaged)
 
     def _held(self, step: Step, skip: int) -> Iterator[tuple[int, Stretch | Fault]]:
         """Each with the number of its first item."""

@@ -40,6 +40,7 @@ class DataFile(ABC):
 
     def __init__(self, path: Path, size: int, options: FilePass) -> None:
         self.path, self.size, self._options = path, size, options
+        self.holder = path  # The user's file, if `path` is a temporary one.
         self.mark = mark_of(path, size)
         self.layout = digest(b"%d" % size)  # What a damaged file shares with its good copy.
 

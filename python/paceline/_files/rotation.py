@@ -94,6 +94,7 @@ class _Unpacked(PlainText):
             self._copy.write(block)
         self._copy.flush()
         super().__init__(Path(self._copy.name), size, options)
+        self.holder = packed.path
 
 
 def _stored(file: Text, extents: Iterable[tuple[int, int]]) -> set[tuple[int, int]]:

@@ -27,6 +27,11 @@ class Source:
     file: DataFile
     copy: int = 0
     refusal: str = ""
+    is_original: bool = False  # The part is a copy of this file, and has gone.
+
+    @property
+    def shown(self) -> str:
+        return file_name(self.name) if self.is_original else str(self.file.holder)
 
 
 def file_name(part_name: bytes) -> str:
@@ -126,16 +131,23 @@ class Sources:
 
     def _without_known_lines(self, source: Source, part: _native.File) -> Source:
         file = source.file
-        is_in_place = short(file.path.name).decode() == Path(file_name(source.name)).name
+        # Gaining `.gz` is no rename.
+        place = file.path if file.holder == file.path else file.holder.with_suffix("")
+        is_in_place = short(place.name).decode() == Path(file_name(source.name)).name
+        # Nor has a copy been renamed if it is deleted, and its original is found in its stead.
+        entry = self._listing.entries.get(file.path)
+        is_original = not is_in_place and entry is not None and entry.status.st_ino != part.inode
         if not isinstance(file, Text):
             heads = {(each.items, each.mark) for each in part.kin[: part.kin_count]}
-            if is_in_place and any(file.head(rows) == head for rows, head in heads):
-                return Source(source.name, file, source.copy, _REPEATED)
+            if (is_in_place or is_original) and any(
+                file.head(rows) == head for rows, head in heads
+            ):
+                return Source(source.name, file, source.copy, _REPEATED, is_original)
             return source
         overlap = Overlap(file, part, Path(file_name(source.name)))
         if part.twin and overlap.known_bytes < file.size:
-            return Source(source.name, file, source.copy, _TWIN)
-        if overlap.replaces and is_in_place and not self._lives_on(part.at_place, file.path):
+            return Source(source.name, file, source.copy, _TWIN, is_original)
+        if overlap.replaces and is_in_place and not self._lives_on(part.at_place, place):
             return Source(source.name, file, source.copy, _EDITED)
         if not (overlap.known_bytes or overlap.known_text):
             return source

@@ -30,6 +30,12 @@ bool IsHeldAsCopy(const pb::Part& part) {
          (!IsText(part) && part.origin().kin_size() > 0 && IsAllDamaged(part));
 }
 
+// A table is compared only when its turn comes.
+bool MayBeCopy(const pb::Part& part) {
+  return IsHeldAsCopy(part) ||
+         (!IsText(part) && part.origin().kin_size() > 0 && !part.has_set_aside());
+}
+
 // Nothing may be wrong with it but that the file whose place it took has yet to turn up.
 bool IsHeldAsEdit(const pb::Part& part) {
   return part.origin().has_at_place() && IsAllDamaged(part);
@@ -100,8 +106,8 @@ class History final : public FileHistory {
       const auto found = open_.find(key);
       if (found == open_.end()) continue;
       pb::Part& known = *found->second;
-      // A copy that is moved over its original has not been given a name of its own.
-      if (knows_returns_ && by_name && IsHeldAsCopy(known) && known.name() != part.name()) continue;
+      // Its original is not the copy under a new name, even once the copy is moved over that.
+      if (knows_returns_ && by_name && MayBeCopy(known) && known.name() != part.name()) continue;
       if (knows_twins_ && IsHeldAsCopy(known) && !Follows(part, known)) continue;
       listed_.insert(&known);
       if (part.has_origin()) Follow(origin, *known.mutable_origin());
