@@ -8,5 +8,6 @@ This is what is left of [busy_log_is_never_trained](busy_log_is_never_trained.md
 
 No rule can do better. Take a log, and an export that appends the same lines at the same moments for an hour, and then ends. For that hour the files are the same, but an epoch must wait for one and not for the other.
 Only the script can say which it is, by giving the pass the rotated files, or `wait`.
+An error after some minutes would end the wait, but also every epoch that now waits for a slow export.
 
 **Test.** The script of this name.

@@ -8,4 +8,7 @@ A fresh download of it and a lookalike then show the job the same things, and on
 **Tried.** The step that begins a file waits for its hash, so that both are saved together. That is kept for files of up to 4 MiB, which one step may train whole.
 For larger ones it stalls a step for as long as the whole file takes to read: with 2 GiB in the page cache, the first batch came after 2.5 s instead of 0.1 s. In lockstep every worker would wait for that, so it was left out.
 
+To set aside and name what the job cannot tell apart was considered, and left out. A file with no hash would be named after every move, touch, change of owner or fresh download.
+That is every file of a pass that 0.3.0 began, and any large file that is moved away as soon as it is trained. The only remedy that the message could give, a rename, would train those twice.
+
 **Test.** The script of this name.

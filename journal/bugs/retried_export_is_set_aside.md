@@ -6,4 +6,7 @@
 
 **Tried.** Nothing tells such an export from a log while it grows, and the lines cannot be untrained. The fix stays, since the bug needs a failed export under its final name, and is named, while every busy log went untrained.
 
+A second look found no better rule. To cut only with `wait=math.inf` would pass the script, but keep the bug for the usual watcher of a folder, and lose busy logs for the others. A file's suffix, or whether its writer keeps it open, is a guess.
+To leave the trained lines out of the second try, every worker would need them, and the job keeps no lines.
+
 **Test.** The script of this name.
