@@ -56,6 +56,7 @@ TEST_F(GrowingPassTest, DropLastSkipsLessThanABatchThoughEachWorkerIsLeftWithPar
   std::vector<Worker> workers;
   for (size_t i = 0; i < kWorkers; ++i) workers.push_back(Connect("w" + std::to_string(i)));
   std::vector<Step> firsts;
+  firsts.reserve(kWorkers);
   for (Worker& worker : workers) firsts.push_back(worker.next(pass, {.timeout = kPatient}).value());
   std::vector<std::future<std::vector<Range>>> runs;
   for (size_t i = 0; i < kWorkers; ++i) {
