@@ -1,7 +1,7 @@
 """What a script has changed in its model, beside what it had read."""
 
 import zlib
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -13,9 +13,10 @@ from torch import Tensor
 from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
 from paceline._packed import Keys
-from paceline.torch._encoding import decode, require_readable
+from paceline.torch._encoding import decode, encode, require_readable
 from paceline.torch._landing import Landing, is_only_rounded
 from paceline.torch._mirror import Mirror
+from paceline.torch._stand_in import StandIn
 from paceline.torch._tables import pieces
 from paceline.torch._transfer import Floats, to_host
 
@@ -231,3 +232,12 @@ def checksum(parts: Iterable[Any]) -> int:
         data = part if isinstance(part, bytes) else np.ascontiguousarray(part).data
         total = zlib.crc32(data, total)
     return total
+
+
+def checksum_of_state(state: Mapping[str, Any]) -> int:
+    tensors = {
+        name: it
+        for name, it in sorted(state.items())
+        if isinstance(it, Tensor) and not isinstance(it, StandIn) and not it.is_meta
+    }
+    return checksum(part for name, it in tensors.items() for part in (name.encode(), encode(it)))

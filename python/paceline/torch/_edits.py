@@ -7,15 +7,14 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
-from torch import Tensor, nn
+from torch import nn
 
 import paceline
 from paceline import _held, _unsaved
 from paceline._errors import InvalidArgument
 from paceline.torch._author import Author
-from paceline.torch._changes import Changes, checksum
+from paceline.torch._changes import Changes, checksum_of_state
 from paceline.torch._edit_log import EditLog
-from paceline.torch._encoding import encode
 from paceline.torch._epochs import Epochs
 from paceline.torch._intercept import unintercepted
 from paceline.torch._inventory import outline, tensors_of
@@ -58,6 +57,7 @@ class Edits:
         self._editing: Origin | None = None
         self._loading: nn.Module | None = None  # The module whose load_state_dict() was called.
         self._loaded: Origin | None = None  # Of a load that is yet to be written.
+        self._used_at = -1  # The mirror's, before the load or the edit that is under way.
         self._is_own_load = False
         self._is_lone_load = False  # Nothing else had changed the model in this pause.
         self._loads_in_pause: list[tuple[nn.Module, set[str]]] = []
@@ -80,31 +80,44 @@ class Edits:
             return
         if not self._overwriter.in_loop:
             await_others()
-        mirror = self._mirror
-        edits = EditLog.read(mirror.observer).ids
-        mirror.show_newest()
-        of_step = Changes(mirror) if mirror.step is None else Changes.of_state(mirror).copy()
-        origin = self._editing = Origin(_line_of_script(), self._since(), edits, mirror.min_clock)
-        try:
-            with self._refusing_changed_copies():
-                yield
-        finally:
-            loaded, self._editing, self._loaded = self._loaded, None, None
-        origin = origin._replace(loaded=loaded and loaded.loaded, is_repeatable=is_repeatable)
-        self._overwrite(origin, of_step)
+        mirror, self._used_at = self._mirror, self._mirror.used_at
+        with mirror.unnoticed():
+            edits = EditLog.read(mirror.observer).ids
+            mirror.show_newest()
+            of_step = Changes(mirror) if mirror.step is None else Changes.of_state(mirror).copy()
+            origin = self._editing = Origin(
+                _line_of_script(), self._since(), edits, mirror.min_clock, None, is_repeatable
+            )
+            try:
+                with self._refusing_changed_copies():
+                    yield
+            finally:
+                loaded, self._editing, self._loaded = self._loaded, None, None
+            self._overwrite(origin._replace(loaded=loaded and loaded.loaded), of_step)
+        if not self._overwriter.in_loop:
+            self.watch_for_use()
 
     @contextmanager
     def frozen(self, timeout: float | None, averaged: bool) -> Iterator[None]:
         """Weights that are loaded for validation, and then put back, never reach the job."""
         self._loads_in_pause = self._loads_in_pause if self._mirror.is_frozen else []
         with self._mirror.frozen(timeout), self._mirror.averaged(averaged, timeout):
-            self._mirror.update_views()
+            self.watch_for_use(timeout)
             yield
             if not self._editing:
+                has_loaded = bool(self._loads_in_pause)
                 self._load_over_newest()
                 self._write_loaded()
+                if has_loaded:
+                    self._end_load()
         if averaged:
+            self.watch_for_use(timeout)
+
+    def watch_for_use(self, timeout: float | None = None) -> None:
+        """The model has a new version, and the script may never use it."""
+        with self._mirror.unnoticed():
             self._mirror.update_views()
+        self._overwriter.early_loads.watch(timeout)
 
     @contextmanager
     def looping(self) -> Iterator[None]:
@@ -124,7 +137,7 @@ class Edits:
 
     def refresh(self, timeout: float | None) -> None:
         self._mirror.refresh(timeout)
-        self._mirror.update_views()
+        self.watch_for_use(timeout)
         self._doubt = None
         self._has_jobs_state, self._of_start = True, Changes(self._mirror)
 
@@ -261,7 +274,7 @@ class Edits:
 
     def _audit(self) -> None:
         """Refuses any change to the state_dict() that the job would lose."""
-        with unintercepted():
+        with unintercepted(), self._mirror.unnoticed():
             now = outline(self._mirror.model)
         self._require_same(self._outline, now)
         self._refuse(moving_only=False)
@@ -298,6 +311,12 @@ class Edits:
         if self._is_own_load or (prefix and module is not mirror.model):
             return
         _held.end(self.worker)
+        line, editing = _line_of_script(), self._editing
+        if not (editing or (mirror.is_frozen and self._loads_in_pause)):
+            self._used_at = mirror.used_at
+        if self._overwriter.has_looped and not (editing and editing.is_repeatable):
+            place = editing.line if editing else line, self._overwriter.epoch
+            self._overwriter.early_loads.before_load(*place, self._used_at, state)
         if mirror.is_frozen and not self._editing:
             self._is_lone_load = not (self._loads_in_pause or Changes.of_all(mirror))
             self._loads_in_pause.append((module, set(state)))
@@ -306,7 +325,7 @@ class Edits:
         if self._may_overwrite() and not (mirror.is_frozen or self._editing):
             mirror.show_newest()
         mirror.update_if_outdated()
-        self._loaded = Origin(_line_of_script(), self._since(), loaded=_checksum_of(state))
+        self._loaded = Origin(line, self._since(), loaded=checksum_of_state(state))
 
     def _after_load(self, module: nn.Module, *_: object) -> None:
         if module is not self._loading:
@@ -314,6 +333,12 @@ class Edits:
         self._loading = None
         if not (self._mirror.is_frozen or self._editing):
             self._write_loaded()
+            self._end_load()
+
+    def _end_load(self) -> None:
+        """What it has read is no use of the script's."""
+        self._mirror.used_at = self._used_at
+        self._overwriter.early_loads.watch()
 
     def _load_over_newest(self) -> None:
         """What equals the pause's version may differ from the job's by now."""
@@ -388,12 +413,3 @@ def _line_of_script() -> str:
     while frame.f_back and frame.f_globals.get("__name__", "").partition(".")[0] in _LIBRARIES:
         frame = frame.f_back
     return f"{os.path.basename(frame.f_code.co_filename)}:{frame.f_lineno}"
-
-
-def _checksum_of(state: Mapping[str, Any]) -> int:
-    tensors = {
-        name: it
-        for name, it in sorted(state.items())
-        if isinstance(it, Tensor) and not isinstance(it, StandIn) and not it.is_meta
-    }
-    return checksum(part for name, it in tensors.items() for part in (name.encode(), encode(it)))

@@ -29,7 +29,7 @@ class Outdated:
         traps = {kind: _trap(kind, update) for kind in set(map(type, parameters))}
         self._classes = [(each, type(each), traps[type(each)]) for each in parameters]
         self._armed: Sequence[Tensor] = ()
-        self._is_set = False
+        self._is_set = self._has_traps = False
 
     def __bool__(self) -> bool:
         return self._is_set
@@ -38,10 +38,15 @@ class Outdated:
         """Only those will have other values."""
         to_the_end(partial(self._set, moving))
 
-    def _set(self, moving: Sequence[Tensor]) -> None:
-        self._armed = list({id(it): it for it in (*self._armed, *moving)}.values())
+    def watch(self) -> None:
+        """The next use calls `update`, though the values are up to date."""
+        self._has_traps = True
         for parameter, _, trap in self._classes:
             parameter.__class__ = trap
+
+    def _set(self, moving: Sequence[Tensor]) -> None:
+        self._armed = list({id(it): it for it in (*self._armed, *moving)}.values())
+        self.watch()
         self._is_set = True
         for parameter in self._armed:
             arm(parameter)
@@ -50,9 +55,9 @@ class Outdated:
         for parameter in self._armed:
             disarm(parameter)
         self._armed = ()
-        for parameter, own, _ in self._classes if self._is_set else ():
+        for parameter, own, _ in self._classes if self._has_traps else ():
             parameter.__class__ = own
-        self._is_set = False
+        self._is_set = self._has_traps = False
 
 
 def _trap(kind: type[Tensor], update: Callable[[], None]) -> type[Tensor]:

@@ -79,7 +79,7 @@ class Mirror:
         self._preview = Preview(self.parameters)
         # Of a step that ended on a preview: where the script had changed it, and to what.
         self._by_hand: dict[str, tuple[Tensor, Tensor]] = {}
-        self._outdated = Outdated(list(inventory.parameters.values()), self.update_if_outdated)
+        self._outdated = Outdated(list(inventory.parameters.values()), self._before_use)
         self._forecast = Forecast()
         self._was_called = False  # Since the latest step began.
         self._timeout: float | None = None  # Of the loop's waits.
@@ -87,7 +87,8 @@ class Mirror:
         self._frozen = 0
         self._averaged = False
         self._validated: Pin | None = None  # Kept for state_dict(), until training goes on.
-        self._version = -1  # Of the parameters.
+        self.version = -1  # Of the parameters.
+        self.used_at = -1  # The newest that the script has used, but for a step's gradient.
         self.min_clock = 0  # They hold every step below it.
         self._edits_row: Floats | None = None  # It changes with each of the job's edits.
         self._hooks: list[Any] = []
@@ -98,6 +99,7 @@ class Mirror:
             self.add_hook(after, self._after_call)
         if not follows_calls:
             self.add_hook(self.model.register_state_dict_pre_hook, self._return_to_validated)
+            self.add_hook(self.model.register_state_dict_post_hook, self._note_use)
             for module in self.model.modules():
                 if next(module.parameters(recurse=False), None) is not None:
                     self.add_hook(module.register_state_dict_post_hook, self._preview.hide)
@@ -209,6 +211,11 @@ class Mirror:
             self.update()
 
     @_in_turn
+    def watch_for_use(self) -> None:
+        """Otherwise `used_at` misses the use of a parameter that is up to date."""
+        to_the_end(self._outdated.watch)
+
+    @_in_turn
     def show_newest(self) -> None:
         """For an edit, which must begin from neither a preview nor a validated version."""
         self.await_push(self._timeout)
@@ -247,6 +254,15 @@ class Mirror:
     def await_push(self, timeout: float | None) -> None:
         if self.ticket is not None and self.ticket._state(peek=True) == "pending":
             self.ticket._settle(timeout)  # The worker must report a drop that nobody redoes.
+
+    @contextmanager
+    def unnoticed(self) -> Iterator[None]:
+        """What the block reads is no use of the script's."""
+        used_at = self.used_at
+        try:
+            yield
+        finally:
+            self.used_at = used_at
 
     @contextmanager
     def frozen(self, timeout: float | None = None) -> Iterator[None]:
@@ -303,7 +319,14 @@ class Mirror:
     @_in_turn
     def rows(self, queries: Packed, to_compute: bool = True) -> paceline.Read:
         if self._is_in_step:
-            return self._read_in_step(queries, self.previews and to_compute)
+            read = self._read_in_step(queries, self.previews and to_compute)
+        else:
+            read = self._read_pinned(queries)
+        if not (self._is_in_step and to_compute):
+            self.used_at = max(self.used_at, read.version)
+        return read
+
+    def _read_pinned(self, queries: Packed) -> paceline.Read:
         pin = self._pinned()
         try:
             return pin.read(queries)
@@ -331,11 +354,12 @@ class Mirror:
             self.unpin()
         if self.step is not None or self._frozen:
             return
-        if self._pin is not None and self.observer.read({}).version != self._version:
+        if self._pin is not None and self.observer.read({}).version != self.version:
             self.unpin()
         if self._pin is not None:
             self._pin.is_in_call = True
         self._pinned().is_in_call = True
+        self._note_use()
 
     def end_call(self) -> None:
         if self._pin is not None:
@@ -358,6 +382,18 @@ class Mirror:
         if expected:
             self._forecast.hold(expected, read_rows(expected, self.rows))
         self.update_if_outdated()
+
+    @_in_turn
+    def _before_use(self) -> None:
+        if self._outdated:
+            self.update_if_outdated()
+        else:
+            to_the_end(self._outdated.clear)
+        if not self._is_in_step:
+            self._note_use()
+
+    def _note_use(self, *_: object) -> None:
+        self.used_at = max(self.used_at, self.version)
 
     def _after_call(self, *_: object) -> None:
         self._forecast.end()
@@ -476,7 +512,7 @@ class Mirror:
             for weight in self.stand_ins:
                 if not weight.is_edited():
                     weight.forget_whole()
-            self._version, self.min_clock = read.version, read.min_clock
+            self.version, self.min_clock = read.version, read.min_clock
             self.since = self.since if keep_changes else read.version
             if read.previewed and isinstance(reader, paceline.Step):
                 self._preview.begin(partial(self._read_saved, reader))

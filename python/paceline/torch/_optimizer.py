@@ -380,7 +380,7 @@ class Optimizer(torch.optim.Optimizer):
             self._edits.note_end_of_data()
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
-            self._mirror.update_views()
+            self._edits.watch_for_use(timeout)
         self._schedules.end_loop(finished, timeout)
         if self._epochs is not None:
             self._mirror.await_push(timeout)

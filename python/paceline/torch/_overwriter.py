@@ -12,6 +12,7 @@ import paceline
 from paceline._conditions import Atom, Condition, Conflict, assign_if
 from paceline._errors import Error, InvalidArgument, RolledBack
 from paceline.torch._changes import Change, Changes
+from paceline.torch._early_loads import EarlyLoads
 from paceline.torch._edit_log import Edit, EditLog
 from paceline.torch._entries import TOPIC as ENTRIES
 from paceline.torch._entries import record_of
@@ -50,6 +51,7 @@ class Overwriter:
         self._redone = Redone()
         log = EditLog.read(mirror.observer)
         self._repeats = Repeats(log, Roll(worker, mirror.observer).has)
+        self.early_loads = EarlyLoads(mirror, worker, log)
         self._launch = Launch(worker, mirror.observer, rank)
         self._follows_edits = any(it.is_before_all for it in log.edits)
 
@@ -66,6 +68,7 @@ class Overwriter:
         self._loops += 1
         self._launch.begin_loop()
         self._repeats.begin_loop(log)
+        self.early_loads.begin_loop(log)
 
     def end_loop(self, has_stepped: bool, has_finished_pass: bool, timeout: float | None) -> None:
         if self._follows_edits:
@@ -79,6 +82,11 @@ class Overwriter:
     def note_step(self, clock: int) -> None:
         self._repeats.last_clock = clock
         self._steps += 1
+        self.early_loads.go_on(self._mirror.version)
+
+    @property
+    def has_looped(self) -> bool:
+        return self._loops > 0
 
     def overwrite(self, changes: Changes, origin: Origin) -> None:
         """For an edit, or a load by a worker that has trained."""
@@ -215,6 +223,8 @@ class Overwriter:
             landings=changes.landings() if is_relative and follows_steps else {},
             factors=changes.factors() if is_warm_start and origin.loaded is None else {},
             passages=changes.passages() if is_relative else {},
+            stepped_at=self.early_loads.stepped_at,
+            count=self.early_loads.count_at(origin.line) if origin.loaded is not None else 0,
         )
 
     def _is_made(self, edit: Edit, log: EditLog, untrained: bool) -> bool:
@@ -284,6 +294,8 @@ class Overwriter:
         merges: Collection[str] | None,
     ) -> Conflict:
         """Unless `merges` is None, steps since the read are kept, but in those tables' changes."""
+        if edit.count and (changes.parameters or changes.rows):
+            edit.version = self.early_loads.next_version()
         records = [*self._records(changes), log.atom_with(edit)]
         written = [EDITS, *[ENTRIES] * bool(changes.entries)]
         condition = condition._replace(base=log.version, watched=[EDITS], written=written)

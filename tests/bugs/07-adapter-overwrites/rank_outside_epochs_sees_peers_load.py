@@ -2,8 +2,6 @@
 those, and not the trained ones as under DDP. With --control both validate before either loads.
 """
 
-# Open: expected to fail.
-
 import contextlib
 
 import torch
@@ -31,8 +29,12 @@ def main():
         for model, optimizer in ranks:
             with optimizer.paused():
                 scores.append(model.weight.item())
-            if not CONTROL:
-                model.load_state_dict({"weight": torch.ones(1, 1)})
+            try:
+                if not CONTROL:
+                    model.load_state_dict({"weight": torch.ones(1, 1)})
+            except paceline.InvalidArgument as error:
+                print("refused:", error)
+                return optimizer is ranks[0][1]
     print(f"expected both ranks to score the same weights; seen {scores}")
     return scores[0] != scores[1]
 
