@@ -43,6 +43,7 @@ class Author:
     def parts(self, step: paceline.Step, thorough: bool) -> list[Part]:
         """For the step's push, which note_push() must follow."""
         entries, self._sent = self._entries, {}
+        entries.at_push = {}
         if not entries.all or not (changed := entries.changed(thorough)):
             return []
         if not entries.was_read_in_step:  # Its records may be another's, if the worker was away.
@@ -62,6 +63,7 @@ class Author:
             self._claim(unclaimed, changed, busy, may_be_unseen=self._steps <= patience + 1)
         if self._rank or entries.moved_at is not None:
             entries.concede({name: it for name, it in changed.items() if name not in ours})
+        entries.at_push = {name: it for name, it in changed.items() if name not in ours}
         self._sent, parts = ours, []
         for name, value in ours.items():
             require_readable(name, value)

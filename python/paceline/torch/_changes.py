@@ -84,6 +84,11 @@ class Changes:
             if name in self.buffers and torch.equal(self.buffers[name], tensor):
                 del self.buffers[name]
 
+    def go_back_to(self, earlier: "Changes") -> None:
+        """The model keeps its later buffers and entries, which then count as changed again."""
+        self.buffers = {name: it for name, it in earlier.buffers.items() if name in self.buffers}
+        self.entries = {name: it for name, it in earlier.entries.items() if name in self.entries}
+
     def weights(self) -> list[Change]:
         found = []
         for copies, tensors in (

@@ -12,6 +12,7 @@ from torch import nn
 import paceline
 from paceline import _held, _unsaved
 from paceline._errors import InvalidArgument
+from paceline.torch import _preemption
 from paceline.torch._author import Author
 from paceline.torch._changes import Changes, checksum_of_state
 from paceline.torch._edit_log import EditLog
@@ -66,6 +67,8 @@ class Edits:
         # looped. Its changes before a loop are not, since it may have been restarted.
         self._has_jobs_state = False
         self._of_start = Changes(mirror)
+        # What was changed before the batch in hand, if a restart would get that batch again.
+        self._before_batch: Changes | None = None
         if mirror.buffers.all or mirror.entries.all:
             mirror.add_hook(mirror.model.register_forward_hook, lambda *_: self._save_buffers())
         for module in mirror.model.modules():
@@ -138,7 +141,7 @@ class Edits:
     def refresh(self, timeout: float | None) -> None:
         self._mirror.refresh(timeout)
         self.watch_for_use(timeout)
-        self._doubt = None
+        self._doubt = self._before_batch = None
         self._has_jobs_state, self._of_start = True, Changes(self._mirror)
 
     def before_epochs(self) -> None:
@@ -160,12 +163,20 @@ class Edits:
         self._author.begin_loop()  # The restored values are no sign of another author.
 
     def before_step(self) -> None:
+        self._before_batch = None
         self._author.begin_step()
         self._refuse(moving_only=True)
+
+    def before_batch_that_may_come_again(self) -> None:
+        mirror = self._mirror
+        if mirror.buffers.all or mirror.entries.all:
+            buffers = mirror.buffers.changed(mirror.buffers.all)
+            self._before_batch = Changes(mirror, {}, buffers, mirror.entries.changed()).copy()
 
     def before_push(self, step: paceline.Step) -> list[Part]:
         """What the step must push besides gradients and means. note_push() follows if it does."""
         self._steps, self._of_start = self._steps + 1, Changes(self._mirror)
+        self._before_batch = None
         is_due = self._steps.bit_count() == 1 or self._steps % _STEPS_BETWEEN_AUDITS == 0
         writes = self._mirror.parameters.writes_to_untrained()
         if is_due:
@@ -179,19 +190,18 @@ class Edits:
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._author.note_push(ticket)
 
-    def note_end_of_data(self) -> None:
-        self._overwriter.note_end_of_data()
-
     @property
     def has_stepped_in_loop(self) -> bool:
         return self._steps > 0
 
-    def after_loop(self, has_finished_pass: bool, timeout: float | None) -> None:
+    def after_loop(self, finished: bool, has_finished_pass: bool, timeout: float | None) -> None:
         self._is_in_run |= self._overwriter.epoch is not None
         self._overwriter.end_loop(self._steps > 0, has_finished_pass, timeout)
         self._has_jobs_state = True
-        self._save_buffers(timeout, thorough=True)
+        self._save_buffers(timeout, thorough=True, may_be_stopping=not finished)
         self._audit()
+        if finished:
+            self._overwriter.note_end_of_data()
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         """The worker is leaving, or the job is about to be saved."""
@@ -211,7 +221,8 @@ class Edits:
             self._write_if_new()
             self._require_same(self._tensors, tensors_of(mirror.model))
         if mirror.step is None and (mirror.ticket is not None or self._has_jobs_state):
-            self._save(timeout, thorough=True, may_raise=not self._overwriter.in_loop)
+            is_stopping = sys.exc_info()[1] is not None or _preemption.has_happened()
+            self._save(timeout, True, not self._overwriter.in_loop, may_be_stopping=is_stopping)
         elif mirror.step is None and not is_in_block:
             self._start_with_buffers()
         self._refuse(moving_only=False)
@@ -255,17 +266,27 @@ class Edits:
                 "in `with optimizer.editing():`. optimizer.refresh() discards it"
             )
 
-    def _save_buffers(self, timeout: float | None = None, thorough: bool = False) -> None:
+    def _save_buffers(
+        self, timeout: float | None = None, thorough: bool = False, may_be_stopping: bool = False
+    ) -> None:
         """What no step has pushed, as after an overflow or update_bn()."""
         mirror = self._mirror
         if mirror.step is None and mirror.ticket and not (mirror.is_frozen or self._editing):
-            self._save(timeout, thorough, may_raise=False)
+            self._save(timeout, thorough, may_raise=False, may_be_stopping=may_be_stopping)
 
-    def _save(self, timeout: float | None, thorough: bool, may_raise: bool) -> None:
+    def _save(
+        self, timeout: float | None, thorough: bool, may_raise: bool, may_be_stopping: bool
+    ) -> None:
+        """A script that stops amid a batch leaves it to its restart. One that goes on keeps it."""
         mirror = self._mirror
         entries = self._author.unpushed(thorough, timeout)
         buffers = mirror.buffers.changed(mirror.buffers.all)
         changes = Changes(mirror, buffers=buffers, entries=entries)
+        if may_be_stopping and self._before_batch is not None:
+            changes.go_back_to(self._before_batch)
+            self._before_batch = Changes(mirror)
+        else:
+            self._before_batch = None
         changes.leave_out(self._of_start)
         if changes:
             self._overwriter.save(changes, may_raise, timeout)
@@ -393,6 +414,7 @@ class Edits:
     def _overwrite(self, origin: Origin, of_step: Changes) -> None:
         changes = Changes.of_all(self._mirror)
         changes.leave_out(of_step)
+        self._before_batch = None
         self._overwriter.overwrite(changes, origin)
         self._mirror.forget_rows()
         self._mirror.update_views()

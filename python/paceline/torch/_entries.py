@@ -53,6 +53,7 @@ class Entries:
         self.ticket: paceline.Ticket | None = None  # Of the last step that changed any.
         self.is_doomed = False  # The step in hand has changed some, and will be dropped.
         self.was_read_in_step = False
+        self.at_push: dict[str, bytes] = {}  # This worker's changes, whether or not they count.
         self._owners: dict[str, dict[str, str]] = {}
         self._room: dict[str, int] = {}  # In rows, of the records that this worker has claimed.
         self._here: dict[str, bytes] = {}  # What counts as unchanged. It may have been cast.
@@ -89,10 +90,14 @@ class Entries:
         if any(name in self.in_job and name in self.places for name in news):
             self.moved_at = time.monotonic()
         names = news.keys() if overwrite else news.keys() | self._conceded
+        # The author has made the same change in that step, so any since then builds on the job's.
+        agreed = {name: it for name, it in news.items() if it == self.at_push.get(name)}
+        names = names - agreed.keys()
         changed_here = cache(lambda: {} if overwrite else self._differing(names))
 
         def load() -> None:
             self.in_job |= news
+            self.mark_synced(agreed)
             self._first_rows = rows[: len(self._first_keys)].copy()
             if names:
                 self._restore(names - changed_here().keys())
@@ -102,7 +107,7 @@ class Entries:
     def forget(self) -> None:
         """The next read() gets everything again, and discards changes."""
         self.in_job, self.places, self._room, self._here, self._first_rows = {}, {}, {}, {}, None
-        self.ticket, self.is_doomed = None, False
+        self.ticket, self.is_doomed, self.at_push = None, False, {}
         self._conceded.clear()
 
     def holds_dropped_step(self) -> bool:
@@ -167,6 +172,8 @@ class Entries:
     def mark_synced(self, values: Mapping[str, bytes]) -> None:
         self.in_job |= values
         self._here |= values
+        for name in values:
+            self.at_push.pop(name, None)
         self._conceded.difference_update(values)
 
     def concede(self, values: Mapping[str, bytes]) -> None:
@@ -215,6 +222,7 @@ class Entries:
     def _restore(self, names: Collection[str]) -> None:
         for name, present in self._encoded(names).items():
             entry, value = self.all[name], self.in_job[name]
+            self.at_push.pop(name, None)
             is_first = name not in self._here
             if present != value:
                 entry.set(value)

@@ -31,10 +31,10 @@ from paceline.torch._link import relink
 from paceline.torch._lookups import Lookup, read_rows
 from paceline.torch._pin import Pin
 from paceline.torch._preview import Preview
+from paceline.torch._stand_in import MOST_FOLLOWED_IN_STEPS
 from paceline.torch._stored import EDITS, TABLE
 from paceline.torch._transfer import Floats
 
-_MOST_FOLLOWED_IN_STEPS = 2**20
 _NO_ROWS = Packed()
 _EDITS_KEY = Kept.first_keys([EDITS])
 
@@ -177,7 +177,7 @@ class Mirror:
             self.update(self._timeout)
         else:
             self._outdated.set(self.parameters.tensors(self.parameters.moving))
-        self.update_views(most_weights=_MOST_FOLLOWED_IN_STEPS)
+        self.update_views(most_weights=MOST_FOLLOWED_IN_STEPS)
 
     @_in_turn
     def update_views(self, most_weights: float = math.inf) -> None:
@@ -248,6 +248,7 @@ class Mirror:
     def forget_rows(self) -> None:
         """They follow the job again."""
         for weight in self.stand_ins:
+            weight.shared.viewed_as_left = None
             weight.forget_whole()
             weight.tables.held = {}
 

@@ -369,15 +369,15 @@ class Optimizer(torch.optim.Optimizer):
         self._schedules.begin_step(step, rolled_back_at, timeout)
         self.clock = step.clock
         self._mirror.begin(step, timeout)
+        if self._is_in_pass or self.worker._bookmark.is_used:
+            self._edits.before_batch_that_may_come_again()
         if self.worker.live_workers > 1:
             self._gradients.watch(self._clip_watch)
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
         ends_early = not finished or self.worker.stopped
         has_finished_pass = self._is_in_pass and not ends_early
-        self._edits.after_loop(has_finished_pass, timeout)
-        if finished:
-            self._edits.note_end_of_data()
+        self._edits.after_loop(finished, has_finished_pass, timeout)
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
             self._edits.watch_for_use(timeout)

@@ -63,6 +63,8 @@ class Overwriter:
                 "Load them all in `with optimizer.editing():`, or roll the job back"
             )
         if not (self._loops or self._job_had_trained or self._rank is None):
+            if self._rank == 0 and self._mirror.entries.all:
+                self._share_entries()
             await_rank_0(self._worker, self._mirror.observer, self._rank)
             log = EditLog.read(self._mirror.observer)
         self._loops += 1
@@ -171,6 +173,12 @@ class Overwriter:
         if may_raise:
             raise RolledBack(f"{text}. The model now has the job's values: make them again")
         _log.warning("%s, which are undone with the rest", text)
+
+    def _share_entries(self) -> None:
+        """In lockstep the other ranks wait for rank 0's first loop, and begin with its values."""
+        changed = self._mirror.entries.changed(thorough=True)
+        if changed and self._mirror.observer.read({}).mode == "lockstep":
+            self.save(Changes(self._mirror, entries=changed), may_raise=True, timeout=None)
 
     def _is_due(self, origin: Origin) -> bool:
         step = self._mirror.step

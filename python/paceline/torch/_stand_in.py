@@ -1,6 +1,7 @@
 """The parameter that stands for rows on the servers."""
 
 import copy
+import math
 import weakref
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -37,6 +38,7 @@ from paceline.torch._tripwire import arm, disarm, is_conj
 # The most weights of a table that is read whole: in each step, and if no worker ever held it.
 MAX_WHOLE_IN_LOSS = 2**24
 MAX_WHOLE = 2**28
+MOST_FOLLOWED_IN_STEPS = 2**20  # Of a table whose memory the script can see.
 
 _MOST_LENT = 1024
 _CASTS = frozenset({"bfloat16", "cpu", "cuda", "double", "empty_like", "float", "half", "to"})
@@ -57,6 +59,7 @@ class Shared:
         self.whole_as_read: Tensor | None = None
         self.handed_out = HandedOut()
         self.viewed: Tensor | None = None  # An outdated `whole`, whose memory the script can see.
+        self.viewed_as_left: Tensor | None = None  # The script may write to that, too.
         self.early_views: list[weakref.ref[Tensor]] = []  # Any may be a NumPy array's.
         self.changes = 0  # This worker's steps and writes.
         # Copies of rows, with their versions, where PyTorch would have given views.
@@ -144,6 +147,7 @@ class StandIn(Weight):
     def edits(self) -> dict[str, EditedRows]:
         """The rows that were changed here."""
         self._require_lent_unchanged()
+        self._find_writes_to_views(MOST_FOLLOWED_IN_STEPS)
         whole, as_read = self.shared.whole, self.shared.whole_as_read
         if whole is None or as_read is None:
             return self.tables.edits()
@@ -173,6 +177,7 @@ class StandIn(Weight):
 
     def is_edited(self) -> bool:
         self._require_lent_unchanged()
+        self._find_writes_to_views(MOST_FOLLOWED_IN_STEPS)
         whole, as_read = self.shared.whole, self.shared.whole_as_read
         if whole is None or as_read is None:
             return bool(self.tables.held)
@@ -182,8 +187,23 @@ class StandIn(Weight):
         shared = self.shared
         memory = shared.viewed if shared.whole is None else shared.whole
         viewed = memory if memory is not None and self._has_views(memory) else None
+        if viewed is None:
+            shared.viewed_as_left = None
+        elif shared.whole is not None:
+            with outside_modes():
+                shared.viewed_as_left = viewed.clone()
         shared.viewed, shared.whole, shared.whole_as_read = viewed, None, None
         shared.handed_out.outdate()
+
+    def _find_writes_to_views(self, most_weights: float = math.inf) -> None:
+        """They are changes by hand like any others."""
+        shared = self.shared
+        viewed, as_left = shared.viewed, shared.viewed_as_left
+        if viewed is None or as_left is None or viewed.numel() > most_weights:
+            return
+        if not torch.equal(viewed, as_left):
+            shared.viewed = shared.viewed_as_left = None
+            shared.whole_as_read, shared.whole = as_left, viewed
 
     def update_views(self) -> None:
         if self.shared.viewed is not None and self._has_views(self.shared.viewed):
@@ -452,6 +472,7 @@ class StandIn(Weight):
                 self._require_as_cast()
                 self._copy = self._read_whole() if shared.whole is None else shared.whole.clone()
             return self._copy
+        self._find_writes_to_views()
         if shared.whole is None:
             as_read = self._read_whole()
             whole = shared.viewed
@@ -459,7 +480,8 @@ class StandIn(Weight):
                 whole = as_read.clone()
             elif not torch.equal(whole, as_read):  # A write would spoil the graphs through it.
                 whole.copy_(as_read)
-            shared.viewed, shared.whole_as_read, shared.whole = None, as_read, whole
+            shared.viewed = shared.viewed_as_left = None
+            shared.whole_as_read, shared.whole = as_read, whole
         return shared.whole
 
     def _read_whole(self) -> Tensor:
