@@ -174,8 +174,12 @@ void Worker::stop_job(Timeout timeout) {
 
 void Worker::barrier(std::string_view name, uint64_t number, Timeout timeout) {
   CheckName("a barrier", name);
-  pause(timeout);
-  const absl::Cleanup go_on = [&] { resume(); };
+  // A call that only asks keeps its clock, so that lockstep takes no step without this worker.
+  const bool waits = !timeout || timeout->count() > 0;
+  waits ? pause(timeout) : state_->AwaitPushes(DeadlineAfter(timeout));
+  const absl::Cleanup go_on = [&] {
+    if (waits) resume();
+  };
   state_->With([&](Membership& membership) { membership.Reach(std::string(name), number); });
   state_->driver.Await("at a barrier", DeadlineAfter(timeout), [&](Session& session) {
     return state_->Usable(session).company().AllHaveReached();

@@ -5,11 +5,13 @@ One thread drives the workers in turn, in async mode, so that the order of event
 
 import contextlib
 import copy
+import threading
 
 import pytest
 import torch
 from edits_support import Model, Rank
 from torch import nn
+from torch_support import in_threads
 
 import paceline
 import paceline.torch as pt
@@ -205,3 +207,107 @@ def test_a_copy_that_was_made_unseen_is_not_loaded_back(job):
         with refused():
             second.model.load_state_dict(backup)
     assert top(job) == 10
+
+
+def test_an_edit_after_a_use_of_anothers_is_refused(job, ranks):
+    def clamp(model):
+        model.top.clamp_(0, 3)
+
+    ranks[0].edit(clamp)
+    score(ranks[1])
+    with pytest.raises(paceline.InvalidArgument, match="before its own edit"):
+        ranks[1].edit(clamp)
+
+
+@pytest.fixture
+def in_lockstep(monkeypatch):
+    """Runs a script on two ranks in an epoch. Gives what each returns, and the job's weight."""
+    for name in "_SECONDS_FOR_WRITE", "_SECONDS_WITH_CLOCK":
+        monkeypatch.setattr(pt._meeting, name, 60)
+
+    def run(script, epochs=1):
+        def work(index, rank):
+            with rank.worker:
+                return [script(index, rank, it) for it in rank.optimizer.epochs("run", epochs)]
+
+        patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+        with paceline.local_cluster(
+            1, replicas=1, mode="lockstep", min_workers=2, **patient
+        ) as job:
+            both = Rank(job, 0), Rank(job, 1)
+            for rank in both:
+                rank.worker.barrier("run", 0)
+            results = in_threads(*(lambda it=it: work(*it) for it in enumerate(both)))
+            return list(results), top(job)
+
+    return run
+
+
+@pytest.fixture
+def held(monkeypatch):
+    """Released whenever a write has begun to wait."""
+    semaphore, poll = threading.Semaphore(0), pt._meeting.Meeting._poll
+
+    def noting(meeting, place, seconds):
+        if 0 < meeting._writes < pt._meeting._NEXT_LOOP:
+            semaphore.release()
+        return poll(meeting, place, seconds)
+
+    monkeypatch.setattr(pt._meeting.Meeting, "_poll", noting)
+    return semaphore
+
+
+def test_in_an_epoch_a_swap_on_every_rank_waits_for_the_later(in_lockstep, held):
+    def script(index, rank, _):
+        rank.train()
+        assert index == 0 or held.acquire(timeout=60)
+        backup = copy.deepcopy(rank.model.state_dict())
+        rank.load(2.0)
+        loss = rank.model().item()
+        rank.model.load_state_dict(backup)
+        return backup["top"][0].item(), loss
+
+    assert in_lockstep(script) == ([[(10, -16)]] * 2, 10)
+
+
+def test_in_an_epoch_every_ranks_edit_begins_from_the_trained_weights(in_lockstep, held):
+    def script(index, rank, _):
+        slow = torch.zeros(4)
+        rank.train()
+        assert index == 0 or held.acquire(timeout=60)
+        rank.edit(lambda model: model.top.copy_(slow.lerp_(model.top, 0.5)))
+        return slow[0].item()
+
+    assert in_lockstep(script) == ([[5]] * 2, 5)
+
+
+def test_a_loop_begins_after_the_writes_that_have_waited_for_it(in_lockstep, held):
+    def script(index, rank, _):
+        rank.train()
+        if index == 0:
+            rank.load(2.0)
+            rank.load(3.0)
+        else:
+            assert held.acquire(timeout=60)
+        for _ in rank.optimizer.steps(range(1)):
+            seen = rank.model.top[0].item()
+            rank.step()
+        return seen, rank.optimizer.clock
+
+    assert in_lockstep(script) == ([[(3, 1)]] * 2, 5)
+
+
+def test_an_edit_on_one_rank_lets_the_other_take_no_step_alone(in_lockstep):
+    has_pushed = threading.Event()
+
+    def script(index, rank, _):
+        rank.train()
+        if index == 0:
+            assert has_pushed.wait(60)
+            rank.edit(lambda model: model.frozen.zero_())
+        for _ in rank.optimizer.steps(range(1)):
+            rank.step()
+            has_pushed.set()
+        return rank.optimizer.clock
+
+    assert in_lockstep(script)[0] == [[1]] * 2

@@ -185,7 +185,7 @@ def test_a_repeatable_edit_is_always_written(job, ranks):
 
 
 def test_an_edit_after_an_epochs_loop_lets_the_others_wait_elsewhere(job, ranks, monkeypatch):
-    monkeypatch.setattr(pt._epochs, "_SECONDS_IN_LATER_LOOP", 60)
+    monkeypatch.setattr(pt._meeting, "_SECONDS_IN_LATER_LOOP", 60)
     together = threading.Barrier(2, timeout=60)
 
     def script(rank):
@@ -202,7 +202,7 @@ def test_an_edit_after_an_epochs_loop_lets_the_others_wait_elsewhere(job, ranks,
 
 
 def test_an_edit_after_a_loop_that_the_others_do_not_have_goes_ahead(job, ranks, monkeypatch):
-    monkeypatch.setattr(pt._epochs, "_SECONDS_IN_LATER_LOOP", 0.1)
+    monkeypatch.setattr(pt._meeting, "_SECONDS_IN_LATER_LOOP", 0.1)
     together = threading.Barrier(2, timeout=60)
 
     def script(rank):

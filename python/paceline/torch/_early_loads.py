@@ -1,6 +1,6 @@
-"""Stops a rank that has used another's load before making the same load itself."""
+"""Stops a rank that has used another's load or edit before making the same itself."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, NamedTuple
 
 from torch import Tensor
@@ -57,15 +57,16 @@ class EarlyLoads:
 
     def watch(self, timeout: float | None = None) -> None:
         """The model has been given a version that the script may never use."""
-        loads = self._of_others(EditLog.read(self._mirror.observer, timeout))
-        if any(self._mirror.used_at < it.version <= self._mirror.version for it in loads):
+        writes = self._of_others(EditLog.read(self._mirror.observer, timeout))
+        if any(self._mirror.used_at < it.version <= self._mirror.version for it in writes):
             self._mirror.watch_for_use()
 
     def before_load(
         self, line: str, epoch: str | None, used_at: int, state: Mapping[str, Any]
     ) -> None:
         log = EditLog.read(self._mirror.observer)
-        here = [it for it in self._of_others(log) if (it.line, it.epoch) == (line, epoch)]
+        loads = (it for it in self._of_others(log) if it.is_load)
+        here = [it for it in loads if (it.line, it.epoch) == (line, epoch)]
         last = self._visits.get(line, Visit())
         ahead = [it for it in here if it.stepped_at >= last.version or it.count > last.loads > 0]
         for it in ahead:
@@ -84,15 +85,21 @@ class EarlyLoads:
                 self._held.append((shown[-1], held))
         self._visits[line] = Visit(self.next_version(), last.loads + 1)
 
+    def before_repeat(self, log: EditLog, ids: Collection[int], used_at: int) -> None:
+        """For an edit that those have made already."""
+        for it in self._of_others(log):
+            if it.id in ids and it.version <= used_at:
+                raise _refusal(it, "used the weights")
+
     def _of_others(self, log: EditLog) -> list[Edit]:
-        """The loads that this worker has yet to overwrite with one of its own."""
-        loads: list[Edit] = []
+        """The writes that this worker has yet to overwrite with a load."""
+        writes: list[Edit] = []
         for it in log.whole:
-            if it.is_load and it.worker == self._worker.name:
-                loads = []
+            if it.worker == self._worker.name:
+                writes = [] if it.is_load else writes
             elif it.version and it.id not in self._past:
-                loads.append(it)
-        return loads
+                writes.append(it)
+        return writes
 
 
 def _checksums(values: Iterable[Any]) -> set[int]:
@@ -102,12 +109,14 @@ def _checksums(values: Iterable[Any]) -> set[int]:
         return {checksum([it]) for it in to_host(floats)}
 
 
-def _refusal(load: Edit, what: str) -> InvalidArgument:
+def _refusal(write: Edit, what: str) -> InvalidArgument:
+    kind = "load" if write.is_load else "edit"
     return InvalidArgument(
-        f"this worker {what} after worker '{load.worker}' had overwritten them at {load.line}, "
-        "and before its own load there. Ranks share one model, so what it has scored, copied or "
-        "saved since is not what was trained. To validate other weights, load them and put the "
-        "first back inside one `with optimizer.paused():`. Before any other load, wait for all "
-        "ranks, as with torch.distributed.barrier(). If ranks are meant to load in turn, do so in "
-        "`with optimizer.editing(repeatable=True):`"
+        f"this worker {what} after worker '{write.worker}' had overwritten them at {write.line}, "
+        f"and before its own {kind} there. Ranks share one model, so what it has scored, copied or "
+        "saved since is not what was trained, and the job may now hold the other's values. To "
+        "validate other weights, load them and put the first back inside one `with "
+        f"optimizer.paused():`. Before any other {kind}, wait for all ranks, as with "
+        "torch.distributed.barrier(). If ranks are meant to write in turn, do so in `with "
+        "optimizer.editing(repeatable=True):`"
     )

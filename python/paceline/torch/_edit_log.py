@@ -39,7 +39,7 @@ class Edit:
     landings: dict[str, Landing] = field(default_factory=dict)
     factors: dict[str, float] = field(default_factory=dict)  # Of a warm start that only scales.
     passages: dict[str, list[int]] = field(default_factory=dict)  # As Changes.passages.
-    # Of a load that follows a loop's start. See _early_loads.py.
+    # Of a load, or an edit between loops. See _early_loads.py.
     version: int = 0  # The last that is known to lack it.
     stepped_at: int = 0
     count: int = 0

@@ -3,7 +3,7 @@
 import copy
 import os
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
@@ -58,7 +58,7 @@ class Edits:
         self._editing: Origin | None = None
         self._loading: nn.Module | None = None  # The module whose load_state_dict() was called.
         self._loaded: Origin | None = None  # Of a load that is yet to be written.
-        self._used_at = -1  # The mirror's, before the load or the edit that is under way.
+        self._used_at = -1  # The mirror's, before the load that is under way.
         self._is_own_load = False
         self._is_lone_load = False  # Nothing else had changed the model in this pause.
         self._loads_in_pause: list[tuple[nn.Module, set[str]]] = []
@@ -77,25 +77,26 @@ class Edits:
         _unsaved.watch(self)
 
     @contextmanager
-    def editing(self, is_repeatable: bool, await_others: Callable[[], None]) -> Iterator[None]:
+    def editing(self, is_repeatable: bool) -> Iterator[None]:
         if self._editing:
             yield
             return
-        if not self._overwriter.in_loop:
-            await_others()
-        mirror, self._used_at = self._mirror, self._mirror.used_at
+        if self._epochs and not self._overwriter.in_loop:
+            self._epochs.meeting.await_loops()
+        mirror, used_at = self._mirror, self._mirror.used_at
         with mirror.unnoticed():
             edits = EditLog.read(mirror.observer).ids
             mirror.show_newest()
             of_step = Changes(mirror) if mirror.step is None else Changes.of_state(mirror).copy()
-            origin = self._editing = Origin(
-                _line_of_script(), self._since(), edits, mirror.min_clock, None, is_repeatable
-            )
+            origin = Origin(_line_of_script(), self._since(), edits, mirror.min_clock)
+            origin = self._editing = origin._replace(is_repeatable=is_repeatable, used_at=used_at)
             try:
                 with self._refusing_changed_copies():
                     yield
             finally:
                 loaded, self._editing, self._loaded = self._loaded, None, None
+            if not is_repeatable:
+                self._hold_write(origin.line)
             self._overwrite(origin._replace(loaded=loaded and loaded.loaded), of_step)
         if not self._overwriter.in_loop:
             self.watch_for_use()
@@ -154,6 +155,8 @@ class Edits:
         self._write_if_new()
         self.before_epochs()
         self._audit()
+        if self._epochs:
+            self._epochs.meeting.begin_loop()
         self._overwriter.begin_loop()
         self._author.begin_loop()
         self._steps = 0
@@ -251,6 +254,10 @@ class Edits:
         since = self._mirror.since
         return since if self._epochs is None else min(since, self._epochs.since)
 
+    def _hold_write(self, line: str) -> None:
+        if self._epochs and not self._overwriter.in_loop:
+            self._epochs.meeting.hold_write(line, self._since())
+
     def _write_if_new(self) -> None:
         if self._mirror.ticket is None and self._edited():
             self._warm_start(Changes.of_all(self._mirror), Origin("", self._mirror.since))
@@ -336,14 +343,15 @@ class Edits:
         if not (editing or (mirror.is_frozen and self._loads_in_pause)):
             self._used_at = mirror.used_at
         if self._overwriter.has_looped and not (editing and editing.is_repeatable):
-            place = editing.line if editing else line, self._overwriter.epoch
-            self._overwriter.early_loads.before_load(*place, self._used_at, state)
+            place, used_at = (editing.line, editing.used_at) if editing else (line, self._used_at)
+            self._overwriter.early_loads.before_load(place, self._overwriter.epoch, used_at, state)
         if mirror.is_frozen and not self._editing:
             self._is_lone_load = not (self._loads_in_pause or Changes.of_all(mirror))
             self._loads_in_pause.append((module, set(state)))
         self._loading, self._doubt = module, None
         # A load writes what differs from the model, which must therefore be the job's newest.
         if self._may_overwrite() and not (mirror.is_frozen or self._editing):
+            self._hold_write(line)
             mirror.show_newest()
         mirror.update_if_outdated()
         self._loaded = Origin(line, self._since(), loaded=checksum_of_state(state))
@@ -383,6 +391,7 @@ class Edits:
             for weight in state.values():
                 if isinstance(weight, StandIn):
                     weight.forget_whole()
+        self._hold_write(self._loaded.line)
         mirror.show_newest()
         for module, state in states:
             self._load_unseen(module, state)

@@ -15,14 +15,12 @@ from paceline._kept import Kept
 from paceline.torch._encoding import decode, encode
 from paceline.torch._groups import Groups
 from paceline.torch._link import keeper_of
+from paceline.torch._meeting import Meeting
 from paceline.torch._schedulers import Scheduler, options_of, set_options
 from paceline.torch._schedules import Schedules
 from paceline.torch._wrapped import RemoteState
 
 _TABLE = "paceline.epochs.v1"  # Its name has the version of its format.
-_PLACES = 1000  # The barrier's numbers for each epoch: its start, and then the ends of its loops.
-# With no step by anybody. All workers have a first loop, but it may be slow to begin.
-_SECONDS_IN_FIRST_LOOP, _SECONDS_IN_LATER_LOOP = 120.0, 5.0
 _log = logging.getLogger("paceline")
 
 Result = TypeVar("Result")
@@ -139,8 +137,8 @@ class Epochs:
         self._worker, self._observer, self._schedules = worker, observer, schedules
         self._name, self._state, self._timeout = name, state, timeout
         self._kept, self._keys = Kept(_TABLE), list(state)
-        self._epoch = self._loops = 0
-        self._awaited = 0  # The loop, counted from 1, in which others may still be taking steps.
+        self._epoch = 0
+        self.meeting = Meeting(worker, observer, self._kept, name, timeout)
         self._is_behind = False  # The others have finished this worker's epoch without it.
         self._since = 0  # Rollbacks up to this version have left the epoch as it was.
         self._declared_at: int | None = None
@@ -178,44 +176,6 @@ class Epochs:
         """A later rollback has undone what the script has done in this epoch."""
         return self._since
 
-    def end_loop(self, has_stepped: bool, has_finished_pass: bool) -> None:
-        """Tells the others, without waiting for them. Its steps must have been saved."""
-        self._loops = min(self._loops + 1, _PLACES - 1)
-        if has_stepped or self._loops == 1:
-            self._awaited = 0 if has_finished_pass else self._loops
-        self._announce()
-
-    def await_loops(self) -> None:
-        """As under DDP, an edit after a loop begins from all the workers' steps in it.
-
-        Workers with no such loop may be waiting for this one, so it waits only while steps come.
-        """
-        if not self._awaited or self._worker._barrier != self._name:
-            return
-        patience = _SECONDS_IN_FIRST_LOOP if self._awaited == 1 else _SECONDS_IN_LATER_LOOP
-        is_the_scripts = self._timeout is not None and self._timeout <= patience
-        place, before = self._epoch * _PLACES + self._awaited, None
-        while before != (clocks := self._clocks()):
-            try:
-                self._worker.barrier(
-                    self._name, place, self._timeout if is_the_scripts else patience
-                )
-                break
-            except Unavailable:
-                if is_the_scripts:
-                    raise
-                before = clocks
-        self._awaited = 0
-        self._announce()
-
-    def _announce(self) -> None:
-        if self._worker._barrier == self._name:  # Else the script is using one of its own.
-            self._worker._reach_barrier(self._epoch * _PLACES + self._loops)
-
-    def _clocks(self) -> tuple[int, int]:
-        read = self._observer.read({}, timeout=self._timeout)
-        return read.min_clock, read.clock
-
     def _remaining(self, count: int) -> Iterator[int | Unavailable]:
         if self._worker.stopped:
             _log.warning("'%s' trains nothing after a stop. See worker.clear_stop()", self._name)
@@ -235,8 +195,7 @@ class Epochs:
             epoch = yield from _patiently(partial(self._begin, epoch + 1))
 
     def _barrier(self, epoch: int) -> Iterator[Unavailable]:
-        self._loops = self._awaited = 0
-        return _patiently(partial(self._worker.barrier, self._name, epoch * _PLACES, self._timeout))
+        return _patiently(partial(self.meeting.await_epoch, epoch))
 
     def _begin(self, earliest: int) -> int:
         """Loads the state of that epoch, or of a later one that the job has come to."""
@@ -252,6 +211,7 @@ class Epochs:
         if self._worker.rolled_back_at > self._since:
             raise self._rolled_back()
         self._epoch = max(earliest, finished)
+        self.meeting.begin_epoch(self._epoch)
         entries = dict(self._entries)
         if finished <= earliest:  # It skips no epoch, so its own rates are right.
             entries.pop(self._rates_key, None)

@@ -311,8 +311,7 @@ class Optimizer(torch.optim.Optimizer):
         """
         _held.end(self.worker)
         self._skipped.refuse()
-        await_others = self._epochs.await_loops if self._epochs else lambda: None
-        return self._edits.editing(bool(repeatable), await_others)
+        return self._edits.editing(bool(repeatable))
 
     def stop_job(self, timeout: float | None = None) -> None:
         """Ends every worker's loops, as for early stopping. See Worker.stop_job."""
@@ -384,7 +383,7 @@ class Optimizer(torch.optim.Optimizer):
         self._schedules.end_loop(finished, timeout)
         if self._epochs is not None:
             self._mirror.await_push(timeout)
-            self._epochs.end_loop(self._edits.has_stepped_in_loop, has_finished_pass)
+            self._epochs.meeting.end_loop(self._edits.has_stepped_in_loop, has_finished_pass)
 
     def _step(self, cursor: bytes | None, closure: Callable[[], Any] | None) -> Any:
         with torch.enable_grad():

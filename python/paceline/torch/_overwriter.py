@@ -37,6 +37,7 @@ class Origin(NamedTuple):
     min_clock: int = 0  # It began from every step below this one.
     loaded: int | None = None  # A checksum of what load_state_dict() was given.
     is_repeatable: bool = False
+    used_at: int = -1  # The mirror's, before an edit.
 
 
 class Overwriter:
@@ -101,6 +102,8 @@ class Overwriter:
             log = EditLog.read(self._mirror.observer)
             try:
                 repeat = self._repeat_of(edit, log, origin.is_repeatable)
+                if not (edit.is_load or self.in_loop):
+                    self.early_loads.before_repeat(log, repeat.ids, origin.used_at)
             except Error:
                 changes.discard()
                 raise
@@ -302,7 +305,8 @@ class Overwriter:
         merges: Collection[str] | None,
     ) -> Conflict:
         """Unless `merges` is None, steps since the read are kept, but in those tables' changes."""
-        if edit.count and (changes.parameters or changes.rows):
+        is_watched = edit.count if edit.is_load else not (edit.at_start or self.in_loop)
+        if is_watched and (changes.parameters or changes.rows):
             edit.version = self.early_loads.next_version()
         records = [*self._records(changes), log.atom_with(edit)]
         written = [EDITS, *[ENTRIES] * bool(changes.entries)]

@@ -1,11 +1,10 @@
 """Under DDP each rank changes a model of its own, so what it reads before its own load or edit is
 unchanged. Here the first rank's is in the job at once, even in lockstep within an epoch, and a
-later rank silently computes from it: it validates the reloaded weights, backs up the average in
-place of the trained weights, or moves Lookahead's slow weights twice.
+later rank silently computes from it: it validates the reloaded weights, or backs up the average
+in place of the trained weights. tests/python/test_torch_early_loads.py has Lookahead's edit.
 """
 
-# Open: expected to fail.
-# Variants: --swap --lookahead
+# Variants: --swap
 
 import contextlib
 import copy
@@ -26,7 +25,7 @@ def script(wrap, rank):
     model = nn.Linear(1, 1, bias=False)
     nn.init.zeros_(model.weight)
     optimizer = wrap(torch.optim.SGD(model.parameters(), lr=1), model)
-    other, slow, scores = copy.deepcopy(model.state_dict()), torch.zeros(1, 1), []
+    other, scores = copy.deepcopy(model.state_dict()), []
 
     def be_late(late_rank):
         time.sleep(0.5 * (rank == late_rank))
@@ -41,10 +40,7 @@ def script(wrap, rank):
             (-model.weight.sum()).backward()
             optimizer.step()
         be_late(epoch)
-        if "--lookahead" in sys.argv:
-            with optimizer.editing(), torch.no_grad():
-                model.weight.copy_(slow.lerp_(model.weight, 0.5))
-        elif "--swap" in sys.argv:  # For validating an average.
+        if "--swap" in sys.argv:  # For validating an average.
             with optimizer.paused():
                 backup = copy.deepcopy(model.state_dict())
             model.load_state_dict(other)
@@ -79,7 +75,7 @@ class Plain:
 
     def __init__(self, optimizer, _):
         self.step, self.zero_grad, self.steps = optimizer.step, optimizer.zero_grad, iter
-        self.paused = self.editing = contextlib.nullcontext
+        self.paused = contextlib.nullcontext
         self.epochs = lambda _, count: range(count)
 
 
