@@ -4,6 +4,6 @@
 
 **Cause.** The write was held back until the other rank had begun its next loop, and its worker waited parked. So the other computed on unedited weights, or took a step alone.
 
-**Fix.** That fix was undone.
+**Fix.** That fix was undone. In the next, a write keeps its clock while it waits, and the others' next loop waits for it.
 
 **Test.** The script of this name.

@@ -6,7 +6,7 @@
 
 **Fix.** An edit of other places of a dense parameter that began from exactly what another rank left at that line is refused.
 
-**Wrong guess.** Having the ranks [begin from the same weights](late_rank_sees_its_peers_edit_too_early.md) made it work in an epoch, but broke an edit on one rank. Refusing other rows of a table too stopped [ranks that edit their own](edits_of_most_rows_are_taken_for_one.md).
+**Wrong guess.** Having the ranks [begin from the same weights](late_rank_sees_its_peers_edit_too_early.md) makes it work only between an epoch's loops. Refusing other rows of a table too stopped [ranks that edit their own](edits_of_most_rows_are_taken_for_one.md).
 
 **Cost.** Ranks that each edit places of their own may be refused too, and must write `editing(repeatable=True)`.
 

@@ -2,7 +2,9 @@
 
 import itertools
 import time
+from collections import deque
 from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 import torch
 
@@ -12,10 +14,19 @@ from paceline._packed import Packed
 from paceline.torch._encoding import require_readable
 from paceline.torch._entries import TOPIC, record_of
 from paceline.torch._mirror import Mirror
+from paceline.torch._redone import was_dropped
 from paceline.torch._row_gradients import Part
 
 _SECONDS_OF_SILENCE = 10.0  # After which an author that was at work is taken to be gone.
 _ASYNC_BOUND = 8
+
+
+class _Carried(NamedTuple):
+    """Changes that were made after one step, and go with the next."""
+
+    ticket: paceline.Ticket  # Of that one.
+    in_job: dict[str, bytes]
+    values: dict[str, bytes]
 
 
 class Author:
@@ -32,13 +43,34 @@ class Author:
         self._sent: dict[str, bytes] = {}
         self._heard_at = time.monotonic()  # Of another author, or else when the loop began.
         self._steps = 0  # With changes, since then.
+        self._carried: deque[_Carried] = deque()  # For each step that is not known to be saved.
+        self._lost: _Carried | None = None
 
     def begin_loop(self) -> None:
         self._entries.moved_at, self._steps, self._heard_at = None, 0, time.monotonic()
+        self._carried, self._lost = deque(), None
 
     def begin_step(self) -> None:
+        carried = self._carried
+        while carried and carried[0].ticket._fate() != "pending":
+            if was_dropped((first := carried.popleft()).ticket):
+                self._lost = first
+                carried.clear()
+        if self._lost and self._lost.values:
+            self._entries.forget()
         self._entries.forget_if_dropped()
         self._entries.was_read_in_step = False
+
+    def before_batch(self, step: paceline.Step) -> dict[str, bytes]:
+        """The changes so far. Those that came before a dropped step's batch do not come again."""
+        entries, lost, self._lost = self._entries, self._lost, None
+        for name, value in lost.values.items() if lost else ():
+            if lost and entries.in_job.get(name) == lost.in_job[name]:
+                entries.all[name].set(value)
+        changed = entries.changed(thorough=lost is not None)
+        in_job = {name: entries.in_job[name] for name in changed}
+        self._carried.append(_Carried(step._ticket, in_job, changed))
+        return changed
 
     def parts(self, step: paceline.Step, thorough: bool) -> list[Part]:
         """For the step's push, which note_push() must follow."""

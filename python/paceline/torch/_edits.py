@@ -69,6 +69,7 @@ class Edits:
         self._of_start = Changes(mirror)
         # What was changed before the batch in hand, if a restart would get that batch again.
         self._before_batch: Changes | None = None
+        self._of_batch = Changes(mirror)  # Of such a batch, amid which a loop was left.
         if mirror.buffers.all or mirror.entries.all:
             mirror.add_hook(mirror.model.register_forward_hook, lambda *_: self._save_buffers())
         for module in mirror.model.modules():
@@ -156,7 +157,7 @@ class Edits:
         self.before_epochs()
         self._audit()
         if self._epochs:
-            self._epochs.meeting.begin_loop()
+            self._epochs.begin_loop()
         self._overwriter.begin_loop()
         self._author.begin_loop()
         self._steps = 0
@@ -170,16 +171,17 @@ class Edits:
         self._author.begin_step()
         self._refuse(moving_only=True)
 
-    def before_batch_that_may_come_again(self) -> None:
+    def before_batch(self, step: paceline.Step, comes_after_restart: bool) -> None:
         mirror = self._mirror
-        if mirror.buffers.all or mirror.entries.all:
+        entries = self._author.before_batch(step) if mirror.entries.all else {}
+        if comes_after_restart and (mirror.buffers.all or mirror.entries.all):
             buffers = mirror.buffers.changed(mirror.buffers.all)
-            self._before_batch = Changes(mirror, {}, buffers, mirror.entries.changed()).copy()
+            self._before_batch = Changes(mirror, buffers=buffers, entries=entries).copy()
 
     def before_push(self, step: paceline.Step) -> list[Part]:
         """What the step must push besides gradients and means. note_push() follows if it does."""
         self._steps, self._of_start = self._steps + 1, Changes(self._mirror)
-        self._before_batch = None
+        self._before_batch, self._of_batch = None, Changes(self._mirror)
         is_due = self._steps.bit_count() == 1 or self._steps % _STEPS_BETWEEN_AUDITS == 0
         writes = self._mirror.parameters.writes_to_untrained()
         if is_due:
@@ -187,7 +189,7 @@ class Edits:
         else:
             self._refuse(moving_only=writes == self._writes)
         self._writes = writes
-        self._overwriter.note_step(step.clock)
+        self._overwriter.note_step(step)
         return self._author.parts(step, thorough=is_due)
 
     def note_push(self, ticket: paceline.Ticket) -> None:
@@ -289,11 +291,12 @@ class Edits:
         entries = self._author.unpushed(thorough, timeout)
         buffers = mirror.buffers.changed(mirror.buffers.all)
         changes = Changes(mirror, buffers=buffers, entries=entries)
-        if may_be_stopping and self._before_batch is not None:
-            changes.go_back_to(self._before_batch)
-            self._before_batch = Changes(mirror)
-        else:
-            self._before_batch = None
+        before_batch, self._before_batch = self._before_batch, None
+        if may_be_stopping and before_batch is not None:
+            self._of_batch = changes.copy()
+            changes.go_back_to(before_batch)
+        elif may_be_stopping:
+            changes.leave_out(self._of_batch)
         changes.leave_out(self._of_start)
         if changes:
             self._overwriter.save(changes, may_raise, timeout)

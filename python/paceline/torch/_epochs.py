@@ -176,6 +176,10 @@ class Epochs:
         """A later rollback has undone what the script has done in this epoch."""
         return self._since
 
+    def begin_loop(self) -> None:
+        self._declare()
+        self.meeting.begin_loop()
+
     def _remaining(self, count: int) -> Iterator[int | Unavailable]:
         if self._worker.stopped:
             _log.warning("'%s' trains nothing after a stop. See worker.clear_stop()", self._name)
@@ -231,11 +235,14 @@ class Epochs:
             if value is not None and value != encode(entry.get()):
                 entry.set(decode(value))  # Else the script's own object stays.
 
-    def _finished(self) -> tuple[int, int]:
-        """The job's count of epochs, and a version at or after which it was read."""
+    def _declare(self) -> None:
         if self._declared_at != (rolled_back_at := self._worker.rolled_back_at):
             self._kept.declare(self._worker)  # A rollback may have removed it.
             self._declared_at = rolled_back_at
+
+    def _finished(self) -> tuple[int, int]:
+        """The job's count of epochs, and a version at or after which it was read."""
+        self._declare()
         first = self._observer.read({_TABLE: self._kept.keys([self._name])}, timeout=self._timeout)
         kept = self._kept.read(self._observer, [self._name], first[_TABLE], timeout=self._timeout)
         return int(kept.get(self._name, 0)), first.version

@@ -141,6 +141,7 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         for name, found in views.items():
             self._inventory.converted[name].stand_in(name).keep_up_to_date(found)
+        self._mirror.update_views()
         self._mirror.previews = preview
         self._mirror.rolled_back_at = lambda: worker.rolled_back_at
         self._edits = Edits(self._mirror, worker, start.rank, job_had_trained, doubt)
@@ -368,8 +369,7 @@ class Optimizer(torch.optim.Optimizer):
         self._schedules.begin_step(step, rolled_back_at, timeout)
         self.clock = step.clock
         self._mirror.begin(step, timeout)
-        if self._is_in_pass or self.worker._bookmark.is_used:
-            self._edits.before_batch_that_may_come_again()
+        self._edits.before_batch(step, self._is_in_pass or self.worker._bookmark.is_used)
         if self.worker.live_workers > 1:
             self._gradients.watch(self._clip_watch)
 

@@ -48,7 +48,7 @@ class Overwriter:
         self._job_had_trained = job_had_trained
         self.epoch: str | None = None
         self.in_loop = False
-        self._loops = self._steps = 0
+        self._loops = 0
         self._redone = Redone()
         log = EditLog.read(mirror.observer)
         self._repeats = Repeats(log, Roll(worker, mirror.observer).has)
@@ -82,9 +82,9 @@ class Overwriter:
     def note_end_of_data(self) -> None:
         self._launch.is_amid_data = False
 
-    def note_step(self, clock: int) -> None:
-        self._repeats.last_clock = clock
-        self._steps += 1
+    def note_step(self, step: paceline.Step) -> None:
+        self._repeats.last_clock = step.clock
+        self._redone.note_step(step._ticket)
         self.early_loads.go_on(self._mirror.version)
 
     @property
@@ -93,9 +93,9 @@ class Overwriter:
 
     def overwrite(self, changes: Changes, origin: Origin) -> None:
         """For an edit, or a load by a worker that has trained."""
-        if not self._is_due(origin):
-            return changes.discard()
         edit, is_partial = self._describe(changes, origin, is_warm_start=False), False
+        if not self._is_due(edit, origin):
+            return changes.discard()
         # For a late rank, or after a restart, the same lines may find something to change.
         is_noted = not self.in_loop and (edit.is_load or edit.at_start or edit.epoch is not None)
         while True:
@@ -183,13 +183,12 @@ class Overwriter:
         if changed and self._mirror.observer.read({}).mode == "lockstep":
             self.save(Changes(self._mirror, entries=changed), may_raise=True, timeout=None)
 
-    def _is_due(self, origin: Origin) -> bool:
+    def _is_due(self, edit: Edit, origin: Origin) -> bool:
         step = self._mirror.step
         ticket = self._mirror.ticket if step is None else step._ticket
         if not self.in_loop or ticket is None or origin.is_repeatable or origin.loaded is not None:
             return True
-        count = self._steps + (step is not None)
-        return self._redone.is_due(origin.line, count, ticket, self._worker.rolled_back_at)
+        return self._redone.is_due(edit, ticket, self._worker.rolled_back_at)
 
     def _repeat_of(self, edit: Edit, log: EditLog, is_repeatable: bool) -> Repeat:
         repeat = Repeat() if is_repeatable else self._repeats.of(edit, log)

@@ -1,0 +1,11 @@
+# A read undid a rank's change to a buffer
+
+**Found by** an independent test of the PyTorch adapter.
+
+**How it showed.** Every rank set a buffer in each step. The ranks but 0 computed with the value of the step before.
+
+**Cause.** A step's read put rank 0's last saved value over whatever the script had made of the buffer since.
+
+**Fix.** If that value is the one which this rank had at its own last push, the read leaves the buffer alone.
+
+**Test.** The script of this name.
