@@ -440,7 +440,7 @@ def test_slices_of_a_table_and_arrays_over_it_follow_the_training(worker, monkey
         return seen, rows.clone(), array.copy()
 
     if is_large:
-        monkeypatch.setattr(_mirror, "_MOST_FOLLOWED_IN_STEPS", 1)
+        monkeypatch.setattr(_mirror, "MOST_FOLLOWED_IN_STEPS", 1)
     assert_alike(worker, tower(), script)
 
 
