@@ -311,3 +311,13 @@ def test_an_edit_on_one_rank_lets_the_other_take_no_step_alone(in_lockstep):
         return rank.optimizer.clock
 
     assert in_lockstep(script)[0] == [[1]] * 2
+
+
+@pytest.mark.parametrize("kind", [Rank, DenseRank])
+def test_every_rank_may_make_its_warm_start_by_updating_its_state_dict(job, kind):
+    for index in range(2):
+        with (rank := kind(job, index)).worker:
+            for value in 2.0, 3.0:
+                state = rank.model.state_dict() | {"top": torch.full((4,), value)}
+                rank.model.load_state_dict(state)
+    assert top(job) == 3

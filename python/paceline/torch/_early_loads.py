@@ -97,7 +97,7 @@ class EarlyLoads:
         for it in log.whole:
             if it.worker == self._worker.name:
                 writes = [] if it.is_load else writes
-            elif it.version and it.id not in self._past:
+            elif it.version and not (it.is_warm_start or it.id in self._past):
                 writes.append(it)
         return writes
 

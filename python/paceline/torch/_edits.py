@@ -357,7 +357,8 @@ class Edits:
             self._hold_write(line)
             mirror.show_newest()
         mirror.update_if_outdated()
-        self._loaded = Origin(line, self._since(), loaded=checksum_of_state(state))
+        loaded = checksum_of_state(state)
+        self._loaded = Origin(line, self._since(), loaded=loaded, used_at=self._used_at)
 
     def _after_load(self, module: nn.Module, *_: object) -> None:
         if module is not self._loading:
@@ -381,6 +382,8 @@ class Edits:
         is_put_back = not (self._is_lone_load or changes.parameters or changes.rows)
         if is_put_back or mirror.is_averaged:
             self._loaded = self._loaded if changes else None
+            if not changes.rows:
+                mirror.forget_rows()
             return
         held = [
             (

@@ -105,7 +105,7 @@ class Collection(nn.Module):
             with outside_modes():
                 ids, rows = (it.clone() if it.is_inference() else it.detach() for it in (ids, rows))
             read = partial(tables.contents_of, table)
-            self.weight.shared.handed_out.add([ids, rows], read, is_copy=True)
+            self.weight.shared.handed_out.add([ids, rows], read, copy_of=table)
             destination[f"{prefix}{table}.keys"], destination[f"{prefix}{table}.values"] = ids, rows
             destination[f"{prefix}{table}.init"] = _encode_init(tables.initializer(table))
 
@@ -121,7 +121,7 @@ class Collection(nn.Module):
             if ids is None or rows is None:
                 missing += names
             # In PyTorch a state_dict() that was not copied follows the weights.
-            elif not self.weight.shared.handed_out.follows(rows):
+            elif not self.weight.shared.handed_out.follow_table(table, ids, rows):
                 tables.hold(table, ids, rows)
                 tables.loaded = True
         super()._load_from_state_dict(others, prefix, metadata, strict, missing, *rest)

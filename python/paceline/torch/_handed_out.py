@@ -35,12 +35,12 @@ class Handout:
     """Tensors that are read together."""
 
     def __init__(
-        self, among: "HandedOut", tensors: Sequence[Tensor], read: Read, is_copy: bool
+        self, among: "HandedOut", tensors: Sequence[Tensor], read: Read, copy_of: str | None
     ) -> None:
         """The script's changes to a copy are its own, and a changed copy follows no further."""
         self._tensors, self._read = [weakref.ref(it) for it in tensors], read
-        self._checksum = self._present_checksum() if is_copy else None
-        self._among, self.is_stale = among, False
+        self._checksums = self._present_checksums() if copy_of is not None else None
+        self._among, self.copy_of, self.is_stale = among, copy_of, False
 
     def tensors(self) -> list[Tensor]:
         return [it for reference in self._tensors if (it := reference()) is not None]
@@ -48,7 +48,11 @@ class Handout:
     def follows(self) -> bool:
         if not self.tensors():
             return False
-        return self.is_stale or self._checksum is None or self._checksum == self._present_checksum()
+        if self.is_stale or self._checksums is None:
+            return True
+        present = self._present_checksums()
+        pairs = zip(present, self._checksums, strict=True)
+        return present[-1] is not None and all(now in (None, then) for now, then in pairs)
 
     def outdate(self) -> None:
         self.is_stale = True
@@ -71,13 +75,16 @@ class Handout:
                 vars(tensor).pop(_ATTRIBUTE, None)  # Two tables may have been given it.
                 tensor.data = values.to(tensor.device, tensor.dtype, copy=values.is_inference())
         self.is_stale = False
-        if self._checksum is not None:
-            self._checksum = self._present_checksum()
+        if self._checksums is not None:
+            self._checksums = self._present_checksums()
 
-    def _present_checksum(self) -> int:
-        """Of the last tensor. The script may have let go of the others."""
-        rows = self._tensors[-1]()
-        return 0 if rows is None else zlib.crc32(rows.contiguous().numpy(force=True).data)
+    def _present_checksums(self) -> list[int | None]:
+        """None for a tensor that the script has let go of."""
+        tensors = (reference() for reference in self._tensors)
+        return [
+            None if it is None else zlib.crc32(it.contiguous().numpy(force=True).data)
+            for it in tensors
+        ]
 
 
 class HandedOut:
@@ -86,11 +93,12 @@ class HandedOut:
         self._watched: dict[Handout, list[Tensor]] | None = None  # The script may let go of them.
         self.turn: AbstractContextManager[object] = nullcontext()  # Of threads, at the rows.
 
-    def add(self, tensors: Sequence[Tensor], read: Read, is_copy: bool) -> None:
+    def add(self, tensors: Sequence[Tensor], read: Read, copy_of: str | None = None) -> None:
+        """`copy_of` names a collection's table."""
         with self.turn:
             self._all = [it for it in self._all if it.tensors()]
-            self._all.append(Handout(self, tensors, read, is_copy))
-            if self._watched is not None and is_copy:
+            self._all.append(Handout(self, tensors, read, copy_of))
+            if self._watched is not None and copy_of is not None:
                 self._watched[self._all[-1]] = list(tensors)
 
     @contextmanager
@@ -110,6 +118,11 @@ class HandedOut:
     def follows(self, tensor: Tensor) -> bool:
         """Whether it stands for the weights as they are now."""
         return any(each is tensor and it.follows() for it in self._all for each in it.tensors())
+
+    def follow_table(self, table: str, ids: Tensor, rows: Tensor) -> bool:
+        """The same for one table of a collection."""
+        own = (it for it in self._all if it.copy_of == table)
+        return any([*map(id, it.tensors())] == [id(ids), id(rows)] and it.follows() for it in own)
 
     def outdate(self) -> None:
         self._all = [it for it in self._all if it.follows()]

@@ -37,7 +37,7 @@ class Origin(NamedTuple):
     min_clock: int = 0  # It began from every step below this one.
     loaded: int | None = None  # A checksum of what load_state_dict() was given.
     is_repeatable: bool = False
-    used_at: int = -1  # The mirror's, before an edit.
+    used_at: int = -1  # The mirror's, before the change.
 
 
 class Overwriter:
@@ -150,6 +150,7 @@ class Overwriter:
                 edit, is_partial = self._describe(changes, origin, is_warm_start=True), True
             if not untrained and not self._erases_no_step(changes):
                 return False
+            self._refuse_load_from_peers(changes, edit, log, origin.used_at)
             condition = Condition(origin.since, untrained=untrained)
             conflict = self._write(changes, edit, log, condition, merges=None)
             if conflict == Conflict.ROLLED_BACK:
@@ -237,6 +238,22 @@ class Overwriter:
             count=self.early_loads.count_at(origin.line) if origin.loaded is not None else 0,
         )
 
+    def _refuse_load_from_peers(
+        self, changes: Changes, edit: Edit, log: EditLog, used_at: int
+    ) -> None:
+        """Such a warm start may be computed from the other's, and so count twice."""
+        twins = (it for it in log.whole if edit.is_load and it.is_load and it.is_at(edit))
+        for it in twins:
+            is_other = it.checksum != edit.checksum and edit.is_like(it)
+            if is_other and 0 < it.version <= used_at and self._repeats.is_of_peer(edit, it):
+                changes.discard()
+                raise InvalidArgument(
+                    f"this worker used the weights after worker '{it.worker}' had loaded its warm "
+                    f"start at {it.line}, and now loads others there. Ranks share one model, so a "
+                    "warm start that builds on the weights would count twice. Make it before the "
+                    "optimizer, or on rank 0 alone"
+                )
+
     def _is_made(self, edit: Edit, log: EditLog, untrained: bool) -> bool:
         """A warm start is written again if that erases neither a step nor a peer's edit."""
         loads = (it for it in log.whole if it.is_load and it.checksum == edit.checksum)
@@ -304,7 +321,8 @@ class Overwriter:
         merges: Collection[str] | None,
     ) -> Conflict:
         """Unless `merges` is None, steps since the read are kept, but in those tables' changes."""
-        is_watched = edit.count if edit.is_load else not (edit.at_start or self.in_loop)
+        is_between_loops = not (edit.at_start or self.in_loop)
+        is_watched = (edit.count or edit.is_warm_start) if edit.is_load else is_between_loops
         if is_watched and (changes.parameters or changes.rows):
             edit.version = self.early_loads.next_version()
         records = [*self._records(changes), log.atom_with(edit)]

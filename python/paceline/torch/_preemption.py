@@ -15,14 +15,7 @@ import torch
 
 from paceline.torch._interrupts import between_actions
 
-_SIGNALS = (
-    signal.SIGTERM,
-    signal.SIGHUP,
-    signal.SIGUSR1,
-    signal.SIGUSR2,
-    signal.SIGALRM,
-    signal.SIGINT,
-)
+_SIGNALS = signal.valid_signals() - {signal.SIGCHLD}  # That one is a DataLoader's.
 
 
 class _Noting:

@@ -172,7 +172,7 @@ class StandIn(Weight):
             shape, start = self._shape(), view.storage_offset() - first
             self.shared.viewed = view.as_strided(shape, (shape[1], 1), start).data
             self.shared.early_views = [weakref.ref(it) for it, _ in views]
-        self.shared.handed_out.add([view for view, _ in views], read, is_copy=False)
+        self.shared.handed_out.add([view for view, _ in views], read)
         self.shared.handed_out.outdate()
 
     def is_edited(self) -> bool:
@@ -416,7 +416,7 @@ class StandIn(Weight):
             self._set_data(self._sibling(given.new_empty(0), requires_grad=False))
         shared.whole = given.contiguous()
         if shared.whole is given and type(values) is Tensor and not values.requires_grad:
-            shared.handed_out.add([values], lambda: [self._whole()], is_copy=False)
+            shared.handed_out.add([values], lambda: [self._whole()])
 
     def _detached(self) -> Tensor:
         if not self._can_be_whole():
@@ -428,7 +428,7 @@ class StandIn(Weight):
             with outside_modes():
                 values = whole.to(self.device, self.dtype).detach()
             if self._cast_at is None:
-                self.shared.handed_out.add([values], lambda: [self._whole()], is_copy=False)
+                self.shared.handed_out.add([values], lambda: [self._whole()])
         return values
 
     def _sibling(self, empty: Tensor, requires_grad: bool) -> "StandIn":
