@@ -3,19 +3,19 @@
 import copy
 import os
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
-from torch import Tensor, nn
+from torch import nn
 
 import paceline
 from paceline import _held, _unsaved
 from paceline._errors import InvalidArgument
+from paceline.torch import _preemption
 from paceline.torch._author import Author
-from paceline.torch._changes import Changes, checksum
+from paceline.torch._changes import Changes, checksum_of_state
 from paceline.torch._edit_log import EditLog
-from paceline.torch._encoding import encode
 from paceline.torch._epochs import Epochs
 from paceline.torch._intercept import unintercepted
 from paceline.torch._inventory import outline, tensors_of
@@ -58,6 +58,7 @@ class Edits:
         self._editing: Origin | None = None
         self._loading: nn.Module | None = None  # The module whose load_state_dict() was called.
         self._loaded: Origin | None = None  # Of a load that is yet to be written.
+        self._used_at = -1  # The mirror's, before the load that is under way.
         self._is_own_load = False
         self._is_lone_load = False  # Nothing else had changed the model in this pause.
         self._loads_in_pause: list[tuple[nn.Module, set[str]]] = []
@@ -66,6 +67,9 @@ class Edits:
         # looped. Its changes before a loop are not, since it may have been restarted.
         self._has_jobs_state = False
         self._of_start = Changes(mirror)
+        # What was changed before the batch in hand, if a restart would get that batch again.
+        self._before_batch: Changes | None = None
+        self._of_batch = Changes(mirror)  # Of such a batch, amid which a loop was left.
         if mirror.buffers.all or mirror.entries.all:
             mirror.add_hook(mirror.model.register_forward_hook, lambda *_: self._save_buffers())
         for module in mirror.model.modules():
@@ -74,37 +78,51 @@ class Edits:
         _unsaved.watch(self)
 
     @contextmanager
-    def editing(self, is_repeatable: bool, await_others: Callable[[], None]) -> Iterator[None]:
+    def editing(self, is_repeatable: bool) -> Iterator[None]:
         if self._editing:
             yield
             return
+        if self._epochs and not self._overwriter.in_loop:
+            self._epochs.meeting.await_loops()
+        mirror, used_at = self._mirror, self._mirror.used_at
+        with mirror.unnoticed():
+            edits = EditLog.read(mirror.observer).ids
+            mirror.show_newest()
+            of_step = Changes(mirror) if mirror.step is None else Changes.of_state(mirror).copy()
+            origin = Origin(_line_of_script(), self._since(), edits, mirror.min_clock)
+            origin = self._editing = origin._replace(is_repeatable=is_repeatable, used_at=used_at)
+            try:
+                with self._refusing_changed_copies():
+                    yield
+            finally:
+                loaded, self._editing, self._loaded = self._loaded, None, None
+            if not is_repeatable:
+                self._hold_write(origin.line)
+            self._overwrite(origin._replace(loaded=loaded and loaded.loaded), of_step)
         if not self._overwriter.in_loop:
-            await_others()
-        mirror = self._mirror
-        edits = EditLog.read(mirror.observer).ids
-        mirror.show_newest()
-        of_step = Changes(mirror) if mirror.step is None else Changes.of_state(mirror).copy()
-        origin = self._editing = Origin(_line_of_script(), self._since(), edits, mirror.min_clock)
-        try:
-            with self._refusing_changed_copies():
-                yield
-        finally:
-            loaded, self._editing, self._loaded = self._loaded, None, None
-        origin = origin._replace(loaded=loaded and loaded.loaded, is_repeatable=is_repeatable)
-        self._overwrite(origin, of_step)
+            self.watch_for_use()
 
     @contextmanager
     def frozen(self, timeout: float | None, averaged: bool) -> Iterator[None]:
         """Weights that are loaded for validation, and then put back, never reach the job."""
         self._loads_in_pause = self._loads_in_pause if self._mirror.is_frozen else []
         with self._mirror.frozen(timeout), self._mirror.averaged(averaged, timeout):
-            self._mirror.update_views()
+            self.watch_for_use(timeout)
             yield
             if not self._editing:
+                has_loaded = bool(self._loads_in_pause)
                 self._load_over_newest()
                 self._write_loaded()
+                if has_loaded:
+                    self._end_load()
         if averaged:
+            self.watch_for_use(timeout)
+
+    def watch_for_use(self, timeout: float | None = None) -> None:
+        """The model has a new version, and the script may never use it."""
+        with self._mirror.unnoticed():
             self._mirror.update_views()
+        self._overwriter.early_loads.watch(timeout)
 
     @contextmanager
     def looping(self) -> Iterator[None]:
@@ -124,8 +142,8 @@ class Edits:
 
     def refresh(self, timeout: float | None) -> None:
         self._mirror.refresh(timeout)
-        self._mirror.update_views()
-        self._doubt = None
+        self.watch_for_use(timeout)
+        self._doubt = self._before_batch = None
         self._has_jobs_state, self._of_start = True, Changes(self._mirror)
 
     def before_epochs(self) -> None:
@@ -138,6 +156,8 @@ class Edits:
         self._write_if_new()
         self.before_epochs()
         self._audit()
+        if self._epochs:
+            self._epochs.begin_loop()
         self._overwriter.begin_loop()
         self._author.begin_loop()
         self._steps = 0
@@ -147,12 +167,21 @@ class Edits:
         self._author.begin_loop()  # The restored values are no sign of another author.
 
     def before_step(self) -> None:
+        self._before_batch = None
         self._author.begin_step()
         self._refuse(moving_only=True)
+
+    def before_batch(self, step: paceline.Step, comes_after_restart: bool) -> None:
+        mirror = self._mirror
+        entries = self._author.before_batch(step) if mirror.entries.all else {}
+        if comes_after_restart and (mirror.buffers.all or mirror.entries.all):
+            buffers = mirror.buffers.changed(mirror.buffers.all)
+            self._before_batch = Changes(mirror, buffers=buffers, entries=entries).copy()
 
     def before_push(self, step: paceline.Step) -> list[Part]:
         """What the step must push besides gradients and means. note_push() follows if it does."""
         self._steps, self._of_start = self._steps + 1, Changes(self._mirror)
+        self._before_batch, self._of_batch = None, Changes(self._mirror)
         is_due = self._steps.bit_count() == 1 or self._steps % _STEPS_BETWEEN_AUDITS == 0
         writes = self._mirror.parameters.writes_to_untrained()
         if is_due:
@@ -160,25 +189,24 @@ class Edits:
         else:
             self._refuse(moving_only=writes == self._writes)
         self._writes = writes
-        self._overwriter.note_step(step.clock)
+        self._overwriter.note_step(step)
         return self._author.parts(step, thorough=is_due)
 
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._author.note_push(ticket)
 
-    def note_end_of_data(self) -> None:
-        self._overwriter.note_end_of_data()
-
     @property
     def has_stepped_in_loop(self) -> bool:
         return self._steps > 0
 
-    def after_loop(self, has_finished_pass: bool, timeout: float | None) -> None:
+    def after_loop(self, finished: bool, has_finished_pass: bool, timeout: float | None) -> None:
         self._is_in_run |= self._overwriter.epoch is not None
         self._overwriter.end_loop(self._steps > 0, has_finished_pass, timeout)
         self._has_jobs_state = True
-        self._save_buffers(timeout, thorough=True)
+        self._save_buffers(timeout, thorough=True, may_be_stopping=not finished)
         self._audit()
+        if finished:
+            self._overwriter.note_end_of_data()
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         """The worker is leaving, or the job is about to be saved."""
@@ -198,7 +226,8 @@ class Edits:
             self._write_if_new()
             self._require_same(self._tensors, tensors_of(mirror.model))
         if mirror.step is None and (mirror.ticket is not None or self._has_jobs_state):
-            self._save(timeout, thorough=True, may_raise=not self._overwriter.in_loop)
+            is_stopping = sys.exc_info()[1] is not None or _preemption.has_happened()
+            self._save(timeout, True, not self._overwriter.in_loop, may_be_stopping=is_stopping)
         elif mirror.step is None and not is_in_block:
             self._start_with_buffers()
         self._refuse(moving_only=False)
@@ -227,6 +256,10 @@ class Edits:
         since = self._mirror.since
         return since if self._epochs is None else min(since, self._epochs.since)
 
+    def _hold_write(self, line: str) -> None:
+        if self._epochs and not self._overwriter.in_loop:
+            self._epochs.meeting.hold_write(line, self._since())
+
     def _write_if_new(self) -> None:
         if self._mirror.ticket is None and self._edited():
             self._warm_start(Changes.of_all(self._mirror), Origin("", self._mirror.since))
@@ -242,17 +275,28 @@ class Edits:
                 "in `with optimizer.editing():`. optimizer.refresh() discards it"
             )
 
-    def _save_buffers(self, timeout: float | None = None, thorough: bool = False) -> None:
+    def _save_buffers(
+        self, timeout: float | None = None, thorough: bool = False, may_be_stopping: bool = False
+    ) -> None:
         """What no step has pushed, as after an overflow or update_bn()."""
         mirror = self._mirror
         if mirror.step is None and mirror.ticket and not (mirror.is_frozen or self._editing):
-            self._save(timeout, thorough, may_raise=False)
+            self._save(timeout, thorough, may_raise=False, may_be_stopping=may_be_stopping)
 
-    def _save(self, timeout: float | None, thorough: bool, may_raise: bool) -> None:
+    def _save(
+        self, timeout: float | None, thorough: bool, may_raise: bool, may_be_stopping: bool
+    ) -> None:
+        """A script that stops amid a batch leaves it to its restart. One that goes on keeps it."""
         mirror = self._mirror
         entries = self._author.unpushed(thorough, timeout)
         buffers = mirror.buffers.changed(mirror.buffers.all)
         changes = Changes(mirror, buffers=buffers, entries=entries)
+        before_batch, self._before_batch = self._before_batch, None
+        if may_be_stopping and before_batch is not None:
+            self._of_batch = changes.copy()
+            changes.go_back_to(before_batch)
+        elif may_be_stopping:
+            changes.leave_out(self._of_batch)
         changes.leave_out(self._of_start)
         if changes:
             self._overwriter.save(changes, may_raise, timeout)
@@ -261,7 +305,7 @@ class Edits:
 
     def _audit(self) -> None:
         """Refuses any change to the state_dict() that the job would lose."""
-        with unintercepted():
+        with unintercepted(), self._mirror.unnoticed():
             now = outline(self._mirror.model)
         self._require_same(self._outline, now)
         self._refuse(moving_only=False)
@@ -298,15 +342,23 @@ class Edits:
         if self._is_own_load or (prefix and module is not mirror.model):
             return
         _held.end(self.worker)
+        line, editing = _line_of_script(), self._editing
+        if not (editing or (mirror.is_frozen and self._loads_in_pause)):
+            self._used_at = mirror.used_at
+        if self._overwriter.has_looped and not (editing and editing.is_repeatable):
+            place, used_at = (editing.line, editing.used_at) if editing else (line, self._used_at)
+            self._overwriter.early_loads.before_load(place, self._overwriter.epoch, used_at, state)
         if mirror.is_frozen and not self._editing:
             self._is_lone_load = not (self._loads_in_pause or Changes.of_all(mirror))
             self._loads_in_pause.append((module, set(state)))
         self._loading, self._doubt = module, None
         # A load writes what differs from the model, which must therefore be the job's newest.
         if self._may_overwrite() and not (mirror.is_frozen or self._editing):
+            self._hold_write(line)
             mirror.show_newest()
         mirror.update_if_outdated()
-        self._loaded = Origin(_line_of_script(), self._since(), loaded=_checksum_of(state))
+        loaded = checksum_of_state(state)
+        self._loaded = Origin(line, self._since(), loaded=loaded, used_at=self._used_at)
 
     def _after_load(self, module: nn.Module, *_: object) -> None:
         if module is not self._loading:
@@ -314,6 +366,12 @@ class Edits:
         self._loading = None
         if not (self._mirror.is_frozen or self._editing):
             self._write_loaded()
+            self._end_load()
+
+    def _end_load(self) -> None:
+        """What it has read is no use of the script's."""
+        self._mirror.used_at = self._used_at
+        self._overwriter.early_loads.watch()
 
     def _load_over_newest(self) -> None:
         """What equals the pause's version may differ from the job's by now."""
@@ -324,6 +382,8 @@ class Edits:
         is_put_back = not (self._is_lone_load or changes.parameters or changes.rows)
         if is_put_back or mirror.is_averaged:
             self._loaded = self._loaded if changes else None
+            if not changes.rows:
+                mirror.forget_rows()
             return
         held = [
             (
@@ -337,6 +397,7 @@ class Edits:
             for weight in state.values():
                 if isinstance(weight, StandIn):
                     weight.forget_whole()
+        self._hold_write(self._loaded.line)
         mirror.show_newest()
         for module, state in states:
             self._load_unseen(module, state)
@@ -368,6 +429,7 @@ class Edits:
     def _overwrite(self, origin: Origin, of_step: Changes) -> None:
         changes = Changes.of_all(self._mirror)
         changes.leave_out(of_step)
+        self._before_batch = None
         self._overwriter.overwrite(changes, origin)
         self._mirror.forget_rows()
         self._mirror.update_views()
@@ -388,12 +450,3 @@ def _line_of_script() -> str:
     while frame.f_back and frame.f_globals.get("__name__", "").partition(".")[0] in _LIBRARIES:
         frame = frame.f_back
     return f"{os.path.basename(frame.f_code.co_filename)}:{frame.f_lineno}"
-
-
-def _checksum_of(state: Mapping[str, Any]) -> int:
-    tensors = {
-        name: it
-        for name, it in sorted(state.items())
-        if isinstance(it, Tensor) and not isinstance(it, StandIn) and not it.is_meta
-    }
-    return checksum(part for name, it in tensors.items() for part in (name.encode(), encode(it)))

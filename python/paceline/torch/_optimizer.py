@@ -141,6 +141,7 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         for name, found in views.items():
             self._inventory.converted[name].stand_in(name).keep_up_to_date(found)
+        self._mirror.update_views()
         self._mirror.previews = preview
         self._mirror.rolled_back_at = lambda: worker.rolled_back_at
         self._edits = Edits(self._mirror, worker, start.rank, job_had_trained, doubt)
@@ -311,8 +312,7 @@ class Optimizer(torch.optim.Optimizer):
         """
         _held.end(self.worker)
         self._skipped.refuse()
-        await_others = self._epochs.await_loops if self._epochs else lambda: None
-        return self._edits.editing(bool(repeatable), await_others)
+        return self._edits.editing(bool(repeatable))
 
     def stop_job(self, timeout: float | None = None) -> None:
         """Ends every worker's loops, as for early stopping. See Worker.stop_job."""
@@ -369,22 +369,21 @@ class Optimizer(torch.optim.Optimizer):
         self._schedules.begin_step(step, rolled_back_at, timeout)
         self.clock = step.clock
         self._mirror.begin(step, timeout)
+        self._edits.before_batch(step, self._is_in_pass or self.worker._bookmark.is_used)
         if self.worker.live_workers > 1:
             self._gradients.watch(self._clip_watch)
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
         ends_early = not finished or self.worker.stopped
         has_finished_pass = self._is_in_pass and not ends_early
-        self._edits.after_loop(has_finished_pass, timeout)
-        if finished:
-            self._edits.note_end_of_data()
+        self._edits.after_loop(finished, has_finished_pass, timeout)
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
-            self._mirror.update_views()
+            self._edits.watch_for_use(timeout)
         self._schedules.end_loop(finished, timeout)
         if self._epochs is not None:
             self._mirror.await_push(timeout)
-            self._epochs.end_loop(self._edits.has_stepped_in_loop, has_finished_pass)
+            self._epochs.meeting.end_loop(self._edits.has_stepped_in_loop, has_finished_pass)
 
     def _step(self, cursor: bytes | None, closure: Callable[[], Any] | None) -> Any:
         with torch.enable_grad():
