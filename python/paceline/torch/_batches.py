@@ -102,6 +102,7 @@ class Looper:
     ) -> None:
         self.examples = 0  # Of the latest step, if a pass knows them. They weigh a plain backward.
         self.batches = 1  # In the latest step. A set of micro-batches is one.
+        self.was_unfinished = False  # The latest step has gone back before the script's step().
         self._has_parts = False  # The latest loop has micro-batches.
         self._has_repeats = False  # Some of its batches have come again.
         self._worker, self._mirror, self._tally, self._leftover = worker, mirror, tally, leftover
@@ -120,6 +121,8 @@ class Looper:
         self._passed_first = False  # Of a pass, unused. So the script may yet prove to look ahead.
         self._is_upset = False  # The loop's batches have not come as they would in one process.
         self._has_given_back = False
+        self._is_cut = False  # A drop has cut an accumulation short, and the script counts on.
+        self._leaves_rest = False  # The script's own batches have run out between its steps.
         self._last: LastStep | None = None
         self._early = EarlyStep()
         self._losses = leftover.losses
@@ -139,6 +142,10 @@ class Looper:
     def expects_clearing(self) -> bool:
         """Batches that come again may put a script's zero_grad() out of step with its step()."""
         return not (self._has_parts or self._has_repeats)
+
+    @property
+    def is_running(self) -> bool:
+        return self._loop is not None
 
     def before_loop(self, in_epochs: bool, timeout: float | None) -> None:
         """A pass's gradient that the script has not cleared must not go on without its items."""
@@ -226,6 +233,14 @@ class Looper:
         self._leftover.note_step(in_loop=self._mirror.step is not None)
         return nullcontext() if self._last is None else self._last.by_script()
 
+    def ends_cut_accumulation(self) -> bool:
+        """Asked at a step() in a loop. Such a step lacks the batches from before the drop.
+
+        If it is dropped too, the script's count is in step with the batches that come again.
+        """
+        is_cut, self._is_cut = self._is_cut, False
+        return is_cut and self._early.has_used_batch()
+
     def before_push(self) -> None:
         loop, has_values = self._loop, self._leftover.has_values
         if isinstance(loop, PassLoop) and self._early.put_back(loop, has_values):
@@ -303,7 +318,7 @@ class Looper:
         is_first = self._is_first = self._step_of() is not loop
         if is_first:
             self._looks_ahead = self._passed_first = self._is_upset = self._steps_late = False
-            self._has_repeats = False
+            self._has_repeats = self._is_cut = self._leaves_rest = False
             self._leftover.begin_loop()
             self._began_pass = loop.shared and not step.pass_progress().trained
         elif (self._looks_ahead or self._losses.looks_ahead) and loop._has_repeated:
@@ -312,6 +327,8 @@ class Looper:
             self._is_upset = self._has_repeats = True
         self._has_repeats |= loop._has_repeated
         self._is_upset |= self._worker.live_workers > 1
+        if self._owes and not (is_first or loop.shared):
+            self._is_cut = self._leaves_rest = self.was_unfinished = True
         if self._was_rolled_back() and (self._owes or not is_first):
             self._leftover.forget_carried()
             self._discard()
@@ -321,6 +338,7 @@ class Looper:
         self._loop, self._step_of, self._is_shared = loop, weakref.ref(loop), loop.shared
         self._ticket, self._owes, self._left, self.batches = step._ticket, False, None, 1
         self._begin(step, timeout)
+        self.was_unfinished = False
         self._leftover.begin_step(step, is_first)
         self._losses.begin_step()
         return is_first
@@ -415,10 +433,12 @@ class Looper:
         if not isinstance(loop, PassLoop):
             # Only the script can give the cursor that belongs with it.
             is_due = loop._must_end_on_a_push() and not worker._bookmark.is_used
+            is_due &= not self._leaves_rest
             if is_due and leftover.has_values() and not leftover.is_rejected():
                 leftover.own_step()()
             return False
         if worker.live_workers == 0 or self._was_rolled_back():  # The step is dropped.
+            self._is_cut |= leftover.has_values()
             return self._give_back(step)
         if not (has_values := leftover.has_values()):
             self._discard()
@@ -468,7 +488,7 @@ class Looper:
         """The step's items come again."""
         self._discard()
         self._mirror.discard_buffers()
-        step._was_interrupted = self._is_upset = self._has_given_back = True
+        step._was_interrupted = self._is_upset = self._has_given_back = self.was_unfinished = True
         return False
 
     def _hold(self, step: paceline.Step, loop: PassLoop, timeout: float | None) -> None:

@@ -28,6 +28,9 @@ class EarlyStep:
         if not was_pushed:
             self._items = None
 
+    def has_used_batch(self) -> bool:
+        return self._recorded not in (None, recorded_by_autograd())
+
     def put_back(self, loop: PassLoop, has_gradient: Callable[[], bool]) -> bool:
         """Before a push. Returns whether it has left the batch in hand out of that.
 

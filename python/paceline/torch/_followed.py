@@ -84,6 +84,9 @@ class Followed(Scheduler):
             self.span = max(batches, self.span)
         self._is_whole_step = batches >= self.span
 
+    def note_unfinished_step(self) -> None:
+        self._is_whole_step = False
+
     def enter(self, base: int, start: int, span: int) -> None:
         self.base, self.start, self.span = base, start, span
         self._last_batches, self._is_usual_span = 0, False

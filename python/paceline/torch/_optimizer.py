@@ -366,6 +366,8 @@ class Optimizer(torch.optim.Optimizer):
         self._gradients.clear_pushed(self._looper.expects_clearing)
         self._scaler.begin_step(step, self._leftover.has_values)
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
+        if self._looper.was_unfinished:
+            self._schedules.note_unfinished_step()
         self._schedules.begin_step(step, rolled_back_at, timeout)
         self.clock = step.clock
         self._mirror.begin(step, timeout)
@@ -402,7 +404,8 @@ class Optimizer(torch.optim.Optimizer):
                 each.state = self._remote_state
         if self.worker.live_workers > 1:
             self._gradients.refuse_clipping(self._clip_watch)
-        self._was_trial = self._schedules.is_trial and is_in_loop
+        is_cut = is_in_loop and self._looper.ends_cut_accumulation()
+        self._was_trial = is_cut or (self._schedules.is_trial and is_in_loop)
         if self._was_trial:
             self._give_back()
         else:
@@ -414,6 +417,8 @@ class Optimizer(torch.optim.Optimizer):
     def _give_back(self) -> None:
         """Ends the step as if it were dropped."""
         assert self._mirror.step is not None
+        if not self._schedules.is_trial:
+            self._schedules.dropped_steps.note_push(self._mirror.step._ticket)
         self._schedules.end_trial(self._looper.batches)
         self._mirror.step._was_interrupted = True
         self._gradients.note_push()
@@ -458,7 +463,8 @@ class Optimizer(torch.optim.Optimizer):
         else:
             factors = [factor * self._groups.sign_of(part.ids.tables[0]) for part in parts]
             parts += (Part(Packed.dense([name]), values) for name, values in means.items())
-            ticket = step.push(
+            ticket = self._push_unless_undone(
+                step,
                 pack(parts + exact, factors + [examples] * len(means) + [1] * len(exact)),
                 examples=examples,
                 cursor=cursor,
@@ -481,6 +487,17 @@ class Optimizer(torch.optim.Optimizer):
         if self._scaler.after_push(ticket, self, is_alone, self._mirror.timeout):
             self._schedules.note_overflow(self._looper.batches)
             raise FleetOverflowed
+
+    def _push_unless_undone(
+        self, step: paceline.Step, updates: Packed, **options: Any
+    ) -> paceline.Ticket:
+        """A rollback drops the step, and takes away tables that are newer than its checkpoint."""
+        try:
+            return step.push(updates, **options)
+        except InvalidArgument:
+            if self.worker.rolled_back_at == self._rolled_back_at or not self._looper.is_running:
+                raise
+        return step.push(cursor=options["cursor"])
 
     def _follow_groups(self) -> None:
         if list(map(id, self.param_groups)) != list(map(id, self._listed)):

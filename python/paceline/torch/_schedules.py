@@ -242,6 +242,11 @@ class Schedules:
             each.overflowed = batches
             each.span = each.span or batches
 
+    def note_unfinished_step(self) -> None:
+        """It has gone back before the script's step(), so it shows no scheduler's pace."""
+        for each in self.followed:
+            each.note_unfinished_step()
+
     def end_trial(self, batches: int) -> None:
         self.is_trial, self._batches = False, 0
         for each in self.followed:
