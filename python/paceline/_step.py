@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from paceline import _convert, _loans, _native
 from paceline._bookmark import Bookmark
-from paceline._errors import InvalidArgument
+from paceline._errors import InvalidArgument, StepDropped
 from paceline._read import Read, mode_and_bound
 from paceline._table import Catalog, Queries, Request, Table, Updates
 
@@ -53,6 +53,10 @@ class Ticket:
         """For a step that is over, even if it was never pushed. A drop does not count as seen."""
         return self._state(peek=True) if self._handle else "dropped"
 
+    def _was_dropped(self) -> bool:
+        """False while its step is open."""
+        return bool(self._handle or isinstance(self, _Withdrawn)) and self._fate() == "dropped"
+
     def _state(self, *, peek: bool) -> TicketState:
         status = ctypes.c_int()
         _native.call("ticket_state", self._handle.pointer, peek, ctypes.byref(status))
@@ -73,6 +77,19 @@ class EmptyTicket(Ticket):
 
     def _state(self, *, peek: bool) -> TicketState:
         return "saved"
+
+
+class _Withdrawn(Ticket):
+    """Of a step that the worker has dropped itself."""
+
+    def wait(self, timeout: float | None = None) -> None:
+        raise StepDropped("the step was dropped, since it lacks batches of an earlier drop")
+
+    def _settle(self, timeout: float | None) -> None:
+        return
+
+    def _state(self, *, peek: bool) -> TicketState:
+        return "dropped"
 
 
 class Step:
@@ -201,6 +218,11 @@ class Step:
                 self._ticket._handle.create("step_push_tuned", *arguments)
         if cursor is not None:
             self._bookmark.note_push(bytes(cursor))
+        return self._ticket
+
+    def _withdraw(self) -> Ticket:
+        """In place of a push. Its loop hands its batches out again."""
+        self._was_interrupted, self._ticket.__class__ = True, _Withdrawn
         return self._ticket
 
     def _extend(self, items: int, timeout: float | None) -> None:

@@ -405,20 +405,18 @@ class Optimizer(torch.optim.Optimizer):
         if self.worker.live_workers > 1:
             self._gradients.refuse_clipping(self._clip_watch)
         is_cut = is_in_loop and self._looper.ends_cut_accumulation()
-        self._was_trial = is_cut or (self._schedules.is_trial and is_in_loop)
+        self._was_trial = self._schedules.is_trial and is_in_loop
         if self._was_trial:
             self._give_back()
         else:
             self._looper.before_push()
             with self._mirror.turn:
-                self._push(cursor)
+                self._push(cursor, is_cut)
         return result
 
     def _give_back(self) -> None:
         """Ends the step as if it were dropped."""
         assert self._mirror.step is not None
-        if not self._schedules.is_trial:
-            self._schedules.dropped_steps.note_push(self._mirror.step._ticket)
         self._schedules.end_trial(self._looper.batches)
         self._mirror.step._was_interrupted = True
         self._gradients.note_push()
@@ -438,7 +436,7 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror.step = self._looper.step_outside()
         return self._mirror.step is not None
 
-    def _push(self, cursor: bytes | None) -> None:
+    def _push(self, cursor: bytes | None, is_cut: bool) -> None:
         step, tally, buffers = self._mirror.step, self._tally, self._mirror.buffers
         assert step is not None
         exact = self._edits.before_push(step)
@@ -458,7 +456,11 @@ class Optimizer(torch.optim.Optimizer):
         if overflowed and (skips_together or self.worker.live_workers <= 1):
             means = changed | self._schedules.overflow_records(self._looper.batches, skips_together)
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
-        if not (parts or means or exact):
+        if is_cut:
+            ticket = step._withdraw()
+            buffers.mark_synced(changed)
+            self._edits.note_push(ticket)
+        elif not (parts or means or exact):
             ticket = step.push(cursor=cursor)
         else:
             factors = [factor * self._groups.sign_of(part.ids.tables[0]) for part in parts]
@@ -484,7 +486,7 @@ class Optimizer(torch.optim.Optimizer):
         is_alone = self.worker.live_workers <= 1
         if overflowed and (skips_together or is_alone):
             self._schedules.note_overflow(self._looper.batches)
-        if self._scaler.after_push(ticket, self, is_alone, self._mirror.timeout):
+        if not is_cut and self._scaler.after_push(ticket, self, is_alone, self._mirror.timeout):
             self._schedules.note_overflow(self._looper.batches)
             raise FleetOverflowed
 

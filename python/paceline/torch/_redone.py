@@ -38,4 +38,4 @@ class Redone:
 
 
 def _was_dropped(ticket: paceline.Ticket) -> bool:
-    return bool(ticket._handle) and ticket._fate() == "dropped"
+    return ticket._was_dropped()
