@@ -43,12 +43,14 @@ class Kept:
         self.table = table
         self._counts: dict[str, int] = {}  # Of rows.
 
-    def declare(self, worker: Worker, values: Mapping[str, bytes] | None = None) -> None:
+    def declare(
+        self, worker: Worker, values: Mapping[str, bytes] | None = None, **options: Any
+    ) -> None:
         """The values count only if this creates the table. Others wait until they are in."""
         keys, rows = _rows_of(values or {})
         starts = range(0, len(keys), _PIECE_ROWS)
         pieces = ((keys[at : at + _PIECE_ROWS], rows[at : at + _PIECE_ROWS]) for at in starts)
-        worker.sparse(self.table, _WIDTH, values=pieces if values else None)
+        worker.sparse(self.table, _WIDTH, values=pieces if values else None, **options)
 
     def write(
         self,

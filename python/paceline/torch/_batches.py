@@ -18,6 +18,7 @@ from paceline.torch._early_step import EarlyStep
 from paceline.torch._last_step import LastStep
 from paceline.torch._leftover import Leftover
 from paceline.torch._mirror import Mirror
+from paceline.torch._saved_rest import SavedRest
 from paceline.torch._tally import Tally
 
 # A loop may be left by an exception, which must not hang on a cluster that is down.
@@ -97,6 +98,7 @@ class Looper:
         mirror: Mirror,
         tally: Tally,
         leftover: Leftover,
+        saved_rest: SavedRest,
         begin: Callable[[paceline.Step, float | None], None],
         end: Callable[[bool, float | None], None],
     ) -> None:
@@ -106,7 +108,7 @@ class Looper:
         self._has_parts = False  # The latest loop has micro-batches.
         self._has_repeats = False  # Some of its batches have come again.
         self._worker, self._mirror, self._tally, self._leftover = worker, mirror, tally, leftover
-        self._begin, self._end = begin, end
+        self._saved_rest, self._begin, self._end = saved_rest, begin, end
         self._loop: paceline.Loop[Any] | None = None
         # Of the latest step: its ticket, its loop, and the rollback that it came after.
         self._ticket: paceline.Ticket | None = None
@@ -216,6 +218,8 @@ class Looper:
             self._hold(step, loop, timeout)
         else:
             self._end(True, timeout)
+            if loop.shared:
+                self._saved_rest.restore_after_pass(pass_name, timeout)
 
     def note_zero_grad(self) -> None:
         self._leftover.note_zero_grad()
@@ -317,6 +321,7 @@ class Looper:
         """Returns whether it is its loop's first."""
         is_first = self._is_first = self._step_of() is not loop
         if is_first:
+            self._saved_rest.begin_loop(self._pass_name, timeout)
             self._looks_ahead = self._passed_first = self._is_upset = self._steps_late = False
             self._has_repeats = self._is_cut = self._leaves_rest = False
             self._leftover.begin_loop()
@@ -523,6 +528,7 @@ class Looper:
             end,
             partial(self._end, True, timeout),
             leave_unclaimed if may_measure else None,
+            partial(self._saved_rest.push, step, self._pass_name, timeout),
         )
 
     def _in_parts(

@@ -15,6 +15,7 @@ from paceline._kept import Kept
 from paceline.torch._encoding import decode, encode
 from paceline.torch._groups import Groups
 from paceline.torch._link import keeper_of
+from paceline.torch._saved_rest import SavedRest
 from paceline.torch._schedulers import Scheduler, options_of, set_options
 from paceline.torch._schedules import Schedules
 from paceline.torch._wrapped import RemoteState
@@ -132,13 +133,14 @@ class Epochs:
         observer: paceline.Observer,
         schedules: Schedules,
         groups: Groups,
+        rest: SavedRest,
         name: str,
         state: MutableMapping[str, Any],
         timeout: float | None,
     ) -> None:
         self._worker, self._observer, self._schedules = worker, observer, schedules
         self._name, self._state, self._timeout = name, state, timeout
-        self._kept, self._keys = Kept(_TABLE), list(state)
+        self._kept, self._keys, self._rest = Kept(_TABLE), list(state), rest
         self._epoch = self._loops = 0
         self._awaited = 0  # The loop, counted from 1, in which others may still be taking steps.
         self._is_behind = False  # The others have finished this worker's epoch without it.
@@ -226,10 +228,14 @@ class Epochs:
                 "the job has finished %d of the %d epochs of '%s'", epoch, count, self._name
             )
             yield from self._barrier(epoch)
+            last = f"{self._name} {epoch - 1}"
+            yield from _patiently(partial(self._rest.restore_after_epoch, last, self._timeout))
         while epoch < count and not self._worker.stopped:
             self._schedules.begin_epoch(epoch)
+            self._rest.epoch = f"{self._name} {epoch}"
             yield epoch
             yield from _patiently(partial(_held.end, self._worker))
+            yield from _patiently(partial(self._rest.end_epoch, self._timeout))
             yield from _patiently(partial(self._save, epoch))
             yield from self._barrier(epoch + 1)
             epoch = yield from _patiently(partial(self._begin, epoch + 1))

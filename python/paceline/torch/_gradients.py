@@ -1,7 +1,7 @@
 """The gradients of the parameters and rows that an optimizer trains."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import cast
+from typing import Any, cast
 
 import torch
 from torch import Tensor
@@ -108,6 +108,33 @@ class Gradients:
                 gradients.parts = _cloned(parts)
 
         return restore
+
+    def state(self) -> dict[str, Any]:
+        """As torch.load(weights_only=True) reads it."""
+        rows = [
+            (list(ids.tables), list(map(int, ids.counts)), torch.tensor(ids.keys), values.clone())
+            for weight in self._trained
+            for ids, values in weight.shared.gradients.parts
+        ]
+        dense = {name: unwatched(it).clone() for name, it in self._of_parameters().items()}
+        return {"dense": dense, "rows": rows}
+
+    def load(self, state: Mapping[str, Any]) -> None:
+        """Leaves out what is no longer trained, or has another shape."""
+        self.zero(set_to_none=True)
+        with unintercepted():
+            for name, gradient in state["dense"].items():
+                parameter = self._dense.get(name)
+                if parameter is not None and parameter.shape == gradient.shape:
+                    parameter.grad = gradient.to(parameter) if parameter.requires_grad else None
+        for weight in (it for it in self._trained if it.requires_grad):
+            dims = weight.tables.dims
+            weight.shared.gradients.parts = [
+                Part(Packed(tables, counts, keys.numpy()), values.to(weight.device, weight.dtype))
+                for tables, counts, keys, values in state["rows"]
+                if set(tables) <= dims.keys()
+                and len(values) == sum(dims[it] * n for it, n in zip(tables, counts, strict=True))
+            ]
 
     def unscale(self, scale: float) -> None:
         for gradient in self.tensors():

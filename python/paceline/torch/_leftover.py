@@ -55,6 +55,22 @@ class Leftover:
     def has_values(self) -> bool:
         return any(map(is_nonzero, self._gradients().tensors()))
 
+    def state(self) -> dict[str, Any]:
+        scales = sorted({each.get_scale() for each in self._scalers()})
+        return self._gradients().state() | {"scales": scales, "was_edited": self._was_edited}
+
+    def load(self, state: dict[str, Any], is_alone: bool) -> bool:
+        """Another launch's state(). A script that clips is alone, or is refused."""
+        if self.has_values() or not (is_alone or state["was_edited"]):
+            return False
+        scales = _enabled_scales() if state["scales"] else set()
+        if len(scales) > 1 or len(state["scales"]) > 1:
+            return False
+        self._gradients().load(state)
+        if state["scales"]:
+            self._gradients().unscale(state["scales"][0] / next(iter(scales), 1.0))
+        return True
+
     def note_unstepped(self) -> None:
         """A batch has left a gradient without step()."""
         if self.accumulation.note_unstepped() == 1:
@@ -190,6 +206,12 @@ class Leftover:
 def _scalers_in_use() -> list[GradScaler]:
     scalers = (each for each in gc.get_objects() if issubclass(type(each), GradScaler))
     return [each for each in scalers if getattr(each, "_scale", None) is not None]
+
+
+def _enabled_scales() -> set[float]:
+    gc.collect()
+    scalers = (each for each in gc.get_objects() if issubclass(type(each), GradScaler))
+    return {each.get_scale() for each in scalers if vars(each).get("_enabled")}
 
 
 def _copy_of(fields: dict[str, Any]) -> dict[str, Any]:

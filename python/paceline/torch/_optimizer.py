@@ -43,6 +43,7 @@ from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
 from paceline.torch._placeholder import Placeholder
 from paceline.torch._row_gradients import Part
+from paceline.torch._saved_rest import SavedRest
 from paceline.torch._scaler import FleetOverflowed, Scaler, unscaled_after_error
 from paceline.torch._schedules import Schedules
 from paceline.torch._skipped import Skipped
@@ -154,8 +155,15 @@ class Optimizer(torch.optim.Optimizer):
         self._skipped = Skipped(self._mirror, self._schedules, job_had_trained)
         self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
         self._leftover = Leftover(self, lambda: self._gradients, self._tally)
+        self._rest = SavedRest(worker, self._observer, self._leftover, may_restore=not start.rank)
         self._looper = Looper(
-            worker, self._mirror, self._tally, self._leftover, self._begin, self._end_loop
+            worker,
+            self._mirror,
+            self._tally,
+            self._leftover,
+            self._rest,
+            self._begin,
+            self._end_loop,
         )
         self._placeholder = Placeholder()
         self._bind()
@@ -222,7 +230,14 @@ class Optimizer(torch.optim.Optimizer):
             earlier.close()
         self.worker._ended_passes.forget()  # An epoch may come again whose pass is finished.
         epochs = Epochs(
-            self.worker, self._observer, self._schedules, self._groups, name, state, timeout
+            self.worker,
+            self._observer,
+            self._schedules,
+            self._groups,
+            self._rest,
+            name,
+            state,
+            timeout,
         )
         self._skipped.lift()
         self._edits.before_epochs()
@@ -239,6 +254,7 @@ class Optimizer(torch.optim.Optimizer):
         finally:
             self._epochs = outer
             self._edits.set_epoch(None, None)
+            self._rest.epoch = None
             self._skipped.note(f"the epochs of '{name}'")
 
     @uncompiled

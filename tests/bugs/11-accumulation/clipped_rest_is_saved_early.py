@@ -3,8 +3,6 @@ each. It is killed early in the third pass and restarted. The second pass's last
 saved, but their gradient was never pushed. With --control it gives clip_value= instead.
 """
 
-# Open: expected to fail.
-
 import os
 import signal
 
