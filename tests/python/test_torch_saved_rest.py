@@ -43,7 +43,7 @@ def script(worker, crash_at=None, *, in_epochs=False, clears=False, scale=None, 
         for items in optimizer.steps(shared) if worker else torch.arange(ITEMS)[:, None]:
             ids = torch.as_tensor(items) + part * ITEMS
             scaler.scale((model(ids) - 1).square().sum()).backward()
-            if ids == crash_at:
+            if int(ids) == crash_at:
                 raise Crash
             if ids in torch.tensor(STEPS_AT):
                 step()
@@ -51,6 +51,9 @@ def script(worker, crash_at=None, *, in_epochs=False, clears=False, scale=None, 
             model.state_dict()
         if clears and part < PASSES - 1:
             model.zero_grad()
+    if crash_at == "last step":
+        model.state_dict()
+        raise Crash
     step()
     if not worker:
         return (averaged.module if average else model).state_dict()
@@ -68,6 +71,7 @@ def launch(job, *arguments, **options):
     [
         ([5, 6, 12], {}),
         ([6, 10], {"in_epochs": True}),
+        (["last step"], {}),
         ([6], {"scale": 4}),
         ([6], {"clears": True}),
         ([6], {"clears": True, "in_epochs": True}),

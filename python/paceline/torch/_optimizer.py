@@ -1,5 +1,6 @@
 """The optimizer that sends a model's gradients to the servers."""
 
+import time
 import weakref
 from collections.abc import (
     Callable,
@@ -60,6 +61,9 @@ from paceline.torch._wrapped import (
     take_clock,
     take_over,
 )
+
+_SECONDS_TO_DIE = 15.0  # A killed worker counts as live for the job's idle_timeout, by default 10.
+_SECONDS_BETWEEN_LOOKS = 0.05
 
 _latest: "weakref.WeakKeyDictionary[paceline.Worker, weakref.ref[Optimizer]]" = (
     weakref.WeakKeyDictionary()
@@ -124,6 +128,7 @@ class Optimizer(torch.optim.Optimizer):
         job_had_trained = self._job_had_trained = (
             found_trained(worker) or self._observer.read({}).clock > 0
         )
+        self._predecessor_until = time.monotonic() + _SECONDS_TO_DIE * job_had_trained
         start = Start(model, self._observer, names or {}, strict, rank_of(rank))
         self._inventory, self.skipped = start.inventory, start.skipped
         require_trainable(self._inventory)
@@ -419,7 +424,7 @@ class Optimizer(torch.optim.Optimizer):
                 self._remote_state.refuse()
                 each.state = self._remote_state
         if self.worker.live_workers > 1:
-            self._gradients.refuse_clipping(self._clip_watch)
+            self._refuse_clipping()
         is_cut = is_in_loop and self._looper.ends_cut_accumulation()
         self._was_trial = self._schedules.is_trial and is_in_loop
         if self._was_trial:
@@ -429,6 +434,16 @@ class Optimizer(torch.optim.Optimizer):
             with self._mirror.turn:
                 self._push(cursor, is_cut)
         return result
+
+    def _refuse_clipping(self) -> None:
+        """Not if the other worker is the one that this restart replaces."""
+        try:
+            self._gradients.refuse_clipping(self._clip_watch)
+        except InvalidArgument:
+            while self.worker.live_workers > 1 and time.monotonic() < self._predecessor_until:
+                time.sleep(_SECONDS_BETWEEN_LOOKS)
+            if self.worker.live_workers > 1:
+                raise
 
     def _give_back(self) -> None:
         """Ends the step as if it were dropped."""
@@ -448,6 +463,8 @@ class Optimizer(torch.optim.Optimizer):
             if self._has_looped:
                 return False
             raise Error("call step() in `for batch in optimizer.steps(...)`, after backward()")
+        if self._rest.is_in_model:
+            self._skipped.accept()
         self._edits.before_step()
         self._mirror.step = self._looper.step_outside()
         return self._mirror.step is not None

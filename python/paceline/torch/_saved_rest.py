@@ -44,6 +44,10 @@ class SavedRest:
         self._may_restore, self._kept = may_restore, Kept(_TABLE)
         self._stamps: list[tuple[int, int]] | None = None  # Of the gradient that the job has.
 
+    @property
+    def is_in_model(self) -> bool:
+        return self._stamps is not None
+
     def push(self, step: paceline.Step, pass_name: str | None, timeout: float | None) -> None:
         """Saves the step's items, after their gradient."""
         label = _LAYOUT.pack(*_Label(step.clock + 1, _mark(pass_name), _mark(self.epoch)))
