@@ -57,4 +57,4 @@ def _is_projection(edit: Edit, earlier: Edit) -> bool:
 
 
 def was_dropped(ticket: paceline.Ticket) -> bool:
-    return bool(ticket._handle) and ticket._fate() == "dropped"
+    return ticket._was_dropped()
