@@ -101,7 +101,7 @@ class _SchedulerEntry:
 
 
 class _RatesEntry:
-    """Replaying several schedulers in turn may not give the rates that they made together."""
+    """A replay may not give the rates that several schedulers made, or a fraction of an epoch."""
 
     def __init__(self, groups: list[dict[str, Any]]) -> None:
         self._groups = groups
@@ -152,7 +152,8 @@ class Epochs:
             f"{name}/scheduler/{each.key}": _SchedulerEntry(each, groups)
             for each in sorted(schedules.followed, key=lambda each: not each.can_replay)
         }
-        if sum(each.can_replay for each in schedules.followed) > 1:
+        has_fractions = any(each.fractions for each in schedules.followed)
+        if has_fractions or sum(each.can_replay for each in schedules.followed) > 1:
             self._entries[self._rates_key] = _RatesEntry(schedules.groups)
         self._entries |= {f"{name}/state/{key}": _Entry(state, key, groups) for key in state}
 

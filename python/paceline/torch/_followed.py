@@ -9,6 +9,7 @@ from torch import Tensor
 
 from paceline._step import PassProgress
 from paceline.torch import _schedule_records as records
+from paceline.torch._fractions import Fractions
 from paceline.torch._schedule_records import Mark, Record
 from paceline.torch._schedulers import Scheduler, Snapshot, kept_copy
 
@@ -45,6 +46,7 @@ class Followed(Scheduler):
         self.recorded: int | None = None  # The position that the job expects after the last step.
         self.is_misrecorded = False  # The script has put it elsewhere, which a restart must know.
         self.overflowed = 0  # This worker's batches in the last step, if a GradScaler skipped it.
+        self.fractions = Fractions.of(self)
         self.origin = self._at_loop = self._here()
 
     @property
@@ -68,6 +70,14 @@ class Followed(Scheduler):
         span = self.span if self.pace or self._last_move is None else 0
         self._floats[:] = *own, *mark, finished, self.base, self.start, span, workers
         return self._tensor
+
+    def record_after_step(self, batches: int, mark: Mark, workers: int) -> Tensor:
+        expected = self.fractions.after(batches) if self.fractions and not self.pace else None
+        self.recorded = expected[0] if expected else (self.at_begin or 0) + self.pace
+        record = self.record(self.recorded, mark, workers)
+        if expected:
+            self._floats[Record._fields.index("rate")] = expected[1]
+        return record
 
     def note_push(self, batches: int, workers: int) -> None:
         """One step of another size, as for a skipped batch, leaves the span as it is."""
@@ -97,7 +107,8 @@ class Followed(Scheduler):
         self.pace = max(move, 0) if self.can_replay and self._last_move in (None, move) else 0
         self._needs_base = bool(self.pace and self._last_move and not self._has_had_pace)
         self._has_had_pace = move >= 0 and (self._has_had_pace or self.pace > 0)
-        self.moved_at = clock if move else self.moved_at
+        has_moved = move or (self.fractions and self.fractions.is_moving)
+        self.moved_at = clock if has_moved else self.moved_at
         self._last_move = move
         if self._owes_step:
             self.advance_to(self.position + self.pace)
@@ -134,6 +145,11 @@ class Followed(Scheduler):
             lacks_step = by_own_count and record.is_of_first_step
             self.advance_to(record.position + self.pace * lacks_step)
             self._owes_step = lacks_step and not self.pace
+            self.show_fraction(record)
+
+    def show_fraction(self, record: Record) -> None:
+        if self.fractions and record.moved_at and not record.pace:
+            self.fractions.show(record.position, record.rate)
 
     def catch_up_with(self, record: Record) -> None:
         """For a plateau, which can have lowered the rate only in steps that this one lacks."""
@@ -186,6 +202,17 @@ class Followed(Scheduler):
 
     def end_loop(self) -> None:
         self._left_at = self.position
+
+    def go_on_within_epoch(self, record: Record, rolled_back: bool, is_amid_data: bool) -> None:
+        """As the first step begins, or the first after a rollback."""
+        if not (self.fractions and record.moved_at) or record.pace:
+            return
+        if rolled_back:
+            self.fractions.go_back(record.position, record.rate)
+        elif not self.has_stepped:
+            self.fractions.go_on(is_amid_data)
+            if self.fractions.is_moving:
+                self._last_move = 0  # The move into the next epoch shows no pace.
 
     def note_placed(self) -> None:
         self._left_at = 0

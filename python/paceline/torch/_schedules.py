@@ -22,6 +22,7 @@ from paceline.torch import _schedule_records as records
 from paceline.torch._dropped_steps import DroppedSteps
 from paceline.torch._endings import Endings
 from paceline.torch._followed import Followed, rewind
+from paceline.torch._fractions import Fractions
 from paceline.torch._last_overflow import LastOverflow
 from paceline.torch._overflows import Overflows
 from paceline.torch._own_rates import Lateness, OwnRates
@@ -121,6 +122,10 @@ class Schedules:
     def groups(self) -> list[dict[str, Any]]:
         return self._optimizers[0].param_groups
 
+    @property
+    def _fractions(self) -> list[Fractions]:
+        return [each.fractions for each in self.followed if each.fractions]
+
     @contextmanager
     def epochs(self, name: str, after_rollback: Callable[[], None]) -> Iterator[None]:
         """They keep the schedulers that step between loops, and name loops that are no pass."""
@@ -186,6 +191,8 @@ class Schedules:
             each.begin_loop()
             if self._in_pass or not self.in_epochs:
                 each.marks.add(self._mark)
+        for fractions in self._fractions:
+            fractions.begin_loop()
 
     def begin_step(self, step: paceline.Step, since: int, timeout: float | None) -> None:
         """`since` is the version of the latest rollback."""
@@ -215,12 +222,12 @@ class Schedules:
         placed = [each for each in self.followed if each.at_begin is not None]
         for each in placed:
             each.note_push(batches, self._workers)
+            if each.fractions:
+                each.fractions.before_push(batches)
         if self._workers > 1 or self._worker.live_workers > 1:
             self._announce(placed)
-        for each in placed:
-            each.recorded = (each.at_begin or 0) + each.pace
         return {
-            each.table: each.record((each.at_begin or 0) + each.pace, self._mark, self._workers)
+            each.table: each.record_after_step(batches, self._mark, self._workers)
             for each in placed
         }
 
@@ -250,6 +257,8 @@ class Schedules:
     def end_loop(self, finished: bool, timeout: float | None) -> None:
         """Puts every worker's scheduler at the pass's end, and saves what no step has pushed."""
         self.is_trial = False
+        for fractions in self._fractions:
+            fractions.end_step(self._batches)
         finished, observer = finished and not self._worker.stopped, self._observer
         is_shared = self._in_pass and bool(self.followed)
         if is_shared and finished:
@@ -359,11 +368,14 @@ class Schedules:
             each.go_on_from(record, self._workers == record.workers == 1)
         elif record.moved_at or not self.in_epochs:
             each.advance_to(record.reached)
+            each.show_fraction(record)
 
     def _place(self, step: paceline.Step, rolled_back: bool, is_exact: bool) -> None:
         progress = self._progress = step.pass_progress() if self._in_pass else None
         # A pass's first step may have begun before this worker had heard of the others.
         sharers = self._told_workers or max(self._workers, progress.workers if progress else 0)
+        for fractions in self._fractions:
+            fractions.end_step(self._batches)
         for each in self.followed:
             each.observe(step.clock, sharers)
         if rolled_back:
@@ -440,8 +452,16 @@ class Schedules:
             elif self.in_epochs:
                 each.start = self._whole_length
             each.keep_within_cycle()
+        for each, record in kept.items():
+            if record:
+                is_amid_data = record.mark == self._mark and not record.finished
+                each.go_on_within_epoch(
+                    record, rolled_back, is_amid_data and self._own_length is None
+                )
         for each in self.followed:
             each.note_placed()
+        for fractions in self._fractions:
+            fractions.begin_step(progress.total / self._workers if progress else 0)
         follows_data = progress and self._workers > 1
         self.dropped_steps.begin_step(() if follows_data else self.followed)
 
