@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import paceline
 from paceline.torch._followed import Followed
@@ -17,26 +17,45 @@ class DroppedSteps:
     def __init__(self) -> None:
         self._unsaved: deque[tuple[paceline.Ticket, _Point]] = deque()
         self._in_hand: _Point = {}
+        self._latest: paceline.Ticket | None = None
+        self._trial: _Point = {}
+        self._on_trial: Collection[Followed] = ()
+
+    @property
+    def is_latest_unsaved(self) -> bool:
+        return self._latest is not None and self._latest._fate() in ("pending", "dropped")
 
     def forget(self) -> None:
         self._unsaved.clear()
-        self._in_hand = {}
+        self._in_hand, self._trial, self._latest = {}, {}, None
+
+    def begin_trial(self, followed: Sequence[Followed], on_trial: Collection[Followed]) -> None:
+        """Only the move of those counts. The others' records have had theirs."""
+        self._trial = {it: (it.position, it.snapshot()) for it in followed if it.can_replay}
+        self._on_trial = on_trial
 
     def begin_step(self, followed: Sequence[Followed]) -> None:
         self._in_hand = {it: (it.position, it.snapshot()) for it in followed if it.may_have_pace}
 
     def note_push(self, ticket: paceline.Ticket) -> None:
+        self._latest = ticket
         if self._in_hand:
             self._unsaved.append((ticket, self._in_hand))
             self._in_hand = {}
 
     def undo(self) -> None:
         """Every step after a dropped one is dropped too."""
+        trial, self._trial = self._trial, {}
+        if any(it.position != trial[it][0] for it in trial if it not in self._on_trial):
+            shown = {it: it.position for it in self._on_trial}
+            _go_back(trial)
+            for each, position in shown.items():
+                each.advance_to(position)
         while self._unsaved and (fate := self._unsaved[0][0]._fate()) != "pending":
             _, point = self._unsaved.popleft()
             if fate == "dropped":
                 self._unsaved.clear()
-                _go_back({each: before for each, before in point.items() if each.pace})
+                _go_back({it: point[it] for it in point if it.can_replay and it.may_have_pace})
 
 
 def _go_back(point: _Point) -> None:

@@ -112,6 +112,7 @@ class Schedules:
         self._lateness = Lateness()
         # The step in hand only shows how a scheduler moves. Its batches are handed out again.
         self.is_trial = self._allows_trial = False
+        self._on_trial: list[Followed] = []
         self.trial_overflows = False  # As the job's last step did.
 
     @property
@@ -203,7 +204,7 @@ class Schedules:
         # Beside others under a bound, no rate is exact to the step.
         is_exact = step.bound == 0 or self._worker.live_workers <= 1
         self.is_trial, self._allows_trial = False, is_exact and self._job_had_trained
-        self.trial_overflows = False
+        self.trial_overflows, self._on_trial = False, []
         if self.followed:
             _have_scheduled.add(self._worker)
             self._place(step, rolled_back, is_exact)
@@ -259,6 +260,7 @@ class Schedules:
         self.is_trial = False
         for fractions in self._fractions:
             fractions.end_step(self._batches)
+        self.dropped_steps.undo()
         finished, observer = finished and not self._worker.stopped, self._observer
         is_shared = self._in_pass and bool(self.followed)
         if is_shared and finished:
@@ -337,6 +339,8 @@ class Schedules:
 
     def _end_of(self, each: Followed, kept: Record | None, finished: bool) -> Floats | None:
         """What to write in place of the job's record, if anything."""
+        if not finished and each.may_have_pace and self.dropped_steps.is_latest_unsaved:
+            return None  # Each step that is saved brings its own record.
         # For a script that does not come by this loop again, it has had its step after the loop.
         stood_still = not each.pace and each.position == each.at_begin and not each.moved_at
         position = each.position + (finished and stood_still)
@@ -353,7 +357,8 @@ class Schedules:
             return end.floats()
         if kept and kept.mark == self._mark and finished > kept.finished:
             return kept._replace(finished=True).floats()
-        if kept and kept.mark == self._mark and kept.is_of_first_step:
+        # An exit may have come between the first step and the scheduler's.
+        if kept and kept.mark == self._mark and kept.is_of_first_step and not each.may_have_pace:
             return kept._replace(span=0).floats()  # It has stood still.
         return None
 
@@ -431,8 +436,8 @@ class Schedules:
                 if not each.has_stepped and record.position > each.position:
                     self._whole_length = record.start  # Slower ranks have yet to judge by it.
                 self._go_on(each, record)
-                if self._allows_trial and record.mark == self._mark:
-                    self.is_trial |= each.find_pace(record)
+                if record.mark == self._mark:
+                    self._find_pace(each, record)
         if progress:
             self._workers = self._told_workers or max(self._workers, progress.workers)
         if progress and self._workers > 1:
@@ -464,6 +469,13 @@ class Schedules:
             fractions.begin_step(progress.total / self._workers if progress else 0)
         follows_data = progress and self._workers > 1
         self.dropped_steps.begin_step(() if follows_data else self.followed)
+        if self.is_trial and not self.trial_overflows:
+            self.dropped_steps.begin_trial(self.followed, self._on_trial)
+
+    def _find_pace(self, each: Followed, record: Record) -> None:
+        if self._allows_trial and each.find_pace(record):
+            self.is_trial = True
+            self._on_trial.append(each)
 
     def _has_stood_since(self, last: LastOverflow, each: Followed, record: Record | None) -> bool:
         begins_again = self._own_length is not None and (self.in_epochs or record is None)
@@ -491,7 +503,7 @@ class Schedules:
             own = each.position
             self._workers = self._told_workers or max(self._workers, record.workers)
             each.go_on_from(record, self._workers == 1)
-            self.is_trial |= self._allows_trial and each.find_pace(record)
+            self._find_pace(each, record)
             # A loop over files that was left early looks like one that crashed.
             is_inherited = self._name is None and each.position > own and not each.has_stepped
             if is_inherited and each.can_replay and (each.is_at_end() or each.is_at_floor()):
@@ -501,8 +513,8 @@ class Schedules:
         if record and self._is_same_run(record, progress) and not each.was_put_back:
             self._go_on(each, record)
             self._workers = self._told_workers or max(self._workers, record.workers)
-            if self._allows_trial and record.mark in self._earlier:  # It had only that step.
-                self.is_trial |= each.find_pace(record)
+            if record.mark in self._earlier:  # It had only that step.
+                self._find_pace(each, record)
         each.enter(each.position, math.floor(progress.trained), 0)
 
     def _refuse_if_ended(self, each: Followed, record: Record, total: float | None) -> None:
