@@ -1,5 +1,5 @@
 """SIGTERM's handler exits between a schedule's first step() and scheduler.step(). The loop's end
-records that the scheduler stood still, so the restart is a step behind. A SIGKILL there does no harm.
+records that the scheduler stood still, so the restart is a step behind. The control is a SIGKILL.
 """
 
 import os

@@ -1,5 +1,5 @@
-"""A script has a scheduler for each step and one for each epoch. A restart is killed after its first
-step, so the next makes a trial step for the epochs' scheduler. That moves the other one for good.
+"""A script has a scheduler for each step and one for each epoch. A restart is killed after one step,
+so the next makes a trial step for the epochs' scheduler. That moves the other one for good.
 """
 
 import os

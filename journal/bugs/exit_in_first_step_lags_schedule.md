@@ -1,0 +1,9 @@
+# An exit within the first step left the schedule a step behind
+
+**Found by** an independent test of the PyTorch adapter, which compared each item's rate with PyTorch's.
+
+**Cause.** The exit came between the first `optimizer.step()` and `scheduler.step()`. The loop's end recorded that the scheduler had stood still, so the restart made no trial step.
+
+**Fix.** A loop that ends early records that only once a second step has shown it.
+
+**Test.** `tests/bugs/17-schedules/exit_in_first_step_lags_schedule.py`.
