@@ -1,4 +1,4 @@
-"""A script has a scheduler for each step and one for each epoch. A restart is killed after one step,
+"""A script has a scheduler for each step and one for each epoch. A restart dies after one step,
 so the next makes a trial step for the epochs' scheduler. That moves the other one for good.
 """
 
