@@ -7,6 +7,8 @@ If `saved` is itself a draw, or close to one, nothing that `Optimizer` is given 
 
 **Tried.** Comparing the values' distributions finds all but these. Only refusing every unseeded fleet without ranks would find the rest.
 
-**Rejected.** Replacing `nn.Parameter.data` in the whole process would count such writes, but not one through NumPy, nor a new `nn.Parameter` made from saved values.
+A second try replaced `nn.Parameter.data` in the whole process, and added the writes to each alias that it gave out to the version counters. It refused `.data.copy_(saved)` and `.data = saved`.
+But a write through NumPy, and a new `nn.Parameter` made from saved values, still passed, since they leave no trace at all. It also refused a worker that had only called `model.to("cpu")`,
+and it had to keep an alias of each parameter whose `.data` was read, which makes `step()` wait. Those two might be mended, but the first cannot, so it was not worth changing PyTorch for every model in the process.
 
 **Test.** The script of this name.

@@ -116,6 +116,19 @@ def test_a_relaunchs_other_ranks_wait_for_its_rank_0(job, monkeypatch):
     assert_close(got, own)
 
 
+def test_a_warm_start_is_refused_while_a_rank_computes_on_an_earlier_launchs_weights():
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(replicas=1, spares=0, mode="lockstep", **patient) as job:
+        launch(job, drawn())
+        with paceline.connect(job) as other, paceline.connect(job) as worker:
+            early = pt.Optimizer(sgd(model := drawn()), model, other, rank=1)
+            for _ in early.steps(range(1)):
+                pt.Optimizer(sgd(late := drawn()), late, worker, rank=0)
+                with pytest.raises(ValueError, match="has other weights"):
+                    late.load_state_dict(drawn().state_dict())
+                break
+
+
 def test_without_ranks_weights_that_are_no_other_draw_are_refused_when_they_come_second(job):
     with paceline.connect(job) as first:
         pt.Optimizer(sgd(model := drawn()), model, first)
@@ -139,6 +152,70 @@ def test_a_relaunch_does_not_scale_the_starting_weights_twice(job, rank):
             assert_close(model[0].weight.detach(), own["0.weight"] * 0.1)
             assert_close(model[2].weight.detach(), own["2.weight"] * 3)
             assert model[2].bias.item() == bias
+
+
+def launch_with(job, change):
+    """It changes its weights by hand after making the optimizer, and takes no step."""
+    model = pt.convert(nn.Sequential(nn.Embedding(400, 2), nn.Linear(64, 8), nn.Linear(8, 1)))
+    with paceline.connect(job) as worker:
+        optimizer = pt.Optimizer(sgd(model), model, worker, rank=0)
+        with torch.no_grad():
+            change(*model)
+        changed = state_of(model)
+        train(model, optimizer, steps=0)
+        assert_close(state_of(model), changed)
+    return changed
+
+
+def prune(weight):
+    weight[weight.abs() < weight[weight != 0].abs().median()] = 0
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda table, layer, head: head.bias.add_(-3),
+        lambda table, layer, head: head.weight.add_(1),
+        lambda table, layer, head: table.weight[3].add_(1),
+        lambda table, layer, head: table.weight.add_(torch.randn(400, 2)),
+        lambda table, layer, head: layer.weight.lerp_(torch.ones(8, 64), 0.5),
+        lambda table, layer, head: prune(layer.weight),
+    ],
+)
+def test_a_relaunch_is_refused_a_change_by_hand_that_builds_on_the_first(job, change):
+    torch.manual_seed(0)
+    first = launch_with(job, change)
+    with pytest.raises(ValueError, match="would count twice"):
+        launch_with(job, change)
+    got = launch_with(job, lambda *_: None)
+    assert any(torch.equal(got[name], first[name]) for name in first)
+
+
+def test_a_relaunch_sets_its_weights_by_hand_again(job):
+    def change(table, layer, head):
+        nn.init.normal_(table.weight, std=0.01)
+        table.weight[0] = 0
+        nn.init.xavier_uniform_(layer.weight)
+        nn.init.constant_(layer.bias, next(constants))
+        head.weight.div_(head.weight.norm())
+        nn.init.uniform_(head.bias)
+
+    torch.manual_seed(0)
+    constants = iter([1, 0.1, 0, 0])
+    for _ in range(4):
+        launch_with(job, change)
+
+
+def test_another_script_may_build_on_a_setups_change_by_hand(job, monkeypatch):
+    launch_with(job, lambda table, layer, head: layer.weight.normal_())
+    monkeypatch.setattr(sys, "argv", ["next.py"])
+    with paceline.connect(job) as worker:
+        model = pt.convert(nn.Sequential(nn.Embedding(400, 2), nn.Linear(64, 8), nn.Linear(8, 1)))
+        optimizer = pt.Optimizer(sgd(model), model, worker, rank=0)
+        optimizer.refresh()
+        shifted = model[1].weight.data.add_(1).clone()
+        train(model, optimizer, steps=0)
+        assert_close(model[1].weight, shifted)
 
 
 def test_a_relaunch_loads_also_what_the_first_launchs_load_had_left_as_it_was(job):

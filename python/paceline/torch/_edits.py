@@ -17,6 +17,7 @@ from paceline.torch._changes import Changes, checksum
 from paceline.torch._edit_log import EditLog
 from paceline.torch._encoding import encode
 from paceline.torch._epochs import Epochs
+from paceline.torch._first_weights import script
 from paceline.torch._intercept import unintercepted
 from paceline.torch._inventory import outline, tensors_of
 from paceline.torch._mirror import Mirror
@@ -229,7 +230,7 @@ class Edits:
 
     def _write_if_new(self) -> None:
         if self._mirror.ticket is None and self._edited():
-            self._warm_start(Changes.of_all(self._mirror), Origin("", self._mirror.since))
+            self._warm_start(Changes.of_all(self._mirror), Origin(script(), self._mirror.since))
 
     def _start_with_buffers(self) -> None:
         changes = Changes.of_state(self._mirror)

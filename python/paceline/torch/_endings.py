@@ -30,7 +30,7 @@ class Endings:
         self._total = 0.0
         self._since = 0
         _unsaved.watch(self)
-        _exit.in_child(_exit.has_failed)  # It remembers.
+        _exit.in_child(_settle_at_exit)  # One that is forked skips atexit.
 
     def declare(self, key: str) -> None:
         """A worker that has closed can write only to the tables that it knows."""

@@ -36,7 +36,10 @@ from paceline.torch._tables import pieces
 from paceline.torch._transfer import Floats, to_host
 
 _RECORD = "first weights"
-_WITHOUT_RANK_0 = "launch whose weights a rank took without a rank 0"
+TAKEN_WITHOUT_RANK_0 = "launch whose weights a rank took without a rank 0"
+# Each of these holds the launch of which it is true.
+HAS_LOOPED, WAS_LEFT_BEHIND = "rank 0 has begun a loop", "a rank has begun before rank 0"
+BEGUN_WITHOUT_RANK_0 = "a rank has begun a loop without a rank 0"
 _SECONDS_FOR_RELAUNCH = 10.0  # Of a rank 0 that may have left for good.
 _TOO_LATE = (
     "this worker has loaded or set starting weights, but the job has begun with another's. Start "
@@ -96,27 +99,29 @@ class FirstWeights:
             return
         of_rank, launch = f"launch of rank {self._rank}", b"%d" % first.launch
         has_been_here = self._kept.read(self._observer, [of_rank]).get(of_rank) == launch
-        if has_been_here and not self._roll().has(first.worker):
+        is_gone = self._is_gone(first, has_been_here)
+        if has_been_here and is_gone:
             self._write({_of_holder(self._worker.name): b""})
             deadline = time.monotonic() + (math.inf if _has_rank_0() else _SECONDS_FOR_RELAUNCH)
             while self._read_bytes() == first.encode() and self._is_untrained():
-                if time.monotonic() > deadline:
+                if time.monotonic() > deadline or not self._is_gone(first, has_been_here):
                     break
                 wait()
-            first = self._read() or first
+            earlier, first = first, self._read() or first
+            is_gone = self._is_gone(first, first.launch == earlier.launch)
         records = {of_rank: b"%d" % first.launch, _of_holder(self._worker.name): b"yes"}
-        if not self._roll().has(first.worker):
-            records[_WITHOUT_RANK_0] = records[of_rank]
+        if is_gone:
+            records[TAKEN_WITHOUT_RANK_0] = records[of_rank]
         self._write(records)
 
     def come_late(self) -> str | None:
         """As offer, for a job that has steps. Its other ranks may not have waited for this one."""
         if self._rank != 0:
             return None
-        launch = self._kept.read(self._observer, [_WITHOUT_RANK_0]).get(_WITHOUT_RANK_0)
+        launch = self._kept.read(self._observer, [TAKEN_WITHOUT_RANK_0]).get(TAKEN_WITHOUT_RANK_0)
         if not launch or (first := self._read()) is None or launch != b"%d" % first.launch:
             return None
-        self._write({_WITHOUT_RANK_0: b""})  # A later restart has no starting weights to lose.
+        self._write({TAKEN_WITHOUT_RANK_0: b""})  # A later restart has no starting weights to lose.
         is_meant = self._has_other_seed(first) or self._is_set_anew(first)
         return _TRAINED_WITHOUT if is_meant and self._differing(first) else None
 
@@ -151,6 +156,14 @@ class FirstWeights:
             if conflict in (Conflict.NONE, Conflict.TRAINED):
                 return doubt
 
+    def _is_gone(self, first: _Record, has_been_here: bool) -> bool:
+        """A relaunch's rank 0 may have connected under the same name. It has begun no step."""
+        roll = self._roll()
+        if not roll.has(first.worker):
+            return True
+        has_looped = has_been_here and is_true_of(first, HAS_LOOPED, self._observer)
+        return has_looped and not roll.has_begun_step(first.worker)
+
     def _follow(self, first: _Record) -> None:
         """Workers that only drew other random weights have written to them equally often."""
         if self._differing(first) and self._is_set_anew(first) and self._writes >= first.writes:
@@ -159,6 +172,8 @@ class FirstWeights:
         if self._rank == 0:
             records[_RECORD] = self._own.with_weights_of(first).encode()
         self._write(records)
+        if self._rank == 0 and is_true_of(first, BEGUN_WITHOUT_RANK_0, self._observer):
+            self._write({WAS_LEFT_BEHIND: b"%d" % self._own.launch})
 
     def _to_replace(self, first: _Record) -> tuple[list[str], str | None]:
         own, differing = self._own, self._differing(first)
@@ -219,7 +234,7 @@ class FirstWeights:
             launch=secrets.randbits(48),
             worker=self._worker.name,
             rank=self._rank,
-            script=os.path.basename("".join(sys.argv[:1])),
+            script=script(),
             command=checksum([json.dumps(sys.argv).encode()]),
             writes=self._writes,
             checksums=checksums,
@@ -264,6 +279,14 @@ def first_launch(observer: paceline.Observer) -> _Record | None:
     record = _Record(**json.loads(data))
     record.samples = {name: Sample(*it) for name, it in record.samples.items()}
     return record
+
+
+def is_true_of(first: _Record, record: str, observer: paceline.Observer) -> bool:
+    return Kept(TABLE).read(observer, [record]).get(record) == b"%d" % first.launch
+
+
+def script() -> str:
+    return os.path.basename("".join(sys.argv[:1]))
 
 
 def is_untrained(worker: paceline.Worker, observer: paceline.Observer) -> bool:

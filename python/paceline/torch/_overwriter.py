@@ -11,6 +11,7 @@ import numpy as np
 import paceline
 from paceline._conditions import Atom, Condition, Conflict, assign_if
 from paceline._errors import Error, InvalidArgument, RolledBack
+from paceline.torch._built_on import builds_on
 from paceline.torch._changes import Change, Changes
 from paceline.torch._edit_log import Edit, EditLog
 from paceline.torch._entries import TOPIC as ENTRIES
@@ -137,6 +138,7 @@ class Overwriter:
                 edit, is_partial = self._describe(changes, origin, is_warm_start=True), True
             if not untrained and not self._erases_no_step(changes):
                 return False
+            self._refuse_second_time(changes, edit, log)
             condition = Condition(origin.since, untrained=untrained)
             conflict = self._write(changes, edit, log, condition, merges=None)
             if conflict == Conflict.ROLLED_BACK:
@@ -243,6 +245,23 @@ class Overwriter:
             and other.footprints[table] == edit.footprints[table]
             and math.isclose(other.factors.get(table, 0), factor, rel_tol=1e-6)
         }
+
+    def _refuse_second_time(self, changes: Changes, edit: Edit, log: EditLog) -> None:
+        """A relaunch has the job's weights, which hold its script's first change by hand."""
+        if self._job_had_trained or edit.is_load or not edit.line:
+            return
+        latest = {table: it for it in log.whole for table in it.footprints}
+        for change in changes.weights():
+            if (other := latest.get(change.table)) is None or other.line != edit.line:
+                continue
+            if not self._repeats.is_of_peer(edit, other) and builds_on(change, edit, other):
+                changes.discard()
+                raise InvalidArgument(
+                    f"an earlier launch of this script changed {change.table} by hand, and this "
+                    "one builds on the result, so the change would count twice. Start a new job, "
+                    "and change starting weights before making the optimizer. If it is meant to "
+                    "come on top, make it in `with optimizer.editing():`"
+                )
 
     def _is_same_start(self, edit: Edit, other: Edit) -> bool:
         """A restart with nobody else at work is told, since it may be a second experiment."""

@@ -15,8 +15,16 @@ class Roll:
         is_live = assign_if(self._worker, [], condition).conflict == Conflict.OCCUPIED
         return is_live or name in self.names
 
-    @cached_property
+    def has_begun_step(self, name: str) -> bool:
+        """Since it last connected."""
+        return self._clocks.get(name, -1) >= 0
+
+    @property
     def names(self) -> set[str]:
+        return set(self._clocks)
+
+    @cached_property
+    def _clocks(self) -> dict[str, int]:
         """As of the first call. Only the status lists parked workers."""
         records = paceline.status(self._worker.job)["workers"]
-        return {it["name"] for it in records if it["state"] in ("live", "parked")}
+        return {it["name"]: it["clock"] for it in records if it["state"] in ("live", "parked")}
