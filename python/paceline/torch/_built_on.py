@@ -21,8 +21,8 @@ def builds_on(change: Change, edit: Edit, earlier: Edit) -> bool:
     old, new = (it.reshape(-1)[at].astype(np.float64) for it in (change.old, change.new))
     if not (change.dtype.is_floating_point and np.isfinite([old, new]).all()):
         return False
-    if is_only_rounded(old, new, torch.finfo(change.dtype).eps):  # As by normalising again.
-        return False
+    if is_only_rounded(change.old, change.new, torch.finfo(change.dtype).eps):
+        return False  # As by normalising again.
     if not new.any():  # Pruning finds other places each time.
         places = {edit.footprints[table], earlier.footprints[table]}
         return len(places) == 2 and all(places)
