@@ -27,6 +27,7 @@ class Followed(Scheduler):
         self.pace = self.moved_at = self.base = self.start = self.span = 0
         self.at_begin: int | None = None  # Its position as the last step of this loop began.
         self._last_move: int | None = None
+        self._only_move = 0  # In a loop's last step, while no second step has shown the pace.
         self._has_had_pace = False  # Since `base`.
         self._needs_base = False  # It has only begun to move, in the middle of a pass.
         self._left_at = 0  # Its position when the adapter last saw it between loops.
@@ -57,6 +58,11 @@ class Followed(Scheduler):
     @property
     def may_have_pace(self) -> bool:
         return bool(self.pace) or self._last_move is None
+
+    @property
+    def lacks_pace(self) -> bool:
+        """It has moved in a step, but no loop has given this worker a second."""
+        return self._only_move > 0 and self._last_move is None and not self.pace
 
     @property
     def was_put_back(self) -> bool:
@@ -132,6 +138,8 @@ class Followed(Scheduler):
         is_first = not self.has_stepped
         if is_first:
             self.pace, self.moved_at = record.pace, record.moved_at
+        elif self.lacks_pace and record.pace == self._only_move:  # Another worker has seen it.
+            self.pace = record.pace
         if not self.can_replay and is_first:
             self.catch_up_with(record)
         elif self.can_replay and (is_first or self.pace):
@@ -188,6 +196,10 @@ class Followed(Scheduler):
             self.advance_to(target)
             self._held += own - self.position
         self._before = self.snapshot() if self.may_have_pace else None
+
+    def note_end_of_share(self) -> None:
+        if self.at_begin is not None and self.can_replay:
+            self._only_move = self.position - self.at_begin
 
     def go_to_end(self, batches: float, workers: int, are_all: bool) -> None:
         """Of a pass of so many. A worker's only step may show the pace, but not who else comes."""

@@ -273,6 +273,7 @@ class Schedules:
             if each not in skipped and finished and self._progress:
                 are_all = self._told_workers is not None
                 each.go_to_end(self._length_of(self._progress), self._workers, are_all)
+                self._learn_from_others(each, timeout)
         for each in self.followed:
             each.end_loop()
         placed = [each for each in self.followed if each.at_begin is not None]
@@ -374,6 +375,14 @@ class Schedules:
         elif record.moved_at or not self.in_epochs:
             each.advance_to(record.reached)
             each.show_fraction(record)
+
+    def _learn_from_others(self, each: Followed, timeout: float | None) -> None:
+        """A worker with one step of a pass knows neither the pace nor who else has come."""
+        each.note_end_of_share()
+        record = self._read(self._observer, each, timeout) if each.lacks_pace else None
+        if record and record.pace and record.mark == self._mark:
+            self._workers = self._told_workers or max(self._workers, record.workers)
+            each.go_on_from(record, by_own_count=False)
 
     def _place(self, step: paceline.Step, rolled_back: bool, is_exact: bool) -> None:
         progress = self._progress = step.pass_progress() if self._in_pass else None

@@ -2,8 +2,6 @@
 it with its scheduler a step behind. With --control the script gives workers=.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 
