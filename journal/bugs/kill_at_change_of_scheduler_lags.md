@@ -13,4 +13,6 @@ That was then tried: a restart put its schedulers back by one step, and made a t
 An overflow is another such move, and there [a trial does tell](overflow_before_kill_lags_schedule.md). It is not made where only some ranks have overflowed on batches of their own, nor after
 a shared pass's last step. A script that leaves out its scheduler's step for an overflow is then a step ahead.
 
+A trial after a kill at the first step is on the next batch. So a script that chooses its scheduler's move by the batch, not by a count, may show another move than the one that was lost.
+
 **Tests:** `tests/bugs/17-schedules/kill_at_change_of_scheduler_lags.py`.

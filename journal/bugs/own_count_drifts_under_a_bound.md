@@ -11,4 +11,6 @@ A second try used the lockstep rule with twice the bound added: once a worker ha
 stop after 100 steps, with no fault, were then refused: the slowest at its 96th step. A bound limits clocks and not counts, since a slow worker skips clocks. Two workers
 under that bound took 105 and 95 steps of one pass.
 
+A restart is not refused at all: a count that begins again looks like one that the script has restored, since the job has no record of such rates. Refusing both would stop the scripts that are right.
+
 **Tests:** `tests/bugs/17-schedules/own_count_drifts_under_a_bound.py`.

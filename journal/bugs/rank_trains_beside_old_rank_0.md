@@ -6,4 +6,7 @@
 
 **Why it stays.** The job sees the same calls in one launch whose rank 0 seeds from the clock, dies, and is restarted after rank 1's step. That one must go on.
 
+A refusal could be kept to a rank 0 that brings the very weights that the early rank brought. That was not built. It would miss ranks with seeds of their own, for which the calls are still the same,
+and would refuse the second day of a script that seeds with `day + rank`, unless every job also recorded its rank 0's first step.
+
 **Test.** The script of this name.

@@ -1,9 +1,14 @@
-# A rank with one step of a first pass stays a step behind
+# A rank with one step of a first pass stayed a step behind
 
-Found by comparing random short passes with DDP. **It is open.**
+**Found by** comparing random short passes with DDP.
 
-**Cause.** A worker learns how its scheduler moves between two of its steps. With one batch of a pass of two steps, it does not go to the pass's end.
+**Cause.** A worker learns how its scheduler moves between two of its steps. With one batch of a pass of two steps, it did not go to the pass's end.
 
-**Not fixed.** To learn that at the loop's end [put other schedules ahead](short_first_pass_overshoots_schedule.md), so it is done only with `workers=`.
+**Fix.** It takes the pace and the position from the job's record, which a rank with two steps has pushed, if its own step moved the scheduler as far.
+Of 24 random runs of short passes, 8 had other weights than DDP's before, and none after.
+
+**Wrong guess.** Working out the pass's end from its own step [put other schedules ahead](short_first_pass_overshoots_schedule.md), since it may not have heard of all ranks.
+
+**What is left.** See [idle_rank_lags_in_first_passes](idle_rank_lags_in_first_passes.md).
 
 **Test.** `tests/bugs/17-schedules/rank_with_one_step_lags_schedule.py`.

@@ -4,6 +4,6 @@
 
 **Cause.** A rank took its scheduler's pace from its only step, and went to the pass's end by it. But as that step began, it had heard of only two of three ranks, so it counted two steps.
 
-**Fix.** It does so only if the script has given `workers=`. Otherwise a rank with one step [can stay behind](rank_with_one_step_lags_schedule.md).
+**Fix.** It does so only if the script has given `workers=`. Otherwise a rank with one step [goes by the job's record](rank_with_one_step_lags_schedule.md).
 
 **Test.** `tests/bugs/17-schedules/short_first_pass_overshoots_schedule.py`.
