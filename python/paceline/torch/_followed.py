@@ -9,6 +9,7 @@ from torch import Tensor
 
 from paceline._step import PassProgress
 from paceline.torch import _schedule_records as records
+from paceline.torch._fractions import Fractions
 from paceline.torch._schedule_records import Mark, Record
 from paceline.torch._schedulers import Scheduler, Snapshot, kept_copy
 
@@ -26,6 +27,7 @@ class Followed(Scheduler):
         self.pace = self.moved_at = self.base = self.start = self.span = 0
         self.at_begin: int | None = None  # Its position as the last step of this loop began.
         self._last_move: int | None = None
+        self._only_move = 0  # In a loop's last step, while no second step has shown the pace.
         self._has_had_pace = False  # Since `base`.
         self._needs_base = False  # It has only begun to move, in the middle of a pass.
         self._left_at = 0  # Its position when the adapter last saw it between loops.
@@ -45,6 +47,7 @@ class Followed(Scheduler):
         self.recorded: int | None = None  # The position that the job expects after the last step.
         self.is_misrecorded = False  # The script has put it elsewhere, which a restart must know.
         self.overflowed = 0  # This worker's batches in the last step, if a GradScaler skipped it.
+        self.fractions = Fractions.of(self)
         self.origin = self._at_loop = self._here()
 
     @property
@@ -55,6 +58,11 @@ class Followed(Scheduler):
     @property
     def may_have_pace(self) -> bool:
         return bool(self.pace) or self._last_move is None
+
+    @property
+    def lacks_pace(self) -> bool:
+        """It has moved in a step, but no loop has given this worker a second."""
+        return self._only_move > 0 and self._last_move is None and not self.pace
 
     @property
     def was_put_back(self) -> bool:
@@ -68,6 +76,14 @@ class Followed(Scheduler):
         span = self.span if self.pace or self._last_move is None else 0
         self._floats[:] = *own, *mark, finished, self.base, self.start, span, workers
         return self._tensor
+
+    def record_after_step(self, batches: int, mark: Mark, workers: int) -> Tensor:
+        expected = self.fractions.after(batches) if self.fractions and not self.pace else None
+        self.recorded = expected[0] if expected else (self.at_begin or 0) + self.pace
+        record = self.record(self.recorded, mark, workers)
+        if expected:
+            self._floats[Record._fields.index("rate")] = expected[1]
+        return record
 
     def note_push(self, batches: int, workers: int) -> None:
         """One step of another size, as for a skipped batch, leaves the span as it is."""
@@ -100,7 +116,8 @@ class Followed(Scheduler):
         self.pace = max(move, 0) if self.can_replay and self._last_move in (None, move) else 0
         self._needs_base = bool(self.pace and self._last_move and not self._has_had_pace)
         self._has_had_pace = move >= 0 and (self._has_had_pace or self.pace > 0)
-        self.moved_at = clock if move else self.moved_at
+        has_moved = move or (self.fractions and self.fractions.is_moving)
+        self.moved_at = clock if has_moved else self.moved_at
         self._last_move = move
         if self._owes_step:
             self.advance_to(self.position + self.pace)
@@ -124,6 +141,8 @@ class Followed(Scheduler):
         is_first = not self.has_stepped
         if is_first:
             self.pace, self.moved_at = record.pace, record.moved_at
+        elif self.lacks_pace and record.pace == self._only_move:  # Another worker has seen it.
+            self.pace = record.pace
         if not self.can_replay and is_first:
             self.catch_up_with(record)
         elif self.can_replay and (is_first or self.pace):
@@ -137,6 +156,11 @@ class Followed(Scheduler):
             lacks_step = by_own_count and record.is_of_first_step
             self.advance_to(record.position + self.pace * lacks_step)
             self._owes_step = lacks_step and not self.pace
+            self.show_fraction(record)
+
+    def show_fraction(self, record: Record) -> None:
+        if self.fractions and record.moved_at and not record.pace:
+            self.fractions.show(record.position, record.rate)
 
     def catch_up_with(self, record: Record) -> None:
         """For a plateau, which can have lowered the rate only in steps that this one lacks."""
@@ -176,6 +200,10 @@ class Followed(Scheduler):
             self._held += own - self.position
         self._before = self.snapshot() if self.may_have_pace else None
 
+    def note_end_of_share(self) -> None:
+        if self.at_begin is not None and self.can_replay:
+            self._only_move = self.position - self.at_begin
+
     def go_to_end(self, batches: float, workers: int, are_all: bool) -> None:
         """Of a pass of so many. A worker's only step may show the pace, but not who else comes."""
         if are_all and self._last_move is None and self.can_replay and not self.pace:
@@ -189,6 +217,17 @@ class Followed(Scheduler):
 
     def end_loop(self) -> None:
         self._left_at = self.position
+
+    def go_on_within_epoch(self, record: Record, rolled_back: bool, is_amid_data: bool) -> None:
+        """As the first step begins, or the first after a rollback."""
+        if not (self.fractions and record.moved_at) or record.pace:
+            return
+        if rolled_back:
+            self.fractions.go_back(record.position, record.rate)
+        elif not self.has_stepped:
+            self.fractions.go_on(is_amid_data)
+            if self.fractions.is_moving:
+                self._last_move = 0  # The move into the next epoch shows no pace.
 
     def note_placed(self) -> None:
         self._left_at = 0
