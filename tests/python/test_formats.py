@@ -31,6 +31,7 @@ TRAININGS = {
     "jobs-4-hashes.tar.xz": format3,
     "jobs-5.tar.xz": format3,
     "jobs-6.tar.xz": format3,
+    "jobs-7.tar.xz": format3,
 }
 
 
