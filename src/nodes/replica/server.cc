@@ -1,6 +1,7 @@
 #include "nodes/replica/server.h"
 
 #include <algorithm>
+#include <array>
 #include <future>
 
 #include "core/base/cores.h"
@@ -190,6 +191,8 @@ std::optional<Restart> Serve(const Job& job, ServerSpec& spec, const sigset_t& s
   const CapacityGauge capacity(job, spec);
   constexpr timespec kCapacityInterval = {.tv_sec = 1};
   constexpr timespec kIntervalUntilFounded = {.tv_nsec = 50'000'000};
+  std::array<uint64_t, 3> disk_sizes{};
+  size_t turn = 0;
   bool founded = false;
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;
        signal =
@@ -201,7 +204,11 @@ std::optional<Restart> Serve(const Job& job, ServerSpec& spec, const sigset_t& s
       spdlog::info("{}", failure.empty() ? "saved" : "not saved: " + failure);
     }
     spec.data_dir = server.folder();  // The gauge must follow a rename too.
-    server.SetCapacity(capacity.Measure());
+    pb::Capacity measured = capacity.Measure();
+    // While a large file is being freed, its room is neither in the folder nor available.
+    disk_sizes[turn++ % disk_sizes.size()] = measured.disk();
+    measured.set_disk(std::ranges::max(disk_sizes));
+    server.SetCapacity(measured);
     Restart restart;
     if (server.Diverged()) {
       restart.diverged_at = server.Report().applied_version();

@@ -189,7 +189,10 @@ size_t Archive::RoomForLog(const pb::Capacity& capacity) const {
 
 bool Archive::LacksRoom(const pb::Capacity& capacity) const {
   const bool can_make_room = snapshotting_ || covered_ || ledger_.version() > snapshot_version_;
-  return can_make_room && kept_bytes_ + LargestRecord() > RoomForLog(capacity);
+  // Past the limit, the disk has no slack for a round that is larger than any so far.
+  const size_t tables = served_.summary().bytes;
+  const size_t next = std::max(LargestRecord(), tables > capacity.disk() ? tables : 0);
+  return can_make_room && capacity.has_disk() && kept_bytes_ + next > RoomForLog(capacity);
 }
 
 bool Archive::IsLarge(const Round& round, const pb::Capacity& capacity) const {
@@ -201,7 +204,8 @@ void Archive::Snapshot(Done done) {
   snapshotting_ = true;
   snapshot_version_ = ledger_.version();
   logged_at_snapshot_ = logged_bytes_;
-  largest_before_ = std::exchange(largest_, 0);
+  // Two snapshots may follow one round.
+  largest_before_ = std::max(std::exchange(largest_, 0), std::min(largest_before_, kept_bytes_));
   served_.Freeze(ledger_, [this, done = std::move(done)](Image image) {
     const Version version = image.version;
     const size_t bytes = served_.summary().image_bytes();

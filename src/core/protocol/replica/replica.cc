@@ -232,8 +232,15 @@ void Replica::OnRounds(Peer from, const Message& message) {
     return rebuilder_.Start(from);
   }
   if (rounds.fetched()) fetcher_.OnAnswer(from, rounds.has_more());
+  const Version before = ledger_.version();
+  std::vector<RoundPtr> sent = DecodeRounds(rounds.rounds(), message.payload);
+  // A large round may bring the word that the last one is committed. A snapshot can then make room.
+  if (!sent.empty() && archive_.IsLarge(*sent.front(), capacity_)) {
+    OnCommitted(rounds);
+    if (archive_.LacksRoom(capacity_)) return;
+  }
   std::vector<RoundPtr> held;
-  for (RoundPtr& round : DecodeRounds(rounds.rounds(), message.payload)) {
+  for (RoundPtr& round : sent) {
     // On a slow link every round is old when it arrives. Holding it is harmless. Voting for it is
     // not, and Report never does.
     highest_seen_ = std::max(highest_seen_, round->id());
@@ -242,7 +249,6 @@ void Replica::OnRounds(Peer from, const Message& message) {
     if (!is_next && archive_.IsLarge(*round, capacity_)) continue;
     std::ranges::move(tree_.Add(std::move(round)), std::back_inserter(held));
   }
-  const Version before = ledger_.version();
   Hold(held);
   OnCommitted(rounds);
   if (rounds.fetched() && !rounds.has_more() && !rebuilder_.running()) OnNothingMissing();
