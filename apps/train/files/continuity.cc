@@ -110,20 +110,29 @@ void RequireContinuity(const ColumnOptions& options, const TableLayout& layout) 
   const Column* label = Find(columns, name);
   // With no header, a table that has lost its label's column may still end in zeros and ones.
   const bool is_gone = label == nullptr && AreNumbered(columns) && AreNumbered(before);
-  if (is_gone || (label != nullptr && label->kind != Kind::kLabel)) {
+  const size_t own = LabelIn(columns);
+  const Column* former =
+      own < columns.size() ? FindEarlier(options.earlier, columns[own].name) : nullptr;
+  const bool was_no_label = former != nullptr && former->kind != Kind::kLabel;
+  if (is_gone || was_no_label || (label != nullptr && label->kind != Kind::kLabel)) {
     Refuse(
         fmt::format("the model's label is column {}", Excerpt(name)),
         "give --label the name of the column that is meant, or its number if there is no header");
   }
 }
 
-void ReadCommasAsBefore(const EarlierData& earlier, TableLayout& layout) {
+void ReadAsBefore(const ColumnOptions& options, TableLayout& layout) {
   for (Column& column : layout.columns) {
-    const Column* known = FindEarlier(earlier, column.name);
-    if (known == nullptr || std::ranges::count(layout.columns, column.name, &Column::name) > 1)
-      continue;
-    column.comma_lists = known->comma_lists;
-    column.comma_numbers = known->comma_numbers;
+    if (std::ranges::count(layout.columns, column.name, &Column::name) > 1) continue;
+    if (const Column* known = FindEarlier(options.earlier, column.name)) {
+      column.comma_lists = known->comma_lists;
+      column.comma_numbers = known->comma_numbers;
+      column.comma_guessed = known->comma_guessed;
+      column.comma_pairs = known->comma_pairs;
+      column.first_kind = known->first_kind;
+    }
+    if (std::ranges::count(options.shown_lists, column.name) > 0) column.comma_lists = true;
+    if (column.first_kind == Kind::kIgnored && column.IsFeature()) column.first_kind = column.kind;
   }
 }
 
