@@ -181,7 +181,7 @@ void CopyAll(Operator& job, const std::string& job_path, std::vector<ShardCopy>&
   for (std::future<void>& thread : threads) {
     do {
       for (const ShardCopy& copy : copies) copy.Remind(job);
-    } while (thread.wait_for(timing::kIdleImageLifetime / 4) == std::future_status::timeout);
+    } while (thread.wait_for(timing::kLendingReminder) == std::future_status::timeout);
     thread.get();
   }
 }

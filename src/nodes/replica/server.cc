@@ -88,8 +88,11 @@ Server::Server(const Job& job, const ServerSpec& spec)
   SetCapacity(CapacityGauge(job, spec).Measure());
   monitor_.emplace(job, spec, host_.network(),
                    [this](Metrics& metrics) { return ProbeReplica(Report(), metrics); });
-  host_.network().Start({.on_message = std::bind_front(&Server::OnMessage, this),
-                         .on_tick = [this] { host_.TakeTurn([this] { replica_->Tick(); }); }});
+  host_.network().Start(
+      {.on_message = std::bind_front(&Server::OnMessage, this),
+       .on_disconnect =
+           [this](Peer peer) { host_.TakeTurn([&] { replica_->OnDisconnect(peer); }); },
+       .on_tick = [this] { host_.TakeTurn([this] { replica_->Tick(); }); }});
 }
 
 pb::ReplicaBeat Server::Report() {

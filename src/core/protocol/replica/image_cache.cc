@@ -10,12 +10,13 @@ namespace {
 
 // An image can cost as much memory as the shard, once the shard has moved on.
 constexpr size_t kMaxImages = 3;
+constexpr int kMissedReminders = 3;
 
 }  // namespace
 
 void ImageCache::Keep(LentImage::Use use) {
   const auto [entry, is_new] = entries_.try_emplace(ledger_.version());
-  entry->second.used = host_.Now();
+  NoteUse(entry->second);
   if (use == LentImage::Use::kRebuild) entry->second.image->use = use;
   if (!is_new) return;
   const uint64_t id = entry->second.id = Mix(++serial_) | 1;
@@ -38,6 +39,7 @@ void ImageCache::Keep(LentImage::Use use) {
 void ImageCache::Drop(Version version) {
   auto dropped = entries_.extract(version);
   if (dropped.empty()) return;
+  dropped.mapped().image->idle = true;
   dropped.mapped().image->use = LentImage::Use::kNone;
   host_.Run(
       Lane::kSnapshot, [image = std::move(dropped.mapped().image)]() mutable { image = {}; },
@@ -58,14 +60,26 @@ void ImageCache::OnRequest(Peer from, const pb::ImageRequest& request) {
   if (!is_meant(found))
     return SendPiece(from, request.version(), request.image(), {}, request.piece());
   Entry& entry = found->second;
-  entry.used = host_.Now();
+  NoteUse(entry);
+  entry.borrowers.insert(from);
   if (!entry.frozen) return void(entry.waiting.emplace_back(from, request.piece()));
   SendPiece(from, found->first, entry.id, entry.image, request.piece());
 }
 
 void ImageCache::OnReminder(Version version) {
   const auto found = entries_.find(version);
-  if (found != entries_.end()) found->second.used = host_.Now();
+  if (found != entries_.end()) NoteUse(found->second);
+}
+
+void ImageCache::NoteUse(Entry& entry) {
+  entry.used = host_.Now();
+  entry.image->idle = false;
+}
+
+void ImageCache::OnDisconnect(Peer peer) {
+  for (auto& [version, entry] : entries_) {
+    if (entry.borrowers.erase(peer) > 0 && entry.borrowers.empty()) entry.image->idle = true;
+  }
 }
 
 void ImageCache::SendPiece(Peer to, Version version, uint64_t id,
@@ -87,6 +101,10 @@ void ImageCache::SendPiece(Peer to, Version version, uint64_t id,
 }
 
 void ImageCache::Tick() {
+  for (auto& [version, entry] : entries_) {
+    if (host_.Now() - entry.used > kMissedReminders * timing::kLendingReminder)
+      entry.image->idle = true;
+  }
   const Time expired = host_.Now() - timing::kIdleImageLifetime;
   const auto idle =
       std::ranges::find_if(entries_, [&](auto& e) { return e.second.used < expired; });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/protocol/replica/served_shard.h"
 
@@ -18,6 +19,7 @@ class ImageCache {
   void OnRequest(Peer from, const pb::ImageRequest& request);
   // Its pieces are still on their way, though none has been asked for lately.
   void OnReminder(Version version);
+  void OnDisconnect(Peer peer);
   void Tick();
 
  private:
@@ -26,9 +28,11 @@ class ImageCache {
     std::shared_ptr<LentImage> image = std::make_shared<LentImage>();
     bool frozen = false;
     Time used;
+    std::set<Peer> borrowers;
     std::vector<std::pair<Peer, uint64_t>> waiting;
   };
 
+  void NoteUse(Entry& entry);
   void Drop(Version version);
   void SendPiece(Peer to, Version version, uint64_t id, std::shared_ptr<const LentImage> image,
                  uint64_t piece);

@@ -35,6 +35,7 @@ class Replica {
   // bad slice itself, and then returns false. It widens a slice that came in bf16.
   bool Screen(Sender from, Message& message) const;
   void OnMessage(Sender from, Message message);
+  void OnDisconnect(Peer peer) { images_.OnDisconnect(peer); }
   void Tick();
   // What this server has room for. The coordinator works out the shard's limit from it.
   void SetCapacity(pb::Capacity capacity) {

@@ -166,11 +166,12 @@ void ServedShard::FollowPins(size_t most_bytes) {
 
 // Together they may need what one could, or else what pins leave free. So the first always stays.
 void ServedShard::LimitLentImages(size_t round_bytes, size_t most_bytes) {
-  std::vector<std::pair<LentImage::Use, std::shared_ptr<LentImage>>> images;
+  using Rank = std::pair<bool, LentImage::Use>;
+  std::vector<std::pair<Rank, std::shared_ptr<LentImage>>> images;
   std::erase_if(lent_, [&](const std::weak_ptr<LentImage>& weak) {
     const std::shared_ptr<LentImage> image = weak.lock();
     if (!image || image->pieces.pieces == 0) return true;
-    images.emplace_back(image->use, image);
+    images.emplace_back(Rank(image->idle, image->use), image);
     return false;
   });
   if (images.size() < 2) return;
@@ -178,7 +179,7 @@ void ServedShard::LimitLentImages(size_t round_bytes, size_t most_bytes) {
   const size_t taken = std::min(most_bytes, shard_->bytes() + shard_->pinned_bytes());
   const size_t room = std::max(shard_->bytes(), most_bytes - taken);
   size_t needed = images.front().second->pieces.bytes_after(round_bytes);
-  for (const auto& [use, image] : std::span(images).subspan(1)) {
+  for (const auto& [rank, image] : std::span(images).subspan(1)) {
     const size_t bytes = image->pieces.bytes_after(round_bytes);
     if (needed + bytes <= room) {
       needed += bytes;

@@ -23,6 +23,8 @@ struct Image {
 struct LentImage {
   enum class Use { kRebuild, kCheckpoint, kNone };  // The later give way first.
   std::atomic<Use> use = Use::kCheckpoint;
+  std::atomic<bool> idle =
+      false;          // Its borrowers seem to be gone, so it gives way before the rest.
   ShardImage pieces;  // The lanes' own. None once it has given way.
 };
 
