@@ -139,6 +139,7 @@ class Sources:
         is_original = not is_in_place and entry is not None and entry.status.st_ino != part.inode
         if not isinstance(file, Text):
             heads = {(each.items, each.mark) for each in part.kin[: part.kin_count]}
+            is_original = is_original and any(rows == part.part.items for rows, _ in heads)
             if (is_in_place or is_original) and any(
                 file.head(rows) == head for rows, head in heads
             ):

@@ -30,6 +30,11 @@ bool IsHeldAsCopy(const pb::Part& part) {
          (!IsText(part) && part.origin().kin_size() > 0 && IsAllDamaged(part));
 }
 
+std::string BaseNameOf(const pb::Part& part) {
+  const std::string name = FileNameOf(part.name());
+  return name.substr(name.rfind('/') + 1);
+}
+
 // A table is compared only when its turn comes.
 bool MayBeCopy(const pb::Part& part) {
   return IsHeldAsCopy(part) ||
@@ -109,6 +114,11 @@ class History final : public FileHistory {
       // Its original is not the copy under a new name, even once the copy is moved over that.
       if (knows_returns_ && by_name && MayBeCopy(known) && known.name() != part.name()) continue;
       if (knows_twins_ && IsHeldAsCopy(known) && !Follows(part, known)) continue;
+      // Its new name has it trained, by whichever worker and from whichever inode.
+      const bool is_renamed =
+          origin.inode() == known.origin().inode() && BaseNameOf(part) != BaseNameOf(known);
+      if (knows_returns_ && !IsText(known) && MayBeCopy(known) && is_renamed)
+        known.mutable_origin()->clear_kin();
       listed_.insert(&known);
       if (part.has_origin()) Follow(origin, *known.mutable_origin());
       if (!known.has_set_aside()) return;
@@ -117,6 +127,12 @@ class History final : public FileHistory {
       revived_.insert({origin.path(), origin.inode()});
       return;
     }
+  }
+
+  bool MayBeHeldCopy(const pb::Part& part) const override {
+    const auto found = open_.find(part.origin().contents());
+    return knows_returns_ && found != open_.end() && IsHeldAsCopy(*found->second) &&
+           found->second->origin().inode() != part.origin().inode();
   }
 
   void NoteStranger(pb::Part& /*part*/) override {}
