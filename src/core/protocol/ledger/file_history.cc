@@ -123,6 +123,7 @@ class History final : public FileHistory {
       if (part.has_origin()) Follow(origin, *known.mutable_origin());
       if (!known.has_set_aside()) return;
       if (known.set_aside().damaged() != 0 && HasTried(known, origin.copy())) return;
+      if (knows_returns_ && known.origin().twin()) TakeOverIfUntrained(*known.mutable_origin());
       Revive(pass_, known);
       revived_.insert({origin.path(), origin.inode()});
       return;
@@ -259,8 +260,9 @@ class History final : public FileHistory {
   // to tell by. An unfinished part is read from whichever file has its bytes.
   bool MayBeEqual(const pb::Part& part) const {
     const pb::Origin& origin = part.origin();
-    if (!knows_twins_ || WasRetired(origin)) return false;
-    if (origin.twin() || IsFirstArchive(part)) return true;
+    if (!knows_twins_ || BringsRetiredText(origin)) return false;
+    if (IsFirstArchive(part)) return true;
+    if (origin.twin()) return !WasRetired(origin);
     return knows_returns_ && !untrained_.contains(origin.mark()) &&
            (owed_.contains(origin.mark()) || lengths_.HasShorter(part));
   }
@@ -274,15 +276,30 @@ class History final : public FileHistory {
       const pb::Origin& origin = part.origin();
       if (origin.opening() == 0 || origin.twin() || RepeatsKin(part)) continue;
       marks.insert(origin.mark());
-      auto& names = *pass_.mutable_earlier_parts();
-      for (int i = names.size() - 2; i >= 0 && WasRetired(origin); i -= 2) {
-        if (names[i] == RetiredKeyOf(origin.mark()))
-          names.erase(names.begin() + i, names.begin() + i + 2);
-      }
+      ForgetRetired(origin);
     }
     for (pb::Part* part : aside) {
       if (IsUntrained(*part) && marks.contains(part->origin().mark()))
         part->mutable_origin()->set_twin(true);
+    }
+  }
+
+  // A copy that has changed may be mended. If the other file could not be trained, they swap roles.
+  void TakeOverIfUntrained(pb::Origin& copy) {
+    if (untrained_.erase(copy.mark()) == 0 && !WasRetired(copy)) return;
+    for (pb::Part* part : aside_) {
+      if (part->origin().mark() == copy.mark()) part->mutable_origin()->set_twin(true);
+    }
+    copy.clear_twin();
+    ForgetRetired(copy);
+  }
+
+  void ForgetRetired(const pb::Origin& origin) {
+    const uint64_t key = RetiredKeyOf(origin.mark());
+    if (names_.erase(key) == 0) return;
+    auto& names = *pass_.mutable_earlier_parts();
+    for (int i = names.size() - 2; i >= 0; i -= 2) {
+      if (names[i] == key) names.erase(names.begin() + i, names.begin() + i + 2);
     }
   }
 
