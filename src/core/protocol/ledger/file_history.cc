@@ -30,6 +30,11 @@ bool IsHeldAsCopy(const pb::Part& part) {
          (!IsText(part) && part.origin().kin_size() > 0 && IsAllDamaged(part));
 }
 
+std::string BaseNameOf(const pb::Part& part) {
+  const std::string name = FileNameOf(part.name());
+  return name.substr(name.rfind('/') + 1);
+}
+
 // A table is compared only when its turn comes.
 bool MayBeCopy(const pb::Part& part) {
   return IsHeldAsCopy(part) ||
@@ -109,14 +114,26 @@ class History final : public FileHistory {
       // Its original is not the copy under a new name, even once the copy is moved over that.
       if (knows_returns_ && by_name && MayBeCopy(known) && known.name() != part.name()) continue;
       if (knows_twins_ && IsHeldAsCopy(known) && !Follows(part, known)) continue;
+      // Its new name has it trained, by whichever worker and from whichever inode.
+      const bool is_renamed =
+          origin.inode() == known.origin().inode() && BaseNameOf(part) != BaseNameOf(known);
+      if (knows_returns_ && !IsText(known) && MayBeCopy(known) && is_renamed)
+        known.mutable_origin()->clear_kin();
       listed_.insert(&known);
       if (part.has_origin()) Follow(origin, *known.mutable_origin());
       if (!known.has_set_aside()) return;
       if (known.set_aside().damaged() != 0 && HasTried(known, origin.copy())) return;
+      if (knows_returns_ && known.origin().twin()) TakeOverIfUntrained(*known.mutable_origin());
       Revive(pass_, known);
       revived_.insert({origin.path(), origin.inode()});
       return;
     }
+  }
+
+  bool MayBeHeldCopy(const pb::Part& part) const override {
+    const auto found = open_.find(part.origin().contents());
+    return knows_returns_ && found != open_.end() && IsHeldAsCopy(*found->second) &&
+           found->second->origin().inode() != part.origin().inode();
   }
 
   void NoteStranger(pb::Part& /*part*/) override {}
@@ -243,8 +260,9 @@ class History final : public FileHistory {
   // to tell by. An unfinished part is read from whichever file has its bytes.
   bool MayBeEqual(const pb::Part& part) const {
     const pb::Origin& origin = part.origin();
-    if (!knows_twins_ || WasRetired(origin)) return false;
-    if (origin.twin() || IsFirstArchive(part)) return true;
+    if (!knows_twins_ || BringsRetiredText(origin)) return false;
+    if (IsFirstArchive(part)) return true;
+    if (origin.twin()) return !WasRetired(origin);
     return knows_returns_ && !untrained_.contains(origin.mark()) &&
            (owed_.contains(origin.mark()) || lengths_.HasShorter(part));
   }
@@ -258,15 +276,30 @@ class History final : public FileHistory {
       const pb::Origin& origin = part.origin();
       if (origin.opening() == 0 || origin.twin() || RepeatsKin(part)) continue;
       marks.insert(origin.mark());
-      auto& names = *pass_.mutable_earlier_parts();
-      for (int i = names.size() - 2; i >= 0 && WasRetired(origin); i -= 2) {
-        if (names[i] == RetiredKeyOf(origin.mark()))
-          names.erase(names.begin() + i, names.begin() + i + 2);
-      }
+      ForgetRetired(origin);
     }
     for (pb::Part* part : aside) {
       if (IsUntrained(*part) && marks.contains(part->origin().mark()))
         part->mutable_origin()->set_twin(true);
+    }
+  }
+
+  // A copy that has changed may be mended. If the other file could not be trained, they swap roles.
+  void TakeOverIfUntrained(pb::Origin& copy) {
+    if (untrained_.erase(copy.mark()) == 0 && !WasRetired(copy)) return;
+    for (pb::Part* part : aside_) {
+      if (part->origin().mark() == copy.mark()) part->mutable_origin()->set_twin(true);
+    }
+    copy.clear_twin();
+    ForgetRetired(copy);
+  }
+
+  void ForgetRetired(const pb::Origin& origin) {
+    const uint64_t key = RetiredKeyOf(origin.mark());
+    if (names_.erase(key) == 0) return;
+    auto& names = *pass_.mutable_earlier_parts();
+    for (int i = names.size() - 2; i >= 0; i -= 2) {
+      if (names[i] == key) names.erase(names.begin() + i, names.begin() + i + 2);
     }
   }
 
