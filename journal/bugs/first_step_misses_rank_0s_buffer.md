@@ -6,7 +6,9 @@
 
 **Cause.** Only parameters and rows made a warm start. A buffer went with rank 0's first step.
 
-**Fix.** In lockstep on a new job, rank 0 writes its changed buffers before it lets the others begin.
+**Fix.** In lockstep on a new job, rank 0 leaves its changed buffers in the record that lets the others begin, and they take them from there.
+
+**Wrong guess.** Writing them to the model itself [reached a relaunch](relaunch_keeps_crashed_launchs_buffer.md).
 
 **What is left.** [The same between loops](rank_0s_buffer_comes_a_step_late.md).
 

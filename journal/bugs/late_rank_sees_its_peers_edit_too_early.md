@@ -22,6 +22,6 @@ So there are two parts.
 
 **Cost.** One rank's write, for which the others wait in a barrier of the script's, takes 5 s longer the first time and 0.25 s after that. A load makes up to three more commits. A late rank is also refused if it took a `state_dict()` only for its keys.
 
-**What is left.** [What an edit's block keeps](late_ranks_edit_keeps_wrong_state.md), where nothing waits. If a launcher kills the other ranks after a refusal, the job may keep the weights that were swapped in.
+**What is left.** [What an edit's block keeps](late_ranks_edit_keeps_wrong_state.md), where nothing waits. Ranks that come to one line by different calls, and load different values, are taken to make different loads. If a launcher kills the other ranks after a refusal, the job may keep the weights that were swapped in.
 
 **Test.** The script of this name, `rank_outside_epochs_sees_peers_load`, and `tests/python/test_torch_early_loads.py`.

@@ -84,8 +84,19 @@ def test_a_load_after_a_use_of_anothers_is_refused(job, ranks, use, since):
     with second.optimizer.paused() if since == "pause" else contextlib.nullcontext():
         USES[use](second.model)
         with refused():
-            second.load(3.0)
+            second.load(2.0)
     assert top(job) == second.model.top[0] == 2
+
+
+def test_a_load_of_other_values_at_the_same_site_is_refused_too(job, ranks):
+    def script():
+        for value, rank in enumerate(ranks):
+            score(rank)
+            rank.load(float(value))
+
+    with refused():
+        script()
+    assert top(job) == 0
 
 
 @pytest.mark.parametrize("since", ["loop", "refresh", "pause"])
@@ -141,12 +152,14 @@ def test_others_may_use_a_load_on_one_rank_and_then_all_load(job, ranks):
 
 def test_a_rank_that_has_scored_the_next_of_several_loads_is_refused(ranks):
     first, second = ranks
-    for rank in ranks:
-        rank.load(2.0)
-    first.load(3.0)
-    assert score(second) == 3
+
+    def script():
+        for rank, value in (first, 2.0), (second, 2.0), (first, 3.0), (second, 3.0):
+            score(rank if value == 3 else first)
+            rank.load(value)
+
     with refused():
-        second.load(3.0)
+        script()
 
 
 def test_a_late_rank_with_a_good_backup_puts_it_back(job, ranks):
@@ -203,9 +216,13 @@ def test_a_copy_that_was_made_unseen_is_not_loaded_back(job):
         list(loop)
         backup = copy.deepcopy(kept)
         second.load(2.0)
-        first.model.load_state_dict(trained)
+
+        def put_back():
+            for rank, state in (first, trained), (second, backup):
+                rank.model.load_state_dict(state)
+
         with refused():
-            second.model.load_state_dict(backup)
+            put_back()
     assert top(job) == 10
 
 

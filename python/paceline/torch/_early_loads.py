@@ -1,6 +1,7 @@
 """Stops a rank that has used another's load or edit before making the same itself."""
 
 from collections.abc import Collection, Iterable, Mapping
+from functools import cache
 from typing import Any, NamedTuple
 
 from torch import Tensor
@@ -17,7 +18,7 @@ from paceline.torch._transfer import to_host
 
 
 class Visit(NamedTuple):
-    """A worker's latest load at one line."""
+    """A worker's latest load at one site."""
 
     version: int = 0  # Later than every read before it.
     loads: int = 0  # There, since its last step.
@@ -33,7 +34,8 @@ class EarlyLoads:
     def __init__(self, mirror: Mirror, worker: paceline.Worker, log: EditLog) -> None:
         self._mirror, self._worker = mirror, worker
         self._past = log.ids  # From before its latest loop.
-        self._visits: dict[str, Visit] = {}
+        self._visits: dict[int, Visit] = {}
+        self._lines: dict[str, int] = {}  # The version of its latest load at each.
         self.stepped_at = 0  # The version that its last step read.
         # Another's load, and the parameters that it gave this model before its own.
         self._held: list[tuple[Edit, set[int]]] = []
@@ -45,15 +47,15 @@ class EarlyLoads:
     def go_on(self, version: int) -> None:
         """To a loop or a step."""
         self.stepped_at, self._mirror.used_at, self._held = version, -1, []
-        self._visits = {line: Visit(it.version) for line, it in self._visits.items()}
+        self._visits = {site: Visit(it.version) for site, it in self._visits.items()}
 
     def next_version(self) -> int:
         """No read has had it yet, and every later write has a higher one."""
         condition = Condition(self._mirror.observer.read({}).version)
         return assign_if(self._worker, [], condition).version
 
-    def count_at(self, line: str) -> int:
-        return self._visits.get(line, Visit()).loads
+    def count_at(self, site: int) -> int:
+        return self._visits.get(site, Visit()).loads
 
     def watch(self, timeout: float | None = None) -> None:
         """The model has been given a version that the script may never use."""
@@ -62,18 +64,29 @@ class EarlyLoads:
             self._mirror.watch_for_use()
 
     def before_load(
-        self, line: str, epoch: str | None, used_at: int, state: Mapping[str, Any]
+        self, line: str, site: int, epoch: str | None, used_at: int, state: Mapping[str, Any]
     ) -> None:
-        log = EditLog.read(self._mirror.observer)
-        loads = (it for it in self._of_others(log) if it.is_load)
-        here = [it for it in loads if (it.line, it.epoch) == (line, epoch)]
-        last = self._visits.get(line, Visit())
-        ahead = [it for it in here if it.stepped_at >= last.version or it.count > last.loads > 0]
+        """A helper's line may be reached from several sites, and one site by several paths."""
+        log, loaded = EditLog.read(self._mirror.observer), cache(lambda: checksum_of_state(state))
+        here = [it for it in log.whole if self._is_of_other(it) and it.is_load]
+        here = [it for it in here if (it.line, it.epoch) == (line, epoch)]
+        last, at_line = self._visits.get(site, Visit()), self._lines.get(line, 0)
+
+        def is_ahead(other: Edit) -> bool:
+            if other.site == site:
+                return other.stepped_at >= last.version or other.count > last.loads > 0
+            return other.stepped_at >= at_line and other.checksum == loaded()
+
+        ahead = [it for it in self._of_others(log) if it in here and is_ahead(it)]
+        # The same values for a part that is not trained, such as a target network, do no harm.
+        trained = self._mirror.trained_tables()
+        ahead = [it for it in ahead if trained & it.footprints.keys() or it.checksum != loaded()]
         for it in ahead:
             if it.version <= used_at:
                 raise _refusal(it, "used the weights")
         # A copy of the parameters may have been made with no call that could be caught.
-        if self._held and checksum_of_state(state) not in {it.checksum for it in here}:
+        others = {it.checksum for it in here if it.site == site}
+        if self._held and others and loaded() not in others:
             given = _checksums(state.values())
             for it, held in self._held:
                 if held <= given:
@@ -83,7 +96,8 @@ class EarlyLoads:
             parameters = self._mirror.parameters
             if held := _checksums(parameters.as_read(parameters.moving)):
                 self._held.append((shown[-1], held))
-        self._visits[line] = Visit(self.next_version(), last.loads + 1)
+        self._lines[line] = self.next_version()
+        self._visits[site] = Visit(self._lines[line], last.loads + 1)
 
     def before_repeat(self, log: EditLog, ids: Collection[int], used_at: int) -> None:
         """For an edit that those have made already."""
@@ -97,9 +111,13 @@ class EarlyLoads:
         for it in log.whole:
             if it.worker == self._worker.name:
                 writes = [] if it.is_load else writes
-            elif it.version and not (it.is_warm_start or it.id in self._past):
+            elif self._is_of_other(it):
                 writes.append(it)
         return writes
+
+    def _is_of_other(self, write: Edit) -> bool:
+        is_recent = bool(write.version) and not (write.is_warm_start or write.id in self._past)
+        return is_recent and write.worker != self._worker.name
 
 
 def _checksums(values: Iterable[Any]) -> set[int]:

@@ -43,6 +43,7 @@ class Edit:
     version: int = 0  # The last that is known to lack it.
     stepped_at: int = 0
     count: int = 0
+    site: int = 0
 
     @staticmethod
     def of(stored: Mapping[str, Any]) -> "Edit":

@@ -3,6 +3,7 @@
 import copy
 import os
 import sys
+import traceback
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from typing import Any
@@ -14,7 +15,7 @@ from paceline import _held, _unsaved
 from paceline._errors import InvalidArgument
 from paceline.torch import _preemption
 from paceline.torch._author import Author
-from paceline.torch._changes import Changes, checksum_of_state
+from paceline.torch._changes import Changes, checksum, checksum_of_state
 from paceline.torch._edit_log import EditLog
 from paceline.torch._epochs import Epochs
 from paceline.torch._first_weights import script
@@ -99,7 +100,9 @@ class Edits:
                 loaded, self._editing, self._loaded = self._loaded, None, None
             if not is_repeatable:
                 self._hold_write(origin.line)
-            self._overwrite(origin._replace(loaded=loaded and loaded.loaded), of_step)
+            if loaded:
+                origin = origin._replace(loaded=loaded.loaded, site=loaded.site)
+            self._overwrite(origin, of_step)
         if not self._overwriter.in_loop:
             self.watch_for_use()
 
@@ -343,12 +346,14 @@ class Edits:
         if self._is_own_load or (prefix and module is not mirror.model):
             return
         _held.end(self.worker)
-        line, editing = _line_of_script(), self._editing
+        line, site, editing = _line_of_script(), _site_of_call(), self._editing
         if not (editing or (mirror.is_frozen and self._loads_in_pause)):
             self._used_at = mirror.used_at
         if self._overwriter.has_looped and not (editing and editing.is_repeatable):
             place, used_at = (editing.line, editing.used_at) if editing else (line, self._used_at)
-            self._overwriter.early_loads.before_load(place, self._overwriter.epoch, used_at, state)
+            self._overwriter.early_loads.before_load(
+                place, site, self._overwriter.epoch, used_at, state
+            )
         if mirror.is_frozen and not self._editing:
             self._is_lone_load = not (self._loads_in_pause or Changes.of_all(mirror))
             self._loads_in_pause.append((module, set(state)))
@@ -359,7 +364,7 @@ class Edits:
             mirror.show_newest()
         mirror.update_if_outdated()
         loaded = checksum_of_state(state)
-        self._loaded = Origin(line, self._since(), loaded=loaded, used_at=self._used_at)
+        self._loaded = Origin(line, self._since(), loaded=loaded, site=site, used_at=self._used_at)
 
     def _after_load(self, module: nn.Module, *_: object) -> None:
         if module is not self._loading:
@@ -451,3 +456,11 @@ def _line_of_script() -> str:
     while frame.f_back and frame.f_globals.get("__name__", "").partition(".")[0] in _LIBRARIES:
         frame = frame.f_back
     return f"{os.path.basename(frame.f_code.co_filename)}:{frame.f_lineno}"
+
+
+def _site_of_call() -> int:
+    return checksum(
+        f"{os.path.basename(frame.f_code.co_filename)}:{line}".encode()
+        for frame, line in traceback.walk_stack(sys._getframe())
+        if frame.f_globals.get("__name__", "").partition(".")[0] not in _LIBRARIES
+    )

@@ -1,10 +1,13 @@
 """In lockstep, keeps a job's first gradients from being computed before rank 0's warm start."""
 
+import json
 import time
 
 import paceline
 from paceline._conditions import Condition
 from paceline._kept import Kept
+from paceline.torch._encoding import require_readable
+from paceline.torch._entries import Entries
 from paceline.torch._first_weights import (
     BEGUN_WITHOUT_RANK_0,
     HAS_LOOPED,
@@ -18,9 +21,13 @@ from paceline.torch._roll import Roll
 from paceline.torch._stored import EDITS, TABLE
 
 _SECONDS_FOR_RANK_0 = 30.0  # It may never loop.
+# The entries that rank 0 has changed. The job itself gets them with the first step, or never.
+_CHANGED = "changed by rank 0"
 
 
-def await_rank_0(worker: paceline.Worker, observer: paceline.Observer, rank: int) -> None:
+def await_rank_0(
+    worker: paceline.Worker, observer: paceline.Observer, rank: int, entries: Entries
+) -> None:
     """As a worker's first loop begins. No step could be saved without rank 0's anyway."""
     kept, began = Kept(TABLE), time.monotonic()
     while (first := first_launch(observer)) and first.rank == 0:
@@ -28,10 +35,16 @@ def await_rank_0(worker: paceline.Worker, observer: paceline.Observer, rank: int
         if read.mode != "lockstep" or not is_untrained(worker, observer):
             return
         if rank == 0:
-            kept.write(worker, {HAS_LOOPED: launch}, Condition(read.version))
+            changed = entries.changed(thorough=True)
+            for name, value in changed.items():
+                require_readable(name, value)
+            records = {f"{_CHANGED}\n{name}": it for name, it in changed.items()}
+            records |= {HAS_LOOPED: launch, _CHANGED: json.dumps(list(changed)).encode()}
+            kept.write(worker, records, Condition(read.version))
             return
         has_looped = is_true_of(first, HAS_LOOPED, observer)
         if has_looped and not is_true_of(first, TAKEN_WITHOUT_RANK_0, observer):
+            _take_changes(observer, entries)
             return
         if (
             has_looped
@@ -46,6 +59,14 @@ def await_rank_0(worker: paceline.Worker, observer: paceline.Observer, rank: int
             kept.write(worker, {WAS_LEFT_BEHIND: launch}, Condition(read.version, written=[EDITS]))
             return
         time.sleep(0.02 + waited / 50)
+
+
+def _take_changes(observer: paceline.Observer, entries: Entries) -> None:
+    kept = Kept(TABLE)
+    for name in json.loads(kept.read(observer, [_CHANGED]).get(_CHANGED, b"[]")):
+        if name in entries.all:
+            (value,) = kept.read(observer, [f"{_CHANGED}\n{name}"]).values()
+            entries.all[name].set(value)
 
 
 def was_left_behind(observer: paceline.Observer) -> bool:

@@ -139,6 +139,12 @@ class Mirror:
     def _is_at_validated(self) -> bool:
         return self._pin is not None and self._pin is self._validated
 
+    def trained_tables(self) -> set[str]:
+        dense = {name for name, it in self.parameters.trained.items() if it.requires_grad}
+        return dense | {
+            name for it in self.stand_ins if it.requires_grad for name in it.tables.dims
+        }
+
     def add_hook(self, register: Callable[[Any], Any], action: Callable[..., object]) -> None:
         self._hooks.append(register(Hook(action)))
 

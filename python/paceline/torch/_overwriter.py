@@ -38,6 +38,7 @@ class Origin(NamedTuple):
     min_clock: int = 0  # It began from every step below this one.
     loaded: int | None = None  # A checksum of what load_state_dict() was given.
     is_repeatable: bool = False
+    site: int = 0  # A checksum of the calls that led to a load.
     used_at: int = -1  # The mirror's, before the change.
 
 
@@ -65,9 +66,7 @@ class Overwriter:
                 "Load them all in `with optimizer.editing():`, or roll the job back"
             )
         if not (self._loops or self._job_had_trained or self._rank is None):
-            if self._rank == 0 and self._mirror.entries.all:
-                self._share_entries()
-            await_rank_0(self._worker, self._mirror.observer, self._rank)
+            await_rank_0(self._worker, self._mirror.observer, self._rank, self._mirror.entries)
             log = EditLog.read(self._mirror.observer)
         self._loops += 1
         self._launch.begin_loop()
@@ -180,12 +179,6 @@ class Overwriter:
             raise RolledBack(f"{text}. The model now has the job's values: make them again")
         _log.warning("%s, which are undone with the rest", text)
 
-    def _share_entries(self) -> None:
-        """In lockstep the other ranks wait for rank 0's first loop, and begin with its values."""
-        changed = self._mirror.entries.changed(thorough=True)
-        if changed and self._mirror.observer.read({}).mode == "lockstep":
-            self.save(Changes(self._mirror, entries=changed), may_raise=True, timeout=None)
-
     def _is_due(self, edit: Edit, origin: Origin) -> bool:
         step = self._mirror.step
         ticket = self._mirror.ticket if step is None else step._ticket
@@ -237,7 +230,8 @@ class Overwriter:
             factors=changes.factors() if is_warm_start and origin.loaded is None else {},
             passages=changes.passages() if is_relative else {},
             stepped_at=self.early_loads.stepped_at,
-            count=self.early_loads.count_at(origin.line) if origin.loaded is not None else 0,
+            count=self.early_loads.count_at(origin.site),
+            site=origin.site,
         )
 
     def _refuse_load_from_peers(
@@ -246,7 +240,7 @@ class Overwriter:
         """Such a warm start may be computed from the other's, and so count twice."""
         twins = (it for it in log.whole if edit.is_load and it.is_load and it.is_at(edit))
         for it in twins:
-            is_other = it.checksum != edit.checksum and edit.is_like(it)
+            is_other = it.site == edit.site and it.checksum != edit.checksum and edit.is_like(it)
             if is_other and 0 < it.version <= used_at and self._repeats.is_of_peer(edit, it):
                 changes.discard()
                 raise InvalidArgument(
@@ -316,9 +310,7 @@ class Overwriter:
         mirror = self._mirror
         if self._job_had_trained:
             return False
-        trained = {name for name, it in mirror.parameters.trained.items() if it.requires_grad}
-        trained |= {name for it in mirror.stand_ins if it.requires_grad for name in it.tables.dims}
-        weights = changes.weights()
+        trained, weights = mirror.trained_tables(), changes.weights()
         if any(it.table in trained for it in weights):
             return False
         mirror.entries.fill(mirror.observer, overwrite=False)

@@ -1,0 +1,11 @@
+# Copying a network into its target on every rank was refused
+
+**Found by** an independent test of an unreleased fix for [late_rank_sees_its_peers_edit_too_early](late_rank_sees_its_peers_edit_too_early.md).
+
+**Cause.** Reading the trained network counted as a use of the other rank's load, which had written only the target.
+
+**Fix.** A load of the same values goes ahead if the other's changed nothing that is trained.
+
+**What is left.** A copy between two parts that are both trained is still refused, unless the ranks read before a barrier and load after it.
+
+**Test.** The script of this name.
