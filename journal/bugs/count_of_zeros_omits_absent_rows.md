@@ -1,9 +1,15 @@
-# A count of a gradient's zeros leaves out a table's other rows
+# A count of a gradient's zeros left out a table's other rows
 
-**Found by** an independent test of the PyTorch adapter. **It is open.** `(grad == 0).sum()` counts only the rows that were looked up.
+**Found by** an independent test of the PyTorch adapter. `(grad == 0).sum()` counted only the rows that were looked up.
 
-**Not fixed.** Sums were made to count the other rows, and that was undone. A gradient's `numel()` and shape are those of the rows that it holds, and scripts reshape by them. So
-`grad.numel() - grad.isfinite().sum()` went below zero, and a guard skipped every step, which a second test found. A sum cannot know which size it will be compared with,
-and a refusal would stop that guard, which is right today.
+**Cause.** A table's `.grad` has only those rows, and a sum took no notice of the others.
 
-**Tests.** `tests/bugs/21-unlike-pytorch/count_of_zeros_omits_absent_rows.py`, and `finite_count_of_table_gradient_skips_steps.py` for the guard.
+**Wrong guess.** Sums were made to count the other rows, and that was undone. A gradient's `numel()` and shape are those of the rows that it holds, and scripts reshape by them. So
+`grad.numel() - grad.isfinite().sum()` went below zero, and a guard skipped every step. A sum cannot know which size it will be compared with.
+
+**Fix.** A sum is refused if the other rows would add to it, with advice that gives PyTorch's number. Sums over `isfinite()`, `isnan()` and `isinf()` are not, since guards rest on them.
+That leaves [finite_count_omits_absent_rows](finite_count_omits_absent_rows.md).
+
+**Cost.** `grad.numel() - (grad == 0).sum()` was right, and is refused too.
+
+**Tests.** `tests/bugs/21-unlike-pytorch/count_of_zeros_omits_absent_rows.py`, `finite_count_of_table_gradient_skips_steps.py` for the guard, and `tests/python/test_torch_table_gradients.py`.

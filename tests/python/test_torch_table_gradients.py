@@ -78,6 +78,11 @@ REFUSED = {
     "a mask by place": lambda it, _: it.weight.grad.mul_(torch.arange(3.0)[:, None]),
     "a product by place": lambda it, _: it.weight.grad.copy_(it.weight.grad * torch.eye(3)),
     "a turned mean": lambda it, _: it.weight.grad.t().mean(1),
+    "a count of zeros": lambda it, _: (it.weight.grad == 0).sum(),
+    "a count of idle rows": lambda it, _: (it.weight.grad.norm(dim=1) < 1e-8).count_nonzero(),
+    "a joined count": lambda it, _: (joined(it.weight.grad) == 0).float().sum(),
+    "a turned place": lambda it, _: it.weight.grad.t().flatten().argmax(),
+    "coalesce": lambda it, _: it.weight.grad.coalesce(),
     "other rows": lambda it, ids: second_task(it, ids + 1),
 }
 
@@ -126,6 +131,20 @@ STATISTICS = [
     lambda it: joined(it)[:2].mean(),
     lambda it: pickle.loads(pickle.dumps(copy.deepcopy(joined(it)))).norm(),
     lambda it: parameters_to_vector([it]).mean(),
+    lambda it: (it != 0).sum(),
+    lambda it: it.numel() - (~it.isnan()).sum(),
+    lambda it: (it * torch.nan).isnan().sum() > 0,
+    lambda it: (it * torch.nan).sum().isnan(),
+    lambda it: it.abs().sum(1).nonzero().sum(),
+    lambda it: torch.where(it.abs().sum(1) > 0)[0].sum(),
+    lambda it: torch.where(it > 0, it, 0).mean(),
+    lambda it: it.nonzero(as_tuple=True)[0].sum(),
+    lambda it: it.abs().argmax(),
+    lambda it: it.abs().argmax(1).float().mean(),
+    lambda it: it.norm(dim=1).topk(1).indices,
+    lambda it: it.abs().flatten().topk(2).indices.sum(),
+    lambda it: it.abs().flatten().max(0).indices,
+    lambda it: it.topk(2).values.mean(),
     lambda it: it.mul_(0.5).mean(),
 ]
 

@@ -17,6 +17,8 @@ STATISTICS = frozenset(
     | _EXTREMES
     | _QUANTILES
 )
+SUMS = frozenset({"count_nonzero", "nansum", "sum"})
+GIVING_PLACES = frozenset({"argmax", "argmin", "argwhere", "nonzero", "topk", "where"})
 
 
 class AbsentRows(NamedTuple):
@@ -25,6 +27,7 @@ class AbsentRows(NamedTuple):
     present: int
     missing: int
     row: Callable[[], Tensor] | None  # None if it cannot be known.
+    is_guard: bool = False  # A test for finite values, whose count scripts compare with numel().
 
     def after(self, function: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> "AbsentRows":
         """Those of a call's result. Its arguments have AbsentRows in place of their tensors."""
@@ -38,6 +41,19 @@ class AbsentRows(NamedTuple):
             return result
 
         return self._replace(row=row)
+
+    def require_nothing_to_add(self, total: Tensor) -> None:
+        """A sum cannot count them, since it may be compared with a numel() that does not."""
+        try:
+            adds = not self.is_guard and bool(self.computed().any())
+        except InvalidArgument:
+            return
+        if adds and total.isfinite().all():
+            raise InvalidArgument(
+                "a table's .grad holds only the rows that were looked up, and the others would add "
+                "to this sum. Use a mean, as in `(grad == 0).float().mean()`, or count the "
+                "opposite, as in `parameter.numel() - (grad != 0).sum()`"
+            )
 
     def reshaped(self, of_row: Sequence[int] | None) -> "AbsentRows":
         """The script's own shape counts the rows that are there."""
@@ -55,7 +71,9 @@ def spans_rows(verb: str, placed: Any, rest: Sequence[Any], kwargs: Mapping[str,
     """Whether a reduction may go across the rows."""
     if verb in _EXTREMES and any(isinstance(it, Tensor) for it in (*rest, kwargs.get("other"))):
         return False
-    dims = _dims_of(verb, rest, kwargs)
+    if verb == "where":
+        return not (rest or kwargs)
+    dims = _dims_of(verb, rest, kwargs) or ([-1] if verb == "topk" else [])
     return not (dims and placed.has_rows) or 0 in dims or -placed.dim() in dims
 
 
@@ -81,10 +99,15 @@ def with_absent_rows(
     gives_places = verb in ("max", "min") and bool(_dims_of(verb, rest, kwargs))
     if verb in _EXTREMES and not gives_places:
         whole = torch.cat([values, row] if placed.has_rows else [values.flatten(), row.flatten()])
-    elif is_large:
+    elif is_large or (verb in GIVING_PLACES and placed.is_turned):
         _refuse()
     elif placed.has_rows:
         whole = _spread(values, placed.ids, row, total)
+    elif (verb in GIVING_PLACES or gives_places) and values.dim() == 1 and not placed.is_turned:
+        whole = _spread(values.reshape(absent.present, -1), placed.ids, row.reshape(1, -1), total)
+        whole = whole.flatten()
+    elif verb in GIVING_PLACES:
+        _refuse()
     else:
         whole = torch.cat([values.flatten(), row.flatten().repeat(absent.missing)])
     return function(whole, *rest, **kwargs)
@@ -115,7 +138,7 @@ def _spread(values: Tensor, ids: Packed, row: Tensor, total: int) -> Tensor:
 
 
 def _dims_of(verb: str, rest: Sequence[Any], kwargs: Mapping[str, Any]) -> list[int]:
-    in_place = () if verb == "histc" else rest[verb in _QUANTILES :][:1]
+    in_place = () if verb == "histc" else rest[verb in (*_QUANTILES, "topk") :][:1]
     given = kwargs.get("dim", kwargs.get("axis", next(iter(in_place), None)))
     return [it for it in (given if isinstance(given, Sequence) else [given]) if type(it) is int]
 

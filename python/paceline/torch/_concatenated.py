@@ -5,7 +5,7 @@ from typing import Any
 
 from torch import Tensor
 
-from paceline.torch._absent_rows import STATISTICS, AbsentRows, with_absent_values
+from paceline.torch._absent_rows import STATISTICS, SUMS, AbsentRows, with_absent_values
 from paceline.torch._clipping import is_in_place, verb_of
 from paceline.torch._intercept import name_of, substitute, uncompiled, unintercepted
 
@@ -49,6 +49,9 @@ class Concatenated(Tensor):
                     Concatenated.mark(result, absent)
             elif is_in_place(function):
                 vector.absent = ()
+            elif verb in SUMS:
+                for each in vector.absent:
+                    each.require_nothing_to_add(result)
             elif verb in STATISTICS and (not operands or "quantile" in verb):
                 return with_absent_values(function, verb, args, options, result)
         return result

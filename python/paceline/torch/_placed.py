@@ -8,11 +8,19 @@ from contextlib import suppress
 from typing import Any, NoReturn
 
 import numpy as np
+import torch
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
-from paceline.torch._absent_rows import STATISTICS, AbsentRows, spans_rows, with_absent_rows
+from paceline.torch._absent_rows import (
+    GIVING_PLACES,
+    STATISTICS,
+    SUMS,
+    AbsentRows,
+    spans_rows,
+    with_absent_rows,
+)
 from paceline.torch._clipping import UNSCALING, Uses, Watched, is_in_place, verb_of
 from paceline.torch._concatenated import JOINING, Concatenated
 from paceline.torch._intercept import (
@@ -29,7 +37,9 @@ _BY_PLACE = frozenset(
 )
 _TURNING = frozenset({"T", "mT", "movedim", "permute", "swapaxes", "swapdims", "t", "transpose"})
 _RESHAPING = frozenset({"reshape", "reshape_as", "view", "view_as"})
-_SUMS = frozenset({"nansum", "sum"})
+_FINITE_TESTS = frozenset({"isfinite", "isinf", "isnan"})
+_OF_SPARSE = frozenset({"coalesce", "indices", "is_coalesced", "values"})
+_ACROSS_ROWS = STATISTICS | SUMS | GIVING_PLACES
 _ALL = slice(None)
 
 
@@ -38,6 +48,7 @@ class Placed(Watched):
 
     ids: Packed
     has_rows: bool  # It is a matrix of them, and not flat or turned.
+    is_turned = False
     absent: AbsentRows | None = None  # None if it has every row, or its table has no last one.
 
     @classmethod
@@ -57,7 +68,9 @@ class Placed(Watched):
         result = super().__torch_function__(function, types, args, kwargs)
         with unintercepted():
             if "foreach" not in name and _is_across_rows(verb, args, options):
-                if verb in _SUMS or args[0].absent is None:
+                if verb in SUMS and args[0].absent is not None:
+                    args[0].absent.require_nothing_to_add(result)
+                if verb in SUMS or args[0].absent is None:
                     return result
                 return with_absent_rows(function, verb, args, kwargs or {}, result)
             if verb in JOINING and args and out is None:
@@ -74,6 +87,8 @@ class Placed(Watched):
                 absent = _absent_after(function, args, options, index, source)
                 if type(each) in (Tensor, Watched):
                     _place(each, source, source.has_rows and verb not in _TURNING)
+                if isinstance(each, Placed):
+                    each.is_turned = source.is_turned or verb in _TURNING
                 if absent and isinstance(each, Placed):
                     if verb in _RESHAPING and each.dtype == source.dtype and source.absent:
                         absent = source.absent.reshaped(each.shape[1:] if each.has_rows else None)
@@ -85,7 +100,7 @@ class Placed(Watched):
 
 
 def _is_across_rows(verb: str, args: Any, options: dict[str, Any]) -> bool:
-    reduces = (verb in STATISTICS or verb in _SUMS) and args and isinstance(args[0], Placed)
+    reduces = verb in _ACROSS_ROWS and args and isinstance(args[0], Placed)
     return bool(reduces) and spans_rows(verb, args[0], args[1:], options)
 
 
@@ -122,7 +137,8 @@ def _absent_after(
     is_known = all(each.row for each in own if isinstance(each, AbsentRows))
     if name.startswith("rand") or not is_known:
         return source.absent._replace(row=None)
-    return source.absent.after(call, own, {key: stand_in(each) for key, each in options.items()})
+    absent = source.absent._replace(is_guard=source.absent.is_guard or name in _FINITE_TESTS)
+    return absent.after(call, own, {key: stand_in(each) for key, each in options.items()})
 
 
 def _calls(arguments: list[Any], is_foreach: bool) -> list[list[Any]]:
@@ -141,6 +157,12 @@ def _source(verb: str, arguments: list[Any], is_in_place: bool, out: Any) -> Pla
     if not placed:
         return None
     source = placed[0]
+    if verb in _OF_SPARSE and source.layout == torch.strided:
+        raise InvalidArgument(
+            f"a table's .grad is not a sparse tensor, and has no {verb}(). It is a matrix of only "
+            "the rows that were looked up, in order of id, as `grad.coalesce().values()` is in "
+            "PyTorch. Use it as it is, or keep that call under `if grad.is_sparse:`"
+        )
     if verb in _BY_PLACE or verb.startswith(("index_", "scatter", "masked_scatter")):
         _refuse_place()
     if verb in ("getitem", "setitem") and not _keeps_rows(source, arguments[1]):

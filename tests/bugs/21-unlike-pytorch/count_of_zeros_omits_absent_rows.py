@@ -2,8 +2,6 @@
 up.
 """
 
-# Open: expected to fail.
-
 import contextlib
 
 import torch

@@ -1,0 +1,10 @@
+# Places in a table's gradient were not ids
+
+**Found** while following a lead about `coalesce()` from an independent test of the PyTorch adapter. `grad.norm(dim=1).nonzero()` and `argmax()` gave 0 for a batch with only id 7. So did `topk()` and `torch.where()`.
+
+**Cause.** They gave places among the rows that were looked up.
+
+**Fix.** They are computed on the whole table, as its statistics are, and refused above 2²⁴ weights or on a transposed gradient.
+`coalesce()`, `values()` and `indices()` failed with PyTorch's error for a dense tensor, and now say what to write.
+
+**Tests.** `tests/bugs/21-unlike-pytorch/places_in_gradient_are_not_ids.py`, and `tests/python/test_torch_table_gradients.py`.
