@@ -22,6 +22,7 @@ from paceline.torch import _schedule_records as records
 from paceline.torch._dropped_steps import DroppedSteps
 from paceline.torch._endings import Endings
 from paceline.torch._followed import Followed, rewind
+from paceline.torch._fractions import Fractions
 from paceline.torch._last_overflow import LastOverflow
 from paceline.torch._overflows import Overflows
 from paceline.torch._own_rates import Lateness, OwnRates
@@ -111,6 +112,7 @@ class Schedules:
         self._lateness = Lateness()
         # The step in hand only shows how a scheduler moves. Its batches are handed out again.
         self.is_trial = self._allows_trial = False
+        self._on_trial: list[Followed] = []
         self.trial_overflows = False  # As the job's last step did.
 
     @property
@@ -120,6 +122,10 @@ class Schedules:
     @property
     def groups(self) -> list[dict[str, Any]]:
         return self._optimizers[0].param_groups
+
+    @property
+    def _fractions(self) -> list[Fractions]:
+        return [each.fractions for each in self.followed if each.fractions]
 
     @contextmanager
     def epochs(self, name: str, after_rollback: Callable[[], None]) -> Iterator[None]:
@@ -186,6 +192,8 @@ class Schedules:
             each.begin_loop()
             if self._in_pass or not self.in_epochs:
                 each.marks.add(self._mark)
+        for fractions in self._fractions:
+            fractions.begin_loop()
 
     def begin_step(self, step: paceline.Step, since: int, timeout: float | None) -> None:
         """`since` is the version of the latest rollback."""
@@ -196,7 +204,7 @@ class Schedules:
         # Beside others under a bound, no rate is exact to the step.
         is_exact = step.bound == 0 or self._worker.live_workers <= 1
         self.is_trial, self._allows_trial = False, is_exact and self._job_had_trained
-        self.trial_overflows = False
+        self.trial_overflows, self._on_trial = False, []
         if self.followed:
             _have_scheduled.add(self._worker)
             self._place(step, rolled_back, is_exact)
@@ -215,12 +223,12 @@ class Schedules:
         placed = [each for each in self.followed if each.at_begin is not None]
         for each in placed:
             each.note_push(batches, self._workers)
+            if each.fractions:
+                each.fractions.before_push(batches)
         if self._workers > 1 or self._worker.live_workers > 1:
             self._announce(placed)
-        for each in placed:
-            each.recorded = (each.at_begin or 0) + each.pace
         return {
-            each.table: each.record((each.at_begin or 0) + each.pace, self._mark, self._workers)
+            each.table: each.record_after_step(batches, self._mark, self._workers)
             for each in placed
         }
 
@@ -255,6 +263,9 @@ class Schedules:
     def end_loop(self, finished: bool, timeout: float | None) -> None:
         """Puts every worker's scheduler at the pass's end, and saves what no step has pushed."""
         self.is_trial = False
+        for fractions in self._fractions:
+            fractions.end_step(self._batches)
+        self.dropped_steps.undo()
         finished, observer = finished and not self._worker.stopped, self._observer
         is_shared = self._in_pass and bool(self.followed)
         if is_shared and finished:
@@ -267,6 +278,7 @@ class Schedules:
             if each not in skipped and finished and self._progress:
                 are_all = self._told_workers is not None
                 each.go_to_end(self._length_of(self._progress), self._workers, are_all)
+                self._learn_from_others(each, timeout)
         for each in self.followed:
             each.end_loop()
         placed = [each for each in self.followed if each.at_begin is not None]
@@ -333,6 +345,8 @@ class Schedules:
 
     def _end_of(self, each: Followed, kept: Record | None, finished: bool) -> Floats | None:
         """What to write in place of the job's record, if anything."""
+        if not finished and each.may_have_pace and self.dropped_steps.is_latest_unsaved:
+            return None  # Each step that is saved brings its own record.
         # For a script that does not come by this loop again, it has had its step after the loop.
         stood_still = not each.pace and each.position == each.at_begin and not each.moved_at
         position = each.position + (finished and stood_still)
@@ -349,7 +363,8 @@ class Schedules:
             return end.floats()
         if kept and kept.mark == self._mark and finished > kept.finished:
             return kept._replace(finished=True).floats()
-        if kept and kept.mark == self._mark and kept.is_of_first_step:
+        # An exit may have come between the first step and the scheduler's.
+        if kept and kept.mark == self._mark and kept.is_of_first_step and not each.may_have_pace:
             return kept._replace(span=0).floats()  # It has stood still.
         return None
 
@@ -364,11 +379,22 @@ class Schedules:
             each.go_on_from(record, self._workers == record.workers == 1)
         elif record.moved_at or not self.in_epochs:
             each.advance_to(record.reached)
+            each.show_fraction(record)
+
+    def _learn_from_others(self, each: Followed, timeout: float | None) -> None:
+        """A worker with one step of a pass knows neither the pace nor who else has come."""
+        each.note_end_of_share()
+        record = self._read(self._observer, each, timeout) if each.lacks_pace else None
+        if record and record.pace and record.mark == self._mark:
+            self._workers = self._told_workers or max(self._workers, record.workers)
+            each.go_on_from(record, by_own_count=False)
 
     def _place(self, step: paceline.Step, rolled_back: bool, is_exact: bool) -> None:
         progress = self._progress = step.pass_progress() if self._in_pass else None
         # A pass's first step may have begun before this worker had heard of the others.
         sharers = self._told_workers or max(self._workers, progress.workers if progress else 0)
+        for fractions in self._fractions:
+            fractions.end_step(self._batches)
         for each in self.followed:
             each.observe(step.clock, sharers)
         if rolled_back:
@@ -424,8 +450,8 @@ class Schedules:
                 if not each.has_stepped and record.position > each.position:
                     self._whole_length = record.start  # Slower ranks have yet to judge by it.
                 self._go_on(each, record)
-                if self._allows_trial and record.mark == self._mark:
-                    self.is_trial |= each.find_pace(record)
+                if record.mark == self._mark:
+                    self._find_pace(each, record)
         if progress:
             self._workers = self._told_workers or max(self._workers, progress.workers)
         if progress and self._workers > 1:
@@ -445,10 +471,25 @@ class Schedules:
             elif self.in_epochs:
                 each.start = self._whole_length
             each.keep_within_cycle()
+        for each, record in kept.items():
+            if record:
+                is_amid_data = record.mark == self._mark and not record.finished
+                each.go_on_within_epoch(
+                    record, rolled_back, is_amid_data and self._own_length is None
+                )
         for each in self.followed:
             each.note_placed()
+        for fractions in self._fractions:
+            fractions.begin_step(progress.total / self._workers if progress else 0)
         follows_data = progress and self._workers > 1
         self.dropped_steps.begin_step(() if follows_data else self.followed)
+        if self.is_trial and not self.trial_overflows:
+            self.dropped_steps.begin_trial(self.followed, self._on_trial)
+
+    def _find_pace(self, each: Followed, record: Record) -> None:
+        if self._allows_trial and each.find_pace(record):
+            self.is_trial = True
+            self._on_trial.append(each)
 
     def _has_stood_since(self, last: LastOverflow, each: Followed, record: Record | None) -> bool:
         begins_again = self._own_length is not None and (self.in_epochs or record is None)
@@ -476,7 +517,7 @@ class Schedules:
             own = each.position
             self._workers = self._told_workers or max(self._workers, record.workers)
             each.go_on_from(record, self._workers == 1)
-            self.is_trial |= self._allows_trial and each.find_pace(record)
+            self._find_pace(each, record)
             # A loop over files that was left early looks like one that crashed.
             is_inherited = self._name is None and each.position > own and not each.has_stepped
             if is_inherited and each.can_replay and (each.is_at_end() or each.is_at_floor()):
@@ -486,8 +527,8 @@ class Schedules:
         if record and self._is_same_run(record, progress) and not each.was_put_back:
             self._go_on(each, record)
             self._workers = self._told_workers or max(self._workers, record.workers)
-            if self._allows_trial and record.mark in self._earlier:  # It had only that step.
-                self.is_trial |= each.find_pace(record)
+            if record.mark in self._earlier:  # It had only that step.
+                self._find_pace(each, record)
         each.enter(each.position, math.floor(progress.trained), 0)
 
     def _refuse_if_ended(self, each: Followed, record: Record, total: float | None) -> None:
