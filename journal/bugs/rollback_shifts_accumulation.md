@@ -11,7 +11,7 @@ A step that went back before `step()` is no evidence about a scheduler.
 
 **Considered:** handing out filler batches until the script steps. One that steps once a pass never would.
 
-**Left:** a script that steps before its batch's `backward()` is still shifted, since that batch's gradient would outlive the dropped step.
+**Left:** [rollback_shifts_early_steps](rollback_shifts_early_steps.md).
 
 **Cost:** less than one accumulation is computed once more.
 
