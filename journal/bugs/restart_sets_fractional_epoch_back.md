@@ -12,6 +12,7 @@ each one of that loop. A rollback does the same. `epochs()` saves the rates for 
 **Wrong guesses.** A table of its own for the fraction would have added a stored format. Trial steps would have shifted the script's other counts.
 
 **What is left.** A dropped or overflowed step just before the kill, or a kill at the schedule's very first step, can leave it [a step off](kill_at_change_of_scheduler_lags.md) for that epoch.
+With another `n` than the pass's length, or with accumulation, [one step is slightly off](fractional_epoch_is_off_for_a_step.md).
 A batch that comes again with no restart counts twice in `i`, as in [any count of the script's own](own_count_drifts_under_a_bound.md). A subclass of the scheduler is not followed so.
 
 **Tests.** The script of this name, and `tests/python/test_torch_fractional_epochs.py`.

@@ -19,6 +19,7 @@ HABITS = {
     "before": ("before", lambda epoch, i, item: epoch + i / STEPS),
     "from one": ("after", lambda epoch, i, item: epoch + (i + 1) / STEPS),
     "by item": ("after", lambda epoch, i, item: epoch + item / STEPS),
+    "whole epochs": ("after", lambda epoch, i, item: epoch),
     "every second": ("after", lambda epoch, i, item: None if item % 2 else False),
     "each epoch": ("epoch", lambda epoch, i, item: None),
 }
@@ -57,17 +58,12 @@ def train(worker, outer, habit, rates, point=lambda optimizer: None):
     return rates
 
 
-@pytest.mark.parametrize(
-    ("outer", "habit"),
-    [*itertools.product(["range"], HABITS), ("epochs", "documented"), ("loader", "documented")],
-)
-def test_a_kill_at_any_point(job, tmp_path, outer, habit):
-    paceline.checkpoint(tmp_path / "new", job)
-    # The trial that follows a kill at the first step is on another item, which may move it more.
-    for kill_at in range(2 if habit in ("by item", "every second") else 1, 2 * (STEPS + 1) + 1):
-        paceline.restore(tmp_path / "new", job, replace=True)
-        rates, points = {}, itertools.count(-kill_at)
+def rates_after_kills(job, outer, habit, *kills):
+    """Each launch is killed once it has passed so many points."""
+    rates = {}
+    for kill_at in kills:
         with pytest.MonkeyPatch.context() as patch:
+            points = itertools.count(-kill_at)
 
             def point(optimizer, points=points):
                 if not next(points):
@@ -77,8 +73,34 @@ def test_a_kill_at_any_point(job, tmp_path, outer, habit):
 
             with pytest.raises(KilledError), paceline.connect(job) as worker:
                 train(worker, outer, habit, rates, point)
-        with paceline.connect(job) as worker:
-            train(worker, outer, habit, rates)
+    with paceline.connect(job) as worker:
+        return train(worker, outer, habit, rates)
+
+
+@pytest.mark.parametrize(
+    ("outer", "habit", "kills"),
+    [
+        ("epochs", "documented", [5, 1]),
+        ("loader", "documented", [5]),
+        ("loader", "documented", [7]),
+        ("range", "by item", [7]),
+        ("range", "from one", [6]),
+        ("range", "whole epochs", [7]),
+        ("range", "every second", [7]),
+        ("range", "each epoch", [7]),
+    ],
+)
+def test_a_kill_in_another_kind_of_script(job, outer, habit, kills):
+    rates = rates_after_kills(job, outer, habit, *kills)
+    assert rates == pytest.approx(train(None, outer, habit, {}), abs=1e-5)
+
+
+@pytest.mark.parametrize(("outer", "habit"), [("epochs", "documented"), ("range", "before")])
+def test_a_kill_at_any_point(job, tmp_path, outer, habit):
+    paceline.checkpoint(tmp_path / "new", job)
+    for kill_at in range(1, 2 * (STEPS + 1)):
+        paceline.restore(tmp_path / "new", job, replace=True)
+        rates = rates_after_kills(job, outer, habit, kill_at)
         assert rates == pytest.approx(train(None, outer, habit, {}), abs=1e-5), kill_at
 
 

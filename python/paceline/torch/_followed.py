@@ -224,7 +224,8 @@ class Followed(Scheduler):
         elif not self.has_stepped:
             self.fractions.go_on(is_amid_data)
             if self.fractions.is_moving:
-                self._last_move = 0  # The move into the next epoch shows no pace.
+                # The move into the next epoch shows no pace.
+                self._last_move, self.moved_at = 0, record.moved_at
 
     def note_placed(self) -> None:
         self._left_at = 0

@@ -7,6 +7,7 @@ import math
 
 from torch.optim.lr_scheduler import CosineAnnealingWarmRestarts
 
+from paceline._step import PassProgress
 from paceline.torch._schedulers import Scheduler
 
 _ROUNDING = 1e-9
@@ -21,6 +22,7 @@ class Fractions:
         self._at_begin = 0.0  # Of the step in hand.
         self._stride: float | None = None  # For each batch, once two steps have shown it.
         self._usual_stride = 0.0  # If `n` is the length of a worker's share.
+        self._trained = 0.0  # Of that share, as the step in hand began.
         self._given: float | None = None  # By the script, in the step in hand,
         self._given_before: float | None = None  # and in the one before.
         self._goes_on = self._has_gone_back = False  # As of the step in hand.
@@ -54,8 +56,9 @@ class Fractions:
             self.show(position, rate)
             self._goes_on = self._has_gone_back = True
 
-    def begin_step(self, batches_in_share: float) -> None:
-        self._usual_stride = 1 / math.ceil(batches_in_share) if batches_in_share else 0
+    def begin_step(self, progress: PassProgress | None, workers: int) -> None:
+        self._usual_stride = 1 / max(math.ceil(progress.total / workers), 1) if progress else 0
+        self._trained = progress.trained / workers if progress else 0
         fraction = self._own.T_cur % 1 or self._fraction_at(self._scheduler.rates[0])
         self._at_begin, self._seen = self._scheduler.position + fraction, self._own._last_lr
 
@@ -73,7 +76,7 @@ class Fractions:
             self._stride = (given - before) / batches if 0 < given - before < 1 else 0
         self._make_up(batches)
         is_whole_move = given is not None and given - self._at_begin == 1
-        self.is_moving = given is not None and self._stride != 0 and not is_whole_move
+        self.is_moving = self._has_stride(batches * self._goes_on) and not is_whole_move
         self._given_before, self._given, self._seen = given, None, None
         self._goes_on = self._has_gone_back = False
 
@@ -100,12 +103,18 @@ class Fractions:
             is_behind = math.floor(self._at_begin) <= given <= self._at_begin + stride / 2
             is_off = is_behind or self._has_gone_back
             self._lack = (self._at_begin - given, batches) if is_off else None
-        if self._lack is not None and self._stride != 0:
+        if self._lack is not None and self._has_stride(batches):
             epochs, batches = self._lack
             if self._stride:  # A rate shows its position only roughly.
                 epochs = round(epochs / stride) * stride
             self._put(given + epochs + batches * stride)
             self._seen = self._own._last_lr
+
+    def _has_stride(self, first_batches: int) -> bool:
+        """Until it is seen, whole epochs fit a fraction only within a pass's first batches."""
+        if self._given is None or self._stride is not None:
+            return self._given is not None and bool(self._stride)
+        return bool(self._given % 1 or self._at_begin % 1) or self._trained <= first_batches
 
     def _best_stride(self) -> float:
         return self._usual_stride if self._stride is None else self._stride

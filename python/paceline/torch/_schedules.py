@@ -475,7 +475,7 @@ class Schedules:
         for each in self.followed:
             each.note_placed()
         for fractions in self._fractions:
-            fractions.begin_step(progress.total / self._workers if progress else 0)
+            fractions.begin_step(progress, self._workers)
         follows_data = progress and self._workers > 1
         self.dropped_steps.begin_step(() if follows_data else self.followed)
         if self.is_trial and not self.trial_overflows:
