@@ -140,6 +140,13 @@ std::optional<Step> Worker::next(const Pass& pass, const StepOptions& options) {
   while (true) {
     std::optional<Step> step = Begin(state_, &pass, options);
     if (!step || !pass.drop_last || !IsLeftOver(*step, pass.batch, options.timeout)) return step;
+    // After take(), each worker may be left with part of a batch. Together they make whole ones.
+    const bool is_for_another = state_->driver.With([](Session& session) {
+      PassShare& share = session.membership().pass();
+      share.Decline();
+      return share.HasMoreThanOffer();
+    });
+    if (is_for_another) step->take(0);
     step->push();
   }
 }
@@ -174,8 +181,12 @@ void Worker::stop_job(Timeout timeout) {
 
 void Worker::barrier(std::string_view name, uint64_t number, Timeout timeout) {
   CheckName("a barrier", name);
-  pause(timeout);
-  const absl::Cleanup go_on = [&] { resume(); };
+  // A call that only asks keeps its clock, so that lockstep takes no step without this worker.
+  const bool waits = !timeout || timeout->count() > 0;
+  waits ? pause(timeout) : state_->AwaitPushes(DeadlineAfter(timeout));
+  const absl::Cleanup go_on = [&] {
+    if (waits) resume();
+  };
   state_->With([&](Membership& membership) { membership.Reach(std::string(name), number); });
   state_->driver.Await("at a barrier", DeadlineAfter(timeout), [&](Session& session) {
     return state_->Usable(session).company().AllHaveReached();

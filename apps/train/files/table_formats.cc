@@ -146,7 +146,7 @@ std::unique_ptr<RowParser> Recognise(Lines lines, const ColumnOptions& options, 
   if (settled != options.earlier.decimal_marks.end()) layout->decimal_mark = settled->second;
   if (layout->separator == options.trained.separator)
     layout->decimal_mark = options.trained.decimal_mark;
-  ReadCommasAsBefore(options.earlier, *layout);
+  ReadAsBefore(options, *layout);
   layout->has_line_ends = options.trained.has_line_ends;
   return MakeTableParser(*std::move(layout), lines, options);
 }
@@ -299,12 +299,15 @@ std::unique_ptr<RowParser> RecogniseTrained(Lines lines, const ColumnOptions& op
       columns = PresentColumns(lines, separator, options);
       return columns.size() == row.size() && (row.size() > 1 || !Has(row[0], ','));
     }
+    // Columns of one name, as a join gives them, go by their order.
+    Columns unmatched = trained;
     for (const std::string& name : row) {
-      const auto known = std::ranges::find(trained, name, &Column::name);
-      columns.push_back(known == trained.end() ? Column{name, Kind::kIgnored} : *known);
+      const auto known = std::ranges::find(unmatched, name, &Column::name);
+      columns.push_back(known == unmatched.end() ? Column{name, Kind::kIgnored} : *known);
+      if (known != unmatched.end()) unmatched.erase(known);
     }
-    for (const Column& column : trained) {
-      if (!column.IsFeature() || is_named(column)) continue;
+    for (const Column& column : unmatched) {
+      if (!column.IsFeature()) continue;
       throw InvalidArgument(fmt::format("the model needs the column {}", Excerpt(column.name)));
     }
     return true;

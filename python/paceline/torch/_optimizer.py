@@ -1,5 +1,6 @@
 """The optimizer that sends a model's gradients to the servers."""
 
+import time
 import weakref
 from collections.abc import (
     Callable,
@@ -43,6 +44,7 @@ from paceline.torch._link import keeper_of
 from paceline.torch._mirror import Mirror
 from paceline.torch._placeholder import Placeholder
 from paceline.torch._row_gradients import Part
+from paceline.torch._saved_rest import SavedRest
 from paceline.torch._scaler import FleetOverflowed, Scaler, unscaled_after_error
 from paceline.torch._schedules import Schedules
 from paceline.torch._skipped import Skipped
@@ -59,6 +61,9 @@ from paceline.torch._wrapped import (
     take_clock,
     take_over,
 )
+
+_SECONDS_TO_DIE = 15.0  # A killed worker counts as live for the job's idle_timeout, by default 10.
+_SECONDS_BETWEEN_LOOKS = 0.05
 
 _latest: "weakref.WeakKeyDictionary[paceline.Worker, weakref.ref[Optimizer]]" = (
     weakref.WeakKeyDictionary()
@@ -123,6 +128,7 @@ class Optimizer(torch.optim.Optimizer):
         job_had_trained = self._job_had_trained = (
             found_trained(worker) or self._observer.read({}).clock > 0
         )
+        self._predecessor_until = time.monotonic() + _SECONDS_TO_DIE * job_had_trained
         start = Start(model, self._observer, names or {}, strict, rank_of(rank))
         self._inventory, self.skipped = start.inventory, start.skipped
         require_trainable(self._inventory)
@@ -141,6 +147,7 @@ class Optimizer(torch.optim.Optimizer):
         self._mirror = Mirror(model, self._inventory, self._observer, follows_calls=False)
         for name, found in views.items():
             self._inventory.converted[name].stand_in(name).keep_up_to_date(found)
+        self._mirror.update_views()
         self._mirror.previews = preview
         self._mirror.rolled_back_at = lambda: worker.rolled_back_at
         self._edits = Edits(self._mirror, worker, start.rank, job_had_trained, doubt)
@@ -154,8 +161,15 @@ class Optimizer(torch.optim.Optimizer):
         self._skipped = Skipped(self._mirror, self._schedules, job_had_trained)
         self._tally = Tally(lambda: self._gradients.tensors(), averages=reduction == "mean")
         self._leftover = Leftover(self, lambda: self._gradients, self._tally)
+        self._rest = SavedRest(worker, self._observer, self._leftover, may_restore=not start.rank)
         self._looper = Looper(
-            worker, self._mirror, self._tally, self._leftover, self._begin, self._end_loop
+            worker,
+            self._mirror,
+            self._tally,
+            self._leftover,
+            self._rest,
+            self._begin,
+            self._end_loop,
         )
         self._placeholder = Placeholder()
         self._bind()
@@ -222,7 +236,14 @@ class Optimizer(torch.optim.Optimizer):
             earlier.close()
         self.worker._ended_passes.forget()  # An epoch may come again whose pass is finished.
         epochs = Epochs(
-            self.worker, self._observer, self._schedules, self._groups, name, state, timeout
+            self.worker,
+            self._observer,
+            self._schedules,
+            self._groups,
+            self._rest,
+            name,
+            state,
+            timeout,
         )
         self._skipped.lift()
         self._edits.before_epochs()
@@ -239,6 +260,7 @@ class Optimizer(torch.optim.Optimizer):
         finally:
             self._epochs = outer
             self._edits.set_epoch(None, None)
+            self._rest.epoch = None
             self._skipped.note(f"the epochs of '{name}'")
 
     @uncompiled
@@ -311,8 +333,7 @@ class Optimizer(torch.optim.Optimizer):
         """
         _held.end(self.worker)
         self._skipped.refuse()
-        await_others = self._epochs.await_loops if self._epochs else lambda: None
-        return self._edits.editing(bool(repeatable), await_others)
+        return self._edits.editing(bool(repeatable))
 
     def stop_job(self, timeout: float | None = None) -> None:
         """Ends every worker's loops, as for early stopping. See Worker.stop_job."""
@@ -366,25 +387,26 @@ class Optimizer(torch.optim.Optimizer):
         self._gradients.clear_pushed(self._looper.expects_clearing)
         self._scaler.begin_step(step, self._leftover.has_values)
         self.clock = max(step.clock - 1, 0)  # As a scheduler saw it that was stepped on time.
+        if self._looper.was_unfinished:
+            self._schedules.note_unfinished_step()
         self._schedules.begin_step(step, rolled_back_at, timeout)
         self.clock = step.clock
         self._mirror.begin(step, timeout)
+        self._edits.before_batch(step, self._is_in_pass or self.worker._bookmark.is_used)
         if self.worker.live_workers > 1:
             self._gradients.watch(self._clip_watch)
 
     def _end_loop(self, finished: bool, timeout: float | None) -> None:
         ends_early = not finished or self.worker.stopped
         has_finished_pass = self._is_in_pass and not ends_early
-        self._edits.after_loop(has_finished_pass, timeout)
-        if finished:
-            self._edits.note_end_of_data()
+        self._edits.after_loop(finished, has_finished_pass, timeout)
         if not (ends_early and self._mirror.has_validated):
             self._mirror.update(timeout)
-            self._mirror.update_views()
+            self._edits.watch_for_use(timeout)
         self._schedules.end_loop(finished, timeout)
         if self._epochs is not None:
             self._mirror.await_push(timeout)
-            self._epochs.end_loop(self._edits.has_stepped_in_loop, has_finished_pass)
+            self._epochs.meeting.end_loop(self._edits.has_stepped_in_loop, has_finished_pass)
 
     def _step(self, cursor: bytes | None, closure: Callable[[], Any] | None) -> Any:
         with torch.enable_grad():
@@ -401,15 +423,26 @@ class Optimizer(torch.optim.Optimizer):
                 self._remote_state.refuse()
                 each.state = self._remote_state
         if self.worker.live_workers > 1:
-            self._gradients.refuse_clipping(self._clip_watch)
+            self._refuse_clipping()
+        is_cut = is_in_loop and self._looper.ends_cut_accumulation()
         self._was_trial = self._schedules.is_trial and is_in_loop
         if self._was_trial:
             self._give_back()
         else:
             self._looper.before_push()
             with self._mirror.turn:
-                self._push(cursor)
+                self._push(cursor, is_cut)
         return result
+
+    def _refuse_clipping(self) -> None:
+        """Not if the other worker is the one that this restart replaces."""
+        try:
+            self._gradients.refuse_clipping(self._clip_watch)
+        except InvalidArgument:
+            while self.worker.live_workers > 1 and time.monotonic() < self._predecessor_until:
+                time.sleep(_SECONDS_BETWEEN_LOOKS)
+            if self.worker.live_workers > 1:
+                raise
 
     def _give_back(self) -> None:
         """Ends the step as if it were dropped."""
@@ -429,11 +462,13 @@ class Optimizer(torch.optim.Optimizer):
             if self._has_looped:
                 return False
             raise Error("call step() in `for batch in optimizer.steps(...)`, after backward()")
+        if self._rest.is_in_model:
+            self._skipped.accept()
         self._edits.before_step()
         self._mirror.step = self._looper.step_outside()
         return self._mirror.step is not None
 
-    def _push(self, cursor: bytes | None) -> None:
+    def _push(self, cursor: bytes | None, is_cut: bool) -> None:
         step, tally, buffers = self._mirror.step, self._tally, self._mirror.buffers
         assert step is not None
         exact = self._edits.before_push(step)
@@ -453,12 +488,17 @@ class Optimizer(torch.optim.Optimizer):
         if overflowed and (skips_together or self.worker.live_workers <= 1):
             means = changed | self._schedules.overflow_records(self._looper.batches, skips_together)
         lr_scale, momentum = self._groups.tunings(it for part in parts for it in part.ids.tables)
-        if not (parts or means or exact):
+        if is_cut:
+            ticket = step._withdraw()
+            buffers.mark_synced(changed)
+            self._edits.note_push(ticket)
+        elif not (parts or means or exact):
             ticket = step.push(cursor=cursor)
         else:
             factors = [factor * self._groups.sign_of(part.ids.tables[0]) for part in parts]
             parts += (Part(Packed.dense([name]), values) for name, values in means.items())
-            ticket = step.push(
+            ticket = self._push_unless_undone(
+                step,
                 pack(parts + exact, factors + [examples] * len(means) + [1] * len(exact)),
                 examples=examples,
                 cursor=cursor,
@@ -478,9 +518,20 @@ class Optimizer(torch.optim.Optimizer):
         is_alone = self.worker.live_workers <= 1
         if overflowed and (skips_together or is_alone):
             self._schedules.note_overflow(self._looper.batches)
-        if self._scaler.after_push(ticket, self, is_alone, self._mirror.timeout):
+        if not is_cut and self._scaler.after_push(ticket, self, is_alone, self._mirror.timeout):
             self._schedules.note_overflow(self._looper.batches)
             raise FleetOverflowed
+
+    def _push_unless_undone(
+        self, step: paceline.Step, updates: Packed, **options: Any
+    ) -> paceline.Ticket:
+        """A rollback drops the step, and takes away tables that are newer than its checkpoint."""
+        try:
+            return step.push(updates, **options)
+        except InvalidArgument:
+            if self.worker.rolled_back_at == self._rolled_back_at or not self._looper.is_running:
+                raise
+        return step.push(cursor=options["cursor"])
 
     def _follow_groups(self) -> None:
         if list(map(id, self.param_groups)) != list(map(id, self._listed)):

@@ -13,6 +13,7 @@ from paceline._conditions import Atom, Condition, Conflict, assign_if
 from paceline._errors import Error, InvalidArgument, RolledBack
 from paceline.torch._built_on import builds_on
 from paceline.torch._changes import Change, Changes
+from paceline.torch._early_loads import EarlyLoads
 from paceline.torch._edit_log import Edit, EditLog
 from paceline.torch._entries import TOPIC as ENTRIES
 from paceline.torch._entries import record_of
@@ -37,6 +38,7 @@ class Origin(NamedTuple):
     min_clock: int = 0  # It began from every step below this one.
     loaded: int | None = None  # A checksum of what load_state_dict() was given.
     is_repeatable: bool = False
+    used_at: int = -1  # The mirror's, before the change.
 
 
 class Overwriter:
@@ -47,10 +49,11 @@ class Overwriter:
         self._job_had_trained = job_had_trained
         self.epoch: str | None = None
         self.in_loop = False
-        self._loops = self._steps = 0
+        self._loops = 0
         self._redone = Redone()
         log = EditLog.read(mirror.observer)
         self._repeats = Repeats(log, Roll(worker, mirror.observer).has)
+        self.early_loads = EarlyLoads(mirror, worker, log)
         self._launch = Launch(worker, mirror.observer, rank)
         self._follows_edits = any(it.is_before_all for it in log.edits)
 
@@ -62,11 +65,14 @@ class Overwriter:
                 "Load them all in `with optimizer.editing():`, or roll the job back"
             )
         if not (self._loops or self._job_had_trained or self._rank is None):
+            if self._rank == 0 and self._mirror.entries.all:
+                self._share_entries()
             await_rank_0(self._worker, self._mirror.observer, self._rank)
             log = EditLog.read(self._mirror.observer)
         self._loops += 1
         self._launch.begin_loop()
         self._repeats.begin_loop(log)
+        self.early_loads.begin_loop(log)
 
     def end_loop(self, has_stepped: bool, has_finished_pass: bool, timeout: float | None) -> None:
         if self._follows_edits:
@@ -77,21 +83,28 @@ class Overwriter:
     def note_end_of_data(self) -> None:
         self._launch.is_amid_data = False
 
-    def note_step(self, clock: int) -> None:
-        self._repeats.last_clock = clock
-        self._steps += 1
+    def note_step(self, step: paceline.Step) -> None:
+        self._repeats.last_clock = step.clock
+        self._redone.note_step(step._ticket)
+        self.early_loads.go_on(self._mirror.version)
+
+    @property
+    def has_looped(self) -> bool:
+        return self._loops > 0
 
     def overwrite(self, changes: Changes, origin: Origin) -> None:
         """For an edit, or a load by a worker that has trained."""
-        if not self._is_due(origin):
-            return changes.discard()
         edit, is_partial = self._describe(changes, origin, is_warm_start=False), False
+        if not self._is_due(edit, origin):
+            return changes.discard()
         # For a late rank, or after a restart, the same lines may find something to change.
         is_noted = not self.in_loop and (edit.is_load or edit.at_start or edit.epoch is not None)
         while True:
             log = EditLog.read(self._mirror.observer)
             try:
                 repeat = self._repeat_of(edit, log, origin.is_repeatable)
+                if not (edit.is_load or self.in_loop):
+                    self.early_loads.before_repeat(log, repeat.ids, origin.used_at)
             except Error:
                 changes.discard()
                 raise
@@ -138,6 +151,7 @@ class Overwriter:
                 edit, is_partial = self._describe(changes, origin, is_warm_start=True), True
             if not untrained and not self._erases_no_step(changes):
                 return False
+            self._refuse_load_from_peers(changes, edit, log, origin.used_at)
             self._refuse_second_time(changes, edit, log)
             condition = Condition(origin.since, untrained=untrained)
             conflict = self._write(changes, edit, log, condition, merges=None)
@@ -166,13 +180,18 @@ class Overwriter:
             raise RolledBack(f"{text}. The model now has the job's values: make them again")
         _log.warning("%s, which are undone with the rest", text)
 
-    def _is_due(self, origin: Origin) -> bool:
+    def _share_entries(self) -> None:
+        """In lockstep the other ranks wait for rank 0's first loop, and begin with its values."""
+        changed = self._mirror.entries.changed(thorough=True)
+        if changed and self._mirror.observer.read({}).mode == "lockstep":
+            self.save(Changes(self._mirror, entries=changed), may_raise=True, timeout=None)
+
+    def _is_due(self, edit: Edit, origin: Origin) -> bool:
         step = self._mirror.step
         ticket = self._mirror.ticket if step is None else step._ticket
         if not self.in_loop or ticket is None or origin.is_repeatable or origin.loaded is not None:
             return True
-        count = self._steps + (step is not None)
-        return self._redone.is_due(origin.line, count, ticket, self._worker.rolled_back_at)
+        return self._redone.is_due(edit, ticket, self._worker.rolled_back_at)
 
     def _repeat_of(self, edit: Edit, log: EditLog, is_repeatable: bool) -> Repeat:
         repeat = Repeat() if is_repeatable else self._repeats.of(edit, log)
@@ -217,7 +236,25 @@ class Overwriter:
             landings=changes.landings() if is_relative and follows_steps else {},
             factors=changes.factors() if is_warm_start and origin.loaded is None else {},
             passages=changes.passages() if is_relative else {},
+            stepped_at=self.early_loads.stepped_at,
+            count=self.early_loads.count_at(origin.line) if origin.loaded is not None else 0,
         )
+
+    def _refuse_load_from_peers(
+        self, changes: Changes, edit: Edit, log: EditLog, used_at: int
+    ) -> None:
+        """Such a warm start may be computed from the other's, and so count twice."""
+        twins = (it for it in log.whole if edit.is_load and it.is_load and it.is_at(edit))
+        for it in twins:
+            is_other = it.checksum != edit.checksum and edit.is_like(it)
+            if is_other and 0 < it.version <= used_at and self._repeats.is_of_peer(edit, it):
+                changes.discard()
+                raise InvalidArgument(
+                    f"this worker used the weights after worker '{it.worker}' had loaded its warm "
+                    f"start at {it.line}, and now loads others there. Ranks share one model, so a "
+                    "warm start that builds on the weights would count twice. Make it before the "
+                    "optimizer, or on rank 0 alone"
+                )
 
     def _is_made(self, edit: Edit, log: EditLog, untrained: bool) -> bool:
         """A warm start is written again if that erases neither a step nor a peer's edit."""
@@ -303,6 +340,10 @@ class Overwriter:
         merges: Collection[str] | None,
     ) -> Conflict:
         """Unless `merges` is None, steps since the read are kept, but in those tables' changes."""
+        is_between_loops = not (edit.at_start or self.in_loop)
+        is_watched = (edit.count or edit.is_warm_start) if edit.is_load else is_between_loops
+        if is_watched and (changes.parameters or changes.rows):
+            edit.version = self.early_loads.next_version()
         records = [*self._records(changes), log.atom_with(edit)]
         written = [EDITS, *[ENTRIES] * bool(changes.entries)]
         condition = condition._replace(base=log.version, watched=[EDITS], written=written)

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/base/check.h"
 #include "core/model/bf16.h"
 #include "core/protocol/ledger/archive_rows.h"
 #include "core/protocol/ledger/pins.h"
@@ -20,7 +21,7 @@ Image MakeImage(uint32_t index, pb::LedgerState ledger, const Shard& shard) {
   const auto piece = [tables, first = Serialize(header)](size_t i) {
     return i == 0 ? Payload{first} : tables.piece(i - 1);
   };
-  return {version, {tables.pieces + 1, piece}};
+  return {version, {tables.pieces + 1, piece, tables.bytes_after}};
 }
 
 void WriteUploads(const Round& round, const RoundEffect& effect, Shard& shard) {
@@ -73,35 +74,54 @@ ServedShard::ServedShard(const ReplicaConfig& config, Host& host, Run run,
 
 void ServedShard::Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger) {
   const size_t bytes = SizeOf(round->parts);
-  Change(ledger, bytes, [this, round = std::move(round), effect = std::move(effect)] {
-    if (effect.scale) chores_ = shard_->Apply(round->Delta(), *effect.scale);
-    for (const auto& [table, below] : effect.evicted) shard_->Evict(table, below);
-    if (effect.cleared) {
-      shard_->Clear();
-      shard_->Apply({}, {.clock = *effect.cleared});
-    }
-    if (effect.dropped) shard_->Drop(*effect.dropped);
-    if (effect.altered) shard_->Alter(*effect.altered);
-    for (const pb::TableSpec& spec : effect.declared) shard_->Declare(spec);
-    for (const pb::TableSpec& spec : effect.emptied) {
-      shard_->Drop(TableIdOf(spec.name()));
-      shard_->Declare(spec);
-    }
-    WriteArchive(effect.archived, index_, *shard_);
-    WriteUploads(*round, effect, *shard_);
-    if (effect.sketches_counts) shard_->SketchLargeCounts();
-  });
+  Change(ledger, bytes,
+         [this, bytes, most_bytes = most_bytes_, round = std::move(round),
+          effect = std::move(effect)] {
+           if (effect.scale || !effect.uploads.empty()) {
+             LimitLentImages(bytes + (effect.last_piece ? shard_->held_bytes() : 0), most_bytes);
+           }
+           if (effect.scale) chores_ = shard_->Apply(round->Delta(), *effect.scale);
+           for (const auto& [table, below] : effect.evicted) shard_->Evict(table, below);
+           if (effect.cleared) {
+             shard_->Clear();
+             shard_->Apply({}, {.clock = *effect.cleared});
+           }
+           if (effect.dropped) shard_->Drop(*effect.dropped);
+           if (effect.altered) shard_->Alter(*effect.altered);
+           for (const pb::TableSpec& spec : effect.declared) shard_->Declare(spec);
+           for (const pb::TableSpec& spec : effect.emptied) {
+             shard_->Drop(TableIdOf(spec.name()));
+             shard_->Declare(spec);
+           }
+           WriteArchive(effect.archived, index_, *shard_);
+           WriteUploads(*round, effect, *shard_);
+           if (effect.sketches_counts) shard_->SketchLargeCounts();
+         });
 }
 
 void ServedShard::Replace(std::shared_ptr<Shard> shard, const Ledger& ledger) {
+  released_ = false;
   Change(ledger, 0, [this, shard = std::move(shard)] { shard_ = shard; });
 }
 
+void ServedShard::Release() {
+  released_ = true;
+  const auto release = [this] {
+    shard_ = std::make_shared<Shard>(index_, RunInTurn);
+    clocks_.released = true;
+  };
+  run_(Lane::kApply, release, [] {});
+}
+
 void ServedShard::Change(const Ledger& ledger, size_t bytes, std::function<void()> work) {
+  PACELINE_CHECK(!released_);
   const pb::LedgerState& state = ledger.state();
   Clocks clocks{state.version(), state.minimum(), state.progress(), state.schedule()};
   clocks.restoring = ledger.restoring();
   clocks.replacing = ledger.replacing();
+  for (const pb::TableRecord& table : state.tables()) {
+    if (table.loader() != 0) clocks.loading[TableIdOf(table.spec().name())] = table.spec().name();
+  }
   clocks.next_clocks.reserve(ledger.live().size());
   for (const Ledger::Member member : ledger.live()) {
     clocks.next_clocks.emplace_back(member.id, ledger.record(member).next_clock());
@@ -144,12 +164,38 @@ void ServedShard::FollowPins(size_t most_bytes) {
   shard_->LimitPins(most_bytes);
 }
 
+// Together they may need what one could, or else what pins leave free. So the first always stays.
+void ServedShard::LimitLentImages(size_t round_bytes, size_t most_bytes) {
+  std::vector<std::pair<LentImage::Use, std::shared_ptr<LentImage>>> images;
+  std::erase_if(lent_, [&](const std::weak_ptr<LentImage>& weak) {
+    const std::shared_ptr<LentImage> image = weak.lock();
+    if (!image || image->pieces.pieces == 0) return true;
+    images.emplace_back(image->use, image);
+    return false;
+  });
+  if (images.size() < 2) return;
+  std::ranges::stable_sort(images, {}, [](const auto& entry) { return entry.first; });
+  const size_t taken = std::min(most_bytes, shard_->bytes() + shard_->pinned_bytes());
+  const size_t room = std::max(shard_->bytes(), most_bytes - taken);
+  size_t needed = images.front().second->pieces.bytes_after(round_bytes);
+  for (const auto& [use, image] : std::span(images).subspan(1)) {
+    const size_t bytes = image->pieces.bytes_after(round_bytes);
+    if (needed + bytes <= room) {
+      needed += bytes;
+    } else {
+      image->pieces = {};
+      image->use = LentImage::Use::kNone;
+    }
+  }
+}
+
 void ServedShard::SetCapacity(const pb::Capacity& capacity) {
   // A quarter over the tables' own limit, so that a full shard can keep some too.
   most_bytes_ = capacity.has_memory() ? capacity.memory() + capacity.memory() / 4 : SIZE_MAX;
 }
 
 void ServedShard::Freeze(const Ledger& ledger, std::function<void(Image)> done) {
+  PACELINE_CHECK(!released_);
   const auto image = std::make_shared<Image>();
   run_(
       Lane::kApply,
@@ -157,6 +203,19 @@ void ServedShard::Freeze(const Ledger& ledger, std::function<void(Image)> done) 
         *image = MakeImage(index_.index, std::move(state), *shard_);
       },
       [image, done = std::move(done)] { done(std::move(*image)); });
+}
+
+void ServedShard::Lend(const Ledger& ledger, std::shared_ptr<LentImage> image,
+                       std::function<void()> done) {
+  PACELINE_CHECK(!released_);
+  run_(
+      Lane::kApply,
+      [this, image = std::move(image), state = ledger.state()]() mutable {
+        image->pieces = MakeImage(index_.index, std::move(state), *shard_).pieces;
+        std::erase_if(lent_, std::mem_fn(&std::weak_ptr<LentImage>::expired));
+        lent_.push_back(image);
+      },
+      std::move(done));
 }
 
 void ServedShard::Inspect(std::function<void(const Shard&)> work, std::function<void()> done) {
@@ -201,7 +260,7 @@ Message ServedShard::Answer(const Message& request) const {
   pb::ReadReply& reply = *message.envelope.mutable_read_reply();
   reply.set_id(read.id());
   reply.set_shard(index_.index);
-  if (clocks_.replacing && read.pinned() == 0) {
+  if (clocks_.released || (clocks_.replacing && read.pinned() == 0)) {
     reply.set_unavailable(true);
     return message;
   }
@@ -215,6 +274,7 @@ Message ServedShard::Answer(const Message& request) const {
       DescribePresent(read, reply);
     }
     if (clocks_.restoring && !clocks_.replacing) throw InvalidArgument(kHalfRestored);
+    if (!pinned) RequireWhole(request.payload);
     message.payload = listing ? EncodeListedRows(shard_->List(*listing, read.pinned()))
                               : shard_->Read(request.payload, pinned);
     if (!pinned && read.member() != 0) {  // An observer reads exactly.
@@ -225,6 +285,18 @@ Message ServedShard::Answer(const Message& request) const {
     reply.set_error(error.what());
   }
   return message;
+}
+
+// The client checks this too, but a drop or a rollback may come between that and its read.
+void ServedShard::RequireWhole(const Payload& query) const {
+  if (clocks_.loading.empty()) return;
+  for (const Section& section : DecodeSlice(query)) {
+    const auto found = clocks_.loading.find(section.table);
+    if (found == clocks_.loading.end()) continue;
+    throw InvalidArgument(fmt::format(
+        "table '{}' was replaced during this read, and its starting rows are not all loaded",
+        found->second));
+  }
 }
 
 void ServedShard::DescribePresent(const pb::ReadRequest& read, pb::ReadReply& reply) const {
