@@ -65,6 +65,7 @@ class FileFeed(Feed):
         # A table whose log was cleaned up, and the listing's items, until the pass has just those.
         self._unproved: tuple[Path, int] | None = None
         self._lacks_a_file = False
+        self._checked = self._listing.files
 
     def next_step(self, begin: Begin) -> Step | None:
         self._taken = 0
@@ -93,6 +94,9 @@ class FileFeed(Feed):
         faults = 0
         while faults < _FAULTS_A_STEP:
             cut = self._cutter.cut(step)
+            if self._has_unproved_file():
+                self._lacks_a_file = True
+                break
             if cut.needs_items and (cut.batch is not None or not cut.items):
                 if self._offer(step, cut.items + self._batch_items) > cut.items:
                     continue
@@ -132,6 +136,17 @@ class FileFeed(Feed):
     def close(self) -> None:
         self._cutter.close()
         self._digests.close()
+
+    def _has_unproved_file(self) -> bool:
+        """A search for another worker's file has listed more of a table whose log is cleaned up."""
+        files = self._listing.files
+        if files is self._checked:
+            return False
+        self._checked = files
+        return any(
+            entry.found.cleaned and (name, entry.copy) not in self._joined
+            for name, (entry, _) in files.items()
+        )
 
     def _catch_up(self) -> None:
         """The pass has a file that the listing lacks: a later one, or one that was rewritten."""
