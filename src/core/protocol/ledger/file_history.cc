@@ -113,12 +113,9 @@ class History final : public FileHistory {
       pb::Part& known = *found->second;
       // Its original is not the copy under a new name, even once the copy is moved over that.
       if (knows_returns_ && by_name && MayBeCopy(known) && known.name() != part.name()) continue;
-      if (knows_twins_ && IsHeldAsCopy(known) && !Follows(part, known)) continue;
       // Its new name has it trained, by whichever worker and from whichever inode.
-      const bool is_renamed =
-          origin.inode() == known.origin().inode() && BaseNameOf(part) != BaseNameOf(known);
-      if (knows_returns_ && !IsText(known) && MayBeCopy(known) && is_renamed)
-        known.mutable_origin()->clear_kin();
+      if (IsRenamedTable(part, known)) known.mutable_origin()->clear_kin();
+      if (knows_twins_ && IsHeldAsCopy(known) && !Follows(part, known)) continue;
       listed_.insert(&known);
       if (part.has_origin()) Follow(origin, *known.mutable_origin());
       if (!known.has_set_aside()) return;
@@ -169,6 +166,14 @@ class History final : public FileHistory {
   }
 
  private:
+  // Some file systems give it another inode. That only matters if its original has its `contents`.
+  bool IsRenamedTable(const pb::Part& listed, const pb::Part& known) const {
+    if (!knows_returns_ || IsText(known) || !MayBeCopy(known)) return false;
+    return BaseNameOf(listed) != BaseNameOf(known) &&
+           (listed.origin().inode() == known.origin().inode() ||
+            std::ranges::count(pass_.contents(), known.origin().contents()) == 1);
+  }
+
   // Whether the listed file is the copy itself, whose `contents` the original may share. A new name
   // asks for it to be trained, unless a rotation gave it.
   static bool Follows(const pb::Part& listed, pb::Part& copy) {
