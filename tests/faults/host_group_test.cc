@@ -1,4 +1,8 @@
 // Workers that share reads and sums keep every promise, whatever happens to one of them.
+#include <filesystem>
+#include <set>
+#include <sstream>
+
 #include "faults/fault_test.h"
 #include "runtime/config/files.h"
 
@@ -16,18 +20,43 @@ class HostGroupFault : public FaultTest {
           "[[table]]\nname = 'dense'\nsize = 500_000\n");
   }
 
-  size_t ArenasMappedBy(uint32_t worker) {
-    const std::string maps =
-        ReadFile(fmt::format("/proc/{}/maps", fleet().ProcessOf(worker).pid()));
-    size_t count = 0;
-    for (size_t at = 0; (at = maps.find("memfd:paceline", at + 1)) != std::string::npos;) ++count;
-    return count;
+  std::filesystem::path FolderOf(uint32_t worker) {
+    return fmt::format("/proc/{}", fleet().ProcessOf(worker).pid());
   }
 
-  // Only the aggregator maps everyone's memory.
+  // Once there is a stand-in, some are mapped twice.
+  size_t ArenasMappedBy(uint32_t worker) {
+    std::istringstream maps(ReadFile(FolderOf(worker) / "maps"));
+    std::set<std::string> inodes;
+    for (std::string line; std::getline(maps, line);) {
+      const size_t name = line.find("/memfd:paceline");
+      if (name == std::string::npos) continue;
+      const size_t end = line.find_last_not_of(' ', name - 1);
+      const size_t begin = line.rfind(' ', end);
+      inodes.insert(line.substr(begin, end + 1 - begin));
+    }
+    return inodes.size();
+  }
+
+  bool IsOfFirstRank(uint32_t worker) {
+    const std::string sockets = ReadFile(FolderOf(worker) / "net/unix");
+    for (const auto& file : std::filesystem::directory_iterator(FolderOf(worker) / "fd")) {
+      std::error_code closed;
+      const std::string target = std::filesystem::read_symlink(file, closed);
+      if (!target.starts_with("socket:[")) continue;
+      const size_t at = sockets.find(fmt::format(" {} @", target.substr(8, target.size() - 9)));
+      if (at == std::string::npos) continue;
+      if (sockets.substr(at, sockets.find('\n', at) - at).ends_with("-aggregator0")) return true;
+    }
+    return false;
+  }
+
+  // It maps everyone's memory, as a stand-in does too.
   uint32_t Aggregator() {
     uint32_t aggregator = 0;
-    EXPECT_TRUE(Eventually([&] { return ArenasMappedBy(++aggregator %= kWorkers) == kWorkers; }));
+    EXPECT_TRUE(Eventually([&] {
+      return ArenasMappedBy(++aggregator %= kWorkers) == kWorkers && IsOfFirstRank(aggregator);
+    }));
     return aggregator;
   }
 
@@ -47,6 +76,13 @@ TEST_F(HostGroupFault, KilledAggregatorsAreReplaced) {
 TEST_F(HostGroupFault, APausedAggregatorHoldsNobodyBack) {
   StartIn("async");
   Strike(FaultKind::kPause, Aggregator());
+}
+
+TEST_F(HostGroupFault, AnAggregatorThatHadAStandInIsReplaced) {
+  StartIn("3");
+  Strike(FaultKind::kPause, Aggregator());
+  Strike(FaultKind::kKill, Aggregator());
+  Aggregator();
 }
 
 TEST_F(HostGroupFault, LockstepOutlivesAPausedNeighbourAndAKilledOne) {
