@@ -14,25 +14,34 @@ constexpr float kMark = 1;  // In the row's first place. No initial weight is as
 
 }  // namespace
 
-Table DeclareRows(Worker& worker, const TrainOptions& options) {
+Life DrawLife() {
   std::random_device random;
   std::uniform_real_distribution<float> draw;
-  const std::array<float, kRowWidth> life{kMark, draw(random), draw(random), draw(random)};
+  return {kMark, draw(random), draw(random), draw(random)};
+}
+
+Life ReadLife(const TrainOptions& options) {
+  Observer observer = observe(options.job);
+  const Table rows = observer.table(options.RowTable(), options.timeout);
+  const Read read = observer.read({{rows, kLifeKey}}, options.timeout);
+  Life life{};
+  std::ranges::copy(read[rows], life.begin());
+  return life;
+}
+
+Table DeclareRows(Worker& worker, const TrainOptions& options, const Life& life) {
   TableOptions table = RowTableOptions(options.learning);
   table.initial_keys = kLifeKey;
   table.initial_values = life;
   return worker.sparse(options.RowTable(), kRowWidth, table);
 }
 
-std::string FingerprintOf(const std::string& digest, const TrainOptions& options) {
-  Observer observer = observe(options.job);
-  const Table rows = observer.table(options.RowTable(), options.timeout);
-  const Read read = observer.read({{rows, kLifeKey}}, options.timeout);
-  const std::span<const float> life = read[rows];
+std::string FingerprintOf(const std::string& digest, const Life& life,
+                          const TrainOptions& options) {
   if (life[0] == kMark) return fmt::format("{} {} {} {}", digest, life[1], life[2], life[3]);
   const bool expires =
-      std::ranges::any_of(observer.tables(options.timeout), [&](const TableInfo& info) {
-        return info.table.id == rows.id && info.options.expire_after > 0;
+      std::ranges::any_of(observe(options.job).tables(options.timeout), [&](const TableInfo& info) {
+        return info.table.name == options.RowTable() && info.options.expire_after > 0;
       });
   // Either the number has expired, and any pass may be ours, or release 0.3.0 made the model.
   return expires ? "" : digest;

@@ -2,15 +2,21 @@
 // them from the rows of an earlier model of that name, which the job's passes outlive.
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "apps/train/train_options.h"
 
 namespace paceline {
 
-Table DeclareRows(Worker& worker, const TrainOptions& options);
+using Life = std::array<float, kRowWidth>;
+
+Life DrawLife();
+Life ReadLife(const TrainOptions& options);
+// The rows get that number unless they exist.
+Table DeclareRows(Worker& worker, const TrainOptions& options, const Life& life);
 // For the passes of these rows over the data with this digest.
-std::string FingerprintOf(const std::string& digest, const TrainOptions& options);
+std::string FingerprintOf(const std::string& digest, const Life& life, const TrainOptions& options);
 // Throws the refusal of a model that lacks what the job has trained it on.
 [[noreturn]] void RefuseDroppedModel(const TrainOptions& options);
 

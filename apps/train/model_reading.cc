@@ -25,8 +25,8 @@ bool HasTable(const std::vector<TableInfo>& tables, const std::string& name) {
 }
 
 nlohmann::json ToRecord(const Column& column) {
-  return {column.name,          column.kind,       column.comma_lists,
-          column.comma_numbers, column.first_kind, column.comma_pairs};
+  return {column.name,        column.kind,        column.comma_lists, column.comma_numbers,
+          column.single_kind, column.comma_pairs, column.was_multi};
 }
 
 // Earlier releases wrote fewer fields.
@@ -38,10 +38,11 @@ Column ToColumn(const nlohmann::json& record) {
                 .comma_numbers = flag(3),
                 .comma_pairs = flag(5)};
   if (record.size() > 4) {
-    column.first_kind = record[4];
+    column.single_kind = record[4];
   } else if (column.IsFeature()) {
-    column.first_kind = column.kind;
+    column.single_kind = column.kind;
   }
+  column.was_multi = flag(6) || column.kind == Column::Kind::kMulti;
   return column;
 }
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "apps/train/model_life.h"
 #include "apps/train/model_reading.h"
 
 namespace paceline {
@@ -35,11 +34,18 @@ Trainer::Trainer(const ClickLog& log, const TrainOptions& options, uint32_t inde
       index_(index),
       counters_(counters),
       worker_(connect(options.job, fmt::format("{}-{}", options.worker_prefix, index),
-                      options.timeout)),
-      rows_(DeclareRows(worker_, options)),
-      tower_(DeclareTower(worker_, log, options)),
-      fingerprint_(FingerprintOf(DigestOf(log), options)) {
+                      options.timeout)) {
+  DeclareTables();
+  life_ = ReadLife(options);
+  fingerprint_ = FingerprintOf(DigestOf(log), life_, options);
   if (options.audit) audit_.emplace(index, worker_.sparse(options.AuditTable(), 1));
+}
+
+void Trainer::DeclareTables() {
+  const uint64_t rollback = worker_.position().rolled_back_at;
+  rows_ = DeclareRows(worker_, options_, life_);
+  tower_ = DeclareTower(worker_, log_, options_);
+  declared_after_ = rollback;
 }
 
 // The name stands for the data, so a second run goes on from wherever the first one stopped.
@@ -67,9 +73,8 @@ void Trainer::Train(Time start) {
       const Pass pass = PassOf(epoch);
       for (auto step = Join(pass, step_options); step; step = worker_.next(pass, step_options)) {
         CountSettledSteps();
-        KeepReading(/*leave_to_others=*/true);
         has_trained = true;
-        TrainStep(*step);
+        TrainThroughRollback(*step);
       }
     }
     again = worker_.position().rolled_back_at != before && options_.epochs > 1;
@@ -104,6 +109,17 @@ void Trainer::Finish() {
   }
   CountSettledSteps();
   if (audit_) counters_.miscounted_steps += audit_->MiscountedSteps(options_.job, options_.timeout);
+}
+
+// A rollback may undo the model itself. It is made again with its number, under which the workers
+// have already opened their pass again.
+void Trainer::TrainThroughRollback(Step& step) try {
+  if (worker_.position().rolled_back_at != declared_after_) DeclareTables();
+  KeepReading(/*leave_to_others=*/true);
+  TrainStep(step);
+} catch (const InvalidArgument&) {
+  if (worker_.position().rolled_back_at == declared_after_) throw;
+  DeclareTables();  // The step is dropped, and its examples come again.
 }
 
 void Trainer::TrainStep(Step& step) {

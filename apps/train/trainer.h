@@ -7,6 +7,7 @@
 
 #include "apps/train/click_log.h"
 #include "apps/train/click_model.h"
+#include "apps/train/model_life.h"
 #include "apps/train/train_options.h"
 #include "core/base/time.h"
 #include "paceline/paceline.h"
@@ -46,9 +47,11 @@ class Trainer {
     uint64_t examples;
   };
 
+  void DeclareTables();
   Pass PassOf(uint32_t epoch) const;
   std::optional<Step> Join(const Pass& pass, const StepOptions& options);
   void KeepReading(bool leave_to_others);
+  void TrainThroughRollback(Step& step);
   void TrainStep(Step& step);
   Read ReadWeights(Step& step);
   void PrefetchAfter(Range items);
@@ -61,6 +64,8 @@ class Trainer {
   uint32_t index_;
   TrainCounters& counters_;
   Worker worker_;
+  Life life_ = DrawLife();
+  uint64_t declared_after_ = 0;  // The latest rollback when the tables were declared.
   Table rows_;
   Table tower_;
   std::string fingerprint_;

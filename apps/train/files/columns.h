@@ -21,9 +21,10 @@ struct Column {
   bool comma_numbers = false;  // A comma of it has been read as part of a number.
   bool comma_guessed = false;  // Only in this run, and with no cell to show that it is.
   bool comma_pairs = false;    // Before that, one such as 3,17 was split, so they show no mark.
-  // The first as which the model had it as a feature. It never changes, so that --multi can keep
-  // the keys of the numbers that were trained without it.
-  Kind first_kind = Kind::kIgnored;
+  // The last as which the model had it as a feature before any --multi, which keeps its keys. From
+  // then on it never changes, so that a file is read alike, and known as trained, in every run.
+  Kind single_kind = Kind::kIgnored;
+  bool was_multi = false;
 
   bool IsFeature() const { return kind >= Kind::kNumber && kind <= Kind::kAny; }
 };

@@ -129,10 +129,12 @@ void ReadAsBefore(const ColumnOptions& options, TableLayout& layout) {
       column.comma_numbers = known->comma_numbers;
       column.comma_guessed = known->comma_guessed;
       column.comma_pairs = known->comma_pairs;
-      column.first_kind = known->first_kind;
+      column.single_kind = known->single_kind;
+      column.was_multi = known->was_multi;
     }
     if (std::ranges::count(options.shown_lists, column.name) > 0) column.comma_lists = true;
-    if (column.first_kind == Kind::kIgnored && column.IsFeature()) column.first_kind = column.kind;
+    column.was_multi = column.was_multi || column.kind == Kind::kMulti;
+    if (!column.was_multi && column.IsFeature()) column.single_kind = column.kind;
   }
 }
 

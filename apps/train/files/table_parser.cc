@@ -28,6 +28,7 @@ struct WatchedColumn : Column {
   std::string odd_cell;  // The first that has digits and no letters, but is no number.
   bool has_numbers = false, doubted = false;
   bool read_comma_as_mark = false;
+  bool has_pairs = false, has_points = false;
   bool was_of_numbers = comma_numbers;  // In the model's earlier data.
   bool is_set = false;                  // In the present row.
   CommaEvidence commas;
@@ -35,7 +36,7 @@ struct WatchedColumn : Column {
 
   // Whether a value that looks like a number is keyed as one, and as an id.
   bool IsUntyped() const {
-    return kind == Kind::kAny || (kind == Kind::kMulti && first_kind == Kind::kAny);
+    return kind == Kind::kAny || (kind == Kind::kMulti && single_kind == Kind::kAny);
   }
 };
 
@@ -90,8 +91,8 @@ class TableParser final : public RowParser {
     bool commas = false;
     for_each_cell([&](const WatchedColumn& column, std::string_view cell) {
       points = points || (MayBeNumber(column, ",") && ShowsDecimalMark(cell, '.'));
-      commas = commas ||
-               (MayBeNumber(column, ",") && !column.comma_pairs && ShowsDecimalMark(cell, ','));
+      const bool are_pairs = column.comma_pairs && !column.commas.shows_number();
+      commas = commas || (MayBeNumber(column, ",") && !are_pairs && ShowsDecimalMark(cell, ','));
     });
     // If in doubt: spreadsheets that separate with semicolons write decimal commas.
     const bool usual = layout.decimal_mark == 0 ? separator_ == ';' : layout.decimal_mark == ',';
@@ -150,6 +151,8 @@ class TableParser final : public RowParser {
       const bool may_be_guess = column.comma_guessed || !column.was_of_numbers;
       columns.emplace_back(column).comma_guessed =
           column.comma_numbers && may_be_guess && !column.commas.shows_number();
+      // Among decimal points, a pair is a slip of the hand.
+      if (column.has_pairs && !column.has_points) columns.back().comma_pairs = true;
     }
     return {separator_,    std::move(columns), has_header_,
             decimal_mark_, has_line_ends_,     needs_mark_};
@@ -244,11 +247,12 @@ class TableParser final : public RowParser {
     }
     if (any && values_.size() == 2 && decimal_mark_ == '.' && !column.comma_numbers &&
         HasOnly(cell, "0123456789,")) {
-      column.comma_pairs = true;
+      column.has_pairs = true;
     }
     if (!values_.empty()) return;
     if (any) WatchForOddNumbers(column, cell, number.has_value(), row);
     if (number) {
+      column.has_points = column.has_points || Has(cell, '.');
       column.read_comma_as_mark = column.read_comma_as_mark || (any && Has(cell, ','));
       column.comma_numbers = column.comma_numbers || column.read_comma_as_mark;
       return AddNumber(column, cell, *number, row);
