@@ -31,7 +31,10 @@ class Source:
 
     @property
     def shown(self) -> str:
-        return file_name(self.name) if self.is_original else str(self.file.holder)
+        """It begins with a name that `retire` takes."""
+        if self.file.holder != self.file.path:
+            return f"{file_name(self.name)} (now in {self.file.holder})"
+        return file_name(self.name) if self.is_original else str(self.file.path)
 
 
 def file_name(part_name: bytes) -> str:

@@ -141,7 +141,7 @@ def refuse_cleaned(folder: Path) -> NoReturn:
     _refuse(
         folder,
         "a Delta table whose log no longer shows if rows were rewritten, while a file that the "
-        "pass has had is gone",
+        "pass has had is gone, unreadable, or no longer given to it",
     )
 
 

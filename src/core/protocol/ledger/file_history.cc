@@ -54,6 +54,16 @@ void DropEqualKin(pb::Origin& origin) {
   if (is_equal(origin.at_inode())) origin.clear_at_inode();
 }
 
+// It has no lines of its own, so no worker would hash it. And a worker takes equal compressed text
+// for another file, unless it has that text's path or inode.
+void TakeForSameFile(pb::Part& part) {
+  pb::Origin& origin = *part.mutable_origin();
+  origin.clear_sample();
+  if (!origin.packed()) return;
+  origin.mutable_at_inode()->set_items(part.items());
+  origin.mutable_at_inode()->set_mark(origin.mark());
+}
+
 // A worker that starts when the trained files have been deleted may see only a README beside them.
 void CheckKind(pb::PassRecord& pass, const pb::Listing& listing) {
   if (pass.table_files() == 0 && pass.text_files() == 0) {  // Release 0.3.0 did not count them.
@@ -86,15 +96,13 @@ class History final : public FileHistory {
       if (!part.origin().twin())
         (IsAllDamaged(part) ? untrained_ : owed_).insert(part.origin().mark());
     }
+    all_aside_ = aside_;
   }
 
   bool MayRepeat(const pb::Origin& origin) const override {
-    const auto is_untrained = [&](const pb::Part* part) {
-      return part->origin().mark() == origin.mark() && IsUntrained(*part);
-    };
     if (BringsRetiredText(origin)) return false;
     return knows_twins_ && origin.opening() != 0 && lengths_.Has(origin.mark()) &&
-           std::ranges::none_of(aside_, is_untrained);
+           !HasUntrained(origin.mark());
   }
 
   // The first lines of a copy look like those of a log. And whether the lines before were an edit,
@@ -136,7 +144,6 @@ class History final : public FileHistory {
   void NoteStranger(pb::Part& /*part*/) override {}
 
   std::vector<pb::Part> Admit(std::vector<pb::Part> strangers) override {
-    const std::vector<pb::Part*> all_aside = aside_;
     std::erase_if(aside_, [&](const pb::Part* part) { return listed_.contains(part); });
     for (pb::Part* part : aside_) {
       for (const uint64_t key : {part->origin().path(), part->origin().inode()}) {
@@ -147,9 +154,9 @@ class History final : public FileHistory {
     }
     std::erase_if(strangers, [&](const pb::Part& part) { return Mends(part); });
     AddLengths(strangers);
-    if (knows_returns_) GiveWayToCopies(all_aside, strangers);
+    if (knows_returns_) GiveWayToCopies(strangers);
     ReviveShorterText();
-    if (knows_twins_) ReviveSuccessors(all_aside, strangers);
+    if (knows_twins_) ReviveSuccessors(strangers);
     lengths_.Save(pass_);
     auto& parts = *pass_.mutable_parts();
     parts.erase(std::remove_if(parts.begin(), parts.end(),
@@ -242,7 +249,9 @@ class History final : public FileHistory {
     for (pb::Part* part : texts) {
       pb::Origin& origin = *part->mutable_origin();
       ForgetReplaced(origin);
+      const bool stands_in = StandsIn(origin);
       lengths_.Add(*part, texts.size(), MayBeEqual(*part));
+      if (stands_in && RepeatsKin(*part)) TakeForSameFile(*part);
       if (BringsRetiredText(origin)) DropEqualKin(origin);
       // Release 0.2.0 had an empty part for each path.
       if (!origin.has_at_place() &&
@@ -250,6 +259,21 @@ class History final : public FileHistory {
         origin.mutable_at_place()->set_mark(kUnknownMark);
       }
     }
+  }
+
+  bool HasUntrained(uint64_t mark) const {
+    return std::ranges::any_of(all_aside_, [&](const pb::Part* part) {
+      return part->origin().mark() == mark && IsUntrained(*part);
+    });
+  }
+
+  // Whether an unfinished part will be read from this new file, since its own has gone.
+  bool StandsIn(const pb::Origin& origin) const {
+    const uint64_t mark = origin.mark();
+    // Plain text that was set aside whole gives way to it instead.
+    const bool is_unfinished = untrained_.contains(mark) ? origin.packed() : owed_.contains(mark);
+    return knows_returns_ && is_unfinished && origin.opening() != 0 && !origin.twin() &&
+           !WasRetired(origin) && lengths_.HaveAllLeft(mark);
   }
 
   bool WasRetired(const pb::Origin& origin) const {
@@ -274,8 +298,7 @@ class History final : public FileHistory {
 
   // A new file may bring the lines of text that was set aside or retired whole. That is then a copy
   // of the new one, and must not be trained from it.
-  void GiveWayToCopies(const std::vector<pb::Part*>& aside,
-                       const std::vector<pb::Part>& strangers) {
+  void GiveWayToCopies(const std::vector<pb::Part>& strangers) {
     absl::flat_hash_set<uint64_t> marks;
     for (const pb::Part& part : strangers) {
       const pb::Origin& origin = part.origin();
@@ -283,7 +306,7 @@ class History final : public FileHistory {
       marks.insert(origin.mark());
       ForgetRetired(origin);
     }
-    for (pb::Part* part : aside) {
+    for (pb::Part* part : all_aside_) {
       if (IsUntrained(*part) && marks.contains(part->origin().mark()))
         part->mutable_origin()->set_twin(true);
     }
@@ -292,7 +315,7 @@ class History final : public FileHistory {
   // A copy that has changed may be mended. If the other file could not be trained, they swap roles.
   void TakeOverIfUntrained(pb::Origin& copy) {
     if (untrained_.erase(copy.mark()) == 0 && !WasRetired(copy)) return;
-    for (pb::Part* part : aside_) {
+    for (pb::Part* part : all_aside_) {
       if (part->origin().mark() == copy.mark()) part->mutable_origin()->set_twin(true);
     }
     copy.clear_twin();
@@ -342,10 +365,12 @@ class History final : public FileHistory {
       const pb::Origin& origin = part->origin();
       const uint64_t state = holders[origin.path()] + holders[origin.inode()] +
                              holders[origin.opening()] + packed[origin.family()];
-      if (!IsText(*part) || !part->has_set_aside() || state == 0 || origin.twin()) continue;
+      if (!IsText(*part) || !part->has_set_aside() || state == 0) continue;
+      if (origin.twin() && !HasUntrained(origin.mark()) && !WasRetired(origin)) continue;
       const bool is_back = part->set_aside().damaged() == 0 &&
                            (revived_.contains(origin.path()) || revived_.contains(origin.inode()));
       if (!is_back && HasTried(*part, state)) continue;
+      if (origin.twin()) TakeOverIfUntrained(*part->mutable_origin());
       NoteTried(*part, state);
       Revive(pass_, *part);
     }
@@ -353,7 +378,7 @@ class History final : public FileHistory {
 
   // A mirror brings a new log before the rotated one. So text that took another's place is tried
   // once for each state of the files in which that may live on.
-  void ReviveSuccessors(const std::vector<pb::Part*>& aside, std::vector<pb::Part>& strangers) {
+  void ReviveSuccessors(std::vector<pb::Part>& strangers) {
     absl::flat_hash_map<uint64_t, uint64_t> states;
     for (const pb::Part& part : listing_.parts()) {
       for (const uint64_t key : {part.origin().family(), part.origin().opening()}) {
@@ -366,7 +391,7 @@ class History final : public FileHistory {
     for (pb::Part& part : strangers) {
       if (part.origin().has_at_place()) NoteTried(part, state_of(part.origin()));
     }
-    for (pb::Part* part : aside) {
+    for (pb::Part* part : all_aside_) {
       if (!listed_.contains(part) || !IsHeldAsEdit(*part)) continue;
       if (HasTried(*part, state_of(part->origin()))) continue;
       NoteTried(*part, state_of(part->origin()));
@@ -384,7 +409,8 @@ class History final : public FileHistory {
   absl::flat_hash_map<uint64_t, pb::Part*> open_;  // Unfinished ones, by name and contents.
   absl::flat_hash_set<const pb::Part*> listed_;    // Those of them that the listing has.
   absl::flat_hash_set<uint64_t> in_training_;      // Paths.
-  std::vector<pb::Part*> aside_;
+  std::vector<pb::Part*> all_aside_;
+  std::vector<pb::Part*> aside_;  // Admit keeps only those that the listing lacks.
   absl::flat_hash_map<uint64_t, std::vector<pb::Part*>> aside_at_;  // By path and inode.
   absl::flat_hash_set<uint64_t> revived_;                           // Paths and inodes.
   absl::flat_hash_set<std::string> gone_;                           // Names.

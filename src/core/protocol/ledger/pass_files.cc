@@ -168,6 +168,11 @@ std::vector<std::string> RetireFiles(pb::PassRecord& pass, std::string_view file
         CountItems(part->set_aside().items()) == part->items()) {
       pass.add_earlier_parts(RetiredKeyOf(origin.mark()));
       pass.add_earlier_parts(0);
+      // One that had gone may come back with its time. One that was refused may be merely moved.
+      auto& contents = *pass.mutable_contents();
+      const auto own = std::ranges::find(contents, origin.contents());
+      const bool was_refused = part->set_aside().damaged() != 0 || part->was_damaged();
+      if (!was_refused && own != contents.end()) contents.erase(own);
     }
     part->clear_set_aside();
     names.push_back(FileNameOf(part->name()));

@@ -85,6 +85,12 @@ bool TextLengths::HasShorter(const pb::Part& part) const {
          });
 }
 
+bool TextLengths::HaveAllLeft(uint64_t mark) const {
+  const std::vector<size_t> alike = Latest(marks_, &Length::mark, mark);
+  return !alike.empty() &&
+         std::ranges::all_of(alike, [&](size_t at) { return HasLeft(lengths_[at]); });
+}
+
 bool TextLengths::Displaces(const pb::Origin& origin) const {
   const std::vector<size_t> at_path = AtPath(origin.path());
   if (at_path.empty()) return false;

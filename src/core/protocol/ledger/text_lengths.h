@@ -25,6 +25,8 @@ class TextLengths {
   bool MayBeginWith(const pb::Part& part) const;
   // Whether it has taken in shorter text that began as the part does.
   bool HasShorter(const pb::Part& part) const;
+  // Whether the pass has had text with this mark, and the listing has none of it where it was.
+  bool HaveAllLeft(uint64_t mark) const;
   // Whether other text was last at its path, and has been seen nowhere else.
   bool Displaces(const pb::Origin& origin) const;
   // A file that the pass has may have moved.

@@ -1,0 +1,9 @@
+# `retire` refused the name that a worker had given
+
+**Found by** an independent test of passes over files.
+
+**Cause.** For set-aside text that had been compressed since, the worker named the archive. The job knows the part by its first name.
+
+**Fix.** The worker gives that name, and says where the text now is. To let `retire` drop a `.gz` would give up the wrong file when a command is repeated.
+
+**Test.** The script of this name.
