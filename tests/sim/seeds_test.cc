@@ -96,6 +96,9 @@ TEST(Seeds, ATableThatWasRefusedMayBeDeclaredAgain) {
   EXPECT_THAT(RunSeed(56035).failures, IsEmpty());
 }
 
+// The operator is refused a table that nobody declares again.
+TEST(Seeds, ATableThatFoundNoRoomDoesNotExist) { EXPECT_THAT(RunSeed(24).failures, IsEmpty()); }
+
 // Hash tables are salted by their addresses, so a run in another thread's heap would show any
 // reliance on their order.
 TEST(Seeds, ReplayExactly) {
