@@ -53,7 +53,9 @@ class Author:
     def begin_step(self) -> None:
         carried = self._carried
         while carried and carried[0].ticket._fate() != "pending":
-            if was_dropped((first := carried.popleft()).ticket):
+            first = carried.popleft()
+            was_given_back = self._entries.is_forgotten and first.ticket._fate() == "dropped"
+            if was_given_back or was_dropped(first.ticket):
                 self._lost = first
                 carried.clear()
         if self._lost and self._lost.values:

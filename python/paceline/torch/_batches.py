@@ -339,6 +339,8 @@ class Looper:
             self._discard()
         elif self._owes and not is_first:  # The batches had run out, so they are coming again.
             self._discard()
+            if self._ticket and self._ticket._fate() == "dropped":
+                self._mirror.discard_buffers()
         self._rolled_back_at = self._worker.rolled_back_at
         self._loop, self._step_of, self._is_shared = loop, weakref.ref(loop), loop.shared
         self._ticket, self._owes, self._left, self.batches = step._ticket, False, None, 1
