@@ -20,7 +20,7 @@ So there are two parts.
 - Refusing only the load of the backup can leave the average in the job, when the other rank has already put its weights back.
 - Counting each rank's visits to a line goes wrong for good once one rank has used that line alone. Versions tell which round a load is of.
 
-**Cost.** One rank's write, for which the others wait in a barrier of the script's, takes 5 s longer the first time and 0.25 s after that. A load makes up to three more commits. A late rank is also refused if it took a `state_dict()` only for its keys.
+**Cost.** One rank's write, for which the others wait in a barrier of the script's, takes 5 s longer the first time and 0.25 s after that. A load makes up to three more commits.
 
 **What is left.** [What an edit's block keeps](late_ranks_edit_keeps_wrong_state.md), where nothing waits. Ranks that come to one line by different calls, and load different values, are taken to make different loads. If a launcher kills the other ranks after a refusal, the job may keep the weights that were swapped in.
 

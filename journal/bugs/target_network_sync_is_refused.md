@@ -6,6 +6,6 @@
 
 **Fix.** A load of the same values goes ahead if the other's changed nothing that is trained.
 
-**What is left.** A copy between two parts that are both trained is still refused, unless the ranks read before a barrier and load after it.
+**Wrong guess.** That holds [only in lockstep](target_sync_under_a_bound_is_refused.md).
 
 **Test.** The script of this name.

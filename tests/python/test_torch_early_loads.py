@@ -5,6 +5,7 @@ One thread drives the workers in turn, in async mode, so that the order of event
 
 import contextlib
 import copy
+import io
 import threading
 
 import pytest
@@ -66,7 +67,10 @@ def loop_with_step(rank):
 USES = {
     "call": lambda model: model(),
     "part": lambda model: model.rows(torch.tensor([0])),
-    "state_dict": lambda model: model.state_dict(),
+    "state_dict": lambda model: torch.save(model.state_dict(), io.BytesIO()),
+    "backup": lambda model: copy.deepcopy(model.state_dict()),
+    "entry": lambda model: model.state_dict()["top"].clone(),
+    "moved": lambda model: model.to("cpu").top.sum(),
     "clone": lambda model: model.top.detach().clone(),
     "deepcopy": copy.deepcopy,
 }
@@ -113,6 +117,52 @@ def test_late_loads_with_no_use_before_them_go_ahead(job, ranks, since):
         assert second.model().item() == -16
     assert top(job) == 2
     assert type(second.model.top) is nn.Parameter
+
+
+@pytest.mark.parametrize("since", ["loop", "load", "refresh", "pause"])
+def test_names_shapes_and_moves_are_no_use(job, ranks, since):
+    first, second = ranks
+    loop = loop_with_step(second) if since == "loop" else ()
+    first.load(2.0)
+    list(loop)
+    if since == "refresh":
+        second.optimizer.refresh()
+    with second.optimizer.paused() if since == "pause" else contextlib.nullcontext():
+        assert list(second.model.rows.state_dict()) == ["weight"]
+        state = second.model.to("cpu").state_dict()
+        assert [it.shape for it in state.values()] == [(4,), (1,), (), (4, 1)]
+        second.load(2.0)
+    assert top(job) == state["top"][0] == 2
+    assert type(state["top"]) is torch.Tensor
+
+
+class RankWithTarget(Rank):
+    def __init__(self, job, rank, is_frozen):
+        self.model, self.worker = Model(), paceline.connect(job)
+        self.target = Model().requires_grad_(not is_frozen)
+        both = pt.convert(nn.ModuleDict({"online": self.model, "target": self.target}))
+        options = {"reduction": "sum", "age_aware": False, "rank": rank}
+        inner = torch.optim.SGD(both.parameters(), 1)
+        self.optimizer = pt.Optimizer(inner, both, self.worker, **options)
+
+    def sync(self, share):
+        online, target = self.model.state_dict(), self.target.state_dict()
+        blend = {key: share * it + (1 - share) * target[key] for key, it in online.items()}
+        self.target.load_state_dict(blend)
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize("share", [1, 0.5])
+def test_a_target_may_be_copied_on_every_rank_but_not_blended(job, share, is_frozen):
+    first, second = (RankWithTarget(job, it, is_frozen) for it in range(2))
+    with first.worker, second.worker:
+        loops = [iter(it.optimizer.steps(range(1))) for it in (first, second)]
+        list(map(next, loops))
+        with contextlib.nullcontext() if share == 1 else refused():
+            for rank in first, second:
+                rank.step()
+                rank.sync(share)
+            assert second.target.top[0] == second.target.rows.weight[0] == 10
 
 
 @pytest.mark.parametrize("ranks_own", [0, 1])

@@ -1,10 +1,10 @@
 """Stops a rank that has used another's load or edit before making the same itself."""
 
 from collections.abc import Collection, Iterable, Mapping
-from functools import cache
+from functools import cache, partial
 from typing import Any, NamedTuple
 
-from torch import Tensor
+from torch import Tensor, nn
 
 import paceline
 from paceline._conditions import Condition, assign_if
@@ -12,6 +12,7 @@ from paceline._errors import InvalidArgument
 from paceline.torch._changes import checksum, checksum_of_state
 from paceline.torch._edit_log import Edit, EditLog
 from paceline.torch._intercept import unintercepted
+from paceline.torch._lazy import at_first_use
 from paceline.torch._mirror import Mirror
 from paceline.torch._stand_in import StandIn
 from paceline.torch._transfer import to_host
@@ -39,6 +40,11 @@ class EarlyLoads:
         self.stepped_at = 0  # The version that its last step read.
         # Another's load, and the parameters that it gave this model before its own.
         self._held: list[tuple[Edit, set[int]]] = []
+        self._shown = -1  # The version of the latest write of another's that the model has.
+        self._before_state = -1, -1  # The mirror's version and used_at, as a state_dict() began.
+        for module in mirror.model.modules():
+            mirror.add_hook(module.register_state_dict_pre_hook, self._before_state_dict)
+            mirror.add_hook(module.register_state_dict_post_hook, self._after_state_dict)
 
     def begin_loop(self, log: EditLog) -> None:
         self._past = log.ids
@@ -47,6 +53,7 @@ class EarlyLoads:
     def go_on(self, version: int) -> None:
         """To a loop or a step."""
         self.stepped_at, self._mirror.used_at, self._held = version, -1, []
+        self._shown = -1
         self._visits = {site: Visit(it.version) for site, it in self._visits.items()}
 
     def next_version(self) -> int:
@@ -60,11 +67,42 @@ class EarlyLoads:
     def watch(self, timeout: float | None = None) -> None:
         """The model has been given a version that the script may never use."""
         writes = self._of_others(EditLog.read(self._mirror.observer, timeout))
-        if any(self._mirror.used_at < it.version <= self._mirror.version for it in writes):
+        versions = (it.version for it in writes if it.version <= self._mirror.version)
+        self._shown = max(versions, default=-1)
+        if self._mirror.used_at < self._shown:
             self._mirror.watch_for_use()
 
+    def _before_state_dict(self, module: nn.Module, prefix: str, _: object) -> None:
+        if not prefix or module is self._mirror.model:
+            self._before_state = self._mirror.version, self._mirror.used_at
+
+    def _after_state_dict(self, module: nn.Module, state: Any, prefix: str, _: object) -> None:
+        """A script may want only its names and shapes."""
+        mirror, (version, before) = self._mirror, self._before_state
+        if prefix and module is not mirror.model:
+            return None
+        note_use = partial(self._note_use, max(mirror.used_at, mirror.version))
+        mirror.used_at = before
+        if mirror.version != version and mirror.ticket is not None and mirror.step is None:
+            self.watch(mirror.timeout)
+        if before >= self._shown:
+            return note_use()
+        own = set(map(id, module.buffers()))
+        keys = (it for it in state if it.startswith(prefix) and not it.endswith("_extra_state"))
+        values = [it for it in map(state.get, keys) if type(it) is Tensor and id(it) not in own]
+        return at_first_use(values, note_use)
+
+    def _note_use(self, version: int) -> None:
+        self._mirror.used_at = max(self._mirror.used_at, version)
+
     def before_load(
-        self, line: str, site: int, epoch: str | None, used_at: int, state: Mapping[str, Any]
+        self,
+        line: str,
+        site: int,
+        epoch: str | None,
+        used_at: int,
+        module: nn.Module,
+        state: Mapping[str, Any],
     ) -> None:
         """A helper's line may be reached from several sites, and one site by several paths."""
         log, loaded = EditLog.read(self._mirror.observer), cache(lambda: checksum_of_state(state))
@@ -81,15 +119,16 @@ class EarlyLoads:
         # The same values for a part that is not trained, such as a target network, do no harm.
         trained = self._mirror.trained_tables()
         ahead = [it for it in ahead if trained & it.footprints.keys() or it.checksum != loaded()]
+        is_copy = cache(lambda: self._is_copy_of_other_part(module, state, ahead))
         for it in ahead:
-            if it.version <= used_at:
+            if it.version <= used_at and not is_copy():
                 raise _refusal(it, "used the weights")
         # A copy of the parameters may have been made with no call that could be caught.
         others = {it.checksum for it in here if it.site == site}
         if self._held and others and loaded() not in others:
             given = _checksums(state.values())
             for it, held in self._held:
-                if held <= given:
+                if held <= given and not is_copy():
                     raise _refusal(it, "copied the weights that it now loads")
         shown = [it for it in log.whole if it.is_load and it.version <= self._mirror.version]
         if shown and shown[-1] in ahead:
@@ -104,6 +143,21 @@ class EarlyLoads:
         for it in self._of_others(log):
             if it.id in ids and it.version <= used_at:
                 raise _refusal(it, "used the weights")
+
+    def _is_copy_of_other_part(
+        self, module: nn.Module, state: Mapping[str, Any], others: list[Edit]
+    ) -> bool:
+        """As for a target network: of a trained part, which those loads have not changed."""
+        targets = {key: id(it) for key, it in module.named_parameters() if key in state}
+        given, loaded = _checksums(state[key] for key in targets), set(targets.values())
+        changed = {table for it in others for table in it.footprints}
+        sources = {
+            table: values
+            for table, weight, values in self._mirror.values_at_hand()
+            if table not in changed and id(weight) not in loaded
+        }
+        trained = map(sources.get, self._mirror.trained_tables())
+        return given <= _checksums(sources.values()) and not given.isdisjoint(_checksums(trained))
 
     def _of_others(self, log: EditLog) -> list[Edit]:
         """The writes that this worker has yet to overwrite with a load."""

@@ -352,7 +352,7 @@ class Edits:
         if self._overwriter.has_looped and not (editing and editing.is_repeatable):
             place, used_at = (editing.line, editing.used_at) if editing else (line, self._used_at)
             self._overwriter.early_loads.before_load(
-                place, site, self._overwriter.epoch, used_at, state
+                place, site, self._overwriter.epoch, used_at, module, state
             )
         if mirror.is_frozen and not self._editing:
             self._is_lone_load = not (self._loads_in_pause or Changes.of_all(mirror))

@@ -4,14 +4,16 @@ In PyTorch, step() changes the parameters at once. Waiting for that here would k
 loading its next batch meanwhile, and most loops do not look at them before the next step.
 """
 
+import weakref
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
-from torch import Tensor
+from torch import Tensor, nn
 
 from paceline.torch._intercept import (
     SHAPE_QUERIES,
+    call_of,
     is_being_wrapped,
     is_metadata,
     name_of,
@@ -21,12 +23,17 @@ from paceline.torch._intercept import (
 from paceline.torch._interrupts import to_the_end
 from paceline.torch._tripwire import arm, disarm, is_conj
 
+_MOVES = frozenset({"cpu", "cuda", "data", "float", "to"})
+
 
 class Outdated:
     """While it is set, any use of the parameters' values first calls `update`, which clears it."""
 
     def __init__(self, parameters: Sequence[Tensor], update: Callable[[], None]) -> None:
-        traps = {kind: _trap(kind, update) for kind in set(map(type, parameters))}
+        def is_exempt() -> bool:
+            return not self._is_set and is_being_moved()
+
+        traps = {kind: _trap(kind, update, is_exempt) for kind in set(map(type, parameters))}
         self._classes = [(each, type(each), traps[type(each)]) for each in parameters]
         self._armed: Sequence[Tensor] = ()
         self._is_set = self._has_traps = False
@@ -60,11 +67,33 @@ class Outdated:
         self._is_set = self._has_traps = False
 
 
-def _trap(kind: type[Tensor], update: Callable[[], None]) -> type[Tensor]:
+def is_being_moved() -> bool:
+    """As by model.to(), which shows the script no value."""
+    return call_of(nn.Module._apply) is not None
+
+
+def at_first_use(tensors: Sequence[Tensor], action: Callable[[], None]) -> None:
+    """Of the values of any of those plain tensors."""
+    references = list(map(weakref.ref, tensors))
+
+    def spring() -> None:
+        for reference in references:
+            if type(tensor := reference()) is trap:
+                tensor.__class__ = Tensor
+        action()
+
+    trap = _trap(Tensor, spring, lambda: False)
+    for each in tensors:
+        each.__class__ = trap
+
+
+def _trap(
+    kind: type[Tensor], update: Callable[[], None], is_exempt: Callable[[], bool]
+) -> type[Tensor]:
     @uncompiled
     def intercept(_: type, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         name = name_of(function)
-        if is_metadata(name) or name in SHAPE_QUERIES:
+        if is_metadata(name) or name in SHAPE_QUERIES or (name in _MOVES and is_exempt()):
             with unintercepted():
                 return function(*args, **kwargs or {})
         update()

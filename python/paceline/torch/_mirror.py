@@ -26,7 +26,7 @@ from paceline.torch._intercept import (
 )
 from paceline.torch._interrupts import to_the_end
 from paceline.torch._inventory import Inventory, unwrap
-from paceline.torch._lazy import Outdated
+from paceline.torch._lazy import Outdated, is_being_moved
 from paceline.torch._link import relink
 from paceline.torch._lookups import Lookup, read_rows
 from paceline.torch._pin import Pin
@@ -99,7 +99,6 @@ class Mirror:
             self.add_hook(after, self._after_call)
         if not follows_calls:
             self.add_hook(self.model.register_state_dict_pre_hook, self._return_to_validated)
-            self.add_hook(self.model.register_state_dict_post_hook, self._note_use)
             for module in self.model.modules():
                 if next(module.parameters(recurse=False), None) is not None:
                     self.add_hook(module.register_state_dict_post_hook, self._preview.hide)
@@ -144,6 +143,15 @@ class Mirror:
         return dense | {
             name for it in self.stand_ins if it.requires_grad for name in it.tables.dims
         }
+
+    def values_at_hand(self) -> Iterator[tuple[str, Tensor, Tensor]]:
+        """Tables with their weights, and with what the latest state_dict() got."""
+        for name, weight in self.parameters.all.items():
+            (as_read,) = self.parameters.as_read([name])
+            yield name, weight, self._preview.saved.get(id(weight), as_read)
+        for rows in self.stand_ins:
+            if rows.shared.whole is not None:
+                yield rows.tables.only, rows, rows.shared.whole
 
     def add_hook(self, register: Callable[[Any], Any], action: Callable[..., object]) -> None:
         self._hooks.append(register(Hook(action)))
@@ -366,7 +374,7 @@ class Mirror:
         if self._pin is not None:
             self._pin.is_in_call = True
         self._pinned().is_in_call = True
-        self._note_use()
+        self.note_use()
 
     def end_call(self) -> None:
         if self._pin is not None:
@@ -396,10 +404,10 @@ class Mirror:
             self.update_if_outdated()
         else:
             to_the_end(self._outdated.clear)
-        if not self._is_in_step:
-            self._note_use()
+        if not (self._is_in_step or is_being_moved()):
+            self.note_use()
 
-    def _note_use(self, *_: object) -> None:
+    def note_use(self) -> None:
         self.used_at = max(self.used_at, self.version)
 
     def _after_call(self, *_: object) -> None:

@@ -40,6 +40,11 @@ class Preview:
                 vars(parameter).pop(method, None)
         self._read, self._shown, self._saved = None, {}, {}
 
+    @property
+    def saved(self) -> Mapping[int, Tensor]:
+        """What copies have been given, by the parameter's id."""
+        return self._saved
+
     def hide(self, module: nn.Module, state: Any, prefix: str, _: object) -> None:
         """A hook that follows state_dict()."""
         own = module.named_parameters(prefix[:-1], False, remove_duplicate=False) if self else ()

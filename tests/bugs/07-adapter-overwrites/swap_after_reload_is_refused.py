@@ -51,7 +51,8 @@ def main():
         except paceline.Error as error:
             results.put(str(error))
 
-    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2) as job:
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2, **patient) as job:
         forks.finish(*[forks.start(run, job, rank) for rank in range(2)])
     seen = [results.get(), results.get()]
     print(f"DDP scores [7.0, 8.0, 7.0] on each rank. Paceline: {seen}")

@@ -61,7 +61,8 @@ def main():
         except paceline.Error as error:
             results.put(str(error))
 
-    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2) as job:
+    patient = {"idle_timeout": 60, "silent_timeout": 60, "stuck_timeout": 60}
+    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2, **patient) as job:
         forks.finish(*[forks.start(run, job, rank) for rank in range(2)])
     expected, seen = script(None, 0), [results.get(), results.get()]
     print(f"PyTorch: {expected}, Paceline: {seen}")

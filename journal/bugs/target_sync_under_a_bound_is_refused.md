@@ -1,0 +1,11 @@
+# Outside lockstep, copying a network into its target on every rank was refused
+
+**Found by** an independent test of an unreleased fix for [target_network_sync_is_refused](target_network_sync_is_refused.md).
+
+**Cause.** That fix let only equal values through, and under a bound a step comes between two ranks' copies.
+
+**Fix.** A load goes ahead if its weights equal, bit for bit, those of another part of the model that is trained and that the other rank's load has not changed. A blend with the target's own values is still refused.
+
+**Rejected.** Letting every load of an untrained part through would make such a blend count twice.
+
+**Test.** The script of this name, and `test_a_target_may_be_copied_on_every_rank_but_not_blended`.
