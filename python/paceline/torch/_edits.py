@@ -199,6 +199,9 @@ class Edits:
     def note_push(self, ticket: paceline.Ticket) -> None:
         self._author.note_push(ticket)
 
+    def note_trial(self, ticket: paceline.Ticket) -> None:
+        self._overwriter.redone.note_step(ticket)
+
     @property
     def has_stepped_in_loop(self) -> bool:
         return self._steps > 0

@@ -150,7 +150,9 @@ def views_of(weight: Tensor) -> list[tuple[Tensor, int]]:
     for it in gc.get_objects():
         if type(it) is not Tensor or not torch._C._has_storage(it) or it.dtype != weight.dtype:
             continue
-        if it.untyped_storage()._cdata != memory._cdata or it.requires_grad or not it.numel():
+        if it.untyped_storage()._cdata != memory._cdata or not it.numel():
+            continue
+        if it.requires_grad and it._base is not weight:
             continue
         first = int(it.storage_offset() - weight.storage_offset())
         last = first + sum(

@@ -448,7 +448,7 @@ class Optimizer(torch.optim.Optimizer):
         """Ends the step as if it were dropped."""
         assert self._mirror.step is not None
         self._schedules.end_trial(self._looper.batches)
-        self._mirror.step._was_interrupted = True
+        self._edits.note_trial(self._mirror.step._withdraw())
         self._gradients.note_push()
         self._tally.clear()
         self._mirror.leave_step()

@@ -51,7 +51,7 @@ class Overwriter:
         self.epoch: str | None = None
         self.in_loop = False
         self._loops = 0
-        self._redone = Redone()
+        self.redone = Redone()
         log = EditLog.read(mirror.observer)
         self._repeats = Repeats(log, Roll(worker, mirror.observer).has)
         self.early_loads = EarlyLoads(mirror, worker, log)
@@ -84,7 +84,7 @@ class Overwriter:
 
     def note_step(self, step: paceline.Step) -> None:
         self._repeats.last_clock = step.clock
-        self._redone.note_step(step._ticket)
+        self.redone.note_step(step._ticket)
         self.early_loads.go_on(self._mirror.version)
 
     @property
@@ -181,10 +181,10 @@ class Overwriter:
 
     def _is_due(self, edit: Edit, origin: Origin) -> bool:
         step = self._mirror.step
-        ticket = self._mirror.ticket if step is None else step._ticket
+        ticket = self.redone.latest if step is None else step._ticket
         if not self.in_loop or ticket is None or origin.is_repeatable or origin.loaded is not None:
             return True
-        return self._redone.is_due(edit, ticket, self._worker.rolled_back_at)
+        return self.redone.is_due(edit, ticket, self._worker.rolled_back_at)
 
     def _repeat_of(self, edit: Edit, log: EditLog, is_repeatable: bool) -> Repeat:
         repeat = Repeat() if is_repeatable else self._repeats.of(edit, log)

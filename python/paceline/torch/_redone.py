@@ -22,6 +22,10 @@ class Redone:
         self._tickets: deque[paceline.Ticket] = deque(maxlen=_MOST_DROPPED)  # Of the latest.
         self._made: dict[tuple[str, int], _Made] = {}  # By line, and by turn there in a step.
 
+    @property
+    def latest(self) -> paceline.Ticket | None:
+        return self._tickets[-1] if self._tickets else None
+
     def note_step(self, ticket: paceline.Ticket) -> None:
         self._steps += 1
         self._tickets.append(ticket)

@@ -32,6 +32,7 @@ from paceline.torch._lookups import Lookup, Weight, is_lookup, pack_ids, read_ro
 from paceline.torch._pooling import pooled, shaped, with_gradient_by_frequency
 from paceline.torch._row_gradients import RowGradients
 from paceline.torch._tables import EditedRows, Tables
+from paceline.torch._tracked_views import TrackedView
 from paceline.torch._transfer import Floats, to_host
 from paceline.torch._tripwire import arm, disarm, is_conj
 
@@ -161,6 +162,10 @@ class StandIn(Weight):
 
     def keep_up_to_date(self, views: list[tuple[Tensor, int]]) -> None:
         """Of tensors that shared the weight's memory, each from that place on."""
+        for view, first in views:
+            if view.requires_grad:
+                TrackedView.take_over(view, self, first)
+        views = [it for it in views if not it[0].requires_grad]
         layouts = [(view.shape, view.stride(), first) for view, first in views]
 
         def read() -> list[Tensor]:

@@ -1,0 +1,10 @@
+# Open: a second `nn.Parameter` over a table's memory keeps the starting values
+
+**Found by** the author of the fix of [early_tracked_view_is_not_trained](early_tracked_view_is_not_trained.md).
+
+**Cause.** When a table moves to the servers, only plain tensors in its memory are made to follow it.
+
+**Why it stays.** `from_pretrained` makes such parameters, often for a second model or job that is meant to start from the same values. Following would turn that model's steps into changes by hand of this table,
+and so refuse them, as a refusal at the start would. Neither was built.
+
+**Test.** The script of this name.
