@@ -8,4 +8,4 @@
 
 **Rejected.** Letting every load of an untrained part through would make such a blend count twice.
 
-**Test.** The script of this name, and `test_a_target_may_be_copied_on_every_rank_but_not_blended`.
+**Test.** The script of this name, `target_sync_in_lockstep_is_refused`, and `test_a_target_may_be_copied_on_every_rank_but_not_blended`.

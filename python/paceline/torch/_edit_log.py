@@ -44,6 +44,7 @@ class Edit:
     stepped_at: int = 0
     count: int = 0
     site: int = 0
+    launch: int = 0  # That a warm start was loaded in. See _first_weights.py.
 
     @staticmethod
     def of(stored: Mapping[str, Any]) -> "Edit":

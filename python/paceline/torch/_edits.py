@@ -51,7 +51,8 @@ class Edits:
         self._doubt = doubt  # Of whose starting weights are meant, until the script shows it.
         self._author = Author(mirror, worker, rank)
         self._overwriter = Overwriter(mirror, worker, rank, job_had_trained)
-        self._outline, self._steps = outline(mirror.model), 0
+        with mirror.unnoticed():
+            self._outline, self._steps = outline(mirror.model), 0
         self._tensors = tensors_of(mirror.model)
         self._writes = 0  # To the parameters that are not trained, as of the last step.
         self._has_refused = False
@@ -71,6 +72,7 @@ class Edits:
         self._of_start = Changes(mirror)
         # What was changed before the batch in hand, if a restart would get that batch again.
         self._before_batch: Changes | None = None
+        self._batchs_ticket: paceline.Ticket | None = None
         self._of_batch = Changes(mirror)  # Of such a batch, amid which a loop was left.
         if mirror.buffers.all or mirror.entries.all:
             mirror.add_hook(mirror.model.register_forward_hook, lambda *_: self._save_buffers())
@@ -180,12 +182,13 @@ class Edits:
         entries = self._author.before_batch(step) if mirror.entries.all else {}
         if comes_after_restart and (mirror.buffers.all or mirror.entries.all):
             buffers = mirror.buffers.changed(mirror.buffers.all)
+            self._batchs_ticket = step._ticket
             self._before_batch = Changes(mirror, buffers=buffers, entries=entries).copy()
 
     def before_push(self, step: paceline.Step) -> list[Part]:
         """What the step must push besides gradients and means. note_push() follows if it does."""
         self._steps, self._of_start = self._steps + 1, Changes(self._mirror)
-        self._before_batch, self._of_batch = None, Changes(self._mirror)
+        self._of_batch = Changes(self._mirror)
         is_due = self._steps.bit_count() == 1 or self._steps % _STEPS_BETWEEN_AUDITS == 0
         writes = self._mirror.parameters.writes_to_untrained()
         if is_due:
@@ -299,7 +302,8 @@ class Edits:
         buffers = mirror.buffers.changed(mirror.buffers.all)
         changes = Changes(mirror, buffers=buffers, entries=entries)
         before_batch, self._before_batch = self._before_batch, None
-        if may_be_stopping and before_batch is not None:
+        was_pushed = self._batchs_ticket is not None and self._batchs_ticket._handle
+        if may_be_stopping and before_batch is not None and not was_pushed:
             self._of_batch = changes.copy()
             changes.go_back_to(before_batch)
         elif may_be_stopping:
@@ -447,6 +451,8 @@ class Edits:
         if changes and not self._overwriter.warm_start(changes, origin):
             return False
         self._mirror.forget_rows()
+        with self._mirror.unnoticed():
+            self._mirror.update_views()
         return True
 
     def _edited(self, moving_only: bool = False) -> list[str]:

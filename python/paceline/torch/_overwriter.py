@@ -18,6 +18,7 @@ from paceline.torch._edit_log import Edit, EditLog
 from paceline.torch._entries import TOPIC as ENTRIES
 from paceline.torch._entries import record_of
 from paceline.torch._first_step import await_rank_0, was_left_behind
+from paceline.torch._first_weights import first_launch
 from paceline.torch._launches import Launch
 from paceline.torch._mirror import Mirror
 from paceline.torch._redone import Redone
@@ -133,6 +134,8 @@ class Overwriter:
     def warm_start(self, changes: Changes, origin: Origin) -> bool:
         """False, with the changes still in the model, if they would erase a step."""
         edit, untrained = self._describe(changes, origin, is_warm_start=True), True
+        if edit.is_load and (first := first_launch(self._mirror.observer)):
+            edit.launch = first.launch
         is_partial = False
         while True:
             log = EditLog.read(self._mirror.observer)
@@ -239,7 +242,7 @@ class Overwriter:
     ) -> None:
         """Such a warm start may be computed from the other's, and so count twice."""
         twins = (it for it in log.whole if edit.is_load and it.is_load and it.is_at(edit))
-        for it in twins:
+        for it in (it for it in twins if it.launch == edit.launch):
             is_other = it.site == edit.site and it.checksum != edit.checksum and edit.is_like(it)
             if is_other and 0 < it.version <= used_at and self._repeats.is_of_peer(edit, it):
                 changes.discard()
