@@ -92,6 +92,21 @@ def test_what_treats_each_row_by_itself_is_as_in_pytorch(worker, edit):
     assert_alike(worker, nn.Embedding(10, 3), script_of(edit))
 
 
+PLACES = [
+    lambda it: it.abs().sum(1).nonzero().sum(),
+    lambda it: torch.where(it.abs().sum(1) > 0)[0].sum(),
+    lambda it: it.nonzero(as_tuple=True)[0].sum(),
+    lambda it: it.argwhere().prod(1).sum(),
+    lambda it: it.flatten().nonzero().sum(),
+    lambda it: len(it.isnan().nonzero()),
+    lambda it: it.abs().argmax(),
+    lambda it: it.abs().argmin(),
+    lambda it: it.argmax(0).sum(),
+    lambda it: it.norm(dim=1).topk(1).indices,
+    lambda it: it.abs().topk(1, 0).indices.sum(),
+    lambda it: it.abs().flatten().topk(k=3, largest=False).values.sum(),
+    lambda it: it.abs().flatten().topk(2).indices.sum(),
+]
 STATISTICS = [
     lambda it: it.mean(),
     lambda it: it.data.std(),
@@ -135,14 +150,9 @@ STATISTICS = [
     lambda it: it.numel() - (~it.isnan()).sum(),
     lambda it: (it * torch.nan).isnan().sum() > 0,
     lambda it: (it * torch.nan).sum().isnan(),
-    lambda it: it.abs().sum(1).nonzero().sum(),
-    lambda it: torch.where(it.abs().sum(1) > 0)[0].sum(),
+    *PLACES,
     lambda it: torch.where(it > 0, it, 0).mean(),
-    lambda it: it.nonzero(as_tuple=True)[0].sum(),
-    lambda it: it.abs().argmax(),
     lambda it: it.abs().argmax(1).float().mean(),
-    lambda it: it.norm(dim=1).topk(1).indices,
-    lambda it: it.abs().flatten().topk(2).indices.sum(),
     lambda it: it.abs().flatten().max(0).indices,
     lambda it: it.topk(2).values.mean(),
     lambda it: it.mul_(0.5).mean(),
@@ -153,13 +163,18 @@ def joined(gradient):
     return torch.cat([torch.ones(2), gradient.flatten(), 2 * gradient.view(-1)])
 
 
-def test_a_statistic_counts_the_rows_that_were_not_looked_up(worker):
+@pytest.mark.parametrize("is_large", [False, True])
+def test_a_statistic_counts_the_rows_that_were_not_looked_up(worker, monkeypatch, is_large):
+    statistics = PLACES if is_large else STATISTICS
+    if is_large:
+        monkeypatch.setattr("paceline.torch._absent_rows._MOST_WEIGHTS", 9)
+
     def script(model, optimizer):
         seen = []
         for ids in loop(optimizer, [*BATCHES, torch.tensor([2])]):
             optimizer.zero_grad()
             model(ids).square().sum().backward()
-            seen.append([float(statistic(model.weight.grad)) for statistic in STATISTICS])
+            seen.append([float(statistic(model.weight.grad)) for statistic in statistics])
             optimizer.step()
         return seen
 
@@ -173,6 +188,7 @@ def test_a_vast_table_has_a_mean_and_extremes_but_no_median(worker):
         model(ids).sum().backward()
         gradient = model.weight.grad
         assert [gradient.mean() * 10**9, gradient.min(), gradient.max()] == pytest.approx([1, 0, 1])
+        assert gradient.nonzero().tolist() == [[7, 0], [7, 1]]
         with pytest.raises(ValueError, match="only the rows that were looked up"):
             gradient.median()
         optimizer.step()

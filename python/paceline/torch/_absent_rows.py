@@ -3,11 +3,12 @@
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple, NoReturn
 
+import numpy as np
 import torch
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
-from paceline._packed import Packed
+from paceline._packed import Keys
 
 _MOST_WEIGHTS = 2**24
 _EXTREMES = frozenset({"amax", "amin", "aminmax", "max", "min"})
@@ -99,13 +100,15 @@ def with_absent_rows(
     gives_places = verb in ("max", "min") and bool(_dims_of(verb, rest, kwargs))
     if verb in _EXTREMES and not gives_places:
         whole = torch.cat([values, row] if placed.has_rows else [values.flatten(), row.flatten()])
+    elif verb in GIVING_PLACES and is_large and not placed.is_turned and "out" not in kwargs:
+        return _places_in_large(function, verb, args, kwargs, row)
     elif is_large or (verb in GIVING_PLACES and placed.is_turned):
         _refuse()
     elif placed.has_rows:
-        whole = _spread(values, placed.ids, row, total)
+        whole = _spread(values, placed.ids.keys, row, total)
     elif (verb in GIVING_PLACES or gives_places) and values.dim() == 1 and not placed.is_turned:
-        whole = _spread(values.reshape(absent.present, -1), placed.ids, row.reshape(1, -1), total)
-        whole = whole.flatten()
+        rows = values.reshape(absent.present, -1)
+        whole = _spread(rows, placed.ids.keys, row.reshape(1, -1), total).flatten()
     elif verb in GIVING_PLACES:
         _refuse()
     else:
@@ -131,9 +134,35 @@ def with_absent_values(
     return function(torch.cat([values, *(row.repeat(n) for row, n in rows)]), *rest, **kwargs)
 
 
-def _spread(values: Tensor, ids: Packed, row: Tensor, total: int) -> Tensor:
+def _places_in_large(
+    function: Any, verb: str, args: Sequence[Any], kwargs: Mapping[str, Any], row: Tensor
+) -> Any:
+    """They are found among its rows and the first absent ones, as many as the result can have."""
+    placed, *rest = args
+    values, keys, absent = placed.detach(), placed.ids.keys, placed.absent
+    finds_all = verb in ("argwhere", "nonzero", "where")
+    count = int(kwargs.get("k", next(iter(rest), 1))) if verb == "topk" else 1
+    count = min(count, absent.missing)
+    has_too_many = bool(row.any()) if finds_all else count * row.numel() > 4 * _MOST_WEIGHTS
+    if has_too_many or not (placed.has_rows or values.dim() == 1):
+        _refuse()
+    ids = np.union1d(keys, np.setdiff1d(np.arange(len(keys) + count), keys)[:count])
+    if not placed.has_rows:
+        values, row = values.reshape(absent.present, -1), row.reshape(1, -1)
+    some = _spread(values, ids.searchsorted(keys), row, len(ids))
+    result = function(some if placed.has_rows else some.flatten(), *rest, **kwargs)
+    counts_rows = placed.has_rows and (finds_all or bool(_dims_of(verb, rest, kwargs)))
+    width = 1 if counts_rows else row.numel()
+    places = result.indices if verb == "topk" else result
+    if finds_all:
+        places = result[0] if isinstance(result, tuple) else result[:, 0]
+    places.copy_(torch.from_numpy(ids).to(places.device)[places // width] * width + places % width)
+    return result
+
+
+def _spread(values: Tensor, places: Keys, row: Tensor, total: int) -> Tensor:
     whole = row.expand(total, *row.shape[1:]).clone()
-    whole[torch.from_numpy(ids.keys).to(values.device)] = values[: len(ids.keys)]
+    whole[torch.from_numpy(places).to(values.device)] = values[: len(places)]
     return whole
 
 
