@@ -20,6 +20,6 @@ it had it, if the job still has that clock. So nothing is guessed: the script it
 
 **Cost:** one write of the gradient at the end of each such pass, which is in checkpoints and exports until it expires.
 
-**Left:** [rollback_loses_clipped_rest](rollback_loses_clipped_rest.md).
+**Left:** [restart_loses_changed_rest](restart_loses_changed_rest.md).
 
 **Tests:** `tests/bugs/11-accumulation/clipped_rest_is_saved_early.py`, and `tests/python/test_torch_saved_rest.py`.

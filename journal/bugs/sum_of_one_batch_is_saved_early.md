@@ -1,7 +1,7 @@
 # A loss that is kept past the end of its step is saved as skipped (open)
 
 What the fix for [late_sum_loses_its_first_batch](late_sum_loses_its_first_batch.md) leaves. A worker's last batch of a pass is saved though its graph lives, and so is a batch
-whose loss is kept past a later `step()` or into the next loop. The `backward()` that reaches it is refused, too late for that batch.
+whose loss is kept past a later `step()` or into the next loop. The `backward()` that reaches it is refused, too late for that batch. The error then says that the batch was saved, and names its pass.
 
 **Cause:** two scripts make the same calls until then. One keeps the loss for a sum. The other has skipped or only scored the batch, and has the loss in its loop's variable or in a running total.
 The second must save the batch, since the other workers' loops end only then.

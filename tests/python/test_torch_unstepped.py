@@ -570,3 +570,16 @@ def test_a_batch_that_was_only_looked_at_does_not_hinder_a_last_step(worker):
             optimizer.zero_grad()
     optimizer.step()
     assert times_trained(worker) == [1] * ITEMS
+
+
+@pytest.mark.parametrize("steps_between", [False, True])
+def test_a_refusal_says_whether_the_kept_batch_was_saved(worker, steps_between):
+    model, optimizer = connected(worker)
+    batches = iter(optimizer.steps(day()))
+    kept = model(next(batches))
+    model(next(batches)).backward()
+    if steps_between:
+        optimizer.step()
+    with pytest.raises(paceline.InvalidArgument, match="has kept a batch's loss") as refusal:
+        kept.backward()
+    assert ("Pass 'day' has already saved" in str(refusal.value)) == steps_between

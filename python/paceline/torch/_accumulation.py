@@ -25,8 +25,10 @@ class Accumulation:
         self._had_backward = False  # Likewise. It is known only while `_batches` is not 0.
         self._steps_before_loop = 0
         self._rejections = 0  # Gradients that the script has cleared unstepped, in this loop.
+        self.has_cleared_first = False  # In this loop, before any step().
 
     def begin_loop(self) -> None:
+        self.has_cleared_first = False
         self._steps_before_loop, self._rejections = self.steps, 0
 
     def begin_batch(self) -> None:
@@ -34,6 +36,7 @@ class Accumulation:
 
     def note_clearing(self) -> None:
         self._rejections += self._batches > 0
+        self.has_cleared_first |= not self.has_stepped_in_loop()
         self._batches, self._taken, self._was_cleared = 0, 0, True
 
     def note_discard(self) -> None:

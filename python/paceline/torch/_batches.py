@@ -334,7 +334,8 @@ class Looper:
         self._is_upset |= self._worker.live_workers > 1
         if self._owes and not (is_first or loop.shared):
             self._is_cut = self._leaves_rest = self.was_unfinished = True
-        if self._was_rolled_back() and (self._owes or not is_first):
+        is_undone = self._was_rolled_back() and (self._owes or not is_first)
+        if is_undone:
             self._leftover.forget_carried()
             self._discard()
         elif self._owes and not is_first:  # The batches had run out, so they are coming again.
@@ -344,8 +345,9 @@ class Looper:
         self._ticket, self._owes, self._left, self.batches = step._ticket, False, None, 1
         self._begin(step, timeout)
         self.was_unfinished = False
-        self._leftover.begin_step(step, is_first)
-        self._losses.begin_step()
+        has_rest = is_undone and self._saved_rest.restore_after_rollback(timeout)
+        self._leftover.begin_step(step, is_first or has_rest)
+        self._losses.begin_step(self._pass_name, step._ticket)
         return is_first
 
     def _until_stepped(
@@ -528,7 +530,7 @@ class Looper:
             end,
             partial(self._end, True, timeout),
             leave_unclaimed if may_measure else None,
-            partial(self._saved_rest.push, step, self._pass_name, timeout),
+            partial(self._saved_rest.copy, step, self._pass_name, timeout),
         )
 
     def _in_parts(

@@ -22,6 +22,16 @@ def pack(parts: Sequence[Part], factors: Sequence[float]) -> Packed:
     return Packed.join([part.ids for part in parts])._replace(values=values)
 
 
+def weights_in(state: Mapping[str, Any]) -> Packed:
+    """A read of those that Gradients.state() has a gradient for."""
+    rows = (Packed(tables, counts, keys.numpy()) for tables, counts, keys, _ in state["rows"])
+    return Packed.join([Packed.dense(state["dense"]), *rows]).merged()
+
+
+def _on_host(gradient: Tensor) -> Tensor:
+    return gradient.detach().to("cpu", copy=True)
+
+
 def _cloned(parts: Sequence[Part]) -> list[Part]:
     return [Part(ids, values.clone()) for ids, values in parts]
 
@@ -112,11 +122,11 @@ class Gradients:
     def state(self) -> dict[str, Any]:
         """As torch.load(weights_only=True) reads it."""
         rows = [
-            (list(ids.tables), list(map(int, ids.counts)), torch.tensor(ids.keys), values.clone())
+            (list(ids.tables), list(map(int, ids.counts)), torch.tensor(ids.keys), _on_host(values))
             for weight in self._trained
             for ids, values in weight.shared.gradients.parts
         ]
-        dense = {name: unwatched(it).clone() for name, it in self._of_parameters().items()}
+        dense = {name: _on_host(unwatched(it)) for name, it in self._of_parameters().items()}
         return {"dense": dense, "rows": rows}
 
     def load(self, state: Mapping[str, Any]) -> None:

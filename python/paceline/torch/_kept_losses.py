@@ -11,18 +11,26 @@ import torch
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
+from paceline._step import Ticket
 from paceline.torch._intercept import unintercepted
 from paceline.torch._look_ahead import recorded_by_autograd
 
 _MOST_LET_GO = 8  # Batches that one step takes while the script lets each one's graph go.
+_MOST_NAMED = 3
 
 
-def refusal() -> InvalidArgument:
+def refusal(saved_passes: Collection[str] = ()) -> InvalidArgument:
+    too_late = (
+        f". Pass '{name}' has already saved such a batch as skipped: to train it, give the pass a "
+        "new name"
+        for name in sorted(saved_passes)[:_MOST_NAMED]
+    )
     return InvalidArgument(
         "the script has kept a batch's loss, or another result with a graph, for a later "
         "backward(). A batch is saved or repeated with its gradient, so call backward() in each "
         "batch before taking the next, and step() in every k-th: the gradients add up alike. Keep "
         "what you only log or carry over as `it.detach()`, and score under torch.no_grad()"
+        + "".join(too_late)
     )
 
 
@@ -42,14 +50,18 @@ class KeptLosses:
         self._first = 0  # Autograd's number for the first node of the batch in hand.
         self._marks: list[weakref.ref[_Mark]] = []  # Of the step's batches.
         self._born: Tensor | None = None  # With the batch in hand, once the loop has searched.
+        self._step: tuple[str, Ticket] | None = None  # Its pass, if it has one, and its ticket.
+        self._living: weakref.WeakKeyDictionary[_Mark, tuple[str, Ticket]] = (
+            weakref.WeakKeyDictionary()
+        )
 
     def begin_loop(self, is_pass: bool) -> None:
         self.was_refused, self.looks_ahead, self._born = False, False, None
         self._is_in_pass = is_pass
         self._batch += 1  # No batch of an earlier loop is the one before.
 
-    def begin_step(self) -> None:
-        self._marks = []
+    def begin_step(self, pass_name: str | None, ticket: Ticket) -> None:
+        self._marks, self._step = [], None if pass_name is None else (pass_name, ticket)
 
     def begin_batch(self) -> None:
         self._first = recorded_by_autograd()
@@ -67,6 +79,8 @@ class KeptLosses:
             if _leads_to(weights, node, numbers):
                 node.register_prehook(mark)
         self._marks.append(weakref.ref(mark))
+        if self._step is not None:
+            self._living[mark] = self._step
 
     def count(self) -> int:
         """The step's batches whose graphs the script still has."""
@@ -81,7 +95,7 @@ class KeptLosses:
         """A backward pass has come to that batch's graph."""
         if self._is_in_pass or batch < self._batch - 1:
             self.was_refused = True
-            raise refusal()
+            raise refusal({name for name, it in self._living.values() if it._fate() != "dropped"})
         self.looks_ahead = True
 
     def require_none_refused(self) -> None:

@@ -33,7 +33,7 @@ class LastStep:
         release: Callable[[bool], None],
         end_loop: Callable[[], None],
         leave_unclaimed: Callable[[Callable[[], None]], None] | None,
-        push_with_rest: Callable[[], None],
+        copy_rest: Callable[[], Callable[[], None]],
     ) -> None:
         self._worker, self._leftover, self._loop = worker, leftover, loop
         self._step, self._timeout = step, timeout
@@ -44,7 +44,7 @@ class LastStep:
         is_the_scripts = (
             leftover.needs_script() or is_rejected or leftover.accumulation.is_too_long()
         )
-        self._push_with_rest = None if is_rejected else push_with_rest
+        self._push_with_rest = copy_rest() if leftover.has_values() and not is_rejected else None
         self._own_step = None
         if leftover.has_values() and not is_the_scripts:
             self._own_step = leftover.own_step()
@@ -107,8 +107,7 @@ class LastStep:
         step = self.step
         self._let_go()
         if step is not None:
-            is_left = step.ticket is None and self._leftover.stamps() == self._stamps
-            if is_left and self._push_with_rest and self._leftover.has_values():
+            if step.ticket is None and self._push_with_rest and self._leftover.has_values():
                 self._push_with_rest()
             ticket = step.ticket or step.push()
             ticket._settle(self._timeout)

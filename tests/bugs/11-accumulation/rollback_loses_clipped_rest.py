@@ -3,8 +3,6 @@ back to a checkpoint from in between, and the restarted script does not get that
 With --control there is no rollback.
 """
 
-# Open: expected to fail.
-
 import torch
 from torch import nn
 
