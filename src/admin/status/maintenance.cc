@@ -114,10 +114,12 @@ std::string CostOfStopping(const Report& report, const std::set<std::string>& no
 void Vacate(Operator& connection, const pb::MoveRequest& request, Duration timeout,
             const Narrate& narrate) {
   std::set<std::string> assigned;
+  bool heard = false;
   const auto vacated = [&] {
     // Asked each time, since a coordinator may die before it has recorded the move.
     const pb::Status status = connection.RequestMove(request, timeout);
     if (!status.has_move_refusal()) return false;
+    heard = true;
     for (const std::string& name : request.vacate()) {
       if (FindAssigned(status, name) != nullptr) {
         assigned.insert(name);
@@ -129,6 +131,11 @@ void Vacate(Operator& connection, const pb::MoveRequest& request, Duration timeo
     return assigned.empty();
   };
   if (PollUntil(vacated, timeout)) return;
+  if (!heard) {
+    throw Unavailable(fmt::format(
+        "no active coordinator has answered in {:.0f} s, so the move may not have begun; ask again",
+        ToSeconds(timeout)));
+  }
   throw Unavailable(
       fmt::format("the move is not done after {:.0f} s, but goes on; see `paceline status`",
                   ToSeconds(timeout)));

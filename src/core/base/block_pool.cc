@@ -17,6 +17,8 @@ constexpr size_t kMinSlabBlock = 8 * kPage;  // From here on, every class is of 
 constexpr size_t kMaxIdleBytes = size_t{512} << 20;
 constexpr size_t kReleasedAtOnce = size_t{16} << 20;
 
+std::atomic<size_t> most_idle_bytes = kMaxIdleBytes;
+
 std::align_val_t Alignment(size_t capacity) {
   return std::align_val_t{capacity >= kPage ? kPage : 64};
 }
@@ -28,6 +30,8 @@ std::byte* TakeLast(std::vector<std::byte*>& blocks) {
 }
 
 }  // namespace
+
+void BlockPool::LimitIdle(size_t bytes) { most_idle_bytes = std::min(bytes, kMaxIdleBytes); }
 
 std::shared_ptr<std::byte> BlockPool::Take(size_t size) {
   const size_t doubling = std::bit_width(size - 1) - 1;
@@ -61,14 +65,14 @@ void BlockPool::Push(SizeClass& blocks, std::byte* block, size_t capacity) {
     blocks.idle_bytes += capacity;
     idle_before = idle_bytes_.fetch_add(capacity);
   }
-  if (idle_before + capacity <= kMaxIdleBytes) return;
+  if (idle_before + capacity <= most_idle_bytes) return;
   const Time now = Time::clock::now();
-  if (idle_before <= kMaxIdleBytes) surplus_since_ = now;
+  if (idle_before <= most_idle_bytes) surplus_since_ = now;
   if (now - surplus_since_.load() >= surplus_lifetime_) ReleaseSurplus(kReleasedAtOnce);
 }
 
 void BlockPool::ReleaseSurplus(size_t bytes) {
-  for (size_t released = 0; released < bytes && idle_bytes_ > kMaxIdleBytes;) {
+  for (size_t released = 0; released < bytes && idle_bytes_ > most_idle_bytes;) {
     released += ReleaseOne();
   }
 }

@@ -21,6 +21,9 @@ class BlockPool {
   // slices at once, and the next needs as many.
   explicit BlockPool(Duration surplus_lifetime = 5s) : surplus_lifetime_(surplus_lifetime) {}
 
+  // Lowers that limit for the whole process.
+  static void LimitIdle(size_t bytes);
+
   // `size` must be 64 or more. The pool must outlive the block.
   std::shared_ptr<std::byte> Take(size_t size);
 

@@ -4,9 +4,11 @@
 #include <array>
 #include <future>
 
+#include "core/base/block_pool.h"
 #include "core/base/cores.h"
 #include "core/base/host_name.h"
 #include "core/base/wall_clock.h"
+#include "core/protocol/replica/round_memory.h"
 #include "nodes/replica/capacity.h"
 #include "nodes/replica/spare.h"
 #include "runtime/config/files.h"
@@ -212,6 +214,7 @@ std::optional<Restart> Serve(const Job& job, ServerSpec& spec, const sigset_t& s
     disk_sizes[turn++ % disk_sizes.size()] = measured.disk();
     measured.set_disk(std::ranges::max(disk_sizes));
     server.SetCapacity(measured);
+    BlockPool::LimitIdle(EighthOfMemory(measured));
     Restart restart;
     if (server.Diverged()) {
       restart.diverged_at = server.Report().applied_version();

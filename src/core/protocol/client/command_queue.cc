@@ -70,6 +70,10 @@ void CommandQueue::Start(Pending pending) {
   if (!pending.upload.empty()) {
     command.set_has_upload(true);
     command.set_untouched(UntouchedBy(pending.upload, job_.shards));
+    if (command.has_assign()) {
+      const auto bytes = [](const Payload& slice) { return SizeOf(slice); };
+      command.set_upload_kib(bytes(*std::ranges::max_element(pending.upload, {}, bytes)) >> 10);
+    }
     stager_.Add({job_.session, id}, std::exchange(pending.upload, {}), TableOfUpload(command),
                 pending.submitted_at);
   }

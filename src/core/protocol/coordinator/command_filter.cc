@@ -127,4 +127,20 @@ void ThinCommands(const Ledger& ledger, pb::Manifest& manifest) {
   commands.DeleteSubrange(kept, commands.size() - kept);
 }
 
+void LimitAssignments(uint64_t most_bytes, pb::Manifest& manifest) {
+  auto& commands = *manifest.mutable_commands();
+  std::vector<int> places;
+  for (int place = 0; place < commands.size(); ++place) {
+    if (commands[place].has_upload() && commands[place].upload_kib() > 0) places.push_back(place);
+  }
+  std::ranges::stable_sort(places, {}, [&](int place) { return commands[place].seen_version(); });
+  std::set<int, std::greater<>> waiting;
+  uint64_t kib = 0;
+  for (const int place : places) {
+    kib += commands[place].upload_kib();
+    if (kib > most_bytes >> 10 && place != places.front()) waiting.insert(place);
+  }
+  for (const int place : waiting) commands.DeleteSubrange(place, 1);
+}
+
 }  // namespace paceline

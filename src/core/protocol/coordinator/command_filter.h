@@ -38,4 +38,7 @@ class CommandFilter {
 // Leaves out the commands that must wait for a later round, and what the ledger knows already.
 void ThinCommands(const Ledger& ledger, pb::Manifest& manifest);
 
+// Leaves out the assignments that would take a round past `most_bytes`, but never the oldest.
+void LimitAssignments(uint64_t most_bytes, pb::Manifest& manifest);
+
 }  // namespace paceline

@@ -268,6 +268,8 @@ void Sequencer::Complete(pb::Manifest& manifest) {
   manifest.set_unix_millis(host_.UnixMillis());
   manifest.set_reshaped_at(tip_.state().reshaped_at());
   ThinCommands(tip_, manifest);
+  // Unlike steps, assignments are not summed, so nothing else bounds the log's next record.
+  if (manifest.commands_size() > 1) LimitAssignments(capacity_.CapacityBytes() / 8, manifest);
   if (!ChangesJob(manifest) && !releases_.GivesUp())
     manifest.set_quiet_rounds(tip_.state().quiet_rounds() + 1);
   for (const pb::Event& note : event_log_.pending()) *manifest.add_notes() = note;

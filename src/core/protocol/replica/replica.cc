@@ -173,7 +173,7 @@ void Replica::Tick() {
   heartbeat_.Tick();
   CatchUp();
   images_.Tick();
-  supplier_.Trim(served_.summary().bytes, capacity_);
+  supplier_.Trim(served_.summary().bytes, served_.summary().pinned_bytes, capacity_);
   archive_.TrimLog(supplier_.NeededFromLog(), capacity_);
   if (archive_.LacksRoom(capacity_) && !AwaitsImage()) archive_.SnapshotIfDue(capacity_);
   staging_area_.DropSettled();
@@ -286,7 +286,7 @@ void Replica::Commit(RoundId id) {
     served_.Apply(round, std::move(effect), ledger_);
     if (checkpoint) images_.Keep(LentImage::Use::kCheckpoint);
   }
-  supplier_.Trim(served_.summary().bytes, capacity_);
+  supplier_.Trim(served_.summary().bytes, served_.summary().pinned_bytes, capacity_);
   staging_area_.DropSettled();
   previewer_.Review();
   dispatcher_.RetryParked();

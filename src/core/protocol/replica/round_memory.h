@@ -23,12 +23,12 @@ inline size_t UsuallyKeptBytes(const ReplicaConfig& config, size_t table_bytes,
                   EighthOfMemory(capacity));
 }
 
-// The same for a peer that lags, with half of what the tables do not use yet. One that takes bytes
-// faster than the job writes them falls behind by less than the tables' size while it downloads
-// them, and as much again while it saves them.
-inline size_t MostKeptBytes(const ReplicaConfig& config, size_t table_bytes,
+// The same for a peer that lags, with half of what tables and pins leave unused. One that takes
+// bytes faster than the job writes them falls behind by less than the tables' size while it
+// downloads them, and as much again while it saves them.
+inline size_t MostKeptBytes(const ReplicaConfig& config, size_t table_bytes, size_t pinned_bytes,
                             const pb::Capacity& capacity) {
-  const size_t unused = capacity.memory() - std::min(capacity.memory(), table_bytes);
+  const size_t unused = capacity.memory() - std::min(capacity.memory(), table_bytes + pinned_bytes);
   return std::min(std::max(config.max_recent_bytes, 2 * table_bytes),
                   EighthOfMemory(capacity) + unused / 2);
 }

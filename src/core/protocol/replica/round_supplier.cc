@@ -112,7 +112,7 @@ void RoundSupplier::OnStraggler(Peer peer, Version version) {
   borrower.straggles = true;
 }
 
-void RoundSupplier::Trim(size_t table_bytes, const pb::Capacity& capacity) {
+void RoundSupplier::Trim(size_t table_bytes, size_t pinned_bytes, const pb::Capacity& capacity) {
   const Time expired = host_.Now() - timing::kLendingSilence;
   std::erase_if(borrowers_, [&](const auto& entry) { return entry.second.heard < expired; });
   Version needed_after = UINT64_MAX;
@@ -124,7 +124,7 @@ void RoundSupplier::Trim(size_t table_bytes, const pb::Capacity& capacity) {
   const size_t usual = UsuallyKeptBytes(config_, table_bytes, capacity);
   const size_t held = tree_.recent_bytes();
   tree_.TrimRecent(std::max(usual, held - std::min(held, kMostFreedAtOnce)), needed_after);
-  most_kept_bytes_ = MostKeptBytes(config_, table_bytes, capacity);
+  most_kept_bytes_ = MostKeptBytes(config_, table_bytes, pinned_bytes, capacity);
   tree_.TrimRecent(most_kept_bytes_);
 }
 

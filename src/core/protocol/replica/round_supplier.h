@@ -24,7 +24,7 @@ class RoundSupplier {
   // The peer is too far behind to use a new round, and will ask for those after `version`.
   void OnStraggler(Peer peer, Version version);
   // Frees some of the rounds that need not, or cannot, be kept.
-  void Trim(size_t table_bytes, const pb::Capacity& capacity);
+  void Trim(size_t table_bytes, size_t pinned_bytes, const pb::Capacity& capacity);
   // The lowest version after which a peer needs rounds that the log still has.
   Version NeededFromLog() const;
 

@@ -141,9 +141,12 @@ void ServedShard::Change(const Ledger& ledger, size_t bytes, std::function<void(
         chores->swap(chores_);
         clocks_ = std::move(clocks);
         FollowPins(most_bytes);
-        *summary = {clocks_.version, shard_->digest() ^ clocks_.ledger_digest,
+        *summary = {clocks_.version,
+                    shard_->digest() ^ clocks_.ledger_digest,
                     shard_->rows() - shard_->RowsOf(ArchiveTable()),
-                    shard_->bytes() + shard_->held_growth(), shard_->held_bytes()};
+                    shard_->bytes() + shard_->held_growth(),
+                    shard_->held_bytes(),
+                    shard_->pinned_bytes()};
       },
       [this, summary, chores, bytes] {
         for (auto& chore : *chores) run_(Lane::kChores, std::move(chore), [] {});

@@ -23,8 +23,8 @@ struct Image {
 struct LentImage {
   enum class Use { kRebuild, kCheckpoint, kNone };  // The later give way first.
   std::atomic<Use> use = Use::kCheckpoint;
-  std::atomic<bool> idle =
-      false;          // Its borrowers seem to be gone, so it gives way before the rest.
+  // Its borrowers seem to be gone, so it gives way before the rest.
+  std::atomic<bool> idle = false;
   ShardImage pieces;  // The lanes' own. None once it has given way.
 };
 
@@ -55,6 +55,7 @@ class ServedShard {
     size_t rows = 0;
     size_t bytes = 0;       // With the new rows of the pieces that are held.
     size_t held_bytes = 0;  // Of those pieces.
+    size_t pinned_bytes = 0;
 
     size_t image_bytes() const { return bytes + held_bytes; }
   };
