@@ -22,6 +22,7 @@ _POLL_SECONDS = 0.5
 # Claims ignore the ends of pieces, so each has a piece that another worker decodes too.
 _PIECES_A_CLAIM = 4
 _SECONDS_TO_SEE_A_COMMIT = 5.0  # That another worker has seen.
+_LISTINGS_TO_CATCH_UP = 10  # New commits may keep coming, and never bring what is lacking.
 _FAULTS_A_STEP = 64
 _CAUSE_LETTERS = 200
 _FOR_A_BUSY_LOG = (
@@ -65,6 +66,7 @@ class FileFeed(Feed):
         # A table whose log was cleaned up, and the listing's items, until the pass has just those.
         self._unproved: tuple[Path, int] | None = None
         self._lacks_a_file = False
+        self._short_listings = 0  # In a row.
         self._checked = self._listing.files
 
     def next_step(self, begin: Begin) -> Step | None:
@@ -150,6 +152,8 @@ class FileFeed(Feed):
 
     def _catch_up(self) -> None:
         """The pass has a file that the listing lacks: a later one, or one that was rewritten."""
+        if self._unproved and self._short_listings >= _LISTINGS_TO_CATCH_UP:
+            refuse_cleaned(self._unproved[0])
         give_up = time.monotonic() + _SECONDS_TO_SEE_A_COMMIT
         with self._worker.paused(self._timeout):
             while self._unproved and not self._has_news() and not self._worker.stopped:
@@ -204,6 +208,7 @@ class FileFeed(Feed):
                     items = round(step.pass_progress().total * self.step_items)
                     self._lacks_a_file = items > self._unproved[1]
                     self._unproved = self._unproved if self._lacks_a_file else None
+                self._short_listings = self._short_listings + 1 if self._lacks_a_file else 0
                 return step
         return None
 

@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kAwaited = 0;
 constexpr uint64_t kNever = 1;
 
+using Heads = google::protobuf::RepeatedField<uint64_t>;
 enum HeadWord : uint8_t { kPath, kLayout, kRows, kHead, kHeadWords };
 constexpr int kHeadsKept = 4096;
 // Beyond four for each file. One that is forgotten only costs a read.
@@ -28,13 +29,30 @@ bool HasHead(const pb::PassRecord& pass, const pb::Origin& origin) {
   return false;
 }
 
-void AddHead(pb::PassRecord& pass, const pb::Part& part) {
+void AddHead(Heads& heads, const pb::Part& part) {
   const pb::Origin& origin = part.origin();
-  auto& heads = *pass.mutable_heads();
   for (const uint64_t word : {origin.path(), origin.layout(), part.items(), origin.head()}) {
     heads.Add(word);
   }
   heads.erase(heads.begin(), heads.end() - std::min(heads.size(), kHeadsKept * kHeadWords));
+}
+
+void NameHeads(const Heads& heads, std::span<pb::Part> added, bool by_layout) {
+  absl::flat_hash_map<uint64_t, int> latest;  // By path and by layout.
+  for (int at = 0; at + kHeadWords <= heads.size(); at += kHeadWords) {
+    latest[heads[at + kPath]] = at;
+    if (by_layout) latest[heads[at + kLayout]] = at;
+  }
+  for (pb::Part& part : added) {
+    if (!part.has_origin() || part.origin().mark() != 0) continue;
+    for (const uint64_t key : {part.origin().path(), part.origin().layout()}) {
+      const auto found = latest.find(key);
+      if (key == 0 || found == latest.end()) continue;
+      pb::Extent& kin = *part.mutable_origin()->add_kin();
+      kin.set_items(heads[found->second + kRows]);
+      kin.set_mark(heads[found->second + kHead]);
+    }
+  }
 }
 
 }  // namespace
@@ -66,7 +84,8 @@ void FileDigests::Take(const pb::Listing& listing, std::span<pb::Part> added) {
   TakeWholes(listing, added);
   TakeHeads(listing, added);
   if (rules_ >= kRulesWithReturns) FollowHeads(listing, added);
-  NameHeads(added);
+  NameHeads(pass_.heads(), added, /*by_layout=*/true);
+  NameHeads(pass_.moved_heads(), added, /*by_layout=*/false);
   TakeSightings(listing);
 }
 
@@ -110,44 +129,31 @@ void FileDigests::TakeHeads(const pb::Listing& listing, std::span<const pb::Part
   for (const pb::Part& part : listing.parts()) {
     const pb::Origin& origin = part.origin();
     if (origin.head() == 0 || untrained.contains(origin.path())) continue;
-    if (rules_ < kRulesWithSightings || !HasHead(pass_, origin)) AddHead(pass_, part);
+    if (rules_ < kRulesWithSightings || !HasHead(pass_, origin))
+      AddHead(*pass_.mutable_heads(), part);
   }
 }
 
 // A table that has moved keeps its head, in case it is written again where it now lies.
 void FileDigests::FollowHeads(const pb::Listing& listing, std::span<const pb::Part> added) {
-  absl::flat_hash_map<uint64_t, uint64_t> layouts;  // The latest at each path.
-  absl::flat_hash_map<uint64_t, uint64_t> heads;    // By layout.
+  absl::flat_hash_map<uint64_t, uint64_t> layouts, moved_layouts;  // The latest at each path.
+  absl::flat_hash_map<uint64_t, uint64_t> heads;                   // By layout.
   for (int at = 0; at + kHeadWords <= pass_.heads_size(); at += kHeadWords) {
     layouts[pass_.heads(at + kPath)] = pass_.heads(at + kLayout);
     heads[pass_.heads(at + kLayout)] = pass_.heads(at + kHead);
+  }
+  for (int at = 0; at + kHeadWords <= pass_.moved_heads_size(); at += kHeadWords) {
+    moved_layouts[pass_.moved_heads(at + kPath)] = pass_.moved_heads(at + kLayout);
   }
   for (const pb::Part& part : added) layouts[part.origin().path()] = part.origin().layout();
   for (const pb::Part& part : listing.parts()) {
     const pb::Origin& origin = part.origin();
     const auto head = heads.find(origin.layout());
     if (head == heads.end() || layouts[origin.path()] == origin.layout()) continue;
+    if (moved_layouts[origin.path()] == origin.layout()) continue;
     pb::Part moved = part;
     moved.mutable_origin()->set_head(head->second);
-    AddHead(pass_, moved);
-  }
-}
-
-void FileDigests::NameHeads(std::span<pb::Part> added) const {
-  absl::flat_hash_map<uint64_t, int> latest;  // By path and by layout.
-  for (int at = 0; at + kHeadWords <= pass_.heads_size(); at += kHeadWords) {
-    latest[pass_.heads(at + kPath)] = at;
-    latest[pass_.heads(at + kLayout)] = at;
-  }
-  for (pb::Part& part : added) {
-    if (!part.has_origin() || part.origin().mark() != 0) continue;
-    for (const uint64_t key : {part.origin().path(), part.origin().layout()}) {
-      const auto found = latest.find(key);
-      if (key == 0 || found == latest.end()) continue;
-      pb::Extent& kin = *part.mutable_origin()->add_kin();
-      kin.set_items(pass_.heads(found->second + kRows));
-      kin.set_mark(pass_.heads(found->second + kHead));
-    }
+    AddHead(*pass_.mutable_moved_heads(), moved);
   }
 }
 
@@ -159,7 +165,7 @@ void FileDigests::AddWhole(uint64_t sample, uint64_t whole) {
 
 void NoteDigests(pb::PassRecord& pass, const pb::Part& part) {
   const pb::Origin& origin = part.origin();
-  if (origin.head() != 0 && !HasHead(pass, origin)) AddHead(pass, part);
+  if (origin.head() != 0 && !HasHead(pass, origin)) AddHead(*pass.mutable_heads(), part);
   int awaited = 0;
   for (int at = 1; at < pass.wholes_size(); at += 2) {
     if (pass.wholes(at - 1) != origin.sample()) continue;
@@ -180,6 +186,7 @@ void ForgetDigests(pb::PassRecord& pass, size_t bytes) {
   const int words = 2 * static_cast<int>(bytes / (2 * sizeof(uint64_t)) + 1);
   if (words > wholes.size()) {
     pass.clear_heads();
+    pass.clear_moved_heads();
     pass.clear_sightings();
     pass.clear_openings();
   }

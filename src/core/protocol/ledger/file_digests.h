@@ -29,7 +29,6 @@ class FileDigests {
   void TakeHeads(const pb::Listing& listing, std::span<const pb::Part> added);
   void FollowHeads(const pb::Listing& listing, std::span<const pb::Part> added);
   void TakeSightings(const pb::Listing& listing);
-  void NameHeads(std::span<pb::Part> added) const;
   void AddWhole(uint64_t sample, uint64_t whole);
 
   pb::PassRecord& pass_;

@@ -15,6 +15,8 @@
 namespace paceline {
 namespace {
 
+constexpr uint64_t kShortestProof = 64;  // Bytes, as the Python client has it.
+
 bool IsText(const pb::Part& part) { return part.origin().mark() != 0; }
 
 bool IsAllDamaged(const pb::Part& part) {
@@ -154,7 +156,10 @@ class History final : public FileHistory {
     }
     std::erase_if(strangers, [&](const pb::Part& part) { return Mends(part); });
     AddLengths(strangers);
-    if (knows_returns_) GiveWayToCopies(strangers);
+    if (knows_returns_) {
+      AcceptSuccessors(strangers);
+      GiveWayToCopies(strangers);
+    }
     ReviveShorterText();
     if (knows_twins_) ReviveSuccessors(strangers);
     lengths_.Save(pass_);
@@ -261,6 +266,27 @@ class History final : public FileHistory {
     }
   }
 
+  // A new log that comes with the archive of the old one is no edit. Were that left to the workers,
+  // it would become one as soon as the archive is deleted.
+  void AcceptSuccessors(std::vector<pb::Part>& strangers) const {
+    absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint64_t> archives;  // Their items.
+    for (const pb::Part& part : strangers) {
+      const pb::Origin& origin = part.origin();
+      if (origin.opening() == 0 || origin.family() == origin.path()) continue;
+      archives[{origin.family(), origin.opening()}] = origin.packed() ? UINT64_MAX : part.items();
+    }
+    // A worker needs `at_place` to tell which of those count.
+    const auto is_short = [](const pb::Extent& each) { return each.items() < kShortestProof; };
+    for (pb::Part& part : strangers) {
+      const pb::Origin& origin = part.origin();
+      const uint64_t former = lengths_.OpeningOf(origin.at_place().mark());
+      const auto archive = archives.find({origin.path(), former});
+      if (archive == archives.end() || archive->second < origin.at_place().items()) continue;
+      if (origin.packed() || origin.opening() == former) continue;
+      if (std::ranges::none_of(origin.kin(), is_short)) part.mutable_origin()->clear_at_place();
+    }
+  }
+
   bool HasUntrained(uint64_t mark) const {
     return std::ranges::any_of(all_aside_, [&](const pb::Part* part) {
       return part->origin().mark() == mark && IsUntrained(*part);
@@ -280,9 +306,11 @@ class History final : public FileHistory {
     return knows_returns_ && names_.contains(RetiredKeyOf(origin.mark()));
   }
 
-  // Under a name that no rotation gives, so it is meant to be trained.
+  // Under a name that no rotation gives, so it is meant to be trained. One that begins as other
+  // text did may be an edit of trained lines.
   bool BringsRetiredText(const pb::Origin& origin) const {
-    return WasRetired(origin) && origin.family() == origin.path();
+    return WasRetired(origin) && origin.family() == origin.path() &&
+           !lengths_.BeginsAsAnother(origin);
   }
 
   // Whether it is what became of text with the same mark, if that has gone. Grown text has no hash
@@ -291,7 +319,8 @@ class History final : public FileHistory {
     const pb::Origin& origin = part.origin();
     if (!knows_twins_ || BringsRetiredText(origin)) return false;
     if (IsFirstArchive(part)) return true;
-    if (origin.twin()) return !WasRetired(origin);
+    if (WasRetired(origin)) return false;
+    if (origin.twin()) return true;
     return knows_returns_ && !untrained_.contains(origin.mark()) &&
            (owed_.contains(origin.mark()) || lengths_.HasShorter(part));
   }

@@ -85,6 +85,11 @@ bool TextLengths::HasShorter(const pb::Part& part) const {
          });
 }
 
+bool TextLengths::BeginsAsAnother(const pb::Origin& origin) const {
+  return std::ranges::any_of(WithOpening(origin.opening()),
+                             [&](size_t at) { return lengths_[at].mark != origin.mark(); });
+}
+
 bool TextLengths::HaveAllLeft(uint64_t mark) const {
   const std::vector<size_t> alike = Latest(marks_, &Length::mark, mark);
   return !alike.empty() &&
