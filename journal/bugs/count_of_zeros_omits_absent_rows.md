@@ -7,7 +7,7 @@
 **Wrong guess.** Sums were made to count the other rows, and that was undone. A gradient's `numel()` and shape are those of the rows that it holds, and scripts reshape by them. So
 `grad.numel() - grad.isfinite().sum()` went below zero, and a guard skipped every step. A sum cannot know which size it will be compared with.
 
-**Fix.** A sum is refused if the other rows would add to it, with advice that gives PyTorch's number. Sums over `isfinite()`, `isnan()` and `isinf()` are not, since guards rest on them.
+**Fix.** A count is refused if the other rows would add to it, with advice that gives PyTorch's number. Sums over `isfinite()`, `isnan()` and `isinf()` are not, since guards rest on them.
 That leaves [finite_count_omits_absent_rows](finite_count_omits_absent_rows.md).
 
 **Cost.** `grad.numel() - (grad == 0).sum()` was right, and is refused too.

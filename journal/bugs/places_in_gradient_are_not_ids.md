@@ -5,7 +5,7 @@
 **Cause.** They gave places among the rows that were looked up.
 
 **Fix.** They are computed on the whole table, as its statistics are, and refused on a transposed gradient.
-Above 2²⁴ weights the first absent rows stand for the others. A refusal there stopped `len(grad.isnan().nonzero())` and `topk(k).values`, which had been right.
+Large tables take [another way](topk_of_large_gradient_is_refused.md).
 `coalesce()`, `values()` and `indices()` failed with PyTorch's error for a dense tensor, and now say what to write.
 
 **Tests.** `tests/bugs/21-unlike-pytorch/places_in_gradient_are_not_ids.py`, and `tests/python/test_torch_table_gradients.py`.

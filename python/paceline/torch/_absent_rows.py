@@ -43,18 +43,21 @@ class AbsentRows(NamedTuple):
 
         return self._replace(row=row)
 
-    def require_nothing_to_add(self, total: Tensor) -> None:
-        """A sum cannot count them, since it may be compared with a numel() that does not."""
+    def added_to(self, total: Tensor, sum_of: Callable[[Tensor], Tensor] | None) -> Tensor:
+        """A count cannot have them, since it may be compared with a numel() that does not."""
         try:
-            adds = not self.is_guard and bool(self.computed().any())
+            row = None if self.is_guard else self.computed()
         except InvalidArgument:
-            return
-        if adds and total.isfinite().all():
+            row = None
+        if row is None or not (row.any() and total.isfinite().all()):
+            return total
+        if sum_of is None or not (row.is_floating_point() and row.frac().any()):
             raise InvalidArgument(
                 "a table's .grad holds only the rows that were looked up, and the others would add "
                 "to this sum. Use a mean, as in `(grad == 0).float().mean()`, or count the "
                 "opposite, as in `parameter.numel() - (grad != 0).sum()`"
             )
+        return total + sum_of(row) * self.missing
 
     def reshaped(self, of_row: Sequence[int] | None) -> "AbsentRows":
         """The script's own shape counts the rows that are there."""
@@ -76,6 +79,20 @@ def spans_rows(verb: str, placed: Any, rest: Sequence[Any], kwargs: Mapping[str,
         return not (rest or kwargs)
     dims = _dims_of(verb, rest, kwargs) or ([-1] if verb == "topk" else [])
     return not (dims and placed.has_rows) or 0 in dims or -placed.dim() in dims
+
+
+def sum_with_absent(
+    function: Any, verb: str, args: Sequence[Any], kwargs: Mapping[str, Any], result: Tensor
+) -> Tensor:
+    """A sum across the rows of args[0], which is a gradient or a vector of several."""
+    summed, *rest = args
+    has_plain_dims = summed.dim() == 1 or not _dims_of(verb, rest, kwargs)
+    can_add = has_plain_dims or getattr(summed, "has_rows", False)
+    can_add &= verb != "count_nonzero" and "out" not in kwargs
+    sum_of = (lambda row: function(row, *rest, **kwargs)) if can_add else None
+    for each in [summed.absent] if isinstance(summed.absent, AbsentRows) else summed.absent:
+        result = each.added_to(result, sum_of)
+    return result
 
 
 def with_absent_rows(

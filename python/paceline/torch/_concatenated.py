@@ -5,7 +5,13 @@ from typing import Any
 
 from torch import Tensor
 
-from paceline.torch._absent_rows import STATISTICS, SUMS, AbsentRows, with_absent_values
+from paceline.torch._absent_rows import (
+    STATISTICS,
+    SUMS,
+    AbsentRows,
+    sum_with_absent,
+    with_absent_values,
+)
 from paceline.torch._clipping import is_in_place, verb_of
 from paceline.torch._intercept import name_of, substitute, uncompiled, unintercepted
 
@@ -50,8 +56,7 @@ class Concatenated(Tensor):
             elif is_in_place(function):
                 vector.absent = ()
             elif verb in SUMS:
-                for each in vector.absent:
-                    each.require_nothing_to_add(result)
+                return sum_with_absent(function, verb, args, options, result)
             elif verb in STATISTICS and (not operands or "quantile" in verb):
                 return with_absent_values(function, verb, args, options, result)
         return result

@@ -19,6 +19,7 @@ from paceline.torch._absent_rows import (
     SUMS,
     AbsentRows,
     spans_rows,
+    sum_with_absent,
     with_absent_rows,
 )
 from paceline.torch._clipping import UNSCALING, Uses, Watched, is_in_place, verb_of
@@ -68,11 +69,10 @@ class Placed(Watched):
         result = super().__torch_function__(function, types, args, kwargs)
         with unintercepted():
             if "foreach" not in name and _is_across_rows(verb, args, options):
-                if verb in SUMS and args[0].absent is not None:
-                    args[0].absent.require_nothing_to_add(result)
-                if verb in SUMS or args[0].absent is None:
+                if args[0].absent is None:
                     return result
-                return with_absent_rows(function, verb, args, kwargs or {}, result)
+                complete = sum_with_absent if verb in SUMS else with_absent_rows
+                return complete(function, verb, args, kwargs or {}, result)
             if verb in JOINING and args and out is None:
                 Concatenated.mark(result, _absent_in(args[0]))
             is_many = isinstance(result, tuple | list)

@@ -1,0 +1,45 @@
+"""A script logs a gradient norm with an epsilon under the root, and is refused, though the absent
+rows add less than rounding does. With --control there is no epsilon.
+"""
+
+import torch
+from torch import nn
+
+import paceline
+import paceline.torch as pt
+
+from verdict import CONTROL, conclude, on_cluster
+
+EPSILON = 0 if CONTROL else 1e-12
+
+
+def script(job):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Embedding(100, 32), nn.Linear(32, 1))
+    if job:
+        pt.convert(model)
+    optimizer, batches = torch.optim.SGD(model.parameters(), lr=0.1), [torch.tensor([2, 5, 7])]
+    if job:
+        optimizer = pt.Optimizer(optimizer, model, paceline.connect(job))
+        batches = optimizer.steps(batches)
+    for ids in batches:
+        optimizer.zero_grad()
+        (model(ids) - 3).square().mean().backward()
+        logged = sum((it.grad.square() + EPSILON).sum().sqrt() for it in model.parameters())
+        optimizer.step()
+    return float(logged)
+
+
+def main(job, *_):
+    expected = script(None)
+    try:
+        seen = script(job)
+    except paceline.InvalidArgument as error:
+        print(f"expected: {expected}\nseen: {error}")
+        return True
+    print(f"expected: {expected}\nseen: {seen}")
+    return abs(seen - expected) > 1e-5 * abs(expected)
+
+
+if __name__ == "__main__":
+    conclude(on_cluster, main)
