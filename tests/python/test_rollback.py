@@ -187,3 +187,20 @@ def test_a_pytorch_loop_says_that_its_tables_are_gone(up, tmp_path):
         paceline.restore(tmp_path / "empty", cluster.job, replace=True)
         with pytest.raises(ValueError, match="no longer has the tables"):
             next(optimizer.steps(range(2)))
+
+
+def test_lockstep_names_a_worker_that_has_yet_to_rejoin_and_gives_it_up(up, tmp_path):
+    cluster = up(shards=1, replicas=1, mode="lockstep")
+    cluster.run("set", "stuck_timeout=200")
+    with cluster.connect("quick") as quick, cluster.connect("hung") as hung:
+        table = quick.sparse("counts", 1)
+        paceline.checkpoint(tmp_path / "saved", cluster.job)
+        hung.begin()
+        paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+        ticket = count(quick.begin(), table, [7])
+        wait_until(lambda: "hung to rejoin" in cluster.status()["waiting_for"])
+        with pytest.raises(paceline.Unavailable):
+            ticket.wait(1)
+        cluster.run("set", "stuck_timeout=1")
+        ticket.wait()
+    assert cluster.observe("counts", [7]) != 0

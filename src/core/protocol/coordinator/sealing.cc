@@ -90,10 +90,10 @@ void AddRequests(const ClientRoster& clients, const Client& client, std::set<std
 }  // namespace
 
 bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, const Quorum& quorum,
-                const RoundTimes& times) {
+                const RoundTimes& times, bool holds_steps) {
   const Client::Tally& tally = clients.tally();
   if (tally.other_business > 0 || WantsStart(ledger, clients)) return true;
-  if (tally.ready_steps == 0) return false;
+  if (tally.ready_steps == 0 || holds_steps) return false;
   const auto live = std::ssize(ledger.live());
   if (ledger.InLockstep()) {
     // Counting first spares a large fleet a scan at each of its steps.
@@ -115,10 +115,11 @@ bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, const Quorum&
                   !LinksNeedLongerRound(ledger, tally, times));
 }
 
-pb::Manifest DraftManifest(const Ledger& ledger, ClientRoster& clients) {
+pb::Manifest DraftManifest(const Ledger& ledger, ClientRoster& clients, bool holds_steps) {
   pb::Manifest manifest;
   manifest.set_start(WantsStart(ledger, clients));
-  const bool takes_steps = !ledger.InLockstep() || LockstepClockIsComplete(ledger, clients);
+  const bool takes_steps =
+      !holds_steps && (!ledger.InLockstep() || LockstepClockIsComplete(ledger, clients));
   for (const Ledger::Member member : ledger.live()) {
     Client& client = clients.Of(ledger.record(member));
     if (client.tally.ready_steps == 0 && client.tally.other_business == 0) continue;

@@ -116,6 +116,7 @@ void Sequencer::ReviewWorkers() {
   }
   inquirer_.Review(watch_.complaints());
   clients_.DropSilent();
+  rollback_wait_.Review(host_.Now());
   quorum_.Review();
   announcer_.set_waiting_for(WaitingFor());
 }
@@ -170,7 +171,8 @@ void Sequencer::SealIfDue() {
                  {.oldest_ready = ready_since_ ? host_.Now() - *ready_since_ : 0s,
                   .pace = FromSeconds(watch_.pace_seconds()),
                   .last_round = last_round_,
-                  .worth_waiting = savings_.WorthWaiting(host_.Now())})) {
+                  .worth_waiting = savings_.WorthWaiting(host_.Now())},
+                 HoldsSteps())) {
     Seal();
   }
 }
@@ -217,6 +219,7 @@ void Sequencer::Commit(const pb::Manifest& manifest) {
   swapping_ = false;
   has_committed_ = true;
   clients_.Recount();
+  rollback_wait_.Review(host_.Now());
   quorum_.OnAcknowledged(manifest.version());
   announcer_.Acknowledge(manifest);
 }
@@ -227,7 +230,7 @@ Version Sequencer::Unapplied() const {
 }
 
 void Sequencer::Seal() {
-  pb::Manifest manifest = DraftManifest(tip_, clients_);
+  pb::Manifest manifest = DraftManifest(tip_, clients_, HoldsSteps());
   Complete(manifest);
   while (const std::optional<ManifestTrial::Failure> failure = trial_.Try(manifest)) {
     if (!Mend(manifest, *failure)) return;
@@ -344,6 +347,7 @@ std::string Sequencer::WaitingFor() const {
     return fmt::format("workers to join: {} of {}", tip_.live().size(),
                        state.settings().min_workers());
   }
+  if (HoldsSteps()) return fmt::format("{} to rejoin after the rollback", rollback_wait_.awaited());
   return watch_.waiting_for();
 }
 

@@ -10,6 +10,7 @@
 #include "core/protocol/coordinator/manifest_trial.h"
 #include "core/protocol/coordinator/quorum.h"
 #include "core/protocol/coordinator/release_watch.h"
+#include "core/protocol/coordinator/rollback_wait.h"
 #include "core/protocol/coordinator/round_savings.h"
 #include "core/protocol/coordinator/shard_director.h"
 #include "core/protocol/coordinator/slot_planner.h"
@@ -57,6 +58,7 @@ class Sequencer {
   void ReviewShards();
   void ReviewWorkers();
   void ReviewMemory();
+  bool HoldsSteps() const { return !rollback_wait_.awaited().empty(); }
   bool HasFault() const;
   // Whether a round is in flight, and `limit` has passed since that time.
   bool RoundOutlasts(Time since, Duration limit) const;
@@ -85,6 +87,7 @@ class Sequencer {
   SlotPlanner planner_;
   ReleaseWatch releases_;
   ClientRoster clients_;
+  RollbackWait rollback_wait_{tip_, clients_};
   WorkerWatch watch_;
   Inquirer inquirer_;
   Quorum quorum_;
