@@ -4,6 +4,6 @@
 
 **Cause.** The worker took a file with another inode for the original of a copy that had gone. And once the pass knew the new name, it took that for the original's.
 
-**Fix.** When the ledger sees the rename, it drops the rows that the file was to be compared with, so that no worker need decide. It does not remember a name that may be a held copy's, as long as it comes with another inode.
+**Fix.** When the ledger sees the rename, it drops the rows that the file was to be compared with, so that no worker need decide.
 
 **Test.** The script of this name.

@@ -16,6 +16,10 @@ from paceline._files.text import PackedText, Text
 _SECONDS_BETWEEN_SEARCHES = 1.0  # While they fail, since a thousand files may be gone.
 _EDITED = "has changed since it was trained. Rename it to train all of it as a new file"
 _REPEATED = "begins with the rows of a trained file. Rename it to train all of it as a new file"
+_UNCOMPARED = (
+    "may be a damaged copy of a trained file, since its first rows cannot be read. Mend it, or "
+    "rename it to train the rest as a new file"
+)
 _TWIN = "is a copy of another file. Retire it, or to train it too, rename it by more than a number"
 _OTHER = "differs in the middle from the file that the pass took in"
 _UNLISTED = 2  # Stands for the copy of a file that is not among the pass's own.
@@ -142,11 +146,14 @@ class Sources:
         is_original = not is_in_place and entry is not None and entry.status.st_ino != part.inode
         if not isinstance(file, Text):
             heads = {(each.items, each.mark) for each in part.kin[: part.kin_count]}
-            is_original = is_original and any(rows == part.part.items for rows, _ in heads)
+            has_as_many = any(rows == part.part.items for rows, _ in heads)
+            is_original = is_original and has_as_many
             if (is_in_place or is_original) and any(
                 file.head(rows) == head for rows, head in heads
             ):
                 return Source(source.name, file, source.copy, _REPEATED, is_original)
+            if is_in_place and has_as_many and not file.head(part.part.items):
+                return Source(source.name, file, source.copy, _UNCOMPARED)
             return source
         overlap = Overlap(file, part, Path(file_name(source.name)))
         if part.twin and overlap.known_bytes < file.size:

@@ -137,12 +137,6 @@ class History final : public FileHistory {
     }
   }
 
-  bool MayBeHeldCopy(const pb::Part& part) const override {
-    const auto found = open_.find(part.origin().contents());
-    return knows_returns_ && found != open_.end() && IsHeldAsCopy(*found->second) &&
-           found->second->origin().inode() != part.origin().inode();
-  }
-
   void NoteStranger(pb::Part& /*part*/) override {}
 
   std::vector<pb::Part> Admit(std::vector<pb::Part> strangers) override {

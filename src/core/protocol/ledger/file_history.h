@@ -19,8 +19,6 @@ class FileHistory {
   virtual bool MayContinue(const pb::Part& /*partial*/) const { return false; }
   // The pass has this part, perhaps under another name.
   virtual void NoteKnown(const pb::Part& part, bool by_name) = 0;
-  // Whether it may be a copy that is set aside, as a host with other inodes lists that.
-  virtual bool MayBeHeldCopy(const pb::Part& /*part*/) const { return false; }
   virtual void NoteStranger(pb::Part& part) = 0;
   // Once all have been noted. Returns those that are to be added.
   virtual std::vector<pb::Part> Admit(std::vector<pb::Part> strangers) = 0;

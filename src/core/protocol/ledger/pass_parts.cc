@@ -73,7 +73,7 @@ class Intake {
     for (const pb::Part* part : strangers) {
       const bool is_lookalike = lookalikes.contains(part);
       if (!is_lookalike && MatchContents(*part)) {
-        if (!history_.MayBeHeldCopy(*part)) RememberName(pass_, *part);
+        RememberName(pass_, *part);
         history_.NoteKnown(*part, /*by_name=*/false);
         continue;
       }
