@@ -79,6 +79,15 @@ bool HeadsTheLabel(Lines lines, char separator, const Row& row, size_t column,
   const std::set<std::string> below = ValuesBelow(lines, separator, column);
   if (UsualLabel(name) || below.contains(name)) return false;
   if (!below.empty() && AreUsualLabels(below)) return !at || !ParseNumber(name);
+  // A row of data that is cut at another mark than its separator has too many classes below it.
+  const auto shows_label = [&](char other) {
+    const Row cells = Split(lines.front(), other);
+    return column < cells.size() && UsualLabel(cells[column]);
+  };
+  if (at && below.size() > 2 && !ParseSavedNumber(name, ',') &&
+      std::ranges::any_of(kSeparators, shows_label)) {
+    return false;
+  }
   // With just one word below it, the cell may be the other class.
   if (at)
     return !ParseNumber(name) && !below.empty() &&
