@@ -23,6 +23,7 @@ from paceline.torch._intercept import unintercepted
 from paceline.torch._inventory import outline, tensors_of
 from paceline.torch._mirror import Mirror
 from paceline.torch._overwriter import Origin, Overwriter
+from paceline.torch._redone import was_dropped
 from paceline.torch._row_gradients import Part
 from paceline.torch._stand_in import StandIn
 
@@ -178,11 +179,13 @@ class Edits:
         self._refuse(moving_only=True)
 
     def before_batch(self, step: paceline.Step, comes_after_restart: bool) -> None:
-        mirror = self._mirror
+        mirror, redone = self._mirror, self._overwriter.redone
+        last, self._batchs_ticket = self._batchs_ticket, step._ticket
+        if last is not None and last is not redone.latest and was_dropped(last):
+            redone.note_step(last)  # The loop has pushed it, with no step().
         entries = self._author.before_batch(step) if mirror.entries.all else {}
         if comes_after_restart and (mirror.buffers.all or mirror.entries.all):
             buffers = mirror.buffers.changed(mirror.buffers.all)
-            self._batchs_ticket = step._ticket
             self._before_batch = Changes(mirror, buffers=buffers, entries=entries).copy()
 
     def before_push(self, step: paceline.Step) -> list[Part]:

@@ -127,6 +127,7 @@ class Overwriter:
             merges = None if edit.is_load else contested
             conflict = self._write(changes, edit, log, Condition(origin.since), merges)
             if conflict == Conflict.ROLLED_BACK:
+                self.redone.note_undone(edit)
                 return self.undo(may_raise=not self.in_loop)
             if not conflict:
                 return self._mirror.update() if is_partial else None

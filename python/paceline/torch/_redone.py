@@ -46,6 +46,12 @@ class Redone:
         )
         return is_due
 
+    def note_undone(self, edit: Edit) -> None:
+        """A rollback has come before it could be written."""
+        for place, made in self._made.items():
+            if made.in_job is edit:
+                self._made[place] = made._replace(in_job=None)
+
     def _comes_again(self, made: _Made, step: int) -> bool:
         """Whether its step was dropped, and so were all that have come between."""
         numbered = enumerate(self._tickets, self._steps + 1 - len(self._tickets))

@@ -141,7 +141,7 @@ class Repeats:
         others = [it for it in others if it.line == edit.line and self._is_open(edit, it)]
         others = [it for it in others if edit.is_like(it)]
         if edit.clock is not None:
-            return _joined(edit, others)
+            return _joined(edit, _without_later_turns(edit, others))
         # It follows this worker's step, which a projection must cover.
         repeat = _joined(edit, [it for it in others if it.min_clock > self.last_clock])
         early = [it for it in others if it.last_clock >= self.last_clock >= it.min_clock]
@@ -205,6 +205,16 @@ def _moves_same_weights(edit: Edit, other: Edit, table: str) -> bool:
     if table not in other.landings or edit.footprints[table] != other.footprints.get(table):
         return False
     return edit.landings[table].places == other.landings[table].places
+
+
+def _without_later_turns(edit: Edit, others: list[Edit]) -> list[Edit]:
+    """A step of several batches may have the same edit for each."""
+    kept: list[Edit] = []
+    for other in others:
+        earlier = (it for it in kept if it.clock == other.clock == edit.clock)
+        if not any(it.footprints == other.footprints == edit.footprints for it in earlier):
+            kept.append(other)
+    return kept
 
 
 def _joined(edit: Edit, others: list[Edit]) -> Repeat:
