@@ -22,6 +22,7 @@ _POLL_SECONDS = 0.5
 # Claims ignore the ends of pieces, so each has a piece that another worker decodes too.
 _PIECES_A_CLAIM = 4
 _SECONDS_TO_SEE_A_COMMIT = 5.0  # That another worker has seen.
+_LISTINGS_TO_CATCH_UP = 10  # New commits may keep coming, and never bring what is lacking.
 _FAULTS_A_STEP = 64
 _CAUSE_LETTERS = 200
 _FOR_A_BUSY_LOG = (
@@ -65,6 +66,8 @@ class FileFeed(Feed):
         # A table whose log was cleaned up, and the listing's items, until the pass has just those.
         self._unproved: tuple[Path, int] | None = None
         self._lacks_a_file = False
+        self._short_listings = 0  # In a row.
+        self._checked = self._listing.files
 
     def next_step(self, begin: Begin) -> Step | None:
         self._taken = 0
@@ -93,6 +96,9 @@ class FileFeed(Feed):
         faults = 0
         while faults < _FAULTS_A_STEP:
             cut = self._cutter.cut(step)
+            if self._has_unproved_file():
+                self._lacks_a_file = True
+                break
             if cut.needs_items and (cut.batch is not None or not cut.items):
                 if self._offer(step, cut.items + self._batch_items) > cut.items:
                     continue
@@ -133,8 +139,21 @@ class FileFeed(Feed):
         self._cutter.close()
         self._digests.close()
 
+    def _has_unproved_file(self) -> bool:
+        """A search for another worker's file has listed more of a table whose log is cleaned up."""
+        files = self._listing.files
+        if files is self._checked:
+            return False
+        self._checked = files
+        return any(
+            entry.found.cleaned and (name, entry.copy) not in self._joined
+            for name, (entry, _) in files.items()
+        )
+
     def _catch_up(self) -> None:
         """The pass has a file that the listing lacks: a later one, or one that was rewritten."""
+        if self._unproved and self._short_listings >= _LISTINGS_TO_CATCH_UP:
+            refuse_cleaned(self._unproved[0])
         give_up = time.monotonic() + _SECONDS_TO_SEE_A_COMMIT
         with self._worker.paused(self._timeout):
             while self._unproved and not self._has_news() and not self._worker.stopped:
@@ -189,6 +208,7 @@ class FileFeed(Feed):
                     items = round(step.pass_progress().total * self.step_items)
                     self._lacks_a_file = items > self._unproved[1]
                     self._unproved = self._unproved if self._lacks_a_file else None
+                self._short_listings = self._short_listings + 1 if self._lacks_a_file else 0
                 return step
         return None
 

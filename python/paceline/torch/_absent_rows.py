@@ -3,11 +3,12 @@
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple, NoReturn
 
+import numpy as np
 import torch
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
-from paceline._packed import Packed
+from paceline._packed import Keys
 
 _MOST_WEIGHTS = 2**24
 _EXTREMES = frozenset({"amax", "amin", "aminmax", "max", "min"})
@@ -42,18 +43,21 @@ class AbsentRows(NamedTuple):
 
         return self._replace(row=row)
 
-    def require_nothing_to_add(self, total: Tensor) -> None:
-        """A sum cannot count them, since it may be compared with a numel() that does not."""
+    def added_to(self, total: Tensor, sum_of: Callable[[Tensor], Tensor] | None) -> Tensor:
+        """A count cannot have them, since it may be compared with a numel() that does not."""
         try:
-            adds = not self.is_guard and bool(self.computed().any())
+            row = None if self.is_guard else self.computed()
         except InvalidArgument:
-            return
-        if adds and total.isfinite().all():
+            row = None
+        if row is None or not (row.any() and total.isfinite().all()):
+            return total
+        if sum_of is None or not (row.is_floating_point() and row.frac().any()):
             raise InvalidArgument(
                 "a table's .grad holds only the rows that were looked up, and the others would add "
                 "to this sum. Use a mean, as in `(grad == 0).float().mean()`, or count the "
                 "opposite, as in `parameter.numel() - (grad != 0).sum()`"
             )
+        return total + sum_of(row) * self.missing
 
     def reshaped(self, of_row: Sequence[int] | None) -> "AbsentRows":
         """The script's own shape counts the rows that are there."""
@@ -75,6 +79,20 @@ def spans_rows(verb: str, placed: Any, rest: Sequence[Any], kwargs: Mapping[str,
         return not (rest or kwargs)
     dims = _dims_of(verb, rest, kwargs) or ([-1] if verb == "topk" else [])
     return not (dims and placed.has_rows) or 0 in dims or -placed.dim() in dims
+
+
+def sum_with_absent(
+    function: Any, verb: str, args: Sequence[Any], kwargs: Mapping[str, Any], result: Tensor
+) -> Tensor:
+    """A sum across the rows of args[0], which is a gradient or a vector of several."""
+    summed, *rest = args
+    has_plain_dims = summed.dim() == 1 or not _dims_of(verb, rest, kwargs)
+    can_add = has_plain_dims or getattr(summed, "has_rows", False)
+    can_add &= verb != "count_nonzero" and "out" not in kwargs
+    sum_of = (lambda row: function(row, *rest, **kwargs)) if can_add else None
+    for each in [summed.absent] if isinstance(summed.absent, AbsentRows) else summed.absent:
+        result = each.added_to(result, sum_of)
+    return result
 
 
 def with_absent_rows(
@@ -99,13 +117,15 @@ def with_absent_rows(
     gives_places = verb in ("max", "min") and bool(_dims_of(verb, rest, kwargs))
     if verb in _EXTREMES and not gives_places:
         whole = torch.cat([values, row] if placed.has_rows else [values.flatten(), row.flatten()])
+    elif verb in GIVING_PLACES and is_large and not placed.is_turned and "out" not in kwargs:
+        return _places_in_large(function, verb, args, kwargs, row)
     elif is_large or (verb in GIVING_PLACES and placed.is_turned):
         _refuse()
     elif placed.has_rows:
-        whole = _spread(values, placed.ids, row, total)
+        whole = _spread(values, placed.ids.keys, row, total)
     elif (verb in GIVING_PLACES or gives_places) and values.dim() == 1 and not placed.is_turned:
-        whole = _spread(values.reshape(absent.present, -1), placed.ids, row.reshape(1, -1), total)
-        whole = whole.flatten()
+        rows = values.reshape(absent.present, -1)
+        whole = _spread(rows, placed.ids.keys, row.reshape(1, -1), total).flatten()
     elif verb in GIVING_PLACES:
         _refuse()
     else:
@@ -131,9 +151,35 @@ def with_absent_values(
     return function(torch.cat([values, *(row.repeat(n) for row, n in rows)]), *rest, **kwargs)
 
 
-def _spread(values: Tensor, ids: Packed, row: Tensor, total: int) -> Tensor:
+def _places_in_large(
+    function: Any, verb: str, args: Sequence[Any], kwargs: Mapping[str, Any], row: Tensor
+) -> Any:
+    """They are found among its rows and the first absent ones, as many as the result can have."""
+    placed, *rest = args
+    values, keys, absent = placed.detach(), placed.ids.keys, placed.absent
+    finds_all = verb in ("argwhere", "nonzero", "where")
+    count = int(kwargs.get("k", next(iter(rest), 1))) if verb == "topk" else 1
+    count = min(count, absent.missing)
+    has_too_many = bool(row.any()) if finds_all else count * row.numel() > 4 * _MOST_WEIGHTS
+    if has_too_many or not (placed.has_rows or values.dim() == 1):
+        _refuse()
+    ids = np.union1d(keys, np.setdiff1d(np.arange(len(keys) + count), keys)[:count])
+    if not placed.has_rows:
+        values, row = values.reshape(absent.present, -1), row.reshape(1, -1)
+    some = _spread(values, ids.searchsorted(keys), row, len(ids))
+    result = function(some if placed.has_rows else some.flatten(), *rest, **kwargs)
+    counts_rows = placed.has_rows and (finds_all or bool(_dims_of(verb, rest, kwargs)))
+    width = 1 if counts_rows else row.numel()
+    places = result.indices if verb == "topk" else result
+    if finds_all:
+        places = result[0] if isinstance(result, tuple) else result[:, 0]
+    places.copy_(torch.from_numpy(ids).to(places.device)[places // width] * width + places % width)
+    return result
+
+
+def _spread(values: Tensor, places: Keys, row: Tensor, total: int) -> Tensor:
     whole = row.expand(total, *row.shape[1:]).clone()
-    whole[torch.from_numpy(ids.keys).to(values.device)] = values[: len(ids.keys)]
+    whole[torch.from_numpy(places).to(values.device)] = values[: len(places)]
     return whole
 
 

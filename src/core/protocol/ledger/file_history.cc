@@ -15,6 +15,8 @@
 namespace paceline {
 namespace {
 
+constexpr uint64_t kShortestProof = 64;  // Bytes, as the Python client has it.
+
 bool IsText(const pb::Part& part) { return part.origin().mark() != 0; }
 
 bool IsAllDamaged(const pb::Part& part) {
@@ -54,6 +56,16 @@ void DropEqualKin(pb::Origin& origin) {
   if (is_equal(origin.at_inode())) origin.clear_at_inode();
 }
 
+// It has no lines of its own, so no worker would hash it. And a worker takes equal compressed text
+// for another file, unless it has that text's path or inode.
+void TakeForSameFile(pb::Part& part) {
+  pb::Origin& origin = *part.mutable_origin();
+  origin.clear_sample();
+  if (!origin.packed()) return;
+  origin.mutable_at_inode()->set_items(part.items());
+  origin.mutable_at_inode()->set_mark(origin.mark());
+}
+
 // A worker that starts when the trained files have been deleted may see only a README beside them.
 void CheckKind(pb::PassRecord& pass, const pb::Listing& listing) {
   if (pass.table_files() == 0 && pass.text_files() == 0) {  // Release 0.3.0 did not count them.
@@ -86,15 +98,13 @@ class History final : public FileHistory {
       if (!part.origin().twin())
         (IsAllDamaged(part) ? untrained_ : owed_).insert(part.origin().mark());
     }
+    all_aside_ = aside_;
   }
 
   bool MayRepeat(const pb::Origin& origin) const override {
-    const auto is_untrained = [&](const pb::Part* part) {
-      return part->origin().mark() == origin.mark() && IsUntrained(*part);
-    };
     if (BringsRetiredText(origin)) return false;
     return knows_twins_ && origin.opening() != 0 && lengths_.Has(origin.mark()) &&
-           std::ranges::none_of(aside_, is_untrained);
+           !HasUntrained(origin.mark());
   }
 
   // The first lines of a copy look like those of a log. And whether the lines before were an edit,
@@ -113,12 +123,9 @@ class History final : public FileHistory {
       pb::Part& known = *found->second;
       // Its original is not the copy under a new name, even once the copy is moved over that.
       if (knows_returns_ && by_name && MayBeCopy(known) && known.name() != part.name()) continue;
-      if (knows_twins_ && IsHeldAsCopy(known) && !Follows(part, known)) continue;
       // Its new name has it trained, by whichever worker and from whichever inode.
-      const bool is_renamed =
-          origin.inode() == known.origin().inode() && BaseNameOf(part) != BaseNameOf(known);
-      if (knows_returns_ && !IsText(known) && MayBeCopy(known) && is_renamed)
-        known.mutable_origin()->clear_kin();
+      if (IsRenamedTable(part, known)) known.mutable_origin()->clear_kin();
+      if (knows_twins_ && IsHeldAsCopy(known) && !Follows(part, known)) continue;
       listed_.insert(&known);
       if (part.has_origin()) Follow(origin, *known.mutable_origin());
       if (!known.has_set_aside()) return;
@@ -139,7 +146,6 @@ class History final : public FileHistory {
   void NoteStranger(pb::Part& /*part*/) override {}
 
   std::vector<pb::Part> Admit(std::vector<pb::Part> strangers) override {
-    const std::vector<pb::Part*> all_aside = aside_;
     std::erase_if(aside_, [&](const pb::Part* part) { return listed_.contains(part); });
     for (pb::Part* part : aside_) {
       for (const uint64_t key : {part->origin().path(), part->origin().inode()}) {
@@ -150,9 +156,12 @@ class History final : public FileHistory {
     }
     std::erase_if(strangers, [&](const pb::Part& part) { return Mends(part); });
     AddLengths(strangers);
-    if (knows_returns_) GiveWayToCopies(all_aside, strangers);
+    if (knows_returns_) {
+      AcceptSuccessors(strangers);
+      GiveWayToCopies(strangers);
+    }
     ReviveShorterText();
-    if (knows_twins_) ReviveSuccessors(all_aside, strangers);
+    if (knows_twins_) ReviveSuccessors(strangers);
     lengths_.Save(pass_);
     auto& parts = *pass_.mutable_parts();
     parts.erase(std::remove_if(parts.begin(), parts.end(),
@@ -169,6 +178,14 @@ class History final : public FileHistory {
   }
 
  private:
+  // Some file systems give it another inode. That only matters if its original has its `contents`.
+  bool IsRenamedTable(const pb::Part& listed, const pb::Part& known) const {
+    if (!knows_returns_ || IsText(known) || !MayBeCopy(known)) return false;
+    return BaseNameOf(listed) != BaseNameOf(known) &&
+           (listed.origin().inode() == known.origin().inode() ||
+            std::ranges::count(pass_.contents(), known.origin().contents()) == 1);
+  }
+
   // Whether the listed file is the copy itself, whose `contents` the original may share. A new name
   // asks for it to be trained, unless a rotation gave it.
   static bool Follows(const pb::Part& listed, pb::Part& copy) {
@@ -237,7 +254,9 @@ class History final : public FileHistory {
     for (pb::Part* part : texts) {
       pb::Origin& origin = *part->mutable_origin();
       ForgetReplaced(origin);
+      const bool stands_in = StandsIn(origin);
       lengths_.Add(*part, texts.size(), MayBeEqual(*part));
+      if (stands_in && RepeatsKin(*part)) TakeForSameFile(*part);
       if (BringsRetiredText(origin)) DropEqualKin(origin);
       // Release 0.2.0 had an empty part for each path.
       if (!origin.has_at_place() &&
@@ -247,13 +266,51 @@ class History final : public FileHistory {
     }
   }
 
+  // A new log that comes with the archive of the old one is no edit. Were that left to the workers,
+  // it would become one as soon as the archive is deleted.
+  void AcceptSuccessors(std::vector<pb::Part>& strangers) const {
+    absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint64_t> archives;  // Their items.
+    for (const pb::Part& part : strangers) {
+      const pb::Origin& origin = part.origin();
+      if (origin.opening() == 0 || origin.family() == origin.path()) continue;
+      archives[{origin.family(), origin.opening()}] = origin.packed() ? UINT64_MAX : part.items();
+    }
+    // A worker needs `at_place` to tell which of those count.
+    const auto is_short = [](const pb::Extent& each) { return each.items() < kShortestProof; };
+    for (pb::Part& part : strangers) {
+      const pb::Origin& origin = part.origin();
+      const uint64_t former = lengths_.OpeningOf(origin.at_place().mark());
+      const auto archive = archives.find({origin.path(), former});
+      if (archive == archives.end() || archive->second < origin.at_place().items()) continue;
+      if (origin.packed() || origin.opening() == former) continue;
+      if (std::ranges::none_of(origin.kin(), is_short)) part.mutable_origin()->clear_at_place();
+    }
+  }
+
+  bool HasUntrained(uint64_t mark) const {
+    return std::ranges::any_of(all_aside_, [&](const pb::Part* part) {
+      return part->origin().mark() == mark && IsUntrained(*part);
+    });
+  }
+
+  // Whether an unfinished part will be read from this new file, since its own has gone.
+  bool StandsIn(const pb::Origin& origin) const {
+    const uint64_t mark = origin.mark();
+    // Plain text that was set aside whole gives way to it instead.
+    const bool is_unfinished = untrained_.contains(mark) ? origin.packed() : owed_.contains(mark);
+    return knows_returns_ && is_unfinished && origin.opening() != 0 && !origin.twin() &&
+           !WasRetired(origin) && lengths_.HaveAllLeft(mark);
+  }
+
   bool WasRetired(const pb::Origin& origin) const {
     return knows_returns_ && names_.contains(RetiredKeyOf(origin.mark()));
   }
 
-  // Under a name that no rotation gives, so it is meant to be trained.
+  // Under a name that no rotation gives, so it is meant to be trained. One that begins as other
+  // text did may be an edit of trained lines.
   bool BringsRetiredText(const pb::Origin& origin) const {
-    return WasRetired(origin) && origin.family() == origin.path();
+    return WasRetired(origin) && origin.family() == origin.path() &&
+           !lengths_.BeginsAsAnother(origin);
   }
 
   // Whether it is what became of text with the same mark, if that has gone. Grown text has no hash
@@ -262,15 +319,15 @@ class History final : public FileHistory {
     const pb::Origin& origin = part.origin();
     if (!knows_twins_ || BringsRetiredText(origin)) return false;
     if (IsFirstArchive(part)) return true;
-    if (origin.twin()) return !WasRetired(origin);
+    if (WasRetired(origin)) return false;
+    if (origin.twin()) return true;
     return knows_returns_ && !untrained_.contains(origin.mark()) &&
            (owed_.contains(origin.mark()) || lengths_.HasShorter(part));
   }
 
   // A new file may bring the lines of text that was set aside or retired whole. That is then a copy
   // of the new one, and must not be trained from it.
-  void GiveWayToCopies(const std::vector<pb::Part*>& aside,
-                       const std::vector<pb::Part>& strangers) {
+  void GiveWayToCopies(const std::vector<pb::Part>& strangers) {
     absl::flat_hash_set<uint64_t> marks;
     for (const pb::Part& part : strangers) {
       const pb::Origin& origin = part.origin();
@@ -278,7 +335,7 @@ class History final : public FileHistory {
       marks.insert(origin.mark());
       ForgetRetired(origin);
     }
-    for (pb::Part* part : aside) {
+    for (pb::Part* part : all_aside_) {
       if (IsUntrained(*part) && marks.contains(part->origin().mark()))
         part->mutable_origin()->set_twin(true);
     }
@@ -287,7 +344,7 @@ class History final : public FileHistory {
   // A copy that has changed may be mended. If the other file could not be trained, they swap roles.
   void TakeOverIfUntrained(pb::Origin& copy) {
     if (untrained_.erase(copy.mark()) == 0 && !WasRetired(copy)) return;
-    for (pb::Part* part : aside_) {
+    for (pb::Part* part : all_aside_) {
       if (part->origin().mark() == copy.mark()) part->mutable_origin()->set_twin(true);
     }
     copy.clear_twin();
@@ -337,10 +394,12 @@ class History final : public FileHistory {
       const pb::Origin& origin = part->origin();
       const uint64_t state = holders[origin.path()] + holders[origin.inode()] +
                              holders[origin.opening()] + packed[origin.family()];
-      if (!IsText(*part) || !part->has_set_aside() || state == 0 || origin.twin()) continue;
+      if (!IsText(*part) || !part->has_set_aside() || state == 0) continue;
+      if (origin.twin() && !HasUntrained(origin.mark()) && !WasRetired(origin)) continue;
       const bool is_back = part->set_aside().damaged() == 0 &&
                            (revived_.contains(origin.path()) || revived_.contains(origin.inode()));
       if (!is_back && HasTried(*part, state)) continue;
+      if (origin.twin()) TakeOverIfUntrained(*part->mutable_origin());
       NoteTried(*part, state);
       Revive(pass_, *part);
     }
@@ -348,7 +407,7 @@ class History final : public FileHistory {
 
   // A mirror brings a new log before the rotated one. So text that took another's place is tried
   // once for each state of the files in which that may live on.
-  void ReviveSuccessors(const std::vector<pb::Part*>& aside, std::vector<pb::Part>& strangers) {
+  void ReviveSuccessors(std::vector<pb::Part>& strangers) {
     absl::flat_hash_map<uint64_t, uint64_t> states;
     for (const pb::Part& part : listing_.parts()) {
       for (const uint64_t key : {part.origin().family(), part.origin().opening()}) {
@@ -361,7 +420,7 @@ class History final : public FileHistory {
     for (pb::Part& part : strangers) {
       if (part.origin().has_at_place()) NoteTried(part, state_of(part.origin()));
     }
-    for (pb::Part* part : aside) {
+    for (pb::Part* part : all_aside_) {
       if (!listed_.contains(part) || !IsHeldAsEdit(*part)) continue;
       if (HasTried(*part, state_of(part->origin()))) continue;
       NoteTried(*part, state_of(part->origin()));
@@ -379,7 +438,8 @@ class History final : public FileHistory {
   absl::flat_hash_map<uint64_t, pb::Part*> open_;  // Unfinished ones, by name and contents.
   absl::flat_hash_set<const pb::Part*> listed_;    // Those of them that the listing has.
   absl::flat_hash_set<uint64_t> in_training_;      // Paths.
-  std::vector<pb::Part*> aside_;
+  std::vector<pb::Part*> all_aside_;
+  std::vector<pb::Part*> aside_;  // Admit keeps only those that the listing lacks.
   absl::flat_hash_map<uint64_t, std::vector<pb::Part*>> aside_at_;  // By path and inode.
   absl::flat_hash_set<uint64_t> revived_;                           // Paths and inodes.
   absl::flat_hash_set<std::string> gone_;                           // Names.
