@@ -105,12 +105,12 @@ def test_a_kill_at_any_point(job, tmp_path, outer, habit):
 
 
 @pytest.mark.parametrize("habit", ["documented", "before", "by item"])
-@pytest.mark.parametrize(("saved_at", "undone_at"), [(5, 7), (7, 8)])
+@pytest.mark.parametrize(("saved_at", "undone_at"), [(5, 7), (7, 8), (0, 2), (2, 3)])
 def test_a_rollback_within_a_pass(job, tmp_path, habit, saved_at, undone_at):
     points = itertools.count()
 
     def point(optimizer):
-        if (now := next(points)) in (saved_at, undone_at):
+        if (now := next(points)) in (saved_at, undone_at) and now:
             optimizer.ticket.wait()
         if now == saved_at:
             paceline.checkpoint(tmp_path / "saved", job)

@@ -45,6 +45,7 @@ class Followed(Scheduler):
         self.lacks_predecessor = False  # A restart has skipped the one whose table it took over.
         self.announced: object = None  # What the job was last told exactly.
         self.recorded: int | None = None  # The position that the job expects after the last step.
+        self._pushed: tuple[Mark, int] | None = None  # Likewise, with its pass. It outlasts a loop.
         self.is_misrecorded = False  # The script has put it elsewhere, which a restart must know.
         self.overflowed = 0  # This worker's batches in the last step, if a GradScaler skipped it.
         self.fractions = Fractions.of(self)
@@ -80,10 +81,15 @@ class Followed(Scheduler):
     def record_after_step(self, batches: int, mark: Mark, workers: int) -> Tensor:
         expected = self.fractions.after(batches) if self.fractions and not self.pace else None
         self.recorded = expected[0] if expected else (self.at_begin or 0) + self.pace
+        self._pushed = mark, self.recorded
         record = self.record(self.recorded, mark, workers)
         if expected:
             self._floats[Record._fields.index("rate")] = expected[1]
         return record
+
+    def is_own_forecast(self, record: Record) -> bool:
+        """Of a lone worker's last step. The script has since shown what it does after that."""
+        return record.workers == 1 and (record.mark, record.position) == self._pushed
 
     def note_push(self, batches: int, workers: int) -> None:
         """One step of another size, as for a skipped batch, leaves the span as it is."""
@@ -269,6 +275,7 @@ def rewind(followed: Sequence[Followed], positions: Mapping[Followed, int]) -> N
     for each in (*others, *positions):
         each.restore(kept_copy(points[each][1]))
         each._held = each._left_at = 0
+        each._pushed = None
     for each, position in others.items():
         each.advance_to(position)
 

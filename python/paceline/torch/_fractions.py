@@ -11,6 +11,7 @@ from paceline._step import PassProgress
 from paceline.torch._schedulers import Scheduler
 
 _ROUNDING = 1e-9
+_FIRST_STEPS = 3  # The record that these begin with may not show a fraction yet.
 
 
 class Fractions:
@@ -27,6 +28,9 @@ class Fractions:
         self._given_before: float | None = None  # and in the one before.
         self._goes_on = self._has_gone_back = False  # As of the step in hand.
         self._lack: tuple[float, int] | None = None  # In epochs and batches, which add up.
+        # Where the loop's first steps began and ended, by what was trained before them.
+        self._first_steps: dict[float, tuple[float, float]] = {}
+        self._at_end: float | None = None  # Of the step in hand, if it is one of those again.
         self.is_moving = False
 
     @staticmethod
@@ -36,6 +40,7 @@ class Fractions:
     def begin_loop(self) -> None:
         self._seen = self._given = self._given_before = self._lack = None
         self._goes_on = self._has_gone_back = False
+        self._first_steps, self._at_end = {}, None
 
     def show(self, position: int, rate: float) -> None:
         """Sets only the rates, since a step() with no argument would carry a fraction on."""
@@ -54,6 +59,12 @@ class Fractions:
         if self.is_moving and self._stride:
             self._own.step(position)
             self.show(position, rate)
+            self._goes_on = self._has_gone_back = True
+
+    def go_back_to_first_steps(self, trained: float) -> None:
+        if self.is_moving and self._stride and trained in self._first_steps and self._sets_rates():
+            at_begin, self._at_end = self._first_steps[trained]
+            self._put(at_begin)
             self._goes_on = self._has_gone_back = True
 
     def begin_step(self, progress: PassProgress | None, workers: int) -> None:
@@ -77,7 +88,10 @@ class Fractions:
         self._make_up(batches)
         is_whole_move = given is not None and given - self._at_begin == 1
         self.is_moving = self._has_stride(batches * self._goes_on) and not is_whole_move
-        self._given_before, self._given, self._seen = given, None, None
+        if len(self._first_steps) < _FIRST_STEPS:
+            at_end = self._scheduler.position + self._own.T_cur % 1
+            self._first_steps.setdefault(self._trained, (self._at_begin, at_end))
+        self._given_before, self._given, self._seen, self._at_end = given, None, None, None
         self._goes_on = self._has_gone_back = False
 
     def after(self, batches: int) -> tuple[int, float] | None:
@@ -103,6 +117,8 @@ class Fractions:
             is_behind = math.floor(self._at_begin) <= given <= self._at_begin + stride / 2
             is_off = is_behind or self._has_gone_back
             self._lack = (self._at_begin - given, batches) if is_off else None
+            if self._at_end is not None:
+                self._lack = self._at_end - given, 0
         if self._lack is not None and self._has_stride(batches):
             epochs, batches = self._lack
             if self._stride:  # A rate shows its position only roughly.

@@ -472,7 +472,9 @@ class Schedules:
                 each.start = self._whole_length
             each.keep_within_cycle()
         for each, record in kept.items():
-            if record:
+            if rolled_back and progress and each.fractions and not (record and record.moved_at):
+                each.fractions.go_back_to_first_steps(progress.trained / self._workers)
+            elif record:
                 is_amid_data = record.mark == self._mark and not record.finished
                 each.go_on_within_epoch(
                     record, rolled_back, is_amid_data and self._own_length is None
@@ -525,7 +527,8 @@ class Schedules:
             each.enter(record.base, record.start, record.span)
             return
         if record and self._is_same_run(record, progress) and not each.was_put_back:
-            self._go_on(each, record)
+            if self._workers > 1 or not each.is_own_forecast(record):
+                self._go_on(each, record)
             self._workers = self._told_workers or max(self._workers, record.workers)
             if record.mark in self._earlier:  # It had only that step.
                 self._find_pace(each, record)
