@@ -18,6 +18,7 @@ from paceline.torch._edit_log import Edit, EditLog
 from paceline.torch._entries import TOPIC as ENTRIES
 from paceline.torch._entries import record_of
 from paceline.torch._first_step import await_rank_0, was_left_behind
+from paceline.torch._first_weights import first_launch
 from paceline.torch._launches import Launch
 from paceline.torch._mirror import Mirror
 from paceline.torch._redone import Redone
@@ -51,7 +52,7 @@ class Overwriter:
         self.epoch: str | None = None
         self.in_loop = False
         self._loops = 0
-        self._redone = Redone()
+        self.redone = Redone()
         log = EditLog.read(mirror.observer)
         self._repeats = Repeats(log, Roll(worker, mirror.observer).has)
         self.early_loads = EarlyLoads(mirror, worker, log)
@@ -84,7 +85,7 @@ class Overwriter:
 
     def note_step(self, step: paceline.Step) -> None:
         self._repeats.last_clock = step.clock
-        self._redone.note_step(step._ticket)
+        self.redone.note_step(step._ticket)
         self.early_loads.go_on(self._mirror.version)
 
     @property
@@ -133,6 +134,8 @@ class Overwriter:
     def warm_start(self, changes: Changes, origin: Origin) -> bool:
         """False, with the changes still in the model, if they would erase a step."""
         edit, untrained = self._describe(changes, origin, is_warm_start=True), True
+        if edit.is_load and (first := first_launch(self._mirror.observer)):
+            edit.launch = first.launch
         is_partial = False
         while True:
             log = EditLog.read(self._mirror.observer)
@@ -181,10 +184,10 @@ class Overwriter:
 
     def _is_due(self, edit: Edit, origin: Origin) -> bool:
         step = self._mirror.step
-        ticket = self._mirror.ticket if step is None else step._ticket
+        ticket = self.redone.latest if step is None else step._ticket
         if not self.in_loop or ticket is None or origin.is_repeatable or origin.loaded is not None:
             return True
-        return self._redone.is_due(edit, ticket, self._worker.rolled_back_at)
+        return self.redone.is_due(edit, ticket, self._worker.rolled_back_at)
 
     def _repeat_of(self, edit: Edit, log: EditLog, is_repeatable: bool) -> Repeat:
         repeat = Repeat() if is_repeatable else self._repeats.of(edit, log)
@@ -239,7 +242,7 @@ class Overwriter:
     ) -> None:
         """Such a warm start may be computed from the other's, and so count twice."""
         twins = (it for it in log.whole if edit.is_load and it.is_load and it.is_at(edit))
-        for it in twins:
+        for it in (it for it in twins if it.launch == edit.launch):
             is_other = it.site == edit.site and it.checksum != edit.checksum and edit.is_like(it)
             if is_other and 0 < it.version <= used_at and self._repeats.is_of_peer(edit, it):
                 changes.discard()
