@@ -4,6 +4,7 @@ Each item has a weight and a row, which each of its trainings lowers by 1.
 """
 
 import contextlib
+import ctypes
 import gc
 import subprocess
 import sys
@@ -583,3 +584,18 @@ def test_a_refusal_says_whether_the_kept_batch_was_saved(worker, steps_between):
     with pytest.raises(paceline.InvalidArgument, match="has kept a batch's loss") as refusal:
         kept.backward()
     assert ("Pass 'day' has already saved" in str(refusal.value)) == steps_between
+
+
+def test_a_batch_is_skipped_beside_a_tensor_that_the_collector_has_emptied(worker):
+    slot_of = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.py_object, ctypes.c_int)
+    tp_clear = slot_of(("PyType_GetSlot", ctypes.pythonapi))(torch.Tensor, 51)
+    model, optimizer = connected(worker)
+    emptied = torch.ones(1)
+    ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.py_object)(tp_clear)(emptied)
+    for ids in optimizer.steps(day()):
+        optimizer.zero_grad()
+        loss = model(ids)
+        if ids[0] != 3:
+            loss.backward()
+            optimizer.step()
+    assert times_trained(worker) == [item != 3 for item in range(ITEMS)]

@@ -137,10 +137,17 @@ def _kinds_of(kind: type) -> list[type]:
 
 
 def _nodes_of(tensors: list[Tensor], numbers: range) -> list[Any]:
-    """A view gets a new node whenever its base is written to, so the base stands for it."""
     with unintercepted():
-        nodes: list[Any] = [(it if it._base is None else it._base).grad_fn for it in tensors]
+        nodes = list(map(_node_of, tensors))
     return [it for it in nodes if it is not None and it._sequence_nr() in numbers]
+
+
+def _node_of(tensor: Tensor) -> Any:
+    """A view gets a new node whenever its base is written to, so the base stands for it."""
+    try:
+        return (tensor if tensor._base is None else tensor._base).grad_fn
+    except RuntimeError:  # The garbage collector has emptied it, and still lists it.
+        return None
 
 
 def _leads_to(weights: Collection[int], node: Any, numbers: range) -> bool:
