@@ -1,27 +1,31 @@
 #include "core/protocol/coordinator/rollback_wait.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace paceline {
 
-void RollbackWait::Review(Time now) {
-  const pb::LedgerState& state = ledger_.state();
-  const bool is_new =
-      std::exchange(rolled_back_at_, state.rolled_back_at()) != state.rolled_back_at();
-  if (is_new || ledger_.replacing()) since_ = now;
-  if (!since_) return;
-  awaited_.clear();
-  if (ledger_.InLockstep() && ToSeconds(now - *since_) < state.settings().stuck_timeout()) {
-    const auto is_coming = [this](const pb::WorkerRecord& worker) { return IsComing(worker); };
-    const auto found = std::ranges::find_if(state.workers(), is_coming);
-    if (found != state.workers().end()) awaited_ = found->name();
-  }
-  if (awaited_.empty() && !ledger_.replacing()) since_.reset();
+void RollbackWait::BeforeCommit(const pb::Manifest& manifest, Time now) {
+  const auto begins = [](const pb::Command& command) { return command.restore().has_begin(); };
+  if (std::ranges::none_of(manifest.commands(), begins)) return;
+  since_ = now;
+  for (const Ledger::Member member : ledger_.live()) awaited_.insert(ledger_.record(member).name());
 }
 
-bool RollbackWait::IsComing(const pb::WorkerRecord& worker) const {
-  const Client* client = worker.rolled_back() ? clients_.Find(worker.session()) : nullptr;
+void RollbackWait::Review(Time now) {
+  if (ledger_.replacing()) {
+    since_ = now;
+  } else if (ledger_.InLockstep() &&
+             ToSeconds(now - since_) < ledger_.state().settings().stuck_timeout()) {
+    std::erase_if(awaited_, [this](const std::string& name) { return !IsComing(name); });
+  } else {
+    awaited_.clear();
+  }
+}
+
+bool RollbackWait::IsComing(const std::string& name) const {
+  const pb::WorkerRecord* worker = ledger_.FindWorker(name);
+  if (worker == nullptr || !worker->rolled_back()) return false;
+  const Client* client = clients_.Find(worker->session());
   if (client == nullptr || !clients_.IsPresent(*client)) return false;
   const pb::WorkerBeat::Activity activity = client->beat.worker().activity();
   return activity != pb::WorkerBeat::PAUSED && activity != pb::WorkerBeat::STOPPED;

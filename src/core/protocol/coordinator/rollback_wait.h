@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <set>
 #include <string>
 
 #include "core/protocol/coordinator/client_roster.h"
@@ -12,21 +12,20 @@ namespace paceline {
 class RollbackWait {
  public:
   RollbackWait(const Ledger& ledger, const ClientRoster& clients)
-      : ledger_(ledger), clients_(clients), rolled_back_at_(ledger.state().rolled_back_at()) {}
+      : ledger_(ledger), clients_(clients) {}
 
+  void BeforeCommit(const pb::Manifest& manifest, Time now);
   // Call after each commit, and now and then.
   void Review(Time now);
-  // One of the workers that hold the step, or nothing.
-  const std::string& awaited() const { return awaited_; }
+  const std::set<std::string>& awaited() const { return awaited_; }
 
  private:
-  bool IsComing(const pb::WorkerRecord& worker) const;
+  bool IsComing(const std::string& name) const;
 
   const Ledger& ledger_;
   const ClientRoster& clients_;
-  Version rolled_back_at_;
-  std::optional<Time> since_;
-  std::string awaited_;
+  Time since_;
+  std::set<std::string> awaited_;
 };
 
 }  // namespace paceline

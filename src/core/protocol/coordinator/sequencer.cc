@@ -206,6 +206,7 @@ void Sequencer::Commit(const pb::Manifest& manifest) {
   }
   if (std::exchange(abandoned_at_, std::nullopt)) first_sealed_at_ = host_.Now();
   savings_.OnCommit(manifest);
+  rollback_wait_.BeforeCommit(manifest, host_.Now());
   freshness_.OnCommit(tip_, manifest);
   const RoundEffect effect = tip_.Apply(manifest, director_.round().Squares());
   if (effect.scale) {
@@ -347,7 +348,8 @@ std::string Sequencer::WaitingFor() const {
     return fmt::format("workers to join: {} of {}", tip_.live().size(),
                        state.settings().min_workers());
   }
-  if (HoldsSteps()) return fmt::format("{} to rejoin after the rollback", rollback_wait_.awaited());
+  if (HoldsSteps())
+    return fmt::format("{} to rejoin after the rollback", *rollback_wait_.awaited().begin());
   return watch_.waiting_for();
 }
 
