@@ -287,11 +287,19 @@ class History final : public FileHistory {
     });
   }
 
+  // See ForgetReplaced.
+  bool MayBeReplaced(uint64_t mark) const {
+    return std::ranges::any_of(all_aside_, [&](const pb::Part* part) {
+      return part->origin().mark() == mark && lengths_.IsListed(part->origin().path());
+    });
+  }
+
   // Whether an unfinished part will be read from this new file, since its own has gone.
   bool StandsIn(const pb::Origin& origin) const {
     const uint64_t mark = origin.mark();
     // Plain text that was set aside whole gives way to it instead.
-    const bool is_unfinished = untrained_.contains(mark) ? origin.packed() : owed_.contains(mark);
+    const bool is_unfinished =
+        untrained_.contains(mark) ? origin.packed() && !MayBeReplaced(mark) : owed_.contains(mark);
     return knows_returns_ && is_unfinished && origin.opening() != 0 && !origin.twin() &&
            !WasRetired(origin) && lengths_.HaveAllLeft(mark);
   }
@@ -337,6 +345,8 @@ class History final : public FileHistory {
 
   // A copy that has changed may be mended. If the other file could not be trained, they swap roles.
   void TakeOverIfUntrained(pb::Origin& copy) {
+    // One with a sample has given way. Any other may be the copy of an edit.
+    if (copy.sample() == 0 && lengths_.BeginsAsAnother(copy)) return;
     if (untrained_.erase(copy.mark()) == 0 && !WasRetired(copy)) return;
     for (pb::Part* part : all_aside_) {
       if (part->origin().mark() == copy.mark()) part->mutable_origin()->set_twin(true);
@@ -394,6 +404,7 @@ class History final : public FileHistory {
                            (revived_.contains(origin.path()) || revived_.contains(origin.inode()));
       if (!is_back && HasTried(*part, state)) continue;
       if (origin.twin()) TakeOverIfUntrained(*part->mutable_origin());
+      if (origin.twin()) continue;
       NoteTried(*part, state);
       Revive(pass_, *part);
     }

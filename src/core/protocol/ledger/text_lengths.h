@@ -25,6 +25,7 @@ class TextLengths {
   bool MayBeginWith(const pb::Part& part) const;
   // Whether it has taken in shorter text that began as the part does.
   bool HasShorter(const pb::Part& part) const;
+  bool IsListed(uint64_t path) const { return listed_marks_.contains(path); }
   bool BeginsAsAnother(const pb::Origin& origin) const;
   // Whether the pass has had text with this mark, and the listing has none of it where it was.
   bool HaveAllLeft(uint64_t mark) const;
