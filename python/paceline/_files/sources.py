@@ -49,6 +49,16 @@ def _is_packed(entry: Entry) -> bool:
     return entry.file is None or isinstance(entry.file, PackedText)
 
 
+def _begins_with_damage(table: DataFile) -> bool:
+    """A sound table has no head either, if one of its values has no form in Python."""
+    try:
+        if not table.head(sum(table.sizes)):
+            table.read(0)
+    except Unusable:
+        return True
+    return False
+
+
 class Sources:
     def __init__(self, listing: Listing, options: FilePass) -> None:
         self._listing, self._options = listing, options
@@ -152,7 +162,7 @@ class Sources:
                 file.head(rows) == head for rows, head in heads
             ):
                 return Source(source.name, file, source.copy, _REPEATED, is_original)
-            if is_in_place and has_as_many and not file.head(part.part.items):
+            if is_in_place and has_as_many and _begins_with_damage(file):
                 return Source(source.name, file, source.copy, _UNCOMPARED)
             return source
         overlap = Overlap(file, part, Path(file_name(source.name)))
