@@ -2,9 +2,11 @@
 
 from collections.abc import Collection, Iterable, Mapping
 from functools import cache, partial
+from itertools import dropwhile
 from typing import Any, NamedTuple
 
 from torch import Tensor, nn
+from torch.utils.weak import WeakIdKeyDictionary
 
 import paceline
 from paceline._conditions import Condition, assign_if
@@ -42,6 +44,8 @@ class EarlyLoads:
         self._held: list[tuple[Edit, set[int]]] = []
         self._shown = -1  # The version of the latest write of another's that the model has.
         self._before_state = -1, -1  # The mirror's version and used_at, as a state_dict() began.
+        # For a state_dict()'s values that are no use yet: their parameter's id, and their version.
+        self._unread: Any = WeakIdKeyDictionary()
         for module in mirror.model.modules():
             mirror.add_hook(module.register_state_dict_pre_hook, self._before_state_dict)
             mirror.add_hook(module.register_state_dict_post_hook, self._after_state_dict)
@@ -87,9 +91,14 @@ class EarlyLoads:
             self.watch(mirror.timeout)
         if before >= self._shown:
             return note_use()
+        if mirror.step is None:
+            mirror.watch_for_use()
         own = set(map(id, module.buffers()))
         keys = (it for it in state if it.startswith(prefix) and not it.endswith("_extra_state"))
         values = [it for it in map(state.get, keys) if type(it) is Tensor and id(it) not in own]
+        for key, weight in module.named_parameters(prefix[:-1]):
+            if type(state.get(key)) is Tensor:
+                self._unread[state[key]] = id(weight), mirror.version
         return at_first_use(values, note_use)
 
     def _note_use(self, version: int) -> None:
@@ -119,7 +128,13 @@ class EarlyLoads:
         # The same values for a part that is not trained, such as a target network, do no harm.
         trained = self._mirror.trained_tables()
         ahead = [it for it in ahead if trained & it.footprints.keys() or it.checksum != loaded()]
-        is_copy = cache(lambda: self._is_copy_of_other_part(module, state, ahead))
+        for key, weight in module.named_parameters() if ahead else ():
+            unread = self._unread.get(state[key]) if isinstance(state.get(key), Tensor) else None
+            if unread and unread[0] != id(weight):  # Loading it elsewhere uses it.
+                used_at = max(used_at, unread[1])
+        since = list(dropwhile(lambda it: it not in ahead, self._of_others(log)))
+        seen = [it for it in since if it in ahead or it.version <= used_at]
+        is_copy = cache(lambda: self._is_copy_of_other_part(module, state, seen))
         for it in ahead:
             if it.version <= used_at and not is_copy():
                 raise _refusal(it, "used the weights")
@@ -147,7 +162,7 @@ class EarlyLoads:
     def _is_copy_of_other_part(
         self, module: nn.Module, state: Mapping[str, Any], others: list[Edit]
     ) -> bool:
-        """As for a target network: of a trained part, which those loads have not changed."""
+        """As for a target network: of a trained part, which those writes have not changed."""
         targets = {key: id(it) for key, it in module.named_parameters() if key in state}
         given, loaded = _checksums(state[key] for key in targets), set(targets.values())
         changed = {table for it in others for table in it.footprints}

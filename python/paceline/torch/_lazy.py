@@ -29,11 +29,13 @@ _MOVES = frozenset({"cpu", "cuda", "data", "float", "to"})
 class Outdated:
     """While it is set, any use of the parameters' values first calls `update`, which clears it."""
 
-    def __init__(self, parameters: Sequence[Tensor], update: Callable[[], None]) -> None:
-        def is_exempt() -> bool:
-            return not self._is_set and is_being_moved()
-
-        traps = {kind: _trap(kind, update, is_exempt) for kind in set(map(type, parameters))}
+    def __init__(
+        self,
+        parameters: Sequence[Tensor],
+        update: Callable[[], None],
+        before_move: Callable[[], None],
+    ) -> None:
+        traps = {kind: _trap(kind, update, before_move) for kind in set(map(type, parameters))}
         self._classes = [(each, type(each), traps[type(each)]) for each in parameters]
         self._armed: Sequence[Tensor] = ()
         self._is_set = self._has_traps = False
@@ -67,11 +69,6 @@ class Outdated:
         self._is_set = self._has_traps = False
 
 
-def is_being_moved() -> bool:
-    """As by model.to(), which shows the script no value."""
-    return call_of(nn.Module._apply) is not None
-
-
 def at_first_use(tensors: Sequence[Tensor], action: Callable[[], None]) -> None:
     """Of the values of any of those plain tensors."""
     references = list(map(weakref.ref, tensors))
@@ -82,18 +79,21 @@ def at_first_use(tensors: Sequence[Tensor], action: Callable[[], None]) -> None:
                 tensor.__class__ = Tensor
         action()
 
-    trap = _trap(Tensor, spring, lambda: False)
+    trap = _trap(Tensor, spring, spring)
     for each in tensors:
         each.__class__ = trap
 
 
 def _trap(
-    kind: type[Tensor], update: Callable[[], None], is_exempt: Callable[[], bool]
+    kind: type[Tensor], update: Callable[[], None], before_move: Callable[[], None]
 ) -> type[Tensor]:
     @uncompiled
     def intercept(_: type, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         name = name_of(function)
-        if is_metadata(name) or name in SHAPE_QUERIES or (name in _MOVES and is_exempt()):
+        # model.to() shows the script no value.
+        if is_move := name in _MOVES and call_of(nn.Module._apply) is not None:
+            before_move()
+        if is_metadata(name) or name in SHAPE_QUERIES or is_move:
             with unintercepted():
                 return function(*args, **kwargs or {})
         update()

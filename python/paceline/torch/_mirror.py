@@ -26,7 +26,7 @@ from paceline.torch._intercept import (
 )
 from paceline.torch._interrupts import to_the_end
 from paceline.torch._inventory import Inventory, unwrap
-from paceline.torch._lazy import Outdated, is_being_moved
+from paceline.torch._lazy import Outdated
 from paceline.torch._link import relink
 from paceline.torch._lookups import Lookup, read_rows
 from paceline.torch._pin import Pin
@@ -79,7 +79,9 @@ class Mirror:
         self._preview = Preview(self.parameters)
         # Of a step that ended on a preview: where the script had changed it, and to what.
         self._by_hand: dict[str, tuple[Tensor, Tensor]] = {}
-        self._outdated = Outdated(list(inventory.parameters.values()), self._before_use)
+        self._outdated = Outdated(
+            list(inventory.parameters.values()), self._before_use, self._before_move
+        )
         self._forecast = Forecast()
         self._was_called = False  # Since the latest step began.
         self._timeout: float | None = None  # Of the loop's waits.
@@ -404,8 +406,15 @@ class Mirror:
             self.update_if_outdated()
         else:
             to_the_end(self._outdated.clear)
-        if not (self._is_in_step or is_being_moved()):
+        if not self._is_in_step:
             self.note_use()
+
+    @_in_turn
+    def _before_move(self) -> None:
+        if self._outdated:
+            self.update_if_outdated()
+            if not self._is_in_step:
+                self.watch_for_use()
 
     def note_use(self) -> None:
         self.used_at = max(self.used_at, self.version)
