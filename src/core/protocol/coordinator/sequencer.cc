@@ -116,6 +116,7 @@ void Sequencer::ReviewWorkers() {
   }
   inquirer_.Review(watch_.complaints());
   clients_.DropSilent();
+  rollback_wait_.Review(host_.Now());
   quorum_.Review();
   announcer_.set_waiting_for(WaitingFor());
 }
@@ -170,7 +171,8 @@ void Sequencer::SealIfDue() {
                  {.oldest_ready = ready_since_ ? host_.Now() - *ready_since_ : 0s,
                   .pace = FromSeconds(watch_.pace_seconds()),
                   .last_round = last_round_,
-                  .worth_waiting = savings_.WorthWaiting(host_.Now())})) {
+                  .worth_waiting = savings_.WorthWaiting(host_.Now())},
+                 HoldsSteps())) {
     Seal();
   }
 }
@@ -204,6 +206,7 @@ void Sequencer::Commit(const pb::Manifest& manifest) {
   }
   if (std::exchange(abandoned_at_, std::nullopt)) first_sealed_at_ = host_.Now();
   savings_.OnCommit(manifest);
+  rollback_wait_.BeforeCommit(manifest, host_.Now());
   freshness_.OnCommit(tip_, manifest);
   const RoundEffect effect = tip_.Apply(manifest, director_.round().Squares());
   if (effect.scale) {
@@ -217,6 +220,7 @@ void Sequencer::Commit(const pb::Manifest& manifest) {
   swapping_ = false;
   has_committed_ = true;
   clients_.Recount();
+  rollback_wait_.Review(host_.Now());
   quorum_.OnAcknowledged(manifest.version());
   announcer_.Acknowledge(manifest);
 }
@@ -227,7 +231,7 @@ Version Sequencer::Unapplied() const {
 }
 
 void Sequencer::Seal() {
-  pb::Manifest manifest = DraftManifest(tip_, clients_);
+  pb::Manifest manifest = DraftManifest(tip_, clients_, HoldsSteps());
   Complete(manifest);
   while (const std::optional<ManifestTrial::Failure> failure = trial_.Try(manifest)) {
     if (!Mend(manifest, *failure)) return;
@@ -344,6 +348,8 @@ std::string Sequencer::WaitingFor() const {
     return fmt::format("workers to join: {} of {}", tip_.live().size(),
                        state.settings().min_workers());
   }
+  if (HoldsSteps())
+    return fmt::format("{} to rejoin after the rollback", *rollback_wait_.awaited().begin());
   return watch_.waiting_for();
 }
 

@@ -1,0 +1,34 @@
+#include "core/protocol/coordinator/rollback_wait.h"
+
+#include <algorithm>
+
+namespace paceline {
+
+void RollbackWait::BeforeCommit(const pb::Manifest& manifest, Time now) {
+  const auto begins = [](const pb::Command& command) { return command.restore().has_begin(); };
+  if (std::ranges::none_of(manifest.commands(), begins)) return;
+  since_ = now;
+  for (const Ledger::Member member : ledger_.live()) awaited_.insert(ledger_.record(member).name());
+}
+
+void RollbackWait::Review(Time now) {
+  if (ledger_.replacing()) {
+    since_ = now;
+  } else if (ledger_.InLockstep() &&
+             ToSeconds(now - since_) < ledger_.state().settings().stuck_timeout()) {
+    std::erase_if(awaited_, [this](const std::string& name) { return !IsComing(name); });
+  } else {
+    awaited_.clear();
+  }
+}
+
+bool RollbackWait::IsComing(const std::string& name) const {
+  const pb::WorkerRecord* worker = ledger_.FindWorker(name);
+  if (worker == nullptr || !worker->rolled_back()) return false;
+  const Client* client = clients_.Find(worker->session());
+  if (client == nullptr || !clients_.IsPresent(*client)) return false;
+  const pb::WorkerBeat::Activity activity = client->beat.worker().activity();
+  return activity != pb::WorkerBeat::PAUSED && activity != pb::WorkerBeat::STOPPED;
+}
+
+}  // namespace paceline
