@@ -4,6 +4,7 @@ import copy
 import gc
 import weakref
 from collections.abc import Callable
+from itertools import product
 from typing import Any, NamedTuple
 
 import torch
@@ -42,7 +43,9 @@ class Leftover:
         self.losses = KeptLosses(lambda: gradients().weights())
         self._was_scaled: bool | None = None  # The latest step(), by a GradScaler.
         self._was_edited = False  # Some gradient, between a backward pass and step().
-        self._edits = GradientEdits(self.accumulation.before_backward)
+        # Another launch's script did that, and no backward pass has added to its gradient since.
+        self._has_loaded_edited = False
+        self._edits = GradientEdits(self._before_backward)
         self._optimizer, self._gradients, self._tally = optimizer, gradients, tally
         self._carried: _Carried | None = None
         self._zeros: list[tuple[int, int]] | None = None  # As the loop's own step() left them.
@@ -57,18 +60,26 @@ class Leftover:
 
     def state(self) -> dict[str, Any]:
         scales = sorted({each.get_scale() for each in self._scalers()})
-        return self._gradients().state() | {"scales": scales, "was_edited": self._was_edited}
+        was_edited = self._was_edited or self._has_loaded_edited
+        return self._gradients().state() | {"scales": scales, "was_edited": was_edited}
 
     def load(self, state: dict[str, Any], is_alone: bool) -> bool:
         """Another launch's state(). A script that clips is alone, or is refused."""
         if self.has_values() or not (is_alone or state["was_edited"]):
             return False
-        scales = _enabled_scales() if state["scales"] else set()
+        scalers = _enabled_scalers() if state["scales"] else []
+        scales = {each.get_scale() for each in scalers}
         if len(scales) > 1 or len(state["scales"]) > 1:
             return False
         self._gradients().load(state)
         if state["scales"]:
             self._gradients().unscale(state["scales"][0] / next(iter(scales), 1.0))
+        for scaler, gradient in product(scalers, self._gradients().tensors()[:1]):
+            if scaler._device == gradient.device.type:  # It can step only once it has scaled.
+                scaler.scale(torch.zeros((), device=gradient.device))
+        if state["was_edited"]:
+            self._has_loaded_edited = True
+            self._gradients().watch_edits(self._edits)
         return True
 
     def note_unstepped(self) -> None:
@@ -77,7 +88,7 @@ class Leftover:
             self._gradients().watch_edits(self._edits)
 
     def note_step(self, in_loop: bool) -> None:
-        self._was_scaled = hasattr(self._optimizer, "found_inf")
+        self._was_scaled, self._has_loaded_edited = hasattr(self._optimizer, "found_inf"), False
         if self._was_scaled:  # Its own check counts as an edit, so only unscale_() gives one away.
             is_edited = getattr(self._optimizer, "grad_scale", None) is None
         elif self._zeros is not None and not in_loop:
@@ -146,7 +157,9 @@ class Leftover:
 
     def needs_script(self) -> bool:
         """Whether it lacks a change that the script makes before step()."""
-        return self._was_edited and not self._gradients().is_edited(self._edits)
+        return self._has_loaded_edited or (
+            self._was_edited and not self._gradients().is_edited(self._edits)
+        )
 
     def own_step(self) -> Callable[[], None]:
         """Steps as the script would have now, had there been more batches."""
@@ -166,6 +179,10 @@ class Leftover:
     def is_taken(self) -> bool:
         """Whether a step() that follows the loop has nothing left to do."""
         return self._zeros is not None and not self.has_values()
+
+    def _before_backward(self) -> None:
+        self._has_loaded_edited = False
+        self.accumulation.before_backward()
 
     def _step_through(self, scalers: list[GradScaler]) -> None:
         if self.needs_script():
@@ -208,10 +225,10 @@ def _scalers_in_use() -> list[GradScaler]:
     return [each for each in scalers if getattr(each, "_scale", None) is not None]
 
 
-def _enabled_scales() -> set[float]:
+def _enabled_scalers() -> list[GradScaler]:
     gc.collect()
     scalers = (each for each in gc.get_objects() if issubclass(type(each), GradScaler))
-    return {each.get_scale() for each in scalers if vars(each).get("_enabled")}
+    return [each for each in scalers if vars(each).get("_enabled")]
 
 
 def _copy_of(fields: dict[str, Any]) -> dict[str, Any]:

@@ -1,0 +1,9 @@
+# A second loop over epochs() loses a kept rest (open)
+
+**Found by** an independent test of the PyTorch adapter. A lone script that clips by hand catches `RolledBack`, and loops over `epochs()` again with the same optimizer. A restart, which the error advises, gets the rest back.
+
+**Cause.** A rest comes back after a skipped pass or epoch only before the optimizer's first batch.
+
+**Not tried,** for lack of time: allowing it again after a rollback.
+
+**Test.** `tests/bugs/11-accumulation/epochs_again_lose_clipped_rest.py`, which is expected to fail.
