@@ -8,14 +8,22 @@ void RollbackWait::BeforeCommit(const pb::Manifest& manifest, Time now) {
   const auto begins = [](const pb::Command& command) { return command.restore().has_begin(); };
   if (std::ranges::none_of(manifest.commands(), begins)) return;
   since_ = now;
-  for (const Ledger::Member member : ledger_.live()) awaited_.insert(ledger_.record(member).name());
+  if (awaited_.empty()) all_paused_ = true;
+  for (const Ledger::Member member : ledger_.live()) {
+    const pb::WorkerRecord& worker = ledger_.record(member);
+    const Client* client = clients_.Find(worker.session());
+    all_paused_ = all_paused_ && client != nullptr &&
+                  client->beat.worker().activity() == pb::WorkerBeat::PAUSED;
+    awaited_.insert(worker.name());
+  }
 }
 
 void RollbackWait::Review(Time now) {
+  const pb::Settings& settings = ledger_.state().settings();
+  const double patience = all_paused_ ? settings.start_timeout() : settings.stuck_timeout();
   if (ledger_.replacing()) {
     since_ = now;
-  } else if (ledger_.InLockstep() &&
-             ToSeconds(now - since_) < ledger_.state().settings().stuck_timeout()) {
+  } else if (ledger_.InLockstep() && ToSeconds(now - since_) < patience) {
     std::erase_if(awaited_, [this](const std::string& name) { return !IsComing(name); });
   } else {
     awaited_.clear();
@@ -28,7 +36,7 @@ bool RollbackWait::IsComing(const std::string& name) const {
   const Client* client = clients_.Find(worker->session());
   if (client == nullptr || !clients_.IsPresent(*client)) return false;
   const pb::WorkerBeat::Activity activity = client->beat.worker().activity();
-  return activity != pb::WorkerBeat::PAUSED && activity != pb::WorkerBeat::STOPPED;
+  return activity == pb::WorkerBeat::PAUSED ? all_paused_ : activity != pb::WorkerBeat::STOPPED;
 }
 
 }  // namespace paceline

@@ -25,6 +25,7 @@ class RollbackWait {
   const Ledger& ledger_;
   const ClientRoster& clients_;
   Time since_;
+  bool all_paused_ = false;  // Ranks that all pause before a clock take it together.
   std::set<std::string> awaited_;
 };
 
