@@ -1,7 +1,11 @@
 # Open: a late rank anneals a buffer on top of rank 0's result
 
-**Found by** an independent test of the PyTorch adapter. It is what [a fix](late_rank_keeps_buffer_annealed_twice.md) has left: one step in lockstep, and the next loop in other modes. The job keeps the right value.
+**Found by** an independent test of the PyTorch adapter.
 
-**Why it stays.** Until rank 0's next step is in, nothing tells a change that repeats its write from one that it has yet to make too. See [rank_0s_buffer_comes_a_step_late](rank_0s_buffer_comes_a_step_late.md).
+**Cause.** A rank that leaves its loop later gets rank 0's result first, and changes that. It keeps its own value through the next loop, unless rank 0 changes the buffer again. The job has the right one.
+
+**Tried.** In lockstep, undoing a change on top of another's write after one step. That [undid right changes too](buffer_change_before_validation_is_undone.md), and was taken out.
+
+**Why it stays.** Nothing tells a change that repeats rank 0's write from one that rank 0 has yet to make too.
 
 **Test.** The script of this name.

@@ -77,7 +77,7 @@ class Author:
     def parts(self, step: paceline.Step, thorough: bool) -> list[Part]:
         """For the step's push, which note_push() must follow."""
         entries, self._sent = self._entries, {}
-        entries.before_push(step.mode == "lockstep")
+        entries.at_push = {}
         if not entries.all or not (changed := entries.changed(thorough)):
             return []
         if not entries.was_read_in_step:  # Its records may be another's, if the worker was away.

@@ -50,6 +50,10 @@ class EarlyLoads:
             mirror.add_hook(module.register_state_dict_pre_hook, self._before_state_dict)
             mirror.add_hook(module.register_state_dict_post_hook, self._after_state_dict)
 
+    def note_warm_starts(self, log: EditLog) -> None:
+        """Of a job with no step, as the optimizer is made."""
+        self._shown = max((it.version for it in log.whole if it.is_load and it.version), default=-1)
+
     def begin_loop(self, log: EditLog) -> None:
         self._past = log.ids
         self.go_on(log.version)

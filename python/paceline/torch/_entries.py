@@ -58,9 +58,6 @@ class Entries:
         self._room: dict[str, int] = {}  # In rows, of the records that this worker has claimed.
         self._here: dict[str, bytes] = {}  # What counts as unchanged. It may have been cast.
         self._conceded: set[str] = set()
-        # Taken from another's write outside any step: since the last push, and just before it.
-        self._taken: set[str] = set()
-        self._taken_before: set[str] = set()
         self._resting: dict[str, object] = {}
         self._first_keys = Kept.first_keys([*map(record_of, entries), _OWNERS])
         self._first_rows: Floats | None = None
@@ -92,8 +89,7 @@ class Entries:
         news = {name: value for name, value in news.items() if value != self.in_job.get(name)}
         if any(name in self.in_job and name in self.places for name in news):
             self.moved_at = time.monotonic()
-        names = news.keys() | (self._made_twice() if overwrite else self._conceded)
-        written = (news.keys() & self.in_job.keys()) - self.places.keys()
+        names = news.keys() if overwrite else news.keys() | self._conceded
         # The author has made the same change in that step, so any since then builds on the job's.
         agreed = {name: it for name, it in news.items() if it == self.at_push.get(name)}
         names = names - agreed.keys()
@@ -101,17 +97,12 @@ class Entries:
 
         def load() -> None:
             self.in_job |= news
-            self._taken |= written
             self.mark_synced(agreed)
             self._first_rows = rows[: len(self._first_keys)].copy()
             if names:
                 self._restore(names - changed_here().keys())
 
         return load
-
-    def before_push(self, is_lockstep: bool) -> None:
-        self.at_push = {}
-        self._taken_before, self._taken = self._taken if is_lockstep else set(), set()
 
     def forget(self) -> None:
         """The next read() gets everything again, and discards changes."""
@@ -189,11 +180,6 @@ class Entries:
         """These changes give way to the job's values."""
         self._here |= values
         self._conceded.update(values)
-
-    def _made_twice(self) -> set[str]:
-        """Changed here on top of the author's write, by a change that its next step lacked."""
-        names = self._taken_before & self._conceded
-        return names and names - self._differing(names).keys()
 
     def _rows_for(self, name: str, size: int) -> int:
         return Kept.rows_for(record_of(name, self.places[name]), size)

@@ -56,6 +56,8 @@ class Overwriter:
         log = EditLog.read(mirror.observer)
         self._repeats = Repeats(log, Roll(worker, mirror.observer).has)
         self.early_loads = EarlyLoads(mirror, worker, log)
+        if not job_had_trained:
+            self.early_loads.note_warm_starts(log)
         self._launch = Launch(worker, mirror.observer, rank)
         self._follows_edits = any(it.is_before_all for it in log.edits)
 

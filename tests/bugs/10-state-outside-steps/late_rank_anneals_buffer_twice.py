@@ -1,7 +1,7 @@
 """Every rank halves a temperature, which is a buffer, after an epoch's loop, and then validates.
 
 A rank that leaves its loop a moment later gets rank 0's result there, and halves that. It has the
-wrong value in its next step, where DDP has rank 0's. In the control it is not later.
+wrong value in its next loop, where DDP has rank 0's. In the control it is not later.
 """
 
 # Open: expected to fail.
