@@ -9,7 +9,7 @@ A kill before its next `step()` lost those batches.
 
 **Cost:** a copy of the gradient in the host's memory, whenever a lone worker's pass ends between two steps.
 
-**Still open:** a gradient of over 256 MiB, or one that the job has no room for, is not kept, and the worker says so. More records would hold it, but at twice its size, in shards that were sized for the model.
+**Still open:** a gradient of over 8 MiB, or one that the job has no room for, is not kept, and the worker says so. A larger one [could fill a shard](kept_rest_fills_the_shard.md).
 A refusal would stop runs that have no fault. After a rollback, a running script does not get a gradient back that it had changed, nor does any script if the weights were edited before the checkpoint.
 
 **Tests:** `tests/bugs/11-accumulation/restart_loses_changed_rest.py`, and `tests/python/test_torch_saved_rest.py`. There `test_a_restart_gets_a_rest_that_is_too_large_to_keep` is expected to fail.

@@ -144,6 +144,6 @@ def test_a_rollback_in_a_later_loop_trains_the_rest(job, tmp_path):
 
 @pytest.mark.xfail(reason="a known issue", raises=AssertionError)
 def test_a_restart_gets_a_rest_that_is_too_large_to_keep(job, monkeypatch):
-    monkeypatch.setattr("paceline.torch._saved_rest.encode", lambda _: bytes(2**28))
+    monkeypatch.setattr("paceline.torch._saved_rest.encode", lambda _: bytes(2**24))
     launch(job, 6)
     assert_close(launch(job), script(None), atol=1e-5, rtol=1e-5)

@@ -18,6 +18,7 @@ from paceline.torch._leftover import Leftover
 
 _TABLE = "paceline.rest.v1"  # Its name has the version of its format.
 _CLOCKS_KEPT = 4  # Any further step outdates it.
+_MOST_BYTES = 2**23  # A worker is not told how much room the shards have.
 _LABEL, _GRADIENT = "label", "gradient"
 # The label again, and a checksum of the gradient's weights. It is written once the items are saved.
 _PROOF = "proof"
@@ -180,5 +181,7 @@ class SavedRest:
         return self._kept.read(self._observer, [name], timeout=timeout).get(name)
 
     def _write(self, records: dict[str, bytes], timeout: float | None) -> None:
+        if len(records.get(_GRADIENT, b"")) > _MOST_BYTES:
+            raise InvalidArgument(f"it has over {_MOST_BYTES >> 20} MiB")
         condition = Condition(self._worker.rolled_back_at)
         self._kept.write(self._worker, records, condition, timeout)

@@ -3,8 +3,6 @@ The kept rest takes the shard past that, so the next epoch's new rows are refuse
 relaunch too. With --control the passes leave no rest.
 """
 
-# Open: expected to fail.
-
 from pathlib import Path
 
 import torch
