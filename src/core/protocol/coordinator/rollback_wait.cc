@@ -16,14 +16,20 @@ void RollbackWait::BeforeCommit(const pb::Manifest& manifest, Time now) {
                   client->beat.worker().activity() == pb::WorkerBeat::PAUSED;
     awaited_.insert(worker.name());
   }
+  removed_ = awaited_;
 }
 
 void RollbackWait::Review(Time now) {
+  if (awaited_.empty()) return;
   const pb::Settings& settings = ledger_.state().settings();
   const double patience = all_paused_ ? settings.start_timeout() : settings.stuck_timeout();
   if (ledger_.replacing()) {
     since_ = now;
   } else if (ledger_.InLockstep() && ToSeconds(now - since_) < patience) {
+    const auto was_there = [this](Ledger::Member member) {
+      return removed_.contains(ledger_.record(member).name());
+    };
+    all_paused_ = all_paused_ && std::ranges::all_of(ledger_.live(), was_there);
     std::erase_if(awaited_, [this](const std::string& name) { return !IsComing(name); });
   } else {
     awaited_.clear();

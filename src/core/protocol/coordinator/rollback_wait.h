@@ -26,6 +26,7 @@ class RollbackWait {
   const ClientRoster& clients_;
   Time since_;
   bool all_paused_ = false;  // Ranks that all pause before a clock take it together.
+  std::set<std::string> removed_;
   std::set<std::string> awaited_;
 };
 
