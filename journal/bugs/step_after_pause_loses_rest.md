@@ -1,10 +1,12 @@
-# A step on the rest right after a short pause can be dropped (open)
+# A step on the rest right after a short pause could be dropped
 
 **Found by** an independent test of the PyTorch adapter. A lone script that clips by hand validated in `paused()`, and then stepped on the rest. That step was dropped in 8 of 30 epochs, and in none with a pause of 0.3 s.
-Its items stay saved, and `close()` raises `StepDropped`.
+Its items stayed saved, and `close()` raised `StepDropped`.
 
-**Likely cause,** not proved: a pause does not wait until the worker is parked, so a step that begins just after it is dropped when the parking commits. No loop repeats a step that is made outside one.
+**Cause.** The adapter took that step from a loop that it dropped at once, which tells the worker that the step is not in use. So it agreed to the coordinator's late request to park it.
 
-**Not tried,** for lack of time.
+**Wrong guess.** That a pause should wait until the worker is parked.
 
-**Test.** `tests/bugs/11-accumulation/step_after_pause_loses_rest.py`, which is expected to fail.
+**Fix.** The step comes from `worker.begin()`.
+
+**Test.** The script of this name.

@@ -279,7 +279,9 @@ class Looper:
             return left
         if self._leftover.is_taken():
             return None
-        step = next(self._worker.steps(), None)
+        step = None
+        with suppress(paceline.Stopped):
+            step = self._worker.begin()
         # Drops are known by now. The gradient of a batch that comes again must not count twice.
         ticket = self._ticket if self._loop is not None else None
         if (ticket and ticket._fate() == "dropped") or (

@@ -3,8 +3,6 @@ accumulation. With no fault, that step is often dropped, though its items are sa
 With --control it validates without paused().
 """
 
-# Open: expected to fail.
-
 from contextlib import nullcontext
 
 import torch

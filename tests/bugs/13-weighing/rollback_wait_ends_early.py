@@ -1,4 +1,4 @@
-"""Two ranks share a pass in lockstep, with default timeouts. Rank 1's first step takes 17 s, as when
+"""Two ranks share a pass in lockstep, with usual timeouts. Rank 1's first step takes 17 s, as when
 it compiles, which is well within `start_timeout`. The job is rolled back meanwhile. After 10 s rank
 0 steps alone, so items weigh twice what they do under DDP.
 With --failover the step takes 7 s, and the coordinator is killed after the rollback.
