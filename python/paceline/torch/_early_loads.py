@@ -132,9 +132,11 @@ class EarlyLoads:
         # The same values for a part that is not trained, such as a target network, do no harm.
         trained = self._mirror.trained_tables()
         ahead = [it for it in ahead if trained & it.footprints.keys() or it.checksum != loaded()]
+        unwritten = cache(lambda: self._unwritten_by(self._of_others(log)))
         for key, weight in module.named_parameters() if ahead else ():
             unread = self._unread.get(state[key]) if isinstance(state.get(key), Tensor) else None
-            if unread and unread[0] != id(weight):  # Loading it elsewhere uses it.
+            # Loading another's write elsewhere uses it.
+            if unread and unread[0] != id(weight) and unread[0] not in unwritten():
                 used_at = max(used_at, unread[1])
         since = list(dropwhile(lambda it: it not in ahead, self._of_others(log)))
         seen = [it for it in since if it in ahead or it.version <= used_at]
@@ -162,6 +164,11 @@ class EarlyLoads:
         for it in self._of_others(log):
             if it.id in ids and it.version <= used_at:
                 raise _refusal(it, "used the weights")
+
+    def _unwritten_by(self, others: list[Edit]) -> set[int]:
+        """The ids of the parameters that those writes have not changed."""
+        changed = {table for it in others for table in it.footprints}
+        return {id(it) for table, it, _ in self._mirror.values_at_hand() if table not in changed}
 
     def _is_copy_of_other_part(
         self, module: nn.Module, state: Mapping[str, Any], others: list[Edit]

@@ -23,7 +23,7 @@ from paceline.torch._intercept import (
 from paceline.torch._interrupts import to_the_end
 from paceline.torch._tripwire import arm, disarm, is_conj
 
-_MOVES = frozenset({"cpu", "cuda", "data", "float", "to"})
+_MOVES = frozenset({"cpu", "cuda", "data", "float", "to", "type"})
 
 
 class Outdated:
