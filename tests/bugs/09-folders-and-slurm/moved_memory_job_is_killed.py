@@ -43,7 +43,10 @@ def main(folder):
     push("job", steps)
     if verdict.CONTROL:
         sh("paceline down --job job").check_returncode()
-    sh("mv job big/job").check_returncode()
+    moved = sh("LC_ALL=C mv job big/job")
+    while "Directory not empty" in moved.stderr:  # The servers have put their mark back meanwhile.
+        moved = sh("LC_ALL=C rm -r job")
+    moved.check_returncode()
     if "--full" in sys.argv and not verdict.CONTROL:
         used = os.statvfs("big")
         size = (used.f_blocks - used.f_bfree) * used.f_frsize + 100_000

@@ -40,6 +40,7 @@ void Companies::Review() {
   reached_by_all_.clear();
   waiting_for_.clear();
   NoteDeaths();
+  if (MayMissSomebody()) return;
   ByName<const pb::WorkerBeat*> last;
   ByName<uint64_t> highest;
   for (const auto& client : clients_.all()) {
@@ -59,6 +60,15 @@ void Companies::Review() {
     waiting_for_ = std::max(waiting_for_, fmt::format("{} to reach barrier {} of '{}'",
                                                       beat->name(), highest[name], name));
   }
+}
+
+// A worker that was declared dead may still be there, and have yet to find this coordinator.
+bool Companies::MayMissSomebody() const {
+  const pb::LedgerState& state = ledger_.state();
+  if (ToSeconds(host_.Now() - began_at_) > state.settings().idle_timeout()) return false;
+  return std::ranges::any_of(state.workers(), [this](const pb::WorkerRecord& worker) {
+    return worker.state() == pb::WorkerRecord::DEAD && clients_.Find(worker.session()) == nullptr;
+  });
 }
 
 void Companies::NoteDeaths() {

@@ -33,6 +33,7 @@ class Companies {
   };
 
   void NoteDeaths();
+  bool MayMissSomebody() const;
   bool MayStillCome(const Client& client) const;
   uint32_t SharersOf(const std::string& pass) const;
 
@@ -42,6 +43,7 @@ class Companies {
   absl::flat_hash_map<Peer, Death> deaths_;
   ByName<uint64_t> reached_by_all_;
   std::string waiting_for_;
+  Time began_at_ = host_.Now();
   // Counted for each version, so that the view of a lockstep round has all who took part in it.
   mutable ByName<uint32_t> sharers_;
   mutable Version counted_at_ = 0;
