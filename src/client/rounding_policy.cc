@@ -48,13 +48,15 @@ void RoundingPolicy::Set(const std::string& table, Bits bits) {
 }
 
 // Lockstep and a lone worker promise the result of one process, and loopback has bytes to spare.
-bool RoundingPolicy::RoundsByItself(const Session& session, const OpenStep& step) const {
-  return driver_.has_links() && step.bound != kLockstep && session.view().live_workers() > 1;
+Bits RoundingPolicy::Automatic(const Session& session, const OpenStep& step) const {
+  const bool rounds =
+      driver_.has_links() && step.bound != kLockstep && session.view().live_workers() > 1;
+  return rounds ? Bits::k8 : Bits::k32;
 }
 
 void RoundingPolicy::MarkPush(std::span<TableRows> tables, const OpenStep& step) {
   driver_.With([&](const Session& session) {
-    const Bits automatic = RoundsByItself(session, step) ? Bits::k8 : Bits::k32;
+    const Bits automatic = Automatic(session, step);
     for (TableRows& table : tables) {
       Choice& choice = choices_[table.spec->name()];
       table.coarsest = Coarsest(*table.spec, choice.bits, automatic);
@@ -65,9 +67,7 @@ void RoundingPolicy::MarkPush(std::span<TableRows> tables, const OpenStep& step)
 
 bool RoundingPolicy::MarkRead(std::span<TableKeys> tables, const OpenStep& step) {
   return driver_.With([&](const Session& session) {
-    // Rows in 8 bits would halve the download again, but their loss has yet to be measured on
-    // enough models. A job that its download limits can ask for k8. See journal/rounding.md.
-    const Bits automatic = RoundsByItself(session, step) ? Bits::k16 : Bits::k32;
+    const Bits automatic = Automatic(session, step);
     bool is_finer = false;
     for (TableKeys& table : tables) {
       Choice& choice = choices_[table.spec->name()];

@@ -72,9 +72,11 @@ def main(control):
 
         try:
             assert scorer.stdout.readline() == "scoring\n"
-            start = time.monotonic()
-            time.sleep(5)
-            usual = count(start, start + 5) / 5
+            for _ in range(12):  # A busy machine may stand still for seconds.
+                start = time.monotonic()
+                time.sleep(5)
+                if (usual := count(start, start + 5) / 5) > 1:
+                    break
             assert usual > 1
             for pid in two:
                 os.kill(pid, signal.SIGSTOP)

@@ -23,9 +23,10 @@ def main():
     def has_moved():
         return any(it["name"] == "shard0-a" and it["shard"] is None for it in rig.status()["nodes"])
 
-    moved = rig.until(has_moved, 10)
+    promised = "goes on" in said.get("error", "goes on")
+    moved = rig.until(has_moved, 60) if promised else has_moved()
     print(f"drain: {said}\nthe replica has moved: {moved}\nstatus had can_commit: {can_commit}")
-    return "goes on" in said.get("error", "goes on") and not moved
+    return promised and not moved
 
 
 conclude(main)

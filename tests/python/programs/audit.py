@@ -11,6 +11,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 import numpy as np
+import torch
 
 import paceline
 from paceline._packed import Packed
@@ -82,8 +83,9 @@ def _with_row(updates, number):
     keys, one = np.int64([number]), np.float32([1])
     if not isinstance(updates, Packed):
         return {**(updates or {}), TABLE: (keys, one)}
-    values = one if updates.values is None else np.append(updates.values, one)
-    return Packed.join([updates, Packed.of([TABLE], [keys])])._replace(values=values)
+    return Packed.join([updates, Packed.of([TABLE], [keys])])._replace(
+        values=[*updates.values, torch.from_numpy(one)], factors=[*updates.factors, 1]
+    )
 
 
 def _records(path):
