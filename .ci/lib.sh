@@ -51,16 +51,6 @@ install_python_tools() {
   cp .ci/requirements.txt .venv/
 }
 
-# The S3 server of the tests. Debian and Ubuntu have no package of it.
-install_minio() {
-  if [[ -x .venv/minio/bin/minio ]] || command -v minio >/dev/null; then return; fi
-  if ! command -v micromamba >/dev/null; then
-    echo "The tests of buckets are skipped: they need minio, or micromamba to install it."
-    return
-  fi
-  micromamba create -q -y -p "$PWD/.venv/minio" --override-channels -c conda-forge minio-server
-}
-
 # The oldest NumPy, pyarrow and PyTorch that the package allows. They need the Python of Debian 12.
 install_oldest_python_tools() {
   local oldest tools
@@ -68,9 +58,7 @@ install_oldest_python_tools() {
   mapfile -t oldest < <(grep -oE '"(numpy|pyarrow|torch)>=[0-9.]+"' pyproject.toml | tr -d '"' | tr '>' '=')
   mapfile -t tools < <(grep -E '^(pytest|safetensors)' .ci/requirements.txt)
   python3 -m venv build-oldest
-  build-oldest/bin/pip install -q --no-compile "${oldest[@]}" "${tools[@]}" \
-    -r .ci/requirements-torchrec.txt
-  build-oldest/bin/pip install -q --no-compile --no-deps torchrec==1.3.0
+  build-oldest/bin/pip install -q --no-compile "${oldest[@]}" "${tools[@]}"
 }
 
 # Builds the wheel in dist/, and installs it in .venv.

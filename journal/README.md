@@ -8,10 +8,6 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [A fair race](fair-race.md)
 - [The race with hundreds of workers, and with faults](race-at-size.md)
-- [Why previews made bursts of loss](bursts-of-loss.md)
-- [A clip by default for large fleets under Shampoo](default-clip.md)
-- [Where a preview departed from its commit](true-previews.md)
-- [Rounds that hold several waves](long-rounds.md)
 - [The fast lane](fast-lane.md)
 - [Early rows](early-rows.md)
 - [Rounding what crosses a link](rounding.md)
@@ -20,11 +16,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A short exchange](short-exchange.md)
 - [A bound that the coordinator chooses](auto-mode.md)
 - [Where the durable lane's links idle](durable-lane.md)
-- [A workers' host's memory](host-memory.md)
-- [The run at full size](full-size.md)
-- [What limits the flat-out loads](flat-out.md)
-- [From preview to push](preview-to-push.md)
-- [Steps of many ids, from Python](many-ids.md)
 - [The scale models, before and after](scale-models.md)
 - [Shampoo on the servers](shampoo.md)
 - [Whitened rows, and a stronger Shampoo](whitened-rows.md)
@@ -63,8 +54,6 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [Failure detection](failure-detection.md)
 - [False failovers under previews](false-failovers.md)
-- [One rule for slow machines](slow-machines.md)
-- [Owning etcd's connections](etcd-relay.md)
 - [Who reaches whom, and where primaries go](reach.md)
 - [Idle, stalled and cut workers](sick-workers.md)
 - [A rank that is parked at a barrier rejoins before it opens](parked-at-a-barrier.md)
@@ -84,9 +73,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A ledger that forgets](bounded-ledger.md)
 - [A shard that fills up](capacity.md)
 - [Admitting rows by count](admission.md)
-- [A table with a size](max-rows.md)
-- [Resharding a running job](reshard.md)
-- [Rows stored in 16 bits](packed-rows.md)
 - [Checkpoints, restores and running without a log](checkpoints.md)
 - [Rolling back, and dropping tables](rollback.md)
 - [Increments, and checkpoints that share rows](increments.md)
@@ -96,8 +82,6 @@ One file for each design decision: the problem, the options with their numbers, 
 ## The PyTorch adapter
 
 - [A loop that is told where its steps are](declared-loop.md)
-- [Declared loops, and steps that keep their rates](declared-loops.md)
-- [What the adapter's lines buy](adapter-size.md)
 - [A schedule is a function of the data](schedules-from-data.md)
 - [Tables with no memory, and a model that stands still](adapter-tables.md)
 - [Whose weights start a job](adapter-start.md)
@@ -117,11 +101,6 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [Passes over files, and loading ahead](passes-over-files.md)
 - [A file is the hash of its bytes](file-identity.md)
 - [Delta tables by a cursor](delta-tables.md)
-- [Iceberg and Kafka by the same cursor](iceberg-and-kafka.md)
-- [Buckets](object-storage.md)
-- [Coming from TorchRec](torchrec.md)
-- [ONNX, and a follower's time for a request](onnx-and-requests.md)
-- [Saying why a job is slow](why-a-job-is-slow.md)
 - [Reading data files](data-files.md)
 - [Default names and stops](default-names.md)
 - [The job and the loss target](job-and-target.md)

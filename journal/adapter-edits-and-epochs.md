@@ -34,20 +34,7 @@ Of an edit of 1 MiB or more, only the holder of a claim uploads. The claim is ta
 ## Repeatable edits
 
 Assigning the changed tensors loses the steps that others save meanwhile. Adding the difference keeps them, but two ranks that clamp together subtract twice, and a clamped value is off by a rounding.
-So it first assigns, on the condition that no step has come, and otherwise adds.
-
-If another edit has come too, the weights alone do not say how much of their movement is steps. We first set the changed values anyway, which lost those steps, and then spared exact copies of one edit by a digest.
-Under a bound no two ranks clamp the same version, so that rarely helped.
-
-| option | verdict |
-|---|---|
-| One block at a time, under a claim | Exact, and the least code. But a fleet that clamps in each batch would take turns, and a frozen worker would stop all |
-| Refuse the second edit | An ordinary clamp would fail at random |
-| The first edit stands | A worker's clamp could lose to one that had not seen that worker's step, and training would end out of bounds |
-| **Each edit logs what it added** | Chosen. An edit counts at the version that its block began from. It leaves alone what a later one has set, and subtracts what an earlier one has added |
-
-When that leaves nothing to write, as for all but the first of many ranks, it stops. The log costs 8 bytes on the servers for each changed value, so it is bounded, and named edits are not in it.
-An edit that meets one which the log lacks is refused if its values have moved.
+So it first assigns, on the condition that no step has come, and otherwise adds. If another edit has come, it reads again and sets only the elements that its block changed. When that leaves nothing to write, as for all but the first of many ranks, it stops.
 
 ## The state of epochs
 
@@ -130,16 +117,3 @@ The others may have stepped by then, at the rates that they agreed on. Before a 
 compared, since ranks with unequal shares are rightly at different places of a schedule. Such a loop may only score, so it is refused at its first step.
 
 The refusal of a restart's stop was lost if the script saved its model and never closed. So it comes at `state_dict()`, an export or a checkpoint too.
-A script that does none of those makes no further call, so the last place is the end of its process. That refusal is noted as the epoch is entered, and withdrawn as its loop begins, since a loop
-that is kept in a variable never hears of a `break`. Python ignores an error in an exit handler, and `os._exit` there would lose the script's unflushed files, so the C library sets the status.
-A `continue` in place of the `break` counted the half-trained epoch as finished, and is now refused at once.
-
-## An edit after a stop
-
-After `stop_job()` amid an epoch's pass, the job took the epoch's named edit on half-trained weights. The restart trained
-the rest and skipped the edit: two ranks validated 7 and 7.5, where PyTorch gives 4 and 6.
-
-Discarding the edit would suit a preempted script, but one that stops for good would save a model without its edit, with no
-error. So the edit is refused, and the restart now gives 4 and 6. A stop after a whole loop leaves the edit to be made. The check
-errs towards refusing: a worker that hears of the stop before anyone has seen the pass end, or before it has seen its own batches end,
-counts the loop as cut short. Edits outside `epochs()` are not checked, since an edit after a stop is how a script there ends early.

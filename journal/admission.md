@@ -39,16 +39,3 @@ up to 10, the differences between counts are no larger than those between seeds.
 
 Memory falls less than rows do. At width 9 a row is only four times a count, and from `min_count=5` on the counts are most of the table.
 The log is generated. No real one of that size was at hand.
-
-## What each count saves
-
-`python benchmarks/admission.py --seed 0`, 1 and 2: a factorization machine of width 9 with Adagrad, on 4.1 million generated examples of 16 Zipf(1.1) ids,
-in which a rare id matters as much as a common one. It runs on 2 shards, and memory includes the counts.
-
-| `min_count` | Rows | Memory | Held-out log loss, for each seed |
-|---|---|---|---|
-| off | 4.04 million | 356 MB | 0.4819, 0.4848, 0.4609 |
-| 2 | 30% | 47% | +0.16%, +0.05%, +0.08% |
-| **3** | 19% | 38% | +0.12%, -0.02%, +0.09% |
-| 5 | 11% | 30% | +0.08%, +0.10%, +0.21% |
-| 10 | 6% | 25% | +0.14%, +0.10%, +0.08% |

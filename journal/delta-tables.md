@@ -12,7 +12,7 @@ pass that was given one partition a day.
 A log already says which rows are new, so `TablePass` hashes nothing. The pass stores a cursor, which is text that only the
 source understands. A worker offers the parts between two cursors, and the ledger takes them if the first is the pass's own.
 That one comparison is all that the ledger knows about tables. It makes a fleet safe, since every worker may offer the same
-step and one wins, and it makes a rollback safe, since the cursor is in the record that goes back. [Iceberg and Kafka](iceberg-and-kafka.md) use
+step and one wins, and it makes a rollback safe, since the cursor is in the record that goes back. Iceberg and Kafka can use
 it as it is.
 
 The cursor has the table's id, a version, and how many of that version's files are taken. Files come 1,024 at a time, in an

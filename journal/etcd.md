@@ -78,12 +78,3 @@ under a load of about 45 on 32 cores: 2.77, 2.84 and 3.73 ms a swap through the 
 
 Debian 12 has 3.4.23 and conda-forge 3.4.16, both past their end of life. Debian 13's 3.5.16 needs only glibc 2.34, so the build takes it
 from the machine's own mirror. It opens the stored 3.4 folders in place, which 3.6 would not without a stop at 3.5.
-
-## What an idle job costs
-
-A cluster from `paceline up` with no worker wrote 1.04 and 1.16 MB/s, all of it etcd's. The active coordinator rewrites its record every 40 ms, which is one page of each member's log.
-The other two thirds were the members' databases, which etcd commits every 100 ms. They only follow the log, which is also what we read a stopped member's record from.
-With a commit each second the job writes 0.42 and 0.43 MB/s.
-
-The CPU hardly changed: on a busy machine etcd took 0.34 to 0.45 of a core, the coordinators 0.11 and the servers 0.06. That is heartbeats and the standbys' reads of the record.
-Slowing those while no worker is live would add a second set of timeouts to the failover, for a third of a core, so we did not.

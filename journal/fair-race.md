@@ -94,26 +94,7 @@ worse on DIN. The rival's Shampoo finds its roots while it holds its lock, as pl
 
 ## The first result, and what we got wrong
 
-These are five seeds at e84b765, on three servers and three trainers of 8 cores. Neither side had `KLShampoo` or whitened rows, and the rival sent 32 bits.
-"At 1%" is for a target that much higher. A loss is the mean final loss over that of lockstep without laggards, with its 95% interval.
-
-| model, Paceline's tower | the rival's tower | speed-up | at 1% | at 2% | thousand examples/s: Paceline, rival | loss: Paceline | loss: rival |
-|---|---|---|---|---|---|---|---|
-| DCN, Shampoo | Adam | **1.59** (1.39 to 3.06) | 1.54 | 1.59 | 134, 94 | +0.12% ± 0.09 | +0.70% ± 0.09 |
-| | Shampoo | **0.96** (0.89 to 1.57) | 0.96 | 1.07 | 134, 138 | | +0.41% ± 0.24 |
-| MaskNet, Shampoo | Adam | **1.16** (1.05 to 1.23) | 1.14 | 1.17 | 115, 101 | +0.15% ± 0.20 | +0.14% ± 0.21 |
-| | Shampoo | **1.13** (0.99 to 1.58) | 1.07 | 1.01 | 115, 97 | | -0.14% ± 0.14 |
-| DIN, Adam | Adam | **1.09** (0.87 to 1.96) | 0.97 | 0.90 | 124, 119 | +0.09% ± 0.21 | +0.25% ± 0.47 |
-| | Shampoo | **1.00** (0.88 to 1.05) | 0.96 | 0.92 | 124, 119 | | +0.06% ± 0.13 |
-| DLRM, Shampoo | Adam | **Missed** | 0.88 | 0.92 | 109, 90 | -0.71% ± 1.35 | -1.22% ± 0.75 |
-| | Shampoo | **Missed** | 0.94 | 1.01 | 109, 95 | | -1.17% ± 1.47 |
-
-Against a rival with the same optimizers to choose from, the race is about even. Paceline with laggards ends at lockstep's loss, in about half the time of lockstep without any.
-
-On the DLRM, Paceline reached the target in two seeds of five and each rival in four. Lockstep with Paceline's settings reached it in none of four.
-After the first quarter of a run, Paceline's loss rose by 19% once on DIN, and by at most 2.6% on the other models. Lockstep's largest rise was 1.2%.
-
-The goal was twice the rival's speed, and we missed it: 1.1 to 1.6 times
+[The race](../docs/race.md#with-24-workers) has the figures, from five seeds at e84b765. The goal was twice the rival's speed, and we missed it: 1.1 to 1.6 times
 against Adam on three models, about even against Shampoo, and a loss on the DLRM.
 
 - **We expected Shampoo to need fresh gradients.** It does not. On DCN it let the rival double its batch, and the rival drew level.

@@ -12,7 +12,7 @@ that clicks are rarer than they are. Only the servers have the mean, and each ha
 |---|---|---|
 | Primaries report after summing, and the coordinator sends a scale that goes into the round | A round trip between the sum and the delta's transfer | Not built |
 | The same, beside the transfer, logged as a second record before the vote | A second sync in each round | Not built |
-| Clip by the last round's norm | Nothing, but the spike itself gets through | For previews at first, where it [made bursts](bursts-of-loss.md) |
+| Clip by the last round's norm | Nothing, but the spike itself gets through | Only for previews |
 | Log each shard's part with its delta, report it in the vote, and send the sum with the commit | One pass over the sum on the primary, and about 20 bytes in messages that are sent anyway | **Chosen** |
 
 The last works because a round has only one delta a shard. So the sum of the parts is a fact about the round, and not a decision: nothing

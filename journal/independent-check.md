@@ -377,114 +377,3 @@ set to count the new paths, found none of them in that process. In the true aggr
 
 Not checked: an operator's own etcd, clock jumps, old disks, spares and moves, the C++ client by itself, and more than 12 workers. The power cuts caught only 7 unsynced writes in the last run and 14 before it. They
 lost none of etcd's, and no rename. Nothing here judges how well a model learns.
-
-## The sixth audit: sized tables, buckets and slow machines
-
-The fifth audit's rig was extended, again from the manual and by someone who wrote none of the product. It ran in network namespaces on one machine, at a load average
-of 50 to 650 on 32 cores. It is not in the repository, but its finds are, in `tests/bugs`.
-
-### Method
-
-The twelve workers now also train two tables with `max_rows` and `store_bf16`. One carries the marks, and its hot rows are judged in every read. A follower and a chain of increments run
-throughout, and must end with the job's bits. The new faults are stuttering hosts, slow and flapping links, a host that returns as another goes, a paused `paceline host`,
-old disks, spares and moves. An operator's own etcd was killed, paused, emptied and put back from a backup. The checker named each kind among 15 planted errors.
-
-Wall clocks were set to offsets from ten minutes back to twenty days ahead, each host's by itself. libfaketime would not do: it broke Python's sleeps, and clients then found no coordinator, probably because it
-shifts monotonic timers too. A small preloaded library that shifts only the wall clock had neither trouble. It does not reach etcd, which is written in Go.
-
-Other promises needed judges of their own.
-
-| promise | judged by |
-|---|---|
-| Eviction and rounding are the same everywhere | One worker's fixed steps on ten tables, through failovers, rebuilds, power cuts and rollbacks. Snapshots, averages, followers, increments and restores must equal an undisturbed job to the bit. With one shard, a model of the manual's rule names the evicted rows |
-| What goes to a bucket is whole or absent, and a series keeps its last | Every weight is the number of the step. The command or MinIO is killed midway, or the command runs twice at once |
-| A pass over a bucket trains each row once | Counts by row, while workers and MinIO are killed, and objects arrive, move and are copied |
-| etcd's files alone keep a job from going back | Five power cuts, after which every replica was one commit old. The job waited each time, and went on with one good disk |
-| P2 holds for large waves | 80 workers with a column each, through failovers and pauses |
-| Edits, own batches and assignments lose no step | Counts, while ranks and servers are killed and paused |
-| TorchRec's optimizers and ONNX give the model's values | Twelve settings against the unsharded model, and four kinds of table against the job, with extreme ids and empty bags |
-
-### Finds
-
-No fault broke a promise. Each find came from using two features together on a healthy job. All but the last are fixed.
-
-| what happened | outcome |
-|---|---|
-| A repeatable edit clamped 100 to 5, and left -95 if the row was evicted, expired or assigned meanwhile | Such an edit is refused |
-| Under `weightless` pushes, `max_rows` evicted recent rows, and `store_bf16` lost small updates | [Fixed](bugs/weightless_pushes_stop_time.md) |
-| A load into a full table evicted 20 of its own 100 rows | It is refused |
-| A crowded step evicted the padding row, which came back random | With `max_rows`, the padding must be id 0 |
-| `table set` could give `paceline.model` a size, and so destroy it | It is refused |
-| An object with `?versionId=` in its key was called gone, and a scheduler of a `CombinedOptimizer` was refused | Fixed |
-| Among 20,000 untrained ids, ONNX's normal draws differed from the job's by up to 1.3e-5 of their deviation. The manual says about seven digits | Unchanged |
-
-### The last run, at `542cc5f4`
-
-| load | faults | saved steps | previewed reads |
-|---|---|---|---|
-| A mix of the fifth audit's faults | 10 | 2,402 | 967 |
-| Steps of 50 ms, slow syncs and a power cut | 7 | 1,491 | 1,300 |
-| Slow, flapping and returning hosts, with clock jumps | 8 | 2,568 | 1,008 |
-| An operator's own etcd, with clock jumps | 11 | 1,222 | 709 |
-| A tower of 2 MB on links of 400 Mbit/s | 9 | 810 | 679 |
-| Four hosts, with spares and moves | 8 | 1,939 | 1,010 |
-
-**There was no breach** in these 53 faults, 10,432 saved steps and 10,441 reads. Every worker saved a step within 6.9 s of each repair. The other judges and the tutorial passed there too, except that
-the judge of etcd's files ran only earlier. Thirteen earlier runs, from `f82a76a4` on, had no breach in 165 faults and 35,959 saved steps.
-
-In the two runs with clock jumps, the closing restore could not start its new cluster. The likely cause is the rig's: certificates that are made twenty days ahead are not yet valid for an etcd
-on the true clock. A bare cluster also failed to start at that offset, and started at two hours. Two more runs put that clock right first, and had the rollbacks that the six had not reached.
-Their restores agreed, with no breach in 16 faults and 3,618 saved steps.
-
-Not checked: Amazon's own S3, a jump of etcd's clock, slow disks under etcd, the C++ client by itself, and the refusal of a restart that stops in a half-trained epoch. Nothing showed from outside whether uploads
-were held for a preview. The power cuts caught six unsynced writes in all.
-
-### A second reading of changed tests
-
-None was found weaker. Tests with `patient=True`, or a raised `stuck_timeout`, pause no worker, and keep their assertions. The story of a prepared round's clip accepts a backup's report only in its
-set-up, and still requires a successor's commit. The preview oracle has more slack only for rows in 16 bits. Its new search compares 64-bit hashes, so a wrong preview could pass about once in four million at worst.
-The mutant "slow pushes do not count against a primary" went with its code, and its test remains.
-
-## The seventh audit: loops that end early, and streams
-
-This audit went by the manual alone, and mostly tried the PyTorch adapter. It found no fault in the servers, and four silent wrong results in the adapter.
-
-### The servers
-
-The sixth audit's rig recorded twelve workers in three host groups. Its checker named the errors that were planted in a clean record, against each of P1 to P5.
-
-| commit | faults | saved steps | reads | breaches |
-|---|---|---|---|---|
-| `c8afe267` | 19 | 2,991 | 3,034 | 0 |
-| `439c79c2` | 14 | 3,225 | 3,281 | 0 |
-
-After each run, every replica, a follower, a chain of exports and a restore at another shard count equalled the final read. Every worker saved a step within 4 s of each repair
-in the second run.
-
-### Streams
-
-Three workers trained a source that kept growing, through kills, pauses, evictions, failovers and rollbacks. Each of 66,966 Kafka records was counted once, through 32 faults that included the mock's
-brokers going down. So was each of 63,052 Iceberg rows, through 28 faults and changes to the table's schema, partitioning and branches. Nineteen written histories, with overwrites, expiry and a table's own rollback,
-all went as the manual says. These ran at `c8afe267`.
-
-### The adapter
-
-A table in the model noted, for each item, its weight in its step and how many batches came before. So the joined batches could be read from the result, and replayed in plain PyTorch. Of 49 random
-scripts under 335 faults, 47 agreed. The other two led to the second find below, and agree since its fix. The other finds came from 49 scripts that were written by hand. Three of the four are about a loop that ends before its
-batches do, so further tests should start there.
-
-| what happened | at `439c79c2` |
-|---|---|
-| The step before a `break` was dropped. It was then never trained, or trained in the next epoch at that epoch's rate | It raises `StepDropped`, though only on the worker that lost the step |
-| With `rank=` and `workers=2` but no `$WORLD_SIZE`, rank 0 finished an epoch alone, and a late rank's own batches were never trained | Fixed |
-| A rank that left its loop by `break` validated while another trained on, and that `state` was saved for all. With one limit for all ranks, a kill was enough: the score was of step 10 of 13 | Open |
-| After `stop_job()` amid a pass, the epoch's named edit was taken on the half-trained model. The restart trained the rest and skipped the edit, which gave 7.25 for 6 | Fixed: the edit is refused, and the restart makes it |
-
-Shampoo's default clip also moved two workers 0.01 from one process in eight steps. That is meant, and the manual's promise now names the exception.
-
-Not checked: the commits after `439c79c2`, spares, clock jumps, slow links, an operator's own etcd, Lightning, and a real Kafka broker. No power cut caught an unsynced write.
-
-### A second reading of two changes to fault tests
-
-`9ecdee4c` is as strict as what it replaced. The slow disk's backlog must still reach 14 s, which is what 1,300 syncs of 30 ms in 25 s stood for, and the verdict's 8 s are unchanged.
-`7bbe7e81` changes no verdict. But with their folders in memory, the bug scripts no longer meet a real disk's delay between a write and its sync, unless they add one.

@@ -55,31 +55,5 @@ ranks began the next epoch a step apart.
 
 Seed 131 once gave weights that were 2e-2 off. It did not fail in 20 runs with stalls, so its cause is still not confirmed.
 
-Two more were found by reading, and the generator draws neither. Both now have tests in `test_state_uneven.py`.
-
-**A rank that skipped every one of its own batches was taken to be scoring**, and did not wait for the others. That guess let rank 0 score alone
-in `steps()` while the others waited for it in a collective. But a rank that scores and one whose batches are all bad make the same calls, and `eval()` does not tell them
-apart, since people train in it. So every loop over own batches in an epoch now ends together. The usual scoring loop is under `no_grad()`, and is refused before it begins.
-
-We thought that a lone scoring loop with gradients on would cost only time. That was wrong: before the training loop it took that one's place at the barrier, and in a test the other rank
-validated with half of the rows untrained. Comparing the ranks' numbers of loops would come after that validation. So the script must tell: a loop with nothing but plain `skip()` is refused before its
-barrier, and `skip(everyone=False)` marks a bad batch of training. The others wait for the corrected rank. The price is that a rank whose batches are all bad, even just the rest after a cursor, is refused if it writes plain `skip()`.
-
-**After a restart, a named schedule could be a step ahead for one round.** A loop's end rounded five batches of two ranks up to step 3, and the next loop went back to 2,
-which a scheduler that was loaded at 3 cannot do. A leg for each loop would have kept the rounding, but a rank that restarts in an epoch's second loop would then count apart from the others.
-So the end of own batches is rounded down. A `break` supposes that all ranks have made its last step, so that is checked against the job before the scheduler is saved.
-
-**An unnamed schedule over a pass had the same fault.** With the step before an epoch's `break` dropped, a worker that lived on used the rates 1, 0.5, 0.5, 0.25, and a restarted one 1, 0.5, 0.25, 0.25.
-Only a step knows a pass's count. `status` has it too, but asks every node and has no answer in a failover, and a worker's own ticket says nothing of another's drop. So the job now saves, beside the scheduler,
-the earlier state from which a living worker replays.
-
-At first that was void once the script changed the rate after the loop. A refusal would have punished a right script for a fault, and again at each restart. So the scheduler keeps one more place, from before the change.
-The dropped step is replayed from there, and the changed state is loaded at the position where the script made it, as in a run with no fault. A loop never ends before that position, or a second change would lose the first.
-It keeps places for its latest pass only, since one for each pass would make the saved state grow with the square of the epochs.
-
-**Nothing counted a rank's loops**, so an extra one that was empty or trained still paired the barriers wrongly. A barrier cannot tell, as it lets a worker pass once the others are there or beyond. Nor can the line of the call, since ranks may take
-different branches. So the first worker at an epoch's end records its number of loops over own batches, and the others compare theirs at each meeting. Whoever differs records a refusal with the job's version, and every worker that began before it raises.
-Comparing live workers would not do: the first to be refused leaves, and the other would then count the epoch. The same write clears the number and the ranks' attendance, and later proposals bear the refusal's version, so a corrected script inherits nothing.
-
-This refusal comes after the early validation, and a `break` or `stop_job()` on that verdict forestalls it. So the refusal of a loop that only scores stays: it comes before anybody validates.
-[Declared loops](declared-loops.md) have since replaced this count, and the scheduler's places too.
+A rank that calls `skip()` on every one of its own batches looks like one that only scores, and does not wait for the others. With uneven shards, a rank that restarts at an epoch's beginning can be one step ahead in a named schedule for one round.
+Both were found by reading, and the generator draws neither.

@@ -118,33 +118,11 @@ The default has rows' sums and deltas in 8 bits, all else in 16, and cold rows t
 | MaskNet | +0.02, +0.06, -0.04, -0.11, -0.06 | -0.03 ± 0.09 | -0.01 |
 | DLRM, width 64, batches of 64 | Not run | | +0.34 |
 
-Every mean of the default is within the gate of 0.15%, though DIN's and the DLRM's intervals are not. Width 64 has not passed: its one pair had the coarser reads, and is above the gate. Reads in 8 bits [passed later](rounding.md#the-gate-for-reads-in-8-bits), with more seeds.
+Every mean of the default is within the gate of 0.15%, though DIN's and the DLRM's intervals are not. Width 64 has not passed: its one pair had the coarser reads, and is above the gate. Reads in 8 bits stay off.
 
 ## The answer, and the bursts
 
-These were the first figures, at 4e0994ce. Three of the four runs without previews were at 042d3d23, and all four had bound 3 and no early rows.
-
-| DCN | seed | thousand examples/s | first at the target, s | there for good, s | final loss |
-|---|---|---|---|---|---|
-| With previews | 1 | 1,581 | 16.4 | 29.5 | 0.4740 |
-| | 2 | 1,723 | 15.1 | 21.0 | 0.4746 |
-| | 3 | 1,745 | 12.1 | **Missed** | **0.6358** |
-| Without previews | 1 | 979 | 23.2 | 23.2 | 0.4735 |
-| | 2 | 1,135 | 18.0 | 18.0 | 0.4737 |
-| | 3 | 1,171 | 17.2 | 17.2 | 0.4740 |
-| Lockstep without laggards, at twice the tower's rate | 2 | 783 | 28.2 | 28.2 | 0.4741 |
-| Paceline 0.7.0, with Shampoo and Adagrad, untuned | 1 | 1,026 | 33.9 | 33.9 | 0.4782 |
-| The rival | 1 | 564 | 57.6 | 57.6 | 0.4775 |
-| | 2 | 497 | 56.3 | 56.3 | Stopped at 100 s |
-| | 3 | 481 | 53.4 | 61.3 | Stopped at 85 s |
-
-| DLRM, seed 1 | thousand examples/s | at the target for good, s | final loss |
-|---|---|---|---|
-| With previews | 1,516 | 15.7 | 0.4695 |
-| Without previews | 1,226 | 16.2 | 0.4706 |
-| The rival | 557 | 110.3, at the end of its pass | 0.4894 |
-
-We missed the goal of 2 million examples a second, with 1.6 to 1.7, or 1.6 times 0.7.0's pace. Links and cores are half idle, so
+[The race](../docs/race.md#with-400-workers) has the figures. We missed the goal of 2 million examples a second, with 1.6 to 1.7, or 1.6 times 0.7.0's pace. Links and cores are half idle, so
 what is left is latency. The goal of three times the rival's speed holds for the first crossing, and in the median without previews. With the defaults it is missed, because the loss does not stay down.
 
 The training loss shows why. Now and then it grows for about five clocks, flickers by up to 45%, and comes back. A **high clock** is one whose loss is over 2% above the median of the 20 around it, after the first
@@ -172,7 +150,7 @@ quarter of the pass. We sampled about 210 in a run. These are all our runs of DC
 
 The DLRM had 19 high clocks with previews, up to 17%, and 5 without, up to 4%. 0.7.0's held-out loss rises now and then too, as does the rival's.
 
-So previews cause the bursts, and we did not find how. They look like DIN's spikes with 24 workers. The suspects that we dropped:
+So previews cause the bursts, and we did not find how. They look like DIN's spikes with 24 workers. What we got wrong:
 
 - **The rate.** Halving it left a third of the bursts, and no smaller ones. We chose that rate after seeing runs on the reported seeds.
 - **Split waves, and a preview that counts late steps twice.** Bursts came amid whole waves too, and with the count mended.
@@ -189,82 +167,6 @@ so links were not its limit. Short runs with Adam and with 48 processes gave 477
 ## The default for large fleets
 
 One pass in three ended in a burst, and we had no cause. A default must not hand back such a model, and by the main job's own number plain reads won:
-23, 18 and 17 s against 30, 21 and a miss. So for a while the adapter asked for previews only with up to 64 live workers, a limit that we had not measured.
-It went when we [found the causes](bursts-of-loss.md). Two of them are among the suspects that we dropped above: each trial had removed one cause, and left the others.
-
-## The race after the bursts
-
-The question is the same, **now with the defaults and on seeds that no tuning has seen**, which are 4, 5 and 6. We froze everything before the run. Our settings stay as they were. The rival runs seed 4 with both its raced setting
-and the better one that had ended too late, and the other seeds with whichever of those got there sooner. Other tenants take very unequal shares of these machines. So we borrow 20 servers and 56 trainers, and race both sides on the 16 and 50
-that lose least in a burn of 6 s. Those left over run lockstep for its final loss, as 40 workers with batches of 5,120, which gives the same clocks.
-
-Six more machines run 24 workers over the same log, with their own settings and a warm-up of as many examples as in their shorter race.
-Four groups of six repeat that shorter race, a model each, on seeds 4 to 8. There the rival now has the better setting for DCN that [its late tries](whitened-rows.md) had found.
-
-[The last section](#the-race-of-the-release) has the figures at size. It reports every run but one: the rival's later setting took 58.6 s on seed 4, against 56.5, so the earlier one stayed.
-
-| goal | result | |
-|---|---|---|
-| Three times as soon as the rival on DCN | 3.4, 4.5, 3.6. On seed 6 the rival first dipped under the target at 56.5 s, which would give 3.2 | Met |
-| Twice as soon on the DLRM | Over 8, on one seed. The rival's time limit came with 0.02% of its pass left | Met |
-| Final loss within 0.25% of lockstep's | +0.01%, +0.04%, -0.01% | Met |
-| 2 million examples a second | 1.38 to 1.73 million over a pass, and 1.54 to 1.84 in its median second | **Missed** |
-| With 24 workers, 1.5 times as soon, and twice against Adam | 1.11 and 1.42 | **Missed** |
-
-None of the 791 clocks that we sampled in the four large passes was high. Those previews were made from the first 60% of a wave's hints, so that shortcut brought no bursts back.
-The DLRM's held-out loss still rose by 1.1% once, and it crossed its target twice, at 15.3 and 17.7 s.
-
-The pace is no better than before the work on the exchange, though these are other machines. Reads and the preview still take as long as the compute, and they are what differs between our three seeds: 50, 43 and 66 ms.
-
-With 24 workers the two sides have about the same pace. DIN's spikes and the DLRM's misses did not come back in five seeds, but the optimizers have changed too, so we cannot credit the clip.
-Before the run the rival had two more tries on each model in the imitation, with whitened rows. They needed 0.74 and 0.74 of the pass on DCN, never and 0.95 on the DLRM, never and 1.00 on DIN, and 0.94 and 0.95 on MaskNet.
-That is within the noise of what it had, so it kept plain rows. Its runs with Adam came after all the others, and not in turn with ours. We did not race TorchRec or TensorFlow Recommenders Addons.
-
-## The race of the release
-
-That race had previews from a sample of a wave, which we then took out, and the exchange has changed since. The question is: **does the code that we release still reach DCN's
-target three times as soon as the rival, with 400 workers?** Only the same fleet can say. Seeds, targets and both sides' settings stay as they were. To save machines, the rival is stopped after 80 s on DCN,
-which can only flatter it. If machine time is left, the same machines then repeat the race with 24 workers, and add TorchRec.
-
-We raced 693cc569 on the 16 of 19 servers and 50 of 54 trainers that lost least in a burn. Only one machine lost more than 1%. [The race](../docs/race.md) has every run at that size. The headline holds.
-
-| | db6042d7 | 693cc569 |
-|---|---|---|
-| DCN, seeds 4 to 6: our seconds to the target | 16.6, 13.0, 17.8 | 17.7, 23.8, 17.8 |
-| The rival's | 56.5, 58.7, 64.7 | 75.7, over 80, 79.1 |
-| Thousand examples a second: ours | 1,528, 1,730, 1,378 | 1,237, 1,121, 1,383 |
-| The rival's | 521, 522, 526 | 371, 375, 388 |
-| The DLRM: our seconds, the rival's | 17.7, over 150 | 15.0, over 100 |
-| With 24 workers; against Adam | 1.11; 1.42 | 1.06; 1.41 |
-
-Both sides were slower this time, we by a fifth and the rival by over a quarter. Some of these machines lacked AVX-512, and their round trip was longer. So the two races cannot say what the change of code did.
-Seed 5 lost about 4 s at its start, with a gap of 2.5 s between commits. We did not find the cause. None of 827 sampled clocks was high.
-
-Twelve groups of six machines then ran the race with 24 workers, with one or two seeds each. Machine time ended before we had the results of three of the rival's runs with Adam. On the DLRM its old setting ran once, on seed 6, and gave 1.41 where the new one gave 1.44.
-TorchRec ran earlier, on 12 machines of its own that we did not choose. We gave them back during its last run.
-
-### Why 24 workers gain so little
-
-| medians | DCN | DLRM | DIN | MaskNet |
-|---|---|---|---|---|
-| Share of the pass to the target: ours, the rival's | 0.68, 0.71 | 0.88, 0.88 | 0.79, 0.97 | 0.86, 0.92 |
-| Our compute, transfer and quorum, ms | 122, 23, 22 | 100, 25, 16 | 99, 31, 17 | 88, 23, 14 |
-| Our pace with no wait, over today's | 1.37 | 1.40 | 1.48 | 1.41 |
-
-A fresh gradient buys little at this size, and the rival's servers keep up. With these batches the goal of 1.5 would need an exchange that takes no time, on links with a round trip of 2 to 3 ms.
-
-The start costs us about 1.5 s with 24 workers and 3 s with 400, and the rival much less. In one profile a worker had 32,000 page faults in its first four steps, with 0.4 s in the kernel, and waited 0.16 s for the adapter's first records.
-That is a fifth of our time to the target at size, but nothing in a real job, so we left it.
-
-### More tries for the rival
-
-It had twelve more with 24 workers, in the imitation on seed 101. Its tries with `KLShampoo` now number about 40, against our 163, most of which went into the optimizers' design. So they are still not even.
-
-| model | its share of the pass before | the new tries | the best of them |
-|---|---|---|---|
-| DLRM | 0.88 | 0.83, 0.86, 0.95, never | Whitened rows at 0.3, accumulator 0.3. It was raced |
-| DIN | 1.00 | 0.85, 1.00, never, never | Batch 640, rate 0.0015, beta1 0.92, warm-up 0.02, whitened rows at 0.2. It ended too late to be raced |
-| DCN | 0.72 | 0.72, 0.73, 0.94 | Batch 1,280, warm-up 0.02, rows at 0.06, accumulator 0.03. Too late as well |
-| MaskNet | 0.94 | 0.91 | Batch 800, rate 0.0025, warm-up 0.02, whitened rows at 0.16. Too late as well |
-
-More search would probably take what is left of our lead at this size.
+23, 18 and 17 s against 30, 21 and a miss. So the adapter asks for previews only with up to 64 live workers, unless it is told.
+That limit was not measured. With 24 workers previews ended at lockstep's loss, and with 96 they had spikes of 3 to 10%. It costs a third of the pace
+at 400, and should go once the cause is found. One lead is open: with constant gradients, 1 to 2% of previews went backwards, by up to 0.75 of a clock.

@@ -85,9 +85,9 @@ Its host starved it during each first run. The windows were 14 s, and 26 s for `
 That model gives the figures that were recorded at full size on 1 Gbit/s, 12.4 exact and 24 with `bf16`. So 8 bits stand for 2.2 to 2.6 times ps-lite's best recorded 17.7, though
 they were not run at full size. That goal is why `bits=8` reads in 8 bits too: with reads in 16, the servers' outbound links would allow only about 39.
 
-`miniature` missed its goal of 45% by default, and `quick` its 60%. In `miniature` workers send 0.60 bytes for each one saved with 32 bits, and 0.17 to 0.19 with `auto`. They
-then receive 0.36 to 0.55, so the download is the limit, on links that are only 60% full. Reading rows in 8 bits brings that to 0.17 to 0.20, and nearly reaches the goal. In these runs
-`auto` still read rows in 16 bits. It reads them in 8 since that [passed the gate](#the-gate-for-reads-in-8-bits).
+`miniature` misses its goal of 45% by default, and `quick` its 60%. In `miniature` workers send 0.60 bytes for each one saved with 32 bits, and 0.17 to 0.19 with `auto`. They
+then receive 0.36 to 0.55, so the download is the limit, on links that are only 60% full. Reading rows in 8 bits brings that to 0.17 to 0.20, and nearly reaches the goal. It is not the default,
+because it has not passed the gate on the race's four models. It is the next thing to try.
 
 A step that left its host group used to go in float32, since only sums were rounded. One run of `miniature` on an overloaded machine sent 0.71 bytes for each one saved, which
 pointed to it: groups break up just when links are fullest. Such a step is now rounded as it leaves.
@@ -97,22 +97,6 @@ pointed to it: groups break up just when links are fullest. Such a step is now r
 [The race](../docs/race.md) has the gate for its four models. The click model of `paceline train` is a harder case in one way: each row holds a linear weight beside
 its factors, under one scale. In lockstep, with 4 workers, `--synthetic 400000 --batch 256` and five paired seeds, `--bits 8`, which also reads in 8 bits, changed
 the final log loss by +0.12, -0.06, -0.14, -0.07 and -0.05%. The mean is -0.04%, give or take 0.12 at 95%.
-
-### The gate for reads in 8 bits
-
-The imitation had 96 workers and KLShampoo. Each figure is the change in final loss, in percent, against exact values and fresh rows on the same seed. Rows' sums were in 8 bits, and cold rows three clocks old.
-
-| | seeds | with rows read in 8 bits | mean, and its 95% interval |
-|---|---|---|---|
-| DCN | 4 to 8 | -0.01, -0.03, +0.09, +0.05, +0.03 | +0.03 ± 0.06 |
-| DIN | 4 to 8 | +0.02, +0.18, +0.07, +0.02, -0.05 | +0.05 ± 0.10 |
-| DLRM | 4 to 8 | -0.11, +0.15, -0.60, -0.09, +0.01 | -0.13 ± 0.35 |
-| MaskNet | 4 to 8 | -0.01, 0.00, -0.07, -0.01, +0.01 | -0.01 ± 0.04 |
-| DLRM, width 64 | 1 to 5 | +0.34, -0.28, +0.23, +0.02, +0.10 | +0.08 ± 0.29 |
-| | 6 to 10 | +0.08, -0.21, -0.16, -0.02, -0.01 | All ten: +0.01 ± 0.14 |
-
-At width 64, seeds 1 to 5 with reads in 16 bits gave +0.36, +0.09, +0.16, +0.11 and +0.06. That is +0.16 ± 0.15, just over the gate of 0.15, and we added seeds 6 to 10 after seeing it.
-Reads in 8 bits with fresh rows gave +0.11 ± 0.24. So that model's noise is as large as the gate, and the coarser reads cost nothing that we can see. They are now the default.
 
 ## Checking it
 

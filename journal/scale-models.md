@@ -56,16 +56,3 @@ About half of `miniature`'s new goodput comes from rounding. Its busiest link is
 In `quick` the busiest link went from 87% full to 53%, and the median acknowledgement from 339 ms to 96. With links of 25 Gbit/s it uses 5% of one, and half of the cores, so bandwidth is not what keeps it from its goal.
 
 These loads sleep out their compute and have no loss. [The race](race-at-size.md) has what previews do to it. We did not time version 0.1 here, nor `scale-model` with rounding.
-
-## Again, at the end
-
-We ran the same passes with d02d4586, after the work on [the durable lane](durable-lane.md) and [the exchange](short-exchange.md). [Performance](../docs/performance.md) has every run.
-By the medians, `miniature` now has 49% and meets its goal. The other five rows above have 17, 89, 51, 67 and 78%, and miss theirs. `dense` is still 6% slower than in 0.7.0.
-
-This host was not quiet. Of about 5,000 s that the cores had in a pass, they waited for it for 395, 445 and 226 s in old's passes, and for 3, 111 and 826 s in new's.
-So the medians favour new, and old's figures above are the fairer ones for `quick` and `tallowmere-small`. For the same reason we claim no gain on `small` or `sparse`.
-New's benchmark also makes its keys and gradients within the compute time, which old's does not.
-
-Even new's quiet pass gave `quick` 52.9%, and 67.2% on fast links. That is 3 to 4 points below an earlier sitting, whose build still sampled its previews. The sample was worth about one point there, and we did not trace the rest.
-
-None of the 54 runs had a violation. New had no failover and no worker declared dead. Two of old's six runs of `miniature` had failovers, one and four, and the second also had a death.

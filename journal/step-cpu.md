@@ -1,6 +1,6 @@
 # A worker's CPU for a step
 
-*This was measured at commit 9320f38. Its changes to previews, hints and sums are in 0.8.0. Those to the PyTorch adapter were [redone in part](preview-to-push.md).*
+*This was measured at commit 9320f38. Its changes to previews, hints and sums are in 0.8.0. Those to the PyTorch adapter were never released.*
 
 ## The problem
 

@@ -93,54 +93,9 @@ We then expected the cost of a row to level off once nothing fits the cache, and
 not: it rose about threefold again. In that profile `RowMap::Find` was 59% of a read. Putting the index in huge
 pages (83f1ddf) took that read from 187 to 98 ns a row, and filling 50 million rows from 397 to 334, though its longest round
 went from 22 to 41 ms (one run each). The sum's page faults come from `BlockPool`, which returns blocks to the system once
-512 MB are idle. That is not mended. [The figures](#ten-times-the-data).
+512 MB are idle. That is not mended. [The figures](../docs/tables.md#ten-times-the-data).
 
 ## Where it stands
 
 The target shard's checks, sums, updates and reads add up to about half a core. At width 1 an update takes 44 ns a
 row, since it pays for several calls on each row.
-
-## Each stage of a row
-
-Nanoseconds a row on one thread of an idle 32-core AMD EPYC VM with 32 MB of L3 cache, as the median of three runs.
-Another sitting was up to 60% slower.
-
-    ninja -C build model_benchmark
-    build/tests/model/model_benchmark --benchmark_filter=CUSTOMER/
-
-| Load | Split (worker) | Check | Sum | Apply | Read | Assemble (worker) |
-|---|---|---|---|---|---|---|
-| `CUSTOMER`: 2,400 of 146,000 rows of width 64, Adagrad | 7 | 10 | 44 | 72 | 27 | 5 |
-| `CUSTOMER_X10`: ten times the table and the slice | 8 | 10 | 57 | 73 | 45 | 6 |
-| `UNCACHED`: that, in rounds of 32 steps, not 200 | 8 | 12 | 67 | 79 | 52 | 7 |
-| `UNCACHED_X10`: ten times again, a table of 7.5 GB | 18 | 11 | 186 | 86 | 98 | 26 |
-| `SPARSE`: 125,000 of 9M rows of width 64, and 2M dense floats | 25 | 11 | 53 | 49 | 35 | 18 |
-| `SMALL`: 2,000 of 1M rows of width 16 | 6 | 2 | 8 | 34 | 13 | 4 |
-| `TABLES_240`: widths 1 to 129, Adagrad | 14 | 9 | 41 | 86 | 40 | 16 |
-| `WIDTH_1`, Adagrad | 5 | 1 | 7 | 44 | 11 | 3 |
-| `WIDTH_129`, Adagrad | 17 | 15 | 60 | 100 | 51 | 13 |
-| `DENSE`, in GB/s: 10M floats | 20 | 41 | 30 | 31 | no copy | 23 |
-
-Apply is counted for each row of a round's sum, and the rest for each row pushed or read.
-
-Tables that a round does not train cost it nothing. With 4,000 idle tables, a step of one float took the default cluster's
-servers and coordinators 3.9 ms of CPU, as it did with none (300 steps, one run).
-
-## Ten times the data
-
-A whole job takes about ten times as long. These are from `paceline bench` with 16 worker processes, flat out at s = 3 on
-4 shards of one replica in memory, with one additive table of width 64. Ranges are of three or four runs of 2 s.
-
-| from | to | time a step | CPU a step | largest replica's memory |
-|---|---|---|---|---|
-| 12,500 Zipf(1.05) keys of 900,000 | 125,000 of 9 million | 7.6 to 10 times | 9.6 to 14 times | 4.7 to 5.3 times |
-| 12,500 uniform keys of 1 million, with `key_sets = 100` | 12,500 of 10 million | 1.4 to 1.7 times | 1.3 to 1.4 times | 3.5 times |
-
-**Single stages can take longer**, as their memory outgrows the caches:
-
-| ten times the data | sum | read | filling an empty table |
-|---|---|---|---|
-| From `CUSTOMER`, in instructions (callgrind) | 10.5 times | 9.9 times | |
-| From `CUSTOMER`, in time | 13 times | 16 times | |
-| From `UNCACHED`, in time | 28 times | 19 times | |
-| From 5 million rows of width 16, in time | | | 23 times |

@@ -80,27 +80,3 @@ All but `mutants` and `tidy` had ended after 19 minutes. A surviving mutant then
 to each test's own etcd members and replicas. The idle queue then gets almost nothing: `sanitizers` spent five minutes on a cached build. The kernel also gives
 each server, which has a session of its own, the share that all the tests' processes have together. `programs` is new and the longest, so it has since gone
 from 8 programs at a time to 12. The next gain is in cheaper clusters: `programs` shares one etcd member among its jobs, for a fifth of the CPU.
-
-With that, 197c9743 passed in a fresh clone in 908 s with warm caches, and in 821 s on the CI's machine. After changes to the protocol's messages,
-with the sanitized and the mutants' builds cold and other work on the machine, d02d4586 took 1,447 s.
-
-| | build | ctest | fleet | bugs | python | programs | install | sanitizers | mutants |
-|---|---|---|---|---|---|---|---|---|---|
-| 197c9743 | 168 | 119 | 24 | 322 | 384 | 484 | 150 | 353 | 151 |
-| d02d4586 | 83 | 131 | 23 | 371 | 473 | 587 | 190 | 694 | 314 |
-
-## On a slower machine
-
-48875bb3 passed here in 845 s, and failed after 1,211 s on a slower machine. Two bug scripts came to no verdict. One asked for a rebuilt replica at once, where
-`up` waits only 5 s for it. The other needed 1,300 commits in 25 s, and got 749. No replica was named as slower than the rest, so we infer that every sync waited
-for the gigabytes that other scripts wrote. Each script's folder is now in memory, at 14 GB for ten at a time. The other stages still meet a real disk.
-We then went through the scripts for such set-ups, and about 35 now wait for their events.
-
-A whole run beside other work found two more causes.
-
-| what failed | cause | change |
-|---|---|---|
-| A worker that a script pauses for 1.5 s ended with an error | We suspected that day's change to connections. With a pause of 2.5 s, four runs of six failed alike: the worker was declared dead, and `close()` rightly said so | The script judges its array then too |
-| The chaos run under AddressSanitizer hung for good | After a `fork`, the buffer pool's handler allocated a new pool, while another thread had held the sanitizer's allocator. glibc's own is safe there | The handler only forgets the pool, and its first user makes a new one |
-
-Some verdicts are still about time, such as a failover within 10 s, and would fail on a machine that stands still for that long.

@@ -6,7 +6,7 @@ from hosts import Result
 from report import print_table, remarks
 
 _POINTS = 20
-_PARTS = "input", "compute", "quorum", "transfer", "commit", "others"
+_PARTS = "input", "compute", "quorum", "transfer", "commit"
 _HEADS = [
     "span",
     "seconds",

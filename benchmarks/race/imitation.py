@@ -68,9 +68,9 @@ class Rounding(NamedTuple):
 _ROUNDINGS = {
     "32": Rounding(Tensor.float, Tensor.float, Tensor.float),
     "16": Rounding(in_16_bits, in_16_bits, in_16_bits),
+    "auto": Rounding(in_16_bits, in_8_bits, in_16_bits),
     "8": Rounding(in_16_bits, in_8_bits, partial(in_8_bits, at_random=False)),
 }
-_ROUNDINGS["auto"] = _ROUNDINGS["8"]
 
 
 class Fleet:

@@ -53,18 +53,18 @@ def draw(axes: plt.Axes, entries: list[list[Result]]) -> None:
     target, lowest = target_of(entries[0][0]), math.inf
     for runs in entries:
         first, curves = runs[0], [np.array(run["curve"]).T for run in runs]
-        times = np.linspace(0, np.median([curve[0, -1] for curve in curves]), 150)
-        losses = np.array([np.interp(times, *curve, right=np.nan) for curve in curves])
+        times = np.linspace(0, np.median([run["seconds"] for run in runs]), 150)
+        losses = np.array([np.interp(times, *curve) for curve in curves])
         name, colour = _SYSTEMS[first["system"]]
-        optimizer = first["optimizer"].title().replace("Kls", "KLS")
-        label = f"{name}, {optimizer}" + ("" if first["laggards"] else ", no laggards")
-        axes.plot(
-            times, np.nanmedian(losses, 0), _DASHES[first["optimizer"]], color=colour, label=label
+        label = f"{name}, {first['optimizer'].title()}" + (
+            "" if first["laggards"] else ", no laggards"
         )
-        low, high = np.nanmin(losses, 0), np.nanmax(losses, 0)
-        axes.fill_between(times, low, high, color=colour, alpha=0.1, linewidth=0)
-        lowest = min(lowest, low.min())
+        axes.plot(
+            times, np.median(losses, 0), _DASHES[first["optimizer"]], color=colour, label=label
+        )
+        axes.fill_between(times, losses.min(0), losses.max(0), color=colour, alpha=0.1, linewidth=0)
+        lowest = min(lowest, losses.min())
     axes.axhline(target, color="black", linewidth=0.8)
-    axes.annotate("target", (axes.get_xlim()[1], target), (-34, -11), textcoords="offset points")
+    axes.annotate("target", (0, target), (4, 3), textcoords="offset points")
     axes.set(xlabel="seconds", ylabel="held-out loss", xlim=(0, None))
     axes.set_ylim(min(lowest, target) - 0.003, max(lowest, target) + 0.05)

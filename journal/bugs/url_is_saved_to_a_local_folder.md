@@ -5,7 +5,7 @@
 
 **Cause.** To the system a URL is a relative path with a doubled slash, and we create missing folders.
 
-**Fix.** `RequireLocalPath` refuses it. Every option that names a path has it as its check, and so have the job file's paths and the library's calls. Python asks the library, so the rule exists once. Since 0.8.0, checkpoints and exports [do reach the bucket](../object-storage.md).
+**Fix.** `RequireLocalPath` refuses it. Every option that names a path has it as its check, and so have the job file's paths and the library's calls. Python asks the library, so the rule exists once.
 
 **The rule.** Looking for `://` is not enough. `Path("s3://b/k")` is already `s3:/b/k`, and scripts often make their arguments absolute, which gives `/home/ann/s3:/b/k`. Our own `job_path` did.
 

@@ -26,7 +26,7 @@ from paceline._errors import (
     Stopped,
     Unavailable,
 )
-from paceline._files.options import FilePass, KafkaPass, TablePass
+from paceline._files.options import FilePass, TablePass
 from paceline._loops import Loop, Steps
 from paceline._native import VERSION as __version__
 from paceline._observer import Observer, Snapshot, observe
@@ -69,7 +69,6 @@ __all__ = [
     "Initializer",
     "InvalidArgument",
     "KLShampoo",
-    "KafkaPass",
     "Loop",
     "Mean",
     "Model",

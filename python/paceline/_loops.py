@@ -1,7 +1,6 @@
 """The training loops. They are classes, since a generator could not go on after a timeout."""
 
 import sys
-import time
 import weakref
 from abc import abstractmethod
 from collections import deque
@@ -40,11 +39,6 @@ class Steps(Iterator[Step]):
         step, self._step = self._step, None
         step.push()
         self._step = step
-
-    def count_input(self, since: float) -> None:
-        """Between steps, all time counts as input anyway."""
-        if self._step is not None and self._step.ticket is None:
-            self._step._count_input(since)
 
     def open_step(self) -> Step:
         if self._step is None or self._step.ticket is not None:
@@ -238,10 +232,7 @@ class BatchLoop(Loop[Any]):
             yield self._hand_out(used)
 
     def _has_batch(self, count: int = 1) -> bool:
-        if (missing := count - len(self._queue)) > 0:
-            began = time.monotonic()
-            self._queue.extend(map(_Queued, islice(self._source, missing)))
-            self._steps.count_input(began)
+        self._queue.extend(map(_Queued, islice(self._source, max(count - len(self._queue), 0))))
         return len(self._queue) >= count
 
     def _hand_out(self, used: _Used) -> Any:

@@ -1,8 +1,8 @@
 """Reads and pushes of many tables that cost next to no Python for each."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import accumulate, chain, pairwise, zip_longest
-from typing import Any, NamedTuple, Protocol
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import accumulate, chain, pairwise
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,15 +11,7 @@ from paceline._errors import InvalidArgument
 
 Keys = NDArray[np.int64]
 
-NO_KEYS = np.empty(0, np.int64)
-
-
-class Values(Protocol):
-    """Consecutive float32 in the host's memory, as a tensor may hold them."""
-
-    def data_ptr(self) -> int: ...
-
-    def numel(self) -> int: ...
+_NO_KEYS = np.empty(0, np.int64)
 
 
 class Packed(NamedTuple):
@@ -30,14 +22,13 @@ class Packed(NamedTuple):
 
     tables: Sequence[str] = ()
     counts: Sequence[int] = ()  # Of keys. A dense table has none.
-    keys: Keys = NO_KEYS
-    values: Sequence[Values] = ()  # For each table.
-    factors: Sequence[float] = ()  # Likewise. The library multiplies the values as it copies them.
+    keys: Keys = _NO_KEYS
+    values: NDArray[np.float32] | None = None
 
     @classmethod
     def of(cls, tables: Sequence[str], keys: Sequence[NDArray[Any]]) -> "Packed":
         """Copies the keys. A negative one is the same 64 bits."""
-        joined = np.concatenate([NO_KEYS, *keys], axis=None, dtype=np.int64, casting="unsafe")
+        joined = np.concatenate([_NO_KEYS, *keys], axis=None, dtype=np.int64, casting="unsafe")
         return cls(tables, [each.size for each in keys], joined)
 
     @classmethod
@@ -48,22 +39,20 @@ class Packed(NamedTuple):
     @classmethod
     def join(cls, parts: Sequence["Packed"]) -> "Packed":
         """Without their values."""
-        keys = [each.keys for each in parts if len(each.keys)] or [NO_KEYS]
         return cls(
             list(chain.from_iterable(each.tables for each in parts)),
             list(chain.from_iterable(each.counts for each in parts)),
-            keys[0] if len(keys) == 1 else np.concatenate(keys),
+            np.concatenate([_NO_KEYS, *(each.keys for each in parts)]),
         )
 
-    def places(self) -> Iterator[tuple[int, int, int, int]]:
+    def places(self, dims: Sequence[int], sizes: Sequence[int]) -> NDArray[np.int64]:
         """For each table, the address and the size of its keys, and of its values."""
-        if sum(self.counts) != self.keys.size or not self.keys.flags.c_contiguous:
-            raise InvalidArgument(f"these tables need {sum(self.counts)} consecutive keys")
-        address = self.keys.ctypes.data
-        for count, values in zip_longest(self.counts, self.values):
-            floats = 0 if values is None else values.data_ptr()
-            yield address, count, floats, values.numel() if floats else 0
-            address += count * NO_KEYS.itemsize
+        places, counts = np.zeros((len(dims), 4), np.int64), np.array(self.counts, np.int64)
+        places[:, 0], places[:, 1] = _addresses(self.keys, counts), counts
+        if self.values is not None:
+            floats = counts * np.array(dims, np.int64) + np.array(sizes, np.int64)
+            places[:, 2], places[:, 3] = _addresses(self.values, floats), floats
+        return places
 
     def split(self) -> list[Keys]:
         return [self.keys[start:end] for start, end in pairwise(accumulate([0, *self.counts]))]
@@ -80,3 +69,10 @@ class Packed(NamedTuple):
             return self
         by_table = self.by_table()
         return Packed.of(list(by_table), list(by_table.values()))
+
+
+def _addresses(array: NDArray[Any], sizes: NDArray[np.int64]) -> NDArray[np.int64]:
+    if sizes.sum() != array.size:
+        raise InvalidArgument(f"these tables need {sizes.sum()} numbers, not {array.size}")
+    starts: NDArray[np.int64] = array.itemsize * (sizes.cumsum() - sizes)
+    return starts + int(array.ctypes.data)

@@ -1,8 +1,6 @@
 """One worker's work at one clock, and what becomes of it."""
 
 import ctypes
-import time
-from array import array
 from collections.abc import Callable, Mapping
 from typing import Any, Literal, NamedTuple
 
@@ -12,7 +10,6 @@ from numpy.typing import NDArray
 from paceline import _convert, _loans, _native
 from paceline._bookmark import Bookmark
 from paceline._errors import InvalidArgument
-from paceline._packed import Packed
 from paceline._read import Read, mode_and_bound
 from paceline._table import Catalog, Queries, Request, Table, Updates
 
@@ -188,8 +185,6 @@ class Step:
         _loans.collect()
         if weightless:
             _native.call("step_mark_weightless", self._handle.pointer)
-        factors = array("f", updates.factors if isinstance(updates, Packed) else ())
-        _native.call("step_set_factors", self._handle.pointer, *factors.buffer_info())
         if copy:
             self._ticket._handle.create("step_push_tuned", *arguments)
         else:
@@ -216,10 +211,6 @@ class Step:
 
     def _count_examples(self, taken: int, whole: int) -> None:
         _native.call("step_count_examples", self._handle.pointer, taken, whole)
-
-    def _count_input(self, since: float) -> None:
-        """The time from that reading of time.monotonic() has gone into loading data."""
-        _native.call("step_count_input", self._handle.pointer, time.monotonic() - since)
 
     def _pass_size(self) -> float:
         """Unlike the total of its progress, it changes only as the pass grows."""

@@ -1,8 +1,7 @@
 """Tables, and the arrays that go to them."""
 
 import ctypes
-from array import array
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from operator import mul
@@ -136,24 +135,23 @@ class Request:
         tables: list[Table],
         key_shapes: list[tuple[int, ...]],
         arrays: Sequence[Arrays | Packed],
-        places: Iterable[tuple[int, int, int, int]],
+        places: ArrayLike,
     ) -> None:
         """`places` has for each table the fields of a paceline_rows but the first."""
         self.catalog, self.parts = catalog, list(zip(tables, key_shapes, strict=True))
-        fields: list[int] = []
-        for table, place in zip(tables, places, strict=True):
-            fields += catalog.addresses[table.name] or 0, *place
-        self._arrays, self._rows = arrays, array("Q", fields)
-        self.arguments = self._rows.buffer_info()[0], len(tables)
+        self._arrays, self._rows = arrays, np.empty((len(tables), 5), np.uintp)
+        self._rows[:, 0] = np.array([catalog.addresses[it.name] for it in tables], np.uintp)
+        self._rows[:, 1:] = np.reshape(places, (-1, 4))
+        self.arguments = self._rows.ctypes.data, len(tables)
 
     def values(self) -> list[NDArray[np.float32]]:
         """With the caller's own arrays, where these are views of them, as of a memmap."""
-        own = [each for each in self._arrays if isinstance(each, Arrays)]
-        arrays = [each.values for each in own if each.values is not None]
+        arrays = [each.values for each in self._arrays if each.values is not None]
         return arrays + [
             each.given
-            for each in own
-            if isinstance(each.given, np.ndarray)
+            for each in self._arrays
+            if isinstance(each, Arrays)
+            and isinstance(each.given, np.ndarray)
             and each.given is not each.values
             and np.may_share_memory(each.given, each.values)
         ]
@@ -181,7 +179,8 @@ class Request:
     ) -> "Request":
         if isinstance(given, Packed):
             tables = [catalog.find(table, timeout) for table in given.tables]
-            return cls(catalog, tables, [(it,) for it in given.counts], [given], given.places())
+            places = given.places([it.dim for it in tables], [it.size for it in tables])
+            return cls(catalog, tables, [(count,) for count in given.counts], [given], places)
         if not isinstance(given, Mapping):
             raise InvalidArgument(f"expected a dict keyed by table, not {type(given).__name__}")
         tables = [catalog.find(table, timeout) for table in given]

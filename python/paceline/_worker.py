@@ -16,11 +16,13 @@ from numpy.typing import ArrayLike, NDArray
 from paceline import _convert, _loans, _native, _unsaved
 from paceline._bookmark import Bookmark
 from paceline._declare import Reduce as Reduce
-from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables, most_rows
+from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables
 from paceline._ended_passes import EndedPasses
 from paceline._errors import InvalidArgument
-from paceline._files.feed import FileFeed, source_of
-from paceline._files.options import FilePass
+from paceline._files.delta import DeltaSource
+from paceline._files.feed import FileFeed
+from paceline._files.folder import Folder
+from paceline._files.options import FilePass, TablePass
 from paceline._loader_feed import LoaderFeed, sampler_role
 from paceline._loading import Loads
 from paceline._loops import BatchLoop, Loop, Steps
@@ -28,7 +30,6 @@ from paceline._memory import floats_at
 from paceline._options import Initializer, Optimizer
 from paceline._pass import Pass
 from paceline._pass_loop import Feed, ItemFeed, PassLoop
-from paceline._refusal import Refusal
 from paceline._rewind import Rewinder
 from paceline._step import Step
 from paceline._table import Arrays, Catalog, Queries, Request, Table, Updates
@@ -53,10 +54,7 @@ class Worker:
         self._ended_passes = EndedPasses(self._bookmark)
         # Set inside the adapter's epochs(), which knows a restart from a new run.
         self._skips_finished_passes = False
-        self._script_barrier: tuple[str, int] | None = None
-        # The PyTorch adapter's. It runs a wait at that barrier, and refuses one that cannot end.
-        self._watch_wait: Callable[[Callable[[float | None], None]], None] | None = None
-        self._refusal = Refusal(job)
+        self._refusal: str | None = None  # Of a `break`, at which nothing can be raised.
         self._loads = Loads(self._handle)
         _connections.add(self._handle)
         chosen = ctypes.c_char_p()
@@ -75,10 +73,8 @@ class Worker:
         age_aware: bool = True,
         expire_after: int = 0,
         min_count: int = 0,
-        max_rows: int | None = None,
         average: float | None = None,
         bf16: bool = False,
-        store_bf16: bool = False,
         timeout: float | None = None,
     ) -> Table:
         """Declares a table from 64-bit keys to rows of `dim` floats. Doing so again is harmless.
@@ -91,14 +87,11 @@ class Worker:
         `min_count` steps have pushed to it, and earlier pushes to it are discarded. `bf16` is
         lossy: workers' pushes and reads cross the network with 8 bits of precision.
         With `average`, the servers keep a moving average of the weights, with that decay a clock.
-        With `max_rows`, the rows that have gone longest without a push make room for new ones.
-        `store_bf16` is lossy: the servers keep each weight in 16 bits, and round updates at random.
         """
         spec = describe_table(name, optimizer, init, reduce, age_aware, bf16, average)
         spec.dim = _convert.count("dim", dim, bits=32)
         spec.options.expire_after = _convert.count("expire_after", expire_after, bits=63)
         spec.min_count = _convert.count("min_count", min_count, bits=8)
-        spec.max_rows, spec.store_bf16 = most_rows(max_rows), bool(store_bf16)
         if isinstance(values, Iterator):
             return self._catalog.add(name, self._loads.load(spec, values, timeout))
         start = Arrays() if values is None else Arrays.of_update(name, spec.dim, values)
@@ -249,7 +242,8 @@ class Worker:
         ahead = 0 if prefetch is None else per_step
         feed: Feed
         if isinstance(batches, FilePass):
-            feed = FileFeed(batches, source_of(batches), self, per_step, timeout)
+            source = DeltaSource(batches) if isinstance(batches, TablePass) else Folder(batches)
+            feed = FileFeed(batches, source, self, per_step, timeout)
         elif isinstance(batches, Pass):
             feed = ItemFeed(batches, per_step, ahead, self._ended_passes)
         elif role := sampler_role(batches):
@@ -285,15 +279,7 @@ class Worker:
         So 0 only makes this worker one of them. It stays one until it names another barrier,
         leaves this one, closes or dies.
         """
-        _convert.text("a barrier's name", name)
-        self._script_barrier = place = name, _convert.count("number", number)
-        if timeout is None and self._watch_wait is not None:
-            self._watch_wait(partial(self._await_barrier, *place))
-        else:
-            self._await_barrier(*place, timeout)
-
-    def _await_barrier(self, name: str, number: int, timeout: float | None) -> None:
-        place = _convert.text("a barrier's name", name), number
+        place = _convert.text("a barrier's name", name), _convert.count("number", number)
         _native.call("worker_barrier", self._handle.pointer, *place, _convert.seconds(timeout))
 
     def _reach_barrier(self, name: str, number: int) -> None:
@@ -302,7 +288,6 @@ class Worker:
         _native.call("worker_reach_barrier", self._handle.pointer, *place)
 
     def leave_barrier(self) -> None:
-        self._script_barrier = None
         if not self._handle.inherited:
             _native.call("worker_leave_barrier", self._handle.pointer)
 
@@ -312,9 +297,6 @@ class Worker:
         answer = ctypes.c_bool()
         _native.call("worker_came_late", self._handle.pointer, ctypes.byref(answer))
         return answer.value
-
-    def _set_rank(self, rank: int) -> None:
-        _native.call("worker_set_rank", self._handle.pointer, rank)
 
     def _survey(self, name: str, fingerprint: str, timeout: float | None, request: str) -> str:
         """See _files/survey.py. Any thread may call it."""
@@ -366,8 +348,8 @@ class Worker:
         """How exactly the table's values cross the network in this worker's later steps.
 
         32 is exact, and the default. 16 is bfloat16, and 8 sends rows in 8 bits and a dense table
-        in 16. "auto" is like 8, but only if the table has an optimizer, several workers train out
-        of lockstep, and the servers are not all on loopback.
+        in 16. "auto" pushes rows in 8 and sends all else in 16, but only if the table has an
+        optimizer, several workers train out of lockstep, and the servers are not all on loopback.
         """
         address = self._catalog.addresses[self._catalog.find(table).name]
         _native.call("worker_set_bits", self._handle.pointer, address, _convert.bits(bits))
@@ -424,15 +406,18 @@ class Worker:
         _native.call("worker_close", self._handle.pointer, _convert.seconds(timeout))
         _loans.collect()
         _unsaved.settle(self, timeout)
-        self._refusal.raise_if_any()
+        self._raise_refusal()
+
+    def _raise_refusal(self) -> None:
+        refusal, self._refusal = self._refusal, None
+        if refusal is not None:
+            raise InvalidArgument(refusal)
 
     def __enter__(self) -> "Worker":
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         if kind is not None:
-            if not issubclass(kind, SystemExit):
-                self._refusal.withdraw()  # The script has an error already.
             _leave(self._handle, 1 if issubclass(kind, KeyboardInterrupt) else None)
         elif not self._handle.inherited:
             self.close()

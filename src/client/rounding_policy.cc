@@ -48,15 +48,13 @@ void RoundingPolicy::Set(const std::string& table, Bits bits) {
 }
 
 // Lockstep and a lone worker promise the result of one process, and loopback has bytes to spare.
-Bits RoundingPolicy::Automatic(const Session& session, const OpenStep& step) const {
-  const bool rounds =
-      driver_.has_links() && step.bound != kLockstep && session.view().live_workers() > 1;
-  return rounds ? Bits::k8 : Bits::k32;
+bool RoundingPolicy::RoundsByItself(const Session& session, const OpenStep& step) const {
+  return driver_.has_links() && step.bound != kLockstep && session.view().live_workers() > 1;
 }
 
 void RoundingPolicy::MarkPush(std::span<TableRows> tables, const OpenStep& step) {
   driver_.With([&](const Session& session) {
-    const Bits automatic = Automatic(session, step);
+    const Bits automatic = RoundsByItself(session, step) ? Bits::k8 : Bits::k32;
     for (TableRows& table : tables) {
       Choice& choice = choices_[table.spec->name()];
       table.coarsest = Coarsest(*table.spec, choice.bits, automatic);
@@ -67,7 +65,9 @@ void RoundingPolicy::MarkPush(std::span<TableRows> tables, const OpenStep& step)
 
 bool RoundingPolicy::MarkRead(std::span<TableKeys> tables, const OpenStep& step) {
   return driver_.With([&](const Session& session) {
-    const Bits automatic = Automatic(session, step);
+    // Rows in 8 bits would halve the download again, but their loss has yet to be measured on
+    // enough models. A job that its download limits can ask for k8. See journal/rounding.md.
+    const Bits automatic = RoundsByItself(session, step) ? Bits::k16 : Bits::k32;
     bool is_finer = false;
     for (TableKeys& table : tables) {
       Choice& choice = choices_[table.spec->name()];

@@ -35,7 +35,7 @@ class RoundingPolicy {
     Encoding last_read = Encoding::kFloat32;
   };
 
-  Bits Automatic(const Session& session, const OpenStep& step) const;
+  bool RoundsByItself(const Session& session, const OpenStep& step) const;
 
   Driver& driver_;
   absl::flat_hash_map<std::string, Choice> choices_;  // By table. The driver's lock guards it.

@@ -25,7 +25,6 @@ class TowerReads {
 
  private:
   void AwaitQuorum(Deadline deadline);
-  void AwaitPreview(Deadline deadline);
   Read::State ServeWithPreview(std::span<const TableKeys> tables, const OpenStep& step,
                                Deadline deadline);
 

@@ -149,7 +149,6 @@ pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadli
                        pb::Command command) {
   for (const TableRows& table : tables) {
     CheckUpload(table);
-    RowTally(driver.config().shards).Add(*table.spec, table.keys);
     if (std::ranges::count(tables, table.spec, &TableRows::spec) == 1) continue;
     throw InvalidArgument(fmt::format("the assignment names table '{}' twice", table.spec->name()));
   }
@@ -163,10 +162,6 @@ pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadli
         fmt::format("an assignment is applied whole, so it holds {} GiB at most, and this one has "
                     "{} bytes: assign its tables or rows in several calls",
                     kMaxStepBytes >> 30, bytes));
-  }
-  if (!command.has_condition()) {
-    command.mutable_condition()->set_since(UINT64_MAX);  // So it always holds.
-    command.mutable_condition()->set_written(uint64_t{1} << kPlainTopicBit);
   }
   if (bytes == 0) return driver.Run("to assign values", std::move(command), deadline);
   return driver.Run("to assign values", std::move(command), deadline,
@@ -194,10 +189,7 @@ void ThrowHalfLoaded(std::string_view table) {
 }
 
 TableLoad::TableLoad(Driver& driver, pb::TableSpec spec, Deadline deadline, pb::Command base)
-    : driver_(driver),
-      spec_(std::move(spec)),
-      base_(std::move(base)),
-      tally_(driver.config().shards) {
+    : driver_(driver), spec_(std::move(spec)), base_(std::move(base)) {
   pb::Command::Load first;
   first.set_afresh(true);
   Send(first, deadline);
@@ -218,7 +210,6 @@ void TableLoad::Add(std::span<const uint64_t> keys, std::span<const float> value
                     Deadline deadline) {
   const TableRows rows{&spec_, keys, values};
   CheckUpload(rows);
-  if (wanted()) tally_.Add(Record().spec(), keys);
   for (const TableRows& piece : CutIntoPieces(rows)) {
     if (wanted()) Send({}, deadline, SplitUpload({&piece, 1}, driver_.config().shards));
   }

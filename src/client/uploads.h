@@ -4,7 +4,6 @@
 #include <span>
 
 #include "client/driver.h"
-#include "client/row_tally.h"
 #include "core/model/slice.h"
 
 namespace paceline {
@@ -15,10 +14,6 @@ constexpr size_t kUploadPieceBytes = size_t{32} << 20;
 size_t BytesOf(const TableRows& rows);
 // Throws InvalidArgument for a wrong length, or a value that is not finite.
 void CheckUpload(const TableRows& rows);
-
-// The topic that every assignment without a condition writes. No other name shares its bit.
-constexpr std::string_view kPlainTopic = "assign";
-constexpr uint64_t kPlainTopicBit = 63;
 
 // It is applied whole or not at all. Only with a condition may it hold more than one command does.
 pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadline deadline,
@@ -56,7 +51,6 @@ class TableLoad {
   Driver& driver_;
   pb::TableSpec spec_;
   pb::Command base_;
-  RowTally tally_;
 };
 
 }  // namespace paceline

@@ -77,8 +77,7 @@ void SumEachKey(TableRows& rows, OwnRows& copy) {
 
 uint64_t TopicsOf(const std::vector<std::string>& names) {
   uint64_t topics = 0;
-  for (const std::string& name : names)
-    topics |= uint64_t{1} << (name == kPlainTopic ? kPlainTopicBit : HashOf(name) % kPlainTopicBit);
+  for (const std::string& name : names) topics |= uint64_t{1} << (HashOf(name) % 64);
   return topics;
 }
 

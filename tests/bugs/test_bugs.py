@@ -34,12 +34,9 @@ def has_loop_devices():
 
 
 def run(script, flags, scratch):
-    namespaces = ["--pid", "--mount-proc", "--uts", "--kill-child"]
-    # On a shared disk, each script's syncs would wait for the gigabytes that the others write.
-    setup = 'mount -t tmpfs -o size=40g,mode=700 none "$TMPDIR" && '
+    namespaces, setup = ["--pid", "--mount-proc", "--uts", "--kill-child"], ""
     if "\n# Uses the network" not in script.read_text():
-        namespaces.append("--net")
-        setup += "ip link set lo up && "
+        namespaces, setup = [*namespaces, "--net"], "ip link set lo up && "
     environment = {
         **os.environ,
         "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}:/usr/sbin",
@@ -53,14 +50,7 @@ def run(script, flags, scratch):
     # The shell stays as the namespace's first process, and reaps orphans.
     shell = ["bash", "-c", f'{setup}"$@"; exit', "-"]
     command = ["unshare", *namespaces, *shell, program, script, *flags]
-    # Linux shares the cores out by session. In one, all scripts would weigh as much as one server.
-    done = subprocess.run(
-        command,
-        env=environment,
-        cwd=HERE.parents[1],
-        stdin=subprocess.DEVNULL,
-        start_new_session=True,
-    )
+    done = subprocess.run(command, env=environment, cwd=HERE.parents[1], stdin=subprocess.DEVNULL)
     return done.returncode
 
 

@@ -106,8 +106,8 @@ TEST_F(TakeTest, AScheduleKeepsTheLastFewAndSparesWhatIsNotItsOwn) {
       Process::Spawn({.arguments = {PacelineProgram(), "checkpoint", series, "--job", job(),
                                     "--every", "0.05", "--keep", "2", "--at-exit"},
                       .output = scratch() / "schedule.log"});
-  ASSERT_TRUE(Eventually(
-      [&] { return OpenCheckpoint(series).folder().path() >= series / "checkpoint-000005"; }));
+  ASSERT_TRUE(
+      Eventually([&] { return OpenCheckpoint(series).folder() >= series / "checkpoint-000005"; }));
   Train(job(), 3);
   schedule.Signal(SIGTERM);
   ASSERT_TRUE(schedule.WaitFor(60s));
@@ -121,7 +121,7 @@ TEST_F(TakeTest, AScheduleKeepsTheLastFewAndSparesWhatIsNotItsOwn) {
 TEST_F(TakeTest, ASeriesSparesACheckpointWhileItIsRead) {
   StartCluster({.shards = 1, .replicas = 1});
   const fs::path series = scratch() / "series";
-  const fs::path first = AddToSeries(AccessTo(job()), series, 1).folder().path();
+  const fs::path first = AddToSeries(AccessTo(job()), series, 1).folder();
   {
     const Checkpoint read = OpenCheckpoint(first);
     AddToSeries(AccessTo(job()), series, 1);
@@ -150,14 +150,14 @@ TEST_F(TakeTest, OnlyCheckpointsThatRestoreCountAsKept) {
     WritePrivateFile(file, bytes);
   };
   const std::map<std::string, std::function<void(const fs::path&)>> harms{
-      {"no shard", [](const fs::path& folder) { fs::remove(ShardFile(folder, 1).path()); }},
+      {"no shard", [](const fs::path& folder) { fs::remove(ShardFile(folder, 1)); }},
       {"no index", [](const fs::path& folder) { fs::remove(folder / kIndexName); }},
-      {"flipped bit", [&](const fs::path& folder) { flip_a_bit(ShardFile(folder, 1).path()); }}};
+      {"flipped bit", [&](const fs::path& folder) { flip_a_bit(ShardFile(folder, 1)); }}};
   for (const auto& [name, harm] : harms) {
     SCOPED_TRACE(name);
     const auto add = [&, series = scratch() / name] {
       Train(job(), 1);
-      return AddToSeries(AccessTo(job()), series, 2).folder().path();
+      return AddToSeries(AccessTo(job()), series, 2).folder();
     };
     const fs::path good = add();
     harm(add());
@@ -173,9 +173,9 @@ TEST_F(TakeTest, CheckpointsOfOtherJobsAndOfEmptyOnesDoNotCountAsKept) {
   const LocalCluster next = StartOther("next", {.shards = 1, .replicas = 1});
   const fs::path series = scratch() / "series";
   Train(job(), 1);
-  const fs::path first = AddToSeries(AccessTo(job()), series, 2).folder().path();
+  const fs::path first = AddToSeries(AccessTo(job()), series, 2).folder();
   AddToSeries(AccessTo(next.path()), series, 2);
-  const fs::path third = AddToSeries(AccessTo(job()), series, 2).folder().path();
+  const fs::path third = AddToSeries(AccessTo(job()), series, 2).folder();
   EXPECT_TRUE(exists(first));
 
   AddToSeries(AccessTo(next.path()), series, 2);

@@ -155,7 +155,7 @@ TEST_F(AutomaticBits, RoundOnlyTrainedTablesOfSeveralWorkers) {
   Worker worker = ConnectAsOverLinks();
   EXPECT_EQ(ReadAndPush(worker), std::pair(kRow, kRow));
   partner_ = Connect("partner");
-  EXPECT_EQ(ReadAndPush(worker), std::pair(kRowIn8Bits, kRowIn8Bits));
+  EXPECT_EQ(ReadAndPush(worker), std::pair(kRowIn16Bits, kRowIn8Bits));
   EXPECT_EQ(ReadAndPush(worker, Add{}), std::pair(kRow, kRow));
 }
 

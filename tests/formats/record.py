@@ -18,7 +18,7 @@ import tempfile
 import time
 from pathlib import Path
 
-import format8 as training
+import format3 as training
 import numpy as np
 import story
 from story import run

@@ -3,7 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include "core/protocol/replica/preview_clip.h"
 #include "ledger/rounds.h"
 
 namespace paceline {
@@ -50,23 +49,6 @@ TEST_F(Clipping, APartOfAClockIsJudgedWithTheLatestOfTheRest) {
   for (const char* name : {"b", "c", "d"}) EXPECT_NEAR(Factor({name}, 1.01, 4), 0.00101, 1e-8);
   EXPECT_EQ(Factor({"a"}, 1.01, 4), 1);
   EXPECT_EQ(state().clipping().rounds_size(), 4);
-}
-
-TEST(NormEstimate, ScalesAShardsHintsByItsPartOfTheLatestRounds) {
-  NormEstimate estimate;
-  EXPECT_EQ(estimate.Of(5, 1), 5);
-  estimate.OnCommit(1, 10, 1);
-  EXPECT_DOUBLE_EQ(estimate.Of(5, 1), 50);
-  for (int round = 0; round < 40; ++round) estimate.OnCommit(2.5, 5, 0.5);
-  EXPECT_NEAR(estimate.Of(50, 1), 100, 0.01);
-}
-
-TEST(NormEstimate, AllowsForTheColdRowsThatHintsLack) {
-  NormEstimate estimate;
-  estimate.OnCommit(5, 10, 1);
-  EXPECT_DOUBLE_EQ(estimate.Of(0.01, 1), 10);
-  estimate.OnCommit(500, 1000, 1);  // A spike must not hold back the calm wave after it.
-  EXPECT_LT(estimate.Of(0.01, 1), 12);
 }
 
 TEST_F(Clipping, TheTightestLimitOfARoundsStepsHolds) {

@@ -1,6 +1,4 @@
 // What a round asks of each table.
-#include "core/protocol/ledger/weighing.h"
-
 #include <gmock/gmock.h>
 
 #include "core/model/optimizer.h"
@@ -56,18 +54,6 @@ TEST_F(Weighing, NamesOnlyTheTablesThatWerePushed) {
   EXPECT_EQ(scale.clock_examples, 4);
 }
 
-TEST_F(Weighing, APreviewWeighsStepsOfNewSizesAsTheirCommitWill) {
-  Begin(3, {"a", "b"});
-  DeclareTables(1);
-  Push("a", 1, {0});
-  Push("b", 4, {0});
-  Weigh();
-  const LatestWeights latest = {{Push("a", 6, {0}).member(), 6}};
-  const RoundScale previewed = WeighRound(ledger_, next_, latest);
-  EXPECT_EQ(previewed.clock_examples, 10);
-  EXPECT_EQ(previewed.share, Weigh().share);
-}
-
 TEST_F(Weighing, EachTableGetsTheMeanOfItsStepsTunings) {
   Begin(kLockstep, {"a", "b"});
   DeclareTables(3);
@@ -102,24 +88,6 @@ TEST_F(Weighing, AWeightlessStepTrainsNothing) {
   const RoundScale scale = Weigh();
   EXPECT_TRUE(scale.tables.empty());
   EXPECT_EQ(scale.share, 0);
-}
-
-TEST_F(Weighing, AWeightlessStepAgesRowsOnlyIfItsTableForgets) {
-  Begin(kAsync, {"a"});
-  DeclareTables(1);
-  pb::TableSpec& spec = *Command().mutable_declare();
-  spec.set_name("counts");
-  spec.set_dim(1);
-  spec.set_expire_after(5);
-  Commit();
-  Push("a", 1, {0});
-  const int64_t before = Weigh().clock;
-  Push("a", 0, {0}).set_weightless(true);
-  EXPECT_EQ(Weigh().clock, before);
-  Push("a", 0, {1}).set_weightless(true);
-  const RoundScale scale = Weigh();
-  EXPECT_EQ(scale.clock, before + 1);
-  EXPECT_THAT(scale.weightless, testing::ElementsAre(TableIdOf("counts")));
 }
 
 TEST_F(Weighing, AWorkerThatEndsAloneKeepsItsPartOfTheClock) {
@@ -187,25 +155,6 @@ TEST_F(Weighing, ALongRoundCountsTheClocksThatPushedToEachTable) {
   rules_ = kRulesWithLateClocks;
   Push("a", 10, {0});
   EXPECT_FALSE(Weigh().caps_shares);
-}
-
-TEST_F(Weighing, ALongRoundKnowsHowMuchOfItWasPreviewed) {
-  Begin(8, {"a"});
-  DeclareTables(1);
-  Clock clock = 0;
-  const auto foresight_of = [&](std::initializer_list<double> reads) {
-    for (const double read : reads) {
-      pb::Step& step = Push("a", 10, {0});
-      step.set_clock(clock);
-      step.set_next_clock(++clock);
-      step.set_read_progress(read);
-    }
-    return Weigh().foresight;
-  };
-  EXPECT_EQ(foresight_of({0, 1, 2}), 1);
-  EXPECT_EQ(foresight_of({3, 3}), 0);
-  rules_ = kRulesWithReturns;
-  EXPECT_EQ(foresight_of({5, 6}), 0);
 }
 
 }  // namespace

@@ -1,15 +1,7 @@
 import difflib
-import os
 import re
-import subprocess
-import sys
-from pathlib import Path
 
 import pytest
-
-
-def listings_of(page, language):
-    return re.findall(rf"^```{language}\n(.*?)^```$", page.read_text(), re.MULTILINE | re.DOTALL)
 
 
 @pytest.mark.parametrize(
@@ -25,7 +17,8 @@ def listings_of(page, language):
     ],
 )
 def test_a_guides_listings_run_in_order(up, repository, tmp_path, page):
-    listings = listings_of(repository / page, "python")
+    text = (repository / page).read_text()
+    listings = re.findall(r"^```python\n(.*?)^```$", text, re.MULTILINE | re.DOTALL)
     assert listings
     (tmp_path / "guide.py").write_text("\n".join(listings))
     cluster = up()
@@ -34,22 +27,6 @@ def test_a_guides_listings_run_in_order(up, repository, tmp_path, page):
     with cluster.python("guide.py", cwd=tmp_path) as process:
         process.communicate()
     assert process.returncode == 0
-
-
-@pytest.mark.usefixtures("up")  # Which stops the job if a command fails.
-def test_the_tutorial_ends_in_a_model_that_predicts(repository, tmp_path):
-    page = repository / "docs" / "tutorial.md"
-    for listing in listings_of(page, "python"):
-        (tmp_path / listing.splitlines()[0].removeprefix("# ")).write_text(listing)
-    # PyTorch's commands may lie in another environment than this Python.
-    torchrun = 'torchrun() { python -m torch.distributed.run "$@"; }'
-    output = subprocess.check_output(
-        ["bash", "-ec", "\n".join([torchrun, *listings_of(page, "sh")])],
-        cwd=tmp_path,
-        env={**os.environ, "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"},
-        text=True,
-    )
-    assert output.splitlines()[-1] == "90% of day 3 predicted"
 
 
 def test_porting_the_dlrm_example_changes_under_8_lines(repository):

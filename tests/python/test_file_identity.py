@@ -482,8 +482,8 @@ def test_a_half_trained_file_goes_on_from_another_level_of_its_table(cluster, fo
     assert not warnings(cluster)
 
 
-def test_a_url_of_another_kind_than_s3_is_refused_at_once():
-    for place in "s3a://bucket/clicks", ["clicks", "gs://bucket/clicks"]:
+def test_a_url_is_refused_at_once():
+    for place in "s3://bucket/clicks", ["clicks", "gs://bucket/clicks"]:
         with pytest.raises(ValueError, match="://bucket/clicks"):
             paceline.FilePass("p", place, 8, wait=60)
 

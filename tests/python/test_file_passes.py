@@ -229,7 +229,6 @@ def test_a_fleet_has_one_short_batch_or_drops_it(up, folder, mode, drop_last):
         text = "".join(f"{id} {'x' * (id % 50)}\n" for id in range(first, end)).encode()
         write_old(folder / f"{first}.txt", gzip.compress(text) if first % 2 else text)
     cluster = up(mode=mode, min_workers=4, patient=True)
-    cluster.run("set", "stuck_timeout=60")  # Or a stall of 0.5 s hands a batch out again.
     passes = [
         paceline.FilePass("tables", folder / "*.parquet", 8, shuffle=1, drop_last=drop_last),
         paceline.FilePass("text", folder / "*.txt", 8, shuffle=1, drop_last=drop_last),

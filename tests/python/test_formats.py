@@ -19,7 +19,6 @@ FORMATS = Path(__file__).parents[1] / "formats"
 sys.path.append(str(FORMATS))
 
 import format3  # noqa: E402
-import format8  # noqa: E402
 import sequel  # noqa: E402
 import story  # noqa: E402
 
@@ -33,7 +32,7 @@ TRAININGS = {
     "jobs-5.tar.xz": format3,
     "jobs-6.tar.xz": format3,
     "jobs-7.tar.xz": format3,
-    "jobs-8.tar.xz": format8,
+    "jobs-8.tar.xz": format3,
 }
 
 
@@ -165,9 +164,7 @@ def test_a_checkpoint_is_restored(stored, training, up):
     job = up(shards=3).job
     story.run(job, "restore", stored / "checkpoint")
     assert training.weights(job) == expected(stored)["weights"]
-    recorded = expected(stored)["going on"]
-    weights = {name: it for name, it in recorded["weights"].items() if "by shard" not in name}
-    assert_goes_on(training, job, recorded | {"weights": weights})
+    assert_goes_on(training, job, expected(stored)["going on"])
 
 
 def test_a_checkpoint_is_exported(stored):

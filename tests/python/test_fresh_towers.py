@@ -47,28 +47,6 @@ def test_a_quorum_of_each_clock_is_in_the_next_clocks_tower(up):
     assert cluster.observe("tower")[0] == -30 * WORKERS
 
 
-def test_workers_of_unequal_speed_read_one_tower(up):
-    cluster = up(min_workers=WORKERS, patient=True)
-
-    def work(rank):
-        """Gives the towers that it read, if they had its last step."""
-        fresh = []
-        with cluster.connect(f"w{rank}") as worker:
-            tower = worker.dense("tower", size=WORKERS, **COUNTING)
-            for count in range(30):
-                step = worker.begin(timeout=60)
-                steps = -step.read({tower: None})[tower]
-                if count >= 5 and steps[rank] == count:
-                    fresh.append(steps.sum())
-                time.sleep(0.3 + 0.01 * rank)  # Only the quorum keeps them together.
-                step.push({tower: np.eye(WORKERS)[rank]})
-        return fresh
-
-    _, readers = np.unique(np.concatenate(run_all(work)), return_counts=True)
-    assert readers[readers >= WORKERS - 1].sum() > 0.7 * 25 * WORKERS
-    assert (cluster.observe("tower") == -30).all()
-
-
 @pytest.mark.parametrize("reason", ["no optimizer", "no quorum"])
 def test_other_reads_do_not_wait(up, reason):
     cluster = up(min_workers=WORKERS, patient=True)
@@ -113,29 +91,12 @@ def test_only_previews_run_ahead_of_the_committed_tower(up, mode, preview):
     assert (cluster.observe("tower") == -steps * WORKERS).all()
 
 
-def test_a_preview_clips_the_spike_in_its_own_wave(up):
-    cluster, keys = up(min_workers=WORKERS, patient=True), np.arange(20_000)
-    ballast = np.zeros((len(keys), 64), np.float32)  # So that previews are worth their while.
-
-    def work(rank):
-        seen = []
-        with cluster.connect(f"w{rank}") as worker:
-            tower = worker.dense("tower", size=1000, **COUNTING)
-            rows = worker.sparse("rows", dim=64, **COUNTING)
-            for _ in range(30):
-                step = worker.begin(timeout=60)
-                read = step.read({tower: None}, preview=True)
-                if read.previewed:
-                    seen.append(np.linalg.norm(read[tower]))
-                gradient = np.full(1000, 1e5 if step.clock % 5 == 4 else 1e-3)
-                step.push({tower: gradient, rows: (keys, ballast)}, clip_norm=1)
-        return seen
-
-    # No round moves the tower by more than twice the limit.
-    assert 0 < np.concatenate(run_all(work)).max() < 2 * 30 * WORKERS
-
-
-def test_the_pytorch_adapter_asks_for_previews_unless_told_not_to(up, monkeypatch):
+@pytest.mark.parametrize("is_large", [False, True])
+def test_the_pytorch_adapter_asks_for_previews_in_a_small_fleet_or_if_told(
+    up, monkeypatch, is_large
+):
+    if is_large:
+        monkeypatch.setattr("paceline.torch.model.mirror._MOST_PREVIEWING_WORKERS", 0)
     asked, read = [], paceline.Step.read
 
     def spy(step, queries, **options):
@@ -143,7 +104,7 @@ def test_the_pytorch_adapter_asks_for_previews_unless_told_not_to(up, monkeypatc
         return read(step, queries, **options)
 
     monkeypatch.setattr(paceline.Step, "read", spy)
-    for options in {}, {"preview": False}:
+    for options in {}, {"preview": False}, {"preview": True}:
         asked.clear()
         model = torch.nn.Linear(1, 1)
         with up().connect("w") as worker:
@@ -154,7 +115,7 @@ def test_the_pytorch_adapter_asks_for_previews_unless_told_not_to(up, monkeypatc
                 model(batch).backward()
                 optimizer.step()
                 optimizer.zero_grad()
-        assert any(asked) != bool(options)
+        assert any(asked) == options.get("preview", not is_large)
 
 
 @pytest.mark.parametrize("way", ["state_dict", "copy", "editing", "paused", "step", "break"])

@@ -9,7 +9,7 @@ from numpy.testing import assert_array_equal
 
 import paceline
 
-PATIENT = {"stuck_timeout": 600, "min_workers": 2, "patient": True}
+PATIENT = {"stuck_timeout": 600, "min_workers": 2}
 
 
 def train(worker, steps):
@@ -92,7 +92,7 @@ def test_a_loop_left_by_break_holds_nobody(up, pushed):
 
 @pytest.mark.parametrize("mode", ["lockstep", 3, "async"])
 def test_one_worker_stops_every_kind_of_loop(up, mode):
-    cluster = up(mode=mode, stuck_timeout=600, min_workers=4, patient=True)
+    cluster = up(mode=mode, stuck_timeout=600, min_workers=4)
     sources = [None, None, iter(int, 1), paceline.Pass("endless", 10**12, 4)]
     all_stopped = threading.Barrier(4)
 

@@ -21,7 +21,7 @@ WAITS = {
 
 @pytest.mark.parametrize("wait", WAITS)
 def test_ctrl_c_interrupts(up, wait):
-    cluster = up(mode="lockstep", patient=True)
+    cluster = up(mode="lockstep")
     script = f"""
 import os, signal, sys, paceline
 signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -20,7 +20,7 @@ def count(step, table, items):
 
 
 def test_a_worker_that_loads_its_data_holds_nobody(up):
-    cluster = up(patient=True)
+    cluster = up()
     with cluster.connect("loader") as loader, cluster.connect("trainer") as trainer:
         total = trainer.dense("total", size=1)
         for _, step in zip(range(50), trainer.steps(timeout=5), strict=False):
@@ -35,7 +35,7 @@ def test_a_worker_that_loads_its_data_holds_nobody(up):
 
 @pytest.mark.parametrize("source", ["pass", "batches"])
 def test_a_slow_batch_is_dropped_once_and_then_waited_for(up, source):
-    cluster = up(min_workers=3, patient=True)
+    cluster = up(min_workers=3)
     cluster.run("set", "stuck_timeout=2")
     tries = []
 
@@ -82,7 +82,7 @@ def test_the_others_finish_their_batches_while_one_is_stalled(up):
 @pytest.mark.parametrize("mode", ["3", "async"])
 def test_the_last_ranks_examples_weigh_the_same_as_the_others(up, mode):
     ranks, steps, batch = 4, 60, 2
-    cluster = up(min_workers=ranks, mode=mode, patient=True)
+    cluster = up(min_workers=ranks, mode=mode)
 
     def work(rank):
         with cluster.connect(f"w{rank}") as worker:

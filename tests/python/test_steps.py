@@ -232,14 +232,3 @@ def test_a_weightless_push_only_adds_to_sums(up):
             step.push({seen: [1]}, examples=2, weightless=True)
         step.push({seen: [1]}, weightless=True).wait()
         assert_array_equal(worker.begin().read({seen: None})[seen], [1])
-
-
-def test_a_new_snapshot_has_the_weightless_pushes_before_it(up):
-    with up().connect("w") as worker:
-        seen = worker.dense("seen", size=1)
-        observer = paceline.observe(worker.job)
-        with observer.snapshot() as earlier:
-            worker.begin().push({seen: [1]}, weightless=True).wait()
-            with observer.snapshot() as later:
-                assert_array_equal(earlier.read({"seen": None})["seen"], [0])
-                assert_array_equal(later.read({"seen": None})["seen"], [1])

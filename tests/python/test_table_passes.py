@@ -14,7 +14,7 @@ from data_files import events, ids_of, trained, warnings
 from deltalake import DeltaTable, write_deltalake
 
 import paceline
-from paceline._files import delta, table_deletes
+from paceline._files import delta, delta_deletes
 
 
 @pytest.fixture
@@ -323,7 +323,7 @@ def test_a_partition_that_was_deleted_in_a_gap_is_set_aside_when_it_returns(clus
 def test_appends_are_trained_after_deletes_of_old_days_and_of_a_few_rows(
     cluster, table, monkeypatch
 ):
-    monkeypatch.setattr(table_deletes, "_MOST_NAMED", 1)
+    monkeypatch.setattr(delta_deletes, "_MOST_NAMED", 1)
     for day in range(7, 12):
         append(table, 10 * day, 10 * day + 2, day=day)
         assert ids(cluster, "p", table) == [10 * day, 10 * day + 1]
@@ -337,7 +337,7 @@ def test_appends_are_trained_after_deletes_of_old_days_and_of_a_few_rows(
 
 @pytest.mark.parametrize("layout", ["{0}", "{0.year} {0.month} {0.day}", "{1} {0}", "{0} {1}"])
 def test_years_of_deleted_days_are_known_in_a_small_cursor(layout):
-    deletes, live, days = table_deletes.Deletes(), {}, []
+    deletes, live, days = delta_deletes.Deletes(), {}, []
     for number in range(800):
         date = datetime.date(2025, 1, 1) + datetime.timedelta(number)
         day = {json.dumps(layout.format(date, land).split()): 5 for land in ("de", "us")}

@@ -44,9 +44,7 @@ TEST_P(Clipping, ASuccessorAddsUpARoundThatWasOnlyPrepared) {
   InterceptCommits(Etcd::Fate::kLost);
   Await("a prepared round", [&] { return intercepted_commits() > 0; });
   job_->etcd().set_filter(nullptr);
-  // The two backups may be the majority that has logged it.
-  ASSERT_TRUE(job_->Primary(0).Report().has_prepared_part() ||
-              job_->Backup(0, 1).Report().has_prepared_part());
+  ASSERT_TRUE(job_->Primary(0).Report().has_prepared_part());
   job_->ActiveCoordinator().Kill();
   GoOnAndCompare();
   EXPECT_EQ(world_.counted("round committed by a successor"), 1);

@@ -4,8 +4,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
-from paceline._files.data_file import Changed, PartData, Unusable, describe
-from paceline._files.pieces import Opened, Pieces, Stretch
+from paceline._files.data_file import DataFile, Unusable, describe
+from paceline._files.pieces import Changed, Opened, Pieces, Stretch
 from paceline._files.source import Part, Source
 from paceline._step import Step
 
@@ -68,7 +68,7 @@ class Cutter:
 
     def _collect(
         self, step: Step, skip: int, one_file: bool
-    ) -> tuple[Cut, list[Any], PartData | None]:
+    ) -> tuple[Cut, list[Any], DataFile | None]:
         """An item with more examples than a batch is one."""
         cut, room, first_file = Cut(), self._batch, None
         slices: list[Any] = []
@@ -87,12 +87,12 @@ class Cutter:
                 cut.items += examples.end - examples.begin
                 continue
             assert isinstance(stretch, Stretch)
-            end = stretch.end
-            first = stretch.examples_before(stretch.begin, examples)
-            if stretch.examples_before(end, examples) - first > room:
-                end = max(stretch.item_of(first + room, examples), stretch.begin + (not slices))
+            count, end = len(examples), stretch.end
+            first = stretch.examples_before(stretch.begin, count)
+            if stretch.examples_before(end, count) - first > room:
+                end = max(stretch.item_of(first + room, count), stretch.begin + (not slices))
             cut.items += end - stretch.begin
-            if (last := stretch.examples_before(end, examples)) > first:
+            if (last := stretch.examples_before(end, count)) > first:
                 slices.append(examples[first:last])
                 first_file, room = first_file or stretch.opened.file, room - (last - first)
             if room <= 0 or end < stretch.end:
@@ -119,9 +119,6 @@ class Cutter:
                     yield item, Fault(item, stop, part, opened)
                     item = stop
                     continue
-                if item < (kept := min(part.first + opened.file.lost, stop)):
-                    yield item, Fault(item, kept, part, opened.file.cause_of_loss)
-                    item = kept
                 for stretch in self._pieces.stretches(opened, item - part.first, stop - part.first):
                     yield item, stretch
                     item += stretch.end - stretch.begin

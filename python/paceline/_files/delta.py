@@ -4,13 +4,15 @@ import json
 import os
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
 from paceline._errors import InvalidArgument
 from paceline._files.data_file import DataFile, Unusable, describe
+from paceline._files.delta_deletes import Deletes
+from paceline._files.delta_memory import Span, outside, spans_of
 from paceline._files.delta_table import (
     Snapshot,
     partition_scalars,
@@ -21,13 +23,12 @@ from paceline._files.formats import PARQUET
 from paceline._files.former import former_keys
 from paceline._files.options import TablePass
 from paceline._files.parquet import Parquet, arrow
-from paceline._files.source import LoggedSource, Part
+from paceline._files.source import Part, Source, place_in_shuffle
 from paceline._files.survey import Findings, Message, Survey, brief, fault, reading, short, shown
-from paceline._files.table_deletes import Deletes
-from paceline._files.table_files import EXPIRED, Change, in_order, require_columns
-from paceline._files.table_memory import Span, outside, spans_of
 
 _FILES_AN_ADVANCE = 1024
+_EXPIRED = "may be of commits that left the log before the pass saw them, or may hold old rows"
+_REFILLED = "refills a partition that an earlier commit may have deleted, and may hold old rows"
 
 
 @dataclass(frozen=True)
@@ -49,9 +50,18 @@ class Cursor:
         return Cursor(**stored | {"deletes": Deletes.parse(stored["deletes"])})
 
 
-class DeltaSource(LoggedSource):
-    kind = PARQUET
+@dataclass(frozen=True)
+class Change:
+    """What one version brings."""
 
+    files: Any  # A table of add actions.
+    deletes: Deletes  # After it.
+    cause: str = ""  # Why its files are set aside.
+    remark: str = ""  # What to say of the version itself.
+    refilled: frozenset[str] = frozenset()  # Partitions whose files are set aside.
+
+
+class DeltaSource(Source):
     def __init__(self, options: TablePass) -> None:
         super().__init__()
         self._options, self._folder = options, Path(options.places()[0]).absolute()
@@ -66,21 +76,27 @@ class DeltaSource(LoggedSource):
         earlier, latest = self._latest, Snapshot(self._folder, None, self._options.filters)
         if earlier is not None and (earlier.id, earlier.version) == (latest.id, latest.version):
             return False
-        require_columns(self.place, self._options.columns, latest.schema.names)
+        for name in self._options.columns or ():
+            if name not in latest.schema.names:
+                names = ", ".join(latest.schema.names)
+                raise InvalidArgument(f"{self._folder} has no column {name!r}, only {names}")
         self.paths = [shown(self._path_of(each)) for each in latest.files["path"].to_pylist()]
         self._latest, self._snapshots = latest, {}
         return True
 
     def survey(self, survey: Survey) -> None:
+        findings = survey.ask()
         if self._latest is None:
-            survey.ask()
-        else:
-            super().survey(survey)
-
-    def next_parts(self, findings: Findings, survey: Survey) -> tuple[Cursor, list[Message]] | None:
-        assert self._latest is not None
-        cursor = self._next_cursor(findings, self._latest)
-        return None if cursor is None else self._advance(cursor, findings, survey)
+            return
+        if findings.has_set_aside and findings.cursor and not self._has_retried:
+            survey.tell(kind=PARQUET, retries=True)  # A good copy may have been put back.
+        self._has_retried = True
+        while cursor := self._next_cursor(findings := survey.ask(), self._latest):
+            survey.await_room()
+            end, readings = self._advance(cursor, findings, survey)
+            survey.advance(PARQUET, findings.cursor, json.dumps(asdict(end)), readings)
+        if findings.awaits_whole_listing:
+            survey.tell(listed_all=True)
 
     def open(self, part: Part) -> DataFile:
         details = part.details  # The table may have moved since.
@@ -135,10 +151,13 @@ class DeltaSource(LoggedSource):
             cursor = replace(cursor, version=self._oldest_after(cursor.version), base=base, taken=0)
             return self._advance(cursor, findings, survey)
         change, taken = self._change(snapshot, cursor), cursor.taken or 0
-        files = in_order(change.files, self._options.shuffle)
+        files = self._in_order(change.files)
         # The job matches a pass of an earlier release with the whole of its first snapshot.
         end = len(files) if findings.is_upgrading else taken + _FILES_AN_ADVANCE
-        causes = list(map(change.cause_for, partitions_of(files[taken:end])))
+        causes = [
+            change.cause or (_REFILLED if partition in change.refilled else "")
+            for partition in partitions_of(files[taken:end])
+        ]
         readings = self._read(snapshot, files[taken:end], causes, findings, survey)
         if change.remark and not taken:
             readings.append(fault(f"version {cursor.version} of {self.place}", change.remark))
@@ -158,7 +177,7 @@ class DeltaSource(LoggedSource):
         if before is None:
             remark = f"follows a gap: the log no longer has all commits after version {cursor.base}"
             return Change(
-                outside(snapshot.files, cursor.spans), deletes.after_gap(), EXPIRED, remark
+                outside(snapshot.files, cursor.spans), deletes.after_gap(), _EXPIRED, remark
             )
         added, removed = snapshot.files_not_in(before), before.files_not_in(snapshot)
         operation = snapshot.operation()
@@ -195,6 +214,13 @@ class DeltaSource(LoggedSource):
         assert self._latest is not None
         versions = range(max(version, self._latest.oldest_commit()), self._latest.version + 1)
         return next(each for each in versions if self._snapshot(each) is not None)
+
+    def _in_order(self, files: Any) -> Any:
+        """The same for every worker, since the cursor counts them."""
+        if (seed := self._options.shuffle) is None:
+            return files.sort_by([("modification_time", "ascending"), ("path", "ascending")])
+        places = [place_in_shuffle(path, seed) for path in files["path"].to_pylist()]
+        return files.take(arrow().compute.sort_indices(arrow().array(places, arrow().binary())))
 
     def _read(
         self, snapshot: Snapshot, files: Any, causes: list[str], findings: Findings, survey: Survey

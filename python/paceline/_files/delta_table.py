@@ -1,5 +1,6 @@
 """One version of a Delta table, as the `deltalake` library reads it."""
 
+import hashlib
 import json
 from collections import Counter
 from functools import cached_property
@@ -9,8 +10,6 @@ from typing import Any
 from paceline._errors import Error, InvalidArgument
 from paceline._files.options import Filters
 from paceline._files.parquet import arrow
-from paceline._files.table_files import choose
-from paceline._files.table_memory import digest_of
 
 _NEWEST_READER = 3
 # With column mapping turned off, its feature changes nothing.
@@ -48,7 +47,16 @@ class Snapshot:
             return files
         partitions = self._table.metadata().partition_columns
         values = {name: files.flatten()[f"partition.{name}"] for name in partitions}
-        return choose(files, values, self._filters)
+        try:
+            chosen = pa.table({**values, "#": pa.array(range(len(files)), pa.int64())}).filter(
+                pa.parquet.filters_to_expression(self._filters)
+            )
+        except (pa.ArrowException, ValueError, TypeError) as error:
+            raise InvalidArgument(
+                f"filters must compare the Delta table's partition columns {partitions} with "
+                f"values of their types: {str(error).splitlines()[0]}"
+            ) from error
+        return files.take(chosen["#"])
 
     @cached_property
     def digest(self) -> str:
@@ -94,6 +102,12 @@ class Snapshot:
                 f"{self._folder} is a Delta table with {', '.join(sorted(features))}, which a pass "
                 "cannot read. Write its rows out as plain Parquet, or to a table without that"
             )
+
+
+def digest_of(files: Any) -> str:
+    """Of the paths in a table of add actions."""
+    paths = "\n".join(sorted(files["path"].to_pylist()))
+    return hashlib.sha256(paths.encode()).hexdigest()[:32]
 
 
 def partitions_of(files: Any) -> list[str]:

@@ -6,11 +6,7 @@ from typing import Any
 from paceline import _native
 from paceline._errors import InvalidArgument
 from paceline._files.cutting import Cut, Cutter, Fault
-from paceline._files.delta import DeltaSource
-from paceline._files.folder import Folder
-from paceline._files.iceberg import IcebergSource
-from paceline._files.kafka import KafkaSource
-from paceline._files.options import FilePass, KafkaPass, TablePass
+from paceline._files.options import FilePass, TablePass
 from paceline._files.source import Part, Source
 from paceline._files.supply import Member, Supply, log
 from paceline._files.survey import brief
@@ -21,14 +17,6 @@ from paceline._step import Step
 _PIECES_A_CLAIM = 4
 _FAULTS_A_STEP = 64
 _SECONDS_BETWEEN_SEARCHES = 1.0  # While they fail, since a thousand files may be gone.
-
-
-def source_of(options: FilePass) -> Source:
-    if isinstance(options, KafkaPass):
-        return KafkaSource(options)
-    if not isinstance(options, TablePass):
-        return Folder(options)
-    return DeltaSource(options) if options.iceberg is None else IcebergSource(options)
 
 
 class FileFeed(Feed):
@@ -104,7 +92,6 @@ class FileFeed(Feed):
     def close(self) -> None:
         self._supply.close()
         self._cutter.close()
-        self._source.close()
 
     def _await_supply(self) -> None:
         supply = self._supply
@@ -220,6 +207,6 @@ class FileFeed(Feed):
         if not good and not self._ended_at:
             raise InvalidArgument(f"pass '{name}' found no files in {self._source.place}")
         log(
-            f"pass '{name}' had nothing left for this worker: its {good} {self._source.unit} are "
-            "trained. Each epoch needs a name of its own"
+            f"pass '{name}' had nothing left for this worker: its {good} files are trained. Each "
+            "epoch needs a name of its own"
         )

@@ -3,68 +3,88 @@
 import glob
 import itertools
 import os
+import re
 import stat
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cache, cached_property
 from pathlib import Path
 
 from paceline._errors import InvalidArgument
-from paceline._files.data_file import describe
-from paceline._files.finding_objects import BucketPlace
-from paceline._files.found import Found, Troubles, is_skipped
-from paceline._files.logs import Logs, name_missing
+from paceline._files import stream_log
+from paceline._files.data_file import describe, stamp_of
 from paceline._files.options import FilePass
-from paceline._files.paths import FilePath
+from paceline._files.partitions import Partition, last_keys, values_in
+from paceline._files.survey import shown
+
+# How Spark, Hadoop, rsync, rclone, browsers and editors name markers and unfinished files.
+_HIDDEN = re.compile(
+    r"^[._]|~$|[._]gstmp$"
+    r"|\.(tmp|temp|part|partial|filepart|_copying_|in-?progress|incomplete|uploading|aria2"
+    r"|(cr)?download(ing)?)$",
+    re.IGNORECASE,
+)
+# A partition's value may end in any word. These few may also mean that it is being written.
+_STAGED = re.compile(r"\.(tmp|_copying_|in-?progress)$", re.IGNORECASE)
 
 DANGLING = "is a link to a file that is not there"
 
 
 @dataclass(frozen=True)
-class _OnDisk(Found):
+class Found:
     path: Path
+    folders: tuple[str, ...]  # Those below the place that the user gave.
     status: os.stat_result
+    links: tuple[str, ...] = ()  # The names of all that lead to it, if there are several.
+
+    @cached_property
+    def stamp(self) -> int:
+        return stamp_of(self.path, self.status)
+
+    @cached_property
+    def shown(self) -> str:
+        return shown(self.path)
+
+    @property
+    def partition(self) -> Partition:
+        """The one that it lies in, whether the pass is given that or its table."""
+        return values_in(last_keys(self.path.parent.parts)) | values_in(self.folders)
+
+    @property
+    def wider_partitions(self) -> list[Partition]:
+        """Those that it would lie in if the pass were given a folder further up."""
+        keys = [name for name in self.path.parent.parts if "=" in name]
+        own = self.partition
+        partitions = (values_in(keys[first:]) for first in reversed(range(len(keys))))
+        return [each for each in partitions if len(each) > len(own)]
 
 
-def find_files(
-    options: FilePass, in_buckets: dict[str, BucketPlace], troubles: Troubles, is_first: bool
-) -> list[Found]:
+def find_files(options: FilePass, troubles: dict[Path, str], is_first: bool) -> list[Found]:
     """Each file once, however many paths lead to it. Adds to `troubles` what it cannot reach."""
     places = options.places()
-    files: list[Found] = []
-    absent: list[str] = []
-    logs = _LogsOnDisk()
-    for place in places:
-        if in_bucket := in_buckets.get(place):
-            files += in_bucket.find(troubles)
-            is_absent = in_bucket.is_absent
-        else:
-            files += _files_in(place, logs, troubles)
-            is_absent = place == glob.escape(place) and not os.path.exists(place)
-        if is_absent:
-            absent.append(place)
     # Later on, a file that is gone may have been trained. If not, the job sets it aside.
     if is_first and not options.wait:
+        absent = [each for each in places if each == glob.escape(each) and not os.path.exists(each)]
         if absent and len(absent) == len(places):
             raise InvalidArgument(f"there is no file or folder {absent[0]!r}")
-        troubles |= dict.fromkeys(absent, "is not there")
+        troubles |= {Path(each): "is not there" for each in absent}
+    files: list[Found] = []
+    logs = _Logs()
+    for place in places:
+        for path, folders in _paths_in(place, logs, troubles):
+            try:
+                status = path.stat()
+            except FileNotFoundError:
+                if path.is_symlink():
+                    troubles[_absolute(path)] = DANGLING
+                continue
+            except OSError as error:
+                troubles[path] = describe(error)
+                continue
+            if stat.S_ISREG(status.st_mode):
+                files.append(Found(_absolute(path), folders, status))
     return _without_links(files)
-
-
-def _files_in(place: str, logs: "_LogsOnDisk", troubles: Troubles) -> Iterator[Found]:
-    for path, folders in _paths_in(place, logs, troubles):
-        try:
-            status = path.stat()
-        except FileNotFoundError:
-            if path.is_symlink():
-                troubles[_absolute(path)] = DANGLING
-            continue
-        except OSError as error:
-            troubles[path] = describe(error)
-            continue
-        if stat.S_ISREG(status.st_mode):
-            yield _OnDisk(_absolute(path), folders, status)
 
 
 def _absolute(path: Path) -> Path:
@@ -73,15 +93,14 @@ def _absolute(path: Path) -> Path:
 
 
 def _without_links(files: list[Found]) -> list[Found]:
-    def looks(file: _OnDisk) -> tuple[int, int, int]:
-        return file.status.st_ino, file.status.st_size, file.status.st_mtime_ns
-
-    alike = Counter(looks(file) for file in files if isinstance(file, _OnDisk))
+    alike = defaultdict(list)
+    for file in files:
+        alike[file.status.st_ino, file.status.st_size, file.status.st_mtime_ns].append(file)
     same: dict[object, list[Found]] = defaultdict(list)
     for file in files:
+        status = file.status
         key: object = file.path
-        if isinstance(file, _OnDisk) and alike[looks(file)] > 1:
-            status = file.status
+        if len(alike[status.st_ino, status.st_size, status.st_mtime_ns]) > 1:
             # Some mounts of object stores have no inodes to speak of, and no hard links.
             key = (status.st_dev, status.st_ino) if status.st_nlink > 1 else file.path.resolve()
         same[key].append(file)
@@ -101,12 +120,9 @@ def _one_a_partition(links: list[Found]) -> list[Found]:
     )
     kept: dict[frozenset[tuple[str, str | None]], Found] = {}
     fullest = [each for each in links if len(each.partition) == most]
-    on_disk = [each for each in fullest if isinstance(each, _OnDisk)]
-    if not on_disk:  # One object, under places that overlap.
-        return fullest[:1]
-    routes = {each.path: _route(each.path) for each in on_disk}
+    routes = {each.path: _route(each.path) for each in fullest}
     for file in sorted(
-        on_disk, key=lambda each: (each.path.is_symlink(), each.path != _entry(each.path))
+        fullest, key=lambda each: (each.path.is_symlink(), each.path != _entry(each.path))
     ):
         route = routes[file.path]
         if not any(other < route for other in routes.values()):
@@ -132,21 +148,47 @@ def _links_in(path: Path) -> Iterator[Path]:
             yield from _links_in(link.parent / link.readlink())
 
 
-class _LogsOnDisk(Logs):
+class _Logs:
+    """Knows the folders whose files count only if a log says so. It serves for one listing."""
+
     def __init__(self) -> None:
-        super().__init__(lambda folder: os.path.isdir(str(folder)))
+        self._around = cache(self._find_around)
         self.of = cache(self._of)
 
-    def _of(self, folder: Path) -> tuple[set[FilePath] | None, Path]:
+    def _of(self, folder: Path) -> tuple[set[Path] | None, Path]:
         """The committed files, and the folder's path among them: it may be reached by a link."""
         for each in Path(os.path.abspath(folder)), Path(os.path.realpath(folder)):
-            if (committed := self.around(each)) is not None:
+            if (committed := self._around(each)) is not None:
                 break
         return committed, each
 
+    def _find_around(self, folder: Path) -> set[Path] | None:
+        _refuse_table(folder)
+        if os.path.isdir(folder / stream_log.LOG):
+            return stream_log.committed_files(folder)
+        return None if folder == folder.parent else self._around(folder.parent)
+
+
+def _refuse_table(folder: Path) -> None:
+    """A table deletes, updates and compacts by writing old rows to new files."""
+    if os.path.isdir(folder / "_delta_log"):
+        raise InvalidArgument(
+            f"{folder} is a Delta table, so its files are not just its rows. Write "
+            f"paceline.TablePass(name, {str(folder)!r}, batch). Under the same name, it goes on "
+            "with a pass that FilePass began before release 0.8.0"
+        )
+    metadata = folder / "metadata"
+    is_iceberg = os.path.isdir(metadata) and any(metadata.glob("*.metadata.json"))
+    if is_iceberg or os.path.isdir(folder / ".hoodie"):
+        raise InvalidArgument(
+            f"{folder} is {'an Iceberg' if is_iceberg else 'a Hudi'} table, so its files are not "
+            "just its rows. Write its rows out as plain Parquet, or give the pass a list of the "
+            "table's live files"
+        )
+
 
 def _paths_in(
-    place: str, logs: _LogsOnDisk, troubles: Troubles
+    place: str, logs: _Logs, troubles: dict[Path, str]
 ) -> Iterator[tuple[Path, tuple[str, ...]]]:
     """Each with its folders below the place."""
     if os.path.isfile(place):
@@ -161,19 +203,29 @@ def _paths_in(
     for match in map(Path, matches):
         is_folder = match.is_dir()
         steps = [(match, is_folder), *((each, True) for each in match.parents)]
-        if any(each.name not in own and is_skipped(each, kind, troubles) for each, kind in steps):
+        if any(each.name not in own and _is_skipped(each, kind, troubles) for each, kind in steps):
             continue
         if is_folder:
             committed, folder = logs.of(match)
-            inside = (each for each in committed or () if Path(str(each)).is_relative_to(folder))
-            name_missing((each for each in inside if not os.path.exists(str(each))), troubles)
+            for path in committed or ():
+                if path.is_relative_to(folder) and not path.exists():
+                    troubles[path] = "is in its table's log, but is gone"
         for path in _walk(match, (), troubles) if is_folder else [match]:
             committed, folder = logs.of(path.parent)
             if committed is None or folder / path.name in committed:
                 yield path, path.parent.parts[depth:]
 
 
-def _walk(folder: Path, above: tuple[str, ...], troubles: Troubles) -> Iterator[Path]:
+def _is_skipped(path: Path, is_folder: bool, troubles: dict[Path, str]) -> bool:
+    name = path.name
+    if not is_folder or "=" not in name or name.startswith("."):
+        return bool(_HIDDEN.search(name))
+    if is_staged := bool(_STAGED.search(name)):
+        troubles[path] = "is named as an unfinished folder. If it is whole, give the pass its path"
+    return is_staged
+
+
+def _walk(folder: Path, above: tuple[str, ...], troubles: dict[Path, str]) -> Iterator[Path]:
     if (real := os.path.realpath(folder)) in above:  # A link that leads back up.
         return
     try:
@@ -186,5 +238,5 @@ def _walk(folder: Path, above: tuple[str, ...], troubles: Troubles) -> Iterator[
     for entry in entries:
         path = Path(entry.path)
         is_folder = os.path.isdir(entry) if entry.is_symlink() else entry.is_dir()
-        if not is_skipped(path, is_folder, troubles):
+        if not _is_skipped(path, is_folder, troubles):
             yield from _walk(path, (*above, real), troubles) if is_folder else [path]

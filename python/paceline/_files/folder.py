@@ -1,19 +1,16 @@
 """Plain files as the source of a pass. The workers share out the first read of each."""
 
 import math
+import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from paceline._files.data_file import DataFile, Pulse, Unusable, describe, has_stamp
-from paceline._files.finding import DANGLING, find_files
-from paceline._files.finding_objects import BucketPlace
-from paceline._files.found import Found, Troubles
+from paceline._files.data_file import DataFile, Pulse, Unusable, describe, stamp_of
+from paceline._files.finding import DANGLING, Found, find_files
 from paceline._files.options import FilePass
-from paceline._files.paths import FilePath, path_of
 from paceline._files.reading import Reader
 from paceline._files.resting import RESTLESS, Rest, refuse_download
-from paceline._files.s3 import S3, SCHEME
 from paceline._files.source import Part, Source, place_in_shuffle
 from paceline._files.survey import Findings, Halted, Message, Survey, encode, fault, shown
 
@@ -25,7 +22,6 @@ _SECONDS_BETWEEN_RENEWALS = 2.0
 _SECONDS_TO_DOUBT_A_CLAIM = 4.0
 _SHORTEST_NAP, _LONGEST_NAP = 0.005, 0.25
 _SECONDS_TO_READ_AGAIN = 60.0  # After an error of the file system.
-_MOST_SECONDS_BETWEEN_PAID_LOOKS = 30.0  # Each worker's listing of a bucket costs money.
 
 
 class Folder(Source):
@@ -34,13 +30,9 @@ class Folder(Source):
         self.fingerprint = options.fingerprint()
         self.place = str(options.files)
         self._options, self._rest = options, Rest()
-        self._s3 = S3()
-        urls = [place for place in options.places() if place.startswith(SCHEME)]
-        self._in_buckets = {url: BucketPlace(url, self._s3) for url in urls}
-        self.most_seconds_unseen = _MOST_SECONDS_BETWEEN_PAID_LOOKS if urls else 0.0
         self._files: list[Found] | None = None  # In the order in which the pass is to take them.
         self._reader = Reader(options, [])
-        self._by_shown: dict[str, FilePath] = {}
+        self._by_shown: dict[str, Path] = {}
         self._surveyed: set[int] = set()  # Stamps.
         self._faulty_until: dict[int, float] = {}  # By stamp.
         self._restless: set[str] = set()
@@ -51,14 +43,14 @@ class Folder(Source):
         self._late: set[str] | None = None
 
     def look(self) -> bool:
-        troubles: Troubles = {}
-        files = find_files(self._options, self._in_buckets, troubles, is_first=self._files is None)
+        troubles: dict[Path, str] = {}
+        files = find_files(self._options, troubles, is_first=self._files is None)
         if (seed := self._options.shuffle) is not None:
             files.sort(key=lambda file: place_in_shuffle(Path(*file.folders, file.path.name), seed))
         self._files, self._reader = files, Reader(self._options, files)
         self._by_shown = {file.shown: file.path for file in files}
         earlier_troubles = self.troubles
-        self.troubles = {shown(str(path)): cause for path, cause in troubles.items()}
+        self.troubles = {shown(path): cause for path, cause in troubles.items()}
         self.paths = [file.shown for file in files if file.status.st_size]
         self._rest.look(files)
         self._changed = []
@@ -82,7 +74,7 @@ class Folder(Source):
         self._tell_if_whole(survey)
 
     def open(self, part: Part) -> DataFile:
-        return self._reader.open(part, self._by_shown.get(part.path, path_of(part.path, self._s3)))
+        return self._reader.open(part, self._by_shown.get(part.path, Path(part.path)))
 
     def distrust(self, part: Part) -> None:
         until = time.monotonic() + _SECONDS_TO_READ_AGAIN
@@ -118,7 +110,7 @@ class Folder(Source):
         readings += [
             fault(path, "")
             for path in named
-            if path not in self._by_shown and not _is_there(path_of(path, self._s3))
+            if path not in self._by_shown and not os.path.lexists(path)
         ]
         if readings or survey.lost:
             self._tell(survey, readings=readings, lost=list(map(encode, survey.lost)))
@@ -217,7 +209,7 @@ class Folder(Source):
             is_passing = isinstance(error, OSError)
             reading, is_whole = fault(file.shown, describe(error), file.stamp, is_passing), False
             until = time.monotonic() + _SECONDS_TO_READ_AGAIN if is_passing else math.inf
-        if not has_stamp(file.path, file.stamp):
+        if not _is_as_found(file):
             self._changed.append(file.shown)
         elif is_young and not is_whole:
             self._rest.note_unfinished(file)
@@ -249,9 +241,8 @@ class _Naps:
         self._seconds = min(2 * self._seconds, _LONGEST_NAP)
 
 
-def _is_there(path: FilePath) -> bool:
+def _is_as_found(file: Found) -> bool:
     try:
-        path.lstat()
+        return stamp_of(file.path, file.path.stat()) == file.stamp
     except OSError:
         return False
-    return True

@@ -1,16 +1,13 @@
 import hashlib
 import json
 import os
-import re
-from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import KW_ONLY, dataclass, field
-from pathlib import Path
-from typing import Any, Protocol, runtime_checkable
+from collections.abc import Iterable, Sequence
+from dataclasses import KW_ONLY, dataclass
+from typing import Any, Protocol
 from urllib.parse import unquote
 
 from paceline import _convert
 from paceline._errors import InvalidArgument
-from paceline._files.s3 import SCHEME
 from paceline._pass import check_seed
 
 Place = str | os.PathLike[str]
@@ -23,9 +20,8 @@ _FORMAT = 1
 class FilePass:
     """One pass over the examples of files, shared out among all workers that give the same name.
 
-    `files` is a file, a folder, a glob pattern or a list of them, on a disk or at s3://. Each
-    example is saved exactly once, though workers lag, die and restart. Under one name, a later loop
-    trains only new files.
+    `files` is a file, a folder, a glob pattern or a list of them. Each example is saved exactly
+    once, though workers lag, die and restart. Under one name, a later loop trains only new files.
 
     A batch has at most `batch` examples: a pyarrow.Table with `columns` for Parquet, or a list of
     lines for text, without each file's first if that is a `header`. A seed as `shuffle` mixes the
@@ -69,12 +65,7 @@ class FilePass:
 
     def places(self) -> list[str]:
         given = [self.files] if isinstance(self.files, str | os.PathLike) else self.files
-        return list(map(_checked, given))
-
-
-def _checked(place: Place) -> str:
-    is_url = isinstance(place, str) and place.startswith(SCHEME)
-    return str(place) if is_url else _convert.local_path(place)
+        return list(map(_convert.local_path, given))
 
 
 class DeltaTable(Protocol):
@@ -86,36 +77,23 @@ class DeltaTable(Protocol):
     def version(self) -> int: ...
 
 
-@runtime_checkable
-class IcebergTable(Protocol):
-    """The `pyiceberg` library's."""
-
-    catalog: Any
-
-    def name(self) -> tuple[str, ...]: ...
-
-    def current_snapshot(self) -> Any: ...
-
-
 @dataclass(frozen=True, init=False)
 class TablePass(FilePass):
-    """One pass over the rows of a table: its latest version, and then each that adds rows.
+    """One pass over the rows of a Delta table: its latest version, and then each that adds rows.
 
-    `table` is a Delta table's folder, a deltalake.DeltaTable, or a table of a pyiceberg catalog.
-    `filters`, such as [("day", "=", 7)], choose partitions. The rest is as for FilePass. A
-    compaction is passed over, and any other commit that removes or rewrites files is named and not
-    trained.
+    `table` is its folder, or a deltalake.DeltaTable. `filters`, such as [("day", "=", 7)], choose
+    partitions. The rest is as for FilePass. A compaction is passed over, and any other commit that
+    removes or rewrites files is named and not trained.
     """
 
     __module__ = "paceline"
 
     filters: Filters | None = None
-    iceberg: IcebergTable | None = None
 
     def __init__(
         self,
         name: str,
-        table: Place | DeltaTable | IcebergTable,
+        table: Place | DeltaTable,
         batch: int,
         *,
         columns: Sequence[str] | None = None,
@@ -124,17 +102,8 @@ class TablePass(FilePass):
         wait: float = 0,
         drop_last: bool = False,
     ) -> None:
-        if isinstance(table, IcebergTable):
-            object.__setattr__(self, "iceberg", table)
-            table = _name_of(table)
-        elif not isinstance(table, str | os.PathLike):
+        if not isinstance(table, str | os.PathLike):
             table = _folder_of(table)
-        elif any(Path(table).glob("metadata/*.metadata.json")):
-            raise InvalidArgument(
-                f"{table} is an Iceberg table, whose latest snapshot only its catalog knows. Give "
-                "the pass pyiceberg's catalog.load_table(...): pip install 'paceline[iceberg]'"
-            )
-        table = _convert.local_path(table)
         if isinstance(filters, str):
             raise InvalidArgument("filters takes a list such as [('day', '=', 7)], and no SQL")
         super().__init__(
@@ -143,69 +112,15 @@ class TablePass(FilePass):
         object.__setattr__(self, "filters", filters)
 
     def fingerprint(self) -> str:
-        plain = super().fingerprint() + ("" if self.iceberg is None else " iceberg")
         if not self.filters:
-            return plain
+            return super().fingerprint()
         text = json.dumps(self.filters, default=_in_any_process)
-        return f"{plain} {hashlib.sha256(text.encode()).hexdigest()}"
-
-
-@dataclass(frozen=True, init=False)
-class KafkaPass(FilePass):
-    """One pass over the committed records of a Kafka topic, from the oldest that it has.
-
-    `servers` is "HOST:PORT,...", and `config` has any more of librdkafka's settings, such as
-    credentials. The job keeps the offsets, so they are saved and rolled back with the steps.
-
-    A batch is a pyarrow.Table of at most `batch` records, with the columns key, value, timestamp,
-    partition and offset. When all is trained, the loop ends once no record has come for `wait`
-    seconds. Records that expire untrained are named.
-    """
-
-    __module__ = "paceline"
-
-    topic: str = ""
-    servers: str = ""
-    config: Mapping[str, Any] = field(default_factory=dict, repr=False, hash=False)
-
-    def __init__(
-        self,
-        name: str,
-        topic: str,
-        batch: int,
-        *,
-        servers: str,
-        config: Mapping[str, Any] | None = None,
-        wait: float = 0,
-    ) -> None:
-        if not isinstance(topic, str) or not re.fullmatch(r"[A-Za-z0-9._-]{1,249}", topic):
-            raise InvalidArgument(f"topic must be the name of one Kafka topic, not {topic!r}")
-        if not isinstance(servers, str) or not servers:
-            raise InvalidArgument(f"servers must be text such as 'a:9092,b:9092', not {servers!r}")
-        super().__init__(name, topic, batch, wait=wait)
-        object.__setattr__(self, "topic", topic)
-        object.__setattr__(self, "servers", servers)
-        object.__setattr__(self, "config", dict(config or {}))
-
-    def fingerprint(self) -> str:
-        return f"kafka {_FORMAT}"
-
-
-def _name_of(table: IcebergTable) -> str:
-    from pyiceberg.table import StaticTable
-
-    if isinstance(table, StaticTable):
-        raise InvalidArgument(
-            "a StaticTable cannot show later commits: give the pass catalog.load_table(...)"
-        )
-    return ".".join(table.name())
+        return f"{super().fingerprint()} {hashlib.sha256(text.encode()).hexdigest()}"
 
 
 def _folder_of(table: DeltaTable) -> str:
     if not hasattr(table, "table_uri"):
-        raise InvalidArgument(
-            f"a table is a folder, a DeltaTable or a pyiceberg Table, not {table!r}"
-        )
+        raise InvalidArgument(f"a table is a folder or a DeltaTable, not {table!r}")
     uri = table.table_uri
     folder = _convert.local_path(
         unquote(uri[len("file://") :]) if uri.startswith("file://") else uri

@@ -1,13 +1,12 @@
 """Parquet files, whose pieces are row groups."""
 
 from collections.abc import Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from paceline._errors import Error
 from paceline._files.data_file import DataFile, Pulse, Unusable
-from paceline._files.paths import READ_AHEAD_BYTES, FilePath
 
 _CHECKED_ROWS = 1 << 14
 
@@ -22,7 +21,7 @@ def arrow() -> Any:
 
 
 @contextmanager
-def as_damage(what: str) -> Iterator[None]:
+def _damage(what: str) -> Iterator[None]:
     damage = OSError, ValueError, arrow().ArrowException
     try:
         yield
@@ -33,39 +32,26 @@ def as_damage(what: str) -> Iterator[None]:
         raise Unusable(f"{what}: {words.strip()}") from error
 
 
-def _source(path: FilePath, read_ahead: int = 0) -> AbstractContextManager[Any]:
-    return nullcontext(path) if isinstance(path, Path) else path.open("rb", read_ahead)
-
-
-def footer_of(path: FilePath) -> Any:
-    with as_damage("is not a whole Parquet file"), _source(path) as source:
-        return arrow().parquet.read_metadata(source)
+def footer_of(path: Path) -> Any:
+    with _damage("is not a whole Parquet file"):
+        return arrow().parquet.read_metadata(path)
 
 
 def schema_of(footer: Any) -> Any:
-    with as_damage("is not a whole Parquet file"):
+    with _damage("is not a whole Parquet file"):
         return footer.schema.to_arrow_schema()
-
-
-def open_parquet(source: Any, footer: Any) -> Any:
-    # Without `pre_buffer`, no thread of pyarrow's calls back into Python to read an object.
-    return arrow().parquet.ParquetFile(
-        source, metadata=footer, page_checksum_verification=True, pre_buffer=False
-    )
 
 
 class Parquet(DataFile):
     """`columns` are those to read, or None for all."""
 
-    def __init__(self, path: FilePath, columns: Sequence[str] | None) -> None:
+    def __init__(self, path: Path, columns: Sequence[str] | None) -> None:
         super().__init__(path)
         footer = footer_of(path)
         self.names: list[str] = schema_of(footer).names
         self.sizes = [footer.row_group(group).num_rows for group in range(footer.num_row_groups)]
         self.constants: dict[str, Any] = {}  # Scalars, for columns that the file does not store.
         self._columns = columns
-        self._read_ahead = min(path.stat().st_size // max(len(self.sizes), 1), READ_AHEAD_BYTES)
-        self._footer: Any = None  # Kept only while it is read, since a worker opens many files.
 
     @property
     def piece(self) -> int:
@@ -99,17 +85,11 @@ class Parquet(DataFile):
         table = pa.table(list(map(_cast, arrays, schema.types)), schema=schema)
         return table if columns is None else table.select(columns)
 
-    def release(self) -> None:
-        self._footer = None
-
     @contextmanager
     def _open(self, group: int) -> Iterator[Any]:
-        if self._footer is None:
-            self._footer = footer_of(self.path)
         with (
-            as_damage(f"is damaged in row group {group}"),
-            _source(self.path, self._read_ahead) as source,
-            open_parquet(source, self._footer) as file,
+            _damage(f"is damaged in row group {group}"),
+            arrow().parquet.ParquetFile(self.path, page_checksum_verification=True) as file,
         ):
             yield file
 

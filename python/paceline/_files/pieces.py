@@ -12,14 +12,18 @@ from weakref import WeakKeyDictionary
 import numpy as np
 from numpy.typing import NDArray
 
-from paceline._files.data_file import Changed, PartData
+from paceline._files.data_file import DataFile
 from paceline._files.source import Part
+
+
+class Changed(Exception):
+    """The file has been touched, moved or replaced, so a piece of it may be other examples."""
 
 
 @dataclass(frozen=True, eq=False)
 class Opened:
     part: Part
-    file: PartData
+    file: DataFile
 
 
 @dataclass(frozen=True)
@@ -35,11 +39,12 @@ class Stretch:
     def key(self) -> tuple[Opened, int]:
         return self.opened, self.piece
 
-    def examples_before(self, item: int, examples: Any) -> int:
-        return self.opened.file.examples_before(self.piece, item, examples)
+    def examples_before(self, item: int, examples: int) -> int:
+        """Of the piece's `examples`, how many lie before `item`."""
+        return -(-item * examples // self.opened.file.sizes[self.piece])
 
-    def item_of(self, example: int, examples: Any) -> int:
-        return self.opened.file.item_of(self.piece, example, examples)
+    def item_of(self, example: int, examples: int) -> int:
+        return example * self.opened.file.sizes[self.piece] // examples
 
 
 class Pieces:
@@ -47,7 +52,7 @@ class Pieces:
         self._seed = seed
         self._layouts = WeakKeyDictionary[Opened, tuple[list[int], list[int]]]()
         self._decoded: dict[tuple[Opened, int], Future[Any]] = {}
-        self._latest: PartData | None = None  # The one that was read last.
+        self._latest: DataFile | None = None  # The one that was read last.
         self._thread: ThreadPoolExecutor | None = None
 
     def stretches(self, opened: Opened, begin: int, end: int) -> Iterator[Stretch]:
@@ -86,7 +91,7 @@ class Pieces:
             self._decoded[stretch.key] = self._thread.submit(self._decode, *stretch.key)
         return self._decoded[stretch.key]
 
-    def _turn_to(self, file: PartData | None) -> None:
+    def _turn_to(self, file: DataFile | None) -> None:
         if self._latest is not None and self._latest is not file:
             self._latest.release()
         self._latest = file
@@ -96,8 +101,7 @@ class Pieces:
         try:
             examples = opened.file.read(piece)
         finally:
-            # Its stamp was the same when it was opened. A file's never comes back once it has
-            # changed. An object's may, but each read names the version that it wants.
+            # Its stamp was the same when it was opened, and never comes back once it has changed.
             if not opened.file.is_unchanged():
                 raise Changed
         if self._seed is None or len(examples) == 0:

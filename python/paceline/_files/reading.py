@@ -21,9 +21,9 @@ from paceline._files.data_file import (
     Summary,
     Unusable,
     blocks_of,
-    on_disk,
     stamp_of,
 )
+from paceline._files.finding import Found
 from paceline._files.formats import PARQUET, TEXT, kind_of
 from paceline._files.former import (
     FormerPackedText,
@@ -32,11 +32,9 @@ from paceline._files.former import (
     former_traces,
     mark_of,
 )
-from paceline._files.found import Found
 from paceline._files.options import FilePass
 from paceline._files.parquet import Parquet, arrow, footer_of, schema_of
 from paceline._files.partitions import Partition, integer_keys, values_in
-from paceline._files.paths import FilePath, latest
 from paceline._files.source import Part
 from paceline._files.survey import Message, encode, reading, short
 from paceline._files.text import Text, summarize_text
@@ -75,8 +73,7 @@ class Reader:
         if own_kind != kind:
             raise Unusable(f"is not {'Parquet' if kind == PARQUET else 'text'}, as the others are")
         if kind == PARQUET:
-            with on_disk(path, pulse) as local:
-                summary, details = self._read_parquet(file, local, pulse)
+            summary, details = self._read_parquet(file, pulse)
             name = "/".join([*(each for each in file.folders if "=" in each), name])
         else:
             summary = summarize_text(path, self._options.header, pulse)
@@ -94,10 +91,9 @@ class Reader:
         source = {"hash": encode(hashes), "opening": summary.opening, "stamp": file.stamp}
         return reading(name, file.shown, summary.items, details, **source) | former, summary
 
-    def open(self, part: Part, path: FilePath) -> DataFile:
+    def open(self, part: Part, path: Path) -> DataFile:
         """Hashes the file again unless its stamp is the part's."""
         details, header = part.details, self._options.header
-        path = latest(path)
         stamp = stamp_of(path, path.stat())
         if stamp != part.stamp and self._hash_again(path, details) != part.hash:
             raise Unusable(_CHANGED)
@@ -116,13 +112,13 @@ class Reader:
             raise Unusable(_CHANGED)
         return file
 
-    def _hash_again(self, path: FilePath, details: Message) -> bytes:
+    def _hash_again(self, path: Path, details: Message) -> bytes:
         if "folders" in details:
             return _hash_parquet(path, [details["partition"]], lambda: None)[0]
         return summarize_text(path, self._options.header, lambda: None).hash
 
-    def _read_parquet(self, file: Found, local: Path, pulse: Pulse) -> tuple[Summary, Message]:
-        parquet = Parquet(local, self._options.columns)
+    def _read_parquet(self, file: Found, pulse: Pulse) -> tuple[Summary, Message]:
+        parquet = Parquet(file.path, self._options.columns)
         folders, below = values_in(file.path.parent.parts), values_in(file.folders)
         partition = file.partition
         details: Message = {"folders": folders, "below": list(below), "partition": partition}
@@ -131,7 +127,7 @@ class Reader:
             details["absent"] = encode(arrow().schema(absent).serialize().to_pybytes())
         parquet.check(pulse)
         rows = sum(parquet.sizes)
-        own, *aliases = _hash_parquet(local, [partition, *file.wider_partitions], pulse)
+        own, *aliases = _hash_parquet(file.path, [partition, *file.wider_partitions], pulse)
         return Summary(own, rows, rows, parquet.piece, aliases=aliases), details
 
     def _complete(self, parquet: Parquet, details: Message) -> Parquet:
@@ -183,7 +179,7 @@ def _types_in(fields: Iterable[Any]) -> dict[str, Any]:
     return {field.name: field.type for field in fields}
 
 
-def _hash_parquet(path: FilePath, partitions: Iterable[Partition], pulse: Pulse) -> list[bytes]:
+def _hash_parquet(path: Path, partitions: Iterable[Partition], pulse: Pulse) -> list[bytes]:
     """Its hash in each of the partitions."""
     of_bytes = hashlib.sha256()
     for block in blocks_of(path, pulse):

@@ -6,8 +6,8 @@ import time
 from contextlib import suppress
 
 from paceline._files.data_file import Unusable
+from paceline._files.finding import Found
 from paceline._files.formats import TEXT, kind_of
-from paceline._files.found import Found
 from paceline._files.unpacking import unpacker_of
 
 REST_SECONDS = 10.0

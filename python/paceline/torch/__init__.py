@@ -2,7 +2,6 @@
 
 from paceline.torch import old_pickles
 from paceline.torch.loop.optimizer import Optimizer
-from paceline.torch.loop.torchrec import optimizers_in_backward
 from paceline.torch.serving.exports import load
 from paceline.torch.serving.following import Follower, follow
 from paceline.torch.serving.scoring import Scorer, attach
@@ -24,5 +23,4 @@ __all__ = [
     "convert",
     "follow",
     "load",
-    "optimizers_in_backward",
 ]

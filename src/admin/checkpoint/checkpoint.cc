@@ -1,5 +1,6 @@
 #include "admin/checkpoint/checkpoint.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include "core/model/block_layout.h"
@@ -9,11 +10,13 @@
 
 namespace paceline {
 
+namespace fs = std::filesystem;
+
 namespace {
 
 // A shared layer may hold the same bits from when the table was kept in other blocks.
 Section Fitted(Section section, const pb::TableSpec& spec, ShardIndex shard,
-               const Location& folder) {
+               const fs::path& folder) {
   if (section.kind == SectionKind::kDense || section.kind == SectionKind::kBlockState) {
     section.layout = LayoutMarkOf(spec);
   }
@@ -28,31 +31,42 @@ Section Fitted(Section section, const pb::TableSpec& spec, ShardIndex shard,
 
 }  // namespace
 
-Checkpoint::Checkpoint(Location folder) : folder_(std::move(folder)) {
-  const Location file = folder_ / kIndexName;
+Checkpoint::Checkpoint(fs::path folder) : folder_(std::move(folder)) {
+  const fs::path file = folder_ / kIndexName;
   Payload contents;
   id_ = ReadWhole(file, [&](const Payload& piece) { contents = piece; }) | 1;
   if (contents.size() != 1 ||
-      RecordReader(file.Open()).ReadHeader(kCheckpointFormat).value().kind != kIndexKind) {
+      RecordReader(file).ReadHeader(kCheckpointFormat).value().kind != kIndexKind) {
     RefuseCheckpoint(file, "is no checkpoint's index");
   }
   index_ = Parse<pb::CheckpointIndex>(contents[0]);
   catalog_ = Ledger(ledger()).catalog();
 }
 
-bool Checkpoint::IsAt(const Location& folder) { return (folder / kIndexName).IsFile(); }
+bool Checkpoint::IsAt(const fs::path& folder) { return fs::exists(folder / kIndexName); }
 
-std::optional<Checkpoint> Checkpoint::TryOpen(const Location& folder) {
+std::optional<Checkpoint> Checkpoint::TryOpen(const fs::path& folder) {
   try {
     return Checkpoint(folder);
-  } catch (const Unavailable&) {
-    throw;  // An outage says nothing about the checkpoint.
   } catch (const Error&) {
     return std::nullopt;
   }
 }
 
-void Checkpoint::Hold() { hold_ = ShelfOf(folder_).Hold(folder_); }
+void Checkpoint::Hold() {
+  hold_ = std::make_shared<const File>(folder_ / kIndexName, O_RDONLY);
+  hold_->Hold();
+}
+
+void Checkpoint::RemoveUnlessHeld(const fs::path& folder, const std::function<bool()>& is_needed) {
+  const File index(folder / kIndexName, O_RDWR);
+  if (!index.ExcludeHolders() || is_needed()) return;
+  // What a kill leaves is then a draft, and not half a checkpoint.
+  const fs::path draft = folder.string() + ".partial";
+  fs::remove_all(draft);
+  Rename(folder, draft);
+  fs::remove_all(draft);
+}
 
 ShardFiles Checkpoint::FilesOf(uint32_t shard) const {
   const auto at = static_cast<int>(shard);
@@ -64,7 +78,7 @@ ShardFiles Checkpoint::FilesOf(uint32_t shard) const {
 }
 
 uint64_t Checkpoint::Size() const {
-  uint64_t bytes = SizeOfCheckpointFile(folder_ / kIndexName);
+  uint64_t bytes = fs::file_size(folder_ / kIndexName);
   for (uint32_t shard = 0; shard < shards(); ++shard) bytes += FilesOf(shard).Size();
   return bytes;
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -15,19 +16,22 @@
 
 namespace paceline {
 
-// A saved checkpoint. Whatever finds it damaged throws InvalidArgument, naming the file.
+// A checkpoint on disk. Whatever finds it damaged throws InvalidArgument, naming the file.
 class Checkpoint {
  public:
   // Reads the index only.
-  explicit Checkpoint(Location folder);
-  static bool IsAt(const Location& folder);
-  // None if the index is missing or damaged.
-  static std::optional<Checkpoint> TryOpen(const Location& folder);
+  explicit Checkpoint(std::filesystem::path folder);
+  static bool IsAt(const std::filesystem::path& folder);
+  // None if the index cannot be read.
+  static std::optional<Checkpoint> TryOpen(const std::filesystem::path& folder);
 
-  // From here on Shelf::RemoveUnlessHeld spares it, for as long as this object or a copy lives.
+  // From here on RemoveUnlessHeld spares it, for as long as this object or a copy lives.
   void Hold();
+  // `is_needed` is asked once it has no holder, and can get none.
+  static void RemoveUnlessHeld(const std::filesystem::path& folder,
+                               const std::function<bool()>& is_needed);
 
-  const Location& folder() const { return folder_; }
+  const std::filesystem::path& folder() const { return folder_; }
   const pb::CheckpointIndex& index() const { return index_; }
   const pb::LedgerState& ledger() const { return index_.ledger(); }
   uint32_t shards() const { return index_.shard_checksums_size(); }
@@ -47,11 +51,11 @@ class Checkpoint {
   void Verify() const;
 
  private:
-  Location folder_;
+  std::filesystem::path folder_;
   pb::CheckpointIndex index_;
   uint64_t id_ = 0;
   Catalog catalog_;
-  std::shared_ptr<const void> hold_;
+  std::shared_ptr<const File> hold_;
 };
 
 constexpr const char* kIndexName = "index";

@@ -22,7 +22,6 @@ struct Options : ActionOptions {
   bool at_exit = false;
   bool replace = false;
 
-  Location location() const { return Location::Parse(path); }
   JobAccess access() const { return {job, FromSeconds(timeout), Author()}; }
 };
 
@@ -32,7 +31,7 @@ constexpr Duration kLongestRetryGap = 60s;
 
 void Report(const Options& options, std::string_view verb, const Checkpoint& checkpoint,
             const UndoneFiles& undone = {}) {
-  const std::string path = checkpoint.folder().string();
+  const std::string path = checkpoint.folder();
   const pb::LedgerState& ledger = checkpoint.ledger();
   const size_t tables = checkpoint.catalog().size();
   if (options.json) {
@@ -68,24 +67,14 @@ Version LastRestore(const std::string& job, std::optional<Operator>& connection)
   return version;
 }
 
-void RequireUsable(const Location& series) {
-  if (series.bucket() == nullptr) OpenFolder(series.path());
-  try {
-    series.List();
-  } catch (const Unavailable& outage) {
-    spdlog::warn("{}", outage.what());
-  }
-}
-
 // False if the checkpoint at exit failed.
 bool SaveOnSchedule(const Options& options) {
   LoadJob(options.job);  // Mistakes in the arguments end the command. Later failures do not.
-  const Location series = options.location();
-  RequireUsable(series);
+  OpenFolder(options.path);
   BecomeNode("checkpoints");
   const auto save = [&](size_t keep) {
     try {
-      Report(options, "Saved", AddToSeries(options.access(), series, keep));
+      Report(options, "Saved", AddToSeries(options.access(), options.path, keep));
       return true;
     } catch (const std::exception& error) {
       spdlog::error("no checkpoint this time: {}", error.what());
@@ -117,15 +106,15 @@ bool SaveOnSchedule(const Options& options) {
 int Save(const Options& options) {
   if (options.every > 0) return SaveOnSchedule(options) ? 0 : 1;
   if (options.keep) {
-    Report(options, "Saved", AddToSeries(options.access(), options.location(), *options.keep));
+    Report(options, "Saved", AddToSeries(options.access(), options.path, *options.keep));
   } else {
-    Report(options, "Saved", TakeCheckpoint(options.access(), options.location()));
+    Report(options, "Saved", TakeCheckpoint(options.access(), options.path));
   }
   return 0;
 }
 
 int Restore(const Options& options) {
-  const Checkpoint checkpoint = OpenCheckpoint(NewestWithModel(options.location()));
+  const Checkpoint checkpoint = OpenCheckpoint(NewestWithModel(options.path));
   const UndoneFiles undone =
       RestoreCheckpoint(checkpoint, options.access(),
                         options.replace ? RestoreInto::kAnyJob : RestoreInto::kEmptyJob);
@@ -144,7 +133,8 @@ int Restore(const Options& options) {
 const CliCommand kCheckpoint("checkpoint", "Save one version of a running job", [](CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("out", options->path,
-                 "A new folder, or with --keep or --every a folder of several. It may be in s3://")
+                 "A new folder, or with --keep or --every a folder of several")
+      ->check(LocalPath())
       ->required();
   options->AddTo(app);
   app.add_option("--keep", options->keep, "Add to a series, and keep this many (3 with --every)")
@@ -160,8 +150,8 @@ const CliCommand kCheckpoint("checkpoint", "Save one version of a running job", 
 const CliCommand kRestore(
     "restore", "Load a checkpoint, or roll a job back to it", [](CLI::App& app) {
       auto options = std::make_shared<Options>();
-      app.add_option("in", options->path,
-                     "A checkpoint, or a series for its newest. It may be in s3://")
+      app.add_option("in", options->path, "A checkpoint, or a series for its newest")
+          ->check(LocalPath())
           ->required();
       app.add_flag("--replace", options->replace,
                    "Undo all that the job has learned since. Its workers wait, and go on");

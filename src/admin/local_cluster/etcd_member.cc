@@ -44,8 +44,6 @@ std::vector<std::string> CommandLine(const Job& job, const EtcdMemberSpec& membe
       // Each round writes a revision. Without compaction the quota fills in days.
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m", "--snapshot-count=10000",
       "--max-wals=2", "--max-snapshots=2",
-      // A write is safe once it is in etcd's log. Its database need not follow ten times a second.
-      "--backend-batch-interval=1s",
       // That check refuses to add a member for five seconds after any other has started.
       "--strict-reconfig-check=false",
       // The authority is this etcd's alone, and a host may call from an address other than its
@@ -88,7 +86,7 @@ std::vector<std::string> FoundingFlags(const Job& job, uint64_t founding) {
 }
 
 std::vector<std::string> AddAfresh(const Job& job, const EtcdMemberSpec& member, EtcdClient& etcd) {
-  etcd.ReadThroughLog("paceline");  // Proves a majority, and that the list below is current.
+  etcd.Read("paceline");  // Proves a majority, and that the list below is current.
   std::vector<EtcdMemberSpec> roster = {member};
   for (const EtcdMember& known : etcd.Members()) {
     const auto spec = std::ranges::find(job.etcd_members, known.peer_urls.at(0), PeerUrl);

@@ -24,9 +24,7 @@ struct RoundScale {
   double share = 0;  // The round's part of one clock of the fleet. 1 in lockstep; 0 if no pushes.
   double age = 0;    // Mean clocks of updates that the steps' reads missed. 0 in lockstep.
   std::optional<double> dense_age;  // If the dense tables were read later than the rows.
-  double foresight =
-      0;              // Mean clocks of this round's own updates that previews had shown its steps.
-  int64_t clock = 0;  // Counts the clocks of training, for expiry.
+  int64_t clock = 0;                // Counts the clocks of training, for expiry.
   double progress = 0;  // The job's, with this round. 0 if every table counts as pushed.
   double clip = 1;  // The factor on every gradient that keeps the fleet's norm within its limit.
   // A table's share is at most its `clocks`, and a row's one clock. Not in rounds of release 0.3.0.
@@ -34,7 +32,6 @@ struct RoundScale {
   bool sketches_counts = false;    // As up to release 0.3.0, once very many keys await admission.
   std::set<TableId> skipped = {};  // Their part of the delta is left out, after an overflow.
   std::set<TableId> loading = {};  // Nobody can use them yet, so their time stands still.
-  std::set<TableId> weightless = {};  // Those that weightless steps add to, on any shard.
 };
 
 }  // namespace paceline

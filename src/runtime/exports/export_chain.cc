@@ -11,6 +11,8 @@
 namespace paceline {
 namespace {
 
+namespace fs = std::filesystem;
+
 // An open file can be read to its end while a newer export replaces it.
 constexpr size_t kMostOpenFiles = 16;
 
@@ -38,36 +40,33 @@ void CheckFollows(const ExportFile& later, const ExportFile& earlier) {
 }
 
 struct Neighbour {
-  Location path;
+  fs::path path;
   ExportHead head;
 };
 
 // Full exports come first, and of those the ones with a checksum.
-std::vector<Neighbour> ExportsBeside(const Location& file) {
+std::vector<Neighbour> ExportsBeside(const fs::path& file) {
   std::vector<Neighbour> exports;
-  const Location folder = file.Parent();
-  for (const std::string& name : folder.List()) {
-    if (name.ends_with(".partial")) continue;
+  for (const fs::path& path : fs::directory_iterator(absolute(file).parent_path())) {
+    if (path.extension() == ".partial") continue;
     try {
-      exports.push_back({folder / name, ExportFile(folder / name).head()});
-    } catch (const Unavailable&) {
-      throw;
+      exports.push_back({path, ExportFile(path).head()});
     } catch (const Error&) {
       continue;  // The folder may hold anything.
     }
   }
   std::ranges::sort(exports, {}, [](const Neighbour& each) {
     return std::tuple(!each.head.mark.checksum, each.head.since.has_value(),
-                      each.head.since ? each.head.since->version : 0, each.path.name());
+                      each.head.since ? each.head.since->version : 0, each.path);
   });
   return exports;
 }
 
 }  // namespace
 
-ExportChain::ExportChain(const std::vector<Location>& paths) {
+ExportChain::ExportChain(const std::vector<fs::path>& paths) {
   if (paths.empty()) throw InvalidArgument("no export was named");
-  for (const Location& path : paths) {
+  for (const fs::path& path : paths) {
     files_.emplace_back(path);
     if (files_.size() > kMostOpenFiles) files_.back().Close();
   }
@@ -80,7 +79,7 @@ ExportChain::ExportChain(const std::vector<Location>& paths) {
   for (size_t i = 1; i < files_.size(); ++i) CheckFollows(files_[i], files_[i - 1]);
 }
 
-ExportChain ExportChain::Complete(std::vector<Location> paths) {
+ExportChain ExportChain::Complete(std::vector<fs::path> paths) {
   ExportHead first = ExportFile(paths.at(0)).head();
   std::vector<Neighbour> others;
   if (first.since) others = ExportsBeside(paths.front());
@@ -94,35 +93,10 @@ ExportChain ExportChain::Complete(std::vector<Location> paths) {
   }
 }
 
-bool ExportChain::Holds(const Location& path) const {
-  return std::ranges::any_of(
-      files_, [&](const ExportFile& file) { return file.path().IsSameFileAs(path); });
-}
-
-std::vector<const ExportFile*> ExportChain::LayersOf(TableId id) const {
-  const SectionHeader weights = WeightsOf(head().catalog.at(id));
-  std::vector<const ExportFile*> layers;
-  for (const ExportFile& file : files_ | std::views::reverse) {
-    const auto then = file.head().catalog.find(id);
-    if (then == file.head().catalog.end() || WeightsOf(then->second) != weights) break;
-    layers.push_back(&file);
-  }
-  return layers;
-}
-
-size_t ExportChain::CountSparseRows() const {
-  size_t rows = 0;
-  for (const auto& [id, table] : head().catalog) {
-    KeySet hidden;
-    for (const ExportFile* file : LayersOf(id)) {
-      const bool is_bottom = file == files_.data();
-      file->ForEachKey(table, [&](uint64_t key) {
-        if (is_bottom ? !hidden.Contains(key) : hidden.Insert(key)) ++rows;
-      });
-      for (const uint64_t key : file->Removed(table)) hidden.Insert(key);
-    }
-  }
-  return rows;
+bool ExportChain::Holds(const fs::path& path) const {
+  return exists(path) && std::ranges::any_of(files_, [&](const ExportFile& file) {
+           return equivalent(file.path(), path);
+         });
 }
 
 uint64_t ExportChain::ForEachSection(const VisitSection& visit) const {
@@ -134,11 +108,13 @@ uint64_t ExportChain::ForEachSection(const VisitSection& visit) const {
   for (const auto& [id, table] : head().catalog) {
     const SectionHeader weights = WeightsOf(table);
     Overlay overlay;
-    for (const ExportFile* file : LayersOf(id)) {
-      file->ForEachSection(table, [&](const Section& section) {
-        overlay.VisitUncovered(section, file == files_.data(), count);
+    for (const ExportFile& file : std::views::reverse(files_)) {
+      const auto then = file.head().catalog.find(id);
+      if (then == file.head().catalog.end() || WeightsOf(then->second) != weights) break;
+      file.ForEachSection(table, [&](const Section& section) {
+        overlay.VisitUncovered(section, &file == files_.data(), count);
       });
-      overlay.Hide(StreamOf(weights), file->Removed(table));
+      overlay.Hide(StreamOf(weights), file.Removed(table));
     }
   }
   if (head().mark.checksum.value_or(checksum) != checksum) {

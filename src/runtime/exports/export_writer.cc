@@ -40,7 +40,7 @@ void ForEachWeights(const ExportSource& source, const VisitSection& visit) {
   });
 }
 
-// Compares the source with the earlier export, if there is one. A dense table
+// Compares the source with the earlier export, which for a full export is empty. A dense table
 // is written whole or not at all.
 class ExportWriter {
  public:
@@ -48,19 +48,22 @@ class ExportWriter {
       : source_(source), head_{{source.version, 0}, {},          source.clock, source.catalog,
                                source.min_clock,    source.rates} {
     for (auto& [id, table] : head_.catalog) table.clear_blocks();
-    if (earlier != nullptr) {
-      CompareWith(*earlier);
-    } else {
-      Survey([&](const Section& rows) {
-        entries_.Add(rows);
-        rows_[rows.table] += rows.rows;
+    if (earlier == nullptr) return;
+    uint64_t checksum = 0;
+    const auto older = [&](const VisitSection& visit) {
+      old_dense_.clear();
+      checksum = earlier->ForEachSection([&](const Section& section) {
+        if (section.kind == SectionKind::kSparse) return visit(section);
+        old_dense_[StreamOf(section)] += ChecksumOf(section);
       });
-    }
+    };
+    changes_ = RowChanges(older, std::bind_front(&ForEachWeights, std::cref(source)));
+    head_.since = {earlier->head().mark.version, checksum};
   }
 
   Exported Write(const File& file) {
-    static const KeysByStream kNoKeys;
-    const KeysByStream& removed = changes_ ? changes_->removed() : kNoKeys;
+    Survey();
+    const KeysByStream& removed = changes_.removed();
     std::vector<Tensor> tensors = Tensors(removed);
     std::vector<ModelEntries::Entry> entries = entries_.Decode();
     // A job from before 0.3.0 may still have a table for a buffer.
@@ -83,32 +86,18 @@ class ExportWriter {
   }
 
  private:
-  // The header comes first, and must have the checksum and count the rows.
-  void Survey(const VisitSection& visit_sparse) {
+  // The header comes first, and must count the rows.
+  void Survey() {
     uint64_t total = 0;
     ForEachWeights(source_, [&](const Section& section) {
       const uint64_t checksum = ChecksumOf(section);
       total += checksum;
-      if (section.kind == SectionKind::kSparse) return visit_sparse(section);
-      dense_[StreamOf(section)] += checksum;
+      if (section.kind == SectionKind::kDense) return void(dense_[StreamOf(section)] += checksum);
+      if (!head_.since) entries_.Add(section);
+      changes_.VisitChanged(
+          section, [&](const Section& new_rows) { rows_[section.table] += new_rows.rows; });
     });
     head_.mark.checksum = total;
-  }
-
-  void CompareWith(const ExportChain& earlier) {
-    const auto older = [&](const VisitSection& visit) {
-      old_dense_.clear();
-      const uint64_t checksum = earlier.ForEachSection([&](const Section& section) {
-        if (section.kind == SectionKind::kSparse) return visit(section);
-        old_dense_[StreamOf(section)] += ChecksumOf(section);
-      });
-      head_.since = {earlier.head().mark.version, checksum};
-    };
-    const RowChanges& changes = changes_.emplace(older, earlier.CountSparseRows(),
-                                                 std::bind_front(&ExportWriter::Survey, this));
-    for (const auto& [id, table] : source_.catalog) {
-      rows_[id] = changes.CountChanged(StreamOf(WeightsOf(table)));
-    }
   }
 
   bool DenseChanged(Stream stream) const {
@@ -135,21 +124,19 @@ class ExportWriter {
     return tensors;
   }
 
-  uint64_t WriteWeights(SafetensorsWriter& out) {
+  uint64_t WriteWeights(SafetensorsWriter& out) const {
     std::map<TableId, uint64_t> rows_written;
     uint64_t weights = 0;
-    const VisitSection write_rows = [&](const Section& rows) {
-      const pb::TableSpec& table = source_.catalog.at(rows.table);
-      uint64_t& first = rows_written[rows.table];
-      out.Write(KeysName(table), first, rows.keys);
-      out.Write(ValuesName(table), first * table.dim(), rows.values);
-      first += rows.rows;
-      weights += rows.values.size();
-    };
     ForEachWeights(source_, [&](const Section& section) {
       const pb::TableSpec& table = source_.catalog.at(section.table);
       if (table.dim() != 0) {
-        changes_ ? changes_->VisitChanged(section, write_rows) : write_rows(section);
+        changes_.VisitChanged(section, [&](const Section& new_rows) {
+          uint64_t& first = rows_written[section.table];
+          out.Write(KeysName(table), first, new_rows.keys);
+          out.Write(ValuesName(table), first * table.dim(), new_rows.values);
+          first += new_rows.rows;
+          weights += new_rows.values.size();
+        });
       } else if (DenseChanged(StreamOf(section))) {
         out.Write(table.name(), section.first, section.values);
         weights += section.rows;
@@ -161,7 +148,7 @@ class ExportWriter {
   const ExportSource& source_;
   ExportHead head_;
   ModelEntries entries_;
-  std::optional<RowChanges> changes_;     // For an increment.
+  RowChanges changes_;
   std::map<Stream, uint64_t> old_dense_;  // Checksums.
   std::map<Stream, uint64_t> dense_;
   std::map<TableId, uint64_t> rows_;  // To be written.

@@ -21,10 +21,8 @@ std::string PathOf(uint64_t number, const char* suffix) {
          suffix;
 }
 
-bool Has(const char* fault) { return access(PathOf(getpid(), fault).c_str(), F_OK) == 0; }
-
 bool Fails(const char* fault, int error) {
-  if (!Has(fault)) return false;
+  if (access(PathOf(getpid(), fault).c_str(), F_OK) != 0) return false;
   errno = error;
   return true;
 }
@@ -46,8 +44,6 @@ void NoteUnsynced(int file, shim::Extent extent) {
 }
 
 int Sync(int file, int (*real)(int)) {
-  constexpr useconds_t kSlowSyncMicros = 150'000;
-  if (Has(shim::kSlowSync)) usleep(kSlowSyncMicros);
   if (Fails(shim::kFailedSync, EIO) || real(file) != 0) return -1;
   const ino_t inode = InodeOf(file);
   unlink(PathOf(inode, shim::kExtentsSuffix).c_str());

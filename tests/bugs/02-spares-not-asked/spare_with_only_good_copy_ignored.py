@@ -40,7 +40,6 @@ def main():
         )
         r.again(first)
     need(r.until(r.well, 30) and push(40) and look() == [50], "later steps")
-    need(r.until(r.level, 60), "a replica stays behind")
     time.sleep(1)
     print(
         "acknowledged 50 steps; slots:",
@@ -54,13 +53,12 @@ def main():
     while r.host_of[r.leader("coordinator")] == spare:
         r.signal("KILL", r.leader("coordinator"))
         time.sleep(3)  # The active one is on a machine that fails.
-        need(r.until(lambda: r.well() and r.level(), 60), "a new coordinator")
     r.off(*others)
     if "--go-on" in sys.argv:  # Only one disk is lost. The other machine stays down.
         sh(f"rm -rf disk-{others[0]}/*")
         r.again(others[0])
         time.sleep(4)
-        print("go-on:", r.go_on(others[1]))
+        print("go-on:", r.cli("go-on", "--without", r.ip[others[1]]))
     else:
         for h in others:
             sh(f"rm -rf disk-{h}/*")

@@ -28,7 +28,7 @@ def main():
     time.sleep(6)
     print("status waits for:", r.status().get("waiting_for"))
     if not CONTROL:
-        print("go-on:", r.go_on("s2", "--timeout", 30))
+        print("go-on:", r.cli("go-on", "--without", r.ip["s2"], "--timeout", 30))
     seen = look()
     print("acknowledged 50 steps. Expected a job that stays stopped; seen", seen)
     return int(seen not in (None, [50]))

@@ -56,7 +56,7 @@ def main():
     )
     aborts = sh("grep -ah 'commit record in etcd' s?.log || true").splitlines()
     print("Expected no coordinator to abort; seen", len(aborts), "aborts", *aborts[-1:])
-    return int(bool(aborts) or not went_on or look(60) != [30])
+    return int(bool(aborts) or not went_on or look() != [30])
 
 
 if __name__ == "__main__":

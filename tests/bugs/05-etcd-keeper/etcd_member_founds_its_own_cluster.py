@@ -23,7 +23,7 @@ def lose_steps(h):
     if not push(1, 8):
         r.cli("go-on", "--without", r.ip[h])  # As `status` advises. No disk has been touched.
     need(push(30), "steps during the cut")
-    acknowledged = look(60)
+    acknowledged = look()
     need(acknowledged, "a read")
     r.off(empty, good)
     sh(f"rm -rf disk-{empty}/*")
@@ -80,7 +80,7 @@ def main():
     r.signal(
         "KILL", "coordinator0", "coordinator1", "coordinator2"
     )  # Any restart: a coordinator asks etcd0 first.
-    need(push(10) and look(60) == [20], "later steps")
+    need(push(10, 40) and look() == [20], "later steps")
     if "--lose-steps" in sys.argv:
         return int(lose_steps(h) or split)
     r.off(h)

@@ -39,15 +39,15 @@ def client(code):
 def push(n):
     return (
         client(
-            "w = paceline.connect(job, timeout=60); t = w.dense('t', size=1000)\nfor _ in "
-            f"range({n}): w.begin().push({{t: np.ones(1000)}}).wait(60)\nw.close()"
+            "w = paceline.connect(job, timeout=20); t = w.dense('t', size=1000)\nfor _ in "
+            f"range({n}): w.begin().push({{t: np.ones(1000)}}).wait(20)\nw.close()"
         ).returncode
         == 0
     )
 
 
 def look():
-    p = client("print(*np.unique(paceline.observe(job).read({'t': None}, timeout=60)['t']))")
+    p = client("print(*np.unique(paceline.observe(job).read({'t': None}, timeout=10)['t']))")
     return [float(x) for x in p.stdout.split()] if p.returncode == 0 else None
 
 

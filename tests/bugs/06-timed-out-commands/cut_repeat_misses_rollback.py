@@ -26,12 +26,11 @@ def value():
 
 print("ready", flush=True)
 input()
-while assigns(0):  # It was saved while this thread stood still.
-    worker.assign({table: [0]})
+in_time = assigns(0)
 while value() != 100:
     time.sleep(0.05)
 worker.tables()
-print("timed out", flush=True)
+print(in_time, flush=True)
 input()
 done = assigns(2)
 print("tried", flush=True)
@@ -52,7 +51,7 @@ def main(control):
 
     assert worker.stdout.readline() == "ready\n"
     assert "error" not in rig.cli("checkpoint", "saved")
-    need(go_on() == "timed out\n", "the call times out")
+    need(go_on() == "False\n", "the call times out")
     if not control:
         rig.cut(["m0"], rig.servers)
     assert "error" not in rig.cli("restore", "saved", "--replace")

@@ -10,7 +10,7 @@ import time
 
 import paceline
 
-from verdict import conclude, on_cluster
+from verdict import conclude, need, on_cluster
 
 
 def main(job, _, control):
@@ -23,15 +23,11 @@ def main(job, _, control):
     def value():
         return observer.read({"t": [7]})["t"].item()
 
-    def times_out():
-        try:
-            first.assign({table: ([7], [[100]])}, timeout=0)
-        except paceline.Unavailable:
-            return True
-        return False
-
-    while not times_out():  # It was saved while this thread stood still.
-        first.assign({table: ([7], [[0]])})
+    try:
+        first.assign({table: ([7], [[100]])}, timeout=0)
+        need(False, "the call times out")
+    except paceline.Unavailable:
+        pass
     while value() != 100:
         time.sleep(0.05)
     other.begin().push({other.table("t"): ([7], [[1]])}).wait()

@@ -72,11 +72,9 @@ def main(control):
 
         try:
             assert scorer.stdout.readline() == "scoring\n"
-            for _ in range(12):  # A busy machine may stand still for seconds.
-                start = time.monotonic()
-                time.sleep(5)
-                if (usual := count(start, start + 5) / 5) > 1:
-                    break
+            start = time.monotonic()
+            time.sleep(5)
+            usual = count(start, start + 5) / 5
             assert usual > 1
             for pid in two:
                 os.kill(pid, signal.SIGSTOP)

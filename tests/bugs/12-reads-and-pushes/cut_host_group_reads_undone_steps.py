@@ -18,10 +18,9 @@ name, size = sys.argv[1], int(sys.argv[2])
 worker = paceline.connect("workers", name=name)
 table = worker.dense("t", size)
 for line in sys.stdin:
-    patience = 3 if line == "try to read\\n" else 60
     try:
-        step = worker.begin(timeout=patience)
-        value = step.read({table: None}, timeout=patience)[table][0]
+        step = worker.begin(timeout=3)
+        value = step.read({table: None}, timeout=3)[table][0]
     except paceline.Unavailable:
         value = "no answer"
     if line == "train\\n":
@@ -58,7 +57,7 @@ def main(control, beside_replica):
     if not control:
         rig.cut([host], [other for other in rig.hosts if other != host])
     need("error" not in rig.cli("restore", "saved", "--replace"), "the rollback")
-    seen = ask("try to read")
+    seen = ask("read")
     need(seen, "the worker runs")
     print("expected: a step that begins after the rollback reads 1.0, or gets no answer")
     print("seen:", seen)

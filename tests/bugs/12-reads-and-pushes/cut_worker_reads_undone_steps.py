@@ -13,10 +13,9 @@ import sys, paceline
 worker = paceline.connect("workers", name="w")
 table = worker.sparse("t", 1)
 for line in sys.stdin:
-    patience = 3 if line == "try to read\\n" else 60
     try:
-        step = worker.begin(timeout=patience)
-        value = step.read({table: [7]}, cached=True, timeout=patience)[table].item()
+        step = worker.begin(timeout=3)
+        value = step.read({table: [7]}, cached=True, timeout=3)[table].item()
     except paceline.Unavailable:
         value = "no answer"
     if line == "train\\n":
@@ -40,7 +39,7 @@ def main(control):
     if not control:
         rig.cut(["m0"], rig.servers)
     assert "error" not in rig.cli("restore", "saved", "--replace")
-    seen = ask("try to read")
+    seen = ask("read")
     assert seen
     print("expected: a step that begins after the rollback reads 1.0, or gets no answer")
     print("seen:", seen)

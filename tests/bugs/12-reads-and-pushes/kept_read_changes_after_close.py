@@ -15,10 +15,8 @@ from pathlib import Path
 from verdict import CONTROL, conclude
 
 WORKER = """
-import contextlib, select, sys, time, numpy as np, paceline
-worker = paceline.connect(sys.argv[1], name=sys.argv[2])
-# The pause may cost a worker its steps, and its array must stay as it is then too.
-with contextlib.suppress(paceline.StepDropped), worker:
+import select, sys, time, numpy as np, paceline
+with paceline.connect(sys.argv[1], name=sys.argv[2]) as worker:
     table = worker.dense("w", size=2_200_000)
     ones = np.ones(table.size, np.float32)
     for n, step in enumerate(worker.steps()):

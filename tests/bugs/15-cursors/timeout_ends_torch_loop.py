@@ -46,8 +46,6 @@ def main(control):
                             held = slow.begin()
                     break
                 except paceline.Unavailable:
-                    if not slow:  # The machine stood still before the part that is tested.
-                        continue
                     waits += 1
                     if waits == 1:
                         held.push()

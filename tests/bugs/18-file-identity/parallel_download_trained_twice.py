@@ -24,11 +24,8 @@ import numpy as np, paceline, pyarrow.parquet
 with paceline.connect(sys.argv[1]) as worker:
     seen = worker.sparse("seen", dim=1)
     print(flush=True)
-    clicks, has_trained = paceline.FilePass("clicks", sys.argv[2], batch=5000, wait=4), False
-    while not has_trained:  # On a busy machine the download may outlast the wait.
-        for step, batch in worker.steps(clicks):
-            step.push({seen: (batch["id"].to_numpy(), np.ones(len(batch)))})
-            has_trained = True
+    for step, batch in worker.steps(paceline.FilePass("clicks", sys.argv[2], batch=5000, wait=4)):
+        step.push({seen: (batch["id"].to_numpy(), np.ones(len(batch)))})
 """
 
 

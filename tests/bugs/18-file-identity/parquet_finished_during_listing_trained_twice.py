@@ -22,11 +22,8 @@ import sys
 import numpy as np, paceline
 with paceline.connect(sys.argv[1]) as worker:
     seen = worker.sparse("seen", dim=1)
-    clicks, has_trained = paceline.FilePass("clicks", sys.argv[2], batch=100, wait=1), False
-    while not has_trained:  # On a busy machine the writer may outlast the wait.
-        for step, batch in worker.steps(clicks):
-            step.push({seen: (batch["id"].to_numpy(), np.ones(len(batch)))})
-            has_trained = True
+    for step, batch in worker.steps(paceline.FilePass("clicks", sys.argv[2], batch=100, wait=1)):
+        step.push({seen: (batch["id"].to_numpy(), np.ones(len(batch)))})
 """
 
 

@@ -31,14 +31,7 @@ def main():
             f"host/*tls host-{h}/ && mv staged.toml host-{h}/job.toml"
         )
     time.sleep(2)
-    status = {}
-
-    def can_commit():
-        nonlocal status
-        status = r.status()
-        return status.get("can_commit")
-
-    r.until(can_commit, 30)
+    status = r.status()
     print(
         "status with the job's own folder: can_commit",
         status.get("can_commit"),
@@ -46,9 +39,8 @@ def main():
         status.get("waiting_for", status),
     )
     for name in ("shard0-a", "shard0-b"):  # One crash at a time. `paceline host` restarts each.
-        old = r.pid(name)
         r.signal("KILL", name)
-        r.until(lambda name=name, old=old: r.pid(name) != old and r.well(), 30)
+        time.sleep(8)
     begin = time.monotonic()
     time.sleep(15)
     gap = r.gap(["w0"], begin)

@@ -42,7 +42,7 @@ def main(job, scratch, control):
         subprocess.Popen(command, stdout=subprocess.PIPE) for _ in range(1 if control else 2)
     ]
     try:
-        sizes = [list(map(int, worker.communicate()[0].split())) for worker in workers]
+        sizes = [list(map(int, worker.communicate(timeout=110)[0].split())) for worker in workers]
     finally:
         for worker in workers:
             worker.kill()

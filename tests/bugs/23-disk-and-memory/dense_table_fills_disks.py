@@ -34,7 +34,7 @@ if not os.environ.get("IN_NAMESPACE"):
     )
 
 ROWS = "--rows" in sys.argv
-PATIENCE = 120
+PATIENCE = 120 if ROWS else 8
 
 
 def sh(command, check=True):

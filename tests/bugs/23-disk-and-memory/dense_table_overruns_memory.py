@@ -56,7 +56,7 @@ def main(job):
         done.append(True)
 
     threads = [threading.Thread(target=train, daemon=True) for _ in range(2)]
-    [thread.start() for thread in threads], [thread.join(200) for thread in threads]
+    [thread.start() for thread in threads], [thread.join(50) for thread in threads]
     if len(done) < 2:
         return 2
     status = paceline.status(job)

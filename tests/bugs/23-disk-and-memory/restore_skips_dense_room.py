@@ -55,7 +55,7 @@ def main():
         done.append(True)
 
     threads = [threading.Thread(target=train, daemon=True) for _ in range(2)]
-    [thread.start() for thread in threads], [thread.join(200) for thread in threads]
+    [thread.start() for thread in threads], [thread.join(60) for thread in threads]
     need(len(done) == 2, "the workers did not finish")
     status = paceline.status("job")
     (pid,) = [it["pid"] for it in status["nodes"] if it["role"] == "replica"]

@@ -34,7 +34,7 @@ def main():
     first = ["--checkpoint-every", "0"] if CONTROL else []
     assert cli("up", "--shards", "1", "--durability", "memory", *first) == 0
     code = cli("up", "--checkpoint-every", "1")
-    holds = code != 0 or reaches(4, 100)
+    holds = code != 0 or reaches(4, 20)
     print("expected: a refusal, or a checkpoint about every second")
     print(f"seen:     `up` exits with {code}, and the newest checkpoint is number {newest()}")
     return 0 if holds else 1

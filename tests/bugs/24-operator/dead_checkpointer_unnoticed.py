@@ -36,11 +36,11 @@ def reaches(number, seconds):
 def main():
     options = "--shards=1", "--durability=memory", "--supervise", "--checkpoint-every=1"
     assert cli("up", *options) == 0
-    assert reaches(2, 100)
+    assert reaches(2, 30)
     if not CONTROL:
         os.kill(int(Path("job/run/_checkpointer.pid").read_text().split()[0]), signal.SIGKILL)
     before = newest()
-    goes_on = reaches(before + 3, 100)
+    goes_on = reaches(before + 3, 20)
     warnings = paceline.status("job")["warnings"]
     print("expected: checkpoints go on every second, or `status` warns")
     print(f"seen:     {newest() - before} more checkpoints, and the warnings {warnings}")

@@ -58,7 +58,7 @@ def main():
     spare = next(node for node in paceline.status("job")["nodes"] if node["name"] == "spare0")
     os.kill(spare["pid"], signal.SIGKILL)
     print("expected a job that goes on without one replica")
-    return cli("mode", "2", "--timeout", "60").returncode != 0
+    return cli("mode", "2", "--timeout", "20").returncode != 0
 
 
 if __name__ == "__main__":

@@ -39,7 +39,7 @@ def main():
     assert r.until(lambda: r.acks(["w0"]), 30)
     for h in r.servers:
         print(
-            sh(f"nsenter --net=/run/netns/op {CLI} drain {r.ip[h]} --job job --timeout 90")
+            sh(f"nsenter --net=/run/netns/op {CLI} drain {r.ip[h]} --job job --timeout 30")
             .strip()
             .replace("\n", "; ")
         )

@@ -10,6 +10,6 @@ for i in 1 2 3; do ip -6 address add "$prefix::$i/128" dev lo && echo "$prefix::
 paceline init --job job --hosts hosts.txt --shards 1 --data-dir /run/data >/dev/null || { echo "refused, which is clear"; exit 0; }
 for i in 1 2 3; do paceline host --job job --name "$prefix::$i" &>"host$i.log" & done
 echo "expected: the job starts. Seen:"
-paceline found --job job --timeout 100 >/dev/null && exit 0
+paceline found --job job --timeout 40 >/dev/null && exit 0
 grep -F '[host]' host1.log | tail -n 2
 exit 10

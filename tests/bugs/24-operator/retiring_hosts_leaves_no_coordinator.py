@@ -41,7 +41,7 @@ def start():
         subprocess.run(["ip", "address", "add", host, "dev", "lo"], check=True)
         spawn(host, "paceline", "host", "--job", "ads", "--name", host)
     assert cli("found", "--timeout", "100")[0] == 0
-    deadline = time.monotonic() + 100
+    deadline = time.monotonic() + 30
     while any(node["state"] != "ok" for node in paceline.status("ads")["nodes"]):
         assert time.monotonic() < deadline
 

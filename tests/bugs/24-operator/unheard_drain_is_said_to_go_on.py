@@ -23,10 +23,9 @@ def main():
     def has_moved():
         return any(it["name"] == "shard0-a" and it["shard"] is None for it in rig.status()["nodes"])
 
-    promised = "goes on" in said.get("error", "goes on")
-    moved = rig.until(has_moved, 60) if promised else has_moved()
+    moved = rig.until(has_moved, 10)
     print(f"drain: {said}\nthe replica has moved: {moved}\nstatus had can_commit: {can_commit}")
-    return promised and not moved
+    return "goes on" in said.get("error", "goes on") and not moved
 
 
 conclude(main)

@@ -7,11 +7,11 @@ import sys
 def client(code):
     command = [sys.executable, "-c", f"import paceline, numpy as np\n{code}"]
     return subprocess.run(
-        ["nsenter", "--net=/run/netns/m0", *command], capture_output=True, text=True, timeout=300
+        ["nsenter", "--net=/run/netns/m0", *command], capture_output=True, text=True, timeout=100
     )
 
 
-def push(n, patience=60):
+def push(n, patience=20):
     """Adds 1 to every value of the table n times, and waits for each acknowledgement."""
     done = client(f"""
 w = paceline.connect("workers", timeout={patience})

@@ -11,8 +11,6 @@ import sys
 import time
 from pathlib import Path
 
-import psutil
-
 import paceline
 
 CLI = os.path.dirname(paceline.__file__) + "/bin/paceline"
@@ -132,23 +130,8 @@ class Rig:
         s = self.status()
         return s.get("can_commit") and all(n["state"] == "ok" for n in s["nodes"])
 
-    def level(self):
-        """Whether every replica has the last version. An acknowledgement needs only a majority."""
-        s = self.status()
-        return s.get("can_commit") and all(
-            n["version"] == s["version"] for n in s["nodes"] if n["shard"] is not None
-        )
-
-    def go_on(self, without, *args):
-        """Repeats `go-on` while it finds that another host has not started yet."""
-        end = time.monotonic() + 60
-        while True:
-            answer = self.cli("go-on", "--without", self.ip[without], *args)
-            if "does not answer either" not in str(answer) or time.monotonic() > end:
-                return answer
-
     def leader(self, role, shard=None):
-        for _ in range(200):
+        for _ in range(20):
             for n in self.status().get("nodes", []):
                 if n["leader"] and n["role"] == role and (shard is None or n["shard"] == shard):
                     return n["name"]
@@ -172,12 +155,9 @@ class Rig:
 
     def off(self, *hosts):
         """Cuts these hosts' power."""
-        running = [self.procs[h] for h in hosts if self.procs[h].poll() is None]
-        nodes = [node for host in running for node in psutil.Process(host.pid).children()]
         self.signal("KILL", *hosts)
         for h in hosts:
             self.procs[h].wait()
-        psutil.wait_procs(nodes, timeout=30)
         time.sleep(0.5)
 
     def drop(self, senders, receivers, match=""):

@@ -5,7 +5,6 @@ import pytest
 import torch
 from loop_support import Model, after_steps, assert_job_has
 from torch import optim
-from torch.distributed.optim import _apply_optimizer_in_backward
 
 import paceline.torch as pt
 
@@ -32,22 +31,6 @@ def test_dense_parameters_follow_their_formula(worker, kind, options):
             optimizer = pt.Optimizer(optimizer, model, worker)
         for _ in after_steps(model, optimizer):
             scheduler.step()
-        return model
-
-    trained(worker)
-    assert_job_has(worker.job, trained(None))
-
-
-def test_optimizers_in_backward_move_to_the_servers(worker):
-    def trained(worker):
-        model = Model(norm=False)
-        early = [model.user.weight, model.top.weight]
-        _apply_optimizer_in_backward(optim.Adagrad, early, {"lr": 0.05})
-        optimizer = optim.SGD([model.ad.weight, model.top.bias], 0.1)
-        if worker is not None:
-            inner = [optimizer, *pt.optimizers_in_backward(model)]
-            optimizer = pt.Optimizer(inner, pt.convert(model), worker)
-        list(after_steps(model, optimizer))
         return model
 
     trained(worker)

@@ -206,14 +206,6 @@ def test_prefetch_can_learn_the_ids_from_the_batches(worker, source, monkeypatch
     assert_job_has(worker.job, trained_alone())
 
 
-def test_an_own_iterator_stands_at_the_batch_that_is_handed_out(worker):
-    (model, optimizer), drawn = wrap(worker), []
-    for ids in optimizer.steps((drawn.append(it) or it for it in BATCHES), prefetch=True):
-        assert drawn[-1] is ids
-        loss_of(model, ids).backward()
-        optimizer.step()
-
-
 @pytest.fixture
 def fetched_early(worker, monkeypatch):
     """The users' ids of each prefetch, in a job that has previews and is young for two clocks."""

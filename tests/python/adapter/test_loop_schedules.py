@@ -523,6 +523,7 @@ def test_a_scheduler_that_the_script_saves_and_loads_counts_no_step_twice(job, t
             torch.save(script[2].state_dict(), tmp_path / "scheduler")
         kill_at(6)(count)
 
+    paceline.checkpoint(tmp_path / "empty", job)
     with launch(job) as script:
         positions(*script, a_pass("first", items=10))
         positions(*script, a_pass("second"), at)
@@ -530,20 +531,10 @@ def test_a_scheduler_that_the_script_saves_and_loads_counts_no_step_twice(job, t
         script[2].load_state_dict(torch.load(tmp_path / "scheduler"))
         assert positions(*script, a_pass("first", items=10)) == []
         assert positions(*script, a_pass("second")) == [7, 8]
-
-
-@pytest.mark.parametrize("ahead", [1, 3, 20])
-def test_a_loaded_scheduler_that_is_ahead_repeats_its_rates_or_is_refused(job, tmp_path, ahead):
-    paceline.checkpoint(tmp_path / "empty", job)
-    with launch(job) as first:
-        positions(*first, a_pass("all", 1), kill_at(ahead + 1))
     paceline.restore(tmp_path / "empty", job, replace=True)
-    with launch(job) as script:
-        script[2].load_state_dict(first[2].state_dict())
-        script[1].param_groups[0]["lr"] = first[1].param_groups[0]["lr"]
-        refused = pytest.raises(paceline.InvalidArgument, match="do not load")
-        with refused if ahead == 20 else contextlib.nullcontext():
-            assert positions(*script, a_pass("all", 1)) == list(range(35))
+    with launch(job) as script, pytest.raises(paceline.InvalidArgument, match="do not load"):  # noqa: PT012
+        script[2].load_state_dict(torch.load(tmp_path / "scheduler"))
+        positions(*script, a_pass("second"))
 
 
 def adding_a_group(model, optimizer, _, kept):

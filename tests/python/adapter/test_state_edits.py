@@ -28,7 +28,7 @@ from torch import nn
 
 import paceline
 import paceline.torch as pt
-from paceline.torch.state import edit_log, records
+from paceline.torch.state import records
 
 
 def edit(model, optimizer, name=None, *, then=lambda: None, **how):
@@ -472,44 +472,6 @@ def test_a_late_copy_of_a_repeatable_edit_undoes_no_step(job):
         with optimizer.editing(repeatable=True):
             model.rows.weight.data[0].clamp_(max=2)
         assert in_job(job)[0] == 2
-
-
-@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
-def test_repeatable_edits_count_in_the_order_that_they_began(job, order):
-    paceline.set_mode("async", job)
-    with launch(job, Tally(4)) as first, launch(job) as second, launch(job) as trainer:
-        train(*trainer, [[2]] * 4)
-        blocks = [contextlib.ExitStack(), contextlib.ExitStack()]
-        for block, (model, optimizer), rows in zip(
-            blocks, (first, second), ([0, 1], [1, 3]), strict=True
-        ):
-            block.enter_context(optimizer.editing(repeatable=True))
-            model.rows.weight.data[rows] = 2
-            model.steps.data.clamp_(max=2)
-            train(*trainer, [[0, 1, 3]])
-        for index in order:
-            blocks[index].close()
-            train(*trainer, [[0, 1, 3]])
-    assert in_job(job)[:4] == [2 + 4, 2 + 3, 8, 2 + 3]
-    assert in_job(job, "steps") == [2 + 3]
-
-
-@pytest.mark.parametrize("row", [0, 1])
-@pytest.mark.parametrize("limit", ["_MOST_EDITS", "_MOST_BYTES"])
-def test_a_repeatable_edit_that_cannot_tell_edits_from_steps_is_refused(
-    job, monkeypatch, limit, row
-):
-    monkeypatch.setattr(edit_log, limit, 1)
-    paceline.set_mode("async", job)
-    refused = pytest.raises(paceline.InvalidArgument, match="nothing of this repeatable edit")
-    with launch(job, Tally(4)) as (model, optimizer), launch(job) as (other, its_optimizer):
-        with contextlib.nullcontext() if row else refused, optimizer.editing(repeatable=True):
-            model.rows.weight.data[row] = 0
-            for its_row in (0, 2):
-                with its_optimizer.editing(repeatable=True):
-                    other.rows.weight.data[its_row] = 1
-            train(other, its_optimizer, [[0]])
-        assert rows_of(model)[:3] == in_job(job)[:3] == [2, 0 if row else 4, 1]
 
 
 def test_every_rank_may_copy_a_part_into_a_target_in_its_loop(job):

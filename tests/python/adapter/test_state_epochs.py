@@ -229,40 +229,6 @@ def test_an_epoch_that_a_stop_has_cut_short_is_judged_again(job):
     assert state == {"partial": False, "seen": [ROWS, 2 * ROWS]}
 
 
-@pytest.mark.parametrize("then", ["edits", "breaks and edits", "continues"])
-def test_an_edit_after_a_loop_that_a_stop_has_cut_short_is_left_to_the_restart(job, then):
-    def script(stops):
-        with launch(job) as (model, optimizer):
-            for _ in optimizer.epochs("run", 1):
-                for batch in optimizer.steps(items("all")):
-                    model(batch).backward()
-                    optimizer.step()
-                    if stops:
-                        optimizer.stop_job()
-                        if then == "breaks and edits":
-                            break
-                if then == "continues" and optimizer.worker.stopped:
-                    continue
-                with optimizer.editing("decay"):
-                    halve(model)
-
-    refusal = pytest.raises(paceline.InvalidArgument, match="stopped before the end")
-    with contextlib.nullcontext() if then == "continues" else refusal:
-        script(stops=True)
-    script(stops=False)
-    assert in_job(job) == [0.5] * ROWS
-
-
-def test_a_stop_after_a_whole_loop_leaves_the_edit_to_be_made(job):
-    with launch(job) as (model, optimizer):
-        for _ in optimizer.epochs("run", 2):
-            train(model, optimizer, items("all"))
-            optimizer.stop_job()
-            with optimizer.editing("decay"):
-                halve(model)
-    assert in_job(job) == [0.5] * ROWS
-
-
 @pytest.mark.parametrize("leaves_by", ["break", "stop_job"])
 @pytest.mark.parametrize("then", ["scores", "edits", "trains"])
 def test_epochs_that_were_left_are_over_once_the_weights_have_changed_since(job, leaves_by, then):
@@ -378,19 +344,17 @@ def test_all_end_with_an_edit_that_rank_0_has_made_alone(job):
     assert on_ranks(job, script) == [[0.5] * ROWS] * 2
 
 
-@pytest.mark.parametrize("workers", [None, 2])
-def test_epochs_over_own_batches_wait_for_a_rank_that_starts_late(job, monkeypatch, workers):
-    looks, entered = [], Attendance.entered
+def test_epochs_over_own_batches_wait_for_a_rank_that_starts_late(job, monkeypatch):
+    looks, count = [], Attendance.count
 
     def script(rank):
         until(lambda: rank == 0 or len(looks) > 2)
-        with launch(job, rank=rank, workers=workers) as (model, optimizer):
+        with launch(job, rank=rank) as (model, optimizer):
             for _ in optimizer.epochs("run", 2):
                 train(model, optimizer, share_of(rank))
 
-    if workers is None:
-        monkeypatch.setenv("WORLD_SIZE", "2")
-    monkeypatch.setattr(Attendance, "entered", lambda it: looks.append(0) or entered(it))
+    monkeypatch.setenv("WORLD_SIZE", "2")
+    monkeypatch.setattr(Attendance, "count", lambda *given: looks.append(0) or count(*given))
     in_threads(partial(script, 0), partial(script, 1))
     assert in_job(job) == [2] * ROWS
 
@@ -419,8 +383,7 @@ def test_a_stop_reaches_all_with_the_state_that_led_to_it(job):
 )
 def test_a_rollback_loses_no_epoch(job, tmp_path, saved_in, undone, raises):
     def script(rolls_back):
-        # With another name, a restart would wait for the first launch for `silent_timeout`.
-        with launch(job, name="w") as (model, optimizer):
+        with launch(job) as (model, optimizer):
 
             def point(name):
                 if rolls_back and (epoch, name) == (1, undone) and not worker.rolled_back_at:
@@ -484,7 +447,7 @@ def test_a_worker_that_was_left_behind_takes_the_jobs_state_and_decides_nothing(
 
 @pytest.mark.parametrize("begins_anew", [False, True])
 def test_epochs_go_on_after_a_timeout(worker, monkeypatch, begins_anew):
-    barrier, failed = paceline.Worker._await_barrier, []
+    barrier, failed = paceline.Worker.barrier, []
     _, optimizer = wrap(worker)
 
     def late_once(self, name, number, timeout):
@@ -493,7 +456,7 @@ def test_epochs_go_on_after_a_timeout(worker, monkeypatch, begins_anew):
             raise paceline.Unavailable("another worker is late")
         barrier(self, name, number, timeout)
 
-    monkeypatch.setattr(paceline.Worker, "_await_barrier", late_once)
+    monkeypatch.setattr(paceline.Worker, "barrier", late_once)
     state, given = {"count": 0}, []
     loops = [optimizer.epochs("run", 3, state)]
     while True:

@@ -299,6 +299,13 @@ def test_a_gradient_hook_that_comes_later_is_refused_too(worker):
         model[0].weight.register_hook(print)
 
 
+def test_an_optimizer_in_backward_is_refused():
+    model = nn.Embedding(10, 3, device="meta")
+    model.weight._in_backward_optimizers = [sgd(model)]  # As apply_optimizer_in_backward leaves.
+    with pytest.raises(ValueError, match="optimizer=paceline"):
+        pt.convert(model)
+
+
 def test_float64_is_refused(worker):
     with pytest.raises(ValueError, match="float64"):
         wrap(worker, small().double())

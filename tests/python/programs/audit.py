@@ -11,7 +11,6 @@ from collections import defaultdict
 from typing import NamedTuple
 
 import numpy as np
-import torch
 
 import paceline
 from paceline._packed import Packed
@@ -83,9 +82,8 @@ def _with_row(updates, number):
     keys, one = np.int64([number]), np.float32([1])
     if not isinstance(updates, Packed):
         return {**(updates or {}), TABLE: (keys, one)}
-    return Packed.join([updates, Packed.of([TABLE], [keys])])._replace(
-        values=[*updates.values, torch.from_numpy(one)], factors=[*updates.factors, 1]
-    )
+    values = one if updates.values is None else np.append(updates.values, one)
+    return Packed.join([updates, Packed.of([TABLE], [keys])])._replace(values=values)
 
 
 def _records(path):

@@ -71,7 +71,6 @@ Habits RandomHabits(const Plan& plan, Random& random) {
                 .trains_tower = plan.habits.trains_tower && !random.OneIn(10),
                 .previews = plan.habits.previews,
                 .clip_norm = plan.habits.clip_norm};
-  habits.reads_again = plan.in_waves && random.OneIn(4);
   if (const Encoding most = plan.habits.coarsest; most != Encoding::kFloat32)
     habits.coarsest = random.OneOf({most, most, most, Encoding::kBf16, Encoding::kFloat32});
   if (!plan.in_waves || random.OneIn(8)) return habits;

@@ -29,9 +29,8 @@ struct Habits {
   double clip_norm = 0;
   // Of its gradients and shared copies. The reference model cannot clip what is rounded.
   Encoding coarsest = Encoding::kFloat32;
-  Duration load_time{};      // Between the start of a step and its read.
-  bool puts_back = false;    // Leaves the second of a step's items for its next step.
-  bool reads_again = false;  // Its hot rows, a quarter of a step after a previewed tower.
+  Duration load_time{};    // Between the start of a step and its read.
+  bool puts_back = false;  // Leaves the second of a step's items for its next step.
 };
 
 // The shape of a job. The defaults suit scripted tests.
@@ -56,8 +55,6 @@ struct Plan {
   bool own_etcd = false;            // The operator's.
   size_t turn_free_bytes = size_t{64} << 10;  // With 0, every slice and answer waits for a turn.
   int64_t expire_after = 0;                   // Of kWeights.
-  uint64_t max_rows = 0;                      // Likewise.
-  bool store_bf16 = false;                    // Likewise.
   uint64_t capacity_bytes = 0;                // If positive, the limit on each shard's tables.
   Habits habits;
 };

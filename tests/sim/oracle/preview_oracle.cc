@@ -1,20 +1,15 @@
 #include "sim/oracle/preview_oracle.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
-#include <map>
-
-#include "core/base/hash.h"
 
 namespace paceline::sim {
 namespace {
 
 constexpr double kHighestRate = 1.0 / 16;
 constexpr double kRounding = 1e-4;
-constexpr size_t kMostStepsInHalves = 42;
 
 using Amounts = std::vector<double>;  // One for each additive cell.
 
@@ -34,50 +29,13 @@ bool IsSumOfSome(std::span<const Amounts> steps, Amounts wanted, Amounts total) 
   return IsSumOfSome(steps.subspan(1), std::move(wanted), std::move(total));
 }
 
-// For whole numbers, the code of a sum is the sum of the codes.
-uint64_t CodeOf(const Amounts& amounts) {
-  uint64_t code = 0;
-  for (size_t i = 0; i < amounts.size(); ++i) code += Mix(i + 1) * std::llround(amounts[i]);
-  return code;
-}
-
-std::vector<uint64_t> CodesOfAllSums(std::span<const Amounts> steps) {
-  std::vector<uint64_t> codes = {0};
-  for (const Amounts& step : steps) {
-    const uint64_t code = CodeOf(step);
-    for (size_t i = codes.size(); i-- > 0;) codes.push_back(codes[i] + code);
-  }
-  return codes;
-}
-
-// The search above never ends if half of two waves' steps are wanted. This one meets in the middle.
-bool IsSumOfTwoHalves(const std::vector<Amounts>& steps, const Amounts& wanted) {
-  if (std::ranges::any_of(wanted, [](double it) { return it != std::round(it); })) return false;
-  // Every reader of a preview brings the same question.
-  constexpr size_t kMostAnswers = 1000;
-  thread_local std::map<std::pair<std::vector<Amounts>, Amounts>, bool> answers;
-  if (answers.size() == kMostAnswers) answers.clear();
-  const auto [answer, is_new] = answers.try_emplace({steps, wanted});
-  if (!is_new) return answer->second;
-  const std::vector<uint64_t> first = CodesOfAllSums(std::span(steps).first(steps.size() / 2));
-  const absl::flat_hash_set<uint64_t> known(first.begin(), first.end());
-  const uint64_t code = CodeOf(wanted);
-  answer->second = std::ranges::any_of(CodesOfAllSums(std::span(steps).subspan(steps.size() / 2)),
-                                       [&](uint64_t rest) { return known.contains(code - rest); });
-  return answer->second;
-}
-
 // Gradients are positive, so each can only lower a weight, and by no more than this.
 bool CouldBeTrained(double fall, std::span<const PushedStep* const> steps, size_t cell,
-                    const ReferenceModel& model) {
-  double slack = kRounding + model.Slack(kWeights, cell);
+                    double slack) {
   double most = 0;
   for (const PushedStep* step : steps) {
     const double gradient = UpdateOf(*step, kWeights, cell);
-    if (gradient == 0) continue;
-    most += kHighestRate * std::max(gradient, 1.0);
-    if (model.IsPacked(kWeights))
-      slack += kOneRounding * (std::abs(model.Value(kWeights, cell)) + most + slack);
+    if (gradient != 0) most += kHighestRate * std::max(gradient, 1.0);
   }
   return fall >= -slack && fall <= most + slack;
 }
@@ -95,7 +53,8 @@ bool IsBuiltOn(const History& history, Version version, const Rows& values, uint
       if (!model.Has(table)) return false;
       const double rise = cells[cell] - model.Value(table, cell);
       if (table == kWeights) {
-        if (!CouldBeTrained(-rise, unsaved, cell, model)) return false;
+        if (!CouldBeTrained(-rise, unsaved, cell, kRounding + model.Slack(table, cell)))
+          return false;
         continue;
       }
       wanted.push_back(rise);
@@ -104,7 +63,6 @@ bool IsBuiltOn(const History& history, Version version, const Rows& values, uint
         total.back() += steps[i].emplace_back(UpdateOf(*unsaved[i], table, cell));
     }
   }
-  if (steps.size() <= kMostStepsInHalves) return IsSumOfTwoHalves(steps, wanted);
   return IsSumOfSome(steps, std::move(wanted), std::move(total));
 }
 

@@ -39,9 +39,6 @@ class Faults {
   void CrashServer();
   void CrashEverything();
   void PauseProcess();
-  void StutterServer();
-  void FlapServer();
-  void NarrowOneLink();
   void CutLink();
   void IsolateProcess();
   void SplitNetwork();
@@ -55,7 +52,6 @@ class Faults {
   void SlowLane();
   void DamageDisk();
   void TimeOutEtcd();
-  void SlowEtcdDisk();
   void CutOffEtcd();
   void RollBackEtcd();
   void PutBackEtcd();
@@ -66,14 +62,10 @@ class Faults {
   Process& AnyServer();
   ReplicaProcess& AnyReplica();
   Process& AnyProcess();
-  std::vector<Process*> Everyone();
   void Stop(Process& process);
   void CutForAWhile(const std::vector<Process*>& from, const std::vector<Process*>& to);
   // Heal takes the place of any `undo` that is not yet due.
   void Later(std::function<void()> undo);
-  // Does and undoes harm in turn, until the end or until Heal.
-  void Alternate(const std::function<void(bool)>& set_harm, Duration harmed, Duration well,
-                 Duration end);
   void GoOnIfRecordIsUnproved(const std::vector<Process*>& lost);
   void KeepSayingToGoOn(const pb::GoOn& consent);
   bool Recovered(const Amnesia& amnesia) const;

@@ -34,8 +34,6 @@ class Process {
   void CutPower();  // Peers see only silence.
   void Pause();
   void Resume();
-  // Its clock then moves within an event too, as a real one does.
-  void set_time_between_looks(Duration time) { time_between_looks_ = time; }
 
   // Runs `event` in this life of the process, and not while it is paused.
   void After(Duration delay, std::function<void()> event);
@@ -71,13 +69,9 @@ class Process {
 
   bool running_ = false;
   bool paused_ = false;
-  Duration paused_at_{};
-  Duration time_paused_{};
   bool refuses_connections_ = true;
   uint64_t life_ = 0;
   Time epoch_;  // No two machines' clocks agree.
-  Duration time_between_looks_{};
-  mutable Duration last_look_{};
   absl::flat_hash_set<Peer> known_;
   struct Incoming {
     std::optional<Time> heard;
@@ -95,10 +89,7 @@ class Hosted : public Process, public Interface {
  public:
   using Process::Process;
 
-  Time Now() const override {
-    last_look_ = std::max(last_look_ + time_between_looks_, world_.now());
-    return epoch_ + last_look_;
-  }
+  Time Now() const override { return epoch_ + world_.now(); }
   void Introduce(const pb::Node& node) override { known_.insert(PeerOfNode(node.name())); }
   void Send(Peer to, Message message) override {
     Require(Knows(to), "{} sent to a peer whose address it never learned", name());
@@ -107,7 +98,6 @@ class Hosted : public Process, public Interface {
   void Disconnect(Peer peer) override { network_.Break(*this, peer); }
   size_t Backlog(Peer to) const override { return network_.Backlog(*this, to); }
   Progress ProgressWith(Peer peer) const override { return ProgressOf(peer); }
-  Duration TimeStalled() const override { return time_paused_; }
   void Log(std::string_view text) override { world_.Trace(name(), "says: {}", text); }
 };
 

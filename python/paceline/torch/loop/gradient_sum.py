@@ -7,8 +7,8 @@ from typing import NamedTuple
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
-from paceline._packed import NO_KEYS, Packed
-from paceline.torch.tables.devices import floats_on_host
+from paceline._packed import Packed
+from paceline.torch.tables.devices import joined_on_host
 from paceline.torch.tables.gradient import Part
 
 
@@ -53,15 +53,16 @@ class Sum(NamedTuple):
         self, factor_of: Callable[[str], float], dense: Mapping[str, Tensor], rows: Sequence[Part]
     ) -> Packed:
         """Each table's gradient times `factor_of` it, with further values that go as they are."""
-        scaled = [(Part(name, NO_KEYS, it), factor) for name, (it, factor) in self.dense.items()]
-        scaled += self.rows
-        as_they_are = [*(Part(name, NO_KEYS, it) for name, it in dense.items()), *rows]
-        parts = [it for it, _ in scaled] + as_they_are
-        return Packed.of([it.table for it in parts], [it.keys for it in parts])._replace(
-            values=floats_on_host([it.values for it in parts]),
-            factors=[factor * factor_of(it.table) for it, factor in scaled]
-            + [1] * len(as_they_are),
+        flat = [(name, it, factor * factor_of(name)) for name, (it, factor) in self.dense.items()]
+        flat += [(name, it, 1.0) for name, it in dense.items()]
+        parts = [(part, factor * factor_of(part.table)) for part, factor in self.rows]
+        parts += [(part, 1.0) for part in rows]
+        keys = Packed.of([it.table for it, _ in parts], [it.keys for it, _ in parts])
+        values = joined_on_host(
+            [it for _, it, _ in flat] + [it.values for it, _ in parts],
+            [factor for *_, factor in flat] + [factor for _, factor in parts],
         )
+        return Packed.join([Packed.dense(name for name, *_ in flat), keys])._replace(values=values)
 
     def _added(self, name: str, gradient: Tensor, factor: float) -> tuple[Tensor, float]:
         if name not in self.dense:

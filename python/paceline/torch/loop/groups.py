@@ -8,11 +8,11 @@ from typing import Any
 
 import torch
 from torch import Tensor
+from torch.optim import SparseAdam
 
 import paceline
 from paceline._errors import InvalidArgument
 from paceline._options import Optimizer
-from paceline.torch.loop.torchrec import require_given
 from paceline.torch.loop.translate import (
     for_rows_or_scalar,
     has_state,
@@ -23,11 +23,9 @@ from paceline.torch.loop.translate import (
     what_moves_other_rows,
 )
 from paceline.torch.model.layout import Layout
-from paceline.torch.shampoo import Shampoo
 from paceline.torch.tables.intercept import plain
 
 _BASE = "paceline_base_rate"
-_ONLY_FOR_ROWS = paceline.SparseAdam, paceline.RowWiseAdagrad
 Options = list[dict[str, Any]]
 
 
@@ -60,7 +58,6 @@ class Groups:
                 "summed_accumulator is for torch.optim.Adagrad. A table with an optimizer of its "
                 "own takes it there, as in paceline.Adagrad(0.25, summed_accumulator=0.2)"
             )
-        self.has_shampoo = any(isinstance(it, Shampoo) for it in optimizers)
         self._for_adagrad = {"summed_accumulator": summed_accumulator}
         self._optimizers, self._extras = optimizers, {"age_aware": age_aware, "clip": clip}
         self._layout, self._weights = layout, {**layout.parameters, **layout.tables}
@@ -111,9 +108,7 @@ class Groups:
         if group is None and stored is not None:
             return None
         # A weight that is in no group gets the formula of one that it may yet be added to.
-        fitting = (
-            it for it in self._groups if not is_dense or type(it.first) not in _ONLY_FOR_ROWS
-        )
+        fitting = (it for it in self._groups if not is_dense or type(it.owner) is not SparseAdam)
         group = group or next(fitting, None)
         rule: Optimizer = paceline.SGD() if group is None else group.first
         with plain():
@@ -130,8 +125,7 @@ class Groups:
                 "convert before making the optimizer, and pass several modules as an nn.ModuleDict"
             )
         for name, weight in self._weights.items():
-            group = self._group_of.get(id(weight))
-            require_given(name, weight, None if group is None else group.owner)
+            _require_no_optimizer_in_backward(name, weight)
         for name, weight in self._layout.tables.items():
             self._check_table(name, weight)
 
@@ -266,3 +260,12 @@ class Groups:
         # A rate of 0 could not be scaled up.
         rate = float(options.get("initial_lr", options["lr"])) or 1.0
         return Group(options, owner, tuned(rule, rate, options.get("max_momentum")))
+
+
+def _require_no_optimizer_in_backward(name: str, weight: Tensor) -> None:
+    if vars(weight).get("_in_backward_optimizers"):
+        raise InvalidArgument(
+            f"{name} has an optimizer from apply_optimizer_in_backward, which would see only this "
+            "worker's gradient. Leave that call out. Give the rows their optimizer as in "
+            "convert(model, optimizer=paceline.SGD(lr=1)), or pass Optimizer a list of optimizers"
+        )

@@ -1,27 +1,26 @@
 """Begins an optimizer's loops, of which one at a time is open."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
-import torch
-
+import paceline
 from paceline import _convert, _unsaved
 from paceline._errors import InvalidArgument, StepDropped
 from paceline.torch.loop.foresight import Foresight
-from paceline.torch.loop.loop import Loop, refuse_scoring
+from paceline.torch.loop.loop import Loop
 from paceline.torch.loop.named_schedule import NamedSchedule
 from paceline.torch.loop.open_step import OpenStep
 from paceline.torch.loop.rates import Rates
 from paceline.torch.loop.rig import Rig
 from paceline.torch.loop.schedule import Schedule
 from paceline.torch.loop.schedulers import count_of
-from paceline.torch.loop.source import Plan, Source, length_of, pass_in
-from paceline.torch.state.progress import Data
+from paceline.torch.loop.source import Plan, Source, length_of
 
 
 class Loops:
-    def __init__(self, rig: Rig, rates: Rates) -> None:
-        self._rig, self._rates = rig, rates
+    def __init__(self, rig: Rig, rates: Rates, observer: paceline.Observer) -> None:
+        self._rig, self._rates, self._observer = rig, rates, observer
         self.worker = rig.worker
         self.latest: Loop | None = None
         self._named: dict[str, tuple[NamedSchedule, Sequence[Any]]] = {}
@@ -43,16 +42,12 @@ class Loops:
         return self.latest, self.latest and self.latest.handed_out, self.batch_in_hand
 
     def begin(self, plan: Plan, is_counted: bool) -> Loop:
-        rig, shared = self._rig, pass_in(plan.batches)
-        if self.latest and shared is not None and shared.name == self.latest.source.name:
-            self.latest.hand_over()
+        rig = self._rig
         self.close()
         self._require_no_plateau_on_replay()
         rig.follow_groups()
         source = Source(rig.worker, plan, self._foresight)
-        if not torch.is_grad_enabled():
-            refuse_scoring(rig, source, "this one begins with gradients off")
-        rig.course.begin_loop(Data(source.name, source.is_over_files), plan.timeout)
+        rig.course.begin_loop(source.name, plan.timeout, source.is_over_files, rig.workers)
         with rig.mirror.blaming_rollback():
             rig.groups.show_job_rates(rig.worker.tables(timeout=plan.timeout))
         schedule = self._schedule(plan, source)
@@ -61,7 +56,6 @@ class Loops:
         self._rates.expect_no_call()
         rig.cadence.begin_loop(plan)
         self.latest, self._counted = Loop(rig, source, schedule), plan if is_counted else None
-        rig.mirror.on_settled = self.latest.require_last_step_saved
         return self.latest
 
     def close(self) -> None:
@@ -69,10 +63,6 @@ class Loops:
         if self.latest is not None:
             self.latest.close()
             self._require_not_cut_short(self.latest)
-            self.latest.require_last_step_saved()
-            if self._rig.course.is_in_epoch:
-                with self._rig.mirror.blaming_rollback():
-                    self.latest.schedule.settle()
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         """Called by Worker.close(), and before an export or a checkpoint."""
@@ -141,7 +131,9 @@ class Loops:
     def _named_schedule(self, name: Any, schedulers: Sequence[Any]) -> NamedSchedule:
         _convert.text("a schedule's name", name)
         if name not in self._named:
-            named = NamedSchedule(name, self._rig.course, schedulers[0])
+            course = self._rig.course
+            first = partial(course.old_schedule, name, schedulers[0])
+            named = NamedSchedule(name, self.worker, self._observer, course, first)
             self._named[name] = named, schedulers
         named, known = self._named[name]
         if known != schedulers:

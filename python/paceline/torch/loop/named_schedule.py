@@ -7,14 +7,14 @@ count is saved, dropped and rolled back with the steps.
 
 import hashlib
 import math
-from typing import Any, NamedTuple
+from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 import torch
 
 import paceline
 from paceline._packed import Keys
-from paceline.torch.state import upgrade
 from paceline.torch.state.course import Course
 from paceline.torch.tables.gradient import Part
 
@@ -29,9 +29,17 @@ class Leg(NamedTuple):
 
 
 class NamedSchedule:
-    def __init__(self, name: str, course: Course, scheduler: Any) -> None:
-        self.name, self._course, self._scheduler = name, course, scheduler
-        self._worker, self._observer = course.records.worker, course.records.observer
+    def __init__(
+        self,
+        name: str,
+        worker: paceline.Worker,
+        observer: paceline.Observer,
+        course: Course,
+        first_position: Callable[[], int],
+    ) -> None:
+        self.name = name
+        self._worker, self._observer, self._course = worker, observer, course
+        self._first_position = first_position
         self._timeout: float | None = None
         self._legs: list[Leg] = []
         self._since: int | None = None  # The rollback after which they were read.
@@ -47,7 +55,11 @@ class NamedSchedule:
         if self._since != self._worker.rolled_back_at:
             self._read_legs()
         while not self._legs or self._legs[-1][:2] != (data, per_step):
-            self._add_leg(Leg(data, per_step, self._end_of_legs(step)))
+            first = (
+                self._end_of(len(self._legs) - 1, step) if self._legs else self._first_position()
+            )
+            self._legs.append(Leg(*self._course.put(self._label(), [data, per_step, first])))
+            self._pushed = None
         self._count = self._read(len(self._legs) - 1, step)
         if self._pushed is not None and self._pushed[0]._fate() != "dropped":
             self._count = max(self._count, self._pushed[1])  # Under a bound a read may lack it.
@@ -63,45 +75,22 @@ class NamedSchedule:
         self._pushed = ticket, self._count + batches
 
     def end_of(self, data: str) -> int | None:
-        """The position after a loop over that data, if the schedule has had any of it.
-
-        The next loop over own batches goes on in the same leg, so their end is not rounded up: a
-        scheduler that a restart has loaded could not go back.
-        """
+        """The position after a loop over that data, if the schedule has had any of it."""
         self._read_legs()
-        if not (legs := [at for at, leg in enumerate(self._legs) if leg.data == data]):
-            return None
-        position = self._position(legs[-1], self._observer)
-        return math.ceil(position) if data else math.floor(position)
-
-    def saved_position(self) -> int:
-        """Once this worker's last step is saved or dropped."""
-        if self._pushed is not None:
-            self._pushed[0]._settle(self._timeout)
-        return math.floor(self._position(len(self._legs) - 1, self._observer))
-
-    def _end_of_legs(self, step: paceline.Step) -> int:
-        if not self._legs:
-            return upgrade.schedule_position(self._observer, self.name, self._scheduler)
-        return math.ceil(self._position(len(self._legs) - 1, step))
-
-    def _add_leg(self, leg: Leg) -> None:
-        """Or the one that another worker has added first."""
-        self._course.rollbacks.follow()
-        self._legs.append(Leg(*self._course.records.put_once(self._label(), leg)))
-        self._pushed = None
+        legs = [at for at, leg in enumerate(self._legs) if leg.data == data]
+        return self._end_of(legs[-1], self._observer) if legs else None
 
     def _read_legs(self) -> None:
         """Other workers may have added legs, and a rollback may have taken some away."""
         if self._since != self._worker.rolled_back_at:
             self._since, self._legs, self._pushed = self._worker.rolled_back_at, [], None
             self._worker.sparse(TABLE, _COLUMNS, timeout=self._timeout)
-        while (record := self._course.records.get(self._label())) is not None:
+        while (record := self._course.get(self._label())) is not None:
             self._legs.append(Leg(*record))
             self._pushed = None
 
-    def _position(self, at: int, reader: paceline.Step | paceline.Observer) -> float:
-        return self._legs[at].first + self._read(at, reader) / self._legs[at].per_step
+    def _end_of(self, at: int, reader: paceline.Step | paceline.Observer) -> int:
+        return self._legs[at].first + math.ceil(self._read(at, reader) / self._legs[at].per_step)
 
     def _read(self, at: int, reader: paceline.Step | paceline.Observer) -> int:
         row = reader.read({TABLE: self._key(at)}, timeout=self._timeout)[TABLE]

@@ -32,11 +32,12 @@ class OpenStep:
         self._batches = 1 if self._is_set else source.per_step  # In a whole step.
         self.tally = Tally(rig, self._batches, self._is_set)
         self.has_open_batch = False
-        self.is_for_training = False  # The script has shown that it does not just score.
         self._is_last = False  # The batch in hand is the step's last.
         self._is_over = False  # It is pushed or given back.
         self._drawn = self._script_steps = 0
-        self._first_part: list[Any] = []  # Drawn, so that the step has a batch, but not shown.
+        self._first_part: list[
+            Any
+        ] = []  # Drawn, so that no step is without a batch, but not shown.
         self._has_part = False  # A micro-batch is in hand.
         self._has_skipped = self._skips_all = self._has_just_stepped = False
         self._is_trimmed = False
@@ -68,7 +69,7 @@ class OpenStep:
         may_go_on = not (is_step_due or self._batches == 1) and self.tally.batch_is_used
         if self.has_open_batch and may_go_on:
             self._rig.cadence.note_unstepped()
-            self._lacks_cursor = self.is_for_training = True
+            self._lacks_cursor = True
             self.tally.note_unstepped()
             self._end_batch()
         elif self.has_open_batch:
@@ -113,7 +114,7 @@ class OpenStep:
         self.tally.require_changed_alike()
         self._rig.cadence.note_step()
         self._note_cursor(cursor)
-        self._lacks_cursor, self.is_for_training = False, True
+        self._lacks_cursor = False
         self._end_batch()
         self._script_steps, self._has_just_stepped = self._script_steps + 1, True
 
@@ -132,7 +133,6 @@ class OpenStep:
             self.tally.note_overflow()
             everyone, is_of_part = True, False
         self._has_skipped, self._has_part = True, False
-        self.is_for_training |= has_gradient or everyone is not None
         self._skips_all |= bool(everyone)
         if everyone or is_of_part:
             self.tally.drop_piece(keeps_weight=bool(everyone))
@@ -207,7 +207,7 @@ class OpenStep:
         if has_gradient or self._skips_all:
             rig.course.note_gradient()
         if has_gradient and not (total.has_overflowed or self._skips_all):
-            rig.course.epoch_loops.before_change()
+            rig.course.before_change()
             rig.within_hooks(self._send)
         else:  # Nor would PyTorch run the hooks.
             self._send()

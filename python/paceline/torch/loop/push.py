@@ -5,7 +5,6 @@ from typing import Any, NamedTuple
 import paceline
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
-from paceline.torch.loop.clipping import default_clip
 from paceline.torch.loop.gradient_sum import Sum
 from paceline.torch.loop.named_schedule import NamedSchedule
 from paceline.torch.loop.rig import Rig
@@ -52,13 +51,11 @@ class Push(NamedTuple):
         share = 1 / total.weight if self.trains and rig.averages and examples is None else 1
         lr_scale, momentum = rig.groups.tunings(total.tables() | {it.table for it in alive})
         updates = total.packed(lambda it: share * rig.groups.sign_of(it), carried, alive + counts)
-        clip_norm = rig.clip_norm
-        if clip_norm == "default":
-            clip_norm = default_clip(rig.groups.has_shampoo, rig.worker, examples or 1)
         return updates, {
             "examples": examples,
             "lr_scale": lr_scale,
             "momentum": momentum,
-            "clip_norm": clip_norm if self.trains else None,
+            "clip_norm": rig.clip_norm if self.trains else None,
             "loss": total.mean_loss(),
+            "copy": False,
         }

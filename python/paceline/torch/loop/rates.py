@@ -1,11 +1,14 @@
 """An optimizer's rates and schedulers, as they last from loop to loop."""
 
+import os
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import torch
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
+import paceline
+from paceline import _convert
 from paceline._errors import InvalidArgument
 from paceline.torch.loop.driven import Driven, rates_of, set_rates
 from paceline.torch.loop.groups import Groups
@@ -18,6 +21,15 @@ from paceline.torch.loop.schedulers import (
     share_groups,
     state_of,
 )
+
+
+def fleet_size(workers: int | None, worker: paceline.Worker) -> int:
+    """For how many workers the script has sized its schedule."""
+    if workers is None:
+        return max(int(os.environ.get("WORLD_SIZE") or worker.min_workers), 1)
+    if not _convert.count("workers", workers):
+        raise InvalidArgument("workers must be 1 or more")
+    return workers
 
 
 class Rates:
@@ -107,17 +119,17 @@ class Rates:
         saved["clip_norm"] = self._wrapper.clip_norm
         for key, each in self._by_key().items():
             driven = self._driven.get(id(each))
-            saved[key] = state_of(each), {} if driven is None else driven.trails
+            saved[key] = state_of(each), {} if driven is None else dict(driven.positions)
         return saved
 
     def restore(self, saved: Mapping[str, Any]) -> None:
         for key, each in self._by_key().items():
             if key not in saved:
                 continue
-            state, trails = saved[key]
+            state, positions = saved[key]
             load_state(each, state)
-            if trails or id(each) in self._driven:
-                self.driven(each).trails = trails
+            if positions or id(each) in self._driven:
+                self.driven(each).positions = dict(positions)
         self._wrapper.clip_norm = saved.get("clip_norm", self._wrapper.clip_norm)
         if "rates" in saved:
             set_rates(self.groups, self._tables.at_job_rates(saved["rates"]))

@@ -4,8 +4,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import paceline
+from paceline import _convert
 from paceline.torch.loop.cadence import Cadence
-from paceline.torch.loop.clipping import ClipNorm
 from paceline.torch.loop.gradients import Gradients
 from paceline.torch.loop.groups import Groups
 from paceline.torch.loop.scaler import Scaler
@@ -24,7 +24,7 @@ class Rig:
     follow_groups: Callable[[], None]  # Declares what the script has added to them.
     within_hooks: Callable[[Callable[[], None]], None]  # Runs a push within the step hooks.
     averages: bool  # The script's loss is a mean over its batch, and not a sum.
-    clip_norm: ClipNorm
+    clip_norm: _convert.ClipNorm
     workers: int
     clock: int = 0  # Of the latest step.
     cadence: Cadence = field(default_factory=Cadence)

@@ -13,9 +13,9 @@ from paceline import _convert
 from paceline._errors import InvalidArgument, RolledBack
 from paceline._loader_feed import sampler_role
 from paceline._loops import BatchLoop
-from paceline._packed import Packed
+from paceline._table import Queries
 from paceline.torch.loop.foresight import Foresight
-from paceline.torch.tables.lookups import pack_ids
+from paceline.torch.tables.devices import arrays_on_host
 
 Prefetch = Callable[[Any], Mapping[str, Tensor]] | bool | None
 
@@ -76,7 +76,6 @@ class Source:
         in_workers = (self._pass or sized) and getattr(plan.batches, "num_workers", 0) > 0
         self._foresees = plan.prefetch is None and bool(in_workers)
         self._learns_ids = plan.prefetch is True
-        self._fetches_early = False  # As the latest read has decided.
         self._loop = worker.steps(
             plan.batches if sized is None else sized,
             micro_batches=self.per_step,
@@ -93,7 +92,6 @@ class Source:
 
     def next_step(self) -> tuple[paceline.Step, Iterator[Drawn]] | None:
         """Waits at the gate. None once every batch is saved, or the job is stopped."""
-        self._foresight.end_batch()
         begun = next(self._loop, None)
         if isinstance(self._loop, BatchLoop) and self._loop.take_loss():
             raise RolledBack(
@@ -107,12 +105,8 @@ class Source:
         drawn = self._own(parts) if self._pass is None else self._of_pass(parts)
         if self._pass is not None and not self.micro_batches:
             drawn = _with_last(drawn)
-        if self._plan.prefetch or (self._foresees and step.clock >= FRESH_CLOCKS):
-            # Now the fleet's wave is still gathering. After the read, the wave would wait for it.
-            # But a script may ask its own iterator for its place as it gets the batch.
-            may_look_now = self._fetches_early and (self._pass is not None or self._foresees)
-            upcoming = self._look_ahead() if may_look_now else []
-            step._after_read = partial(Source._fetch_early, weakref.ref(self), upcoming)
+        if self._foresees and step.clock >= FRESH_CLOCKS:
+            step._after_read = partial(Source._foresee, weakref.ref(self))
         return step, map(self._shown, drawn) if self._learns_ids else drawn
 
     def close(self) -> None:
@@ -158,36 +152,26 @@ class Source:
         return drawn
 
     @staticmethod
-    def _fetch_early(
-        source: "weakref.ref[Source]", upcoming: list[Packed], read: paceline.Read
-    ) -> None:
+    def _foresee(source: "weakref.ref[Source]", read: paceline.Read) -> None:
         """Early rows cost no loss while a preview keeps the hot ones fresh."""
-        if (self := source()) is None:
+        if (self := source()) is None or not read.previewed or not self._foresight.has_rows:
             return
-        is_harmless = read.previewed and self._foresight.has_rows
-        self._fetches_early = bool(self._plan.prefetch) or is_harmless
-        if self._fetches_early:
-            self._learns_ids = not callable(self._plan.prefetch)
-            for queries in upcoming or self._look_ahead():
-                self._worker.prefetch(queries)
-
-    def _look_ahead(self) -> list[Packed]:
+        self._learns_ids = True
         try:
             upcoming = self._loop.upcoming()
         except Exception as error:  # It belongs to a later batch. A pass loads that one again.
-            if not self._foresees:
-                raise
             if self._sized:
                 self._sized.put_back(error)
-            return []
-        return list(map(self._queries, upcoming))
+            return
+        for part in upcoming:
+            self._worker.prefetch(self._queries(part))
 
-    def _queries(self, part: Any) -> Packed:
+    def _queries(self, part: Any) -> Queries:
         batch, ids_of = part[0] if self._sized else part, self._plan.prefetch
         if not callable(ids_of):
             return self._foresight.ids_of(batch)
         ids = ids_of(batch)
-        return pack_ids(list(ids), list(ids.values()))[0]
+        return dict(zip(ids, arrays_on_host(list(ids.values())), strict=True))
 
 
 def pass_in(batches: Any) -> Any:

@@ -67,7 +67,7 @@ class Tally:
         self._has_empty_piece |= not examples
         if examples:
             torch.autograd.backward(loss, **options)
-            self._note_loss(loss.detach())
+            self._piece.losses.append((loss.detach(), self._factor() / self._rig.scaler.scale))
 
     def take(self) -> None:
         """Moves .grad into the sum."""
@@ -80,8 +80,6 @@ class Tally:
                 "part's mean loss, undivided, to optimizer.backward(loss, examples). To keep "
                 "`(loss / k).backward()`, write steps(..., accumulate=k)"
             )
-        for loss in () if piece.is_told else rig.gradients.losses.values:
-            self._note_loss(loss)
         has_overflowed = not rig.scaler.unscale() or self.sum.has_overflowed
         total = self.sum.plus(*rig.gradients.take(), piece.examples, self._factor())
         losses = [*total.losses, *piece.losses]
@@ -118,9 +116,6 @@ class Tally:
     def drop_batch(self) -> None:
         self.drop_piece()
         self.sum, self._has_empty_piece = self._before_batch, False
-
-    def _note_loss(self, loss: Tensor) -> None:
-        self._piece.losses.append((loss, self._factor() / self._rig.scaler.scale))
 
     def _factor(self) -> float:
         """From the script's loss to the sum over its examples."""

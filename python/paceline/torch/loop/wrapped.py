@@ -8,19 +8,15 @@ from typing import Any
 import torch
 
 from paceline._errors import Error, InvalidArgument
-from paceline.torch.loop.torchrec import is_wrapper, stop_steps_in_backward, with_parts
 
 _in_wrappers_step = ContextVar("in_wrappers_step", default=False)
 
 
-def listed(optimizer: Any) -> tuple[list[torch.optim.Optimizer], list[torch.optim.Optimizer]]:
-    """Those that do the work, and TorchRec's wrappers of them. A scheduler may be of any."""
-    given = optimizer if isinstance(optimizer, Iterable) else [optimizer]
-    every = [each for outer in given for each in with_parts(outer)]
-    inner = [each for each in every if not is_wrapper(each)]
+def listed(optimizer: Any) -> list[torch.optim.Optimizer]:
+    inner = list(optimizer) if isinstance(optimizer, Iterable) else [optimizer]
     if not inner or not all(isinstance(each, torch.optim.Optimizer) for each in inner):
         raise InvalidArgument("Optimizer wraps one optimizer of torch.optim, or a list of them")
-    return inner, list(filter(is_wrapper, every))
+    return inner
 
 
 def take_over(inner: torch.optim.Optimizer) -> None:
@@ -28,8 +24,8 @@ def take_over(inner: torch.optim.Optimizer) -> None:
         if not _in_wrappers_step.get():
             raise Error("call step() on the paceline.torch.Optimizer, not on the optimizer in it")
 
-    stop_steps_in_backward(inner)
     inner.register_step_pre_hook(refuse)
+    vars(inner)["_opt_called"] = True  # Schedulers warn without it.
 
 
 def within_hooks(inner: Sequence[torch.optim.Optimizer], push: Callable[[], None]) -> None:

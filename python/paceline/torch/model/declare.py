@@ -1,7 +1,6 @@
 """Declares a model's tables, and gives the rows that they start from."""
 
 from collections.abc import Callable, Iterator, Mapping
-from itertools import chain, islice
 from typing import Any
 
 import numpy as np
@@ -49,7 +48,7 @@ class Declarer:
                     weight.shape[1] if rows is None else rows.dims[name],
                     optimizer=rule,
                     init=stored[name].init if name in stored else self._init_of(name),
-                    values=None if name in stored else self._values_of(name),
+                    values=None if name in stored else self._own_rows(name),
                     **{**options, **conversion.options},
                 )
 
@@ -95,12 +94,6 @@ class Declarer:
     def _init_of(self, name: str) -> Initializer:
         rows = self._rows_of(name)
         return paceline.Constant() if rows is None else rows.initializer(name)
-
-    def _values_of(self, name: str) -> Piece | Iterator[Piece]:
-        """A lone piece takes one commit, and an iterator three. The script's are not read ahead."""
-        pieces, rows = self._own_rows(name), self._rows_of(name)
-        first = [] if rows is not None and rows.given else list(islice(pieces, 2))
-        return first[0] if len(first) == 1 and len(first[0][0]) else chain(first, pieces)
 
     def _own_rows(self, name: str) -> Iterator[Piece]:
         rows = self._rows_of(name)

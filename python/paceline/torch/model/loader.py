@@ -28,7 +28,9 @@ _STAMP_ROW = Packed([TABLE], [1], Kept.first_keys([STAMP]))
 class Loader:
     """In a step, all is read through the step. Outside, all is read from one snapshot."""
 
-    def __init__(self, layout: Layout, observer: paceline.Observer, previews: bool) -> None:
+    def __init__(
+        self, layout: Layout, observer: paceline.Observer, previews: Callable[[], bool]
+    ) -> None:
         self.model = layout.model
         self.step: paceline.Step | None = None
         self.batch: object | None = None  # The loop puts a new object here for each.
@@ -36,7 +38,6 @@ class Loader:
         self.pin: Pin | None = None
         self.is_editing = False
         self.on_lookup: Callable[[Lookup], None] | None = None
-        self.on_settled: Callable[[], None] = lambda: None  # It may refuse what the job has.
         self._observer, self._previews = observer, previews
         self._lent: Pin | None = None  # For a copy that is made in a step.
         self._timeout: float | None = None
@@ -164,7 +165,7 @@ class Loader:
             if self._outdated:
                 return self._load_step(self.step, rows)
             with self.blaming_rollback():
-                return self.step.read(rows, preview=self._previews, timeout=self._timeout)
+                return self.step.read(rows, preview=self._previews(), timeout=self._timeout)
 
     def _freshen(self) -> None:
         if self._outdated and self.step is not None:
@@ -175,11 +176,10 @@ class Loader:
     def _load_step(self, step: paceline.Step, rows: Packed) -> paceline.Read:
         """The dense tables come with the first rows."""
         queries, dense = Packed.join([self._query, rows]), self._weights.dense
-        changed = dense.changed(self._moving)  # First, since the read has mostly to wait anyway.
         with self.blaming_rollback():
-            read = step.read(queries, preview=self._previews, timeout=self._timeout)
+            read = step.read(queries, preview=self._previews(), timeout=self._timeout)
         with self._loading():
-            self._is_inexact = read.previewed or read.rounded
+            self._is_inexact, changed = read.previewed or read.rounded, dense.changed(self._moving)
             dense.load(read, [it for it in self._moving if it not in changed], self._is_amid_batch)
             if TABLE in self._query.tables and (stamp := read[TABLE].tobytes()) != self._stamp:
                 with self.blaming_rollback():
@@ -191,8 +191,7 @@ class Loader:
         if keep_changes and self._is_inexact:  # The rest of a changed parameter would keep it.
             self._require_unchanged(self._moving)
         if self.ticket is not None and self.ticket._state(peek=True) == "pending":
-            self.ticket._settle(self._timeout)
-        self.on_settled()
+            self.ticket._settle(self._timeout)  # The worker reports a drop that nobody redoes.
         self._show(self._newest(self._is_averaged), keep_changes)
 
     def _newest(self, averaged: bool) -> Pin:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import NamedTuple
 
 from torch import Tensor
@@ -25,11 +26,20 @@ from paceline.torch.model.loader import Loader
 from paceline.torch.model.rounding import Rounding
 from paceline.torch.tables.gradient import Part
 
+_MOST_PREVIEWING_WORKERS = 64
+
 
 class _OpenStep(NamedTuple):
     step: paceline.Step
     batch: object | None
     carried: Progress
+
+
+def _wants_previews(choice: bool | None, worker: paceline.Worker) -> bool:
+    """With 400 workers they gain half the pace again, but the loss has bursts, and a pass may end
+    in one. So a large fleet should ask only if it validates its model. See journal/race-at-size.md.
+    """
+    return worker.live_workers <= _MOST_PREVIEWING_WORKERS if choice is None else choice
 
 
 class Mirror(Loader):
@@ -40,10 +50,10 @@ class Mirror(Loader):
         layout: Layout,
         worker: paceline.Worker,
         observer: paceline.Observer,
-        previews: bool = True,
+        previews: bool | None = None,
         bits: Bits = 32,
     ) -> None:
-        super().__init__(layout, observer, previews)
+        super().__init__(layout, observer, partial(_wants_previews, previews, worker))
         self.worker, self.rounding = worker, Rounding(layout, worker, bits)
         self.parameters, self.tables = layout.parameters, layout.tables
         self.is_aside = False
@@ -140,14 +150,6 @@ class Mirror(Loader):
             else:
                 self._resume(_OpenStep(self.step, self.batch, self._carried.end_step()))
 
-    def refresh(self, timeout: float | None) -> None:
-        before = self._timeout
-        self._timeout = before if timeout is None else timeout
-        try:
-            self.show_newest(discard=True)
-        finally:
-            self._timeout = before
-
     @contextmanager
     def editing(self) -> Iterator[None]:
         if self._is_averaged:
@@ -169,8 +171,6 @@ class Mirror(Loader):
                 rows.old_copies.require_unchanged(str(rows))
             require_exact_counts(self._layout.inventory)
             atoms = self._weights.changes()
-            if self.pin is not None and any(table in self.tables for table, _ in atoms):
-                atoms = list(self._expiry.with_rows_at_risk(atoms, self.pin))
         return [*atoms, new_stamp()] if atoms else []
 
     def require_unchanged(self) -> None:
@@ -212,7 +212,7 @@ class Mirror(Loader):
             self._put_aside = None
 
     def _before_saving(self) -> None:
-        self.worker._refusal.raise_if_any()
+        self.worker._raise_refusal()
 
     def _blame_rollback(self) -> None:
         """It asks the job, since the servers may lack a table before the worker hears why."""

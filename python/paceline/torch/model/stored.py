@@ -90,7 +90,7 @@ class Stored:
             self.keys
             and was_uploaded
             and info.init == paceline.Constant()
-            and not (info.expire_after or info.max_rows)
+            and not info.expire_after
         ):
             keys = self.keys(table)
             if len(keys) and int(keys[-1]) == len(keys) - 1:

@@ -14,7 +14,6 @@ from paceline import _convert
 from paceline._errors import Error, InvalidArgument
 from paceline.torch.model.link import parts_of
 from paceline.torch.model.stored import Stored
-from paceline.torch.serving.direct import read_directly
 from paceline.torch.serving.served import Served
 from paceline.torch.serving.watch import Watch
 from paceline.torch.tables.lookups import Lookup
@@ -87,7 +86,6 @@ class Follower(Served):
         self._parts_with_rows = {
             id(it) for it in parts_of(self._model) if Table in map(type, it.parameters())
         }
-        read_directly(self._model, self._link, self._in_use)
         with self.snapshot():
             pass
 

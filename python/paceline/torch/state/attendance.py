@@ -2,8 +2,6 @@
 
 from collections.abc import Callable, Collection
 
-from paceline._conditions import Atom
-from paceline.torch.state.rank import launched
 from paceline.torch.state.records import Records
 
 _SECONDS_FOR_A_RESTART = 1800.0
@@ -12,22 +10,16 @@ _SECONDS_FOR_A_RESTART = 1800.0
 class Attendance:
     """Each such rank records the number of the latest meeting that it has come to."""
 
-    def __init__(self, records: Records, epochs: str, rank: int | None, workers: int) -> None:
+    def __init__(self, records: Records, epochs: str, rank: int | None) -> None:
         self._records, self._epochs, self._rank = records, epochs, rank
-        self._workers, self._have_all_entered = workers, False
 
     def enter(self) -> None:
         if self._rank is not None:
             self._records.put_once(self._record(self._rank), 0)
 
-    def entered(self) -> list[str]:
-        """The records of the ranks that ever have."""
-        return list(self._records.get_each([self._record(it) for it in range(self._workers)]))
-
-    def needed(self, have_own_batches: bool, may_rank_0_decide: bool) -> range:
-        if self._rank is None:
-            return range(0)
-        return range(self._workers if have_own_batches else int(may_rank_0_decide))
+    def count(self, workers: int) -> int:
+        """How many of so many ranks have ever entered."""
+        return len(self._records.get_each([self._record(it) for it in range(workers)]))
 
     def come_to(self, number: int, needed: Collection[int]) -> None:
         """A rank that a stop has sent here may have work left, for the next launch."""
@@ -39,38 +31,21 @@ class Attendance:
         reached.setdefault(self._record(0), 0)  # Every job with ranks has that one.
         return [it for it in needed if reached.get(self._record(it), number) < number]
 
-    def undoing(self) -> list[Atom]:
-        """After this write, all ranks are waited for again at the meetings that they passed."""
-        return [atom for name in self.entered() for atom in self._records.atoms(name, 0)]
-
-    def await_entry(self) -> None:
-        """The own batches of a rank that came after the epoch would be left out."""
-        needed = min(self._workers, launched() or self._workers)
-        if self._rank is None or needed == 1 or self._have_all_entered:
-            return
+    def await_entry(self, needed: int, workers: int) -> None:
         what = (
             f"{needed} ranks to begin the epochs of '{self._epochs}', which need each rank's own "
             "batches. Start them all, or give Optimizer their number as workers="
         )
-        self._wait(lambda: len(self.entered()) >= needed, what)
-        self._have_all_entered = True
+        self._wait(lambda: self.count(workers) >= needed, what)
 
-    def await_return(
-        self, number: int, ranks: Collection[int], check: Callable[[], object]
-    ) -> None:
-        """`check` raises if they will never come."""
+    def await_return(self, number: int, ranks: Collection[int]) -> None:
         records, worker = self._records, self._records.worker
-
-        def is_over() -> bool:
-            check()
-            return worker.stopped or not self.missing(number, ranks)
-
         what = (
             f"rank {', '.join(map(str, ranks))} to come back to the epochs of '{self._epochs}', "
             "which need each rank's own batches and rank 0's verdict. Start it again"
         )
         with worker.paused(records.timeout):
-            self._wait(is_over, what)
+            self._wait(lambda: worker.stopped or not self.missing(number, ranks), what)
 
     def _wait(self, is_done: Callable[[], bool], what: str) -> None:
         timeout = self._records.timeout

@@ -1,8 +1,8 @@
-"""A script's course through its start, loops, edits and epochs. It joins the parts of each."""
+"""A script's course through its start, loops, edits and epochs. It is all that the loop calls."""
 
 import weakref
 from collections.abc import Callable, Iterator, MutableMapping
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -16,12 +16,12 @@ from paceline.torch.model.layout import Layout
 from paceline.torch.model.mirror import Mirror
 from paceline.torch.state import upgrade
 from paceline.torch.state.editor import Editor
-from paceline.torch.state.epoch_loop import EpochLoops
+from paceline.torch.state.epoch_loop import EpochLoop, Turns, nested, patiently
 from paceline.torch.state.epochs import Epochs
 from paceline.torch.state.meeting import Meeting, Place, Stage
 from paceline.torch.state.progress import Data, Progress
 from paceline.torch.state.rank import Seat, rank_of
-from paceline.torch.state.records import START, Records
+from paceline.torch.state.records import LAST_EDIT, START, Entries, Records
 from paceline.torch.state.rollbacks import Rollbacks
 from paceline.torch.state.script_state import Rates, ScriptState
 from paceline.torch.state.start import Start
@@ -52,10 +52,12 @@ class Course:
         self._worker, self._layout = worker, layout
         self._rates, self._close_loop = rates, close_loop
         upgrade.refuse_live_rest(observer)
-        self.records = Records(worker, observer)
-        self.rollbacks = Rollbacks(self.records)
-        self._meeting = Meeting(self.records)
+        self._records = Records(worker, observer)
+        self._rollbacks = Rollbacks(self._records)
+        self._epochs: Epochs | None = None
         self._is_start_fixed = False  # The job is known to have a step.
+        self._endings: dict[str, Callable[[], object]] = {}  # Of epochs() that were left early.
+        self._first_states: dict[str, Entries] = {}
 
     def start(
         self,
@@ -64,13 +66,12 @@ class Course:
         rank: int | None,
         name: str,
     ) -> Mirror:
-        records, worker, meeting = self.records, self._worker, self._meeting
+        records, worker = self._records, self._worker
         self._rank = rank = rank_of(rank)
-        if rank is not None:
-            worker._set_rank(rank)
         declare = partial(self._declare, declare)
         self._start = Start(records, self._layout, declare, rank, name, self._loaded())
         self._seat = Seat(records, rank)
+        self._meeting = meeting = Meeting(worker)
         self._seat.keep()
         made = _optimizers_made.get(worker, 0)
         try:
@@ -86,19 +87,20 @@ class Course:
         _optimizers_made[worker] = made + 1
         _latest[mirror.model] = _Earlier(weakref.ref(mirror), worker.job, self._start.own.loaded)
         meeting.announce(Stage.READY)
-        self.rollbacks.note_record("its start", START)
-        self._progress = Progress(records, mirror, meeting, self.rollbacks)
-        self.epoch_loops = EpochLoops(self._progress, self._close_loop)
-        self.editor = Editor(self._progress, self._start, self.epoch_loops.before_change)
+        self._rollbacks.note_record("its start", START)
+        self._progress = Progress(records, mirror, meeting, self._rollbacks)
+        self._editor = Editor(
+            records, mirror, meeting, self._rollbacks, self._progress, self._start
+        )
         return mirror
 
     def declare_again(self, declare: Callable[[], None]) -> None:
-        self.rollbacks.follow()
+        self._rollbacks.follow()
         self._declare(declare)
 
     def _declare(self, declare: Callable[[], None]) -> None:
         """A table that a rollback has removed must not come back with this process's weights."""
-        with self.records.within(None), declaring_since(self._worker, self.records.since):
+        with self._records.within(None), declaring_since(self._worker, self._records.since):
             declare()
 
     def _loaded(self) -> str:
@@ -110,9 +112,7 @@ class Course:
         mirror.require_unchanged()
         return earlier.loaded
 
-    @property
-    def _epochs(self) -> Epochs | None:
-        return self._meeting.epochs
+    # Loops.
 
     @property
     def is_in_epoch(self) -> bool:
@@ -122,36 +122,39 @@ class Course:
     def epoch(self) -> str | None:
         return None if self._epochs is None else self._epochs.label
 
-    def begin_loop(self, data: Data, timeout: float | None) -> None:
+    def begin_loop(
+        self,
+        pass_name: str | None,
+        timeout: float | None = None,
+        over_files: bool = False,
+        workers: int = 1,
+    ) -> None:
         if self._mirror.is_editing:
             raise InvalidArgument("a loop cannot begin within editing(): end that block first")
         self._mirror.begin_loop()
-        with self.records.within(timeout):
+        data = Data(pass_name, over_files)
+        with self._records.within(timeout):
             if is_new := not self._progress.is_taken_up(data):
                 self._progress.leave_loop()
-            self.rollbacks.follow()
+            self._rollbacks.follow()
             self._seat.keep()
             if is_new and self._epochs is not None:
-                self._begin_loop_in(self._epochs, is_own=data.name is None)
+                if pass_name is None:
+                    self._epochs.await_ranks(workers)
+                self._mirror.freshen()
+                self._epochs.begin_loop(self._mirror.pin or self._records.snapshot())
             if is_new:
                 self._progress.begin_loop(data)
 
-    def _begin_loop_in(self, epochs: Epochs, is_own: bool) -> None:
-        epochs.admit_loop(is_own)
-        self._mirror.freshen()
-        if epochs.objection_to_stop():
-            self._worker._refusal.withdraw()
-        epochs.begin_loop(self._mirror.pin or self.records.snapshot(), is_own)
-
     def begin_step(self) -> None:
         """The step is open, so it is dropped if the start is withdrawn after this."""
-        self.rollbacks.follow()
+        self._rollbacks.follow()
         ticket = self._mirror.ticket
         if ticket is not None and ticket._fate() == "dropped":  # It may have been taken for dead.
             self._is_start_fixed = False
             self._seat.keep()
         if not (self._is_start_fixed and self._progress.steps):
-            self._is_start_fixed = self._is_start_fixed or self.records.has_step()
+            self._is_start_fixed = self._is_start_fixed or self._records.has_step()
             self._start.require_own()
         if self._epochs is not None and self._progress.steps == 0:
             self._epochs.before_steps()
@@ -163,7 +166,15 @@ class Course:
         if self._epochs is not None and self._progress.is_resumable:
             self._epochs.require_as_at_loop()
 
+    def before_change(self) -> None:
+        """Of the weights. A restart can then no longer judge an epoch that the script has left."""
+        self._worker._raise_refusal()
+        for name, end in list(self._endings.items()):
+            end()
+            del self._endings[name]
+
     def note_gradient(self) -> None:
+        self._progress.has_gradient = True
         if self._epochs is not None:
             self._epochs.require_same_rates()
 
@@ -173,12 +184,12 @@ class Course:
 
     def await_others_batches(self, timeout: float | None) -> None:
         """Once this worker's have run out."""
-        with self.records.within(timeout):
+        with self._records.within(timeout):
             self._progress.await_others_batches()
 
     def end_loop(self, timeout: float | None = None) -> None:
         """The batches have run out. A loop that is left early does not call this."""
-        with self.records.within(timeout):
+        with self._records.within(timeout):
             self._require_state_unchanged()
             self._progress.end_loop()
             self.keep_up()
@@ -189,19 +200,143 @@ class Course:
         if self._epochs is not None and not self._progress.is_open and self._epochs.is_behind():
             self._epochs.load()
 
+    def get(self, name: str) -> Any:
+        return self._records.get(name)
+
+    def put(self, name: str, value: Any) -> Any:
+        """Writes JSON once, and gives the job's."""
+        self._rollbacks.follow()
+        return self._records.put_once(name, value)
+
+    def old_schedule(self, name: str, scheduler: Any) -> int:
+        return upgrade.schedule_position(self._records.observer, name, scheduler)
+
+    # Between loops.
+
+    def refresh(self, timeout: float | None = None) -> None:
+        self._mirror.show_newest(discard=True)
+
+    def stop_job(self, timeout: float | None = None) -> None:
+        """A worker that was left behind has judged an epoch that the others have gone on from."""
+        with self._records.within(timeout):
+            if self._epochs is not None:
+                if self._epochs.is_behind():
+                    return
+                if (objection := self._epochs.objection_to_stop()) and not self._worker.stopped:
+                    raise InvalidArgument(objection)
+            self._worker.stop_job(timeout)
+
+    def editing(self, name: str | None, repeatable: bool = False) -> AbstractContextManager[bool]:
+        if (name is None) != bool(repeatable):
+            raise InvalidArgument(
+                "write editing(name) for an edit that the job takes once, as in "
+                "editing(f'decay of day {day}'), or editing(repeatable=True) for one that is "
+                "harmless to repeat, such as clamping"
+            )
+        if self._mirror.is_editing:
+            raise InvalidArgument("editing() cannot be nested: make both changes in one block")
+        if name is None:
+            return self._editor.repeatable()
+        _convert.text("an edit's name", name)
+        return self._editor.named(name, self._epochs, self.before_change)
+
     def epochs(
         self,
         name: str,
         count: int,
-        state: MutableMapping[str, Any] | None,
-        workers: int,
-        own_loops: int | None,
-        timeout: float | None,
+        state: MutableMapping[str, Any] | None = None,
+        timeout: float | None = None,
     ) -> Iterator[int]:
         _convert.text("the name of epochs()", name)
         _convert.count("count", count)
-        if own_loops is not None:
-            own_loops = _convert.count("own_loops", own_loops)
         kept = ScriptState({} if state is None else state, self._rates, self._mirror.model)
-        epochs = Epochs(self.records, name, kept, self._rank, workers, own_loops)
-        return self.epoch_loops.begin(epochs, count, timeout)
+        # A second try of the first epoch begins as the first did. The job has later ones' state.
+        kept.agreed = self._first_states.setdefault(name, kept.agreed)
+        epochs = Epochs(self._records, name, kept, self._rank)
+        return EpochLoop(self._turns(epochs, count, timeout))
+
+    def _turns(self, epochs: Epochs, count: int, timeout: float | None) -> Turns:
+        def stage(action: Callable[..., None], *arguments: Any) -> Iterator[paceline.Unavailable]:
+            return patiently(self._records.within(timeout)(partial(action, *arguments)))
+
+        try:
+            yield from stage(self._enter_epochs, epochs, count)
+            while epochs.epoch < count and not (epochs.is_ended or epochs.has_heard_end):
+                if not self._worker.stopped:  # Otherwise it only hears how the others have ended.
+                    yield epochs.epoch
+                    if self._epochs is not epochs:
+                        raise nested()
+                    yield from stage(self._propose, epochs)
+                yield from stage(self._end_epoch, epochs)
+        finally:
+            if self._epochs is epochs:
+                self._leave_epochs(epochs)
+
+    def _enter_epochs(self, epochs: Epochs, count: int) -> None:
+        self._close_loop()
+        self._progress.leave_loop()
+        self._rollbacks.follow()
+        if self._progress.has_own_batches:
+            self._meeting.await_others(Stage.READY, self._records.timeout)
+        epochs.begin(count)
+        self._endings.pop(epochs.name, None)
+        if self._meeting.place.origin == f"end of epochs {epochs.name}":  # It is a second try.
+            self._worker._refusal = None
+        if epochs.epoch < count and not epochs.is_ended:
+            self._progress.gap().close(self._records)
+        self._progress.is_replay = epochs.is_of_earlier_release
+        self._epochs = self._meeting.epochs = epochs
+        # An edit saves the state, so it waits for whoever may be validating for all.
+        self._meeting.resting = Stage.READY if self._rank else Stage.JUDGING
+        self._begin_epoch(epochs)
+        epochs.attendance.enter()
+
+    def _begin_epoch(self, epochs: Epochs) -> None:
+        finished = epochs.epoch
+        self._progress.epoch = epochs.name, finished
+        self._progress.count_from(Place(f"epochs {epochs.name}", finished), self._meeting.resting)
+        if finished:
+            self._first_states.pop(epochs.name, None)
+            what = f"the end of epoch {finished - 1} of '{epochs.name}'"
+            self._rollbacks.note_finished(what, lambda: epochs.finished() >= finished)
+
+    def _propose(self, epochs: Epochs) -> None:
+        self._close_loop()
+        self._progress.leave_loop()
+        self._rollbacks.follow()
+        epochs.propose_for_end()
+
+    def _end_epoch(self, epochs: Epochs) -> None:
+        meeting, mirror = self._meeting, self._mirror
+        meeting.place = Place(meeting.place.origin, epochs.epoch + 1)
+        if not epochs.is_behind():
+            meeting.await_others(Stage.BUSY, self._records.timeout)
+        if self._worker.stopped and not epochs.is_behind():
+            epochs.hear_end()  # The epoch may be cut short, so a restart goes on in it.
+        else:
+            epochs.finish()
+        if self._is_outdated() and not mirror.changes():
+            mirror.show_newest()
+        if epochs.has_heard_end:
+            return
+        epochs.begin_next()
+        self._rollbacks.require_none(f"the end of an epoch of '{epochs.name}'")
+        self._begin_epoch(epochs)
+
+    def _is_outdated(self) -> bool:
+        records, pin = self._records, self._mirror.pin
+        if pin is None or pin.version < records.stepped_at():
+            return True
+        return bool(records.get(LAST_EDIT) != records.get(LAST_EDIT, pin))
+
+    def _leave_epochs(self, epochs: Epochs) -> None:
+        self._epochs, self._progress.epoch, self._meeting.resting = None, None, Stage.READY
+        self._meeting.epochs, self._worker._skips_finished_passes = None, False
+        with suppress(Error):  # The worker may have closed, or be another process's.
+            has_looped = self._meeting.place.loops > 0 or self._meeting.place.epoch > epochs.epoch
+            stage = Stage.BUSY if self._progress.is_open else Stage.READY
+            self._progress.count_from(Place(f"end of epochs {epochs.name}"), stage)
+            if has_looped:
+                self._endings[epochs.name] = epochs.ending()
+            elif not self._worker.stopped:
+                self._worker._refusal = epochs.objection_to_stop()

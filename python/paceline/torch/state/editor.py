@@ -1,46 +1,41 @@
 """The blocks in which a script changes the weights."""
 
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager
 
-from paceline import _convert
 from paceline._errors import InvalidArgument
+from paceline.torch.model.mirror import Mirror
 from paceline.torch.state import upgrade
-from paceline.torch.state.edits import NamedEdit
+from paceline.torch.state.edits import NamedEdit, write_repeatable
 from paceline.torch.state.epochs import Epochs
-from paceline.torch.state.meeting import Stage
+from paceline.torch.state.meeting import Meeting, Stage
 from paceline.torch.state.progress import Progress
-from paceline.torch.state.repeatable import write_repeatable
+from paceline.torch.state.records import Records
+from paceline.torch.state.rollbacks import Rollbacks
 from paceline.torch.state.start import Start
 
 
 class Editor:
     """Whether a block ends well or not, the model then has the job's weights."""
 
-    def __init__(self, progress: Progress, start: Start, before_change: Callable[[], None]) -> None:
-        self._progress, self._start, self._before_change = progress, start, before_change
-        self._records, self._mirror = progress.records, progress.mirror
-        self._meeting, self._rollbacks = progress.meeting, progress.rollbacks
+    def __init__(
+        self,
+        records: Records,
+        mirror: Mirror,
+        meeting: Meeting,
+        rollbacks: Rollbacks,
+        progress: Progress,
+        start: Start,
+    ) -> None:
+        self._records, self._mirror, self._meeting = records, mirror, meeting
+        self._rollbacks, self._progress, self._start = rollbacks, progress, start
         self._made: set[str] = set()
 
-    def editing(self, name: str | None, repeatable: bool) -> AbstractContextManager[bool]:
-        if (name is None) != bool(repeatable):
-            raise InvalidArgument(
-                "write editing(name) for an edit that the job takes once, as in "
-                "editing(f'decay of day {day}'), or editing(repeatable=True) for one that is "
-                "harmless to repeat, such as clamping"
-            )
-        if self._mirror.is_editing:
-            raise InvalidArgument("editing() cannot be nested: make both changes in one block")
-        if name is None:
-            return self._repeatable()
-        _convert.text("an edit's name", name)
-        return self._named(name)
-
     @contextmanager
-    def _named(self, name: str) -> Iterator[bool]:
+    def named(
+        self, name: str, epochs: Epochs | None, before_change: Callable[[], None]
+    ) -> Iterator[bool]:
         """Yields whether the weights have the edit already."""
-        epochs = self._meeting.epochs
         edit = NamedEdit(self._records, self._mirror, name, self._progress.gap())
         self._mirror.require_unchanged()
         self._progress.leave_loop()
@@ -48,7 +43,7 @@ class Editor:
         self._refuse_second_use(name, edit)
         with self._records.within(None), ExitStack() as stack:
             is_made = edit.is_made()
-            own = {} if epochs is None else epochs.state.changes()
+            own = {} if epochs is None else epochs.changes()
             if not is_made:
                 self._meet_for(edit, epochs)
             # No sooner: a rank that is parked before it waits for the others is not called back.
@@ -66,7 +61,7 @@ class Editor:
             with self._block():
                 yield is_in_weights
                 self._mirror.require_same_tensors()
-                self._before_change()
+                before_change()
                 edit.commit(lambda: [] if epochs is None else epochs.edit_atoms(name))
             self._made.add(name)
             self._rollbacks.note_record(f"editing({name!r})", edit.record)
@@ -75,7 +70,7 @@ class Editor:
             self._pass_edit()
 
     @contextmanager
-    def _repeatable(self) -> Iterator[bool]:
+    def repeatable(self) -> Iterator[bool]:
         mirror, is_in_loop = self._mirror, self._progress.is_open
         if not is_in_loop:
             self._rollbacks.follow()
@@ -85,10 +80,8 @@ class Editor:
             with self._block():
                 yield False
                 mirror.require_same_tensors()
-                assert mirror.pin is not None
-                is_written = write_repeatable(self._records, mirror.pin, mirror.changes())
                 # A loop goes back with the job, and makes the edit again where it is due.
-                if not (is_written or is_in_loop):
+                if not (write_repeatable(self._records, mirror) or is_in_loop):
                     raise self._records.rolled_back("the weights that this edit began from")
         if not is_in_loop:
             self._pass_edit()
@@ -107,22 +100,9 @@ class Editor:
         edit.require_in_time()
         if epochs is not None:
             edit.require(not epochs.is_behind(), f"have finished epoch '{label}'")
-            self._require_whole_loop(edit)
             epochs.propose_for_edit()
         self._meeting.await_others(Stage.AT_EDIT)
         edit.require_in_time()
-        if epochs is not None:
-            self._require_whole_loop(edit)  # A stop may have come during the wait.
-
-    def _require_whole_loop(self, edit: NamedEdit) -> None:
-        """A restart would train the rest of the loop on edited weights, and skip the edit."""
-        if self._progress.is_cut_short() and not edit.is_made():
-            raise InvalidArgument(
-                "the job has not taken this edit, since it was stopped before the end of this "
-                "epoch's loop. A restart trains the rest, and then makes the edit. Write "
-                "`if worker.stopped: continue` before it. To end the epochs for good with an edit, "
-                "make that after them"
-            )
 
     def _pass_edit(self) -> None:
         """The next edit waits until every worker has the result of this one."""

@@ -3,6 +3,7 @@
 import itertools
 import logging
 import math
+import os
 from collections.abc import Callable, Iterator
 
 from paceline._conditions import Atom
@@ -11,7 +12,6 @@ from paceline._kept import Reader
 from paceline.torch.model.encoding import encode
 from paceline.torch.state import upgrade
 from paceline.torch.state.attendance import Attendance
-from paceline.torch.state.own_loops import OwnLoops
 from paceline.torch.state.proposal import Proposal
 from paceline.torch.state.records import Entries, Records
 from paceline.torch.state.script_state import RATES, ScriptState
@@ -24,24 +24,15 @@ _log = logging.getLogger("paceline")
 class Epochs:
     """Each epoch writes over the records of the one before, so a large state is not kept again."""
 
-    def __init__(
-        self,
-        records: Records,
-        name: str,
-        state: ScriptState,
-        rank: int | None,
-        workers: int,
-        own_loops: int | None,
-    ) -> None:
-        self._records, self.name, self.state = records, name, state
-        self.rank, self._workers = rank, workers
+    def __init__(self, records: Records, name: str, state: ScriptState, rank: int | None) -> None:
+        self._records, self.name, self._state, self._rank = records, name, state, rank
         self._record = f"epochs {name}"
         self.epoch = 0
         self.has_heard_end = False  # Of an epoch in which the job was stopped.
         self.is_ended = False  # Early, and for good.
         self.is_of_earlier_release = False  # That has finished the epochs before this one.
-        self.attendance = Attendance(records, name, rank, workers)
-        self._own_loops = OwnLoops(records, name, own_loops, self.attendance.undoing)
+        self.attendance, self._have_ranks_come = Attendance(records, name, rank), False
+        self._owners = 0  # The ranks that have batches of their own in this epoch.
         self._was_under_way = False  # Its first loop had begun when this script came.
         self._loops = self._edits = 0  # That the script has come to in this epoch.
         self._due: dict[str, int] = {}  # Its edits that came before this script, and their loops.
@@ -63,19 +54,17 @@ class Epochs:
 
     def begin(self, count: int) -> None:
         """Goes on at the epoch that is under way, if there is one."""
-        self._own_loops.enter()
         if (left_in := self._records.get(self._end_record())) is not None:
             with self._records.snapshot() as snapshot:
-                self.state.agree_on(self._records.entries(self._end_record(), snapshot))
+                self._state.agree_on(self._records.entries(self._end_record(), snapshot))
             self.is_ended = True
             _log.warning("'%s' was ended in epoch %d, and the script went on", self.name, left_in)
             return
         old = upgrade.finished_epochs(self._records.observer, self.name)
         self.is_of_earlier_release = old > (self._records.get(self._record) or 0)
         if self.is_of_earlier_release:
-            upgrade.load_epoch_state(self._records.observer, self.name, old, self.state)
-            self.epoch, self.state.agreed = old, self.state.agreed | self.state.changes()
-            self._own_loops.begin_epoch(old)
+            upgrade.load_epoch_state(self._records.observer, self.name, old, self._state)
+            self.epoch, self._state.agreed = old, self._state.agreed | self._state.changes()
         else:
             self.begin_next()
         self._due = dict(self._edits_in_job())
@@ -87,29 +76,32 @@ class Epochs:
 
     def meet(self, number: int, barrier: Callable[[], None]) -> None:
         """Also waits for a dead rank that has batches of its own, or may decide for all."""
-        may_decide = bool(self.state.values or self.state.rates.schedulers())
-        needed = self.attendance.needed(self._own_loops.begun > 0, may_decide)
+        may_decide = bool(self._state.values or self._state.rates.schedulers())
+        if self._rank is None or not (needed := range(max(self._owners, may_decide))):
+            barrier()
+            return
         self.attendance.come_to(number, needed)
         barrier()
-        if needed and (missing := self.attendance.missing(number, needed)) and not self.is_behind():
-            self.attendance.await_return(number, missing, self._own_loops.require_no_refusal)
+        if (missing := self.attendance.missing(number, needed)) and not self.is_behind():
+            self.attendance.await_return(number, missing)
             barrier()  # It calls back the ranks that were parked meanwhile.
-        self._own_loops.require_agreed()
 
-    def admit_loop(self, is_own: bool) -> None:
-        self._own_loops.admit(is_own)
-        if is_own:
-            self.attendance.await_entry()
+    def await_ranks(self, workers: int) -> None:
+        """Before own batches. The share of a rank that came after the epoch would be left out."""
+        records, self._owners = self._records, workers
+        needed = min(workers, int(os.environ.get("WORLD_SIZE") or records.worker.min_workers))
+        if self._rank is not None and needed > 1 and not self._have_ranks_come:
+            self.attendance.await_entry(needed, workers)
+        self._have_ranks_come = True
 
     def begin_next(self) -> None:
         self.epoch, self._loops, self._edits, self._due = self.load(), 0, 0, {}
-        self._was_under_way = False
-        self._own_loops.begin_epoch(self.epoch)
+        self._owners, self._was_under_way = 0, False
 
     def load(self) -> int:
         """Gives the script the state after the job's last finished epoch, and their number."""
         with self._records.snapshot() as snapshot:
-            self.state.agree_on(self._records.entries(self._record, snapshot))
+            self._state.agree_on(self._records.entries(self._record, snapshot))
             return int(self._records.get(self._record, snapshot) or 0)
 
     def objection_to_stop(self) -> str | None:
@@ -122,7 +114,7 @@ class Epochs:
             "end of an epoch, and decide from the state of epochs()"
         )
 
-    def begin_loop(self, version: Reader, has_own_batches: bool) -> None:
+    def begin_loop(self, version: Reader) -> None:
         """Saves the state without waiting, for a restart that will see only later weights.
 
         `version` is the one that the script has judged.
@@ -130,19 +122,18 @@ class Epochs:
         self._require_edits(self._loops)
         proposal, self._has_other_rates = self._for_loop(), False
         if (saved := proposal.entries_in(version)).pop(_JUDGED, None) is not None:
-            self.state.load(self.state.agreed | saved)
+            self._state.load(self._state.agreed | saved)
         elif not self._records.worker.stopped:
-            more = {} if self.rank else {_JUDGED: b""}
-            rates = self.state.changes().get(RATES + "rates", b"")
+            more = {} if self._rank else {_JUDGED: b""}
+            rates = self._state.changes().get(RATES + "rates", b"")
             # A loop may rightly leave ranks at different places of a schedule.
             is_by_loop = self._loops and rates == self._rates_after_loop
             self._propose(proposal, more | {_FIRST_RATES: b"" if is_by_loop else rates})
-        self._loops, self._at_loop = self._loops + 1, self.state.own_values()
-        self._own_loops.begun += has_own_batches
+        self._loops, self._at_loop = self._loops + 1, self._state.own_values()
 
     def note_loop_closed(self) -> None:
         self._has_other_rates = False
-        self._rates_after_loop = encode(self.state.rates.saved()["rates"])
+        self._rates_after_loop = encode(self._state.rates.saved()["rates"])
 
     def require_same_rates(self) -> None:
         if self._has_other_rates:
@@ -154,7 +145,7 @@ class Epochs:
 
     def require_as_at_loop(self) -> None:
         """For a loop that a restart would not begin again."""
-        now = self.state.own_values()
+        now = self._state.own_values()
         if changed := [key for key, it in now.items() if it != self._at_loop.get(key)]:
             raise InvalidArgument(
                 f"{changed} in the state of epochs() have changed within a loop, and a restart in "
@@ -169,13 +160,10 @@ class Epochs:
 
     def propose_for_end(self) -> None:
         self._require_edits(math.inf)
-        # A stop may cut an epoch short, and a worker that is behind decides nothing.
-        if not (self._records.worker.stopped or self.is_behind()):
-            self._own_loops.require_all(self._workers)
         self._propose(self._for_end(), {})
 
     def hear_end(self) -> None:
-        self.state.load(self._for_end().entries())
+        self._state.load(self._for_end().entries())
         self.has_heard_end = True
 
     def finish(self) -> None:
@@ -198,15 +186,18 @@ class Epochs:
 
         return lambda: records.change([name], plan)
 
+    def changes(self) -> Entries:
+        return self._state.changes()
+
     def propose_for_edit(self) -> None:
         self._propose(self._for_edit(), {})
 
     def enter_edit(self, edit: str, is_in_weights: bool) -> None:
         """A worker that has come late has judged edited weights, so its own changes are void."""
         if is_in_weights:
-            self.state.agree_on(self._saved_with(edit) or self._entries())
+            self._state.agree_on(self._saved_with(edit) or self._entries())
         else:
-            self.state.load(self._for_edit().entries())
+            self._state.load(self._for_edit().entries())
 
     def edit_atoms(self, edit: str) -> list[Atom]:
         """They are committed with the edit, after which no restart can judge the old weights."""
@@ -216,9 +207,9 @@ class Epochs:
     def pass_edit(self, edit: str, own: Entries) -> None:
         """Of `own` changes, those that the edit did not wait for go to the next meeting."""
         if entries := self._saved_with(edit):
-            before = self.state.agreed
-            self.state.agree_on(entries)
-            self.state.load({key: own[key] for key in own if entries.get(key) == before.get(key)})
+            before = self._state.agreed
+            self._state.agree_on(entries)
+            self._state.load({key: own[key] for key in own if entries.get(key) == before.get(key)})
         self._edits += 1
         self._due.pop(edit, None)
 
@@ -255,20 +246,14 @@ class Epochs:
                     self.require_same_rates()
             return True
 
-        proposal.add(self.state.changes() | more, self.rank == 0, is_open)
+        proposal.add(self._state.changes() | more, self._rank == 0, is_open)
 
     def _entries(self) -> Entries:
-        return self.state.agreed | self.state.changes()
+        return self._state.agreed | self._state.changes()
 
     def _for_loop(self) -> Proposal:
         record = f"changes before loop {self._loops} of {self._record}"
-        return self._verdict(record) if self._loops else Proposal(self._records, record, self.label)
-
-    def _verdict(self, record: str) -> Proposal:
-        """What was proposed before a refusal may have been judged too early, so it is void."""
-        refused_at = self._own_loops.require_no_refusal()
-        label = self.label if refused_at is None else f"{self.label} after {refused_at}"
-        return Proposal(self._records, record, label)
+        return Proposal(self._records, record, self.label)
 
     def _end_record(self) -> str:
         return f"end of {self._record}"
@@ -277,7 +262,8 @@ class Epochs:
         return f"state at edit {index} of {self._record}"
 
     def _for_end(self) -> Proposal:
-        return self._verdict(f"changes in {self._record}")
+        return Proposal(self._records, f"changes in {self._record}", self.label)
 
     def _for_edit(self) -> Proposal:
-        return self._verdict(f"changes before edit {self._edits} of {self._record}")
+        record = f"changes before edit {self._edits} of {self._record}"
+        return Proposal(self._records, record, self.label)

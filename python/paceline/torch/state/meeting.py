@@ -5,9 +5,8 @@ from enum import IntEnum
 from functools import partial
 from typing import NamedTuple
 
-from paceline.torch.state import standoff
+import paceline
 from paceline.torch.state.epochs import Epochs
-from paceline.torch.state.records import Records
 
 _OWN = "paceline."  # A worker is at one such barrier, besides any of its script's.
 _NAME_BYTES = 255
@@ -37,45 +36,32 @@ class Place(NamedTuple):
 class Meeting:
     """Only workers that count from the same origin wait for each other."""
 
-    def __init__(self, records: Records) -> None:
-        self._records, self._worker, self.place = records, records.worker, Place("")
+    def __init__(self, worker: paceline.Worker) -> None:
+        self._worker, self.place = worker, Place("")
+        self.resting = Stage.READY  # This worker's stage after a loop or an edit.
         self.epochs: Epochs | None = None  # That the script is in.
-
-    @property
-    def resting(self) -> Stage:
-        """After a loop or an edit. An edit saves the state, so it waits for who may validate."""
-        return Stage.READY if self.epochs is None or self.epochs.rank else Stage.JUDGING
 
     def go_to(self, place: Place, stage: Stage) -> None:
         self.place = place
         self.announce(stage)
 
     def announce(self, stage: Stage) -> None:
-        self._worker._reach_barrier(*self._come_to(stage))
+        self._worker._reach_barrier(self._barrier(), self.place.number(stage))
 
-    def await_others(self, stage: Stage) -> None:
+    def await_others(self, stage: Stage, timeout: float | None = None) -> None:
         """Announces that stage, and waits until all are there or beyond it."""
+        number = self.place.number(stage)
+        barrier = partial(self._worker.barrier, self._barrier(), number, timeout)
         if self.epochs is None:
-            self._wait(stage)
+            barrier()
         else:
-            self.epochs.meet(self.place.number(stage), partial(self._wait, stage))
+            self.epochs.meet(number, barrier)
 
     def leave(self) -> None:
         self._worker._reach_barrier(_OWN, 0)
-        self._worker._watch_wait = None
 
-    def _wait(self, stage: Stage) -> None:
-        records, reached = self._records, self._come_to(stage)
-        wait = partial(self._worker._await_barrier, *reached)
-        if records.timeout is None:
-            standoff.wait_at_meeting(records, reached, wait)
-        else:
-            wait(records.timeout)
-
-    def _come_to(self, stage: Stage) -> standoff.Barrier:
+    def _barrier(self) -> str:
         name = _OWN + self.place.origin
         if len(data := name.encode()) > _NAME_BYTES:
-            name = _OWN + hashlib.sha256(data).hexdigest()
-        reached = name, self.place.number(stage)
-        self._worker._watch_wait = partial(standoff.wait_at_script_barrier, self._records, reached)
-        return reached
+            return _OWN + hashlib.sha256(data).hexdigest()
+        return name

@@ -1,10 +1,9 @@
-"""A worker's rank, which no other live worker may have, and the number of ranks."""
+"""A worker's rank, which no other live worker may have."""
 
 import os
 
 import torch
 
-import paceline
 from paceline import _convert
 from paceline._errors import InvalidArgument
 from paceline.torch.state.records import Claim, Records
@@ -16,20 +15,6 @@ def rank_of(given: int | None) -> int | None:
     if torch.distributed.is_available() and torch.distributed.is_initialized():
         return torch.distributed.get_rank()
     return int(rank) if (rank := os.environ.get("RANK", "")).isdecimal() else None
-
-
-def launched() -> int:
-    """How many ranks the launcher starts, or 0 if it does not say."""
-    return int(os.environ.get("WORLD_SIZE") or 0)
-
-
-def fleet_size(workers: int | None, worker: paceline.Worker) -> int:
-    """For how many workers the script has sized its schedule, or divided its batches."""
-    if workers is None:
-        return max(launched() or worker.min_workers, 1)
-    if not _convert.count("workers", workers):
-        raise InvalidArgument("workers must be 1 or more")
-    return workers
 
 
 class Seat:

@@ -2,7 +2,6 @@
 
 import json
 import logging
-import secrets
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -24,11 +23,6 @@ _CLAIMED_BYTES = 2**20  # Of many workers with so much to write, only one sends 
 
 Entries = dict[str, bytes]
 Plan = Callable[[], list[Atom]]  # What to write, given what the job holds now. [] for nothing.
-
-
-def new_mark() -> int:
-    """A value for LAST_EDIT."""
-    return 1 + secrets.randbits(62)
 
 
 def wait_until(is_done: Callable[[], bool], what: str, timeout: float | None = None) -> None:

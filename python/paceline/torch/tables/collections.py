@@ -14,7 +14,8 @@ from paceline.torch.tables.given import checksum_of
 from paceline.torch.tables.init_recorder import decode_init, encode_init
 from paceline.torch.tables.intercept import read_only, uncompiled
 from paceline.torch.tables.listed import Listed
-from paceline.torch.tables.pooling import pooled
+from paceline.torch.tables.lookups import pack_ids
+from paceline.torch.tables.pooling import pooled, shaped
 from paceline.torch.tables.rows import Rows, WithoutRows
 from paceline.torch.tables.table import Table
 from paceline.torch.tables.tracing import is_traced, traced_rows
@@ -91,19 +92,20 @@ class Collection(nn.Module):
         return repr(self.dims)
 
     def _look_up(self, ids: Mapping[str, Tensor]) -> list[Tensor]:
-        """For each feature, a row for each id, in the ids' shape."""
+        """For each feature, a matrix with a row for each id."""
         if unknown := [feature for feature in ids if feature not in self.features]:
             raise InvalidArgument(
                 f"unknown tables {unknown}: this collection has {list(self.features)}"
             )
         tables = [self.features[feature] for feature in ids]
         if is_traced(self._rows):
-            return traced_rows(self._rows, tables, list(ids.values()), self.weight)
+            parts = zip(tables, ids.values(), strict=True)
+            return [traced_rows(self._rows, *part, self.weight) for part in parts]
         return self._read(tables, list(ids.values()))
 
     @uncompiled
     def _read(self, tables: list[str], ids: list[Tensor]) -> list[Tensor]:
-        return self.weight.lookup(tables, ids, self.padding_idx).run()
+        return self.weight.look_up(pack_ids(tables, ids), self.padding_idx)
 
     def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
         super()._save_to_state_dict(destination, prefix, keep_vars)
@@ -149,7 +151,8 @@ class EmbeddingCollection(Collection):
     def forward(self, ids: Mapping[str, Tensor] | KeyedJagged) -> dict[str, Any]:
         """Keyed jagged ids give jagged rows, of the class that their parts have."""
         if isinstance(ids, Mapping):
-            return dict(zip(ids, self._look_up(ids), strict=True))
+            rows = self._look_up(ids)
+            return dict(zip(ids, map(shaped, rows, ids.values()), strict=True))
         parts: Mapping[str, Any] = _own_features(ids, self.features)
         found = EmbeddingCollection.forward(self, {name: it.values() for name, it in parts.items()})
         return {

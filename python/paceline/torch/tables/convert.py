@@ -20,8 +20,6 @@ Option = TypeVar("Option")
 
 # What torch.compile, activation checkpointing and FSDP put into names.
 _WRAPPERS = frozenset({"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"})
-# Of its two collections: the method that gives the configs, and the dict of their modules.
-_TORCHREC_TABLES = {"embedding_bag_configs": "embedding_bags", "embedding_configs": "embeddings"}
 
 
 @dataclass
@@ -76,7 +74,6 @@ def convert(
     chosen = {name: each for name, each in embeddings.items() if id(each.weight) not in excluded}
     if isinstance(init, Initializer) and not any(each.weight.is_meta for each in chosen.values()):
         inits = dict.fromkeys(chosen, init)
-    saver = _option_that_saves_rows(options)
     for name, module in chosen.items():
         if module.max_norm is not None:
             raise InvalidArgument(f"{name}: {MAX_NORM_ADVICE}")
@@ -86,9 +83,9 @@ def convert(
                 f"{name} has weights of its own: init and values are for the meta device. Set "
                 "these with nn.init"
             )
-        if saver and not _starts_without_rows(module.weight):
+        if options.get("min_count", 0) > 1 and not _starts_without_rows(module.weight):
             raise InvalidArgument(
-                f"{name} has weights of its own, so every id has a row and {saver} would save "
+                f"{name} has weights of its own, so every id has a row and min_count would do "
                 'nothing. Make it with device="meta", so that the servers draw its initial rows'
             )
     weights = {name: id(module.weight) for name, module in chosen.items()}
@@ -99,17 +96,10 @@ def convert(
         if module.weight.is_meta:
             own_init = init_of.get(weights[name]) if isinstance(init, Mapping) else init
             _take_over_meta(module, own_init, pieces_of.get(weights[name]))
-    _start_as_configured(model)
     for name in exclude:
         vars(embeddings[name])["_is_excluded"] = True
     watch_loads(model)
     return model
-
-
-def _option_that_saves_rows(options: Mapping[str, Any]) -> str | None:
-    if options.get("min_count", 0) > 1:
-        return "min_count"
-    return "max_rows" if options.get("max_rows") else None
 
 
 def plain_name(name: str) -> str:
@@ -125,20 +115,17 @@ def is_excluded(module: nn.Module) -> bool:
 
 
 def require_no_hooks(name: str, weight: Tensor) -> None:
+    if hasattr(weight, "_in_backward_optimizers"):
+        raise InvalidArgument(
+            f"{name} has an optimizer that is applied in backward, which the servers would not "
+            "run. Leave out apply_optimizer_in_backward, and give its formula as in "
+            "convert(model, optimizer=paceline.RowWiseAdagrad(lr=0.05)), or in a parameter group"
+        )
     if weight._backward_hooks or weight._post_accumulate_grad_hooks:
         raise InvalidArgument(
             f"{name} has gradient hooks, but a table on the servers has no whole gradient to give "
             "them. Register each on the rows that you look up, as in `rows.register_hook(...)`, "
             "or keep the table with convert(model, exclude=[...])"
-        )
-
-
-def require_lasting_padding(padding: int | None, max_rows: int | None) -> None:
-    """A shard that gets too many rows in one round keeps the lowest keys, so only 0 never goes."""
-    if max_rows and padding:
-        raise InvalidArgument(
-            f"max_rows could evict the row of padding_idx={padding}, which would then become "
-            "random. Pad with id 0, or give the table no max_rows"
         )
 
 
@@ -155,22 +142,6 @@ def _by_weight(options: Mapping[str, Option], weights: Mapping[str, int]) -> dic
 
 def _starts_without_rows(weight: Tensor) -> bool:
     return weight.is_meta or (isinstance(weight, Table) and not weight.rows.was_whole)
-
-
-def _start_as_configured(model: nn.Module) -> None:
-    """On the meta device, TorchRec leaves each table's `init_fn` to whoever gives it memory."""
-    for module in model.modules():
-        for getter, held in _TORCHREC_TABLES.items():
-            if not hasattr(module, getter) or not hasattr(module, held):
-                continue
-            for config in getattr(module, getter)():
-                weight = getattr(module, held)[config.name].weight
-                if (
-                    isinstance(weight, Table)
-                    and weight.rows.init is None
-                    and not weight.rows.has_values
-                ):
-                    config.init_fn(weight)
 
 
 def _take_over_meta(module: Embedding, init: Initializer | None, pieces: Pieces | None) -> None:

@@ -20,12 +20,18 @@ _memcmp.argtypes = ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t
 
 def to_host(tensors: Sequence[Tensor]) -> list[Floats]:
     """As float32. Those that are so already, and on the host, are not copied."""
-    return arrays_on_host([it.float() for it in tensors])
+    return arrays_on_host([it if it.dtype == torch.float32 else it.float() for it in tensors])
 
 
-def floats_on_host(tensors: Sequence[Tensor]) -> list[Tensor]:
-    """Likewise, as tensors whose memory holds just their values, in order."""
-    return [it.contiguous() for it in on_host([it.float() for it in tensors])]
+def joined_on_host(tensors: Sequence[Tensor], factors: Sequence[float]) -> Floats:
+    """Each times its factor, in one new array."""
+    arrays = to_host(tensors)
+    joined, start = np.empty(sum(each.size for each in arrays), np.float32), 0
+    with np.errstate(over="ignore"):  # The library refuses the infinities that result.
+        for array, factor in zip(arrays, factors, strict=True):
+            np.multiply(array, factor, out=joined[start : start + array.size].reshape(array.shape))
+            start += array.size
+    return joined
 
 
 def arrays_on_host(tensors: Sequence[Tensor]) -> list[NDArray[Any]]:

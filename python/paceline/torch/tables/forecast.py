@@ -5,11 +5,10 @@ are nearly always cut from the model's inputs, in the same way each time. A fore
 a lookup takes its rows only if it has the very same ids.
 """
 
-import copy
 import threading
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from itertools import pairwise, takewhile
+from itertools import takewhile
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -64,10 +63,7 @@ class Forecast:
             for lookup, cuts in self._learnt:
                 with suppress(LookupError, ValueError):
                     parts = [cut.apply(arrays[cut.source]) for cut in cuts]
-                    ids = Packed.of(lookup.ids.tables, parts)
-                    is_as_before = ids.counts == lookup.ids.counts
-                    shapes = lookup.shapes if is_as_before else [it.shape for it in parts]
-                    expected.append(lookup._replace(ids=ids, shapes=shapes))
+                    expected.append(lookup._replace(ids=Packed.of(lookup.ids.tables, parts)))
         return [each for each in expected if each.is_in_range()]
 
     def hold(self, lookups: Sequence[Lookup], rows: Sequence[list[Tensor]]) -> None:
@@ -88,9 +84,6 @@ class Forecast:
             for at, (expected, rows) in enumerate(ready):
                 if _are_alike(expected, lookup) and (rows[0].requires_grad or not trained):
                     del ready[at]
-                    if expected.shapes != lookup.shapes:
-                        pairs = zip(rows, lookup.shapes, strict=True)
-                        rows = [it.view(*shape, it.shape[-1]) for it, shape in pairs]
                     is_as_wanted = trained == rows[0].requires_grad
                     return rows if is_as_wanted else [it.detach() for it in rows]
         self._missed = True
@@ -118,7 +111,7 @@ class Forecast:
 
 def _are_alike(one: Lookup, other: Lookup) -> bool:
     same_form = one.padding == other.padding and one.ids[:2] == other.ids[:2]
-    return same_form and np.array_equal(one.ids.keys, other.ids.keys)
+    return same_form and one.ids.keys.tobytes() == other.ids.keys.tobytes()
 
 
 def _tensors_in(value: Any) -> Iterator[Tensor]:
@@ -130,10 +123,6 @@ def _tensors_in(value: Any) -> Iterator[Tensor]:
     elif isinstance(value, list | tuple):
         for each in value:
             yield from _tensors_in(each)
-    elif hasattr(type(value), "offset_per_key") and hasattr(type(value), "lengths"):
-        # TorchRec's KeyedJaggedTensor caches what it is asked, and the model may yet change it.
-        ends, ids = copy.copy(value).offset_per_key(), value.values()
-        yield from _tensors_in([ids[start:end] for start, end in pairwise(ends)])
     elif hasattr(value, "__dataclass_fields__"):
         yield from _tensors_in([getattr(value, name, None) for name in value.__dataclass_fields__])
 

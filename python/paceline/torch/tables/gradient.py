@@ -20,7 +20,7 @@ _MOVES = frozenset({"cpu", "cuda", "float", "to"})
 class Part(NamedTuple):
     table: str
     keys: Keys  # They may repeat.
-    values: Tensor  # A row for each, in any shape.
+    values: Tensor  # A row for each.
 
 
 class RowGradient(Tensor):
@@ -103,7 +103,7 @@ class RowGradient(Tensor):
             distinct, places = np.unique(keys, return_inverse=True)
             total = torch.zeros(len(distinct), dim, dtype=self.dtype, device=self.device)
             if own:
-                values = torch.cat([it.values.view(-1, dim) for it in own])
+                values = torch.cat([it.values for it in own])
                 total.index_add_(0, moved_like(torch.from_numpy(places), total), values)
             sums.append(Part(table, distinct, total))
         return sums

@@ -10,12 +10,11 @@ from torch import Tensor
 
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
-from paceline.torch.tables.devices import Floats, arrays_on_host, moved_like, to_devices
+from paceline.torch.tables.devices import Floats, Kind, arrays_on_host, moved_like, to_devices
 from paceline.torch.tables.gradient import Part
 from paceline.torch.tables.intercept import plain, refuse_tracing, uncompiled
 from paceline.torch.tables.rows import Rows
 
-Shape = tuple[int, ...]
 Read = Callable[[Packed], Mapping[Any, Floats]]
 
 
@@ -25,7 +24,6 @@ class Lookup(NamedTuple):
     weight: Tensor
     rows: Rows
     ids: Packed
-    shapes: Sequence[Shape]  # Of each table's ids.
     padding: int | None = None  # The id that gets no gradient.
 
     def is_trained(self) -> bool:
@@ -36,44 +34,45 @@ class Lookup(NamedTuple):
         count, keys = self.rows.count, self.ids.keys
         return count is None or not len(keys) or keys.view(np.uint64).max() < count
 
+    def require_in_range(self) -> None:
+        if not self.is_in_range():
+            raise IndexError(
+                f"{self.rows} has {self.rows.count} rows, but got ids {self.ids.keys.min()} to "
+                f"{self.ids.keys.max()}"
+            )
+
     def run(self) -> list[Tensor]:
-        """For each table, a row for each id, in the ids' shape. It takes one read at most."""
+        """For each table, a matrix with a row for each id. It takes one read at most."""
         if self.rows.source is not None:
             return self.rows.source.look_up(self)
         return self.read_with(self.rows.read)
 
     def read_with(self, read: Read) -> list[Tensor]:
         """`read` is for rows that are not in this process."""
-        if not self.is_in_range():
-            raise IndexError(
-                f"{self.rows} has {self.rows.count} rows, but got ids {self.ids.keys.min()} to "
-                f"{self.ids.keys.max()}"
-            )
+        self.require_in_range()
         return read_rows([self], read if self.rows.is_remote else self.rows.read)[0]
 
 
-def pack_ids(tables: Sequence[str], ids: Sequence[Tensor]) -> tuple[Packed, list[Shape]]:
+def pack_ids(tables: Sequence[str], ids: Sequence[Tensor]) -> Packed:
     refuse_tracing()
     for dtype in {each.dtype for each in ids}:
         if dtype.is_floating_point or dtype.is_complex or dtype == torch.bool:
             raise InvalidArgument(f"ids must be integers, not {dtype}")
-    arrays = arrays_on_host(ids)
-    return Packed.of(tables, arrays), [it.shape for it in arrays]
+    return Packed.of(tables, arrays_on_host(ids))
 
 
 def read_rows(lookups: Sequence[Lookup], read: Read) -> list[list[Tensor]]:
-    """For each lookup, the rows of each of its tables. It calls `read` once."""
-    found = read(Packed.join([each.ids for each in lookups]).merged())
-    used: dict[str, int] = {}
-    matrices, kinds = [], []
+    """For each lookup, a matrix for each of its tables. It calls `read` once."""
+    wanted = Packed.join([each.ids for each in lookups])
+    found, used, matrices = read(wanted.merged()), dict.fromkeys(wanted.tables, 0), []
+    for table, count in zip(wanted.tables, wanted.counts, strict=True):
+        start = used[table]
+        used[table] = end = start + count
+        matrices.append(torch.from_numpy(found[table][start:end]))
     with plain():
-        for weight, _, ids, shapes, _ in lookups:
-            kinds += [(weight.device, weight.dtype)] * len(shapes)
-            for table, count, shape in zip(ids.tables, ids.counts, shapes, strict=True):
-                start, rows = used.get(table, 0), found[table]
-                used[table] = end = start + count
-                # They are shaped here, where that costs autograd no view and no node.
-                matrices.append(torch.from_numpy(rows[start:end].reshape(*shape, rows.shape[1])))
+        kinds: list[Kind] = [
+            (it.weight.device, it.weight.dtype) for it in lookups for _ in it.ids.tables
+        ]
         return _tracked(lookups, _by_lookup(lookups, to_devices(matrices, kinds)))
 
 
@@ -133,4 +132,4 @@ def _parts(lookup: Lookup, gradients: Sequence[Tensor | None]) -> Iterator[Part]
         else:
             kept = np.flatnonzero(keys != lookup.padding)
             places = moved_like(torch.from_numpy(kept), values)
-            yield Part(table, keys[kept], values.detach().reshape(-1, values.shape[-1])[places])
+            yield Part(table, keys[kept], values.detach().index_select(0, places))

@@ -1,4 +1,4 @@
-"""What nn.Embedding and nn.EmbeddingBag do with a row for each id, in their ids' shape."""
+"""What nn.Embedding and nn.EmbeddingBag do with a row for each of their ids."""
 
 import numpy as np
 import torch
@@ -7,6 +7,10 @@ from torch.nn import functional
 
 from paceline._packed import Keys
 from paceline.torch.tables.devices import moved_like
+
+
+def shaped(rows: Tensor, ids: Tensor) -> Tensor:
+    return rows if ids.dim() == 1 else rows.view(*ids.shape, rows.shape[1])
 
 
 def pooled(
@@ -24,9 +28,8 @@ def pooled(
         is_plain = offsets is None and weights is None and mode in ("sum", "mean")
         if is_plain and ids.dim() == 2 and ids.shape[1]:  # Several times as fast.
             if ids.shape[1] == 1:
-                return rows.squeeze(1)
-            return rows.sum(1) if mode == "sum" else rows.mean(1)
-        rows = rows.flatten(0, -2)
+                return rows
+            return shaped(rows, ids).sum(1) if mode == "sum" else shaped(rows, ids).mean(1)
         return functional.embedding_bag(
             torch.arange(rows.shape[0], device=rows.device).view(ids.shape),
             rows,
@@ -38,7 +41,7 @@ def pooled(
 
     if padding is None:
         return pool(rows, mode)
-    kept = moved_like((ids.long() != padding).unsqueeze(-1), rows)
+    kept = moved_like((ids.long() != padding).reshape(-1, 1), rows)
     if mode == "max":
         highest = pool(rows.where(kept, -torch.inf), mode)
         return highest.where(highest != -torch.inf, 0)
@@ -50,7 +53,5 @@ def pooled(
 def with_gradient_by_frequency(rows: Tensor, keys: Keys) -> Tensor:
     """For scale_grad_by_freq."""
     _, places, counts = np.unique(keys, return_inverse=True, return_counts=True)
-    share = moved_like(
-        torch.from_numpy(1 / counts[places]).view(*rows.shape[:-1], 1).to(rows.dtype), rows
-    )
+    share = moved_like(torch.from_numpy(1 / counts[places, None]).to(rows.dtype), rows)
     return rows.detach() + (rows - rows.detach()) * share

@@ -1,9 +1,7 @@
 """Looks up rows that are in this process with operations that torch.export can record."""
 
 import json
-from collections.abc import Sequence
 from dataclasses import fields
-from functools import partial
 from typing import Any
 
 import torch
@@ -11,9 +9,8 @@ from torch import Tensor, nn
 
 import paceline
 from paceline._options import Constant, Normal, Uniform
-from paceline.torch.tables import portable
 from paceline.torch.tables.intercept import is_tracing
-from paceline.torch.tables.pooling import pooled
+from paceline.torch.tables.pooling import pooled, shaped
 from paceline.torch.tables.rows import Rows
 from paceline.torch.tables.table import table_of
 
@@ -25,23 +22,9 @@ def is_traced(rows: Rows) -> bool:
     return is_tracing() and rows.source is None and rows.is_loaded
 
 
-def traced_rows(
-    rows: Rows, tables: Sequence[str], ids: Sequence[Tensor], weight: Tensor
-) -> list[Tensor]:
-    """For each table, a row for each id, in their shape, with the device and type of `weight`."""
-    keys = [each.reshape(-1).long().cpu() for each in ids]
-    if torch.onnx.is_in_onnx_export():
-        found = portable.look_up(rows, tables, keys)
-    else:
-        found = list(map(partial(_look_up, rows), tables, keys))
-    return [
-        matrix.to(weight.device, weight.dtype).view(*own.shape, matrix.shape[1])
-        for matrix, own in zip(found, ids, strict=True)
-    ]
-
-
-def _look_up(rows: Rows, table: str, keys: Tensor) -> Tensor:
-    init, dim = rows.initializer(table), rows.dims[table]
+def traced_rows(rows: Rows, table: str, ids: Tensor, weight: Tensor) -> Tensor:
+    """A matrix with a row for each id, of the device and type of `weight`."""
+    keys, init, dim = ids.reshape(-1).long().cpu(), rows.initializer(table), rows.dims[table]
     if isinstance(init, Constant):
         found = torch.full((keys.shape[0], dim), init.value, dtype=torch.float32)
     else:
@@ -52,7 +35,7 @@ def _look_up(rows: Rows, table: str, keys: Tensor) -> Tensor:
     if len(known):
         places = torch.searchsorted(known, keys.contiguous(), right=True) - 1
         found = torch.where((known[places] == keys)[:, None], values[places], found)
-    return found
+    return found.to(weight.device, weight.dtype)
 
 
 def make_traceable(model: nn.Module) -> None:
@@ -75,9 +58,9 @@ class Forward:
         is_bag = isinstance(module, nn.EmbeddingBag)
         if not is_traced(rows):
             return type(module).forward(module, input, *[offsets, per_sample_weights] * is_bag)
-        (found,) = traced_rows(rows, [rows.only], [input], module.weight)
+        found = traced_rows(rows, rows.only, input, module.weight)
         if not is_bag:
-            return found
+            return shaped(found, input)
         bags = offsets, per_sample_weights, module.include_last_offset
         return pooled(found, input, module.padding_idx, module.mode, *bags)
 

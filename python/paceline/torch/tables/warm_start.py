@@ -27,7 +27,7 @@ def note_load(module: nn.Module, key: str, *values: Tensor) -> None:
     checksum = 0
     for value in values:
         parts = _tensors_of(value) if isinstance(value, Table) else [value.detach()]
-        for part in on_host([it.to_dense() for it in parts if it.numel()]):
+        for part in on_host([it.to_dense() for it in parts]):
             checksum = zlib.crc32(
                 part.reshape(-1).contiguous().view(torch.uint8).numpy().data, checksum
             )

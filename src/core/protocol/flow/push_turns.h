@@ -28,7 +28,7 @@ class PushTurns {
   void OnProgress();
   void Tick();
   bool Shed() { return turns_.Shed(); }
-  Effort TotalEffort() const { return turns_.TotalEffort(); }
+  Duration BusyTime() const { return turns_.BusyTime(); }
   void set_yielding(bool yielding) { turns_.set_yielding(yielding); }
 
  private:

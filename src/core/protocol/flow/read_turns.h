@@ -18,7 +18,6 @@ class ReadTurns {
   void OnRequest(Peer from, Message message);
   void OnEnd(Peer from, const pb::ReadRequest& request);
   void Tick();
-  Effort TotalEffort() const { return turns_.TotalEffort(); }
   void GiveUpPieces() { pieces_.GiveUp(); }
   void set_yielding(bool yielding) { turns_.set_yielding(yielding); }
 

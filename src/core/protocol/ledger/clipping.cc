@@ -29,19 +29,6 @@ void FollowNorm(pb::Clipping& past, double clipped_norm, double share) {
   past.set_running_norm(past.running_norm() + weight * (clipped_norm - past.running_norm()));
 }
 
-double ClipFactor(const pb::Clipping& past, const pb::Manifest& manifest, double norm) {
-  const double auto_limit = kAutoTimesRunningNorm * past.running_norm();
-  double factor = 1;
-  for (const pb::Step& step : manifest.steps()) {
-    if (step.clip_norm() > 0) {
-      factor = std::min(factor, step.clip_norm() / (norm + kTorchEpsilon));
-    } else if (step.clip_norm() == kAutoClip && auto_limit > 0 && norm > auto_limit) {
-      factor = std::min(factor, auto_limit / norm);
-    }
-  }
-  return factor;
-}
-
 }  // namespace
 
 void AddPart(pb::Squares& sum, const pb::Squares& part) {
@@ -60,12 +47,23 @@ double NormOfClock(const pb::Clipping& past, double squared_norm, double share) 
   return share > 0 ? std::sqrt(squared_norm / share) : 0;
 }
 
-double SquaredNormOf(const pb::Squares& squares, const RoundScale& scale) {
-  return squares.of_means() / (scale.clock_examples * scale.clock_examples) + squares.of_sums();
+double ClipFactor(const pb::Clipping& past, const pb::Manifest& manifest, double norm) {
+  const double auto_limit = kAutoTimesRunningNorm * past.running_norm();
+  double factor = 1;
+  for (const pb::Step& step : manifest.steps()) {
+    if (step.clip_norm() > 0) {
+      factor = std::min(factor, step.clip_norm() / (norm + kTorchEpsilon));
+    } else if (step.clip_norm() == kAutoClip && auto_limit > 0 && norm > auto_limit) {
+      factor = std::min(factor, auto_limit / norm);
+    }
+  }
+  return factor;
 }
 
-double ClipRound(pb::Clipping& past, const pb::Manifest& manifest, double squared_norm,
+double ClipRound(pb::Clipping& past, const pb::Manifest& manifest, const pb::Squares& squares,
                  const RoundScale& scale) {
+  const double squared_norm =
+      squares.of_means() / (scale.clock_examples * scale.clock_examples) + squares.of_sums();
   // Rounds with no gradient must not wear the running norm down to nothing.
   if (squared_norm == 0 || scale.share == 0) return 1;
   const double norm = NormOfClock(past, squared_norm, scale.share);

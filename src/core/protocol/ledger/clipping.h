@@ -25,16 +25,17 @@ inline bool Clips(const pb::Manifest& manifest) {
 // Add the parts in the order of the shards, so that every coordinator rounds alike.
 void AddPart(pb::Squares& sum, const pb::Squares& part);
 
-double SquaredNormOf(const pb::Squares& squares, const RoundScale& scale);
-
-// The factor on a round's gradient, which then becomes part of the past. The tightest of its steps'
-// limits holds.
-double ClipRound(pb::Clipping& past, const pb::Manifest& manifest, double squared_norm,
-                 const RoundScale& scale);
-
 // The norm of a whole clock's gradient, given a round's squared norm and its share of that clock.
 // The latest rounds stand for the rest. With no share of its own, they stand for all of it.
 double NormOfClock(const pb::Clipping& past, double squared_norm = 0, double share = 0);
+
+// The factor on the round's gradient, if its clock's has this norm. The tightest of its steps'
+// limits holds.
+double ClipFactor(const pb::Clipping& past, const pb::Manifest& manifest, double norm);
+
+// The factor for a round that has committed, which then becomes part of the past.
+double ClipRound(pb::Clipping& past, const pb::Manifest& manifest, const pb::Squares& squares,
+                 const RoundScale& scale);
 
 bool IsSound(const pb::Clipping& past);
 

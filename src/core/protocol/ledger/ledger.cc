@@ -131,8 +131,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
     state_.set_progress(state_.progress() + effect.scale->share);
     if (Clips(manifest)) {
       *state_.mutable_squares() = squares;
-      effect.scale->clip = ClipRound(*state_.mutable_clipping(), manifest,
-                                     SquaredNormOf(squares, *effect.scale), *effect.scale);
+      effect.scale->clip = ClipRound(*state_.mutable_clipping(), manifest, squares, *effect.scale);
     }
   }
   EvictWhileFull(manifest, effect);
@@ -182,7 +181,7 @@ void Ledger::CountTraining(const pb::Manifest& manifest, bool skips_scaled) {
   std::set<Clock> trained;
   for (const pb::Step& step : manifest.steps()) {
     if (skips_scaled && step.has_loss_scale()) continue;
-    if (AgesRows(state_, step)) trained.insert(step.clock());
+    if (WeightOf(step, state_.shards()) > 0) trained.insert(step.clock());
   }
   if (state_.rules() < kRulesWithExactAges) return CountTrainingAsBefore(trained);
   Ranges& untrained = *state_.mutable_untrained_clocks();

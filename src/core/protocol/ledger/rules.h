@@ -45,8 +45,6 @@ constexpr uint32_t kRulesWithAwaitedWorkers = 8;
 constexpr uint32_t kRulesWithFinishNumbers = 8;
 // A file is the hash of its bytes.
 constexpr uint32_t kRulesWithHashedFiles = 8;
-// A round of several previewed waves moves the weights as their updates would, one after another.
-constexpr uint32_t kRulesWithWavesInTurn = 8;
 constexpr uint32_t kRules = 8;
 
 }  // namespace paceline

@@ -1,8 +1,6 @@
 // How much a round counts for: its share of a clock, the age of its reads, and its learning rates.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "core/model/round_scale.h"
 #include "core/model/table_set.h"
 #include "core/protocol/ledger/ledger.h"
@@ -12,9 +10,6 @@ namespace paceline {
 
 // Its examples. A push that gives none counts as one, and an empty or weightless push as none.
 uint64_t WeightOf(const pb::Step& step, uint32_t shards);
-// Whether its clock counts for the age of rows. A weightless step's does if it pushes to a table
-// that forgets rows.
-bool AgesRows(const pb::LedgerState& state, const pb::Step& step);
 
 template <typename Visit>
 void ForEachPushedTable(const pb::LedgerState& state, const pb::Step& step, const Visit& visit) {
@@ -31,11 +26,7 @@ void ForEachPushedTable(const pb::LedgerState& state, const pb::Step& step, cons
 // Call for a worker's join and for each of its steps. One that idles counts in no clock's weight.
 void MarkActive(pb::WorkerRecord& worker, const pb::LedgerState& state);
 
-// The weight of each worker's latest step, where the ledger has yet to apply that.
-using LatestWeights = absl::flat_hash_map<MemberId, uint64_t>;
-
-// `ledger` has applied the manifest's steps and nothing else of it, or else they are in `latest`.
-RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest,
-                      const LatestWeights& latest = {});
+// `ledger` has applied the manifest's steps and nothing else of it.
+RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest);
 
 }  // namespace paceline

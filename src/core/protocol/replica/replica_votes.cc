@@ -214,10 +214,7 @@ pb::ReplicaBeat Replica::Report() const {
   if (const auto key = staging_area_.Withheld()) beat.set_withheld_by(key->first);
   beat.set_received_round(received_.id);
   beat.set_received_bytes(received_.bytes);
-  AddMeter(pb::Meter::WAKE, {host_.TimeStalled()}, *beat.mutable_meters());
-  AddMeter(pb::Meter::LOG, {archive_.busy_time() + archive_.WriteAge(), archive_.logged_bytes()},
-           *beat.mutable_meters());
-  dispatcher_.AddMeters(*beat.mutable_meters());
+  beat.set_intake_micros(dispatcher_.IntakeTime() / 1us);
   beat.set_rebuilds(rebuilder_.images());
   // A backup that is busy with earlier rounds is on its way to this one too.
   beat.set_progress(archive_.logged_bytes() + served.version);

@@ -24,10 +24,7 @@ class RequestDispatcher {
   void Tick();
   bool ShedPushes() { return pushes_.Shed(); }
   void GiveUpPieces() { reads_.GiveUpPieces(); }
-  void AddMeters(Meters& meters) const {
-    AddMeter(pb::Meter::TAKE_IN, pushes_.TotalEffort(), meters);
-    AddMeter(pb::Meter::ANSWER, reads_.TotalEffort(), meters);
-  }
+  Duration IntakeTime() const { return pushes_.BusyTime(); }
   // Deltas come first, since they free memory and open the gate.
   void YieldToDeltas(bool in_transit) {
     pushes_.set_yielding(in_transit);

@@ -82,20 +82,11 @@ inline constexpr Duration kLongestHeldSeal = 2 * kLongestEarlyReady;
 static_assert(kLongestHeldSeal + kReplicaTick < kReplicaSilence);
 // No byte of a summed round has reached the backups that lack it.
 inline constexpr Duration kDeltaSilence = kReplicaSilence;
-// A sum may take this much longer than earlier rounds did, on top of a factor.
+// A primary may be this much slower than its neighbours, or than earlier rounds, on top of a
+// factor.
 inline constexpr Duration kSlownessMargin = 2s;
 // From then on `status` names the shard that a round waits for.
 inline constexpr Duration kNoticeableRound = 500ms;
-
-// ---- Slow machines
-
-// Machines are compared once in this time.
-inline constexpr Duration kHealthSpan = 500ms;
-static_assert(kHealthSpan > 2 * kStandbyBeatGap);
-// One loses roles once it has been slow for this long, and gets them back once it has been well.
-inline constexpr Duration kSlowSpell = kLongestStall + kHealthSpan;
-// One that is slow again within this time must then be well for twice as long.
-inline constexpr Duration kRelapseWindow = 300s;
 
 // ---- Naming primaries
 

@@ -1,0 +1,42 @@
+#include "runtime/config/local_path.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "paceline/errors.h"
+
+namespace paceline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Such as `s3:`, `s3a:` or fsspec's `simplecache::gs:`.
+bool IsScheme(std::string_view name) {
+  const auto fits = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("+-.:").find(c) != std::string_view::npos;
+  };
+  return name.ends_with(':') && absl::ascii_isalpha(name[0]) && std::ranges::all_of(name, fits);
+}
+
+}  // namespace
+
+// The two slashes may be gone, since Python's Path("s3://b/k") is `s3:/b/k`. A script may also have
+// made that absolute. So a scheme counts anywhere, unless it names a folder that is really there.
+void RequireLocalPath(const fs::path& path) {
+  fs::path above;
+  for (const fs::path& name : path.parent_path()) {
+    std::error_code unreadable;
+    if (IsScheme(name.native()) && (above.empty() || !is_directory(above / name, unreadable))) {
+      throw InvalidArgument(fmt::format(
+          "{} is a URL, but only local paths are supported. Use a folder on a disk or a mounted "
+          "file system, and copy to or from it. If you do mean a folder named '{}', make it first "
+          "and give its absolute path",
+          path.string(), name.string()));
+    }
+    above /= name;
+  }
+}
+
+}  // namespace paceline

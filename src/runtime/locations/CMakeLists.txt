@@ -1,2 +1,0 @@
-paceline_library(locations paceline_storage CURL::libcurl OpenSSL::Crypto pugixml::pugixml
-                 absl::strings)
