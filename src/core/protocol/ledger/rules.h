@@ -45,6 +45,8 @@ constexpr uint32_t kRulesWithAwaitedWorkers = 8;
 constexpr uint32_t kRulesWithFinishNumbers = 8;
 // A file is the hash of its bytes.
 constexpr uint32_t kRulesWithHashedFiles = 8;
+// The ledger lists the term of its last change, however many follow it.
+constexpr uint32_t kRulesWithGapsInTerms = 9;
 constexpr uint32_t kRules = 8;
 
 }  // namespace paceline
