@@ -1,0 +1,66 @@
+"""A rollback undoes the batches of a rank that has ended. The other rank goes back and finishes,
+and nothing names the missing one.
+
+Two ranks in lockstep have 6 and 10 batches of their own. With --control the rollback comes while
+both still run.
+Kind: lost data (both ranks and `restore` end well, and batches are untrained)
+Needs: ordinary fault (a rollback)
+Promise: A1 (docs/pytorch.md, first lines): one process's result "through kills, late workers and
+  rollbacks". docs/checkpoints.md states the limit ("Start any worker that had already ended
+  again"), but the operator is not told that there is one.
+Cause: the rollback awaits only workers that were live (src/core/protocol/ledger/awaited.cc), and
+  `restore` lists only open passes and files.
+"""
+
+# Open: lost data.
+import json
+import tempfile
+
+import torch
+
+import paceline
+import paceline.torch as pt
+
+import forks
+import verdict
+
+
+def train(job, rank, stops, reached, go):
+    model = torch.nn.Linear(16, 1, bias=False)
+    torch.nn.init.zeros_(model.weight)
+    with paceline.connect(job, f"trainer-{rank}") as worker:
+        optimizer = pt.Optimizer(
+            torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank
+        )
+        for item in optimizer.steps(range(10, 16) if rank else range(10)):
+            (-model.weight[0, item]).backward()
+            optimizer.step()
+            if item % 10 in stops:
+                stops.remove(item % 10)
+                model.state_dict()  # Waits for the step.
+                reached.release()
+                go.acquire()
+
+
+def main():
+    saved, reached, go = tempfile.mkdtemp() + "/saved", forks.mp.Semaphore(0), forks.mp.Semaphore(0)
+    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2) as job:
+        stops = [{1, 3}] * 2 if verdict.CONTROL else [{1, 8}, {1}]
+        ranks = [forks.start(train, job, rank, stops[rank], reached, go) for rank in (0, 1)]
+        verdict.need(reached.acquire(timeout=60) and reached.acquire(timeout=60), "two steps")
+        paceline.checkpoint(saved, job)
+        go.release(), go.release()
+        for _ in range(1 + verdict.CONTROL):
+            verdict.need(reached.acquire(timeout=60), "more steps")
+        if not verdict.CONTROL:
+            forks.finish(ranks[1])
+        said = json.dumps(paceline.restore(saved, job, replace=True))
+        go.release(), go.release()
+        forks.finish(*ranks)
+        weights = paceline.observe(job).read({"weight": None})["weight"]
+    missed = (weights == 0).nonzero()[0].tolist()
+    print(f"untrained batches: {missed}\nrestore said: {said}")
+    return bool(missed) and "trainer-1" not in said
+
+
+verdict.conclude(main)

@@ -1,0 +1,57 @@
+"""When all ranks leave epochs() by break, the next named edit does not wait for rank 0, and the job
+takes an older "best" model for good.
+
+Each epoch, rank 0 saves best.pt, which takes a second. All ranks stop once the loss meets a target,
+and then load best.pt in an edit. Rank 1 loads the epoch before's file, the job takes that, and rank
+0's result is discarded. The control runs the same epochs with no break.
+Kind: wrong answer
+Needs: plain use
+Promise: A25, A27 and A1 (docs/pytorch.md, Edits: "Every worker with an Optimizer is waited for")
+Cause: python/paceline/torch/state/course.py:Course._leave_epochs moves to the barrier "end of
+  epochs ...", at which a rank that is still in the epoch is not seen (meeting.py:Meeting._barrier).
+"""
+
+# Open: wrong answer.
+import tempfile
+import time
+
+import torch
+
+import paceline
+import paceline.torch as pt
+
+import forks
+import verdict
+
+
+def work(job, rank, path):
+    model = torch.nn.Linear(1, 1, bias=False)
+    torch.nn.init.zeros_(model.weight)
+    with paceline.connect(job) as worker:
+        optimizer = pt.Optimizer(
+            torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank
+        )
+        for _ in optimizer.epochs("run", 3 if verdict.CONTROL else 10):
+            for _ in optimizer.steps(range(10)):
+                (-model.weight.sum()).backward()  # The weight counts the steps.
+                optimizer.step()
+            if rank == 0:
+                time.sleep(1)
+                torch.save(model.state_dict(), path)
+            if model.weight.item() >= 30 and not verdict.CONTROL:
+                break
+        with optimizer.editing("load the best"):
+            model.load_state_dict(torch.load(path))
+
+
+def main():
+    path = tempfile.mkdtemp() + "/best.pt"
+    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2) as job:
+        forks.finish(*[forks.start(work, job, rank, path) for rank in (0, 1)])
+        with paceline.observe(job) as observer:
+            got = observer.read({"weight": None})["weight"].item()
+    print(f"best.pt has {torch.load(path)['weight'].item()}, and the job {got}")
+    return got != 30
+
+
+verdict.conclude(main)

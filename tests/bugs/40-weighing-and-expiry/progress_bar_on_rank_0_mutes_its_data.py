@@ -1,0 +1,71 @@
+"""With `tqdm(loader) if rank == 0 else loader`, rank 0's batches count as one example each, so its
+data is all but ignored.
+
+Two ranks in lockstep have equal batches of 256. Rank 0's targets are 0 and rank 1's are 1. One
+process on the joined batches learns 0.5. The job learns 0.996, with no error or warning.
+Kind: wrong answer
+Needs: plain use
+Promise: A1, A2 and A15 (docs/pytorch.md, first lines and rule 1)
+Cause: python/paceline/torch/loop/source.py:_with_sizes counts examples only for a bare DataLoader,
+  and python/paceline/torch/loop/push.py:Push._contents sends any other step with the weight of one
+  example. Sum.plus refuses a mix of counted and uncounted batches within a worker, but nothing does
+  across workers.
+"""
+
+# Open: wrong answer.
+import io
+
+import torch
+from torch import nn
+from torch.utils.data import DataLoader, TensorDataset
+from tqdm import tqdm
+
+import paceline
+import paceline.torch as pt
+
+import forks
+import verdict
+
+
+def make():
+    model = nn.Linear(1, 1, bias=False)
+    nn.init.zeros_(model.weight)
+    return model, torch.optim.SGD(model.parameters(), lr=0.2)
+
+
+def loader_of(rank):
+    return DataLoader(TensorDataset(torch.ones(5120, 1), torch.full((5120, 1), float(rank))), 256)
+
+
+def work(job, rank, results):
+    model, sgd = make()
+    loader = loader_of(rank)
+    if rank == 0 and not verdict.CONTROL:
+        loader = tqdm(loader, file=io.StringIO())
+    try:
+        with paceline.connect(job) as worker:
+            optimizer = pt.Optimizer(sgd, model, worker, rank=rank)
+            for x, y in optimizer.steps(loader):
+                nn.functional.mse_loss(model(x), y).backward()
+                optimizer.step()
+            results.put(model.weight.item())
+    except ValueError as error:
+        print("refused:", error)
+        results.put(None)
+
+
+def main():
+    results = forks.mp.Queue()
+    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2) as job:
+        forks.finish(*[forks.start(work, job, rank, results) for rank in (0, 1)])
+    got = [results.get(), results.get()]
+    model, sgd = make()
+    for a, b in zip(loader_of(0), loader_of(1), strict=False):
+        sgd.zero_grad()
+        nn.functional.mse_loss(model(torch.cat([a[0], b[0]])), torch.cat([a[1], b[1]])).backward()
+        sgd.step()
+    print(f"one process: {model.weight.item():.4f}; the job: {got}")
+    return None not in got and abs(got[0] - model.weight.item()) > 1e-3
+
+
+verdict.conclude(main)

@@ -1,0 +1,85 @@
+"""If the Slurm script's folder has a name such as `top5%sample`, no server starts. The run waits
+five minutes, and fails.
+
+The folder goes into `srun --output` as it is, and Slurm replaces %s, %a, %j, %n, %t, %u and %x
+there (srun(1), filename pattern). So the log cannot be opened. The control's folder has no percent
+sign.
+
+Kind: broken promise
+Needs: rare
+Promise: O61 (slurm)
+Cause: deploy/slurm/paceline.sbatch: --output="$run/%N.log"; nor does it notice that the servers'
+  `srun` has ended
+"""
+
+# Open: broken promise.
+import os
+import re
+import subprocess
+import time
+from pathlib import Path
+
+import verdict
+
+SCRIPT = Path("deploy/slurm/paceline.sbatch").resolve()
+SLURM = """set -e
+ip link add switch up type bridge; ip address add 10.9.0.1/24 dev switch; hostname n1
+printf '127.0.0.1 localhost\\n10.9.0.1 n1\\n' >names; mount --bind names /etc/hosts
+head -c 1024 /dev/urandom >key; chmod 600 key; mkdir /run/munge state spool
+munged --foreground --force --key-file $PWD/key --seed-file $PWD/seed &>munge.log &
+printf '%s\\n' ClusterName=test SlurmctldHost=n1 SlurmUser=root \\
+  StateSaveLocation=$PWD/state SlurmdSpoolDir=$PWD/spool \\
+  ProctrackType=proctrack/linuxproc TaskPlugin=task/none MpiDefault=none \\
+  SelectType=select/cons_tres SelectTypeParameters=CR_Core \\
+  SlurmdParameters=config_overrides ReturnToService=2 \\
+  'NodeName=n1 CPUs=4' 'PartitionName=all Nodes=ALL Default=YES' >slurm.conf
+echo CgroupPlugin=cgroup/v1 >cgroup.conf
+until munge -n &>/dev/null; do sleep 0.2; done
+slurmctld -D &>slurmctld.log &
+slurmd -D &>slurmd.log &
+until [[ $(sinfo -h -o %T 2>/dev/null) == idle ]]; do sleep 0.3; done
+"""
+
+
+def sh(command):
+    return subprocess.run(
+        ["bash", "-c", command], check=True, text=True, stdout=subprocess.PIPE, timeout=60
+    ).stdout.strip()
+
+
+def start_slurm():
+    sh("mount -t tmpfs none /run && mkdir /run/w")
+    os.chdir("/run/w")
+    os.environ.update(SLURM_CONF="/run/w/slurm.conf", PACELINE_SCRATCH="/run/w/scratch")
+    sh(SLURM)
+
+
+def until(test, seconds):
+    end = time.monotonic() + seconds
+    while not (result := test()) and time.monotonic() < end:
+        time.sleep(0.3)
+    return result
+
+
+def end_of(job):
+    return "".join(
+        re.findall(r"JobState=(COMPLETED|FAILED|CANCELLED|TIMEOUT)", sh(f"scontrol show job {job}"))
+    )
+
+
+def main():
+    start_slurm()
+    job = sh(
+        f"sbatch --parsable --output run.log {SCRIPT} top5{'' if verdict.CONTROL else '%'}sample "
+        f"true"
+    )
+    end = until(lambda: end_of(job), 30)
+    print(
+        sh("tail -n 4 run.log; grep -m 1 'Could not open' slurmd.log || true"),
+        end or "it still waits",
+        sep="\n",
+    )
+    return end != "COMPLETED" and "ExitCode=2:" not in sh(f"scontrol show job {job}")
+
+
+verdict.conclude(main)
