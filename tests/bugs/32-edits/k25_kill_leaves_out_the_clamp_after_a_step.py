@@ -24,7 +24,7 @@ import verdict
 
 
 def launch(job, dies, refused):
-    def place(name):
+    def place(name, item):
         if (name, item) == (dies, 2):
             os.kill(os.getpid(), signal.SIGKILL)
 
@@ -33,14 +33,14 @@ def launch(job, dies, refused):
     try:
         with paceline.connect(job, "trainer") as worker:
             optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
-            for _ in optimizer.steps(paceline.Pass("day", 6, batch=1, fingerprint="day")):
+            for (item,) in optimizer.steps(paceline.Pass("day", 6, batch=1, fingerprint="day")):
                 clamped, other = model.weight[0]
                 (-5 * clamped - clamped.detach() * other).backward()
                 optimizer.step()
                 with optimizer.editing(repeatable=True):
-                    place("in the edit")
+                    place("in the edit", item)
                     model.weight.data[:, 0].clamp_(max=1)
-                place("after it")
+                place("after it", item)
     except paceline.InvalidArgument as error:
         print("refused:", error)
         refused.set()
