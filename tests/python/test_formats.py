@@ -33,6 +33,7 @@ TRAININGS = {
     "jobs-6.tar.xz": format3,
     "jobs-7.tar.xz": format3,
     "jobs-8.tar.xz": format3,
+    "jobs-8-released.tar.xz": format3,
 }
 
 
