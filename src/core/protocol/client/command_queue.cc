@@ -122,6 +122,10 @@ bool CommandQueue::Withdrawing() const {
   return std::ranges::any_of(pending_, [](const auto& entry) { return entry.second.withdrawn; });
 }
 
+bool CommandQueue::HasStrayWrite() const {
+  return (abandoned_ && pending_.contains(abandoned_->id)) || HasSupersededWrite();
+}
+
 bool CommandQueue::HasSupersededWrite() const {
   return std::ranges::any_of(pending_, [](const auto& entry) {
     return entry.second.unwanted && IsWrite(entry.second.command);

@@ -36,6 +36,8 @@ class CommandQueue {
   void Supersede();
   // Whether a superseded upload may still be applied. What follows it must wait.
   bool Withdrawing() const;
+  // Whether a write whose caller has given up may still take effect.
+  bool HasStrayWrite() const;
 
   // True if a command that waited for this one should now be sent.
   bool OnOutcome(const pb::Outcome& outcome);

@@ -55,8 +55,9 @@ class Session {
   std::optional<pb::Outcome> TakeOutcome(uint64_t command);
   // In place of TakeOutcome. False if the command has not run, and never will.
   bool Abandon(uint64_t command, uint64_t fingerprint = 0);
-  // Whether an upload that its caller gave up may still be applied.
+  // These three are the command queue's.
   void Supersede() { commands_.Supersede(); }
+  bool HasStrayWrite() const { return commands_.HasStrayWrite(); }
   bool Withdrawing() const { return commands_.Withdrawing(); }
 
   // Reads at the newest version seen, or later. An observer runs a barrier first and gives no
