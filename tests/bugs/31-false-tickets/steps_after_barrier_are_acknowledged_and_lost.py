@@ -18,7 +18,6 @@ Cause: src/core/protocol/client/membership.cc. OnView rejoins on `fleet.unpark()
   has caught up with the record's.
 """
 
-# Open: lost data.
 # Variants: --paused
 import contextlib
 import sys
