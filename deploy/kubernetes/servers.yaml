@@ -54,7 +54,7 @@ items:
                 readinessProbe:
                   exec: {command: [sh, -c, 'paceline host --check --name "$POD.paceline"']}
                   periodSeconds: 5
-                  timeoutSeconds: 5
+                  timeoutSeconds: 30
                 resources:
                   requests: {cpu: "8", memory: 32Gi}
                   limits: {memory: 32Gi}

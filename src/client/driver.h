@@ -84,6 +84,7 @@ class Driver final : private NetworkHost<> {
               Deadline deadline, const std::function<bool(const Replies&)>& enough);
   void Tell(const pb::Node& node, Message message);
   bool Unreachable(const pb::Node& node) const;
+  Time DueSince(const pb::Node& node) const { return network().DueSince(PeerOfNode(node.name())); }
 
   // Null unless this client knows the table to be whole. The result lives as long as the driver.
   const pb::TableSpec* FindTable(TableId id);

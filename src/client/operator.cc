@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kPatience = 700ms;
 // A failure to reach a node that is older than this may have been put right since.
 constexpr Duration kRedial = 50ms;
+// Two silent name servers, and a handshake that takes all of its time.
+constexpr Duration kLongestOpening = 20s;
 
 auto Rank(const Driver::Replies::value_type& reply) {
   const pb::Status& status = reply.second.envelope.status();
@@ -84,10 +86,12 @@ std::map<std::string, pb::Status> Operator::Survey(const std::vector<pb::Node>& 
   *request.envelope.mutable_status_request() = question;
   const Time start = std::chrono::steady_clock::now();
   const auto enough = [&](const Driver::Replies& replies) {
-    const Duration waited = std::chrono::steady_clock::now() - start;
-    return waited >= patience || std::ranges::all_of(nodes, [&](const pb::Node& node) {
+    const Time now = std::chrono::steady_clock::now();
+    return now - start >= patience + kLongestOpening ||
+           std::ranges::all_of(nodes, [&](const pb::Node& node) {
              return replies.contains(PeerOfNode(node.name())) ||
-                    (waited >= kRedial && driver_->Unreachable(node));
+                    (now - start >= kRedial && driver_->Unreachable(node)) ||
+                    now - std::max(start, driver_->DueSince(node)) >= patience;
            });
   };
   const Driver::Replies replies = driver_->Ask("for statuses", nodes, request, {}, enough);

@@ -34,7 +34,8 @@ class Operator {
 
   // Also a status, which has a `move_refusal` if an active coordinator has judged the request.
   pb::Status RequestMove(const pb::MoveRequest& move, Timeout timeout);
-  // The status of each of these nodes that answers in time, by name.
+  // The status of each of these nodes that answers in time, by name. Looking up a node's name and
+  // shaking hands with it use none of the patience.
   std::map<std::string, pb::Status> Survey(const std::vector<pb::Node>& nodes, Duration patience,
                                            const pb::StatusRequest& question = {});
 

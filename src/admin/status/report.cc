@@ -22,10 +22,13 @@ namespace paceline {
 namespace {
 
 constexpr Duration kPatience = 800ms;
+// For silence that would be reported as a stopped job.
+constexpr Duration kLongPatience = 2s;
 
 std::optional<EtcdHealth> AskEtcd(const Job& job, size_t index) {
   try {
-    EtcdClient etcd({{job.etcd.endpoints[index]}, job.etcd.tls, kPatience});
+    EtcdClient etcd(
+        {{job.etcd.endpoints[index]}, job.etcd.tls, kLongPatience, /*awaits_names=*/true});
     const std::string key = RecordKeyOf(job.credentials.job_id);
     EtcdHealth health = etcd.Health(0, key);
     // Some releases tell anybody their status.
@@ -255,7 +258,10 @@ Report Reporter::Take() {
 }
 
 void Reporter::AskCoordinators(Report& report) {
-  const auto answers = connection_.Survey(job_.CoordinatorNodes(), kPatience);
+  auto answers = connection_.Survey(job_.CoordinatorNodes(), kPatience);
+  if (answers.size() < job_.coordinators.size() &&
+      std::ranges::none_of(answers, [](const auto& answer) { return answer.second.active(); }))
+    answers = connection_.Survey(job_.CoordinatorNodes(), kLongPatience - kPatience);
   if (answers.empty()) report.status.set_waiting_for("a coordinator: none answers");
   for (const auto& [name, status] : answers) {
     if (Authority(status) >= Authority(report.status)) report.status = status;

@@ -76,7 +76,7 @@ class Reporter {
   // A worker's role is enough to take reports.
   explicit Reporter(const std::string& job, Role role = Role::kOperator);
 
-  // Answers within about a second, whatever is down. Throws only if the nodes refuse us.
+  // Answers within seconds, whatever is down. Throws only if the nodes refuse us.
   Report Take();
   const Job& job() const { return job_; }
   Operator& connection() { return connection_; }

@@ -104,7 +104,7 @@ class EtcdClient::Connections {
     const auto promise = std::make_shared<std::promise<Resolver::Answer>>();
     std::future<Resolver::Answer> pending = promise->get_future();
     resolver_.Find(host, [promise](const Resolver::Answer& found) { promise->set_value(found); });
-    if (pending.wait_for(Timeout()) != std::future_status::ready)
+    if (!options_.awaits_names && pending.wait_for(Timeout()) != std::future_status::ready)
       throw Broken("no name server has answered yet");
     const Resolver::Answer answer = pending.get();
     if (!answer.ip) throw Broken(answer.error);

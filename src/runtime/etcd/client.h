@@ -17,6 +17,7 @@ struct EtcdOptions {
   std::vector<std::string> endpoints;  // Each http://HOST:PORT or https://HOST:PORT.
   std::optional<TlsFiles> tls;
   Duration timeout = timing::kEtcdRequest;  // For one request. It stretches while etcd is slow.
+  bool awaits_names = false;  // Whether a name's first lookup may take longer than that.
 };
 
 struct EtcdMember {

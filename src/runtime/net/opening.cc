@@ -63,6 +63,7 @@ void Opening::AwaitHello() {
   const std::optional<Greeting> hello = Receive();
   if (!hello) return RunWhenReadable(&Opening::AwaitHello);
   handshake_.CheckHello(*hello);
+  if (setup_.on_greeted) setup_.on_greeted();
   SetDeadline(kTimeForProof);
   if (setup_.tls != nullptr) {
     stream_.tls = std::make_unique<TlsSession>(*setup_.tls, stream_.socket, handshake_.dialler());

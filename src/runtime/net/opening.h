@@ -21,7 +21,8 @@ class Opening : public std::enable_shared_from_this<Opening> {
     const TlsContext* tls = nullptr;
     Duration time_for_hello = 5s;
     std::function<void()> on_reached;  // Optional: the machine that was dialled has answered.
-    // Exactly one of them is called.
+    std::function<void()> on_greeted;  // Optional: so has the process.
+    // Exactly one of these two is called.
     std::function<void(Stream, Sender)> on_open;
     std::function<void(Failure)> on_failure;
   };

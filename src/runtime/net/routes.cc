@@ -70,13 +70,24 @@ void Routes::Hold(Peer to, Payload frame) {
     std::ranges::move(frame, std::back_inserter(node.waiting));
   }
   if (!std::exchange(node.dialling, true)) {
+    node.due_since.reset();
     dial_(to, node.address, std::max(node.next_dial - Time::clock::now(), Duration::zero()));
   }
+}
+
+void Routes::DialBegun(Peer node) {
+  const std::scoped_lock lock(mutex_);
+  nodes_.at(node).due_since = Time::clock::now();
 }
 
 void Routes::DialReached(Peer node) {
   const std::scoped_lock lock(mutex_);
   nodes_.at(node).shaking_hands = true;
+}
+
+void Routes::DialGreeted(Peer node) {
+  const std::scoped_lock lock(mutex_);
+  nodes_.at(node).due_since.reset();
 }
 
 void Routes::Attach(const std::shared_ptr<Connection>& connection, bool dialled) {
@@ -87,6 +98,7 @@ void Routes::Attach(const std::shared_ptr<Connection>& connection, bool dialled)
   if (found == nodes_.end()) return;
   Node& node = found->second;
   if (dialled) node.dialling = node.shaking_hands = false;
+  node.due_since = Time::clock::now();
   node.backoff = {};
   node.failure.reset();
   node.wanted_since.reset();
@@ -110,6 +122,7 @@ bool Routes::DialFailed(Peer node, const Failure& failure) {
   const std::scoped_lock lock(mutex_);
   Node& dialled = nodes_.at(node);
   dialled.dialling = dialled.shaking_hands = false;
+  dialled.due_since = Time();
   if (connections_.contains(node)) return false;
   dialled.waiting = Payload();
   dialled.waiting_bytes = 0;
@@ -156,6 +169,12 @@ Progress Routes::ProgressWith(Peer peer) const {
   // When both ends dial at once, each may send on another connection.
   for (const auto& connection : all) connection->AddIncoming(progress);
   return progress;
+}
+
+Time Routes::DueSince(Peer node) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = nodes_.find(node);
+  return found == nodes_.end() ? Time() : found->second.due_since.value_or(Time::clock::now());
 }
 
 std::optional<Failure> Routes::LastFailure(Peer node) const {

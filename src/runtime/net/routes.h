@@ -29,8 +29,11 @@ class Routes {
   void Flush();
   void Disconnect(Peer peer);
 
+  // Its address is known.
+  void DialBegun(Peer node);
   // Its machine has taken the dial, so the time until that ends is no sign of a cut link.
   void DialReached(Peer node);
+  void DialGreeted(Peer node);
   void Attach(const std::shared_ptr<Connection>& connection, bool dialled);
   // Each returns whether the peer has lost the way that its messages were taking.
   bool Detach(const Connection& connection, const std::string& reason);
@@ -39,6 +42,7 @@ class Routes {
 
   size_t Backlog(Peer to) const;
   Progress ProgressWith(Peer peer) const;
+  Time DueSince(Peer node) const;
   std::optional<Failure> LastFailure(Peer node) const;
   std::string Describe(Peer peer) const;
 
@@ -53,6 +57,7 @@ class Routes {
     size_t waiting_bytes = 0;
     std::optional<Time> wanted_since;  // The first message since it last had a connection.
     bool shaking_hands = false;
+    std::optional<Time> due_since = Time();  // None amid a lookup or a handshake.
     std::optional<Failure> failure;
   };
 

@@ -10,7 +10,6 @@ Cause: src/runtime/net/network.cc, Network::Impl::Start, runs handshakes at nice
   (kGreeterNiceness), and src/admin/status/report.cc gives a new connection 0.8 s (kPatience).
 """
 
-# Open: wrong answer.
 import contextlib
 import os
 import subprocess

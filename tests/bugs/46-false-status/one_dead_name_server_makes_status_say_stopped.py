@@ -11,7 +11,6 @@ Promise: O46 (deploy#host-names: a silent name server delays only a process's st
 Cause: src/admin/status/report.cc: its 0.8 s of patience begin before the names are resolved
 """
 
-# Open: wrong answer.
 import os
 import socket
 import struct
