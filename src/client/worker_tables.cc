@@ -77,7 +77,9 @@ void SumEachKey(TableRows& rows, OwnRows& copy) {
 
 uint64_t TopicsOf(const std::vector<std::string>& names) {
   uint64_t topics = 0;
-  for (const std::string& name : names) topics |= uint64_t{1} << (HashOf(name) % 64);
+  for (const std::string& name : names) {
+    if (!name.empty()) topics |= uint64_t{1} << (HashOf(name) % 64);
+  }
   return topics;
 }
 
@@ -88,6 +90,7 @@ pb::Condition Encode(const Condition& given, MemberId member) {
   condition.set_untrained(given.untrained);
   condition.set_base(given.base);
   condition.set_watched(TopicsOf(given.watched));
+  condition.set_watches_plain(std::ranges::any_of(given.watched, &std::string::empty));
   condition.set_no_step_since(given.no_step_since);
   condition.set_written(TopicsOf(given.written));
   for (const std::string& table : given.added) condition.add_added(TableIdOf(table));

@@ -145,6 +145,56 @@ TEST_F(Conditions, AStepUnderEarlierRulesIsAStepSinceAVersion) {
   EXPECT_EQ(CommitOne(), pb::Condition::TRAINED);
 }
 
+TEST_F(Conditions, AWeightlessStepIsAStep) {
+  const Version read_at = ledger_.version();
+  Step("a").set_weightless(true);
+  Assign().set_no_step_since(read_at);
+  EXPECT_EQ(CommitOne(), pb::Condition::TRAINED);
+  Assign().set_untrained(true);
+  EXPECT_EQ(CommitOne(), pb::Condition::TRAINED);
+}
+
+TEST_F(Conditions, ARestoredJobHoldsAStepIfItsCheckpointDoes) {
+  const pb::LedgerState without = state();
+  Step("a").set_weightless(true);
+  Commit();
+  const pb::LedgerState with = state();
+  RollBackTo(without);
+  Assign().set_untrained(true);
+  EXPECT_EQ(CommitOne(), pb::Condition::NONE);
+  EXPECT_EQ(LastOutcome().stepped_at(), 0);
+  RollBackTo(with);
+  const Version restored_at = ledger_.version();
+  Assign().set_untrained(true);
+  EXPECT_EQ(CommitOne(), pb::Condition::TRAINED);
+  EXPECT_EQ(LastOutcome().stepped_at(), restored_at);
+}
+
+TEST_F(Conditions, AJobThatEarlierRulesRolledBackToItsStartIsUntrained) {
+  pb::LedgerState old = state();
+  old.set_rules(kRulesWithAllWrites - 1);
+  old.set_stepped_at(old.version());
+  ledger_ = Ledger(old);
+  Assign().set_untrained(true);
+  EXPECT_EQ(CommitOne(), pb::Condition::NONE);
+}
+
+TEST_F(Conditions, OnlyAnAssignmentWithValuesAndNoTopicIsPlain) {
+  const auto watch = [this, read_at = ledger_.version()] {
+    Commit();
+    pb::Condition& condition = Assign();
+    condition.set_base(read_at);
+    condition.set_watches_plain(true);
+    condition.set_written(1);
+    return CommitOne();
+  };
+  Assign().set_written(2);
+  Command().mutable_assign();
+  EXPECT_EQ(watch(), pb::Condition::NONE);
+  Assign();
+  EXPECT_EQ(watch(), pb::Condition::WRITTEN);
+}
+
 TEST_F(Conditions, OnlyTheNamedTablesAreAddedTo) {
   Assign();
   EXPECT_THAT(Commit().added, IsEmpty());

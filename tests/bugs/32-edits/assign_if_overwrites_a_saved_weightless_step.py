@@ -15,7 +15,6 @@ Cause: src/core/protocol/ledger/ledger.cc, Ledger::ApplySteps, moves `stepped_at
   nothing else.
 """
 
-# Open: lost data.
 import subprocess
 import tempfile
 from pathlib import Path

@@ -157,7 +157,12 @@ bool Ledger::ChangeTables(const pb::Command& command, pb::Outcome& outcome, Roun
       return true;
     }
     case pb::Command::kAssign:
-      return !command.has_condition() || AssignIf(command, outcome, effect);
+      if (command.has_condition() && !AssignIf(command, outcome, effect)) return false;
+      if (command.has_upload() && command.condition().written() == 0 &&
+          state_.rules() >= kRulesWithAllWrites) {
+        state_.set_assigned_at(version());
+      }
+      return true;
     case pb::Command::kDrop:
       Drop(NumberOf(command.drop()));
       effect.dropped = TableIdOf(command.drop());

@@ -16,6 +16,10 @@ bool HasTopic(uint64_t topics, int topic) { return ((topics >> topic) & 1) != 0;
 
 }  // namespace
 
+bool HoldsAnyStep(const pb::LedgerState& state) {
+  return state.progress() > 0 || (state.rules() >= kRulesWithAllWrites && state.stepped_at() > 0);
+}
+
 bool Ledger::AssignIf(const pb::Command& command, pb::Outcome& outcome, const RoundEffect& effect) {
   const pb::Condition& condition = command.condition();
   NoteTablesChangedBy(effect);  // This round's steps and earlier commands come first.
@@ -35,7 +39,7 @@ pb::Condition::Conflict Ledger::ConflictWith(const pb::Condition& condition) con
   if (condition.member() != 0 && FindLive(condition.member()) == nullptr) {
     return pb::Condition::DEAD;
   }
-  if (condition.untrained() && trained()) return pb::Condition::TRAINED;
+  if (condition.untrained() && HoldsAnyStep(state_)) return pb::Condition::TRAINED;
   if (condition.no_step_since() != 0 && state_.stepped_at() > condition.no_step_since()) {
     return pb::Condition::TRAINED;
   }
@@ -43,6 +47,9 @@ pb::Condition::Conflict Ledger::ConflictWith(const pb::Condition& condition) con
     if (HasTopic(condition.watched(), topic) && state_.topics(topic) > condition.base()) {
       return pb::Condition::WRITTEN;
     }
+  }
+  if (condition.watches_plain() && state_.assigned_at() > condition.base()) {
+    return pb::Condition::WRITTEN;
   }
   // No client asks for the rest any more, but logs up to release 0.7.0 may.
   const std::set<uint64_t> absent(condition.absent().begin(), condition.absent().end());

@@ -16,6 +16,7 @@
 #include "core/protocol/ledger/pins.h"
 #include "core/protocol/ledger/settings.h"
 #include "core/protocol/ledger/weighing.h"
+#include "core/protocol/wire/shard_set.h"
 
 namespace paceline {
 namespace {
@@ -96,6 +97,10 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
     // Earlier rules did not tell steps from other changes.
     state_.set_stepped_at(state_.pins().tables_changed());
   }
+  if (state_.rules() < kRulesWithAllWrites && manifest.rules() >= kRulesWithAllWrites &&
+      trained() != (state_.stepped_at() > 0)) {
+    state_.set_stepped_at(trained() ? version() : 0);  // A restore had left it as it was.
+  }
   state_.set_rules(manifest.rules());
   NoteTerm(manifest, *state_.mutable_terms());
   state_.set_quiet_rounds(manifest.quiet_rounds());
@@ -166,6 +171,9 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
     const uint64_t weight = WeightOf(step, state_.shards());
     if (weight > 0 || UnderFirstRules()) worker.set_last_examples(weight);
     if (weight > 0 && state_.rules() >= kRulesWithSteppedAt) state_.set_stepped_at(version());
+    if (TouchesAny(step.untouched(), state_.shards()) && state_.rules() >= kRulesWithAllWrites) {
+      state_.set_stepped_at(version());
+    }
     if (step.has_cursor()) worker.set_cursor(step.cursor());
     if (!UnderFirstRules()) worker.set_trained_below(step.clock() + 1);
     state_.set_highest_clock(std::max(state_.highest_clock(), step.clock()));

@@ -265,4 +265,7 @@ class Ledger {
   absl::flat_hash_map<Peer, uint64_t> last_overwrites_;  // Their sequence numbers, by session.
 };
 
+// Unlike Ledger::trained, it counts weightless steps.
+bool HoldsAnyStep(const pb::LedgerState& state);
+
 }  // namespace paceline

@@ -185,6 +185,8 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
       std::max({state_.minimum(), Boundary(), saved.minimum(), saved.highest_clock() + 1}));
   state_.set_highest_clock(std::max(state_.highest_clock(), saved.highest_clock()));
   state_.set_progress(saved.progress());
+  if (state_.rules() >= kRulesWithAllWrites)
+    state_.set_stepped_at(HoldsAnyStep(saved) ? version() : 0);
   state_.set_examples(saved.examples());
   *state_.mutable_forebears() = saved.forebears();
   state_.clear_crowding();

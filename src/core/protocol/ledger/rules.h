@@ -47,6 +47,8 @@ constexpr uint32_t kRulesWithFinishNumbers = 8;
 constexpr uint32_t kRulesWithHashedFiles = 8;
 // The ledger lists the term of its last change, however many follow it.
 constexpr uint32_t kRulesWithGapsInTerms = 9;
+// Conditions know of weightless steps, of a checkpoint's steps and of plain assignments.
+constexpr uint32_t kRulesWithAllWrites = 9;
 constexpr uint32_t kRules = 9;
 
 }  // namespace paceline
