@@ -13,7 +13,6 @@ Cause: python/paceline/torch/state/edits.py:write_repeatable assigns nothing if 
   first. Only the observer has then seen the edit's version, and the step's read in
   python/paceline/torch/model/mirror.py:Mirror._resume accepts an older one (from reading).
 """
-# Open: wrong answer.
 # Variants: --defaults
 
 import random

@@ -15,7 +15,6 @@ Cause: python/paceline/torch/state/edits.py:_digest hashes the values that a blo
   the same edit from another version counts as another. write_repeatable then pins anew, and writes
   its old results over the newer weights.
 """
-# Open: lost data.
 # Variants: --by-chance
 
 import sys

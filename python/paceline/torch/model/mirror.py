@@ -173,6 +173,11 @@ class Mirror(Loader):
             atoms = self._weights.changes()
         return [*atoms, new_stamp()] if atoms else []
 
+    def changed_entries(self) -> dict[str, bytes]:
+        """Those of the changes that are no weights, by name."""
+        with self._turn():
+            return self._weights.entries.encoded_changes()
+
     def require_unchanged(self) -> None:
         dense = self._weights.dense
         with self._turn():

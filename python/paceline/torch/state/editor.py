@@ -3,14 +3,16 @@
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 
+from paceline._conditions import Condition, assign_if
 from paceline._errors import InvalidArgument
 from paceline.torch.model.mirror import Mirror
 from paceline.torch.state import upgrade
-from paceline.torch.state.edits import NamedEdit, write_repeatable
+from paceline.torch.state.edits import NamedEdit, pin_of
 from paceline.torch.state.epochs import Epochs
 from paceline.torch.state.meeting import Meeting, Stage
 from paceline.torch.state.progress import Progress
-from paceline.torch.state.records import Records
+from paceline.torch.state.records import LAST_EDIT, Records
+from paceline.torch.state.repeatable import RepeatableEdit
 from paceline.torch.state.rollbacks import Rollbacks
 from paceline.torch.state.start import Start
 
@@ -30,6 +32,9 @@ class Editor:
         self._records, self._mirror, self._meeting = records, mirror, meeting
         self._rollbacks, self._progress, self._start = rollbacks, progress, start
         self._made: set[str] = set()
+        self._heard: int | None = (
+            None  # The mark of an edit that this worker's reads are sure to hold.
+        )
 
     @contextmanager
     def named(
@@ -80,9 +85,11 @@ class Editor:
             with self._block():
                 yield False
                 mirror.require_same_tensors()
+                edit = RepeatableEdit(self._records, mirror, lambda: not is_in_loop)
                 # A loop goes back with the job, and makes the edit again where it is due.
-                if not (write_repeatable(self._records, mirror) or is_in_loop):
+                if not (edit.write() or is_in_loop):
                     raise self._records.rolled_back("the weights that this edit began from")
+            self._hear_of_edits()
         if not is_in_loop:
             self._pass_edit()
 
@@ -93,6 +100,13 @@ class Editor:
                 yield
             finally:
                 self._mirror.show_newest(discard=True)
+
+    def _hear_of_edits(self) -> None:
+        """A step reads nothing older than its worker's last command, but a pin is no command."""
+        records = self._records
+        if (mark := records.get(LAST_EDIT, pin_of(self._mirror))) != self._heard:
+            assign_if(records.worker, [], Condition(records.since), records.timeout)
+            self._heard = mark
 
     def _meet_for(self, edit: NamedEdit, epochs: Epochs | None) -> None:
         label = None if epochs is None else epochs.label

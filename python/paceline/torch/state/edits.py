@@ -1,22 +1,18 @@
 """Writes what a block of the script has changed to the job."""
 
-import hashlib
 import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from paceline._conditions import Atom, Condition, Conflict, assign_if
+from paceline._conditions import Atom, Condition
 from paceline._errors import InvalidArgument, SnapshotLost
-from paceline._kept import Floats, Reader
 from paceline.torch.model.mirror import Mirror
 from paceline.torch.model.pin import Pin
 from paceline.torch.state.records import LAST_EDIT, START, Records
-
-_REPEATABLE = "latest repeatable edits"
-_REPEATABLE_KEPT = 256
+from paceline.torch.state.weight_change import PLAIN_ASSIGNMENTS, weights_in
 
 
 class Gap(NamedTuple):
@@ -83,15 +79,15 @@ class NamedEdit:
         records, mirror = self._records, self._mirror
         mirror.freshen()
         with suppress(SnapshotLost):
-            if self._has_beginning(_pin_of(mirror)):
+            if self._has_beginning(pin_of(mirror)):
                 return False
         mirror.show_newest()
-        self._began_from = self._now(records.get(LAST_EDIT, _pin_of(mirror)))
-        return records.get(self.record, _pin_of(mirror)) is not None
+        self._began_from = self._now(records.get(LAST_EDIT, pin_of(mirror)))
+        return records.get(self.record, pin_of(mirror)) is not None
 
     def commit(self, state: Callable[[], list[Atom]]) -> None:
         """Does nothing if the job has the name. `state` gives the records that go with it."""
-        records, pin = self._records, _pin_of(self._mirror)
+        records, pin = self._records, pin_of(self._mirror)
         if self.is_made():
             return
         changes = self._mirror.changes()
@@ -99,121 +95,54 @@ class NamedEdit:
 
         def plan() -> list[Atom]:
             self.require_in_time()
-            self.require(_has_same_start(records, pin), "have replaced the starting weights")
-            if records.get(LAST_EDIT) != self._began_from["edit"]:
+            self.require(has_same_start(records, pin), "have replaced the starting weights")
+            was_assigned = self._was_assigned_since(pin)
+            if was_assigned or records.get(LAST_EDIT) != self._began_from["edit"]:
                 is_apart = _are_unmoved(changes, pin, records)
                 self.require(is_apart, "have changed the same weights meanwhile")
-            return [] if self.is_made() else [*changes, *state(), *record, *_new_mark(records)]
+            mark = records.atoms(LAST_EDIT, new_mark())
+            return [] if self.is_made() else [*changes, *state(), *record, *mark]
 
-        names = [self.record, LAST_EDIT]
-        conflict = records.change(names, plan, [self._gap.record, START], no_step_since=pin.version)
+        names, watching = [self.record, LAST_EDIT], [self._gap.record, START, PLAIN_ASSIGNMENTS]
+        conflict = records.change(names, plan, watching, no_step_since=pin.version)
         self.require(not conflict, "have trained meanwhile")
 
     def _has_beginning(self, pin: Pin) -> bool:
         records = self._records
         if pin.version < records.worker.rolled_back_at or records.get(self.record, pin):
             return False
-        if not _has_same_start(records, pin):
+        if not has_same_start(records, pin):
             return False
         now = self._now(records.get(LAST_EDIT))
         self._began_from = began_from = self.found() or now
+        if began_from is now and self._was_assigned_since(pin):
+            return False
         has_steps = began_from["step"] <= pin.version
         return bool(has_steps and began_from["edit"] == records.get(LAST_EDIT, pin))
+
+    def _was_assigned_since(self, pin: Pin) -> bool:
+        unassigned = Condition(self._records.since, pin.version, watched=[PLAIN_ASSIGNMENTS])
+        return bool(self._records.assign([], unassigned).conflict)
 
     def _now(self, last_edit: int | None) -> dict[str, Any]:
         """Versions with the same last edit and the same last step have the same weights."""
         return {"edit": last_edit, "step": self._records.stepped_at()}
 
 
-class _Change(NamedTuple):
-    """Of one table's weights."""
-
-    table: str
-    keys: Any  # None for a dense table.
-    values: Floats
-
-    def read(self, snapshot: Reader) -> Floats:
-        return snapshot.read({self.table: self.keys})[self.table].reshape(self.values.shape)
-
-    def atom(self, values: Floats) -> Atom:
-        return self.table, values if self.keys is None else (self.keys, values)
-
-
-def write_repeatable(records: Records, mirror: Mirror) -> bool:
-    """Others' steps stay on top of it, and their edits wherever it changes nothing.
-
-    False if the weights that the block began from have been rolled back or replaced.
-    """
-    seen, atoms = _pin_of(mirror), mirror.changes()
-    since, exact = seen.version, [it for it in atoms if not _is_of_weights(it)]
-    changes = list(_weights_in(atoms))
-    pinned = [it.read(seen) for it in changes]
-    is_changed = list(map(np.not_equal, (it.values for it in changes), pinned))
-    is_of_weights = len(exact) == 1  # Every change comes with a stamp.
-    digest = _digest(changes, pinned, records.get(LAST_EDIT, seen)) if atoms else 0
-    while atoms:
-        base = records.version()
-        if not _has_same_start(records, _pin_of(mirror)):
-            return False
-        latest = records.get(_REPEATABLE) or []
-        if is_of_weights and digest in latest:
-            break  # Another worker has made it, and to make it again would undo the steps since.
-        if records.get(LAST_EDIT) != records.get(LAST_EDIT, seen):
-            seen = Pin(records.observer)
-        before = [it.read(seen) for it in changes]
-        after = list(map(np.where, is_changed, (it.values for it in changes), before))
-        if is_of_weights and all(map(np.array_equal, before, after)):
-            break  # Another worker has done the same.
-        noted = records.atoms(_REPEATABLE, [*latest, digest][-_REPEATABLE_KEPT:])
-        rest, topics = [*exact, *noted, *_new_mark(records)], [LAST_EDIT]
-        condition = Condition(since, base, watched=[*topics, START], written=topics)
-        whole = [*map(_Change.atom, changes, after), *rest]
-        unstepped = condition._replace(no_step_since=seen.version)
-        conflict = assign_if(records.worker, whole, unstepped).conflict
-        if conflict == Conflict.TRAINED:
-            added = [*map(_Change.atom, changes, map(np.subtract, after, before)), *rest]
-            adding = condition._replace(added=[it.table for it in changes])
-            conflict = assign_if(records.worker, added, adding).conflict
-        if conflict != Conflict.WRITTEN:
-            return not conflict
-    return True
-
-
-def _digest(changes: list[_Change], pinned: list[Floats], last_edit: int | None) -> int:
-    """Workers get the same if they change the same values alike, after the same edit."""
-    digest = hashlib.blake2b(str(last_edit).encode(), digest_size=8)
-    for change, before in zip(changes, pinned, strict=True):
-        digest.update(change.table.encode())
-        for part in ([] if change.keys is None else change.keys, before, change.values):
-            digest.update(np.asarray(part).tobytes())
-    return int.from_bytes(digest.digest(), "little")
-
-
-def _has_same_start(records: Records, pin: Pin) -> bool:
+def has_same_start(records: Records, pin: Pin) -> bool:
     start = records.get(START)
     return start is not None and start == records.get(START, pin)
 
 
 def _are_unmoved(atoms: list[Atom], pin: Pin, records: Records) -> bool:
     with records.snapshot() as newest:
-        return all(np.array_equal(it.read(pin), it.read(newest)) for it in _weights_in(atoms))
+        return all(np.array_equal(it.read(pin), it.read(newest)) for it in weights_in(atoms))
 
 
-def _weights_in(atoms: list[Atom]) -> Iterator[_Change]:
-    for table, update in filter(_is_of_weights, atoms):
-        keys, values = update if isinstance(update, tuple) else (None, update)
-        yield _Change(table, keys, values)
+def new_mark() -> int:
+    return 1 + secrets.randbits(62)
 
 
-def _is_of_weights(atom: Atom) -> bool:
-    """The others are records, which are written whole."""
-    return not atom[0].startswith("paceline.")
-
-
-def _new_mark(records: Records) -> list[Atom]:
-    return records.atoms(LAST_EDIT, 1 + secrets.randbits(62))
-
-
-def _pin_of(mirror: Mirror) -> Pin:
+def pin_of(mirror: Mirror) -> Pin:
     assert mirror.pin is not None
     return mirror.pin
