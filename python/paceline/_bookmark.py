@@ -20,6 +20,7 @@ class Bookmark:
         self._worker = worker
         self.is_used = False  # The script has read or pushed a cursor.
         self._cursor: bytes | None = None  # The latest of those.
+        self.reads = 0
         self._rollback = self.position().rollback  # The latest that the script has been told of.
 
     def position(self) -> Position:
@@ -33,6 +34,7 @@ class Bookmark:
         rollback = self.position().rollback
         self._cursor = self._saved_cursor()
         self.is_used, self._rollback = True, rollback
+        self.reads += 1
         return self._cursor
 
     def note_push(self, cursor: bytes) -> None:

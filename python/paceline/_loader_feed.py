@@ -82,6 +82,9 @@ class LoaderFeed(ItemFeed):
                 data = next(self._results)
                 if (key := sampler.given.popleft()) in wanted:
                     loaded[key] = data
+        except StopIteration as error:  # The sampler never ends, so it is the script's own.
+            self.close()
+            raise RuntimeError("the DataLoader's data set has raised StopIteration") from error
         except BaseException:
             self.close()
             raise

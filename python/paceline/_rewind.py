@@ -16,50 +16,58 @@ class Rewinder:
 
     def __init__(self, bookmark: Bookmark, batches: Iterable[Any]) -> None:
         self._bookmark = bookmark
-        may_index = hasattr(batches, "__getitem__") and hasattr(batches, "__len__")
-        self._sequence = batches if may_index else None
+        self._may_index = may_index(batches)
         self._rollback, self._trained_below = bookmark.position()
-        self._is_lost = bookmark.was_moved()  # The batches were chosen by a cursor that is undone.
+        self.is_lost = bookmark.was_moved()  # The batches were chosen by a cursor that is undone.
         self.used = 0
-        self.has_passed_over = False  # It has gone on, though a rollback has undone some batches.
         self._clocks, self._counts = array("q", [self._trained_below]), array("q", [0])
 
-    def note_saved(self, step: Step, batches: int) -> None:
-        self.used += batches
+    def note_saved(self, step: Step, used: int) -> None:
+        """`used` counts the batches up to the step's last."""
+        self.used = max(self.used, used)
         self._trained_below = step.clock + 1
-        if self._sequence is not None:
+        if self._may_index:
             self._clocks.append(self._trained_below)
             self._counts.append(self.used)
 
     def is_due(self) -> bool:
-        return self._is_lost or self._bookmark.position().rollback != self._rollback
+        return self.is_lost or self._bookmark.position().rollback != self._rollback
 
-    def rewind(self) -> Iterator[Any] | None:
+    def rewind(self, batches: Iterable[Any]) -> Iterator[Any] | None:
         """The batches from the checkpoint's position on, or None to go on as before."""
         self._rollback, trained_below = self._bookmark.position()
         self._bookmark.note_followed(self._rollback)
-        if trained_below == self._trained_below and not self._is_lost:
+        if trained_below == self._trained_below and not self.is_lost:
             return None
         self._trained_below = trained_below
-        sequence = self._sequence if _can_index(self._sequence) else None
+        sequence = batches if can_index(batches) else None
         # A step that the loop's body began itself belongs to the batch in hand.
         place = max(bisect_right(self._clocks, trained_below) - 1, 0)
         is_exact = sequence is not None and self._clocks[place] == trained_below
-        self._is_lost |= self._bookmark.is_used and not is_exact
-        if self._is_lost:
+        self.is_lost |= self._bookmark.is_used and not is_exact
+        if self.is_lost:
             raise RolledBack(
                 "the job was rolled back to a place in the data that this loop cannot return to: "
                 "begin another loop from worker.cursor"
             )
         if sequence is None:
-            self.has_passed_over = True
-            return None
+            raise RolledBack(
+                "a rollback has undone batches of this loop, and only a pass, a list or another "
+                "sequence can go back to them. Start the script again. To go on without them, as "
+                "in a stream, catch this error and ask the same iterator again"
+            )
         self.used = self._counts[place]
         return islice(sequence, self.used, None)
 
 
-def _can_index(batches: Any) -> bool:
+def may_index(batches: Any) -> bool:
+    return hasattr(batches, "__getitem__") and hasattr(batches, "__len__")
+
+
+def can_index(batches: Any) -> bool:
     """Iterating anything else again might go on where it was, and skipping would lose data."""
+    if not may_index(batches):
+        return False
     try:
         batches[0]
     except (NotImplementedError, TypeError):  # An IterableDataset inherits a method that raises.

@@ -1,11 +1,12 @@
 """Copies a batch, in case its step is dropped after the loop's body has changed it in place."""
 
+import array
 import copy
 import dataclasses
 import enum
 import sys
 import weakref
-from collections import UserDict, UserList
+from collections import UserDict, UserList, deque
 from contextlib import suppress
 from types import SimpleNamespace
 from typing import Any
@@ -17,15 +18,20 @@ _ATOMS = frozenset({int, float, bool, str, bytes, type(None)})
 _DEEPEST_OBJECT = 3
 _MOST_BYTES_OF_ATTRIBUTE = 2**28
 _MOST_MEMBERS_OF_ATTRIBUTE = 2**14
+# Up to these sizes, an attribute that all batches have may be a buffer that is refilled.
+_MOST_BYTES_OF_BUFFER = 2**22
+_MOST_MEMBERS_OF_BUFFER = 2**10
 
 
 class Spares:
     """Arrays, tensors, containers and objects that hold arrays are copied. The rest is shared.
 
     So is an object's attribute that the batch before had too, which is not the batch's own.
+    Copies `of_buffers` must also outlast a source that refills what it has handed over.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, of_buffers: bool = False) -> None:
+        self._of_buffers = of_buffers
         self._before: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
         self._met: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
         # Containers have no weak references.
@@ -55,23 +61,26 @@ class Spares:
         return self._copies[id(value)]
 
     def _is_own(self, value: Any) -> bool:
-        if isinstance(value, dict | list | set | tuple):
+        if isinstance(value, dict | list | set | tuple | deque):
             self._containers[id(value)] = value
             is_small = len(value) <= _MOST_MEMBERS_OF_ATTRIBUTE
-            return is_small and id(value) not in self._containers_before
+            is_buffer = self._of_buffers and len(value) <= _MOST_MEMBERS_OF_BUFFER
+            return is_buffer or (is_small and id(value) not in self._containers_before)
         with suppress(TypeError):  # It takes no weak reference.
             self._met[id(value)] = value
-        is_large = isinstance(value, np.ndarray | _torch("Tensor")) and (
-            _bytes_of(value) > _MOST_BYTES_OF_ATTRIBUTE
-        )
-        return not is_large and id(value) not in self._before
+        size = _bytes_of(value) if isinstance(value, np.ndarray | _class("torch", "Tensor")) else 0
+        is_buffer = self._of_buffers and 0 < size <= _MOST_BYTES_OF_BUFFER
+        return is_buffer or (size <= _MOST_BYTES_OF_ATTRIBUTE and id(value) not in self._before)
 
     def _copy(self, value: Any, depth: int) -> Any:
         spare: Any = value
         if isinstance(value, np.ndarray):
             self._arrays += 1
-            spare = value.copy("K") if value.flags.writeable else value
-        elif isinstance(value, _torch("Tensor")):
+            spare = self._copy_array(value, depth)
+        elif isinstance(value, memoryview):
+            self._arrays += 1
+            spare = self._copy_array(np.asarray(value), depth).data
+        elif isinstance(value, _class("torch", "Tensor")):
             self._arrays += 1
             spare = value.detach().clone().requires_grad_(value.requires_grad)
         elif isinstance(value, tuple):
@@ -87,6 +96,10 @@ class Spares:
             spare = copy.copy(value)
             if not _ATOMS.issuperset(map(type, value)):
                 spare[:] = [self._copied(each, depth) for each in value]
+        elif isinstance(value, deque):
+            spare = copy.copy(value)
+            spare.clear()
+            spare.extend(self._copied(each, depth) for each in value)
         elif isinstance(value, type):
             pass
         elif dataclasses.is_dataclass(value) or isinstance(
@@ -96,20 +109,41 @@ class Spares:
         elif (whole := _deep_copy(value)) is not None:
             self._arrays += 1
             spare = whole
+            if isinstance(value, _class("pandas", "DataFrame") | _class("pandas", "Series")):
+                self._copy_cells(spare, depth)
         elif depth < _DEEPEST_OBJECT and _may_be_record(value):
             arrays, record = self._arrays, object.__new__(type(value))
             self._copy_attributes(value, record, depth + 1)
             spare = record if self._arrays > arrays else value
         return spare
 
+    def _copy_array(self, array: Any, depth: int) -> Any:
+        if not (array.flags.writeable or array.dtype == object or self._of_buffers):
+            return array
+        spare = array.copy("K")
+        if array.dtype == object and not _ATOMS.issuperset(map(type, array.flat)):
+            for place, each in np.ndenumerate(array):
+                spare[place] = self._copied(each, depth)
+        return spare
+
+    def _copy_cells(self, table: Any, depth: int) -> None:
+        """A deep copy of a DataFrame or a Series still shares the objects in it."""
+        if table.ndim == 2:
+            for column in np.flatnonzero(table.dtypes == "object").tolist():
+                cells = table.iloc[:, column].copy()
+                self._copy_cells(cells, depth)
+                table.isetitem(column, cells)
+        elif table.dtype == "object":
+            table.iloc[:] = self._copy_array(table.to_numpy(), depth)
+
     def _copy_attributes(self, value: Any, spare: Any, depth: int) -> None:
         for name, each in _attributes_of(value).items():
             object.__setattr__(spare, name, self._copied(each, depth))
 
 
-def _torch(name: str) -> Any:
-    """That class of PyTorch's. If nobody has imported it, a class that nothing has."""
-    return getattr(sys.modules.get("torch"), name, Spares)
+def _class(package: str, name: str) -> Any:
+    """If nobody has imported the package, a class that nothing has."""
+    return getattr(sys.modules.get(package), name, Spares)
 
 
 def _bytes_of(array: Any) -> int:
@@ -138,7 +172,11 @@ def _attributes_of(value: Any) -> dict[str, Any]:
 def _deep_copy(value: Any) -> Any | None:
     """Of what has PyTorch's mark of a custom batch, or is a table of pandas."""
     kind = type(value)
-    if isinstance(value, set | bytearray) or hasattr(kind, "pin_memory") or hasattr(kind, "iloc"):
+    if (
+        isinstance(value, set | bytearray | array.array)
+        or hasattr(kind, "pin_memory")
+        or hasattr(kind, "iloc")
+    ):
         with suppress(Exception):  # It holds a file, say.
             return copy.deepcopy(value)
     return None

@@ -74,6 +74,9 @@ class Step:
         self._ticket = Ticket(catalog.connection, _native.Handle())
         self._was_interrupted = False  # Its latest wait has failed, or its `for` was left.
         self._after_read: Callable[[Read], None] | None = None
+        # As pushed. A repeat takes its dropped step's, since the loader has moved on by then.
+        self._cursor: bytes | None = None
+        self._cursor_refusal: str | None = None
 
     @property
     def ticket(self) -> Ticket | None:
@@ -171,7 +174,10 @@ class Step:
         if cursor is not None:
             if not isinstance(cursor, bytes | bytearray | memoryview):
                 raise InvalidArgument(f"a cursor must be bytes, not {type(cursor).__name__}")
-            options.cursor, options.cursor_size = bytes(cursor), memoryview(cursor).nbytes
+            if self._cursor_refusal is not None:
+                raise InvalidArgument(self._cursor_refusal)
+            cursor = bytes(cursor) if self._cursor is None else self._cursor
+            options.cursor, options.cursor_size = cursor, len(cursor)
         if loss is not None:
             options.loss = ctypes.pointer(ctypes.c_double(_convert.real("loss", loss)))
         tunings = _tunings(request, lr_scale, momentum)
@@ -191,7 +197,8 @@ class Step:
             with _loans.lend(request.values()) as options.loan:
                 self._ticket._handle.create("step_push_tuned", *arguments)
         if cursor is not None:
-            self._bookmark.note_push(bytes(cursor))
+            self._cursor = cursor
+            self._bookmark.note_push(cursor)
         return self._ticket
 
     def _extend(self, items: int, timeout: float | None) -> None:

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from paceline import _convert, _loans, _native, _unsaved
+from paceline._batch_loop import BatchLoop
 from paceline._bookmark import Bookmark
 from paceline._declare import Reduce as Reduce
 from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables
@@ -23,14 +24,14 @@ from paceline._files.delta import DeltaSource
 from paceline._files.feed import FileFeed
 from paceline._files.folder import Folder
 from paceline._files.options import FilePass, TablePass
+from paceline._left_accounts import LeftAccounts
 from paceline._loader_feed import LoaderFeed, sampler_role
 from paceline._loading import Loads
-from paceline._loops import BatchLoop, Loop, Steps
+from paceline._loops import Loop, Steps
 from paceline._memory import floats_at
 from paceline._options import Initializer, Optimizer
 from paceline._pass import Pass
 from paceline._pass_loop import Feed, ItemFeed, PassLoop
-from paceline._rewind import Rewinder
 from paceline._step import Step
 from paceline._table import Arrays, Catalog, Queries, Request, Table, Updates
 
@@ -52,6 +53,7 @@ class Worker:
         self._catalog = Catalog("worker_table", self._handle)
         self._bookmark = Bookmark(self._handle)
         self._ended_passes = EndedPasses(self._bookmark)
+        self._accounts = LeftAccounts(self._bookmark)
         # Set inside the adapter's epochs(), which knows a restart from a new run.
         self._skips_finished_passes = False
         self._refusal: str | None = None  # Of a `break`, at which nothing can be raised.
@@ -250,8 +252,7 @@ class Worker:
             feed = LoaderFeed(batches, role, per_step, ahead, self._ended_passes)
         else:
             steps = Steps(partial(begin, "worker_next_redoable"))
-            rewinder = Rewinder(self._bookmark, batches)
-            return BatchLoop(steps, batches, rewinder, micro_batches, fetch, timeout)
+            return BatchLoop(steps, batches, self._accounts, micro_batches, fetch, timeout)
         return PassLoop(feed, begin_in_pass, micro_batches, fetch, timeout)
 
     @contextlib.contextmanager

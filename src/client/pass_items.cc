@@ -93,12 +93,13 @@ std::vector<Range> Step::take(uint64_t count) {
 
 void Step::put_back(uint64_t count) {
   state_->With([](Membership&) {});
+  if (count == 0) return;  // A step that has taken none still uses all.
   const uint64_t taken = state_->taken.value_or(0);
   if (count > taken) {
     throw InvalidArgument(fmt::format("cannot put back {} items of {} taken", count, taken));
   }
   state_->taken = taken - count;
-  state_->has_put_back |= count > 0;
+  state_->has_put_back = true;
 }
 
 void Step::count_examples(uint64_t taken, uint64_t of_batch) {
@@ -123,7 +124,7 @@ std::vector<Range> Step::upcoming(uint64_t count) const {
   const Ranges held = state_->With([](Membership& membership) {
     return Ranges(membership.pass().held().begin(), membership.pass().held().end());
   });
-  return ItemsOf(*state_, held, state_->taken.value_or(0), count);
+  return ItemsOf(*state_, held, state_->taken.value_or(CountItems(state_->offer)), count);
 }
 
 Part Step::part_at(uint64_t item) const {

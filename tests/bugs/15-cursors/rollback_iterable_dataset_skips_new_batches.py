@@ -37,13 +37,19 @@ def main():
             worker.sparse("seen", dim=1),
             {3: ["checkpoint", f"{folder}/saved"], 5: ["restore", f"{folder}/saved", "--replace"]},
         )
-        for step, batch in worker.steps(batches, timeout=60):
-            if batch in operator:
-                subprocess.run(
-                    ["paceline", *operator.pop(batch), "--job", job], check=True, timeout=60
-                )
-            with contextlib.suppress(paceline.StepDropped):
-                step.push({seen: ([batch], [1.0])}).wait(60)
+        loop, told = worker.steps(batches, timeout=60), 0
+        for _ in range(2):
+            try:
+                for step, batch in loop:
+                    if batch in operator:
+                        subprocess.run(
+                            ["paceline", *operator.pop(batch), "--job", job], check=True, timeout=60
+                        )
+                    with contextlib.suppress(paceline.StepDropped):
+                        step.push({seen: ([batch], [1.0])}).wait(60)
+            except paceline.RolledBack:
+                told += 1
+        assert told == 1
         assert not operator
         times = [
             int(n) for n in paceline.observe(job).read({"seen": np.arange(12)})["seen"].ravel()

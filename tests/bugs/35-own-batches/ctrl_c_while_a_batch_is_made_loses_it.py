@@ -14,7 +14,6 @@ Cause: python/paceline/_loops.py, BatchLoop._has_batch. `map(_Queued, ...)` runs
   taking a batch from the source and storing it.
 """
 
-# Open: lost data.
 import signal
 
 import numpy as np

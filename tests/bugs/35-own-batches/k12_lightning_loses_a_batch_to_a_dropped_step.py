@@ -11,7 +11,6 @@ Cause: Lightning stops after len(loop) batches, and the repeated one counts amon
   (python/paceline/torch/loop). From the documents.
 """
 
-# Open: lost data.
 import subprocess
 
 import pytorch_lightning as lightning

@@ -10,7 +10,6 @@ Cause: python/paceline/_rewind.py:Rewinder.rewind notes the loss in `has_passed_
   PyTorch adapter asks (BatchLoop.take_loss).
 """
 
-# Open: lost data.
 import numpy as np
 from torch.utils.data import DataLoader
 

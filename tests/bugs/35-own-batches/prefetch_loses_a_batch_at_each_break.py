@@ -12,7 +12,6 @@ Cause: python/paceline/_loops.py:BatchLoop.upcoming draws the next step's batche
   them nor raises.
 """
 
-# Open: lost data.
 import torch
 from torch import nn
 

@@ -14,7 +14,6 @@ Cause: python/paceline/_loops.py, BatchLoop.upcoming advances the source while t
   source's own object. _hand_out keeps the copy for itself, and gives the body the original.
 """
 
-# Open: wrong answer.
 import io
 
 import numpy as np

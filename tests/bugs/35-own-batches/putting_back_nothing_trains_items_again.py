@@ -9,7 +9,6 @@ Promise: L94, paceline.h (Step): "a step that never calls take() uses all of the
 Cause: src/client/pass_items.cc, Step::put_back turns `taken` from none (all) into 0.
 """
 
-# Open: wrong answer.
 import subprocess
 from pathlib import Path
 

@@ -14,7 +14,6 @@ Cause: python/paceline/_spare.py, Spares._copy. ndarray.copy and pandas' deepcop
   of dtype object, and a deque is not copied at all.
 """
 
-# Open: wrong answer.
 # Variants: --frame --deque
 import collections
 import subprocess

@@ -12,7 +12,6 @@ Cause: python/paceline/torch/loop/distributed.py:watch_collectives watches only 
   dropped step also lengthens a loop over own batches.
 """
 
-# Open: wrong answer.
 import datetime
 import os
 import sys

@@ -12,7 +12,6 @@ Cause: src/client/pass_items.cc, Step::upcoming skips taken.value_or(0), while p
   offer.
 """
 
-# Open: wrong answer.
 import subprocess
 from pathlib import Path
 

@@ -11,7 +11,6 @@ Cause: python/paceline/_loader_feed.py:LoaderFeed._load lets the StopIteration o
   next(self._results) out, though its sampler never ends.
 """
 
-# Open: lost data.
 from torch.utils.data import DataLoader, Dataset
 
 import paceline

@@ -1,6 +1,7 @@
 """Lightning trains and validates through the adapter as it does alone, or is refused."""
 
 import contextlib
+import itertools
 
 import pytest
 import torch
@@ -117,11 +118,25 @@ def test_fetching_ahead_and_a_scheduler_by_epoch_are_refused(worker, options, ad
         Module(worker, **options).fit()
 
 
-def test_an_epoch_that_a_repeated_batch_has_cut_short_is_an_error(job, worker):
-    module = Module(worker)
-    module.at_batch = lambda index: index == 2 and command(job, "evict", "w")
-    with pytest.raises(paceline.StepDropped, match="dataloader_iter"):
-        module.fit()
+@pytest.mark.parametrize(
+    ("kind", "at", "options", "limits"),
+    [
+        (Module, 2, {}, {}),
+        (Module, 5, {}, {}),
+        (Module, 4, {"accumulate": 2}, {}),
+        (Module, 5, {"interval": "epoch", "scheduler": []}, {}),
+        (Module, 3, {}, {"max_steps": 4}),
+        (Module, 3, {}, {"limit_train_batches": 4}),
+        (Editing, 0, {}, {}),
+    ],
+)
+def test_a_dropped_step_is_made_up_for(job, worker, kind, at, options, limits):
+    ours, turns = kind(worker, **options), itertools.count()
+    ours.at_batch = lambda _: next(turns) == at and command(job, "evict", "w")
+    ours, theirs = ours.fit(**limits), kind(None, **options).fit(**limits)
+    assert ours.global_step == theirs.global_step
+    assert_close(ours.losses, theirs.losses)
+    assert_job_has(job, theirs.model)
 
 
 def test_a_loader_that_it_cannot_shard_is_refused(worker, monkeypatch):

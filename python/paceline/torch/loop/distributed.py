@@ -11,40 +11,51 @@ from torch.utils.data import DataLoader, RandomSampler, SequentialSampler
 from paceline._errors import InvalidArgument
 from paceline._loader_feed import sampler_role
 
+_IN_A_PASS = (
+    "the loop over a pass ran a collective, such as all_reduce or DDP's. That would hang, since "
+    "ranks take unequal numbers of a pass's batches. Reduce after the loop, and take DDP off the "
+    "model: the servers average the gradients"
+)
+_WITH_A_REPEAT = (
+    "this loop has run a collective, such as all_reduce, and must repeat a batch whose step was "
+    "not saved. Its collectives would no longer pair with the other ranks'. Reduce after the "
+    "loop, and start all ranks again"
+)
+
 
 def _has_peers() -> bool:
     return dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1
 
 
-def watch_collectives(pass_name: str | None) -> Callable[[], None]:
-    """The result raises once ranks that share a pass have run a collective. They must have none.
+def watch_collectives(
+    pass_name: str | None, has_repeated: Callable[[], bool]
+) -> Callable[[], None]:
+    """The result raises once a loop has run a collective, and may differ in length among ranks.
 
     A rank may have a group with helpers that take no batches, as for a model in several parts.
     """
-    if pass_name is None or not _has_peers():
+    if not _has_peers():
         return lambda: None
     c10d: Any = dist.distributed_c10d
     world, rank, store = dist.group.WORLD, dist.get_rank(), c10d._get_default_store()
     before = {group: _collectives_of(group) for group in c10d._world.pg_map}
+    key = "paceline.own" if pass_name is None else f"paceline/{pass_name}"
     if len(before) > 1:
-        with suppress(RuntimeError):  # The store's process has died, and the pass goes on.
-            store.set(f"paceline/{pass_name}/{rank}", "")
+        with suppress(RuntimeError):  # The store's process has died, and the loop goes on.
+            store.set(f"{key}/{rank}", "")
 
     def is_shared_in(group: Any) -> bool:
         others = set(dist.get_process_group_ranks(group)) - {rank}
-        return any(store.check([f"paceline/{pass_name}/{each}"]) for each in others)
+        return any(store.check([f"{key}/{each}"]) for each in others)
 
     def refuse() -> None:
+        if pass_name is None and not has_repeated():
+            return
         used = [group for group, count in before.items() if _collectives_of(group) != count]
         for group in used:
             del before[group]
         if any(group is world or is_shared_in(group) for group in used):
-            raise InvalidArgument(
-                "the loop over a pass ran a collective, such as all_reduce or DDP's. That would "
-                "hang, since ranks take unequal numbers of a pass's batches. Reduce after the "
-                "loop, and take DDP off the model: the servers average the gradients. Or give "
-                "each rank its own batches, as with a DistributedSampler"
-            )
+            raise InvalidArgument(_WITH_A_REPEAT if pass_name is None else _IN_A_PASS)
 
     return refuse
 

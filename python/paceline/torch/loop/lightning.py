@@ -30,11 +30,7 @@ class Trainer:
 
     def fit(self, plan: Plan) -> Plan:
         """Checks a loop that is about to begin, and tells it where Lightning will leave it."""
-        try:
-            trainer = self._strategy.lightning_module.trainer
-        except ReferenceError:  # The trainer is gone.
-            return plan
-        if not trainer.training:
+        if (trainer := self._training()) is None:
             return plan
         require_sharded(plan.batches)
         if trainer.max_steps >= 0 and pass_in(plan.batches) is not None:
@@ -50,7 +46,37 @@ class Trainer:
             )
         self._plateaus.restore_metrics(trainer)
         limit = trainer.num_training_batches
-        return plan._replace(limit=None if math.isinf(limit) else limit, counts_by_loop=True)
+        limit = None if math.isinf(limit) else limit
+        return plan._replace(limit=limit, counts_by_loop=True, recount=self._recount)
+
+    def _training(self) -> Any:
+        """Lightning's trainer, if it is training."""
+        try:
+            trainer = self._strategy.lightning_module.trainer
+        except ReferenceError:  # It is gone.
+            return None
+        return trainer if trainer.training else None
+
+    def _recount(self, has_pushed: bool) -> None:
+        """Lightning leaves the loop by its own count, so batches that come again are taken off."""
+        trainer, loop = self._training(), self._loops.latest
+        if trainer is None or loop is None or loop.source.name is not None:
+            return
+        epoch, fetcher = trainer.fit_loop.epoch_loop, trainer.fit_loop._data_fetcher
+        if len(fetcher.combined_loader.flattened) > 1:  # The others would not go back.
+            return
+        is_last_step = trainer.global_step + 1 == trainer.max_steps
+        if has_pushed and (is_last_step or fetcher.done or epoch._num_ready_batches_reached()):
+            loop.source.await_steps()
+        if (again := loop.handed_out - loop.source.batches_used()) <= 0:
+            return
+        loop.handed_out -= again
+        fetcher.fetched, fetcher.done = fetcher.fetched - again, False
+        epoch.batch_progress.increment_by(-again, is_last_batch=False)
+        is_automatic = trainer.lightning_module.automatic_optimization
+        automatic = epoch.automatic_optimization.optim_progress.optimizer.step
+        steps = automatic if is_automatic else epoch.manual_optimization.optim_step_progress
+        steps.increment_by(-math.ceil(again / loop.source.per_step))
 
     def _training_step(self, *arguments: Any, **options: Any) -> Any:
         """If StopIteration leaves one that takes `dataloader_iter`, the epoch ends at once.

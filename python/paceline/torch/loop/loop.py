@@ -14,12 +14,12 @@ from paceline.torch.loop.source import Drawn, Source
 class Loop(Iterator[Any]):
     def __init__(self, rig: Rig, source: Source, schedule: Schedule) -> None:
         self._rig, self.source, self.schedule = rig, source, schedule
-        self._refuse_collectives = watch_collectives(source.name)
+        self._refuse_collectives = watch_collectives(source.name, lambda: source.has_repeated)
         self._step: OpenStep | None = None
         self._has_run_out = False
         self.is_finished = self.is_closed = False
         self.has_lost_a_step = False  # It was left amid a group, right after a step().
-        self.handed_out = 0
+        self.handed_out = 0  # Less those that Lightning's count was taken back by.
         rig.scaler.begin_loop()
         with rig.mirror.blaming_rollback():  # A named schedule has a table.
             schedule.begin()
@@ -75,6 +75,8 @@ class Loop(Iterator[Any]):
             self._has_run_out = True
             return
         step, draws = opened
+        self._refuse_collectives()
+        self.source.recount(False)
         rig.course.begin_step()
         rig.clock = step.clock
         with rig.mirror.blaming_rollback():

@@ -66,7 +66,7 @@ class Loops:
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         """Called by Worker.close(), and before an export or a checkpoint."""
-        if is_leaving:
+        if is_leaving or not self.is_open:
             self.close()
 
     def require_left(self) -> None:
@@ -94,11 +94,11 @@ class Loops:
                 "that group is not trained. Leave a loop at a group's end, or give steps() only "
                 "the batches that you want, as by islice()"
             )
-        if has_had_its_length and loop.source.has_repeated and not loop.is_finished:
+        is_short = loop.source.has_repeated and loop.source.batches_used() < loop.handed_out
+        if has_had_its_length and is_short and not loop.is_finished:
             raise StepDropped(
                 "the last loop was left after len() batches, but some of those were repeats of a "
-                "dropped step's, so its last batches are not trained. Let the loop run to its end. "
-                "Under Lightning, give steps() a Pass, and let training_step take dataloader_iter"
+                "dropped step's, so its last batches are not trained. Let the loop run to its end"
             )
 
     def _require_no_plateau_on_replay(self) -> None:

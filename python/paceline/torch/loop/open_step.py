@@ -191,6 +191,7 @@ class OpenStep:
         self._rig.follow_groups()
         if self._is_last:
             self._push()
+            self._source.recount(True)
         else:
             self._take()
             self._rig.mirror.batch, self.has_open_batch = None, False

@@ -10,9 +10,9 @@ from torch.utils.data import BatchSampler, DataLoader, IterableDataset
 
 import paceline
 from paceline import _convert
-from paceline._errors import InvalidArgument, RolledBack
+from paceline._batch_loop import BatchLoop
+from paceline._errors import InvalidArgument
 from paceline._loader_feed import sampler_role
-from paceline._loops import BatchLoop
 from paceline._table import Queries
 from paceline.torch.loop.foresight import Foresight
 from paceline.torch.tables.devices import arrays_on_host
@@ -43,6 +43,8 @@ class Plan(NamedTuple):
     schedule: str | None
     limit: int | None = None  # After so many batches, the loop will be left.
     counts_by_loop: bool = False  # Known of whoever calls step(), though it may resume amid one.
+    # For whoever counts the batches. It is called as a step begins, and with True after its push.
+    recount: Callable[[bool], None] = lambda _: None
 
     def check(self) -> "Plan":
         if not _convert.count("accumulate", self.accumulate, 32):
@@ -62,6 +64,7 @@ class Source:
     def __init__(self, worker: paceline.Worker, plan: Plan, foresight: Foresight) -> None:
         self._worker, self._foresight = worker, foresight
         self._plan, self.timeout = plan, plan.timeout
+        self.recount = plan.recount
         self.micro_batches, self.per_step = (
             plan.micro_batches,
             plan.micro_batches or plan.accumulate,
@@ -84,6 +87,8 @@ class Source:
             trim=plan.trim and plan.micro_batches is not None,
             timeout=plan.timeout,
         )
+        if isinstance(self._loop, BatchLoop):
+            self._loop.limit = plan.limit
 
     @property
     def has_repeated(self) -> bool:
@@ -92,14 +97,7 @@ class Source:
 
     def next_step(self) -> tuple[paceline.Step, Iterator[Drawn]] | None:
         """Waits at the gate. None once every batch is saved, or the job is stopped."""
-        begun = next(self._loop, None)
-        if isinstance(self._loop, BatchLoop) and self._loop.take_loss():
-            raise RolledBack(
-                "a rollback has undone batches of this loop, and only a pass, a list or another "
-                "sequence can go back to them. Start the script again. To go on without them, as "
-                "in a stream, catch this error and ask the same iterator again"
-            )
-        if begun is None:
+        if (begun := next(self._loop, None)) is None:
             return None
         step, parts = begun
         drawn = self._own(parts) if self._pass is None else self._of_pass(parts)
@@ -117,27 +115,32 @@ class Source:
     def steps_before(self, step: paceline.Step) -> float:
         """In a pass, all workers' steps count. It is asked before the step draws a batch."""
         if self._pass is None:
-            return self._batches_used() / self.per_step
+            return self.batches_used() / self.per_step
         return step.pass_progress().trained
 
     def steps_in_all(self) -> float:
         """Likewise, once the batches have run out. A pass over files does not know."""
         shared = self._pass
         if shared is None:
-            return self._batches_used() / self.per_step
+            return self.batches_used() / self.per_step
         examples = shared.items
         if shared.drop_last:
             examples -= examples % shared.batch
         return float(examples / shared.batch / self.per_step)
 
-    def _batches_used(self) -> int:
+    def await_steps(self) -> None:
+        assert isinstance(self._loop, BatchLoop)
+        self._loop.await_steps()
+
+    def batches_used(self) -> int:
+        """Of the script's own: by the steps that are saved or may yet be, and the one in hand."""
         assert isinstance(self._loop, BatchLoop)
         return self._loop.batches_used()
 
     def _own(self, parts: Iterable[Any]) -> Iterator[Drawn]:
         """None is drawn early, since an iterator may reuse its buffer or be asked for its place."""
         for count, part in enumerate(parts, 1):
-            is_last = count == self.per_step or self._batches_used() == self._length
+            is_last = count == self.per_step or self.batches_used() == self._length
             batch, examples = part if self._sized else (part, None)
             yield Drawn(batch, examples, is_last)
 

@@ -1,0 +1,115 @@
+"""The batches that were drawn from a script's own source, and are not saved yet."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import islice
+from types import GeneratorType
+from typing import Any
+
+from paceline._errors import StepDropped
+from paceline._rewind import Rewinder
+from paceline._spare import Spares
+from paceline._step import Step, Ticket
+
+
+@dataclass(eq=False)
+class Entry:
+    batch: Any  # No loop's body has had this object.
+    number: int  # Among the source's batches.
+    step: Step | None = None  # None while it waits for one.
+    is_repeat: bool = False
+    # These two are of a dropped step whose last batch it was.
+    drop: Ticket | None = None
+    cursor: bytes | None = None
+
+    def acknowledge_drop(self) -> None:
+        if self.drop is not None:
+            self.drop._state(peek=False)
+
+
+class Account:
+    """A batch enters as it is drawn, and keeps its place until its step is saved.
+
+    Each change is one assignment, or can be repeated, so Ctrl-C may come anywhere. It does not hold
+    the source, which it may outlive.
+    """
+
+    def __init__(self, rewinder: Rewinder) -> None:
+        self.rewinder = rewinder
+        self.looks_ahead = False  # Its latest loop has prefetch=.
+        self._entries: list[Entry] = []
+        self._fresh: list[Any] = []  # A batch on its way there.
+        self._spares, self._early_copies = Spares(), Spares(of_buffers=True)
+        self._was_interrupted = False  # The latest draw was.
+
+    def waiting(self) -> list[Entry]:
+        return [it for it in self._entries if it.step is None]
+
+    def in_step(self, step: Step) -> list[Entry]:
+        return [it for it in self._entries if it.step is step]
+
+    def oldest_step(self) -> Step | None:
+        return next((it.step for it in self._entries if it.step is not None), None)
+
+    def used(self) -> int:
+        """The batches of the steps that are saved or may yet be."""
+        return self.rewinder.used + len(self._entries) - len(self.waiting())
+
+    def draw(self, source: Iterator[Any], copies: bool) -> bool:
+        """False if the source has run out. A copy is safe from a source that refills a buffer."""
+        if not self._fresh:
+            self._fetch(source)
+        if not self._fresh:
+            return False
+        batch = self._early_copies.of(self._fresh[0]) if copies else self._fresh[0]
+        entry = Entry(batch, self._entries[-1].number + 1 if self._entries else self.rewinder.used)
+        self._entries, self._fresh = [*self._entries, entry], []
+        return True
+
+    def hand_out(self, step: Step) -> Any:
+        """The first batch that waits."""
+        entry = self.waiting()[0]
+        if entry.is_repeat:
+            step._mark_retry()
+        step._cursor, batch = entry.cursor, entry.batch
+        entry.batch, entry.step = self._spares.of(batch), step
+        entry.acknowledge_drop()
+        return batch
+
+    def settle(self) -> None:
+        """Between steps. The batches of one that was left unpushed, or was dropped, wait again."""
+        for left in {it.step for it in self._entries}:
+            if left is not None and left.ticket is None:
+                self._take_back(left)
+        while (step := self.oldest_step()) and (fate := step._ticket._fate()) != "pending":
+            if fate == "saved":
+                self.rewinder.note_saved(step, self.in_step(step)[-1].number + 1)
+                self._entries = [it for it in self._entries if it.step is not step]
+            else:
+                self._take_back(step)
+
+    def write_off(self) -> None:
+        """The source has gone back, and gives the waiting batches again itself."""
+        for entry in self.waiting():
+            entry.acknowledge_drop()
+        self._entries, self._fresh = [it for it in self._entries if it.step is not None], []
+
+    def _take_back(self, step: Step) -> None:
+        entries = self.in_step(step)
+        if step.ticket is not None:
+            entries[-1].drop, entries[-1].cursor = step.ticket, step._cursor
+        for entry in entries:
+            entry.step, entry.is_repeat = None, True
+
+    def _fetch(self, source: Iterator[Any]) -> None:
+        was_interrupted, self._was_interrupted = self._was_interrupted, False
+        try:
+            self._fresh.extend(islice(source, 1))  # No signal's handler runs between the two.
+        except KeyboardInterrupt:
+            self._was_interrupted = True
+            raise
+        if was_interrupted and not self._fresh and isinstance(source, GeneratorType):
+            raise StepDropped(
+                "Ctrl-C has come inside the generator of these batches, which ends it, so the rest "
+                "are not trained. Begin a loop over a new one, as from worker.cursor"
+            )

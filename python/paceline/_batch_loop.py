@@ -1,0 +1,155 @@
+"""The loop over batches of the script's own."""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+from paceline._errors import RolledBack, StepDropped
+from paceline._left_accounts import LeftAccounts
+from paceline._loops import Loop, Steps
+from paceline._step import Step
+
+_CURSOR_AHEAD = (
+    "with prefetch=, the loader is ahead of the batch in hand, so a cursor from its state_dict() "
+    "would skip a batch. Take each batch's state along, as in "
+    "steps((batch, loader.state_dict()) for batch in loader)"
+)
+
+
+class BatchLoop(Loop[Any]):
+    """It ends once every batch is saved."""
+
+    def __init__(
+        self,
+        steps: Steps,
+        batches: Iterable[Any],
+        accounts: LeftAccounts,
+        micro_batches: int | None,
+        prefetch: Callable[[Any], None] | None,
+        timeout: float | None,
+    ) -> None:
+        super().__init__(steps, micro_batches, timeout)
+        self._batches, self._source, self._prefetch = batches, iter(batches), prefetch
+        self._accounts, self._account = accounts, accounts.open(batches, self._source)
+        self._account.looks_ahead = prefetch is not None
+        self._copies = prefetch is not None and not isinstance(batches, list | tuple | range)
+        self._used_before: int | None = None  # By earlier loops over the same iterator.
+        self.limit: int | None = None  # After so many batches, it will be left.
+        self.has_repeated = False  # It has handed out a batch twice.
+
+    def __next__(self) -> tuple[Step, Any]:
+        self._steps.finish_step()
+        try:
+            return self._next_step()
+        except BaseException:  # A step that the body has not had must not count as skipped.
+            self._steps.interrupt()
+            raise
+
+    def upcoming(self) -> list[Any]:
+        per_step = self._micro_batches or 1
+        first = max(per_step - len(self._account.in_step(self._steps.open_step())), 0)
+        end = first + per_step
+        if self.limit is not None:
+            end = max(min(end, self.limit - self.batches_used()), 0)
+        self._has_batch(end)
+        return [entry.batch for entry in self._account.waiting()[first:end]]
+
+    def batches_used(self) -> int:
+        """By the steps that are saved or may yet be, and by the one in hand."""
+        return 0 if self._used_before is None else max(self._account.used() - self._used_before, 0)
+
+    def await_steps(self) -> None:
+        """Between steps. Afterwards, all batches that count as used are saved."""
+        while self._account.oldest_step():
+            self._wait_for_oldest()
+        self._follow_rollback()
+
+    def _next_step(self) -> tuple[Step, Any]:
+        self._account.settle()
+        if self._used_before is None:
+            self._used_before = self._account.used()
+        step = self._begin()
+        while not self._has_batch():  # A rollback has taken it to the end.
+            self._steps.close()
+            step = self._begin()
+        if self._prefetch is not None:
+            self._prefetch_after_read(step, self._prefetch)
+            step._cursor_refusal = _CURSOR_AHEAD if hasattr(self._batches, "state_dict") else None
+        if self._micro_batches is None:
+            return step, self._hand_out(step)
+        return step, self._trim(step, self._micro_batches)
+
+    def _begin(self) -> Step:
+        self._follow_rollback()
+        while not self._has_batch():
+            if not self._account.oldest_step():
+                self.close()
+                self._accounts.close(self._account)
+                raise StopIteration
+            self._wait_for_oldest()
+            self._follow_rollback()
+        step = next(self._steps, None)
+        if step is None:
+            self._give_up_the_rest()
+            raise StopIteration
+        # Drops are all known after a rejoin, so their batches go before any later one.
+        self._account.settle()
+        self._follow_rollback()
+        return step
+
+    def _follow_rollback(self) -> None:
+        rewinder = self._account.rewinder
+        if not rewinder.is_due():
+            return
+        self._account.settle()
+        try:
+            source = rewinder.rewind(self._batches)
+        except RolledBack:
+            self.close()
+            if rewinder.is_lost:
+                self._accounts.close(self._account)
+            raise
+        if source is not None:
+            self._source, self.has_repeated = source, True
+            self._account.write_off()
+
+    def _another_batch(self, step: Step) -> Any:
+        if not self._has_batch():
+            raise StopIteration
+        return self._hand_out(step)
+
+    def _give_up_the_rest(self) -> None:
+        """After a stop, a dropped batch is just one more that is not trained."""
+        while self._account.oldest_step():
+            self._wait_for_oldest()
+        for entry in self._account.waiting():
+            entry.acknowledge_drop()
+
+    def _trim(self, step: Step, limit: int) -> Iterator[Any]:
+        for taken in range(limit):
+            if step.ticket or (taken and self._is_full(step)) or not self._has_batch():
+                return
+            yield self._hand_out(step)
+
+    def _is_full(self, step: Step) -> bool:
+        """The repeat of a step with a cursor ends where that did, since it takes that cursor."""
+        if step._cursor is not None:
+            return True
+        return step.out_of_time() and all(it.cursor is None for it in self._account.waiting())
+
+    def _has_batch(self, count: int = 1) -> bool:
+        missing = count - len(self._account.waiting())
+        return all(self._account.draw(self._source, self._copies) for _ in range(missing))
+
+    def _hand_out(self, step: Step) -> Any:
+        self.has_repeated |= self._account.waiting()[0].is_repeat
+        return self._account.hand_out(step)
+
+    def _wait_for_oldest(self) -> None:
+        step = self._account.oldest_step()
+        try:
+            if step is not None and step.ticket is not None:
+                step.ticket.wait(self._timeout)
+        except StepDropped:
+            pass
+        finally:
+            self._account.settle()

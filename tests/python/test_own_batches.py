@@ -1,0 +1,205 @@
+"""Each batch that a loop draws from the script's own source is saved once, or something raises."""
+
+import collections
+import contextlib
+import itertools
+import sys
+import weakref
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import paceline
+from paceline._spare import Spares
+
+
+@pytest.fixture
+def cluster(up):
+    return up(shards=1, replicas=1, patient=True)
+
+
+@pytest.fixture
+def worker(cluster):
+    with cluster.connect("w") as worker:
+        worker.sparse("seen", 1)
+        yield worker
+
+
+def ahead(key):
+    return {"seen": [key]}
+
+
+def train(step, key, **options):
+    step.read(ahead(key))
+    return step.push({"seen": ([key], [1])}, **options)
+
+
+def counts(cluster, keys):
+    return cluster.observe("seen", np.arange(keys)).ravel().tolist()
+
+
+class Reader:
+    def __init__(self, end):
+        self.place, self.end = 0, end
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        if self.place == self.end:
+            raise StopIteration
+        self.place += 1
+        return self.place - 1
+
+    def state_dict(self):
+        return b"%d" % self.place
+
+
+@pytest.mark.parametrize("prefetch", [None, ahead])
+@pytest.mark.parametrize("make", [Reader, lambda end: map(int, range(end))])
+def test_the_next_loop_over_an_iterator_gets_what_the_last_left(cluster, worker, make, prefetch):
+    stream = make(20)
+    for way_out in ["pushed", "unpushed", "dropped", "stopped", None]:
+        for turn, (step, key) in enumerate(worker.steps(stream, prefetch=prefetch)):
+            now = way_out if turn == 2 else None
+            if now == "dropped":
+                cluster.run("evict", "w")
+            if now != "unpushed":
+                train(step, key)
+            if now == "stopped":
+                worker.stop_job()
+            elif now:
+                break
+        worker.clear_stop()
+    assert counts(cluster, 20) == [1] * 20
+
+
+def test_a_reader_that_is_put_at_the_cursor_gets_no_batch_twice(cluster, worker):
+    reader = Reader(6)
+    for end in (3, None):
+        reader.place = int(worker.cursor or 0)
+        for step, key in worker.steps(reader):
+            if key == end:
+                break
+            train(step, key, cursor=reader.state_dict()).wait()
+    assert counts(cluster, 6) == [1] * 6
+
+
+def test_a_source_that_the_script_has_let_go_is_freed(worker):
+    reader = Reader(6)
+    alive = weakref.ref(reader)
+    next(worker.steps(itertools.cycle(reader)))
+    del reader
+    worker.steps([])
+    assert alive() is None
+
+
+def test_a_batch_drawn_early_from_what_may_not_begin_again_is_named(worker):
+    class Stream:
+        reader = Reader(6)
+
+        def __iter__(self):
+            yield from self.reader
+
+    stream = Stream()
+    for step, key in worker.steps(stream, prefetch=ahead):
+        train(step, key)
+        break
+    with pytest.raises(paceline.StepDropped, match=r"iter\(batches\)"):
+        worker.steps(stream, prefetch=ahead)
+
+
+def test_an_interrupt_at_any_call_in_the_loop_loses_and_repeats_nothing(cluster, worker):
+    def interrupt(frame, *_):
+        if frame.f_code.co_filename.endswith(("_account.py", "_batch_loop.py", "_rewind.py")):
+            is_generator = frame.f_code.co_name == "<genexpr>"  # It is called as it is freed, too.
+            if not is_generator and next(calls) == key:
+                raise KeyboardInterrupt
+
+    loop, interrupts = worker.steps(iter(range(100))), 0
+    for key in range(100):
+        calls = itertools.count()
+        try:
+            sys.settrace(interrupt)
+            begun = next(loop)
+        except KeyboardInterrupt:
+            begun, interrupts = next(loop), interrupts + 1
+        finally:
+            sys.settrace(None)
+        assert begun[1] == key
+        train(*begun).wait()
+    assert 10 < interrupts < 100
+    assert next(loop, None) is None
+    assert counts(cluster, 100) == [1] * 100
+
+
+def test_a_generator_that_ctrl_c_has_ended_is_not_taken_for_finished(worker):
+    def batches():
+        yield 0
+        raise KeyboardInterrupt
+
+    loop = worker.steps(batches())
+    with pytest.raises(KeyboardInterrupt):
+        list(loop)
+    with pytest.raises(paceline.StepDropped, match="generator"):
+        list(loop)
+
+
+@pytest.mark.parametrize("micro_batches", [None, 2])
+def test_a_repeated_step_has_its_first_cursor(up, micro_batches):
+    cluster, reader = up(shards=1, replicas=1, patient=True, mode="lockstep"), Reader(8)
+    with cluster.connect("w") as worker:
+        worker.sparse("seen", 1)
+        for turn, (step, batch) in enumerate(worker.steps(reader, micro_batches=micro_batches)):
+            last = max(batch) if micro_batches else batch
+            if turn == 1:
+                cluster.run("evict", "w")
+            ticket = train(step, last, cursor=reader.state_dict())
+            if turn == 1:  # The loop hears of the drop only after it has drawn the next batch.
+                fates = iter(["pending"])
+                ticket._fate = lambda fates=fates: next(fates, "dropped")
+            with contextlib.suppress(paceline.StepDropped):
+                ticket.wait()
+                assert int(worker.cursor) == last + 1
+
+
+def test_a_cursor_is_refused_while_prefetch_keeps_its_loader_ahead(worker):
+    reader = Reader(4)
+    with pytest.raises(paceline.InvalidArgument, match="state_dict"):  # noqa: PT012
+        for step, key in worker.steps(reader, prefetch=ahead):
+            train(step, key, cursor=reader.state_dict())
+    assert worker.cursor is None
+
+
+class Record:
+    def __init__(self, keys):
+        self.keys = keys
+
+    def __getitem__(self, at):
+        return self.keys[at]
+
+
+@pytest.mark.parametrize("wrap", [Record, memoryview, lambda keys: np.broadcast_to(keys, 1)])
+def test_an_early_copy_outlasts_a_refilled_buffer(wrap):
+    spares, buffer, copies = Spares(of_buffers=True), np.zeros(1), []
+    for buffer[0] in range(3):
+        copies.append(spares.of(wrap(buffer)))
+    assert [it[0] for it in copies] == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda lists: {"ids": np.array(lists, dtype=object)},
+        lambda lists: {"ids": collections.deque(lists)},
+        lambda lists: {"ids": pd.Series(lists)},
+        lambda lists: pd.DataFrame({"label": [0, 1], "ids": lists}, index=[7, 7]),
+    ],
+)
+def test_a_spare_has_its_own_lists_in_a_column(make):
+    batch = make([np.zeros(1), np.zeros(2)])
+    spare = Spares().of(batch)
+    for ids in batch["ids"]:
+        ids += 1
+    assert [ids.tolist() for ids in spare["ids"]] == [[0], [0, 0]]
