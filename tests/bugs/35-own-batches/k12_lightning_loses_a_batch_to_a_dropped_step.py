@@ -48,13 +48,9 @@ def main(job, scratch, control):
         "enable_progress_bar": False,
         "enable_model_summary": False,
     }
-    try:
-        lightning.Trainer(max_epochs=1, accelerator="cpu", default_root_dir=scratch, **quiet).fit(
-            module
-        )
-    except (paceline.StepDropped, paceline.InvalidArgument) as error:
-        print("told:", error)
-        return False
+    lightning.Trainer(max_epochs=1, accelerator="cpu", default_root_dir=scratch, **quiet).fit(
+        module
+    )
     seen = module.state_dict()["seen"].tolist()
     print("fit() has returned, and each batch was trained so often:", seen)
     return seen != [1] * 8

@@ -27,6 +27,7 @@ class Trainer:
         self._strategy, self._loops = strategy, loops
         strategy.training_step = self._training_step
         self._plateaus = Plateaus(strategy)
+        self._added, self._longer = 0, None  # Batches that come again, and the epoch's length then.
 
     def fit(self, plan: Plan) -> Plan:
         """Checks a loop that is about to begin, and tells it where Lightning will leave it."""
@@ -45,6 +46,7 @@ class Trainer:
                 f"steps(..., accumulate={wanted}), or change both"
             )
         self._plateaus.restore_metrics(trainer)
+        self._restore_length(trainer)
         limit = trainer.num_training_batches
         limit = None if math.isinf(limit) else limit
         return plan._replace(limit=limit, counts_by_loop=True, recount=self._recount)
@@ -58,7 +60,7 @@ class Trainer:
         return trainer if trainer.training else None
 
     def _recount(self, has_pushed: bool) -> None:
-        """Lightning leaves the loop by its own count, so batches that come again are taken off."""
+        """Lightning leaves the loop by its own count, so batches that come again are added."""
         trainer, loop = self._training(), self._loops.latest
         if trainer is None or loop is None or loop.source.name is not None:
             return
@@ -68,15 +70,22 @@ class Trainer:
         is_last_step = trainer.global_step + 1 == trainer.max_steps
         if has_pushed and (is_last_step or fetcher.done or epoch._num_ready_batches_reached()):
             loop.source.await_steps()
-        if (again := loop.handed_out - loop.source.batches_used()) <= 0:
-            return
-        loop.handed_out -= again
-        fetcher.fetched, fetcher.done = fetcher.fetched - again, False
-        epoch.batch_progress.increment_by(-again, is_last_batch=False)
-        is_automatic = trainer.lightning_module.automatic_optimization
-        automatic = epoch.automatic_optimization.optim_progress.optimizer.step
-        steps = automatic if is_automatic else epoch.manual_optimization.optim_step_progress
-        steps.increment_by(-math.ceil(again / loop.source.per_step))
+        if (again := loop.handed_out - loop.source.batches_used()) > 0:
+            loop.handed_out -= again
+            _lengthen_epoch(trainer, again)
+            self._added, self._longer = self._added + again, trainer.num_training_batches
+            fetcher.fetched -= again
+            fetcher.done = epoch.batch_progress.is_last_batch = False
+            _step_count(trainer).increment_by(-math.ceil(again / loop.source.per_step))
+        elif has_pushed and self._added and epoch._num_ready_batches_reached():
+            # No index has come twice, and validation and checkpoints see the usual end.
+            epoch.batch_progress.increment_by(-self._added, epoch.batch_progress.is_last_batch)
+            self._restore_length(trainer)
+
+    def _restore_length(self, trainer: Any) -> None:
+        if trainer.num_training_batches == self._longer:  # Or Lightning has set it anew.
+            _lengthen_epoch(trainer, -self._added)
+        self._added, self._longer = 0, None
 
     def _training_step(self, *arguments: Any, **options: Any) -> Any:
         """If StopIteration leaves one that takes `dataloader_iter`, the epoch ends at once.
@@ -97,11 +106,24 @@ class Trainer:
         return None
 
 
+def _lengthen_epoch(trainer: Any, batches: int) -> None:
+    if trainer.val_check_batch == trainer.num_training_batches:
+        trainer.val_check_batch += batches
+    trainer.fit_loop.max_batches += batches
+
+
+def _step_count(trainer: Any) -> Any:
+    """Of which its global_step is the total."""
+    epoch = trainer.fit_loop.epoch_loop
+    if trainer.lightning_module.automatic_optimization:
+        return epoch.automatic_optimization.optim_progress.optimizer.step
+    return epoch.manual_optimization.optim_step_progress
+
+
 def _correct_global_step(trainer: Any) -> None:
     """The empty batch in hand is no step, and a short group before it was one."""
     epoch = trainer.fit_loop.epoch_loop
     batches = epoch.batch_progress.current.ready - 1
     had_short_group = batches % trainer.accumulate_grad_batches > 0
     counts_empty_batch = not epoch._should_accumulate()
-    steps = epoch.automatic_optimization.optim_progress.optimizer.step
-    steps.increment_by(int(had_short_group) - int(counts_empty_batch))
+    _step_count(trainer).increment_by(int(had_short_group) - int(counts_empty_batch))

@@ -19,7 +19,7 @@ class Loop(Iterator[Any]):
         self._has_run_out = False
         self.is_finished = self.is_closed = False
         self.has_lost_a_step = False  # It was left amid a group, right after a step().
-        self.handed_out = 0  # Less those that Lightning's count was taken back by.
+        self.handed_out = 0  # Less those that Lightning's epoch was lengthened by.
         rig.scaler.begin_loop()
         with rig.mirror.blaming_rollback():  # A named schedule has a table.
             schedule.begin()
