@@ -15,7 +15,7 @@ import judge
 import marks
 from history import History, load
 from rig import CLIENTS, Broken, Fleet, Job
-from steering import Steering
+from steering import AUTO_MODES, MODES, Steering
 
 import paceline
 
@@ -29,12 +29,18 @@ class Run:
         self.durable = "memory" not in options.config
         access = self.out / "credentials"
         self.fleet = Fleet(self.out, access, options.config, self.record)
-        self.steering = Steering(self.job, self.out, self.record, options.seed, checkpoint_every=4)
+        self.is_auto = "auto" in options.config
+        modes = AUTO_MODES if self.is_auto else MODES
+        self.steering = Steering(
+            self.job, self.out, self.record, options.seed, checkpoint_every=4, modes=modes
+        )
 
     def start(self):
         settings = [word for setting in self.options.set for word in ("--set", setting)]
         shape = ["--shards", 3, "--spares", 1, "--durability", "disk" if self.durable else "memory"]
-        shape += ["--min-workers", marks.LANES, "--mode", 3]
+        shape += ["--min-workers", marks.LANES, "--mode", "auto" if self.is_auto else 3]
+        if self.is_auto:
+            self.record("mode", began=time.time(), to="auto", boundary=0)
         self.job.run("up", *shape, "--stuck-timeout", 2, "--set", "replace_timeout=3600", *settings)
         if "tls" in self.options.config:
             for verb in ("down", "certs", "up"):

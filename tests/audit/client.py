@@ -30,6 +30,7 @@ class Client:
         unclipped = marks.UNREACHED_NORM if self.previews else None
         self.clip_norm = marks.CLIP_NORM if self.clipped else unclipped
         self.pending = {}
+        self.passes_done = 0
         self.stopping = False
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "stopping", True))
         # Stuck, but still heartbeating.
@@ -131,7 +132,7 @@ class Client:
         shampoo = {"optimizer": paceline.Shampoo(block=marks.LANES), "shape": shape}
         self.curved = declare(worker.dense, "curved", shape[0] * shape[1], **shampoo)
         self.queries = {**marks.QUERIES, "added": self.rows}
-        for step, stream, items in getattr(self, f"loop_{self.style}")():
+        for step, stream, items in self.loop():
             self.take_step(step, stream, items)
             if self.stopping:
                 break
@@ -148,6 +149,9 @@ class Client:
         with self.worker.paused() if self.random.random() < 0.5 else nullcontext():
             time.sleep(self.random.uniform(0, 1))
 
+    def loop(self):
+        return getattr(self, f"loop_{self.style}")()
+
     def loop_begin(self):
         while True:
             yield self.patiently(self.worker.begin), "", []
@@ -162,11 +166,14 @@ class Client:
             yield step, f"batches{self.lane}", [batch]
 
     def loop_pass(self):
-        for number in itertools.count():
+        for number in itertools.count(self.passes_done):
             epoch = paceline.Pass(f"pass{number}", marks.PASS_ITEMS, batch=2, fingerprint="marks")
             for step, parts in self.worker.steps(epoch, micro_batches=3):
                 yield step, epoch.name, parts
+            if self.worker.stopped:
+                return
             self.record("pass_done", stream=epoch.name)
+            self.passes_done += 1
 
     def take_step(self, step, stream, parts):
         self.record("begin", clock=step.clock, bound=step.bound)
@@ -236,10 +243,12 @@ class Client:
                 self.record("dropped", step=step)
             self.pending.pop(step, None)
 
+    def run(self):
+        try:
+            self.work() if self.lane < marks.LANES else getattr(self, self.style)()
+        except paceline.Replaced:
+            self.record("replaced")
+
 
 if __name__ == "__main__":
-    client = Client(*sys.argv[1:])
-    try:
-        client.work() if client.lane < marks.LANES else getattr(client, client.style)()
-    except paceline.Replaced:
-        client.record("replaced")
+    Client(*sys.argv[1:]).run()

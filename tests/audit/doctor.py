@@ -43,6 +43,11 @@ def apply_a_dropped_step(history):
     history.events["saved"][-1]["event"] = "dropped"
 
 
+@trips(judge.weightless_steps_apply_as_their_tickets_say)
+def lose_a_weightless_step(history):
+    history.events["saved"][-1].update(event="tallied", state="saved")
+
+
 @trips(judge.steps_apply_once_and_whole)
 def double_a_step(history):
     history.events["final"][0]["fates"][5][1] = [2]

@@ -31,6 +31,7 @@ class Step:
     bound: int | None
     pushed_at: float
     push: dict = field(repr=False)
+    was_paused: bool
     ticket: str = "pending"
     settled_at: float = inf
 
@@ -68,7 +69,7 @@ class History:
         self.events = defaultdict(list)
         self.steps = {}
         self.lane_of, self.style_of = {}, {0: "observe"}
-        begun = {}
+        begun, paused = {}, set()
         for event in events:
             kind, life = event["event"], event["by"]
             self.events[kind].append(event)
@@ -77,11 +78,14 @@ class History:
                 self.style_of[event["life"]] = event["style"]
             elif kind == "begin":
                 begun[life] = event
+                paused.discard(life)
+            elif kind == "pause":
+                paused.add(life)
             elif kind == "read":
                 event["begun"] = begun.get(life)
             elif kind == "push":
                 when = begun[life]["clock"], begun[life]["bound"], event["at"]
-                step = Step(event["step"], self.lane_of[life], life, *when, event)
+                step = Step(event["step"], self.lane_of[life], life, *when, event, life in paused)
                 self.steps[step.id] = step
             elif kind in ("saved", "dropped"):
                 step = self.steps[event["step"]]
@@ -101,6 +105,10 @@ class History:
     def steps_in(self, state):
         held = {step for step, _ in state["fates"]}
         return [step for step in self.steps.values() if step.id in held]
+
+    def tallies_in(self, state):
+        held = {step for step, _ in state["tallies"]}
+        return [tally for tally in self.events["tally"] if tally["step"] in held]
 
     def known_saved(self, step):
         """A killed worker's step was saved no later than its successor's."""

@@ -12,9 +12,9 @@ from pathlib import Path
 
 import marks
 from history import History, load, rows_of
-from rig import PYTHON, WORKERS
 
 WINDOW = 4
+AUTO_BOUNDS = set(range(3, 9))
 LATE = 5  # Seconds by which a busy machine may overrun a timeout.
 NOTICE = 2  # Seconds that the job may take to notice a lost majority.
 RESUME = 10  # Seconds in which a worker that nothing hinders must save a step.
@@ -83,6 +83,17 @@ def tickets_tell_the_truth(history):
         for event in history.events[kind]:
             if (event["step"] in applied) != (kind == "saved"):
                 yield f"{history.steps[event['step']]} was reported {kind}, but is not"
+
+
+@rule
+def weightless_steps_apply_as_their_tickets_say(history):
+    """P1, P3."""
+    cells = dict(history.events["final"][0]["tallies"])
+    tickets = {event["step"]: event["state"] for event in history.events["tallied"]}
+    allowed = {"saved": [[1]], "dropped": [None], None: [[1], None]}
+    for step in cells.keys() | tickets.keys():
+        if cells.get(step) not in allowed[tickets.get(step)]:
+            yield f"weightless step {step} is {tickets.get(step)}, and left {cells.get(step)}"
 
 
 @rule
@@ -307,6 +318,7 @@ def modes_change_at_their_boundary(history):
         allowed = {firsts[clock]["bound"]}
         if begin is firsts[clock]:
             allowed = in_force(commands, 3, clock, begin["at"] + history.skew)
+            allowed |= AUTO_BOUNDS if "auto" in allowed else set()
         if begin["bound"] not in allowed:
             yield f"{name(begin)} has bound {begin['bound']} at clock {clock}, not {allowed}"
 
@@ -377,21 +389,32 @@ def optimizers_keep_their_state(history):
 def rows_expire_on_time(history):
     """On every shard at once. A step's round held only steps pushed before it was acknowledged."""
     # Python's loop over a pass pushes empty steps of its own, which no record shows.
+    starts = history.events["start"]
     reach = {
         before.id: after.clock - 1
-        for lane, client in zip(history.lanes, WORKERS, strict=True)
-        if client == (PYTHON, "pass")
-        for before, after in pairwise(lane.steps)
+        for number in {it["lane"] for it in starts if it["in_python"] and it["style"] == "pass"}
+        for before, after in pairwise(history.lanes[number].steps)
     }
     for state in states(history):
         held, kept = history.steps_in(state), dict(state["fleeting"])
         pushes = [step.pushed_at for step in held]
         reached = [-1, *accumulate((reach.get(step.id, step.clock) for step in held), max)]
         highest = max((step.clock for step in held), default=-1)
+        trained_by = {tally["clock"]: inf for tally in history.tallies_in(state)}
+        idle = trained_by.keys() - {step.clock for step in held}
+        for step in held:
+            if step.clock in trained_by:
+                trained_by[step.clock] = min(trained_by[step.clock], history.known_saved(step))
         for step in held:
             stamp = reached[bisect_left(pushes, history.known_saved(step) + history.skew)]
-            allowed = [[1]] if highest - stamp <= marks.EXPIRE_AFTER else []
-            allowed += [None] if reached[-1] - step.clock > marks.EXPIRE_AFTER else []
+            # The clock of a weightless step ages rows only once another step trains it.
+            spared = sum(stamp < clock < highest for clock in idle)
+            late = sum(
+                clock < step.clock and clock not in idle and at + history.skew > step.pushed_at
+                for clock, at in trained_by.items()
+            )
+            allowed = [[1]] if highest - stamp - spared <= marks.EXPIRE_AFTER else []
+            allowed += [None] if reached[-1] - step.clock + late > marks.EXPIRE_AFTER else []
             if kept.get(step.id) not in allowed:
                 yield f"{name(state)}, at clock {highest}: {step} left {kept.get(step.id)}"
 
@@ -481,8 +504,9 @@ def waits_end_and_name_the_shard(history):
 
 @rule
 def rolling_restarts_drop_nothing(history):
+    """But for a step that was open at a pause, which the others may leave behind at any time."""
     for restart in history.events["gentle"]:
-        for step in history.steps.values():
+        for step in (step for step in history.steps.values() if not step.was_paused):
             if step.ticket == "dropped" and restart["began"] < step.pushed_at < restart["at"]:
                 yield f"{step} was dropped"
 
@@ -547,7 +571,9 @@ def restores_go_on(history):
             if event["cursor"] != (due := last_cursor(held, event["lane"])):
                 yield f"w{event['lane']} resumes at '{event['cursor']}', not '{due}'"
         for event in history.events["finished"]:
-            if event["clocks"][:1] not in ([], [due := max(step.clock for step in held) + 1]):
+            clocks = [tally["clock"] for tally in history.tallies_in(restored)]
+            clocks += [step.clock for step in held]
+            if event["clocks"][:1] not in ([], [due := max(clocks) + 1]):
                 yield f"the restored job begins at clock {event['clocks'][0]}, not {due}"
             items = items_by_stream(held)[event["stream"]] + event["items"]
             if sorted(items) != list(range(marks.PASS_ITEMS)):

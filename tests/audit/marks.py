@@ -7,6 +7,7 @@ its fate. A row is the sum of SPREAD parts, which keeps each float small enough 
 exactly. The same cells in "rated" show the learning rate that a step met, and in "fleeting" when
 they expire. Every row of "adapted" gets the same gradients, so under Adam they must stay equal,
 as must their moving averages, and the blocks of "curved" under Shampoo.
+A weightless step adds only to its cells in "tallies".
 In "admitted" the steps of one clock share their cells. In a run with clipping the COUNTERS are all
 additive, and "rated" shows the factor too. client.cc repeats these numbers.
 """

@@ -13,6 +13,7 @@ import marks
 
 PATIENCE = 90  # Seconds, for whatever is promised to happen in the end.
 PYTHON = [sys.executable, "-X", "faulthandler", str(Path(__file__).with_name("client.py"))]
+WANDERER = [*PYTHON[:-1], str(Path(__file__).with_name("wanderer.py"))]
 CPP = ["audit-client"]
 # By lane. Lanes 0 and 5 lag, odd lanes use the cache and prefetch, and even ones previews.
 WORKERS = [(PYTHON, style) for style in ("begin", "pass", "batches", "steps")]
@@ -98,7 +99,9 @@ class Fleet:
             self.life[lane] += len(CLIENTS)
         life = self.life[lane]
         program, style = CLIENTS[lane]
-        self.record("start", life=life, lane=lane, style=style)
+        if "wandering" in self.config and lane < marks.LANES:
+            program = WANDERER
+        self.record("start", life=life, lane=lane, style=style, in_python=program != CPP)
         self.path(lane).touch()
         words = [self.job, self.path(lane), style, lane, life, self.config]
         with self.path(lane).with_suffix(".log").open("w") as log:

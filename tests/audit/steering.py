@@ -17,9 +17,9 @@ from safetensors.numpy import load_file
 import paceline
 
 MODES = {"lockstep": 0, "1": 1, "3": 3, "10": 10, "async": None}
+AUTO_MODES = {"auto": "auto", "lockstep": 0}
 RATES = {"1": 1, "2": 2, "4": 4}
 Change = namedtuple("Change", "words choices")
-CHANGES = {"mode": Change(["mode"], MODES), "rate": Change(["lr", "--table", "rated"], RATES)}
 
 
 def exported_fates(tensors, table):
@@ -28,6 +28,10 @@ def exported_fates(tensors, table):
     values = np.zeros((len(steps), marks.CELLS))
     np.add.at(values, (places, cells % marks.CELLS), tensors[f"{table}.values"][:, 0])
     return marks.fates(steps.tolist(), values)
+
+
+def exported_tallies(tensors):
+    return exported_fates(tensors, "tallies") if "tallies.keys" in tensors else []
 
 
 def contents(tensors):
@@ -44,7 +48,11 @@ def contents(tensors):
 
 
 class Steering:
-    def __init__(self, job, out, record, seed, checkpoint_every):
+    def __init__(self, job, out, record, seed, checkpoint_every, modes=MODES):
+        self.changes = {
+            "mode": Change(["mode"], modes),
+            "rate": Change(["lr", "--table", "rated"], RATES),
+        }
         self.job, self.out, self.record, self.seed = job, out, record, seed
         self.checkpoint_every = checkpoint_every
         self.last_checkpoint = out / "checkpoint"
@@ -72,7 +80,7 @@ class Steering:
     def keep_changing(self, kind):
         draw = random.Random(f"{self.seed} {kind}")
         while not self.ending.wait(draw.uniform(0.1, 2)):
-            choice = draw.choice(list(CHANGES[kind].choices))
+            choice = draw.choice(list(self.changes[kind].choices))
             while not self.ending.is_set():
                 with suppress(Broken):
                     self.change(kind, choice, timeout=3)
@@ -80,7 +88,7 @@ class Steering:
 
     def change(self, kind, choice, timeout):
         """Returns the first clock that the change holds for."""
-        words, choices = CHANGES[kind]
+        words, choices = self.changes[kind]
         change = {"began": time.time(), "to": choices[choice]}
         self.record(kind, **change)
         answer = self.job.run(*words, choice, "--timeout", timeout, "--json")
@@ -132,6 +140,7 @@ class Steering:
             rows=marks.counters({name.removesuffix(".values"): tensors[name] for name in tensors}),
             increments_agree=contents(merged) == contents(tensors),
             fates=exported_fates(tensors, "steps"),
+            tallies=exported_tallies(tensors),
             admitted=exported_fates(tensors, "admitted"),
             fleeting=exported_fates(tensors, "fleeting"),
             adapted=np.unique(tensors["adapted.values"], axis=0).tolist(),
@@ -176,6 +185,7 @@ class Steering:
             rows=marks.counters(read),
             admitted=exported_fates(tensors, "admitted"),
             fates=marks.fates(steps, read["steps"]),
+            tallies=exported_tallies(tensors),
             rated=marks.fates(steps, read["rated"]),
             fleeting=marks.fates(steps, read["fleeting"]),
             adapted=np.unique(read["adapted"], axis=0).tolist(),
