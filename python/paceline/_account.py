@@ -2,13 +2,13 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import islice
+from itertools import tee
 from types import GeneratorType
 from typing import Any
 
 from paceline._errors import StepDropped
 from paceline._rewind import Rewinder
-from paceline._spare import Spares
+from paceline._spare import Spares, differs, is_standard
 from paceline._step import Step, Ticket
 
 
@@ -17,7 +17,9 @@ class Entry:
     batch: Any  # No loop's body has had this object.
     number: int  # Among the source's batches.
     step: Step | None = None  # None while it waits for one.
+    given: Any = None  # As the first body had it, if the source holds that object too.
     is_repeat: bool = False
+    is_spent: bool = False  # A body has had an iterator in it, of which there is no copy.
     # These two are of a dropped step whose last batch it was.
     drop: Ticket | None = None
     cursor: bytes | None = None
@@ -37,6 +39,8 @@ class Account:
     def __init__(self, rewinder: Rewinder) -> None:
         self.rewinder = rewinder
         self.looks_ahead = False  # Its latest loop has prefetch=.
+        self.source_holds_batches = False  # As a list does.
+        self.changed_below = 0  # One past the last of those that a body has changed in place.
         self._entries: list[Entry] = []
         self._fresh: list[Any] = []  # A batch on its way there.
         self._spares, self._early_copies = Spares(), Spares(of_buffers=True)
@@ -71,8 +75,17 @@ class Account:
         entry = self.waiting()[0]
         if entry.is_repeat:
             step._mark_retry()
+        if entry.is_spent:
+            self._give_up(entry)
         step._cursor, batch = entry.cursor, entry.batch
-        entry.batch, entry.step = self._spares.of(batch), step
+        if self.source_holds_batches and not entry.is_repeat:
+            entry.given = batch
+        if isinstance(batch, Iterator) and is_standard(batch):
+            (batch, spare), is_spent = tee(batch), False
+        else:
+            spare = self._spares.of(batch)
+            is_spent = self._spares.shares_iterator or isinstance(batch, Iterator)
+        entry.batch, entry.step, entry.is_spent = spare, step, is_spent
         entry.acknowledge_drop()
         return batch
 
@@ -83,8 +96,7 @@ class Account:
                 self._take_back(left)
         while (step := self.oldest_step()) and (fate := step._ticket._fate()) != "pending":
             if fate == "saved":
-                self.rewinder.note_saved(step, self.in_step(step)[-1].number + 1)
-                self._entries = [it for it in self._entries if it.step is not step]
+                self._strike_off(step)
             else:
                 self._take_back(step)
 
@@ -94,17 +106,37 @@ class Account:
             entry.acknowledge_drop()
         self._entries, self._fresh = [it for it in self._entries if it.step is not None], []
 
+    def _strike_off(self, step: Step) -> None:
+        entries = self.in_step(step)
+        for entry in entries:
+            self._note_change(entry)
+        self.rewinder.note_saved(step, entries[-1].number + 1)
+        self._entries = [it for it in self._entries if it.step is not step]
+
+    def _note_change(self, entry: Entry) -> None:
+        if entry.given is not None and differs(entry.given, entry.batch):
+            self.changed_below = max(self.changed_below, entry.number + 1)
+
+    def _give_up(self, entry: Entry) -> None:
+        entry.acknowledge_drop()
+        self._entries.remove(entry)
+        raise StepDropped(
+            "a batch was not saved, and cannot come again, since it holds an iterator that the "
+            "loop has had. Give that part as a list. If the loop goes on, it is without that batch"
+        )
+
     def _take_back(self, step: Step) -> None:
         entries = self.in_step(step)
         if step.ticket is not None:
             entries[-1].drop, entries[-1].cursor = step.ticket, step._cursor
         for entry in entries:
+            self._note_change(entry)
             entry.step, entry.is_repeat = None, True
 
     def _fetch(self, source: Iterator[Any]) -> None:
         was_interrupted, self._was_interrupted = self._was_interrupted, False
         try:
-            self._fresh.extend(islice(source, 1))  # No signal's handler runs between the two.
+            self._fresh.extend(map(next, [source]))  # No signal's handler runs between the two.
         except KeyboardInterrupt:
             self._was_interrupted = True
             raise

@@ -1,6 +1,6 @@
 """The loop over batches of the script's own."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 from paceline._errors import RolledBack, StepDropped
@@ -31,8 +31,11 @@ class BatchLoop(Loop[Any]):
         self._batches, self._source, self._prefetch = batches, iter(batches), prefetch
         self._accounts, self._account = accounts, accounts.open(batches, self._source)
         self._account.looks_ahead = prefetch is not None
-        self._copies = prefetch is not None and not isinstance(batches, list | tuple | range)
+        holds = isinstance(batches, list | tuple) or hasattr(batches, "__array__")
+        self._account.source_holds_batches = holds
+        self._copies, self._has_run_out = prefetch is not None and not holds, False
         self._used_before: int | None = None  # By earlier loops over the same iterator.
+        self._is_astray = False  # It has gone back to batches that are not as they were.
         self.limit: int | None = None  # After so many batches, it will be left.
         self.has_repeated = False  # It has handed out a batch twice.
 
@@ -97,9 +100,18 @@ class BatchLoop(Loop[Any]):
         return step
 
     def _follow_rollback(self) -> None:
+        if self._account.rewinder.is_due():
+            self._go_back()
+        if self._is_astray:
+            self.close()
+            raise RolledBack(
+                "a rollback has undone batches that this loop cannot get as they were: its body "
+                "has changed them in place, or their class has an __iter__ of its own and is no "
+                "Sequence. Start the script again"
+            )
+
+    def _go_back(self) -> None:
         rewinder = self._account.rewinder
-        if not rewinder.is_due():
-            return
         self._account.settle()
         try:
             source = rewinder.rewind(self._batches)
@@ -109,8 +121,10 @@ class BatchLoop(Loop[Any]):
                 self._accounts.close(self._account)
             raise
         if source is not None:
-            self._source, self.has_repeated = source, True
+            self._source, self.has_repeated, self._has_run_out = source, True, False
             self._account.write_off()
+            is_changed = rewinder.used < self._account.changed_below
+            self._is_astray = is_changed or not _keeps_its_order(self._batches)
 
     def _another_batch(self, step: Step) -> Any:
         if not self._has_batch():
@@ -138,7 +152,11 @@ class BatchLoop(Loop[Any]):
 
     def _has_batch(self, count: int = 1) -> bool:
         missing = count - len(self._account.waiting())
-        return all(self._account.draw(self._source, self._copies) for _ in range(missing))
+        for _ in range(missing):
+            if self._has_run_out or not self._account.draw(self._source, self._copies):
+                self._has_run_out = True  # Some loaders begin again if they are asked once more.
+                return False
+        return True
 
     def _hand_out(self, step: Step) -> Any:
         self.has_repeated |= self._account.waiting()[0].is_repeat
@@ -153,3 +171,9 @@ class BatchLoop(Loop[Any]):
             pass
         finally:
             self._account.settle()
+
+
+def _keeps_its_order(batches: Any) -> bool:
+    """Another class's __iter__ may shuffle."""
+    is_by_index = isinstance(batches, Sequence) or not hasattr(batches, "__iter__")
+    return is_by_index or isinstance(batches, dict) or hasattr(batches, "__array__")

@@ -9,6 +9,7 @@ from paceline._account import Account
 from paceline._bookmark import Bookmark
 from paceline._errors import StepDropped
 from paceline._rewind import Rewinder, can_index, may_index
+from paceline._spare import is_standard
 
 
 class _Kept(NamedTuple):
@@ -29,7 +30,7 @@ class LeftAccounts:
         earlier = None if kept is None or self._was_moved(kept) else kept.account
         is_stream = iterator is batches and not may_index(batches)
         account = earlier if earlier and is_stream else Account(Rewinder(self._bookmark, batches))
-        if is_stream or not _is_standard(batches):
+        if is_stream or not is_standard(batches):
             self._kept[id(batches)] = _Kept(_reference(batches), account, self._bookmark.reads)
         if earlier and not is_stream:
             _require_none_drawn_early(batches, earlier)
@@ -41,7 +42,7 @@ class LeftAccounts:
 
     def _was_moved(self, kept: _Kept) -> bool:
         """A script that asks for its cursor begins there, if its source can be moved at all."""
-        return kept.cursor_reads != self._bookmark.reads and not _is_standard(kept.source())
+        return kept.cursor_reads != self._bookmark.reads and not is_standard(kept.source())
 
 
 def _require_none_drawn_early(batches: Any, account: Account) -> None:
@@ -54,10 +55,6 @@ def _require_none_drawn_early(batches: Any, account: Account) -> None:
             "prefetch= had drawn early, and that is not trained. Give steps() iter(batches): the "
             "same iterator to go on where it was, or a new one to begin again"
         )
-
-
-def _is_standard(source: object) -> bool:
-    return type(source).__module__ in ("builtins", "itertools")
 
 
 def _reference(source: object) -> Callable[[], Any]:

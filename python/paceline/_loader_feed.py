@@ -8,6 +8,7 @@ from typing import Any
 from paceline._ended_passes import EndedPasses
 from paceline._pass import Pass
 from paceline._pass_loop import ItemFeed, Items
+from paceline._spare import Spares
 from paceline._step import Step
 
 
@@ -48,6 +49,9 @@ class LoaderFeed(ItemFeed):
         self._results: Iterator[Any] | None = None
         self._loaded: dict[bytes, Any] = {}
         self._examples = 0
+        # The next batch may be loaded while one is in hand, and into the same buffer.
+        may_overwrite = not loader.num_workers and (per_step > 1 or ahead > 0)
+        self._copies = Spares(of_buffers=True) if may_overwrite else None
 
     def take(self, step: Step) -> Any | None:
         if (items := super().take(step)) is None:
@@ -81,7 +85,7 @@ class LoaderFeed(ItemFeed):
                     self._results = iter(self._loader)
                 data = next(self._results)
                 if (key := sampler.given.popleft()) in wanted:
-                    loaded[key] = data
+                    loaded[key] = data if self._copies is None else self._copies.of(data)
         except StopIteration as error:  # The sampler never ends, so it is the script's own.
             self.close()
             raise RuntimeError("the DataLoader's data set has raised StopIteration") from error

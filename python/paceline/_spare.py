@@ -7,6 +7,7 @@ import enum
 import sys
 import weakref
 from collections import UserDict, UserList, deque
+from collections.abc import Iterator
 from contextlib import suppress
 from types import SimpleNamespace
 from typing import Any
@@ -39,8 +40,10 @@ class Spares:
         self._containers: dict[int, Any] = {}
         self._copies: dict[int, Any] = {}
         self._arrays = 0
+        self.shares_iterator = False  # The latest copy does, with its batch.
 
     def of(self, batch: Any) -> Any:
+        self.shares_iterator = False
         try:
             return self._copied(batch, 0)
         finally:
@@ -100,6 +103,8 @@ class Spares:
             spare = copy.copy(value)
             spare.clear()
             spare.extend(self._copied(each, depth) for each in value)
+        elif isinstance(value, Iterator) and is_standard(value) and not depth:
+            spare, self.shares_iterator = iter(list(value)) if self._of_buffers else value, True
         elif isinstance(value, type):
             pass
         elif dataclasses.is_dataclass(value) or isinstance(
@@ -139,6 +144,42 @@ class Spares:
     def _copy_attributes(self, value: Any, spare: Any, depth: int) -> None:
         for name, each in _attributes_of(value).items():
             object.__setattr__(spare, name, self._copied(each, depth))
+
+
+def is_standard(value: object) -> bool:
+    return type(value).__module__ in ("builtins", "itertools")
+
+
+def differs(value: Any, spare: Any) -> bool:
+    """Whether a batch has changed since that copy of it was made."""
+    if value is spare:
+        return False
+    if type(value) is not type(spare):
+        return True
+    if type(value) in _ATOMS or isinstance(value, set | bytearray | array.array):
+        return bool(value != spare and (value == value or spare == spare))
+    try:
+        parts, spares = _parts_of(value), _parts_of(spare)
+        return len(parts) != len(spares) or any(map(differs, parts, spares))
+    except RuntimeError:  # It holds itself, or a tensor with no plain bytes.
+        return True
+
+
+def _parts_of(value: Any) -> Any:
+    if isinstance(value, _class("torch", "Tensor")):
+        torch, tensor = sys.modules["torch"], value.detach()
+        if tensor.is_nested or tensor.layout != torch.strided:
+            tensor = tensor._values() if tensor.is_sparse else tensor.values()
+        flat = tensor.cpu().reshape(-1).clone(memory_format=torch.contiguous_format)
+        return [tuple(tensor.shape), flat.view(torch.uint8).numpy()]
+    if isinstance(value, np.ndarray | memoryview):
+        value = np.asarray(value)
+        return [value.shape, value.tolist() if value.dtype.hasobject else value.tobytes()]
+    if isinstance(value, _class("pandas", "Series")):
+        return [value.to_numpy()]
+    if isinstance(value, dict | _class("pandas", "DataFrame")):
+        return list(value.items())
+    return value if isinstance(value, list | tuple | deque) else [_attributes_of(value)]
 
 
 def _class(package: str, name: str) -> Any:

@@ -111,6 +111,7 @@ void Step::extend(uint64_t count, Timeout timeout) {
   Worker::State& worker = *step.worker;
   if (!step.in_pass) throw InvalidArgument("only a step of a pass has items to extend");
   step.With([](Membership&) {});
+  count = std::min(count, UINT64_MAX / 4);  // So that no sum with it wraps.
   const absl::Cleanup stop_waiting = [&] { worker.StopWaiting(); };
   worker.driver.Await("for more items of the pass", DeadlineAfter(timeout), [&](Session& session) {
     Membership& membership = worker.Usable(session);

@@ -9,9 +9,10 @@ import weakref
 import numpy as np
 import pandas as pd
 import pytest
+import torch
 
 import paceline
-from paceline._spare import Spares
+from paceline._spare import Spares, differs
 
 
 @pytest.fixture
@@ -200,6 +201,28 @@ def test_an_early_copy_outlasts_a_refilled_buffer(wrap):
 def test_a_spare_has_its_own_lists_in_a_column(make):
     batch = make([np.zeros(1), np.zeros(2)])
     spare = Spares().of(batch)
+    assert not differs(batch, spare)
     for ids in batch["ids"]:
         ids += 1
+    assert differs(batch, spare)
     assert [ids.tolist() for ids in spare["ids"]] == [[0], [0, 0]]
+
+
+def test_a_change_in_place_is_told_from_none():
+    floats = torch.tensor([[0, np.nan]], dtype=torch.bfloat16).T
+    others = [torch.tensor(1), torch.zeros(0), torch.eye(2).to_sparse(), np.float32(1), {1}]
+    batch = {"floats": Record(floats), "others": others, "text": np.array(["a"])}
+    batch["itself"] = batch
+    spare = Spares().of(batch)
+    assert not differs(batch, spare)
+    floats += 1
+    assert differs(batch, spare)
+
+
+def test_a_batch_that_cannot_come_again_is_named(cluster, worker):
+    loop = worker.steps([{"keys": iter([0])}])
+    step, batch = next(loop)
+    cluster.run("evict", "w")
+    train(step, *batch["keys"])
+    with pytest.raises(paceline.StepDropped, match="iterator"):
+        next(loop)

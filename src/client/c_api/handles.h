@@ -65,6 +65,7 @@ struct paceline_listing : paceline::c_api::HandleTo<paceline::Listing> {
 struct paceline_step : paceline::c_api::HandleTo<paceline::Step> {
   using HandleTo::HandleTo;
   std::vector<paceline_range> ranges;
+  std::vector<paceline_range> upcoming;
   paceline::Part part;
   bool weightless = false;
 };
