@@ -12,7 +12,6 @@ Cause: python/paceline/torch/state/records.py:Records.change releases its Claim 
   times out too, and Claim.await_release asks only whether the holder is connected.
 """
 
-# Open: hang.
 import os
 import signal
 import time

@@ -2,6 +2,7 @@
 
 import json
 import logging
+import math
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -20,6 +21,10 @@ LAST_EDIT = "last edit"  # A random number, which each edit draws anew.
 _SECONDS_BETWEEN_NOTES = 10.0
 _PART_BYTES = 2**26
 _CLAIMED_BYTES = 2**20  # Of many workers with so much to write, only one sends it.
+_LEASE_SECONDS, _LEASE_BYTES_PER_SECOND = (
+    10.0,
+    2**22,
+)  # Then another tries, as the first may have given up.
 
 Entries = dict[str, bytes]
 Plan = Callable[[], list[Atom]]  # What to write, given what the job holds now. [] for nothing.
@@ -45,6 +50,8 @@ class Records:
         self.timeout: float | None = None  # Of each wait in the call that is under way.
         self.since = self.version()  # No write succeeds after a later rollback.
         self.was_rolled_back = False  # The script has been told so.
+        # The holder of each awaited claim, and since when. It outlasts a wait that times out.
+        self.claims_seen: dict[str, tuple[int, float]] = {}
         self._kept.declare(worker)
 
     def rolled_back(self, past: str) -> RolledBack:
@@ -140,15 +147,16 @@ class Records:
 
         It may write the `names`, and read those and the `watching`. `more` is for the Condition.
         """
-        claim, has_claim = Claim(self, min(names)), False
+        claim, has_claim, overdue = Claim(self, min(names)), False, None
         try:
             while True:
                 condition = Condition(self.since, self.version(), watched=[*names, *watching])
                 if not (atoms := plan()):
                     return Conflict.NONE
-                if _bytes_in(atoms) >= _CLAIMED_BYTES and not has_claim:
-                    if not (has_claim := claim.take()):
-                        claim.await_release()
+                if (size := _bytes_in(atoms)) >= _CLAIMED_BYTES and not has_claim:
+                    if not (has_claim := claim.take(overdue)):
+                        lease = _LEASE_SECONDS + size / _LEASE_BYTES_PER_SECOND
+                        overdue = claim.await_release(lease)
                     continue  # The last holder may have done it all.
                 conflict = self.assign(atoms, condition._replace(written=names, **more)).conflict
                 if conflict != Conflict.WRITTEN:
@@ -179,15 +187,15 @@ class Claim:
     def __init__(self, records: Records, name: str) -> None:
         self._records, self.record = records, f"claim {name}"
 
-    def take(self) -> bool:
-        """False if another worker holds it."""
+    def take(self, overdue: int | None = None) -> bool:
+        """False if another worker holds it, unless that is the `overdue` session."""
         records, session = self._records, self._records.worker._session
         is_taken = False
 
         def plan() -> list[Atom]:
             nonlocal is_taken
             holder = records.get(self.record)
-            is_taken = holder in (None, session) or not records.is_connected(holder)
+            is_taken = holder in (None, session, overdue) or not records.is_connected(holder)
             return records.atoms(self.record, session) if is_taken and holder != session else []
 
         records.change([self.record], plan)
@@ -205,13 +213,21 @@ class Claim:
         with suppress(RolledBack):
             records.change([self.record], plan, since=records.version())
 
-    def await_release(self) -> None:
-        def is_free() -> bool:
-            holder = self._records.get(self.record)
-            is_other = holder not in (None, self._records.worker._session)
-            return not (is_other and self._records.is_connected(holder))
+    def await_release(self, lease: float = math.inf) -> int | None:
+        """Gives the holder's session instead, if that has kept it for `lease` seconds."""
+        records, seen = self._records, self._records.claims_seen
 
-        wait_until(is_free, f"another worker's {self.record}", self._records.timeout)
+        def is_over() -> bool:
+            holder, now = records.get(self.record), time.monotonic()
+            if holder in (None, records.worker._session) or not records.is_connected(holder):
+                seen.pop(self.record, None)
+                return True
+            if seen.setdefault(self.record, (holder, now))[0] != holder:
+                seen[self.record] = holder, now
+            return now - seen[self.record][1] > lease
+
+        wait_until(is_over, f"another worker's {self.record}", records.timeout)
+        return seen.pop(self.record)[0] if self.record in seen else None
 
 
 def _bytes_in(atoms: list[Atom]) -> int:
