@@ -10,7 +10,6 @@ Cause: python/paceline/torch/state/editor.py:Editor.repeatable is a write of its
   batch has been saved.
 """
 
-# Open: wrong answer.
 import os
 import signal
 

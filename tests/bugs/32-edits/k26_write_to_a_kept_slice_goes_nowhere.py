@@ -12,7 +12,6 @@ Cause: a slice of a table is a plain, writable copy (python/paceline/torch/table
   nothing watches once the model has moved on. For --unused, step() sets every gradient to None
   (python/paceline/torch/loop/optimizer.py). Both from the documents.
 """
-# Open: wrong answer.
 # Variants: --unused
 
 import sys

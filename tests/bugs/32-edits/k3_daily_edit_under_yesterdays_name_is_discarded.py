@@ -10,7 +10,6 @@ Cause: python/paceline/torch/state/edits.py:NamedEdit.was_made_elsewhere knows a
   loop before it, and there is none.
 """
 
-# Open: lost data.
 import subprocess
 import sys
 
@@ -42,9 +41,20 @@ def main(job, scratch, control):
             text=True,
             timeout=100,
         )
-        if day == "tuesday" and edit in run.stderr:
-            print("told:", run.stderr.splitlines()[-1])
-            return False
+        if (
+            day == "tuesday"
+            and run.returncode
+            and f"InvalidArgument: editing('{edit}')" in run.stderr
+        ):
+            print(
+                "refused:", run.stderr.splitlines()[-1]
+            )  # With nothing changed, so the advice must then give PyTorch's result.
+            run = subprocess.run(
+                [sys.executable, "-c", SCRIPT, str(job), f"decay of {day}", day],
+                capture_output=True,
+                text=True,
+                timeout=100,
+            )
         verdict.need(run.returncode == 0, run.stderr)
     got = paceline.observe(job).read({"weight": None})["weight"].item()
     print(f"PyTorch: 12.0; the job: {got}; stderr has {run.stderr!r}")

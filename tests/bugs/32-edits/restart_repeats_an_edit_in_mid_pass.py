@@ -11,7 +11,6 @@ Cause: python/paceline/torch/state/editor.py:Editor.repeatable writes between lo
   job has begun the next loop.
 """
 
-# Open: wrong answer.
 import os
 import signal
 

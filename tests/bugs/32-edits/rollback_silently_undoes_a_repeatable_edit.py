@@ -12,7 +12,6 @@ Cause: python/paceline/torch/state/editor.py:Editor.repeatable tells Rollbacks n
   outside a loop nobody makes the edit again.
 """
 
-# Open: wrong answer.
 import subprocess
 
 import torch

@@ -12,7 +12,6 @@ Cause: python/paceline/torch/state/editor.py:Editor.named does not look at worke
   Course._end_epoch leaves such an epoch open and Epochs.before_steps drops its other verdicts.
   Epochs.enter_edit then loads the schedule as of the stop.
 """
-# Open: wrong answer.
 # Variants: --plain-for
 
 import contextlib

@@ -10,7 +10,6 @@ Cause: python/paceline/torch/state/editor.py:Editor.repeatable runs outside Reco
   edits.py:write_repeatable gives assign_if no timeout.
   python/paceline/torch/state/course.py:Course.refresh never uses its argument.
 """
-# Open: hang.
 # Variants: --refresh
 
 import os

@@ -402,6 +402,22 @@ def test_any_other_change_is_refused_until_it_is_dropped(worker, tmp_path, has_t
     assert not (tmp_path / "saved").exists()
 
 
+def test_a_write_to_a_slice_from_before_a_loop_is_refused_until_it_is_dropped(worker, tmp_path):
+    model, optimizer = wrap(worker)
+    kept = model.rows.weight.data[:2]
+    train(model, optimizer, [[0]])
+    for use in USES.values():
+        kept += 1
+        with pytest.raises(ValueError, match=r"written to a copy of rows\.weight"):
+            use(model, optimizer, tmp_path / "saved")
+        optimizer.refresh()
+    kept.zero_()
+    del kept
+    with pytest.raises(ValueError, match="written to a copy"):
+        worker.close()
+    optimizer.refresh()
+
+
 def test_an_edit_of_buffers_reaches_every_rank_before_its_next_step(job):
     def script(model, optimizer):
         with optimizer.worker:
@@ -419,7 +435,7 @@ def test_an_edit_of_buffers_reaches_every_rank_before_its_next_step(job):
     assert in_threads(*(partial(script, *it) for it in made)) == [[1, 0.5]] * 2
 
 
-@pytest.mark.parametrize("place", ["top", "before step()", "after step()"])
+@pytest.mark.parametrize("place", ["top", "before step()"])
 @pytest.mark.parametrize("mode", ["lockstep", "async"])
 def test_a_repeatable_edit_in_a_loop_is_written_and_loses_no_step(job, mode, place):
     paceline.set_mode(mode, job)
@@ -434,16 +450,14 @@ def test_a_repeatable_edit_in_a_loop_is_written_and_loses_no_step(job, mode, pla
             clamp("top")
             model(batch).backward()
             clamp("before step()")
+            assert mode != "lockstep" or model([0]).item() + model.steps.item() >= -1.5
             optimizer.step()
-            clamp("after step()")
+        clamp(place)
 
     on_ranks(job, script)
     first, *others = in_job(job)[:3]
     assert others == [6, 6]
-    if mode == "lockstep":
-        assert first == (1.5 if place == "after step()" else 3.5)
-    elif place == "after step()":
-        assert first <= 1.5
+    assert first == 1.5
 
 
 def test_a_repeatable_edit_keeps_what_others_do_during_its_block(job):

@@ -68,6 +68,8 @@ class Groups:
         self._tables: dict[str, _Trained] = {}
         self._unaccepted: dict[str, str] = {}  # Errors for tables that are frozen so far.
         self._members: list[list[int]] = []  # The ids of each group and its parameters.
+        self.expects_zeros = False  # The script has called zero_grad(set_to_none=False).
+        self._stepped: set[str] = set()  # The tables that would then keep a gradient in PyTorch.
         self.scan()
 
     def scan(self) -> bool:
@@ -128,6 +130,18 @@ class Groups:
             _require_no_optimizer_in_backward(name, weight)
         for name, weight in self._layout.tables.items():
             self._check_table(name, weight)
+
+    def require_no_zeros(self, tables: set[str]) -> None:
+        """For a step with gradients of these tables. The servers pass over the others."""
+        self._stepped = self._stepped | tables if self.expects_zeros else tables
+        for name in sorted(self._stepped - tables - self._layout.tables.keys()):
+            group = self._group_of.get(id(self._weights[name]))
+            if cause := group and what_moves_other_rows(group.first):
+                raise InvalidArgument(
+                    f"this step has no gradient for {name}. After zero_grad(set_to_none=False), "
+                    f"{cause} would move it in PyTorch, and does not here. Call zero_grad() to "
+                    "leave it alone, or add 0 * parameter.sum() to the loss to move it"
+                )
 
     def _check_table(self, name: str, weight: Tensor) -> None:
         group, conversion = self._group_of.get(id(weight)), self._layout.conversions[name]

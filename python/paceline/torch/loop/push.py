@@ -29,6 +29,8 @@ class Push(NamedTuple):
         return self.skips_all or self.sum.has_overflowed
 
     def send(self, rig: Rig) -> None:
+        if self.trains:
+            rig.groups.require_no_zeros(self.sum.tables())
         updates, options = self._contents(rig)
         rig.scaler.declare(self.step, self.sum.has_overflowed, self.skips_all)
         try:

@@ -41,6 +41,7 @@ class Loader:
         self._observer, self._previews = observer, previews
         self._lent: Pin | None = None  # For a copy that is made in a step.
         self._timeout: float | None = None
+        self._read_timeout: float | None = None  # For reads of a pin.
         self._is_averaged = self._is_inexact = self._has_aliases = False
         self._stamp: bytes | None = None  # The job's, when all that rests was last read in a step.
         self._has_entries = bool(layout.inventory.entries)
@@ -76,6 +77,21 @@ class Loader:
             if self._outdated and not self._is_busy and not self.is_copying:
                 with self._turn():
                     self._freshen()
+
+    @property
+    def timeout(self) -> float | None:
+        """Of the latest loop."""
+        return self._timeout
+
+    @contextmanager
+    def within(self, timeout: float | None) -> Iterator[None]:
+        """One call of the script's, with its limit on each wait."""
+        before = self._timeout, self._read_timeout
+        self._timeout = self._read_timeout = timeout
+        try:
+            yield
+        finally:
+            self._timeout, self._read_timeout = before
 
     # What its tables call.
 
@@ -195,7 +211,13 @@ class Loader:
         self._show(self._newest(self._is_averaged), keep_changes)
 
     def _newest(self, averaged: bool) -> Pin:
-        return Pin(self._observer, self._timeout, averaged, self._blame_rollback)
+        return Pin(
+            self._observer,
+            self._timeout,
+            averaged,
+            self._blame_rollback,
+            lambda: self._read_timeout,
+        )
 
     @contextmanager
     def blaming_rollback(self) -> Iterator[None]:

@@ -57,6 +57,7 @@ class Mirror(Loader):
         self.worker, self.rounding = worker, Rounding(layout, worker, bits)
         self.parameters, self.tables = layout.parameters, layout.tables
         self.is_aside = False
+        self.runs_freely = False  # It has begun a step, and the latest was not in lockstep.
         self._layout, self._rolled_back_at = layout, worker.rolled_back_at
         self._put_aside: _OpenStep | None = None
         self._carried = Carried(self._weights.dense, layout.inventory.merges)
@@ -68,11 +69,16 @@ class Mirror(Loader):
     def is_released(self) -> bool:
         return self._link.is_ended
 
+    @property
+    def has_open_step(self) -> bool:
+        return self.step is not None or self._put_aside is not None
+
     # Steps.
 
     def begin_loop(self) -> None:
         self.require_same_tensors()
         self.require_unchanged()
+        self._require_copies_unchanged()
         require_trainable(self._layout.inventory)
         self._expiry.scan()
 
@@ -81,7 +87,7 @@ class Mirror(Loader):
             self._follow_rollback(timeout)
             # Without a pin, the script can only have replaced a buffer since the last push.
             self._require_unchanged(self._weights.dense.names if self.pin else self._carried.names)
-            self._timeout = timeout
+            self._timeout, self.runs_freely = timeout, step.bound != 0
             self.rounding.follow_freezing()
             self._move_to(step)
 
@@ -143,7 +149,10 @@ class Mirror(Loader):
 
     def show_newest(self, discard: bool = False) -> None:
         with self._turn():
-            if not discard:
+            if discard:
+                for rows in self.rows:
+                    rows.old_copies.forgive()
+            else:
                 self.require_unchanged()
             if self.step is None:
                 self._pin_newest(keep_changes=False)
@@ -156,19 +165,14 @@ class Mirror(Loader):
             raise InvalidArgument("the model holds its average: edit it after paused() ends")
         before, self.is_editing = self.is_editing, True
         try:
-            for rows in self.rows:
-                rows.old_copies.begin_edit()
             yield
         finally:
             self.is_editing = before
-            for rows in self.rows:
-                rows.old_copies.end_edit()
 
     def changes(self) -> list[Atom]:
         """What gives the job this model, if it is still at the pinned version."""
         with self._turn():
-            for rows in self.rows:
-                rows.old_copies.require_unchanged(str(rows))
+            self._require_copies_unchanged()
             require_exact_counts(self._layout.inventory)
             atoms = self._weights.changes()
         return [*atoms, new_stamp()] if atoms else []
@@ -198,6 +202,12 @@ class Mirror(Loader):
         if not self.is_released:
             self.require_same_tensors()
             self.require_unchanged()
+            self._require_copies_unchanged()
+
+    def _require_copies_unchanged(self) -> None:
+        """Not at each step, since it reads the whole of any that the script has kept."""
+        for rows in self.rows:
+            rows.old_copies.require_unchanged(str(rows))
 
     @property
     def _is_amid_batch(self) -> bool:

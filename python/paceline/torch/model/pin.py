@@ -21,10 +21,11 @@ class Pin:
         timeout: float | None = None,
         averaged: bool = False,
         on_refusal: Callable[[], None] = lambda: None,
+        read_timeout: Callable[[], float | None] = lambda: None,
     ) -> None:
         """`on_refusal` may raise a better error for a read that the job refuses."""
         self._observer, self._timeout, self._averaged = observer, timeout, averaged
-        self._on_refusal = on_refusal
+        self._on_refusal, self._read_timeout = on_refusal, read_timeout
         self._snapshot = observer._snapshot_of_worker(timeout)
         self.version = self._snapshot.version
 
@@ -35,10 +36,11 @@ class Pin:
         return other
 
     def read(self, queries: Any, /, *, timeout: float | None = None) -> paceline.Read:
+        timeout = self._read_timeout() if timeout is None else timeout
         return self._use(lambda it: it.read(queries, averaged=self._averaged, timeout=timeout))
 
     def keys(self, table: str) -> NDArray[np.uint64]:
-        return self._use(lambda it: it.keys(table))
+        return self._use(lambda it: it.keys(table, timeout=self._read_timeout()))
 
     def _use(self, action: Callable[[paceline.Snapshot], Result]) -> Result:
         try:

@@ -143,8 +143,12 @@ class Course:
                     self._epochs.await_ranks(workers)
                 self._mirror.freshen()
                 self._epochs.begin_loop(self._mirror.pin or self._records.snapshot())
+            if self._epochs is None:
+                loop = None if pass_name is None else f"pass {pass_name}"
+                self._editor.sequels.begin(loop, lambda: self._editor.is_finished(data))
             if is_new:
                 self._progress.begin_loop(data)
+                self._editor.count_from(data)
 
     def begin_step(self) -> None:
         """The step is open, so it is dropped if the start is withdrawn after this."""
@@ -192,6 +196,9 @@ class Course:
         with self._records.within(timeout):
             self._require_state_unchanged()
             self._progress.end_loop()
+            self._editor.end_loop()
+            if self._epochs is None:
+                self._editor.sequels.end()
             self.keep_up()
         self._meeting.announce(self._meeting.resting)
 
@@ -214,7 +221,8 @@ class Course:
     # Between loops.
 
     def refresh(self, timeout: float | None = None) -> None:
-        self._mirror.show_newest(discard=True)
+        with self._mirror.within(timeout):
+            self._mirror.show_newest(discard=True)
 
     def stop_job(self, timeout: float | None = None) -> None:
         """A worker that was left behind has judged an epoch that the others have gone on from."""
@@ -268,6 +276,7 @@ class Course:
                         raise nested()
                     yield from stage(self._propose, epochs)
                 yield from stage(self._end_epoch, epochs)
+            yield from stage(self._editor.sequels.end)
         finally:
             if self._epochs is epochs:
                 self._leave_epochs(epochs)
@@ -279,10 +288,12 @@ class Course:
         if self._progress.has_own_batches:
             self._meeting.await_others(Stage.READY, self._records.timeout)
         epochs.begin(count)
+        is_over = epochs.epoch >= count or epochs.is_ended
+        self._editor.sequels.begin(f"epochs {epochs.name}", lambda: is_over)
         self._endings.pop(epochs.name, None)
         if self._meeting.place.origin == f"end of epochs {epochs.name}":  # It is a second try.
             self._worker._refusal = None
-        if epochs.epoch < count and not epochs.is_ended:
+        if not is_over:
             self._progress.gap().close(self._records)
         self._progress.is_replay = epochs.is_of_earlier_release
         self._epochs = self._meeting.epochs = epochs
@@ -293,6 +304,7 @@ class Course:
 
     def _begin_epoch(self, epochs: Epochs) -> None:
         finished = epochs.epoch
+        self._editor.count_from(None)
         self._progress.epoch = epochs.name, finished
         self._progress.count_from(Place(f"epochs {epochs.name}", finished), self._meeting.resting)
         if finished:
@@ -332,6 +344,7 @@ class Course:
     def _leave_epochs(self, epochs: Epochs) -> None:
         self._epochs, self._progress.epoch, self._meeting.resting = None, None, Stage.READY
         self._meeting.epochs, self._worker._skips_finished_passes = None, False
+        self._editor.count_from(None)
         with suppress(Error):  # The worker may have closed, or be another process's.
             has_looped = self._meeting.place.loops > 0 or self._meeting.place.epoch > epochs.epoch
             stage = Stage.BUSY if self._progress.is_open else Stage.READY

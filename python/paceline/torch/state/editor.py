@@ -7,14 +7,18 @@ from paceline._conditions import Condition, assign_if
 from paceline._errors import InvalidArgument
 from paceline.torch.model.mirror import Mirror
 from paceline.torch.state import upgrade
-from paceline.torch.state.edits import NamedEdit, pin_of
+from paceline.torch.state.edit_place import EditPlace
+from paceline.torch.state.edits import Gap, NamedEdit, pin_of
 from paceline.torch.state.epochs import Epochs
 from paceline.torch.state.meeting import Meeting, Stage
-from paceline.torch.state.progress import Progress
+from paceline.torch.state.progress import Data, Progress
 from paceline.torch.state.records import LAST_EDIT, Records
 from paceline.torch.state.repeatable import RepeatableEdit
 from paceline.torch.state.rollbacks import Rollbacks
+from paceline.torch.state.sequels import Sequels
 from paceline.torch.state.start import Start
+
+_REPEATABLE = "editing(repeatable=True)"
 
 
 class Editor:
@@ -32,9 +36,21 @@ class Editor:
         self._records, self._mirror, self._meeting = records, mirror, meeting
         self._rollbacks, self._progress, self._start = rollbacks, progress, start
         self._made: set[str] = set()
+        self.sequels = Sequels(records)
+        self._unended: Data | None = None  # The latest loop, unless it ran out before any stop.
+        self._named: str | None = None  # The latest named edit since then.
+        self._repeated = 0  # The repeatable edits since both.
         self._heard: int | None = (
             None  # The mark of an edit that this worker's reads are sure to hold.
         )
+
+    def count_from(self, loop: Data | None) -> None:
+        """As that loop begins, or with None as an epoch begins or the epochs end."""
+        self._unended, self._named, self._repeated = loop, None, 0
+
+    def end_loop(self) -> None:
+        if not self._records.worker.stopped:
+            self._unended = None
 
     @contextmanager
     def named(
@@ -69,6 +85,9 @@ class Editor:
                 before_change()
                 edit.commit(lambda: [] if epochs is None else epochs.edit_atoms(name))
             self._made.add(name)
+            self._named, self._repeated = name, 0
+            if not self._progress.gap().is_unique:
+                self.sequels.note_edit(edit.record, _used_before(name) if is_in_weights else None)
             self._rollbacks.note_record(f"editing({name!r})", edit.record)
             if epochs is not None:
                 epochs.pass_edit(name, {} if is_in_weights else own)
@@ -76,21 +95,53 @@ class Editor:
 
     @contextmanager
     def repeatable(self) -> Iterator[bool]:
-        mirror, is_in_loop = self._mirror, self._progress.is_open
-        if not is_in_loop:
-            self._rollbacks.follow()
+        """Yields whether the job has gone on from the edit, which is then discarded."""
+        mirror, records, is_in_batch = self._mirror, self._records, self._mirror.has_open_step
+        timeout = mirror.timeout if is_in_batch else None
+        with records.within(timeout), mirror.within(timeout):
+            yield from self._in_batch() if is_in_batch else self._between_loops()
+
+    def _in_batch(self) -> Iterator[bool]:
+        mirror = self._mirror
         mirror.require_unchanged()
         with mirror.aside():
             mirror.show_newest()
             with self._block():
                 yield False
                 mirror.require_same_tensors()
-                edit = RepeatableEdit(self._records, mirror, lambda: not is_in_loop)
                 # A loop goes back with the job, and makes the edit again where it is due.
-                if not (edit.write() or is_in_loop):
-                    raise self._records.rolled_back("the weights that this edit began from")
+                RepeatableEdit(self._records, mirror, is_alone=lambda: False).write()
             self._hear_of_edits()
-        if not is_in_loop:
+
+    def _between_loops(self) -> Iterator[bool]:
+        mirror, records, gap = self._mirror, self._records, self._progress.gap()
+        self._rollbacks.follow()
+        mirror.require_unchanged()
+        place = EditPlace(records, self.sequels, gap, self._named, self._repeated)
+        # A loop that was left or stopped may yet go on, and then this was not its end.
+        has_place = not (self._progress.is_open or self._is_cut_short())
+        with mirror.aside():
+            is_done = has_place and place.pin(mirror)
+            if not has_place:
+                mirror.show_newest()
+            with self._block():
+                yield is_done
+                mirror.require_same_tensors()
+                if not is_done:
+                    edit = RepeatableEdit(records, mirror, lambda: not place.is_made())
+                    if not edit.write():
+                        raise records.rolled_back("the weights that this edit began from")
+                    place.note(pin_of(mirror), edit.has_written, has_place)
+                    if has_place or edit.has_written:
+                        writes = place.writes()
+                        self._rollbacks.note_finished(_REPEATABLE, lambda: place.writes() >= writes)
+            self._hear_of_edits()
+        if has_place:
+            self._repeated += 1
+            if self._progress.epoch is None:
+                objection = _passed_over(gap) if is_done else None
+                self.sequels.note_edit(place.record, objection, is_daily=not gap.is_unique)
+        if not self._progress.is_open:
             self._pass_edit()
 
     @contextmanager
@@ -109,6 +160,7 @@ class Editor:
             self._heard = mark
 
     def _meet_for(self, edit: NamedEdit, epochs: Epochs | None) -> None:
+        self._require_whole_loop(edit)
         label = None if epochs is None else epochs.label
         upgrade.refuse_repeated_edit(self._records.observer, label, self._progress.is_replay)
         edit.require_in_time()
@@ -118,6 +170,24 @@ class Editor:
         self._meeting.await_others(Stage.AT_EDIT)
         edit.require_in_time()
 
+    def _require_whole_loop(self, edit: NamedEdit) -> None:
+        if self._is_cut_short() and not edit.is_made():
+            raise InvalidArgument(
+                "the job has not taken this edit, since stop_job() came before the end of the last "
+                "loop. Write `if worker.stopped: break` before it, and a restart trains the rest "
+                "and then makes the edit. To do without the rest, call worker.clear_stop() first"
+            )
+
+    def _is_cut_short(self) -> bool:
+        if (loop := self._unended) is None or not self._records.worker.stopped:
+            return False
+        # Another worker may have seen the pass end, and only then stopped the job.
+        return not self.is_finished(loop)
+
+    def is_finished(self, loop: Data) -> bool:
+        can_finish = loop.name is not None and not loop.is_over_files
+        return can_finish and self._records.get(f"pass {loop.name}") is not None
+
     def _pass_edit(self) -> None:
         """The next edit waits until every worker has the result of this one."""
         place = self._meeting.place
@@ -125,8 +195,20 @@ class Editor:
 
     def _refuse_second_use(self, name: str, edit: NamedEdit) -> None:
         if name in self._made or edit.was_made_elsewhere():
-            raise InvalidArgument(
-                f"editing({name!r}) has been made at another place or on another day, so the job "
-                "would discard this one. Give each edit a name of its own, as in "
-                f"editing(f'{name} {{epoch}}')"
-            )
+            raise InvalidArgument(_used_before(name))
+
+
+def _used_before(name: str) -> str:
+    return (
+        f"editing({name!r}) has been made at another place or on another day, so the job would "
+        f"discard this one. Give each edit a name of its own, as in editing(f'{name} {{epoch}}'), "
+        "or take it out of the script if once was enough"
+    )
+
+
+def _passed_over(gap: Gap) -> str:
+    advice = "Write editing(name)" if gap.is_unique else "Run this script again to make it"
+    return (
+        f"the job has discarded this script's {_REPEATABLE} as a restart's, but the script that "
+        f"made an edit at that place went on with another loop. {advice}"
+    )

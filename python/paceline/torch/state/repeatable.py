@@ -23,6 +23,7 @@ class RepeatableEdit:
         self._pin = self._newest = pin = pin_of(mirror)
         self._weights = [PendingWeights(it, pin) for it in weights_in(mirror.changes())]
         self._entries = [PendingEntry(*it, pin) for it in mirror.changed_entries().items()]
+        self.has_written = False
 
     def write(self) -> bool:
         """False if the weights that the block began from have been rolled back or replaced."""
@@ -36,7 +37,9 @@ class RepeatableEdit:
         is_outdated = bool(expiring) or records.get(LAST_EDIT) != records.get(LAST_EDIT, pin)
         while has_same_start(records, pin):
             if is_outdated:
-                self._newest = Pin(records.observer, records.timeout)
+                self._newest = Pin(
+                    records.observer, records.timeout, read_timeout=lambda: records.timeout
+                )
                 unassigned = Condition(pin.version, pin.version, watched=[PLAIN_ASSIGNMENTS])
                 found = assign_if(records.worker, [], unassigned, records.timeout)
                 if found.conflict == Conflict.ROLLED_BACK:
@@ -47,7 +50,8 @@ class RepeatableEdit:
                 if not any([*self._weights, *self._entries]):
                     return True
             if (conflict := self._commit(log)) != Conflict.WRITTEN:
-                return not conflict
+                self.has_written = not conflict
+                return self.has_written
             is_outdated = True
         return False
 

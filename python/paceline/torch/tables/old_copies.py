@@ -1,41 +1,61 @@
 """Copies of a table that the script took at earlier versions, as by `weight.data`."""
 
+import zlib
+from typing import NamedTuple
+
 import torch
 from torch import Tensor
-from torch.multiprocessing.reductions import StorageWeakRef
 
 from paceline._errors import InvalidArgument
-from paceline.torch.tables.devices import same
+from paceline.torch.tables.devices import on_host
+
+
+class Copy(NamedTuple):
+    """These bytes of a memory."""
+
+    memory: torch.UntypedStorage
+    place: slice
+
+    @classmethod
+    def of(cls, values: Tensor) -> "Copy":
+        start = int(values.storage_offset()) * values.element_size()
+        size = values.nbytes if values.is_contiguous() else 0  # Or other weights may lie between.
+        return cls(values.untyped_storage(), slice(start, start + size))
+
+    def is_kept(self) -> bool:
+        """By the script."""
+        return bool(torch._C._storage_Use_Count(self.memory._cdata) > 1)
+
+    def checksum(self) -> int:
+        memory = self.memory
+        data = torch.empty(0, dtype=torch.uint8, device=memory.device).set_(memory)[self.place]
+        return zlib.crc32(on_host([data])[0].numpy().data)
 
 
 class OldCopies:
-    """In PyTorch a write to one would change the table. Here an edit would lack it."""
+    """In PyTorch a write to one would change the table. Here the job would lack it."""
 
     def __init__(self) -> None:
-        self._copies: list[tuple[StorageWeakRef, slice]] = []  # Each is these bytes of a memory.
-        self._in_edit: list[tuple[Tensor, Tensor]] = []  # With their bytes as the edit began.
+        self._copies: list[tuple[Copy, int]] = []
 
-    def add(self, values: Tensor) -> None:
-        self._copies = [it for it in self._copies if not it[0].expired()]  # type: ignore[no-untyped-call]
-        if values.is_contiguous():  # Others may lie between the elements of other weights.
-            start = int(values.storage_offset()) * values.element_size()
-            memory = StorageWeakRef(values.untyped_storage())  # type: ignore[no-untyped-call]
-            self._copies.append((memory, slice(start, start + values.nbytes)))
+    def add(self, copy: Copy) -> None:
+        if copy.is_kept():
+            self._copies.append((copy, copy.checksum()))
 
-    def begin_edit(self) -> None:
-        for reference, place in self._copies:
-            memory = torch.UntypedStorage._new_with_weak_ptr(reference.cdata)
-            if memory is not None:
-                copy = torch.empty(0, dtype=torch.uint8, device=memory.device).set_(memory)[place]
-                self._in_edit.append((copy, copy.clone()))
+    def let_go(self) -> None:
+        """Of those that the script has dropped without a write."""
+        self._copies = [it for it in self._copies if it[0].is_kept() or it[0].checksum() != it[1]]
 
-    def end_edit(self) -> None:
-        self._in_edit = []
+    def forgive(self) -> None:
+        """They count as unchanged."""
+        copies, self._copies = self._copies, []
+        for copy, _ in copies:
+            self.add(copy)
 
     def require_unchanged(self, table: str) -> None:
-        if not all(same(*it) for it in self._in_edit):
+        if any(copy.checksum() != before for copy, before in self._copies):
             raise InvalidArgument(
-                f"this edit has written to a copy of {table} that was taken before the block, so "
-                "the table would not change. Take weight.data inside editing(), and keep a clone() "
-                "of what is not meant to be the table"
+                f"the script has written to a copy of {table} that was taken before the model "
+                "moved on, so the table would not change. Take weight.data inside editing(), and "
+                "keep a clone() of what is not meant to be the table"
             )

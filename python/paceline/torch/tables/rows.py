@@ -28,7 +28,7 @@ from paceline.torch.tables.devices import (
 from paceline.torch.tables.given import Given
 from paceline.torch.tables.intercept import outside_modes
 from paceline.torch.tables.listed import Listed, Piece, read_in_pieces
-from paceline.torch.tables.old_copies import OldCopies
+from paceline.torch.tables.old_copies import Copy, OldCopies
 
 if TYPE_CHECKING:
     from paceline.torch.tables.gradient import Part
@@ -186,9 +186,11 @@ class Rows:
 
     def forget(self) -> None:
         """The rows are the job's again."""
-        if self.whole is not None:
-            self.old_copies.add(self.whole.values)
+        copy = None if self.whole is None else Copy.of(self.whole.values)
         self.whole, self.held, self.held_as_read = None, {}, {}
+        self.old_copies.let_go()
+        if copy is not None:  # Only now can nobody but the script have kept it.
+            self.old_copies.add(copy)
 
     def initializer(self, table: str) -> Initializer:
         init = self.inits.get(table, self.init)

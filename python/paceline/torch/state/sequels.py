@@ -1,0 +1,93 @@
+"""Which loop follows an edit. Only that tells a restart from another day's script at its top."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from paceline import _unsaved
+from paceline._conditions import Atom
+from paceline._errors import InvalidArgument
+from paceline._kept import Reader
+from paceline.torch.state.records import Records
+
+_UNFINISHED = "unfinished loop"
+_MOST_LOOPS = 4096  # Each rank may have a pass of its own.
+
+
+class _Edit(NamedTuple):
+    record: str
+    objection: str | None  # To another loop than before, if the script has passed over the edit.
+
+
+class Sequels:
+    """A loop is known as `pass NAME` or `epochs NAME`. One over own batches has no name."""
+
+    def __init__(self, records: Records) -> None:
+        self._records, self.worker = records, records.worker
+        self._edits: dict[str, _Edit] = {}  # Since the last loop.
+        self._daily: set[str] = set()  # The records of those that each day's script makes again.
+        self._loop: str | None = None  # That this script has noted as unfinished.
+        _unsaved.watch(self)
+
+    def note_edit(self, record: str, objection: str | None, is_daily: bool = False) -> None:
+        self._edits[record] = _Edit(record, objection)
+        if is_daily:
+            self._daily.add(record)
+
+    def is_unfinished_after(self, record: str, version: Reader) -> bool:
+        return record in (self._records.get(_UNFINISHED, version) or {}).get("after", ())
+
+    def begin(self, loop: str | None, is_finished: Callable[[], bool]) -> None:
+        for edit in self._edits.values():
+            if not self._add(edit, loop):
+                raise self._refusal(edit)
+        self._edits = {}
+        self.end()
+        if self._daily and loop is not None and not (self.worker.stopped or is_finished()):
+            self._records.put(_UNFINISHED, {"loop": loop, "after": sorted(self._daily)})
+            self._loop = loop
+
+    def end(self) -> None:
+        """The loop has run out, or the script has left it and gone on."""
+        if self._loop is not None and not self.worker.stopped:
+            self._forget_unfinished(self._loop)
+            self._loop = None
+
+    def settle(self, is_leaving: bool, timeout: float | None) -> None:
+        if not is_leaving or self._records.was_rolled_back:
+            return
+        with self._records.within(timeout):
+            for edit in self._edits.values():
+                if edit.objection and edit.record in self._daily:
+                    self._edits = {}
+                    raise self._refusal(edit)
+            self.end()
+
+    def _add(self, edit: _Edit, loop: str | None) -> bool:
+        """False if a launch that has ended made the edit before other loops."""
+        records, name, fits = self._records, f"loops after {edit.record}", True
+
+        def plan() -> list[Atom]:
+            nonlocal fits
+            found, fits = records.get(name), True
+            if loop in (loops := found["loops"] if found else []):
+                return []
+            fits = not (edit.objection and found) or records.is_connected(found["session"])
+            value = {"loops": [*loops, loop][-_MOST_LOOPS:], "session": self.worker._session}
+            return records.atoms(name, value) if fits else []
+
+        records.change([name], plan)
+        return fits
+
+    def _refusal(self, edit: _Edit) -> InvalidArgument:
+        if edit.record in self._daily and (found := self._records.get(_UNFINISHED)):
+            self._forget_unfinished(found["loop"])  # So the next try makes the edit.
+        return InvalidArgument(edit.objection)
+
+    def _forget_unfinished(self, loop: str) -> None:
+        records = self._records
+
+        def plan() -> list[Atom]:
+            is_noted = (records.get(_UNFINISHED) or {}).get("loop") == loop
+            return records.atoms(_UNFINISHED, None) if is_noted else []
+
+        records.change([_UNFINISHED], plan, since=records.version())

@@ -1,0 +1,161 @@
+"""An edit has a place in its script, through restarts, late workers, stops and rollbacks."""
+
+import threading
+
+import pytest
+from state_support import ROWS, Tally, halve, in_job, items, launch, on_ranks, roll_back, train
+
+import paceline
+from paceline.torch.state import records
+
+
+def reset(model, optimizer):
+    """Each pass of items() then adds 6."""
+    with optimizer.editing(repeatable=True) as is_done:
+        model.steps.data.fill_(100)
+    return is_done
+
+
+@pytest.mark.parametrize("place", ["top", "above epochs", "in an epoch", "after a pass"])
+def test_a_restart_in_mid_pass_does_not_repeat_the_edit_before_it(job, place):
+    told = []
+    for crash_at in 2, 2, None:
+        with launch(job, name="w") as made:
+            if place == "after a pass":
+                train(*made, items("first"))
+            if place != "in an epoch":
+                told.append(reset(*made))
+            for _ in made[1].epochs("run", 1) if "epoch" in place else [0]:
+                if place == "in an epoch":
+                    told.append(reset(*made))
+                train(*made, items("day"), crash_at)
+    assert (told, in_job(job, "steps")) == ([False, True, True], [106])
+
+
+def test_a_restart_does_not_repeat_an_edit_on_top_of_a_named_one(job):
+    for _ in range(2):
+        with launch(job) as (model, optimizer):
+            train(model, optimizer, items("day"))
+            reset(model, optimizer)
+            with optimizer.editing("decay"):
+                model.steps.data.mul_(0.5)
+    assert in_job(job, "steps") == [50]
+
+
+@pytest.mark.parametrize("source", ["pass", "own", "files"])
+@pytest.mark.parametrize("budget", [2, 6, None])
+def test_each_days_script_makes_the_repeatable_edit_at_its_top(job, tmp_path, source, budget):
+    (folder := tmp_path / "logs").mkdir()
+    for day in range(2):
+        (folder / f"{day}.txt").write_text(f"{day}\n" * 6)
+        data = {"pass": items(f"day {day}"), "own": [[0]] * 6}.get(source)
+        with launch(job, name="w") as (model, optimizer):
+            assert not reset(model, optimizer)
+            batches = optimizer.steps(data or paceline.FilePass("logs", folder, batch=1))
+            for count, _ in enumerate(batches, 1):
+                model([0]).backward()
+                optimizer.step()
+                if count == budget:
+                    break
+        assert in_job(job, "steps") == [100 + (budget or 6)]
+
+
+@pytest.mark.parametrize("trains", [False, True])
+def test_another_script_that_was_taken_for_a_restart_is_told_and_may_try_again(job, trains):
+    def script():
+        with launch(job) as made:
+            reset(*made)
+            if trains:
+                train(*made, items("tuesday"))
+
+    with launch(job) as made:
+        reset(*made)
+        train(*made, items("monday"), crash_at=2)
+    with pytest.raises(paceline.InvalidArgument, match="Run this script again"):
+        script()
+    assert in_job(job, "steps") == [102]
+    script()
+    assert in_job(job, "steps") == [106 if trains else 100]
+
+
+def test_a_slow_ranks_edit_counts_as_made_where_its_loop_ended(job):
+    paceline.set_mode("async", job)
+    ended, has_gone_on = threading.Barrier(2), threading.Event()
+
+    def script(model, optimizer, rank):
+        train(model, optimizer, items("first"))
+        ended.wait(120)
+        assert not rank or has_gone_on.wait(120)
+        with optimizer.editing(repeatable=True):
+            model.steps.data.fill_(100)
+            model.rows.weight.data[rank] = 10
+        train(model, optimizer, items("second"))
+        has_gone_on.set()
+
+    on_ranks(job, script)
+    assert (in_job(job, "steps"), in_job(job)[:3]) == ([106], [11, 11, 2])
+
+
+@pytest.mark.parametrize("has_edit", [False, True])
+def test_only_a_rollback_past_a_repeatable_edit_raises(job, tmp_path, has_edit):
+    with launch(job) as (model, optimizer):
+        paceline.checkpoint(tmp_path / "False", job)
+        reset(model, optimizer)
+        paceline.checkpoint(tmp_path / "True", job)
+        roll_back(job, tmp_path / str(has_edit), optimizer.worker)
+        if has_edit:
+            train(model, optimizer, items("day"))
+        else:
+            with pytest.raises(paceline.RolledBack, match="repeatable"):
+                train(model, optimizer, items("day"))
+    assert in_job(job, "steps") == [106 if has_edit else 0]
+
+
+def test_a_repeatable_edit_after_a_step_is_refused(job):
+    with launch(job) as (model, optimizer):
+        for batch in optimizer.steps(items("day")):
+            model(batch).backward()
+            optimizer.step()
+            with pytest.raises(paceline.InvalidArgument, match="before the batch's forward pass"):
+                reset(model, optimizer)
+    assert in_job(job, "steps") == [6]
+
+
+@pytest.mark.parametrize("in_epochs", [False, True])
+def test_yesterdays_name_at_the_top_is_refused_before_todays_loop(job, in_epochs):
+    def day(name):
+        with launch(job, Tally(4)) as (model, optimizer):
+            with optimizer.editing("decay"):
+                halve(model)
+            for _ in optimizer.epochs(name, 1) if in_epochs else [0]:
+                train(model, optimizer, items(name))
+
+    day("monday")
+    day("monday")
+    with pytest.raises(paceline.InvalidArgument, match="a name of its own"):
+        day("tuesday")
+    assert in_job(job) == [3] * ROWS
+
+
+@pytest.mark.parametrize("source", ["pass", "own"])
+def test_an_edit_after_a_stopped_loop_is_refused_until_the_stop_is_cleared(job, source):
+    with launch(job, Tally(4)) as (model, optimizer):
+        for batch in optimizer.steps(items("day") if source == "pass" else [[0]] * 6):
+            model(batch).backward()
+            optimizer.step()
+            optimizer.stop_job()
+        with pytest.raises(paceline.InvalidArgument, match="clear_stop"), optimizer.editing("end"):
+            model.mark.data.zero_()
+        assert in_job(job, "mark") == [4] * 4
+        optimizer.worker.clear_stop()
+        with optimizer.editing("end"):
+            model.mark.data.zero_()
+    assert in_job(job, "mark") == [0] * 4
+
+
+def test_a_claim_on_an_upload_lapses_though_its_holder_stays(job, monkeypatch):
+    monkeypatch.setattr(records, "_LEASE_SECONDS", 0)
+    with paceline.connect(job) as first, paceline.connect(job) as second:
+        holder, waiter = (records.Records(it, paceline.observe(job)) for it in (first, second))
+        assert records.Claim(holder, "large").take()
+        assert waiter.put_once("large", "x" * 2**20) == "x" * 2**20
