@@ -11,7 +11,6 @@ Cause: python/paceline/torch/state/rollbacks.py:Rollbacks.settle goes by note_st
   (progress.py:Progress.leave_loop).
 """
 
-# Open: lost data.
 import subprocess
 import time
 

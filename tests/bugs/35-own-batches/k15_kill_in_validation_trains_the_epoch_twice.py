@@ -10,7 +10,6 @@ Cause: python/paceline/torch/state/progress.py:Progress.end_loop records no end 
   batches that a restart would pass over, while editor.py:Editor.named discards the edit as made.
 """
 
-# Open: wrong answer.
 import os
 import signal
 
@@ -49,7 +48,7 @@ def main():
         forks.finish(forks.start(launch, job, False, refused))
         got = paceline.observe(job).read({"weight": None})["weight"].item()
     print("PyTorch: 6.0; the job:", got)
-    return got != 6 and not refused.is_set()
+    return got != 6 or refused.is_set()
 
 
 verdict.conclude(main)

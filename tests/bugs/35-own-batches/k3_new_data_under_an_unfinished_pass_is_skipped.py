@@ -11,6 +11,7 @@ Cause: a pass with no fingerprint is refused only if it was finished before the 
 """
 
 # Open: lost data.
+# Variants: --killed
 import subprocess
 import sys
 
@@ -19,32 +20,32 @@ import paceline
 import verdict
 
 SCRIPT = """
-import sys, numpy as np, paceline
-day, limit = map(int, sys.argv[2:])
+import os, sys, numpy as np, paceline
+day, limit, dies = map(int, sys.argv[2:])
 with paceline.connect(sys.argv[1]) as worker:
     seen = worker.sparse("seen", dim=1)
     for step, items in worker.steps(paceline.Pass("daily", 100, batch=10)):
         if items[0] == limit:
+            if dies:
+                os.kill(os.getpid(), 9)
             break
-        step.push({seen: (items + 100 * day, np.ones(10))})
+        step.push({seen: (items + 100 * day, np.ones(10))}).wait()
 """
 
 
+def launch(job, *arguments):
+    command = [sys.executable, "-c", SCRIPT, str(job), *arguments]
+    return subprocess.run(command, capture_output=True, text=True, timeout=100)
+
+
 def main(job, scratch, control):
-    for day, limit in ("0", "100" if control else "50"), ("1", "100"):
-        run = subprocess.run(
-            [sys.executable, "-c", SCRIPT, str(job), day, limit],
-            capture_output=True,
-            text=True,
-            timeout=100,
-        )
-        if day == "1" and "daily" in run.stderr:
-            print("told:", run.stderr.splitlines()[-1])
-            return False
-        verdict.need(run.returncode == 0, run.stderr)
-    missed = int((paceline.observe(job).read({"seen": range(100, 200)})["seen"] == 0).sum())
-    print(f"{missed} of the second day's 100 rows are untrained; its stderr has {run.stderr!r}")
-    return missed > 0
+    first = launch(job, "0", "100" if control else "50", str(int("--killed" in sys.argv)))
+    verdict.need(first.returncode in (0, -9), first.stderr)
+    second = launch(job, "1", "100", "0")
+    trained = int(paceline.observe(job).read({"seen": range(100, 200)})["seen"].sum())
+    print(f"{trained} of the second day's 100 rows are trained; its stderr has {second.stderr!r}")
+    is_refused = second.returncode == 1 and "InvalidArgument: pass 'daily'" in second.stderr
+    return trained != (0 if is_refused else 100)
 
 
 verdict.conclude(verdict.on_cluster, main)

@@ -13,7 +13,6 @@ Cause: the rollback awaits only workers that were live (src/core/protocol/ledger
 """
 
 # Open: lost data.
-import json
 import tempfile
 
 import torch
@@ -54,13 +53,17 @@ def main():
             verdict.need(reached.acquire(timeout=60), "more steps")
         if not verdict.CONTROL:
             forks.finish(ranks[1])
-        said = json.dumps(paceline.restore(saved, job, replace=True))
+        try:
+            said = paceline.restore(saved, job, replace=True)
+        except paceline.InvalidArgument as refusal:
+            said = str(refusal)
+            verdict.need("trainer-1" in said and not verdict.CONTROL, said)
         go.release(), go.release()
         forks.finish(*ranks)
         weights = paceline.observe(job).read({"weight": None})["weight"]
     missed = (weights == 0).nonzero()[0].tolist()
     print(f"untrained batches: {missed}\nrestore said: {said}")
-    return bool(missed) and "trainer-1" not in said
+    return bool(missed)
 
 
 verdict.conclude(main)

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import Any
 
-from paceline._errors import InvalidArgument
+from paceline._errors import InvalidArgument, RolledBack
 from paceline.torch.loop.distributed import watch_collectives
 from paceline.torch.loop.open_step import OpenStep
 from paceline.torch.loop.rig import Rig
@@ -39,7 +39,9 @@ class Loop(Iterator[Any]):
             )
         try:
             batch = self._next_batch()
-        except BaseException:
+        except BaseException as error:
+            if isinstance(error, RolledBack):
+                self._rig.course.note_push(None)
             self._give_back()
             raise
         if batch is None:
@@ -55,6 +57,7 @@ class Loop(Iterator[Any]):
             try:
                 self._give_back()
                 self._rig.scaler.reset()
+                self._note_own_batches()
             finally:
                 self.schedule.close()
                 self._rig.course.note_loop_closed()
@@ -88,6 +91,8 @@ class Loop(Iterator[Any]):
 
     def _finish(self) -> None:
         worker, is_own = self._rig.worker, self.source.name is None
+        self._note_own_batches()
+        self._rig.course.save_own_loops(self.source.timeout)
         self._rig.course.await_others_batches(self.source.timeout)
         if not worker.stopped:
             is_replay = worker.came_late and not (is_own or self._rig.course.is_in_epoch)
@@ -96,6 +101,10 @@ class Loop(Iterator[Any]):
         self._rig.course.end_loop(self.source.timeout)
         self.close()
         self.is_finished = True
+
+    def _note_own_batches(self) -> None:
+        if self.source.name is None:
+            self._rig.course.note_own_batches(self.source.batches_used())
 
     def _check(self) -> None:
         self.schedule.require_untouched()

@@ -228,6 +228,7 @@ class OpenStep:
                 self.tally.drop_batch()
             else:  # Even if Ctrl-C has come meanwhile.
                 self._end()
+                self._rig.course.note_push(self._step.clock)
                 self._rig.scaler.note_push(total.has_overflowed)
                 self._schedule.note_push(self._step, ticket, batches)
 

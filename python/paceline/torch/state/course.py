@@ -150,6 +150,21 @@ class Course:
                 self._progress.begin_loop(data)
                 self._editor.count_from(data)
 
+    def recall_own_loop(self, workers: int, timeout: float | None) -> int | None:
+        """The number of its batches, if an earlier launch has been through the one that begins."""
+        with self._records.within(timeout):
+            return None if self._epochs is None else self._epochs.own_loops.recall(workers)
+
+    def note_own_batches(self, batches: int) -> None:
+        """A loop over them is left or has ended, after so many."""
+        if self._epochs is not None:
+            self._epochs.own_loops.note_end(batches)
+
+    def save_own_loops(self, timeout: float | None) -> None:
+        if self._epochs is not None:
+            with self._records.within(timeout):
+                self._epochs.own_loops.write()
+
     def begin_step(self) -> None:
         """The step is open, so it is dropped if the start is withdrawn after this."""
         self._rollbacks.follow()
@@ -181,6 +196,11 @@ class Course:
         self._progress.has_gradient = True
         if self._epochs is not None:
             self._epochs.require_same_rates()
+            self._epochs.own_loops.note_gradient()
+
+    def note_push(self, clock: int | None) -> None:
+        """None once a loop has said that its steps are undone."""
+        self._rollbacks.last_push = clock
 
     def note_loop_closed(self) -> None:
         if self._epochs is not None:

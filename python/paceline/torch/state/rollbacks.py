@@ -30,6 +30,7 @@ class Rollbacks:
         self._last = "the start"
         self._is_in_job: Callable[[], bool] = lambda: True
         self._trained_below = 0
+        self.last_push: int | None = None  # Its clock, until its loop's steps are noted.
         _unsaved.watch(self)
 
     def note_finished(self, what: str, is_in_job: Callable[[], bool]) -> None:
@@ -42,7 +43,7 @@ class Rollbacks:
         """Of a loop that is over. They stand for it, since its batches may have no name."""
         trained_below = self.worker._bookmark.position().trained_below
         self.require_none("the end of this script's last loop")
-        self._trained_below = trained_below
+        self._trained_below, self.last_push = trained_below, None
 
     def follow(self) -> None:
         """Raises RolledBack, now and from now on, if a rollback has gone too far."""
@@ -58,6 +59,8 @@ class Rollbacks:
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         """A script must not end well if its last steps are undone, and it has not been told."""
         if is_leaving and not self._records.was_rolled_back:
+            if self.last_push is not None:  # Its loop was left early.
+                self._trained_below = self.last_push + 1
             with self._records.within(timeout):
                 self.follow()
 
