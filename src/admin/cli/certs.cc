@@ -4,6 +4,7 @@
 #include "runtime/config/certify.h"
 #include "runtime/config/files.h"
 #include "runtime/config/home.h"
+#include "runtime/config/secret_tie.h"
 #include "runtime/storage/file.h"
 
 namespace paceline {
@@ -42,11 +43,18 @@ void CertifyNodesOf(const Job& job) {
       "`paceline credentials` writes what workers need, and with --host what each host "
       "needs.\n{}\n",
       files.ca.parent_path().string(),
-      job.credentials.tls ? "Running nodes take up the new files by themselves."
-                          : "TLS is now on. Start no node or worker from an earlier folder.");
+      job.credentials.tls
+          ? "Running nodes take up the new files by themselves, unless the secret is new."
+          : "TLS is now on. Start no node or worker from an earlier folder.");
 }
 
 void Certify(const Job& job) {
+  if (HasUntiedAuthority(job)) {
+    fmt::print(
+        "The authorities are from before release 0.9.0, and are now tied to the present "
+        "secret.\nIf the job has ever had another, its old hosts' folders still reach etcd. To "
+        "shut them out, replace the secret once more, and run this again.\n");
+  }
   const std::string obstacle = ObstacleToTls(job);
   if (obstacle.empty()) CertifyNodesOf(job);
   const std::optional<TlsFiles> client = CertifyEtcd(job);

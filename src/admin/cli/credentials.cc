@@ -8,6 +8,7 @@
 #include "runtime/config/certify.h"
 #include "runtime/config/files.h"
 #include "runtime/config/founding.h"
+#include "runtime/config/secret_tie.h"
 #include "runtime/net/certificates.h"
 
 namespace paceline {
@@ -28,7 +29,7 @@ void RequireFreeOrEarlier(const Job& job, Role role, const fs::path& folder) {
   const Job there = ReadJobFile(folder);
   if (there.credentials.job_id != job.credentials.job_id ||
       RoleOf(there.credentials.secret) != role || equivalent(folder, job.file.parent_path()) ||
-      HoldsAuthority(folder / "tls")) {
+      HoldsAuthority(folder / kTlsFolder)) {
     throw InvalidArgument(fmt::format("{} already holds a job file", folder.string()));
   }
 }
@@ -39,6 +40,11 @@ void CopyForHosts(const Job& job, const fs::path& folder) {
   if (job.IsLocal())
     throw InvalidArgument(
         "a local cluster has no other hosts: `paceline init` writes a job that does");
+  if (HasUntiedAuthority(job)) {
+    throw InvalidArgument(
+        "this job's certificates are from before release 0.9.0, and may be those of an earlier "
+        "secret: run `paceline certs` first");
+  }
   MakePrivateFolder(folder);
   const auto copy = [&](const fs::path& file) {
     const fs::path relative = RelativeIfBelow(file, job.file.parent_path());
@@ -47,6 +53,7 @@ void CopyForHosts(const Job& job, const fs::path& folder) {
     WritePrivateFile(folder / relative, ReadFile(file));
   };
   copy(job.secret_file);
+  std::ranges::for_each(SecretTies(job), copy);
   if (job.credentials.tls) std::ranges::for_each(job.credentials.tls->All(), copy);
   if (job.etcd.tls) std::ranges::for_each(job.etcd.tls->All(), copy);
   if (!job.etcd_members.empty()) std::ranges::for_each(EtcdMemberTls(job).All(), copy);
@@ -82,6 +89,7 @@ int HandOut(const Options& options) {
   const Job job = LoadJob(options.job);
   const fs::path folder = absolute(options.folder).lexically_normal();
   const Role client = options.for_operator ? Role::kOperator : Role::kWorker;
+  RequireCertificatesOfSecret(job);
   RequireFreeOrEarlier(job, options.for_host ? Role::kNode : client, folder);
   options.for_host ? CopyForHosts(job, folder) : WriteCredentials(job, client, folder);
   fmt::print("Wrote {0} credentials to {1}. Each {0} names a copy of that folder as its job.\n",

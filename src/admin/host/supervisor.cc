@@ -10,6 +10,7 @@
 
 #include "core/base/program_names.h"
 #include "runtime/config/own_name.h"
+#include "runtime/config/secret_tie.h"
 #include "runtime/net/address.h"
 
 namespace paceline {
@@ -26,6 +27,7 @@ Job LoadForHosts(const std::string& path) {
     throw InvalidArgument(
         fmt::format("{} is a local cluster: `paceline up --supervise` runs it", path));
   }
+  RequireCertificatesOfSecret(job);
   return job;
 }
 

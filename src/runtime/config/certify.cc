@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "runtime/config/secret_tie.h"
 #include "runtime/net/address.h"
 #include "runtime/net/certificates.h"
 
@@ -32,7 +33,7 @@ const char* MemberName(const Job& job) { return job.etcd_members.empty() ? "etcd
 }  // namespace
 
 TlsFiles CertifyNodes(const Job& job) {
-  const fs::path folder = job.file.parent_path() / "tls";
+  const fs::path folder = job.file.parent_path() / kTlsFolder;
   if (job.credentials.tls && !CanRenew(*job.credentials.tls, folder, "node")) {
     throw InvalidArgument(
         fmt::format("the job already has certificates, and their authority's key is not in {}: "
@@ -45,7 +46,7 @@ TlsFiles CertifyNodes(const Job& job) {
   };
   std::ranges::for_each(job.coordinators, add);
   std::ranges::for_each(job.servers, add);
-  return Authority(folder).IssueServer("node", HostsOf(addresses));
+  return AuthorityForSecret(job, folder).IssueServer("node", HostsOf(addresses));
 }
 
 std::optional<TlsFiles> CertifyEtcd(const Job& job) {
@@ -62,7 +63,7 @@ std::optional<TlsFiles> CertifyEtcd(const Job& job) {
   }
   if (job.IsLocal())
     addresses.emplace_back("127.0.0.1:0");  // Where members' connections come from.
-  const Authority authority(folder);
+  const Authority authority = AuthorityForSecret(job, folder);
   authority.IssueServer(MemberName(job), HostsOf(addresses));
   return job.etcd_members.empty() ? authority.IssueUser("client", kEtcdUser)
                                   : authority.IssueClient("client");

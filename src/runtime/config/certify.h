@@ -10,6 +10,7 @@ namespace paceline {
 // The job's user in an etcd of the operator's that has users.
 constexpr const char* kEtcdUser = "paceline";
 
+constexpr const char* kTlsFolder = "tls";
 constexpr const char* kEtcdTlsFolder = "etcd-tls";
 
 // Returns the nodes' files. Throws InvalidArgument if the job has some that were made elsewhere.

@@ -1,6 +1,8 @@
 #include "runtime/net/certificates.h"
 
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <openssl/pem.h>
@@ -22,6 +24,7 @@ constexpr int kValidDays = 3650;
 // A certificate fails with its authority, so renewal needs an authority that outlasts it.
 constexpr int kAuthorityValidDays = 10 * kValidDays;
 constexpr const char* kAuthority = "ca";
+constexpr size_t kMaxHostNameBytes = kMaxCertificateBytes - (4 << 10);
 
 struct Holder {
   PrivateKey key;
@@ -60,6 +63,14 @@ Holder NewHolder(const std::string& name, const Extensions& extensions, const Ho
   }
   RequireOpenSsl(X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0, "sign a certificate");
   return holder;
+}
+
+Holder NewAuthority() {
+  return NewHolder(fmt::format("Paceline authority {:016x}", RandomId()),
+                   {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                    {NID_key_usage, "critical,keyCertSign"},
+                    {NID_subject_key_identifier, "hash"}},
+                   nullptr);
 }
 
 void WritePem(const fs::path& path, mode_t mode, const std::function<int(BIO*)>& write) {
@@ -131,12 +142,14 @@ Authority::Authority(fs::path folder) : folder_(std::move(folder)) {
   const TlsFiles own = TlsFilesIn(folder_, kAuthority);
   if (fs::exists(own.certificate)) return;
   fs::create_directories(folder_);
-  Save(NewHolder(fmt::format("Paceline authority {:016x}", RandomId()),
-                 {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                  {NID_key_usage, "critical,keyCertSign"},
-                  {NID_subject_key_identifier, "hash"}},
-                 nullptr),
-       own);
+  Save(NewAuthority(), own);
+}
+
+void Authority::Replace() const {
+  const TlsFiles own = TlsFilesIn(folder_, kAuthority);
+  for (const fs::path& file : {own.certificate, own.key})
+    fs::copy(file, file.string() + ".former", fs::copy_options::overwrite_existing);
+  Save(NewAuthority(), own);
 }
 
 TlsFiles Authority::IssueClient(const std::string& name, const fs::path& folder) const {
@@ -153,8 +166,15 @@ TlsFiles Authority::IssueServer(const std::string& name,
     if (host.find(',') != std::string::npos) throw InvalidArgument("'" + host + "' is not a host");
     asio::error_code not_numeric;
     asio::ip::make_address(host, not_numeric);
-    *out += (not_numeric ? "DNS:" : "IP:") + host;
+    // A client drops a name's final dot before it compares.
+    absl::StrAppend(out, not_numeric ? "DNS:" : "IP:", absl::StripSuffix(host, "."));
   });
+  if (names.size() > kMaxHostNameBytes) {
+    throw InvalidArgument(
+        fmt::format("the names of {} hosts take {} bytes, and a certificate holds {}: use shorter "
+                    "names, or addresses",
+                    hosts.size(), names.size(), kMaxHostNameBytes));
+  }
   return Issue(folder_, folder_, name,
                {{NID_ext_key_usage, "serverAuth,clientAuth"}, {NID_subject_alt_name, names}});
 }

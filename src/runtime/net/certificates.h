@@ -12,6 +12,9 @@
 
 namespace paceline {
 
+// What a peer may send of its chain. The nodes' certificate names every host of the job.
+constexpr long kMaxCertificateBytes = 256 << 10;
+
 // A certificate authority kept in a folder, as ca.pem and ca.key. Only the owner can read a key.
 //
 // etcd gives full access to any certificate of its authority, so it must have one of its own.
@@ -19,6 +22,9 @@ class Authority {
  public:
   // Makes the folder and the authority, unless they exist.
   explicit Authority(std::filesystem::path folder);
+
+  // Makes a new one, so that no earlier certificate is accepted. The old files end in .former.
+  void Replace() const;
 
   // Each writes NAME.pem and NAME.key. A server's certificate also serves as a client's, and names
   // the host names and IP addresses that it answers at.

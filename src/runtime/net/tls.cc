@@ -18,7 +18,6 @@ constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kReadAheadBytes = size_t{64} << 10;
 // Bounds how long one direction, or one connection, keeps the others waiting.
 constexpr size_t kTurnBytes = size_t{256} << 10;
-constexpr long kMaxCertificateBytes = 16 << 10;
 
 int DescriptorOf(BIO* bio) {
   return static_cast<int>(reinterpret_cast<intptr_t>(BIO_get_data(bio)));

@@ -14,7 +14,6 @@ Cause: src/runtime/net/tls.cc, NewContext: kMaxCertificateBytes; src/runtime/con
   CertifyNodes lists all hosts with no limit
 """
 
-# Open: broken promise.
 import json
 import os
 import subprocess

@@ -12,7 +12,6 @@ Cause: src/runtime/net/certificates.cc, Authority::IssueServer, keeps the dot th
   src/runtime/net/tls.cc, ExpectHost, removes
 """
 
-# Open: broken promise.
 import os
 import subprocess
 from pathlib import Path

@@ -14,7 +14,6 @@ Cause: etcd checks only its authority, and src/runtime/config/certify.cc, Certif
   ten-year certificate.
 """
 
-# Open: security.
 import base64
 import http.client
 import json
