@@ -67,7 +67,11 @@ TEST_F(TakeTest, StartsAgainIfItsSourceDiesHalfWay) {
 
   auto taking =
       std::async(std::launch::async, TakeCheckpoint, AccessTo(job()), scratch() / "out", nullptr);
-  const auto has_begun = [file = scratch() / "out.partial" / "shard-0000.partial"] {
+  const auto has_begun = [draft = scratch() / "out.partial"] {
+    std::error_code not_yet;
+    const std::filesystem::directory_iterator writer(draft, not_yet);
+    if (writer == end(writer)) return false;
+    const auto file = writer->path() / "shard-0000.partial";
     std::error_code error;
     return file_size(file, error) > 0 && !error;
   };

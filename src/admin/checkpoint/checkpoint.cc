@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "core/model/block_layout.h"
 #include "core/model/section_shape.h"
@@ -59,13 +60,21 @@ void Checkpoint::Hold() {
 }
 
 void Checkpoint::RemoveUnlessHeld(const fs::path& folder, const std::function<bool()>& is_needed) {
-  const File index(folder / kIndexName, O_RDWR);
-  if (!index.ExcludeHolders() || is_needed()) return;
   // What a kill leaves is then a draft, and not half a checkpoint.
   const fs::path draft = folder.string() + ".partial";
-  fs::remove_all(draft);
-  Rename(folder, draft);
-  fs::remove_all(draft);
+  {
+    const File index(folder / kIndexName, O_RDWR);
+    if (!index.ExcludeHolders() || is_needed()) return;
+    fs::remove_all(draft);
+    Rename(folder, draft);
+  }
+  RemoveDraft(draft);
+}
+
+void Checkpoint::RemoveDraft(const fs::path& draft) {
+  std::error_code error;
+  fs::remove_all(draft, error);
+  if (error) spdlog::warn("{} stays until the next rotation: {}", draft.string(), error.message());
 }
 
 ShardFiles Checkpoint::FilesOf(uint32_t shard) const {

@@ -30,6 +30,8 @@ class Checkpoint {
   // `is_needed` is asked once it has no holder, and can get none.
   static void RemoveUnlessHeld(const std::filesystem::path& folder,
                                const std::function<bool()>& is_needed);
+  // Only warns if it cannot. On NFS, a folder cannot go while one of its files is open.
+  static void RemoveDraft(const std::filesystem::path& draft);
 
   const std::filesystem::path& folder() const { return folder_; }
   const pb::CheckpointIndex& index() const { return index_; }

@@ -53,12 +53,12 @@ bool HasModel(const Checkpoint& checkpoint) {
   return !checkpoint.catalog().empty() || checkpoint.next_clock() > 0;
 }
 
-bool Restores(const Checkpoint& checkpoint) {
+bool CanRead(const fs::path& folder, const std::function<void()>& read) {
   try {
-    checkpoint.Verify();
+    read();
     return true;
   } catch (const std::runtime_error& error) {
-    spdlog::warn("{} does not count as kept: {}", checkpoint.folder().string(), error.what());
+    spdlog::warn("{} does not count as kept: {}", folder.string(), error.what());
     return false;
   }
 }
@@ -72,11 +72,13 @@ std::vector<uint64_t> Outlived(const Checkpoint& newest, const fs::path& series,
   size_t kept_models = HasModel(newest) ? 1 : 0;
   std::vector<uint64_t> outlived;
   for (const uint64_t number : std::views::reverse(older)) {
-    const std::optional<Checkpoint> checkpoint = Checkpoint::TryOpen(PathOf(series, number));
+    const fs::path folder = PathOf(series, number);
+    std::optional<Checkpoint> checkpoint;
+    CanRead(folder, [&] { checkpoint.emplace(folder); });
     if (!checkpoint || !Supersedes(newest, *checkpoint)) continue;
     if ((HasModel(*checkpoint) ? kept_models : kept) >= keep) {
       outlived.push_back(number);
-    } else if (Restores(*checkpoint)) {
+    } else if (CanRead(folder, [&] { checkpoint->Verify(); })) {
       ++kept;
       if (HasModel(*checkpoint)) ++kept_models;
     }
@@ -124,7 +126,7 @@ bool MayBeHalfRestored(const JobAccess& access) {
 void RemoveDraftsBelow(const fs::path& series, uint64_t oldest_kept) {
   for (const std::string& suffix : {std::string(kDraft), ClaimFile(kDraft).string()}) {
     for (const uint64_t number : NumbersIn(series, suffix)) {
-      if (number < oldest_kept) fs::remove_all(PathOf(series, number, suffix));
+      if (number < oldest_kept) Checkpoint::RemoveDraft(PathOf(series, number, suffix));
     }
   }
 }

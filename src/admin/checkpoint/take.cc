@@ -253,6 +253,9 @@ Checkpoint TakeCheckpoint(const JobAccess& access, const std::filesystem::path& 
       if (dropped == nullptr) continue;
       ++drops[dropped->replica];
       std::this_thread::sleep_for(kFirstBackOff * (1 << (attempt - 1)) * UnitInterval(RandomId()));
+    } catch (const std::runtime_error&) {
+      out.RequireNotDisplaced();
+      throw;
     }
   }
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
 
 #include "admin/checkpoint/checkpoint.pb.h"
 #include "runtime/storage/piece_file.h"
@@ -12,8 +11,9 @@ class Checkpoint;
 
 // Builds a checkpoint, which appears at `folder` whole or not at all.
 //
-// A new folder is built as FOLDER.partial and renamed. One that exists may be a mount point, which
-// nothing can be renamed onto, so it is filled in place, and counts once it has its index.
+// A lock may not reach other machines, so each writer has a folder of its own, and takes away those
+// of earlier ones. A new folder is built inside FOLDER.partial and renamed. One that exists may be
+// a mount point, which nothing can be renamed onto, so the files are moved into it, the index last.
 class CheckpointWriter {
  public:
   // Throws InvalidArgument if the folder holds anything, or is being written by another process.
@@ -21,16 +21,20 @@ class CheckpointWriter {
   ~CheckpointWriter();
 
   // Where the shards' files go.
-  const std::filesystem::path& draft() const { return draft_.path(); }
+  const std::filesystem::path& draft() const { return own_; }
+  // Throws InvalidArgument if a later writer has taken those.
+  void RequireNotDisplaced() const;
   Checkpoint Finish(const pb::CheckpointIndex& index);
 
  private:
   bool InPlace() const { return draft_.path() == folder_; }
+  void DisplaceOthers() const;
+  void Withdraw() const;
 
   const std::filesystem::path folder_;
   const File draft_;  // Holds the lock.
-  std::unique_ptr<PieceWriter> index_;
-  bool finished_ = false;
+  const std::filesystem::path own_;
+  bool half_moved_ = false;  // Its folder then stays, to mark the moved files as left over.
 };
 
 }  // namespace paceline

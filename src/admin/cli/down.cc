@@ -26,7 +26,9 @@ int Down(const Options& options) {
 const CliCommand kDown("down", "Stop a local cluster and keep its data", [](CLI::App& app) {
   auto options = std::make_shared<Options>();
   AddJobOption(app, options->job);
-  app.add_flag("--force", options->force, "Stop a job in memory even if it cannot be saved");
+  app.add_flag(
+      "--force", options->force,
+      "Stop a job in memory even if it cannot be saved, or take one from a machine that is gone");
   AddTimeoutOption(app, options->timeout);
   return [options] { return Down(*options); };
 });

@@ -12,6 +12,7 @@
 #include "admin/local_cluster/etcd_starter.h"
 #include "admin/local_cluster/limits.h"
 #include "admin/local_cluster/local_job.h"
+#include "admin/local_cluster/machine_mark.h"
 #include "admin/local_cluster/rescue.h"
 #include "admin/local_cluster/saving.h"
 #include "admin/process/pid_file.h"
@@ -142,6 +143,8 @@ LocalCluster::~LocalCluster() {
     for (const NodeKind kind : {NodeKind::kCoordinator, NodeKind::kServer, NodeKind::kEtcd}) {
       StopAll(kind, SIGKILL);
     }
+    RequireNoOtherMachine(job_);
+    RemoveMachineMarks(job_);
   } catch (const std::exception& error) {
     fmt::print(stderr, "paceline: {}\n", error.what());  // The nodes still end with this process.
   }
@@ -155,6 +158,7 @@ void LocalCluster::Up(Duration timeout) {
   {
     const FolderLock lock(path());
     RequireInSight(job_);
+    MarkThisMachine(job_);
     SyncJobFiles(job_);
     EtcdStarter etcd(*this);
     for (const EtcdMemberSpec* member : etcd.Start(job_.etcd_members))
@@ -230,6 +234,7 @@ std::string LocalCluster::Down(const DownOptions& options) {
   // With the lock held, the supervisor starts no node.
   const FolderLock lock(path());
   RequireInSight(job_);
+  if (!options.force) RequireNoOtherMachine(job_);
   std::string lost_in_move = EndLeftBehind(job_, options);
 
   std::vector<std::string> checkpoint_command;
@@ -271,6 +276,7 @@ std::string LocalCluster::Down(const DownOptions& options) {
         "paceline-node` lists it",
         path()));
   }
+  RemoveMachineMarks(job_);
   if (!lost_in_move.empty()) return lost_in_move;
   if (loss.empty()) remove(UnsavedMark(job_));
   return loss;

@@ -7,6 +7,7 @@
 #include "admin/local_cluster/etcd_member.h"
 #include "admin/local_cluster/local_cluster.h"
 #include "admin/local_cluster/local_job.h"
+#include "admin/local_cluster/machine_mark.h"
 #include "admin/local_cluster/saving.h"
 #include "admin/process/pid_file.h"
 #include "runtime/config/files.h"
@@ -32,6 +33,7 @@ void BreakHardLinks(const fs::path& folder) {
 
 void LocalCluster::ClaimFolder() {
   RequireInSight(job_);
+  RequireNoOtherMachine(job_);
   if (IsRunningFromItsFolder(job_)) return RecordHome(job_);
   const bool has_processes = std::ranges::any_of(
       nodes_, [&](const LocalNode& node) { return Find(node.name).has_value(); });

@@ -205,12 +205,16 @@ std::optional<Process> Process::Find(const std::string& identity) {
   return process;
 }
 
-std::string Process::Identity() const {
-  constexpr size_t kStartTime = 19;
+const std::string& BootId() {
   static const std::string kBoot(
       absl::StripAsciiWhitespace(ReadFile("/proc/sys/kernel/random/boot_id")));
+  return kBoot;
+}
+
+std::string Process::Identity() const {
+  constexpr size_t kStartTime = 19;
   const std::vector<std::string> stat = StatOf(pid_);
-  return stat.empty() ? "gone" : fmt::format("{} {} {}", pid_, stat.at(kStartTime), kBoot);
+  return stat.empty() ? "gone" : fmt::format("{} {} {}", pid_, stat.at(kStartTime), BootId());
 }
 
 bool Process::Paused() const {

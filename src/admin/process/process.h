@@ -99,4 +99,7 @@ class TempFolder {
   std::unique_ptr<Sweeper> sweeper_;
 };
 
+// Differs between machines, and after a reboot.
+const std::string& BootId();
+
 }  // namespace paceline

@@ -62,6 +62,31 @@ std::vector<Neighbour> ExportsBeside(const fs::path& file) {
   return exports;
 }
 
+// What an export builds on, oldest first. If no way leads to a full export, the first that ends.
+std::vector<fs::path> BasesOf(const ExportHead& head, std::vector<Neighbour> untried) {
+  std::vector<Neighbour> way;
+  std::optional<std::vector<Neighbour>> dead_end;
+  while (way.empty() || way.back().head.since) {
+    const ExportHead& first = way.empty() ? head : way.back().head;
+    const auto before = std::ranges::find_if(
+        untried, [&](const Neighbour& each) { return Follows(first, each.head.mark); });
+    if (before != untried.end()) {
+      way.push_back(std::move(*before));
+      untried.erase(before);
+      continue;
+    }
+    if (!dead_end) dead_end = way;
+    if (way.empty()) {
+      way = *dead_end;
+      break;
+    }
+    way.pop_back();
+  }
+  std::vector<fs::path> paths(way.size());
+  std::ranges::transform(way, paths.rbegin(), &Neighbour::path);
+  return paths;
+}
+
 }  // namespace
 
 ExportChain::ExportChain(const std::vector<fs::path>& paths) {
@@ -80,17 +105,11 @@ ExportChain::ExportChain(const std::vector<fs::path>& paths) {
 }
 
 ExportChain ExportChain::Complete(std::vector<fs::path> paths) {
-  ExportHead first = ExportFile(paths.at(0)).head();
-  std::vector<Neighbour> others;
-  if (first.since) others = ExportsBeside(paths.front());
-  while (true) {
-    const auto before = std::ranges::find_if(
-        others, [&](const Neighbour& each) { return Follows(first, each.head.mark); });
-    if (before == others.end()) return ExportChain(paths);
-    paths.insert(paths.begin(), before->path);
-    first = std::move(before->head);
-    others.erase(before);
+  if (const ExportHead first = ExportFile(paths.at(0)).head(); first.since) {
+    const std::vector<fs::path> bases = BasesOf(first, ExportsBeside(paths.front()));
+    paths.insert(paths.begin(), bases.begin(), bases.end());
   }
+  return ExportChain(paths);
 }
 
 bool ExportChain::Holds(const fs::path& path) const {

@@ -14,7 +14,6 @@ Cause: src/runtime/exports/export_chain.cc, ExportChain::Complete takes the neig
   oldest `since`, and never tries another if that leads nowhere.
 """
 
-# Open: broken promise.
 import subprocess
 
 import paceline

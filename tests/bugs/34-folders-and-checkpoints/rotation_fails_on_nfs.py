@@ -12,7 +12,6 @@ Cause: src/admin/checkpoint/checkpoint.cc, Checkpoint::RemoveUnlessHeld: `index`
   during remove_all
 """
 
-# Open: broken promise.
 import os
 import subprocess
 import time

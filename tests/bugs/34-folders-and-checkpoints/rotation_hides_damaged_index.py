@@ -12,7 +12,6 @@ Cause: src/admin/checkpoint/series.cc, Outlived passes over a checkpoint that Ch
   cannot open, and only Restores warns.
 """
 
-# Open: broken promise.
 import subprocess
 
 import paceline

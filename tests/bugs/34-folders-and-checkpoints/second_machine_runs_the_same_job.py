@@ -16,7 +16,6 @@ Cause: src/runtime/storage/folder_disk.cc, FolderDisk, and src/runtime/config/ho
   MarkAsRunning, lock folders; src/admin/process/pid_file.cc takes another machine's pid file for
   one from before a reboot
 """
-# Open: lost data.
 # Variants: --down
 
 import os

@@ -13,7 +13,6 @@ Cause: src/admin/checkpoint/writer.cc, CheckpointWriter: File::ClaimAsDraftOf on
   check of the files in Finish
 """
 
-# Open: lost data.
 import os
 import random
 import shutil

@@ -1,0 +1,15 @@
+// Keeps two machines that share a local cluster's folder from both running it. Neither process ids
+// nor locks need reach from one to the other, so the one that runs it leaves a file until `down`.
+#pragma once
+
+#include "runtime/config/job.h"
+
+namespace paceline {
+
+// Both throw InvalidArgument if another machine may be running the job.
+void RequireNoOtherMachine(const Job& job);
+void MarkThisMachine(const Job& job);
+
+void RemoveMachineMarks(const Job& job);
+
+}  // namespace paceline
