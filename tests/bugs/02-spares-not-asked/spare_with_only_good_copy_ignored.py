@@ -40,6 +40,7 @@ def main():
         )
         r.again(first)
     need(r.until(r.well, 30) and push(40) and look() == [50], "later steps")
+    need(r.until(r.level, 60), "a replica stays behind")
     time.sleep(1)
     print(
         "acknowledged 50 steps; slots:",

@@ -74,7 +74,7 @@ def go_on_twice(changes):
 def main():
     global r
     r = Rig(servers=3, machines=1, disk="600m")
-    need(push(10), "first steps")
+    need(push(10) and r.until(r.level, 60), "first steps")
     time.sleep(1)
     bring_back = (go_on_twice if "--go-on" in sys.argv else restore_every_disk)(0 if CONTROL else 3)
     if CONTROL:

@@ -6,11 +6,11 @@ before the `down`: `down` then reports the loss, and the copy is refused.
 
 import json
 import os
+import select
 import signal
 import subprocess
 import sys
 import tempfile
-import time
 
 import numpy as np
 
@@ -50,8 +50,9 @@ def main():
     push(20)
     for node in json.loads(cli(job, "status", "--json").stdout)["nodes"]:
         if node["role"] == "replica":
-            os.kill(node["pid"], signal.SIGKILL)
-    time.sleep(0.5)
+            process = os.pidfd_open(node["pid"])
+            signal.pidfd_send_signal(process, signal.SIGKILL)
+            select.select([process], [], [])
     if "--control" not in sys.argv:
         assert cli(job, "up", "--timeout", "5").returncode == 1
     said_kept = "data is kept" in cli(job, "down").stdout

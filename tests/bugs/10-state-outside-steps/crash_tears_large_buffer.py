@@ -25,7 +25,7 @@ class Model(nn.Module):
         return self.top(values)
 
 
-def trainer(job, saving, results):
+def trainer(job, saving, is_watched, results):
     model, worker = Model(), paceline.connect(job)
     try:
         optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=0.1), model, worker, rank=0)
@@ -40,24 +40,26 @@ def trainer(job, saving, results):
     with optimizer.editing("a new index"):
         model.index.normal_()
         saving.set()
-        time.sleep(100 if CONTROL else 1)
+        wait(is_watched)
     time.sleep(100)
     return None
 
 
 def main(home):
-    saving, results = mp.Event(), mp.Queue()
+    saving, is_watched, results = mp.Event(), mp.Event(), mp.Queue()
     with paceline.local_cluster(1) as job, paceline.observe(job) as observer:
-        first = start(trainer, job, saving, None)
+        first = start(trainer, job, saving, is_watched, None)
         wait(saving)
         with observer.snapshot() as snapshot:
             sample = {"paceline.model": snapshot.keys("paceline.model")[::1000]}
         before, deadline = observer.read(sample)["paceline.model"], time.monotonic() + 60
+        if not CONTROL:
+            is_watched.set()
         while not CONTROL and (observer.read(sample)["paceline.model"] == before).all():
             assert time.monotonic() < deadline  # Until the first piece is committed.
         first.kill()
         first.join()
-        finish(start(trainer, job, saving, results))
+        finish(start(trainer, job, saving, is_watched, results))
     seen = results.get(timeout=10)
     print(f"expected: a restarted worker gets the old buffer or the new\nseen: {seen}")
     return "only part of" in seen

@@ -28,14 +28,14 @@ def worker(job, when):
         while True:
             try:
                 for step, batch in loop:
-                    if batch in INTERRUPTED and batch not in asked:
+                    if asks := batch in INTERRUPTED and batch not in asked:
                         asked.add(batch)
                         print("now", flush=True)  # The parent presses Ctrl-C a moment later.
                         if when == "compute":
                             time.sleep(5)
                     step.push({seen: ([batch], [1.0]), tower: gradient}, examples=1)
-                    if batch in INTERRUPTED:
-                        time.sleep(0.3)
+                    if asks:
+                        time.sleep(30)  # Until the Ctrl-C, if that is late.
                 break
             except KeyboardInterrupt:
                 loop.close()  # So that an unpushed step's batch comes again. Then it goes on.

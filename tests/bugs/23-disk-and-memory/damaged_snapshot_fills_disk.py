@@ -8,14 +8,13 @@ import shutil
 import signal
 import subprocess
 import tempfile
-import time
 from pathlib import Path
 
 import numpy as np
 
 import paceline
 
-from verdict import CONTROL, conclude, need
+from verdict import CONTROL, conclude, need, wait_until
 
 DISK_MB = 1000  # It allows 242 MB of tables.
 BATCHES, BATCH, DIM = 61, 4000, 250  # 237 MB
@@ -59,13 +58,12 @@ def main():
     while not snapshot.exists() or snapshot.stat().st_size < 230 << 20:
         train(BATCHES, BATCHES)
     os.kill(node_a()["pid"], signal.SIGKILL)
-    while node_a()["state"] != "down":
-        time.sleep(0.2)
+    wait_until(lambda: node_a()["state"] == "down", "it dies")
     with snapshot.open("r+b") as file:
         file.seek(100 << 20)
         file.write(b"damage")
     cli("up", "--timeout=60")
-    need(node_a()["state"] == "ok", "it heals")
+    wait_until(lambda: node_a()["state"] == "ok", "it heals")
     if CONTROL:
         Path(f"{snapshot}.damaged").unlink()
     train(600, BATCHES)

@@ -1,5 +1,5 @@
 """A slow backup catches up, and the loss of one replica costs about a second. But a backup syncs
-each round by itself, and skips none until 256 MB are queued, so one whose sync takes 30 ms falls
+each round by itself, and skips none until 256 MB are queued, so one whose sync takes 0.1 s falls
 thousands of small rounds behind on disk while `status` calls it ok. When another replica is then
 killed, the job commits nothing until that whole backlog is synced, which takes longer than the job
 had run. The disk is slowed by a preloaded library that delays fdatasync, which needs `cc`. With
@@ -13,8 +13,9 @@ import sys
 import tempfile
 import time
 
-from verdict import conclude
+from verdict import conclude, need
 
+SYNC_SECONDS = 0.1
 SLOW_SYNC = r"""
 #include <stdio.h>
 #include <stdlib.h>
@@ -23,7 +24,7 @@ SLOW_SYNC = r"""
 int fdatasync(int fd) {
   char flag[4096];
   snprintf(flag, sizeof flag, "%s/%d.slow", getenv("SLOW_FOLDER"), getpid());
-  if (access(flag, F_OK) == 0) usleep(30000);
+  if (access(flag, F_OK) == 0) usleep(SYNC_SECONDS * 1e6);
   return syscall(SYS_fdatasync, fd);
 }
 """
@@ -34,7 +35,7 @@ def main(folder, job):
 
     subprocess.run(
         ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", f"{folder}/slow.so"],
-        input=SLOW_SYNC,
+        input=SLOW_SYNC.replace("SYNC_SECONDS", str(SYNC_SECONDS)),
         text=True,
         check=True,
     )
@@ -58,12 +59,14 @@ def main(folder, job):
     if "--control" not in sys.argv:
         turn_slow()
     began, steps = time.monotonic(), 0
-    while time.monotonic() - began < 25:
+    # Until a backup that synced each round by itself would be far behind.
+    while (seconds := time.monotonic() - began) < 25 or steps * SYNC_SECONDS - seconds < 14:
+        need(seconds < 300, "commits are quicker than the slow disk")
         step(20)
         steps += 1
     status = paceline.status(job)
     print(
-        f"{steps} steps in 25 s. Replicas:",
+        f"{steps} steps in {seconds:.0f} s. Replicas:",
         [it["state"] for it in status["nodes"] if it["role"] == "replica"],
         "warnings:",
         status["warnings"],
@@ -74,9 +77,6 @@ def main(folder, job):
     print(
         f"can-stop {other['name']}: exit {asked.returncode}", (asked.stdout + asked.stderr).strip()
     )
-    if steps < 1300:
-        print("this machine commits too slowly for a disk of 30 ms to fall behind")
-        return 2
     turn_slow()
     os.kill(other["pid"], signal.SIGKILL)
     began = time.monotonic()

@@ -81,7 +81,7 @@ def main(folder, job):
         "takes 1 s. Its share of the model is 4 MB"
     )
     began, steps = time.monotonic(), 0
-    while time.monotonic() - began < 60 and steps < 600 and peak(victim) < ENOUGH_MB:
+    while steps < (600 if time.monotonic() - began < 60 else 250) and peak(victim) < ENOUGH_MB:
         worker.begin(timeout=30).push({table: gradient}).wait(timeout=30)
         steps += 1
     print(f"expected: every server stays near its memory_mb of {MEMORY_MB}")
@@ -94,7 +94,7 @@ def main(folder, job):
     print("  warnings:", paceline.status(job)["warnings"])
     most = peak(victim)
     os.remove(f"{folder}/{victim['pid']}.slow")
-    return 1 if most > 3 * MEMORY_MB else 0 if steps >= 250 else 2
+    return most > 3 * MEMORY_MB
 
 
 if __name__ == "__main__":

@@ -29,7 +29,7 @@ def main():
         r.drop(others, [host], f"tcp dport {port}")
         r.drop([host], others, f"tcp sport {port}")
     begin, untrue, samples = time.monotonic(), [], 0
-    time.sleep(7)
+    assert r.until(lambda: time.monotonic() - r.acks(["w0"])[-1] > 6.8, 30)
     while time.monotonic() - begin < 42:
         stood = time.monotonic() - r.acks(["w0"])[-1]
         assert stood > 5.5, "the cut did not stop the job"

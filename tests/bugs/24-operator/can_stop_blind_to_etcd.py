@@ -20,10 +20,11 @@ def main():
     r.worker("m0", "w0", floats=1000, pace=0.05)
     assert r.until(lambda: r.acks(["w0"]), 30)
     first, second = r.host_of["etcd0"], r.host_of["etcd1"]
-    r.signal("KILL", first)
+    r.off(first)
 
     def healed():
-        return all(n["state"] == "ok" for n in r.status()["nodes"] if n["shard"] is not None)
+        holders = [n for n in r.status()["nodes"] if n["shard"] is not None]
+        return all(n["state"] == "ok" and r.host_of[n["name"]] != first for n in holders)
 
     time.sleep(1)
     assert r.until(healed, 40), "no spare stood in"

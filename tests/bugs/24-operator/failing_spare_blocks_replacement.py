@@ -47,9 +47,8 @@ def main():
         time.sleep(0.1)
     cli("move", "shard0-c", "--timeout", "3")  # Only to save the first 30 s.
     deadline = time.monotonic() + PATIENCE
-    while len(good_copies()) < 3 and time.monotonic() < deadline:
+    while len(copies := good_copies()) < 3 and time.monotonic() < deadline:
         time.sleep(1)
-    copies = good_copies()
     if len(copies) < 3:
         cli("move", "shard0-c", "--to", "spare1", "--timeout", "10")
         cli("events")

@@ -11,6 +11,8 @@ import sys
 import time
 from pathlib import Path
 
+import psutil
+
 import paceline
 
 CLI = os.path.dirname(paceline.__file__) + "/bin/paceline"
@@ -130,6 +132,13 @@ class Rig:
         s = self.status()
         return s.get("can_commit") and all(n["state"] == "ok" for n in s["nodes"])
 
+    def level(self):
+        """Whether every replica has the last version. An acknowledgement needs only a majority."""
+        s = self.status()
+        return s.get("can_commit") and all(
+            n["version"] == s["version"] for n in s["nodes"] if n["shard"] is not None
+        )
+
     def leader(self, role, shard=None):
         for _ in range(20):
             for n in self.status().get("nodes", []):
@@ -155,9 +164,12 @@ class Rig:
 
     def off(self, *hosts):
         """Cuts these hosts' power."""
+        running = [self.procs[h] for h in hosts if self.procs[h].poll() is None]
+        nodes = [node for host in running for node in psutil.Process(host.pid).children()]
         self.signal("KILL", *hosts)
         for h in hosts:
             self.procs[h].wait()
+        psutil.wait_procs(nodes, timeout=30)
         time.sleep(0.5)
 
     def drop(self, senders, receivers, match=""):

@@ -3,6 +3,7 @@
 import os
 import sys
 import tempfile
+import time
 import traceback
 from pathlib import Path
 
@@ -16,6 +17,14 @@ CONTROL = "--control" in sys.argv
 def need(ok, what):
     if not ok:
         raise RuntimeError(f"set-up failed: {what}")
+
+
+def wait_until(test, what, seconds=120):
+    """`need`, for what a busy machine brings about later."""
+    end = time.monotonic() + seconds
+    while not test():
+        need(time.monotonic() < end, what)
+        time.sleep(0.2)
 
 
 def conclude(main, *arguments):
